@@ -39,6 +39,11 @@ impl Metrics {
         self.add(Sample { name, help, kind: SampleKind::Counter, labels: Vec::new(), value: value as f64 })
     }
 
+    /// Adds a time that only rises. Prometheus counts in base units, so the name must end in `_seconds`.
+    pub fn seconds(&mut self, name: &'static str, help: &'static str, time: std::time::Duration) -> &mut Sample {
+        self.add(Sample { name, help, kind: SampleKind::Counter, labels: Vec::new(), value: time.as_secs_f64() })
+    }
+
     /// Adds a level.
     pub fn gauge(&mut self, name: &'static str, help: &'static str, value: f64) -> &mut Sample {
         self.add(Sample { name, help, kind: SampleKind::Gauge, labels: Vec::new(), value })

@@ -168,7 +168,7 @@ impl<M: Machine> Driver<M> {
         let mut metrics = Metrics::default();
         core.machine.report(&mut metrics);
         metrics.counter("turns", "Turns of the node's logic.", self.turns);
-        metrics.counter("turn_microseconds", "Time spent in turns.", self.busy.as_micros() as u64);
+        metrics.seconds("turn_seconds", "Time spent in turns.", self.busy);
         self.pools.report(&mut metrics);
         self.transport.report(&mut metrics);
         // The asker may have given up.

@@ -117,12 +117,12 @@ impl Sequencer {
             ("sequencer_terms_led", "Terms in which it has led.", vitals.terms_led),
             ("sequencer_barriers", "Read barriers answered.", vitals.barriers),
             ("sequencer_syncs", "Synced writes to the log.", vitals.syncs),
-            ("sequencer_sync_microseconds", "Time spent waiting for them.", vitals.sync_time.as_micros() as u64),
             ("sequencer_feed_records", "Records sent to stores.", self.feed.records_sent),
         ];
         for (name, help, value) in counters {
             metrics.counter(name, help, value);
         }
+        metrics.seconds("sequencer_sync_seconds", "Time spent waiting for synced writes.", vitals.sync_time);
         for (verdict, &count) in &self.outbox.counts {
             metrics.counter("sequencer_claims", "Claims, by verdict.", count).label("verdict", verdict);
         }

@@ -20,7 +20,7 @@ fn words<'a>(text: &'a str, prefix: &str) -> BTreeSet<&'a str> {
 }
 
 #[test]
-fn every_metric_that_is_named_exists() {
+fn every_metric_that_is_named_exists_and_is_in_base_units() {
     let bank = Bank::start(&[]);
     Paid::new(&bank.client(), bank.issue(1));
     let scraped: String = bank.nodes().iter().map(|node| page(node, "/metrics").unwrap()).collect();
@@ -28,6 +28,13 @@ fn every_metric_that_is_named_exists() {
         let text = read(file);
         let (named, known) = (words(&text, "tallow_"), words(&scraped, "tallow_"));
         assert!(!named.is_empty() && named.is_subset(&known), "{file}: {:?}", named.difference(&known));
+    }
+    let is_scaled = |word: &str| {
+        ["nano", "micro", "milli", "kilo", "mega", "giga"].iter().any(|prefix| word.starts_with(prefix))
+            || ["ns", "us", "ms", "minutes", "hours", "days", "percent"].contains(&word)
+    };
+    for name in words(&scraped, "tallow_") {
+        assert!(!name.split('_').any(is_scaled), "{name} is not in base units");
     }
 }
 
