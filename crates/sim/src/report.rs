@@ -57,6 +57,8 @@ pub enum Breach {
     BadEntry,
     /// One node told another something that the committed log contradicts.
     FalseReport,
+    /// A node with a sound disk lacks something that it had said was saved.
+    LostData,
     /// The bank's own audit did not pass.
     Audit,
     /// A node panicked, or stopped without cause.

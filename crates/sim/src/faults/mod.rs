@@ -134,6 +134,7 @@ impl Nemesis {
                     let death = world.random.pick(&[Death::Kill, Death::PowerLoss]);
                     world.end(id, death);
                     world.observer.lost_power(id);
+                    world.observer.saved.swap_disk(id);
                     world.node(id).disk = disk;
                     world.coverage.hit("world: disk swapped");
                 }

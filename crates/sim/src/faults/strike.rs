@@ -141,6 +141,7 @@ impl Nemesis {
             Rot => {
                 self.damage(id, Damage::Rot, world)?;
                 let file = world.node(id).disk.rot()?;
+                world.observer.saved.rot(id);
                 tracing::info!("a bit of {file} flips");
                 if world.random.bool() {
                     world.end(id, death);

@@ -4,12 +4,14 @@
 //! catch the cause at once, which takes far fewer seeds.
 
 mod log;
+mod saved;
 mod statement;
 
 pub use log::{Committed, Log};
 
 use crate::report::require;
 use crate::{Coverage, Violation};
+use saved::Saved;
 use statement::Statement;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,6 +22,7 @@ use tallow_protocol::{Map, Message, NodeId, Position, SlotSet, View};
 
 pub(crate) struct Observer {
     pub log: Log,
+    pub saved: Saved,
     /// Who led each term, and in which life.
     leaders: BTreeMap<u64, (NodeId, Boot)>,
     /// The latest term in which each sequencer has voted for a peer or followed one, in any life.
@@ -47,8 +50,19 @@ enum Recovery {
 
 impl Observer {
     pub fn new(genesis: View) -> Self {
-        let (leaders, promises, unjudged, follows, reads, barriers, shaken) = Default::default();
-        Self { log: Log::new(genesis), leaders, promises, unjudged, follows, reads, barriers, shaken, claims_sent: 0 }
+        let (saved, leaders, promises, unjudged, follows, reads, barriers, shaken) = Default::default();
+        Self {
+            log: Log::new(genesis),
+            saved,
+            leaders,
+            promises,
+            unjudged,
+            follows,
+            reads,
+            barriers,
+            shaken,
+            claims_sent: 0,
+        }
     }
 
     /// The leader of the latest term.
@@ -92,6 +106,7 @@ impl Observer {
                 self.hear(from, Statement::Span(self.follows[&(to, span.attempt)].clone(), span.clone()));
             }
             Message::Progress(progress) => {
+                self.saved.report(from, progress.durable);
                 let owned = self.log.view().placement.owned_by(from);
                 self.recover(from, owned.without(&progress.complete).is_empty().then_some(progress.durable));
             }
@@ -141,6 +156,9 @@ impl Observer {
                     let promised = self.promises.insert(from, term).unwrap_or(0);
                     require!(term >= promised, LogsDisagree, "node {from} went back from term {promised} to {term}");
                 }
+                if let Step::Appended(position @ 1..) = step {
+                    self.saved.acknowledge(from, term, *position);
+                }
                 self.recover(from, if let Step::Appended(position) = step { Some(*position) } else { None });
                 return Ok(());
             }
@@ -152,6 +170,7 @@ impl Observer {
         });
         require!(leader == (from, raft.from), LogsDisagree, "nodes {} and {from} both led term {term}", leader.0);
         self.recover(from, Some(committed));
+        self.saved.commit(term, committed);
         self.log.commit(term, committed, now, coverage)
     }
 

@@ -95,6 +95,7 @@ impl World {
             pools,
             paused: None,
         });
+        self.inspect(id);
         // The first turn has no events.
         self.turn(id);
     }
@@ -166,12 +167,19 @@ impl World {
         self.nodes[&id].running.as_ref().is_some_and(|running| running.process.is_ready())
     }
 
+    /// Reads the process's own figures, and checks that it holds what it has said was saved.
+    fn inspect(&mut self, id: NodeId) -> Metrics {
+        let mut metrics = Metrics::default();
+        self.nodes[&id].running.iter().for_each(|running| running.process.report(&mut metrics));
+        if let Err(violation) = self.observer.saved.check(id, &metrics) {
+            self.fail(violation);
+        }
+        metrics
+    }
+
     /// Adds the process's own counters to the coverage. Call it once in each life.
     pub(crate) fn collect_counters(&mut self, id: NodeId) {
-        let Some(running) = &self.nodes[&id].running else { return };
-        let mut metrics = Metrics::default();
-        running.process.report(&mut metrics);
-        for sample in metrics.samples.iter().filter(|sample| sample.kind == SampleKind::Counter) {
+        for sample in self.inspect(id).samples.iter().filter(|sample| sample.kind == SampleKind::Counter) {
             let labels: String = sample.labels.iter().map(|(_, value)| format!(" {value}")).collect();
             if sample.name == "store_digest_mismatches" && sample.value > 0.0 {
                 self.fail(Breach::Audit.because(format!("node {id} found that its replicas differ")));
