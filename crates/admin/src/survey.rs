@@ -191,7 +191,7 @@ impl Survey {
         cx.send(to, Order { id: self.round, action });
     }
 
-    /// Proposes a command that was worked out from [`Self::view`]. It is dropped if that view has changed.
+    /// Proposes a command that was worked out from [`Self::view`]. It is dropped if a later one conflicts with it.
     pub(crate) fn propose(&self, command: Command, cx: &mut Context<NoJob>) {
         if let Some((leader, status)) = self.leader() {
             self.order(leader, Action::Propose { version: status.ledger.view.version, command }, cx);

@@ -5,13 +5,37 @@ use crate::leader::Leader;
 use std::collections::BTreeSet;
 use tallow_protocol::message::peer::Membership;
 use tallow_protocol::message::sequencer_admin::Outcome;
-use tallow_protocol::{Command, Member, NodeId, Placement, Position, Role, View};
+use tallow_protocol::{Command, Member, NodeId, Peer, Placement, Position, Role, View};
 
 /// How many entries a learner may be behind when it gets its vote.
 const LEARNER_LAG_MAX: Position = 1024;
 
+/// Appends an operator's command if it passes its checks, in which case `order` is answered when it commits.
+/// The caller has checked [`Group::may_append`].
+pub(crate) fn propose(
+    command: Command,
+    version: Position,
+    order: (Peer, u64),
+    leader: &mut Leader,
+    group: &mut Group,
+) -> Option<Outcome> {
+    if leader.is_stale(&command, version) {
+        return Some(Outcome::Stale(leader.view().version));
+    }
+    // The check below needs to know who votes at the end of the log.
+    if !group.may_change_membership() {
+        return Some(Outcome::Pending("a change of voters is being committed".into()));
+    }
+    if let Err(reason) = check(&command, leader.view(), &group.state().membership) {
+        return Some(Outcome::Refused(reason));
+    }
+    tracing::info!(?command, "appending an operator's command");
+    leader.command(command, Some(order), group);
+    None
+}
+
 /// Checks that a command leaves a bank that works. `view` is as of the end of the log.
-pub(crate) fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), String> {
+fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), String> {
     match command {
         Command::Time(_) => Err("only the voters' clocks move log time".into()),
         Command::Freeze { epoch, .. } if view.epoch(*epoch).is_none() => Err(format!("there is no epoch {epoch}")),

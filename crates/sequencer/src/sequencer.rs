@@ -186,22 +186,8 @@ impl Sequencer {
             (Action::ReplaceVoter { old, new }, Some(leader)) => {
                 orders::replace_voter(old, new, leader, &mut self.group)
             }
-            (Action::Propose { version, .. }, Some(leader)) if version != leader.view().version => {
-                Outcome::Stale(leader.view().version)
-            }
-            // The check below needs to know who votes at the end of the log.
-            (Action::Propose { .. }, Some(_)) if !self.group.may_change_membership() => {
-                Outcome::Pending("a change of voters is being committed".into())
-            }
-            (Action::Propose { command, .. }, Some(leader)) => {
-                match orders::check(&command, leader.view(), &self.group.state().membership) {
-                    Err(reason) => Outcome::Refused(reason),
-                    Ok(()) => {
-                        tracing::info!(?command, "appending an operator's command");
-                        leader.command(command, Some((from, id)), &mut self.group);
-                        return None;
-                    }
-                }
+            (Action::Propose { version, command }, Some(leader)) => {
+                return orders::propose(command, version, (from, id), leader, &mut self.group);
             }
         })
     }

@@ -76,8 +76,7 @@ impl Audit {
     }
 
     fn mark(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Step<AuditReport> {
-        let outcome = bank.take_outcome();
-        if let Some(Outcome::Committed(position)) = outcome {
+        if let Some(Outcome::Committed(position)) = bank.take_outcome() {
             self.attempts += 1;
             self.attempt = Some(Attempt { position, began: cx.now, books: BTreeMap::new(), recounts: BTreeMap::new() });
         } else if bank.leader().is_none() {
@@ -85,8 +84,7 @@ impl Audit {
         } else if let Some(progress) = rebuilds(bank).filter(|_| self.incomplete.is_some()) {
             // A recount can take hours, and none that begins now can pass.
             return Step::Working(progress);
-        } else if cx.now >= self.propose_at || matches!(outcome, Some(Outcome::Stale(_))) {
-            // A stale proposal appended nothing. Waiting a second could meet the next step of a short epoch each time.
+        } else if cx.now >= self.propose_at {
             self.propose_at = cx.now + COMMIT_WAIT;
             bank.propose(Command::Audit, cx);
         }

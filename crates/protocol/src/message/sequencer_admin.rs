@@ -19,9 +19,10 @@ pub enum Action {
     Status,
     /// The leader appends the command, and answers [`Outcome::Committed`] once that very entry commits.
     ///
-    /// Every command but [`Command::Audit`] changes the version, so it takes effect at most once.
+    /// It is stale if a command since `version` has changed what it depends on. Every command but
+    /// [`Command::Audit`] makes its own copies stale, so it takes effect at most once.
     Propose {
-        /// The version that the view must have at the end of the leader's log.
+        /// The version of the view from which the command was worked out.
         version: Position,
         /// Anything but [`Command::Time`].
         command: Command,
@@ -60,7 +61,7 @@ pub enum Outcome {
     Status(Box<Status>),
     /// The command is committed at this position.
     Committed(Position),
-    /// The view has this other version, which may not be committed yet. Nothing was appended.
+    /// A later command conflicts with it. The view has this version, which may not be committed yet.
     Stale(Position),
     /// The books as of the audit entry.
     Audit(Box<Ledger>),

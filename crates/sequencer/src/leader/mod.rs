@@ -5,6 +5,7 @@
 
 mod barriers;
 mod chunk;
+mod conflicts;
 mod crowding;
 mod recent;
 pub(crate) mod time;
@@ -17,6 +18,7 @@ use crate::packed::Batch;
 use crate::{Config, Context, encode};
 use barriers::Barriers;
 use chunk::Chunk;
+use conflicts::Conflicts;
 use crowding::Crowding;
 use recent::Recent;
 use std::collections::VecDeque;
@@ -54,6 +56,7 @@ pub(crate) struct Leader {
     uncommitted_bytes_max: usize,
     barriers: Barriers,
     pace: Pace,
+    conflicts: Conflicts,
     crowding: Crowding,
 }
 
@@ -83,6 +86,7 @@ impl Leader {
             uncommitted_bytes_max: config.uncommitted_bytes_max,
             barriers: Barriers::default(),
             pace: Pace::new(cx.now),
+            conflicts: Conflicts::new(group.state().view().version),
             crowding: Crowding::new(cx.now),
         }
     }
@@ -90,6 +94,11 @@ impl Leader {
     /// The view as of the end of the log.
     pub fn view(&self) -> &View {
         &self.ledger.view
+    }
+
+    /// Whether a command that was worked out from this version of the view must be worked out again.
+    pub fn is_stale(&self, command: &Command, version: Position) -> bool {
+        version > self.view().version || self.conflicts.is_stale(command, version)
     }
 
     pub fn is_crowded(&self) -> bool {
@@ -188,6 +197,7 @@ impl Leader {
     pub fn command(&mut self, command: Command, order: Option<(Peer, u64)>, group: &mut Group) {
         let position = self.append(encode(&Entry::Command(command.clone())), group);
         self.ledger.apply_command(position, &command);
+        self.conflicts.record(position, &command);
         if matches!(command, Command::TreasuryKeys(_)) {
             // A note that was verified under the old keys must not commit after a refusal under the new ones.
             self.read_min = position;

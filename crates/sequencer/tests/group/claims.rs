@@ -4,7 +4,7 @@ use crate::rig::*;
 use tallow_protocol::fixture::{START, claim, write};
 use tallow_protocol::message::claim::{Barrier, BarrierReply, Verdict};
 use tallow_protocol::message::sequencer_admin::{Action, Outcome};
-use tallow_protocol::{Command, Kind, Message, Objection, Placement};
+use tallow_protocol::{Command, Kind, Message, Objection, Placement, Schedule};
 
 fn rival(n: u64) -> tallow_protocol::Claim {
     claim([write(Kind::Note, 1, 2 * n, 8), write(Kind::Output, 1, 1_000_000 + n, 8)])
@@ -171,6 +171,26 @@ fn a_command_is_checked_and_takes_effect_once() {
     ];
     for command in commands {
         assert!(matches!(rig.propose(command.clone()), Outcome::Refused(_)), "{command:?}");
+    }
+}
+
+#[test]
+fn a_command_is_stale_only_after_a_change_to_what_it_depends_on() {
+    let mut rig = Rig::with_schedule(12, Schedule { active: 1, spendable: 100, retry_window: 100 });
+    let leader = rig.leader();
+    let seen = rig.status(leader).ledger.view;
+    rig.run(ms(3000));
+    assert!(rig.status(leader).ledger.view.version > seen.version, "epochs have turned");
+
+    let mut propose = |command| rig.order(leader, Action::Propose { version: seen.version, command });
+    let (members, placement) = (Command::Members(seen.members.clone()), Command::Place(seen.placement.clone()));
+    let freeze = |frozen| Command::Freeze { epoch: 1, frozen };
+    let keys = Command::TreasuryKeys(Vec::new());
+    for command in [members.clone(), freeze(true), keys.clone(), Command::Audit, Command::Audit] {
+        assert!(matches!(propose(command.clone()), Outcome::Committed(_)), "{command:?}");
+    }
+    for command in [members, placement, Command::Reseed(seen.charter.bank), freeze(false), keys] {
+        assert!(matches!(propose(command.clone()), Outcome::Stale(_)), "{command:?}");
     }
 }
 

@@ -9,7 +9,7 @@ use tallow_protocol::message::claim::{ClaimList, Claims, Verdict};
 use tallow_protocol::message::feed::{Follow, Item, Progress, Trimmed};
 use tallow_protocol::message::sequencer_admin::{Action, Order, Outcome, Standing, Status};
 use tallow_protocol::{Claim, Command, Context, Event, Halt, Job as _, Key, Kind, Machine, Message, NodeId, Peer};
-use tallow_protocol::{Position, SlotSet, Slots, View};
+use tallow_protocol::{Position, Schedule, SlotSet, Slots, View};
 use tallow_sequencer::{Config, Job, Sequencer};
 
 /// The node that the test speaks as.
@@ -66,9 +66,14 @@ pub struct Rig {
 impl Rig {
     /// A new bank, with nothing running. Its epochs outlast any test.
     pub fn created(seed: u64) -> Self {
+        Self::created_at(seed, Schedule::default(), START)
+    }
+
+    /// The same, with this life for epochs, and created on a computer whose clock showed `time`.
+    pub fn created_at(seed: u64, schedule: Schedule, time: u64) -> Self {
         let View { mut charter, members, placement, treasury_keys, epochs, .. } = fixture::view(1);
-        charter.schedule = Default::default();
-        let genesis = View::genesis(charter, epochs[0].seed, treasury_keys[0], members, placement, START);
+        charter.schedule = schedule;
+        let genesis = View::genesis(charter, epochs[0].seed, treasury_keys[0], members, placement, time);
         let mut rig = Self {
             now: Duration::ZERO,
             random: fastrand::Rng::with_seed(seed),
@@ -91,7 +96,12 @@ impl Rig {
 
     /// A new bank with a leader.
     pub fn new(seed: u64) -> Self {
-        let mut rig = Self::created(seed);
+        Self::with_schedule(seed, Schedule::default())
+    }
+
+    /// The same, with this life for epochs.
+    pub fn with_schedule(seed: u64, schedule: Schedule) -> Self {
+        let mut rig = Self::created_at(seed, schedule, START);
         VOTERS.into_iter().for_each(|id| rig.start(id));
         rig.leader();
         rig
