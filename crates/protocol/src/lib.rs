@@ -5,6 +5,7 @@
 //! exchanges [`Message`]s.
 
 mod claim;
+mod clock;
 mod entry;
 mod epoch;
 pub mod fixture;
@@ -20,6 +21,7 @@ mod slots;
 mod view;
 
 pub use claim::{Claim, Records, Write};
+pub use clock::{Clocks, Uptime};
 pub use entry::{Command, Entry, Position};
 pub use epoch::{BOOKS, Epoch, EpochNumber, EpochState, Schedule, Timestamp};
 pub use ledger::{Ledger, Objection, Totals};

@@ -7,7 +7,7 @@
 //! Messages may be lost, repeated, delayed and reordered, and may have been meant for an earlier life of the
 //! node. Only the sender's identity can be trusted. Jobs run at the same time and finish in any order.
 
-use crate::{Member, Message, Metrics, NodeId, Peer};
+use crate::{Member, Message, Metrics, NodeId, Peer, Uptime};
 use std::time::Duration;
 
 /// The logic of one node. It must be a pure function of what it is handed.
@@ -98,6 +98,8 @@ pub struct Context<J> {
     pub now: Duration,
     /// Time since 1970 by this machine's clock, which may be wrong.
     pub wall_clock: Duration,
+    /// Time since this machine booted.
+    pub uptime: Uptime,
     /// Seeded afresh at each start. It is not fit for secrets.
     pub random: fastrand::Rng,
     /// Messages for the driver to send.
@@ -111,11 +113,12 @@ pub struct Context<J> {
 }
 
 impl<J> Context<J> {
-    /// A context with both clocks at zero.
+    /// A context with its clocks at zero.
     pub fn new(seed: u64) -> Self {
         Self {
             now: Duration::ZERO,
             wall_clock: Duration::ZERO,
+            uptime: Uptime::default(),
             random: fastrand::Rng::with_seed(seed),
             messages: Vec::new(),
             jobs: Vec::new(),

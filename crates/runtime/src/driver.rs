@@ -3,12 +3,12 @@
 use crate::pool::Pools;
 use crate::remote::Request;
 use crate::transport::{Arrival, Transport};
-use crate::{Credentials, Remote, Report};
+use crate::{Credentials, Remote, Report, clocks};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 use tallow_protocol::{Context, Event, Halt, Job, Machine, Member, Metrics};
 use tokio::sync::Notify;
 use tokio::sync::mpsc::{self, Receiver, UnboundedReceiver};
@@ -42,15 +42,11 @@ pub fn block_on<T: 'static>(future: impl Future<Output = T> + 'static) -> std::i
     Ok(result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())))
 }
 
-/// A context with which to build a machine: freshly seeded, at time zero, with the wall clock set.
+/// A context with which to build a machine: freshly seeded, at time zero, with the machine's clocks read.
 pub fn new_context<J>() -> Context<J> {
     let mut cx = Context::new(getrandom::u64().expect("the system supplies randomness"));
-    cx.wall_clock = wall_clock();
+    clocks::read(&mut cx);
     cx
-}
-
-fn wall_clock() -> Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
 /// A machine with its sockets and job threads.
@@ -193,7 +189,7 @@ impl<M: Machine> Core<M> {
     fn set_clocks(&mut self) -> Instant {
         let now = Instant::now();
         self.cx.now = now - self.started;
-        self.cx.wall_clock = wall_clock();
+        clocks::read(&mut self.cx);
         now
     }
 }

@@ -16,6 +16,7 @@
 //! ```
 
 mod certificate;
+mod clocks;
 mod credentials;
 mod driver;
 mod gather;

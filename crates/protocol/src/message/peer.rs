@@ -2,7 +2,7 @@
 //!
 //! Raft's messages have an encoding of our own, so that no protobuf parser sees bytes from the network.
 
-use crate::{Fingerprint, Member, NodeId, Position};
+use crate::{Clocks, Fingerprint, Member, NodeId, Position};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
@@ -42,8 +42,8 @@ pub struct Hello {
     pub disputed: Option<Boot>,
     /// Whether the receiver should answer.
     pub wants_answer: bool,
-    /// The sender's clock, in milliseconds since 1970.
-    pub wall_clock_millis: u64,
+    /// What the sender's clocks show.
+    pub clocks: Clocks,
     /// What the sender holds.
     pub report: Report,
     /// The version of the sender's view.

@@ -24,7 +24,7 @@ use sessions::Sessions;
 use std::time::Duration;
 use storage::Storage;
 use tallow_protocol::message::peer::{self, Hello, LogId, Membership, Payload, Report, Step};
-use tallow_protocol::{Member, NodeId, Peer, Position};
+use tallow_protocol::{Clocks, Member, NodeId, Peer, Position};
 
 /// The most that one append carries, unless its only entry is larger. Heartbeats queue behind appends.
 const APPEND_BYTES_MAX: u64 = 256 << 10;
@@ -147,9 +147,10 @@ impl Group {
         self.node.raft.prs().get(node.0.into()).filter(|_| self.is_elected()).map(|progress| progress.matched)
     }
 
-    /// What a voter's clock says, if we know.
-    pub fn clock(&self, node: NodeId, cx: &Context) -> Option<Duration> {
-        if node == self.id { Some(cx.wall_clock) } else { self.sessions.clock(node, cx.now) }
+    /// What a voter's clocks last showed and how long ago, if we heard lately.
+    pub fn clocks(&self, node: NodeId, cx: &Context) -> Option<(Clocks, Duration)> {
+        let own = (Clocks::new(cx.wall_clock, cx.uptime), Duration::ZERO);
+        if node == self.id { Some(own) } else { self.sessions.clocks(node, cx.now) }
     }
 
     /// The sequencers in the newest view that we or a peer have, and its version.

@@ -8,7 +8,7 @@ use crate::Context;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_protocol::message::peer::{Boot, Descent, Hello, LogId, Report};
-use tallow_protocol::{Fingerprint, Member, NodeId, Peer, Position, Role, View};
+use tallow_protocol::{Clocks, Fingerprint, Member, NodeId, Peer, Position, Role, View};
 
 const GREETING_PERIOD: Duration = Duration::from_millis(250);
 /// The period while this node is waiting to rejoin.
@@ -41,8 +41,8 @@ struct Session {
     challenge: u64,
     /// Its latest report since it fenced our earlier lives.
     report: Option<Report>,
-    /// What its clock said, and when.
-    clock: Option<(Duration, Duration)>,
+    /// What its clocks showed, and when we heard.
+    clock: Option<(Clocks, Duration)>,
 }
 
 impl Sessions {
@@ -59,11 +59,10 @@ impl Sessions {
         self.peers.iter().filter_map(|(node, session)| Some((*node, session.report.clone()?))).collect()
     }
 
-    /// What the peer's clock last said, if we heard lately. Adding the time since then would let our own clock, if it
-    /// ran fast, speak for every peer.
-    pub fn clock(&self, node: NodeId, now: Duration) -> Option<Duration> {
-        let (reading, at) = self.peers.get(&node)?.clock?;
-        (now < at + CLOCK_LIFE).then_some(reading)
+    /// What the peer's clocks last showed and how long ago, if we heard lately.
+    pub fn clocks(&self, node: NodeId, now: Duration) -> Option<(Clocks, Duration)> {
+        let (clocks, at) = self.peers.get(&node)?.clock?;
+        (now < at + CLOCK_LIFE).then(|| (clocks, now - at))
     }
 
     pub fn follow_view(&mut self, view: &View) {
@@ -94,7 +93,7 @@ impl Sessions {
         if is_settled {
             session.lineage = session.lineage.max(Some((lineage, reach)));
             session.report = Some(hello.report);
-            session.clock = Some((Duration::from_millis(hello.wall_clock_millis), cx.now));
+            session.clock = Some((hello.clocks, cx.now));
         }
         if hello.version > self.directory.0 {
             self.directory = (hello.version, hello.sequencers);
@@ -134,7 +133,7 @@ impl Sessions {
             echo,
             accepted: session.boot,
             wants_answer,
-            wall_clock_millis: cx.wall_clock.as_millis().try_into().unwrap_or(u64::MAX),
+            clocks: Clocks::new(cx.wall_clock, cx.uptime),
             report,
             version: self.directory.0,
             sequencers: self.directory.1.clone(),

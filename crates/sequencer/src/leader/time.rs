@@ -13,7 +13,8 @@ const TICK: Duration = Duration::from_secs(1);
 
 /// The latest time that the clocks of a quorum have reached, if we know enough of them.
 pub(crate) fn agreed(group: &Group, cx: &Context) -> Option<Timestamp> {
-    membership::quorum_value(&group.state().membership, |voter| group.clock(voter, cx)).map(|time| time.as_secs())
+    let wall = |voter| group.clocks(voter, cx).map(|(clocks, _)| clocks.wall_millis / 1000);
+    membership::quorum_value(&group.state().membership, wall)
 }
 
 #[derive(Debug)]

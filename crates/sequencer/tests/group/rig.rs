@@ -9,7 +9,7 @@ use tallow_protocol::message::claim::{ClaimList, Claims, Verdict};
 use tallow_protocol::message::feed::{Follow, Item, Progress, Trimmed};
 use tallow_protocol::message::sequencer_admin::{Action, Order, Outcome, Standing, Status};
 use tallow_protocol::{Claim, Command, Context, Event, Halt, Job as _, Key, Kind, Machine, Message, NodeId, Peer};
-use tallow_protocol::{Position, Schedule, SlotSet, Slots, View};
+use tallow_protocol::{Position, Schedule, SlotSet, Slots, Uptime, View};
 use tallow_sequencer::{Config, Job, Sequencer};
 
 /// The node that the test speaks as.
@@ -30,6 +30,8 @@ pub struct Node {
     pub memory: SimDisk,
     /// Seconds by which its clock is ahead.
     pub skew: i64,
+    /// When its machine last lost power.
+    booted_at: Duration,
     /// How long a job takes, in microseconds.
     pub job_micros: Range<u64>,
     pub is_paused: bool,
@@ -110,7 +112,16 @@ impl Rig {
     /// Adds a machine with an empty disk.
     pub fn add(&mut self, id: u32) {
         let (disk, memory) = (SimDisk::new(self.random.u64(..)), SimDisk::new(0));
-        let node = Node { disk, memory, skew: 0, job_micros: 100..900, is_paused: false, halted: None, process: None };
+        let node = Node {
+            disk,
+            memory,
+            skew: 0,
+            booted_at: self.now,
+            job_micros: 100..900,
+            is_paused: false,
+            halted: None,
+            process: None,
+        };
         self.nodes.insert(id, node);
     }
 
@@ -157,8 +168,8 @@ impl Rig {
     }
 
     pub fn cut_power(&mut self, id: u32) {
-        let node = self.node(id);
-        (node.process, node.memory) = (None, SimDisk::new(0));
+        let (now, node) = (self.now, self.node(id));
+        (node.process, node.memory, node.booted_at) = (None, SimDisk::new(0), now);
         node.disk.crash();
     }
 
@@ -241,6 +252,7 @@ impl Rig {
             return Vec::new();
         }
         (cx.now, cx.wall_clock) = (now, Duration::from_secs(START.saturating_add_signed(node.skew)) + now);
+        cx.uptime = Uptime::new(node.booted_at.as_micros() as u64, now - node.booted_at);
         events.drain(..).for_each(|event| machine.handle(event, cx));
         *deadline = machine.flush(cx);
         let mut delay = || Duration::from_micros(self.random.u64(node.job_micros.clone()));

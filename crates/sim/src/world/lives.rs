@@ -125,7 +125,7 @@ impl World {
     pub(crate) fn end(&mut self, id: NodeId, death: Death) {
         tracing::info!("{} ends: {death:?}", self.nodes[&id].member.name);
         self.collect_counters(id);
-        let fresh_memory = self.empty_disk();
+        let (fresh_memory, now) = (self.empty_disk(), self.now);
         let node = self.node(id);
         let conclusion = node.running.take().and_then(|running| running.process.conclude());
         node.doom = None;
@@ -135,6 +135,7 @@ impl World {
             Death::PowerLoss => {
                 node.disk.crash();
                 node.memory = fresh_memory;
+                node.clock.reboot(now);
                 self.observer.lost_power(id);
             }
         }

@@ -211,7 +211,8 @@ impl World {
         let Node { running: Some(running), clock, .. } = self.node(id) else { return };
         let own_time = clock.steady(now) - running.started_at;
         running.turn_at = Duration::MAX;
-        let turn = running.process.turn(own_time, clock.wall(now), std::mem::take(&mut running.inbox));
+        let turn =
+            running.process.turn(own_time, clock.wall(now), clock.uptime(now), std::mem::take(&mut running.inbox));
         let sleep = clock.true_span(turn.due.saturating_sub(own_time).clamp(TURN_TIME, SLEEP_MAX));
         if let Some(members) = turn.members {
             running.directory = members;

@@ -5,7 +5,7 @@ use super::process::{Input, JobId, Process};
 use std::collections::VecDeque;
 use std::time::Duration;
 use tallow_disk::SimDisk;
-use tallow_protocol::{Member, fixture};
+use tallow_protocol::{Member, Uptime, fixture};
 
 pub(crate) struct Node {
     pub member: Member,
@@ -67,15 +67,25 @@ pub(crate) struct Clock {
     rate_percent: u32,
     /// When the rate last changed, and what the steady clock read then.
     since: (Duration, Duration),
+    /// How often the machine has lost power, and what the steady clock read the last time.
+    boot: (u64, Duration),
 }
 
 impl Clock {
     pub fn new(error_millis: i64) -> Self {
-        Self { error_millis, rate_percent: 100, since: Default::default() }
+        Self { error_millis, rate_percent: 100, since: Default::default(), boot: Default::default() }
     }
 
     pub fn steady(&self, now: Duration) -> Duration {
         self.since.1 + (now - self.since.0) * self.rate_percent / 100
+    }
+
+    pub fn uptime(&self, now: Duration) -> Uptime {
+        Uptime::new(self.boot.0, self.steady(now) - self.boot.1)
+    }
+
+    pub fn reboot(&mut self, now: Duration) {
+        self.boot = (self.boot.0 + 1, self.steady(now));
     }
 
     pub fn wall(&self, now: Duration) -> Duration {

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_admin::{Admin, Procedure};
 use tallow_gateway::{Answer, Caller, Gateway, Request, Response, Ticket};
-use tallow_protocol::{Context, Event, Halt, Job, Machine, Member, Message, Metrics, Peer, Pool};
+use tallow_protocol::{Context, Event, Halt, Job, Machine, Member, Message, Metrics, Peer, Pool, Uptime};
 use tallow_sequencer::Sequencer;
 use tallow_signer::Signer;
 use tallow_store::Store;
@@ -38,7 +38,7 @@ pub(crate) struct Turn {
 }
 
 pub(crate) trait Process {
-    fn turn(&mut self, now: Duration, wall_clock: Duration, inputs: Vec<Input>) -> Turn;
+    fn turn(&mut self, now: Duration, wall_clock: Duration, uptime: Uptime, inputs: Vec<Input>) -> Turn;
     /// Does a job's work, and keeps the result until [`Input::Done`].
     fn run_job(&mut self, job: JobId);
     fn is_ready(&self) -> bool;
@@ -132,8 +132,8 @@ impl<M: Face + 'static> Runner<M> {
 }
 
 impl<M: Face + 'static> Process for Runner<M> {
-    fn turn(&mut self, now: Duration, wall_clock: Duration, inputs: Vec<Input>) -> Turn {
-        (self.cx.now, self.cx.wall_clock) = (now, wall_clock);
+    fn turn(&mut self, now: Duration, wall_clock: Duration, uptime: Uptime, inputs: Vec<Input>) -> Turn {
+        (self.cx.now, self.cx.wall_clock, self.cx.uptime) = (now, wall_clock, uptime);
         let mut responses = Vec::new();
         for input in inputs {
             if self.cx.halted.is_none() {

@@ -21,7 +21,12 @@ impl World {
     }
 
     pub(super) fn context<J>(&mut self, id: NodeId) -> Context<J> {
-        Context { wall_clock: self.nodes[&id].clock.wall(self.now), ..Context::new(self.random.u64(..)) }
+        let clock = &self.nodes[&id].clock;
+        Context {
+            wall_clock: clock.wall(self.now),
+            uptime: clock.uptime(self.now),
+            ..Context::new(self.random.u64(..))
+        }
     }
 
     pub(super) fn launch(&mut self, id: NodeId) -> Result<Box<dyn Process>, Box<dyn Error>> {
