@@ -2,8 +2,8 @@
 
 use crate::check::{self, Verdict};
 use crate::faults::{self, SCENARIOS, Scenario, Settings};
-use crate::parallel;
 use crate::recorder::{Load, Recorder, Target};
+use crate::{parallel, seed};
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValue, PossibleValuesParser};
 use std::fmt::Write as _;
@@ -42,12 +42,36 @@ struct Run {
     scenarios: Vec<String>,
     #[command(flatten)]
     settings: Settings,
+    #[command(flatten)]
+    seed: Seed,
     /// How many to play at once. Timings mean little unless each has about 8 cores
     #[arg(long, default_value = "1")]
     jobs: NonZeroUsize,
     /// Where to put the banks. One that does not pass is left there, with its logs and its record
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     dir: PathBuf,
+    /// Leave the banks that pass there too
+    #[arg(long)]
+    keep: bool,
+    /// The `tallow` program that runs the banks [default: this one]
+    #[arg(long, value_name = "FILE")]
+    program: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+struct Seed {
+    /// Decides the faults and what the wallets try, but not the timing of real processes [default: a random one]
+    #[arg(long)]
+    seed: Option<u64>,
+}
+
+impl Seed {
+    /// Draws the seed if none was given, and prints it.
+    fn announce(self) -> Result<u64> {
+        let seed = self.seed.unwrap_or_else(|| fastrand::u32(..).into());
+        writeln!(std::io::stdout(), "Seed: {seed}\n")?;
+        Ok(seed)
+    }
 }
 
 #[derive(Debug, clap::Args)]
@@ -74,13 +98,26 @@ struct Record {
     patience: Duration,
     #[command(flatten)]
     load: Load,
+    #[command(flatten)]
+    seed: Seed,
 }
 
-/// Carries out `tallow chaos`. Banks are run with the program that is calling.
+/// Carries out `tallow chaos`.
 pub fn run(args: Args) -> Result<ExitCode> {
     let verdict = match args.command {
         Command::Run(run) => play_all(&run)?,
-        Command::Record(Record { file, gateway, authority, treasury_key, retry_window, duration, patience, load }) => {
+        Command::Record(Record {
+            file,
+            gateway,
+            authority,
+            treasury_key,
+            retry_window,
+            duration,
+            patience,
+            load,
+            seed,
+        }) => {
+            seed::set(seed.announce()?, "record");
             let recorder =
                 Recorder::start(&Target { gateways: gateway, authority, treasury_key, retry_window }, load, &file)?;
             std::thread::sleep(duration);
@@ -102,21 +139,23 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 fn play_all(run: &Run) -> Result<Verdict> {
-    let program = std::env::current_exe()?;
+    let program = run.program.clone().map_or_else(std::env::current_exe, Ok)?;
+    let seed = run.seed.announce()?;
     let is_chosen =
         |scenario: &&Scenario| run.scenarios.is_empty() || run.scenarios.iter().any(|it| it == scenario.name);
     let queue = Mutex::new(SCENARIOS.iter().filter(is_chosen));
     let next = || queue.lock().expect("no player panics").next();
     let players = vec![(); run.jobs.get().min(SCENARIOS.len())];
     let verdicts = parallel::map_shares(&players, players.len(), |_| {
-        std::iter::from_fn(next).map(|scenario| play(scenario, &program, run)).collect()
+        std::iter::from_fn(next).map(|scenario| play(scenario, seed, &program, run)).collect()
     });
     verdicts.into_iter().try_fold(Verdict::Pass, |worst, verdict| Ok(worst.max(verdict?)))
 }
 
-fn play(scenario: &Scenario, program: &Path, run: &Run) -> Result<Verdict> {
+fn play(scenario: &Scenario, seed: u64, program: &Path, run: &Run) -> Result<Verdict> {
     let folder = tempfile::Builder::new().prefix(&format!("chaos-{}-", scenario.name)).tempdir_in(&run.dir);
     let (folder, began) = (folder.with_context(|| format!("cannot use {}", run.dir.display()))?, Instant::now());
+    seed::set(seed, scenario.name);
     let (verdict, mut text) = match faults::play(scenario, program, folder.path(), run.settings) {
         Ok(outcome) => {
             let troubles: String = outcome.troubles.iter().map(|trouble| format!("  TROUBLE: {trouble}\n")).collect();
@@ -124,8 +163,8 @@ fn play(scenario: &Scenario, program: &Path, run: &Run) -> Result<Verdict> {
         }
         Err(error) => (Verdict::Unknown, format!("  It could not be played: {error:#}\n")),
     };
-    if verdict != Verdict::Pass {
-        writeln!(text, "  The evidence is in {}", folder.keep().display())?;
+    if verdict != Verdict::Pass || run.keep {
+        writeln!(text, "  Its seed was {seed}. The evidence is in {}", folder.keep().display())?;
     }
     let (name, about, seconds) = (scenario.name, scenario.about, began.elapsed().as_secs());
     std::io::stdout().write_all(format!("{name}: {verdict} in {seconds} s. {about}.\n{text}\n").as_bytes())?;

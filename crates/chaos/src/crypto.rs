@@ -94,9 +94,9 @@ pub fn hash_to_curve(secret: &str) -> PublicKey {
     (0..).find_map(attempt).expect("half of all hashes are points")
 }
 
+/// A key that the seed decides. It guards only a test's money.
 pub fn random_key() -> Keypair {
-    let mut bytes = [0; 32];
-    getrandom::fill(&mut bytes).expect("the system supplies randomness");
+    let bytes = std::array::from_fn(|_| fastrand::u8(..));
     Keypair::from_secret_bytes(bytes).expect("random bytes are almost surely a key")
 }
 

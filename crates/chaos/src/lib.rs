@@ -16,5 +16,6 @@ mod faults;
 mod parallel;
 mod record;
 mod recorder;
+mod seed;
 
 pub use cli::{Args, run};

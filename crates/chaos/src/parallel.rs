@@ -1,5 +1,6 @@
 //! Spreads a list of jobs over threads.
 
+use crate::seed;
 use std::num::NonZeroUsize;
 
 /// How many threads suit a job that only computes.
@@ -11,7 +12,7 @@ pub fn cores() -> usize {
 pub fn map_shares<T: Sync, R: Send>(items: &[T], threads: usize, job: impl Fn(&[T]) -> Vec<R> + Sync) -> Vec<R> {
     std::thread::scope(|scope| {
         let shares = items.chunks(items.len().div_ceil(threads).max(1));
-        let running: Vec<_> = shares.map(|share| scope.spawn(|| job(share))).collect();
+        let running: Vec<_> = shares.map(|share| scope.spawn(seed::inherit(|| job(share)))).collect();
         running.into_iter().flat_map(|thread| thread.join().expect("a job does not panic")).collect()
     })
 }

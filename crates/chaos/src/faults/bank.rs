@@ -6,10 +6,12 @@ use crate::recorder::Http;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use serde::Deserialize;
-use std::fs;
+use std::fmt::Display;
+use std::fs::{self, File};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use toml::{Table, Value};
 
 /// How long the bank gets for anything that it should do by itself.
@@ -29,6 +31,7 @@ pub struct Bank {
     pub network: Network,
     program: PathBuf,
     http: Http,
+    log: File,
     _dev: Process,
 }
 
@@ -70,10 +73,17 @@ impl Bank {
                 node.command.push(format!("--route={name}={}", network.route(&node.name, name, *address)?));
             }
         }
+        let log = File::create(folder.join("faults.log"))?;
         let (folder, program, http) = (folder.into(), program.into(), Http::new(None)?);
-        let mut bank = Self { folder, gateways, nodes, network, program, http, _dev: dev };
+        let mut bank = Self { folder, gateways, nodes, network, program, http, log, _dev: dev };
         bank.heal()?;
         Ok(bank)
+    }
+
+    /// Adds a line to `faults.log`, which tells whoever looks into a failure what was done and when.
+    pub fn note(&self, what: impl Display) {
+        // A run is judged without this file, so it goes on if the file cannot be written.
+        _ = writeln!(&self.log, "{} {what}", humantime::format_rfc3339_millis(SystemTime::now()));
     }
 
     pub fn names(&self, test: impl Fn(&Node) -> bool) -> Vec<String> {
@@ -95,20 +105,33 @@ impl Bank {
 
     /// Stops them all before any is killed, so that none can react to another's end.
     pub fn kill(&mut self, names: &[String]) -> Result<()> {
-        self.signal(names, Signal::STOP)?;
+        self.note(format_args!("kill {names:?}"));
+        self.send(names, Signal::STOP)?;
         names.iter().for_each(|name| self.node(name).kill());
         Ok(())
     }
 
     pub fn signal(&mut self, names: &[String], signal: Signal) -> Result<()> {
+        self.note(format_args!("send {signal:?} to {names:?}"));
+        self.send(names, signal)
+    }
+
+    fn send(&mut self, names: &[String], signal: Signal) -> Result<()> {
         names.iter().try_for_each(|name| self.node(name).signal(signal))
+    }
+
+    /// Holds back all that the first nodes send to the second.
+    pub fn cut(&self, senders: &[String], receivers: &[String]) {
+        self.note(format_args!("cut {senders:?} from {receivers:?}"));
+        self.network.cut(senders, receivers);
     }
 
     /// Ends every fault.
     pub fn lift_faults(&mut self) -> Result<()> {
+        self.note("end every fault");
         self.network.heal();
         let all = self.names(|_| true);
-        self.signal(&all, Signal::CONT)?;
+        self.send(&all, Signal::CONT)?;
         all.iter().try_for_each(|name| self.start(name))
     }
 

@@ -1,5 +1,6 @@
 //! Harm to a node's files. None of it knows their formats.
 
+use crate::seed;
 use anyhow::Result;
 use std::fs::{self, File};
 use std::io::ErrorKind;
@@ -12,6 +13,7 @@ fn files(folder: &Path) -> Result<Vec<PathBuf>> {
         let path = entry?.path();
         found.extend(if path.is_dir() { files(&path)? } else { vec![path] });
     }
+    found.sort();
     Ok(found)
 }
 
@@ -36,6 +38,10 @@ pub fn copy(from: &Path, to: &Path) -> Result<()> {
 
 /// Flips `count` bits in each file, or in one file drawn by its contents' size. Returns how many it flipped.
 pub fn flip_bits(folder: &Path, count: usize, in_every_file: bool) -> Result<usize> {
+    seed::isolate(|| flip_drawn_bits(folder, count, in_every_file))
+}
+
+fn flip_drawn_bits(folder: &Path, count: usize, in_every_file: bool) -> Result<usize> {
     let mut used = Vec::new();
     for path in files(folder)? {
         // A running node may delete a file at any time.

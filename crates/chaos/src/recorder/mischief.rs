@@ -3,6 +3,7 @@
 use super::deal::{Backing, Coin, Deal, random_text, worth};
 use super::wallet::Wallet;
 use crate::crypto::{Hex, Point, hash_to_curve, random_key};
+use crate::seed;
 use std::sync::Arc;
 use std::thread;
 
@@ -11,7 +12,7 @@ impl Wallet {
     pub fn race<const N: usize>(&mut self, deals: [Arc<Deal>; N]) {
         let results = thread::scope(|scope| {
             let racers = deals.map(|deal| (deal, self.client.clone()));
-            let racers = racers.map(|(deal, mut client)| scope.spawn(move || client.send(&deal)));
+            let racers = racers.map(|(deal, mut client)| scope.spawn(seed::inherit(move || client.send(&deal))));
             racers.map(|racer| racer.join().expect("no wallet panics"))
         });
         self.client.calls += N as u32;
@@ -43,7 +44,7 @@ impl Wallet {
         let inputs = self.take(4);
         let (deal, mut asker) = (self.draft(inputs, 6), self.client.clone());
         thread::scope(|scope| {
-            scope.spawn(|| (0..3).for_each(|_| Self::ask_about(&mut asker, &deal)));
+            scope.spawn(seed::inherit(|| (0..3).for_each(|_| Self::ask_about(&mut asker, &deal))));
             self.complete(&deal);
         });
         self.client.calls += 3;

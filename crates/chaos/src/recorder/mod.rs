@@ -14,6 +14,7 @@ mod wallet;
 
 use crate::crypto::{Blinding, Hex, Point, random_key};
 use crate::record::{Event, Header, Phase, Service, VERSION, Writer};
+use crate::seed;
 use anyhow::{Context, Result, ensure};
 use client::Client;
 use deal::Deal;
@@ -94,8 +95,9 @@ impl Recorder {
         let mut recorder = Self { shared: Arc::new(Shared::open(target, path)?), threads: Vec::new() };
         let shared = recorder.shared.clone();
         let client = || Client::new(shared.clone());
-        shared.keysets.refresh(&mut client(), &shared.blinding).context("the bank does not list its keysets")?;
-        let is_new = shared.feed.follow(&mut client()) == Some(0);
+        seed::isolate(|| shared.keysets.refresh(&mut client(), &shared.blinding))
+            .context("the bank does not list its keysets")?;
+        let is_new = seed::isolate(|| shared.feed.follow(&mut client())) == Some(0);
         ensure!(is_new, "the payout feed is not empty, or not open to this treasury key; record a new bank");
 
         let pause = Duration::from_secs(load.wallets.into()) / load.rate;
@@ -139,13 +141,13 @@ impl Recorder {
     /// Runs `act` until the end, with about `pause` for each of the calls that it says it made.
     fn repeat(&mut self, pause: Duration, mut act: impl FnMut() -> u32 + Send + 'static) {
         let shared = self.shared.clone();
-        self.threads.push(thread::spawn(move || {
+        self.threads.push(thread::spawn(seed::inherit(move || {
             while !shared.stopping.load(Ordering::Relaxed) {
                 let began = Instant::now();
-                let due = pause.mul_f64(2.0 * fastrand::f64()) * act().max(1);
+                let due = pause.mul_f64(2.0 * fastrand::f64()) * seed::isolate(&mut act).max(1);
                 thread::sleep(due.saturating_sub(began.elapsed()));
             }
-        }));
+        })));
     }
 
     /// Notes that a new part of the run begins now.
@@ -162,14 +164,16 @@ impl Recorder {
         let deal = payer.draft(vec![payer.note(1)], 1);
         let y = deal.inputs[0].item.point;
         thread::scope(|scope| {
-            let payment = scope.spawn(|| payer.client.send(&deal));
+            let payment = scope.spawn(seed::inherit(|| payer.client.send(&deal)));
             let mut is_spent = || {
                 let page = watcher.status(&[y], None, false).parse::<serde_json::Value>();
                 page.is_some_and(|page| page["states"][0]["state"] == "SPENT")
             };
-            while !payment.is_finished() && !is_spent() {
-                thread::sleep(Duration::from_millis(2));
-            }
+            seed::isolate(|| {
+                while !payment.is_finished() && !is_spent() {
+                    thread::sleep(Duration::from_millis(2));
+                }
+            });
             let was_open = !payment.is_finished();
             meanwhile()?;
             Ok(payment.join().expect("no wallet panics").is_some_and(|coins| coins.len() == 1) && was_open)
