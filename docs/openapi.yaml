@@ -211,11 +211,14 @@ paths:
           application/json:
             schema:
               type: object
-              required: [amount, unit, request]
+              required: [unit, request]
               properties:
-                amount: { type: integer, minimum: 1 }
+                amount: { type: integer, minimum: 1, description: Needed unless the request names it. }
                 unit: { type: string }
-                request: { type: string, minLength: 1, maxLength: 140, description: The destination. }
+                request:
+                  type: string
+                  minLength: 1
+                  description: The destination, of at most 140 bytes, by itself or as `payout1-AMOUNT-DESTINATION`.
       responses:
         "200": { $ref: "#/components/responses/MeltQuote" }
         "400": { $ref: "#/components/responses/Refused" }
@@ -422,7 +425,18 @@ components:
       description: This is no answer. Keep the outputs and send the same request again.
       headers:
         Retry-After: { description: Seconds to wait., schema: { type: integer, minimum: 1, maximum: 5 } }
-      content: { application/json: { schema: { $ref: "#/components/schemas/Problem" } } }
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [detail, reason]
+            additionalProperties: false
+            properties:
+              detail: { type: string }
+              reason:
+                description: Take a word that you do not know for `unavailable`.
+                enum: [overloaded, unavailable, locktime, unpaid, frozen, books, archived]
+              opens_at: { type: integer, description: "With `locktime`, the Unix time at which every lock is open." }
 
   schemas:
     Point: { type: string, pattern: "^0[23][0-9a-fA-F]{64}$", description: A compressed point of secp256k1. }
@@ -499,6 +513,7 @@ components:
         "Y": { $ref: "#/components/schemas/Point", description: As the request spelled it. }
         state: { enum: [UNSPENT, SPENT] }
         witness: { type: [string, "null"], description: "What opened the coin's lock, if it had one." }
+        keyset: { $ref: "#/components/schemas/KeysetId", description: "The one that it was spent under, if that is known." }
         spent_by: { $ref: "#/components/schemas/Hex32", description: Names the spend. Absent once the keyset is archived. }
         receipt: { $ref: "#/components/schemas/Receipt" }
     Receipt:

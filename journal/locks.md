@@ -29,7 +29,8 @@ do we.
 
 | Case | Outcome | Why |
 |---|---|---|
-| The secret starts with `[` but does not parse, or its kind is unknown | refused | NUT-10 allows treating it as a bearer coin, which would let a payer show a damaged lock and then spend the coin. The price: a plain secret may not start with `[`. Stock wallets use hex. |
+| The secret starts with `[` and mentions P2PK or HTLC, but does not parse | refused | NUT-10 allows treating it as a bearer coin, which would let a payer show a damaged lock and then spend the coin. Case and `\u` escapes do not hide the name, since some wallet's parser may see through them. |
+| The secret starts with `[` and mentions neither | plain | Version 0.1.0 refused these too, which burned any coin whose secret happened to start so, and failed other mints' test suites. No wallet shows such a coin as locked to a key. |
 | A repeated field, or an array in place of an object | refused | Parsers disagree on which field wins. serde's derived code takes an array of fields unless stopped. |
 | An unknown field or tag | ignored | Room for extensions. |
 | A locktime that is not one string of digits, or is above 2^53 - 1 | permanent | NUT-11 says so of an invalid time. The bound is that of cashu-ts. |
@@ -73,3 +74,19 @@ The last figure is still long for a signer that has small payments waiting. BIP-
 The 20 example proofs and requests in NUT-11's test vectors each got the verdict that their text describes; that was a
 one-off run, as they are not ours to commit. The committed tests include a model that predicts verdict and evidence from
 who was asked to sign, and random damage to a secret that must never unlock it.
+
+## A wrong key on a lock without refund keys
+
+Nutshell's locks have a locktime and no refund keys, so after the locktime anyone may spend the coin. A thief's witness, or
+that of a payee with the wrong key, is then "early" rather than wrong, and 0.1.0 answered 503. That kept the fourth promise to the
+letter, but wallets retried it, and nobody was told that the key was wrong.
+
+| Option | Verdict |
+|---|---|
+| Always 503 | True, and useless to a user for a day |
+| Always 10001 | A copy of the request that is still inside the bank could commit just after the locktime, when the wallet has dropped its outputs |
+| **10001 while the locktime is over ten minutes away** | Chosen. A request is held for a minute at most, and log time runs at most ten times as fast as real time. |
+
+Log time alone is not enough, because it lags after an outage and then catches up, so the signer's clock must agree. A wrong
+clock can only turn a refusal back into a 503. A wrong preimage, and text that is no signature at all, count as a wrong
+witness. An empty witness does not: it is how a payer asks for the refund.

@@ -1,6 +1,7 @@
-//! Final refusals. An outcome that is in doubt has no code and is not one of these.
+//! The two ways in which a request fails: a final [`Refusal`], which has a code, and [`Unanswered`], which has none.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
 
 /// The error codes of the specification that the bank uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -22,6 +23,10 @@ pub enum Code {
     DuplicateInputs = 11007,
     /// An output appears twice.
     DuplicateOutputs = 11008,
+    /// A melt quote names no amount.
+    AmountMissing = 11011,
+    /// A melt quote names two different amounts.
+    AmountMismatch = 11012,
     /// The bank does not deal in this unit.
     UnitUnsupported = 11013,
     /// There are too many inputs.
@@ -40,6 +45,8 @@ pub enum Code {
     QuotePaid = 20006,
     /// The signature on a mint, or on a call of the core system, is missing or wrong.
     SignatureInvalid = 20008,
+    /// The key to which a mint quote is to be locked is not a public key.
+    PubkeyInvalid = 20009,
 }
 
 impl Code {
@@ -64,4 +71,39 @@ impl Refusal {
     pub fn new(code: Code, detail: impl Into<String>) -> Self {
         Self { code, detail: detail.into() }
     }
+}
+
+/// The body of a 503. It says nothing about whether the request has been, or will be, carried out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unanswered {
+    /// For people.
+    pub detail: String,
+    /// For programs.
+    pub reason: Reason,
+    /// With [`Reason::Locktime`], the first second of log time at which every lock of the request is open.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub opens_at: Option<u64>,
+}
+
+/// Why a request has no answer, and so when it is worth sending again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    /// The request was shed. Send it again soon.
+    Overloaded,
+    /// Part of the bank is down or out of reach. Send it again soon.
+    Unavailable,
+    /// A lock is still shut. Send it again at [`Unanswered::opens_at`].
+    Locktime,
+    /// The mint quote is not paid. Send it again once the deposit has been reported.
+    Unpaid,
+    /// An operator has frozen a keyset, and must unfreeze it.
+    Frozen,
+    /// The bank's totals do not allow the spend until an operator acts.
+    Books,
+    /// The records that would tell are archived, so the request will never have an answer.
+    Archived,
+    /// A reason that a later release has added. Treat it like [`Reason::Unavailable`].
+    #[serde(other)]
+    Other,
 }

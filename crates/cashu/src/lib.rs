@@ -17,7 +17,7 @@ pub mod treasury;
 
 pub use coin::{Backing, BlindSignature, BlindedMessage, Dleq, Proof};
 pub use coin::{RestoreRequest, RestoreResponse, SwapRequest, SwapResponse};
-pub use error::{Code, Refusal};
+pub use error::{Code, Reason, Refusal, Unanswered};
 pub use hex::{Digest, Hex, Point, Signature};
 pub use keyset::{DENOMINATIONS, Denomination, KeysetId, keyset_id};
 pub use spend::{SpendId, fee, note_digest, side_digest};

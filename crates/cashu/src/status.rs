@@ -22,6 +22,9 @@ pub struct StatusRequest {
 /// What the bank says of a spent coin. Once the coin's epoch is archived, every field is empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Spent {
+    /// The keyset under which the coin was spent. One secret under two keysets is two coins.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub keyset: Option<KeysetId>,
     /// See [`SpendId::spent_by`](crate::SpendId::spent_by).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub spent_by: Option<Digest>,

@@ -64,7 +64,9 @@ fn verdict(secret: &str, signers: &[usize]) -> Verdict {
 
 #[test]
 fn a_plain_secret_needs_nothing_and_keeps_no_witness() {
-    for secret in ["", "407915bc212be61a", "P2PK", "{\"kind\":[\"P2PK\"]}"] {
+    let (other_kind, brackets) = (secret("OTHER", public(0), json!([])), "[".repeat(1000));
+    let arrays = ["[]", "[1, 2]", " [P2", r"[\u00", r"[\ué\ud800é", &other_kind, &brackets];
+    for secret in ["", "407915bc212be61a", "P2PK", "{\"kind\":[\"P2PK\"]}"].into_iter().chain(arrays) {
         let inputs = [Proof { witness: Some("junk".into()), ..coin(secret) }];
         assert_eq!(swap(&inputs, 0), Unlocked);
         assert_eq!(lock::witness_to_record(&inputs, 0), None);
@@ -182,13 +184,46 @@ fn a_malformed_condition_is_refused_whatever_the_witness() {
         secret("P2PK", &key.to_string()[2..], json!([])),
         secret("HTLC", key, json!([["locktime", "1"]])),
         secret("HTLC", hash(), json!([["n_sigs", "1"]])),
-        "[".repeat(1000),
+        secret("hTlC", hash(), json!([])),
+        secret("P2PK2", key, json!([])),
+        secret("OTHER", key, json!([["kind", "P2PK"]])),
+        good.replace("P2PK", r"\u0070\u0032p\u004B"),
+        format!(" \n{}", &good[..good.len() - 1]).replace("P2PK", r"P2\u0050K"),
+        "[".repeat(1000) + "HTLC",
     ];
     for secret in bad_tags.map(p2pk).into_iter().chain(bad_shapes) {
         let verdict = swap(&[signed(&secret, &[0, 1], Some(PREIMAGE))], u64::MAX);
         assert!(matches!(verdict, Refused(Error::Malformed(_))), "{secret}: {verdict:?}");
         assert!(Condition::parse(&secret).is_err(), "{secret}");
     }
+}
+
+#[test]
+fn a_kind_with_escaped_letters_is_the_same_lock() {
+    let secret = p2pk(json!([])).replace("P2PK", r"\u00502P\u004b");
+    assert_eq!([verdict(&secret, &[0]), verdict(&secret, &[1])], [Unlocked, Refused(Error::NotMet)]);
+}
+
+#[test]
+fn a_wrong_witness_is_refused_only_long_before_the_locktime_by_both_clocks() {
+    let judge = |coin: &Proof, log_time, clock| {
+        let spend = Spend { inputs: std::slice::from_ref(coin), outputs: &[], quote: None };
+        lock::attempts(&spend).unwrap()[0].judge(log_time, clock)
+    };
+    let (early, refused) = (NotYet { from: 1001 }, Refused(Error::NotMet));
+    let open_to_all = p2pk(json!([["locktime", "1000"]]));
+    let showing = |witness: &str| Proof { witness: Some(witness.into()), ..coin(&open_to_all) };
+    let wrong_preimage = signed(&secret("HTLC", hash(), json!([["locktime", "1000"]])), &[], Some(hash()));
+    for wrong in [signed(&open_to_all, &[1], None), showing(r#"{"signatures":["junk"]}"#), wrong_preimage] {
+        let verdicts =
+            [(399, 399), (400, 0), (0, 400), (0, u64::MAX), (1001, 0)].map(|(log, own)| judge(&wrong, log, own));
+        assert_eq!(verdicts, [refused, early, early, early, Unlocked]);
+    }
+    let refund = signed(&p2pk(json!([["locktime", "1000"], ["refund", public(1)]])), &[1], None);
+    for waiting in [coin(&open_to_all), showing(""), showing(r#"{"signatures":[],"preimage":""}"#), refund] {
+        assert_eq!(judge(&waiting, 0, 0), early);
+    }
+    assert_eq!(judge(&signed(&open_to_all, &[0], None), 0, 0), Unlocked);
 }
 
 #[test]
@@ -370,7 +405,7 @@ proptest! {
     }
 
     #[test]
-    fn damage_never_turns_a_locked_coin_into_a_bearer_coin(
+    fn damage_makes_a_bearer_coin_only_if_the_secret_no_longer_names_a_lock(
         payee in signers(1),
         edits in prop::collection::vec((any::<prop::sample::Index>(), r#"[\[\]{}",:\\ 0a-fé]{0,2}"#), 1..4),
         witness in prop::option::of(r#"[\[\]{}",: a-z0-9]{0,40}"#),
@@ -380,7 +415,13 @@ proptest! {
         for (at, text) in edits {
             *at.get_mut(&mut pieces[1..]) = text;
         }
-        let verdict = swap(&[Proof { witness, ..coin(pieces.concat()) }], u64::MAX);
-        prop_assert!(matches!(verdict, Refused(_)), "{verdict:?}");
+        let damaged = pieces.concat();
+        let verdict = swap(&[Proof { witness, ..coin(&damaged) }], u64::MAX);
+        if damaged.contains("P2PK") {
+            prop_assert!(matches!(verdict, Refused(_)), "{verdict:?}");
+        } else {
+            // A payee's wallet must not take for locked what the bank takes for plain.
+            prop_assert_eq!((verdict, Condition::parse(&damaged)), (Unlocked, Ok(None)));
+        }
     }
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde_json::json;
 use std::time::Duration;
-use tallow_cashu::{Code, Refusal, limits};
+use tallow_cashu::{Code, Refusal, Unanswered, limits};
 use tallow_protocol::message::operation::{Doubt, RequestId};
 
 /// How long a request is held before it gets a 503. The least patient stock wallet waits for a minute.
@@ -66,14 +66,22 @@ impl Response {
         Self { status, body: body.into(), allow: None }
     }
 
-    /// An error that is not the bank's verdict on a spend, and so has no Cashu code.
+    /// An error of HTTP, which is not the bank's verdict on a spend and so has no Cashu code. It is never a 503.
     pub fn error(status: u16, detail: &str) -> Self {
         Self::new(status, json!({ "detail": detail }).to_string())
     }
 
     /// Sheds a request, without allocating.
     pub fn busy() -> Self {
-        Self::new(503, r#"{"detail":"the bank is overloaded; send the same request again later"}"#)
+        Self::new(
+            503,
+            r#"{"detail":"the bank is overloaded; send the same request again later","reason":"overloaded"}"#,
+        )
+    }
+
+    /// Says that there is no answer, for a cause that is likely to pass soon.
+    pub fn unavailable(detail: &str) -> Self {
+        Unanswered { detail: detail.to_owned(), ..Doubt::Unavailable.into() }.into()
     }
 
     /// Refuses a body past the limit. A server uses this to do so without reading it.
@@ -90,6 +98,12 @@ impl From<Refusal> for Response {
 
 impl From<Doubt> for Response {
     fn from(doubt: Doubt) -> Self {
-        if doubt == Doubt::Busy { Self::busy() } else { Self::error(503, &doubt.to_string()) }
+        if doubt == Doubt::Busy { Self::busy() } else { Unanswered::from(doubt).into() }
+    }
+}
+
+impl From<Unanswered> for Response {
+    fn from(unanswered: Unanswered) -> Self {
+        Self::new(503, json!(unanswered).to_string())
     }
 }

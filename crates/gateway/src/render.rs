@@ -2,7 +2,7 @@
 
 use crate::Response;
 use serde::Serialize;
-use tallow_cashu::{Digest, Point, Receipt, Spent};
+use tallow_cashu::{Digest, KeysetId, Point, Receipt, Spent};
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
 
 /// Room for one signature with its proof, or for one state.
@@ -34,6 +34,8 @@ pub(crate) struct State<'a, Y> {
     state: &'static str,
     witness: Option<&'a str>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    keyset: Option<&'a KeysetId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     spent_by: Option<&'a Digest>,
     #[serde(skip_serializing_if = "Option::is_none")]
     receipt: Option<&'a Receipt>,
@@ -45,6 +47,7 @@ impl<'a, Y> State<'a, Y> {
             y,
             state: if spent.is_some() { "SPENT" } else { "UNSPENT" },
             witness: spent.and_then(|spent| spent.witness.as_deref()),
+            keyset: spent.and_then(|spent| spent.keyset.as_ref()),
             spent_by: spent.and_then(|spent| spent.spent_by.as_ref()),
             receipt: spent.and_then(|spent| spent.receipt.as_deref()),
         }

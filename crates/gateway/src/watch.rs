@@ -7,7 +7,6 @@
 use crate::bucket::Bucket;
 use crate::parse;
 use crate::render::State;
-use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -30,6 +29,7 @@ const INTERVAL_MAX: Duration = Duration::from_secs(2);
 
 /// JSON-RPC's error codes.
 const UNREADABLE: i32 = -32700;
+const NOT_A_REQUEST: i32 = -32600;
 const NO_SUCH_METHOD: i32 = -32601;
 const BAD_PARAMETERS: i32 = -32602;
 const NO_ROOM: i32 = -32000;
@@ -50,20 +50,8 @@ struct Coin {
     is_announced: bool,
 }
 
-#[derive(Deserialize)]
-struct Command {
-    id: Value,
-    method: String,
-    params: Parameters,
-}
-
-#[derive(Deserialize)]
-struct Parameters {
-    #[serde(rename = "subId")]
-    subscription: String,
-    kind: Option<String>,
-    filters: Option<Vec<String>>,
-}
+/// A JSON-RPC error: its code and its message.
+type Mistake = (i32, String);
 
 /// Every subscription, and the queries that serve them.
 pub(crate) struct Watch {
@@ -99,15 +87,8 @@ impl Watch {
 
     /// Acts on a client's message, and answers it.
     pub(crate) fn handle_message(&mut self, socket: SocketId, message: &[u8], now: Duration) {
-        let (id, result) = match parse::json::<Command>(message) {
-            Ok(Command { id, method, params }) => {
-                let done = match method.as_str() {
-                    "subscribe" => self.subscribe(socket, &params, now),
-                    "unsubscribe" => self.unsubscribe(socket, &params.subscription),
-                    _ => Err((NO_SUCH_METHOD, "the methods are subscribe and unsubscribe".into())),
-                };
-                (id, done.map(|()| params.subscription))
-            }
+        let (id, result) = match parse::json::<Value>(message) {
+            Ok(request) => (request["id"].clone(), self.obey(socket, &request, now)),
             Err(refusal) => (Value::Null, Err((UNREADABLE, refusal.detail))),
         };
         let answer = match result {
@@ -166,12 +147,26 @@ impl Watch {
         }
     }
 
-    fn subscribe(&mut self, socket: SocketId, params: &Parameters, now: Duration) -> Result<(), (i32, String)> {
-        let (name, filters) = (&params.subscription, params.filters.as_deref().unwrap_or_default());
-        let subscriptions = self.sockets.entry(socket).or_default();
-        if params.kind.as_deref() != Some("proof_state") {
+    /// Carries out a request, and returns the name of its subscription.
+    fn obey(&mut self, socket: SocketId, request: &Value, now: Duration) -> Result<String, Mistake> {
+        let params = &request["params"];
+        let name = params["subId"].as_str().ok_or_else(|| (BAD_PARAMETERS, "params needs the string subId".to_owned()));
+        match request["method"].as_str().filter(|_| request.get("id").is_some()) {
+            Some("subscribe") => self.subscribe(socket, name.clone()?, params, now),
+            Some("unsubscribe") => self.unsubscribe(socket, name.clone()?),
+            Some(_) => Err((NO_SUCH_METHOD, "the methods are subscribe and unsubscribe".into())),
+            None => Err((NOT_A_REQUEST, "a request is an object with id and method".into())),
+        }?;
+        name.map(str::to_owned)
+    }
+
+    fn subscribe(&mut self, socket: SocketId, name: &str, params: &Value, now: Duration) -> Result<(), Mistake> {
+        if params["kind"] != "proof_state" {
             return Err((BAD_PARAMETERS, "the only kind is proof_state".into()));
         }
+        let filters = params["filters"].as_array().and_then(|items| items.iter().map(Value::as_str).collect());
+        let filters: Vec<&str> = filters.ok_or((BAD_PARAMETERS, "filters must be an array of strings".into()))?;
+        let subscriptions = self.sockets.entry(socket).or_default();
         if name.len() > SUBSCRIPTION_ID_BYTES_MAX || subscriptions.contains_key(name) {
             return Err((BAD_PARAMETERS, format!("subId must be new and at most {SUBSCRIPTION_ID_BYTES_MAX} bytes")));
         }
@@ -189,10 +184,10 @@ impl Watch {
         if ys.iter().any(|y| tallow_curve::Point::parse(&y.0).is_none()) {
             return Err((BAD_PARAMETERS, "a filter is not a point on the curve".into()));
         }
-        let ids = subscriptions.entry(name.clone()).or_default();
+        let ids = subscriptions.entry(name.to_owned()).or_default();
         for (y, spelling) in ys.into_iter().zip(filters) {
             self.coins_added += 1;
-            let (subscription, spelling) = (name.clone(), spelling.clone());
+            let (subscription, spelling) = (name.to_owned(), spelling.to_owned());
             let coin = Coin { socket, subscription, y, spelling, since: now, due: now, is_announced: false };
             self.coins.insert(self.coins_added, coin);
             self.schedule.insert((now, self.coins_added));
@@ -201,7 +196,7 @@ impl Watch {
         Ok(())
     }
 
-    fn unsubscribe(&mut self, socket: SocketId, name: &str) -> Result<(), (i32, String)> {
+    fn unsubscribe(&mut self, socket: SocketId, name: &str) -> Result<(), Mistake> {
         let coins = self.sockets.get_mut(&socket).and_then(|subscriptions| subscriptions.remove(name));
         coins.map(|coins| self.forget(&coins)).ok_or((BAD_PARAMETERS, "there is no such subId".into()))
     }

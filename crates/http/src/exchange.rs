@@ -73,7 +73,7 @@ async fn read_body(worker: &Worker, body: &mut Incoming) -> Result<Bytes, Respon
         let (mut whole, mut charge) = (Vec::new(), allowance.charge(REQUEST_BYTES_EXTRA));
         while allowance.fullness() < 1.0 {
             let Some(frame) = body.frame().await else { return Ok(whole.into()) };
-            let frame = frame.map_err(|_| Response::error(503, "the body did not arrive whole"))?;
+            let frame = frame.map_err(|_| Response::unavailable("the body did not arrive whole"))?;
             let Ok(data) = frame.into_data() else { continue };
             if whole.len() + data.len() > BODY_BYTES_MAX {
                 return Err(Response::too_large());

@@ -172,7 +172,7 @@ impl Signer {
         self.next_task += 1;
         self.items += items;
         tasks.insert(request, id);
-        let (task, need) = Task::start(operation, [self.boot, id], &known(&self.follower, &self.tools));
+        let (task, need) = Task::start(operation, [self.boot, id], &known(&self.follower, &self.tools, cx));
         self.tasks.insert(id, Running { task, gateway, request, items, started_at: cx.now });
         self.meet(id, need, cx);
     }
@@ -188,7 +188,7 @@ impl Signer {
         while !self.ready.is_empty() {
             for (id, progress) in std::mem::take(&mut self.ready) {
                 if let Some(running) = self.tasks.get_mut(&id) {
-                    let need = running.task.advance(progress, &known(&self.follower, &self.tools));
+                    let need = running.task.advance(progress, &known(&self.follower, &self.tools, cx));
                     self.meet(id, need, cx);
                 }
             }
@@ -260,8 +260,9 @@ impl Signer {
     }
 }
 
-fn known<'a>(follower: &'a Follower, tools: &'a Tools) -> Known<'a> {
-    Known { view: &follower.view, position: follower.position, keyring: &tools.keyring, secrets: &tools.secrets }
+fn known<'a>(follower: &'a Follower, tools: &'a Tools, cx: &Context) -> Known<'a> {
+    let (position, clock) = (follower.position, cx.wall_clock.as_secs());
+    Known { view: &follower.view, position, clock, keyring: &tools.keyring, secrets: &tools.secrets }
 }
 
 impl Machine for Signer {

@@ -41,8 +41,8 @@ pub(crate) enum Check {
     Coin { key: KeyName, y: Point, c: tallow_cashu::Point },
     /// One of these keys signed one of these digests.
     Signature { keys: Vec<tallow_cashu::Point>, digests: Vec<Digest>, signature: Option<Signature> },
-    /// A witness meets its condition at this time.
-    Lock(Box<lock::Attempt>, Timestamp),
+    /// A witness meets its condition now.
+    Lock { attempt: Box<lock::Attempt>, log_time: Timestamp, clock: Timestamp },
 }
 
 // Weights follow the time that an item takes in a batch, so that every job is about as long as another.
@@ -77,7 +77,7 @@ impl Item for Check {
         match self {
             Self::Coin { .. } => VERIFY_WEIGHT,
             Self::Signature { .. } => SCHNORR_WEIGHT,
-            Self::Lock(attempt, _) => SCHNORR_WEIGHT * attempt.work().max(1),
+            Self::Lock { attempt, .. } => SCHNORR_WEIGHT * attempt.work().max(1),
         }
     }
 }
@@ -94,7 +94,8 @@ impl Check {
 pub(crate) enum Checked {
     Holds,
     Forged,
-    NotYet,
+    /// The lock opens at this second.
+    NotYet(Timestamp),
     Locked(lock::Error),
 }
 
@@ -135,10 +136,10 @@ impl Tools {
             Check::Signature { keys, digests, signature } => signed(signature.is_some_and(|signature| {
                 keys.iter().any(|key| digests.iter().any(|digest| schnorr::verify(&key.0, &digest.0, &signature.0)))
             })),
-            Check::Lock(attempt, time) => match attempt.opens_at() {
-                Ok(from) if from <= *time => Checked::Holds,
-                Ok(_) => Checked::NotYet,
-                Err(error) => Checked::Locked(error),
+            Check::Lock { attempt, log_time, clock } => match attempt.judge(*log_time, *clock) {
+                lock::Verdict::Unlocked => Checked::Holds,
+                lock::Verdict::NotYet { from } => Checked::NotYet(from),
+                lock::Verdict::Refused(error) => Checked::Locked(error),
             },
         };
         items.iter().map(check).collect()

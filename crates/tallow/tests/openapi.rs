@@ -83,13 +83,14 @@ fn the_bank_does_what_its_description_says() {
     let restored = api.post("/v1/restore", json!({ "outputs": issue.request().outputs }));
     assert_eq!(restored["signatures"], json!(signed.signatures));
 
-    let quote = api.post("/v1/melt/quote/treasury", json!({ "amount": 8, "unit": "sat", "request": "an account" }));
+    let quote = api.post("/v1/melt/quote/treasury", json!({ "unit": "sat", "request": "payout1-8-an account" }));
     let inputs = Swap::exchange(&coins, id, 8, random).request().inputs;
     api.post("/v1/melt/treasury", json!({ "quote": quote["quote"], "inputs": inputs }));
     api.get("/v1/melt/quote/treasury/{quote}", quote["quote"].as_str().unwrap());
     let ys = [serial(&coins[0].secret), serial("unspent")];
     let states = api.post("/v1/checkstate", json!({ "Ys": ys, "keyset": id, "receipts": true }));
     assert!(states["states"][0]["receipt"].is_object());
+    assert_eq!(states["states"][0]["keyset"], json!(id));
 
     let expiry = unix_now() + 300;
     let signature = sign(PayoutQuery::digest(&pubkey, 0, expiry));

@@ -1,7 +1,8 @@
 //! Locked coins: pay to public key (NUT-11) and hash locks (NUT-14), written as NUT-10 secrets.
 //!
-//! The bank does what [`check`] does, lock by lock, and stores [`witness_to_record`]. A payer builds a [`Condition`], a spender calls
-//! [`sign`], and anyone can later ask [`Condition::evidence`] who a recorded witness shows to have spent the coin.
+//! The bank calls [`Attempt::judge`] on each lock, and stores [`witness_to_record`]. A payer builds a [`Condition`], and a
+//! spender calls [`sign`] and [`check`]. Anyone can later ask [`Condition::evidence`] who a recorded witness shows to have
+//! spent the coin.
 //!
 //! ```
 //! use tallow_cashu::lock::{Condition, Path, Witness, secret_digest};
@@ -25,7 +26,9 @@ mod witness;
 
 pub use condition::{Condition, Evidence, Path, Signers};
 pub use secret::{is_condition, secret_digest};
-pub use spend::{Attempt, SIGNATURE_CHECKS_MAX, Spend, Verdict, attempts, check, sign, witness_to_record};
+pub use spend::{
+    Attempt, LOCKTIME_MARGIN, SIGNATURE_CHECKS_MAX, Spend, Verdict, attempts, check, sign, witness_to_record,
+};
 pub use witness::Witness;
 
 use crate::limits::{SECRET_BYTES_MAX, WITNESS_BYTES_MAX};

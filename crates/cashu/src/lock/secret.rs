@@ -14,10 +14,31 @@ const LOCKTIME_MAX: u64 = (1 << 53) - 1;
 
 /// Whether the secret is a spending condition, or an attempt at one. Such a coin is never a bearer coin.
 ///
-/// Anything that starts like a JSON array counts. If a damaged condition were taken for a plain secret, its payer could
-/// show it to a payee as locked and then spend it.
+/// It counts if it starts like a JSON array and mentions P2PK or HTLC, in either case and with any letters escaped. If a
+/// damaged condition were taken for a plain secret, its payer could show it to a payee as locked and then spend it. Any
+/// other secret is plain, as NUT-10 has it for the kinds that a mint does not support.
 pub fn is_condition(secret: &str) -> bool {
-    secret.trim_start_matches(|c: char| c.is_whitespace() || c == '\u{feff}').starts_with('[')
+    secret.trim_start_matches(|c: char| c.is_whitespace() || c == '\u{feff}').starts_with('[') && {
+        let text = unescape(secret).to_lowercase();
+        text.contains("p2pk") || text.contains("htlc")
+    }
+}
+
+/// Replaces each `\uXXXX` by its character. A JSON parser is no use here, since the text may be damaged.
+fn unescape(text: &str) -> String {
+    let mut pieces = text.split("\\u");
+    let mut plain = pieces.next().unwrap_or_default().to_owned();
+    for piece in pieces {
+        let letter = |digits| char::from_u32(u32::from_str_radix(digits, 16).ok()?);
+        match piece.split_at_checked(4).and_then(|(digits, rest)| Some((letter(digits)?, rest))) {
+            Some((letter, rest)) => {
+                plain.push(letter);
+                plain.push_str(rest);
+            }
+            None => plain.extend(["\\u", piece]),
+        }
+    }
+    plain
 }
 
 /// What the keys of a coin sign, unless it is SIG_ALL.

@@ -4,6 +4,7 @@ use sha2::{Digest as _, Sha256};
 use tallow_curve::schnorr::SecretKey;
 
 use super::secret::Terms;
+use super::witness::Spelled;
 use super::{Condition, Error, Witness, is_condition, secret_digest};
 use crate::{Backing, BlindedMessage, Digest, Hex, Proof};
 
@@ -12,6 +13,12 @@ use crate::{Backing, BlindedMessage, Digest, Hex, Proof};
 /// A witness does not say which key made which signature, so each pair may have to be tried. This allows a full request
 /// of coins that have a payee's key, a refund key and two signatures.
 pub const SIGNATURE_CHECKS_MAX: usize = 4096;
+
+/// How far off a locktime must be, in seconds, for [`Attempt::judge`] to refuse a wrong witness.
+///
+/// The bank holds a request for at most a minute, in which log time can advance by ten. So no copy of a refused request
+/// is still inside the bank when its lock opens.
+pub const LOCKTIME_MARGIN: u64 = 600;
 
 /// A swap or a melt, in the order and with the amounts that the client sent.
 #[derive(Clone, Copy, Debug)]
@@ -26,7 +33,7 @@ pub struct Spend<'a> {
 
 /// Whether a spend's witnesses open all its locks.
 ///
-/// As time passes the only change is from `NotYet` to `Unlocked`, so the other two are final for these bytes.
+/// As time passes, the only change in what [`check`] says is from `NotYet` to `Unlocked`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     /// Every lock is open, or there is none.
@@ -36,7 +43,7 @@ pub enum Verdict {
         /// The first second of Unix time at which they are.
         from: u64,
     },
-    /// No time would allow these bytes.
+    /// No time would allow these bytes, or else [`Attempt::judge`] found them wrong long before the locktime.
     Refused(Error),
 }
 
@@ -52,6 +59,7 @@ pub struct Attempt {
     condition: Condition,
     digest: Digest,
     witness: Witness,
+    is_blank: bool,
 }
 
 impl Attempt {
@@ -63,6 +71,22 @@ impl Attempt {
     /// The first second at which the lock is open. Time does not enter, which is why verdicts are monotone in it.
     pub fn opens_at(&self) -> Result<u64, Error> {
         self.condition.opens_at(&self.digest, &self.witness)
+    }
+
+    /// The bank's verdict, at a log time and by a signer's own clock.
+    ///
+    /// A lock without refund keys opens to any witness after its locktime, even to one that was meant for the payee's path
+    /// and is wrong. Its sender is better told so than left to retry for a day. The clock counts too because log time
+    /// can lag, and then catch up.
+    pub fn judge(&self, log_time: u64, clock: u64) -> Verdict {
+        let is_wrong = self.condition.refund.needed == 0 && !self.is_blank;
+        let is_far = self.condition.locktime > Some(log_time.max(clock).saturating_add(LOCKTIME_MARGIN));
+        match self.opens_at() {
+            Ok(from) if from <= log_time => Verdict::Unlocked,
+            Ok(_) if is_wrong && is_far => Verdict::Refused(Error::NotMet),
+            Ok(from) => Verdict::NotYet { from },
+            Err(error) => Verdict::Refused(error),
+        }
     }
 }
 
@@ -79,8 +103,9 @@ pub fn check(spend: &Spend, now: u64) -> Verdict {
 /// The cheap half of [`check`], for a caller that shares out the signature checks. Every attempt must open.
 pub fn attempts(spend: &Spend) -> Result<Vec<Attempt>, Error> {
     let attempt = |lock: Lock| {
-        let witness = Witness::parse(spend.inputs[lock.input].witness.as_deref())?;
-        Ok(Attempt { digest: lock.digest(spend), condition: lock.condition, witness })
+        let spelled = Spelled::parse(spend.inputs[lock.input].witness.as_deref())?;
+        let (witness, is_blank) = (spelled.witness(), spelled.is_blank());
+        Ok(Attempt { digest: lock.digest(spend), condition: lock.condition, witness, is_blank })
     };
     let attempts = locks(spend.inputs)?.into_iter().map(attempt).collect::<Result<Vec<_>, _>>()?;
     if attempts.iter().map(Attempt::work).sum::<usize>() > SIGNATURE_CHECKS_MAX {

@@ -18,10 +18,35 @@ pub struct Witness {
     pub signatures: Vec<Signature>,
 }
 
-#[derive(Deserialize)]
-struct Spelled {
+/// A witness as it was sent.
+#[derive(Default, Deserialize)]
+pub(super) struct Spelled {
     preimage: Option<String>,
     signatures: Option<Vec<String>>,
+}
+
+impl Spelled {
+    pub(super) fn parse(text: Option<&str>) -> Result<Self, Error> {
+        match text {
+            None | Some("") => Ok(Self::default()),
+            Some(text) if text.len() > WITNESS_BYTES_MAX => Err(Error::UnreadableWitness),
+            Some(text) => {
+                serde_json::from_str(text).map(|Object(spelled)| spelled).map_err(|_| Error::UnreadableWitness)
+            }
+        }
+    }
+
+    pub(super) fn witness(&self) -> Witness {
+        Witness {
+            preimage: self.preimage.as_ref().and_then(|text| text.parse().ok()),
+            signatures: self.signatures.iter().flatten().filter_map(|text| text.parse().ok()).collect(),
+        }
+    }
+
+    /// Whether it offers nothing at all, not even text that fails to be a signature or a preimage.
+    pub(super) fn is_blank(&self) -> bool {
+        self.preimage.iter().chain(self.signatures.iter().flatten()).all(String::is_empty)
+    }
 }
 
 impl Witness {
@@ -34,17 +59,7 @@ impl Witness {
     ///
     /// A string that is not a signature or a preimage is left out. It proves nothing, and must not spoil the rest.
     pub fn parse(text: Option<&str>) -> Result<Self, Error> {
-        let text = match text {
-            None | Some("") => return Ok(Self::default()),
-            Some(text) if text.len() > WITNESS_BYTES_MAX => return Err(Error::UnreadableWitness),
-            Some(text) => text,
-        };
-        let Object(Spelled { preimage, signatures }) =
-            serde_json::from_str(text).map_err(|_| Error::UnreadableWitness)?;
-        Ok(Self {
-            preimage: preimage.and_then(|text| text.parse().ok()),
-            signatures: signatures.iter().flatten().filter_map(|text| text.parse().ok()).collect(),
-        })
+        Spelled::parse(text).map(|spelled| spelled.witness())
     }
 
     /// The text for a coin's `witness` field.

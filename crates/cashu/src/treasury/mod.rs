@@ -12,7 +12,7 @@ mod quote;
 pub use orders::{Acknowledgement, Deposit, Payout, PayoutPage, PayoutQuery, SignedPayouts};
 pub use quote::{DESTINATION_BYTES_MAX, DepositRequest, MeltQuote, MintQuote, Unreadable};
 
-use crate::{BlindedMessage, Digest, Hex, Point, Proof, Signature};
+use crate::{BlindedMessage, Code, Digest, Hex, Point, Proof, Refusal, Signature};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
@@ -78,6 +78,27 @@ pub struct MeltQuoteRequest {
     pub unit: String,
     /// Where to, in whatever form the core system reads.
     pub request: String,
+}
+
+impl MeltQuoteRequest {
+    /// Reads the fields as a wallet sent them. `cdk` sends no `amount`, so `request` may be `payout1-AMOUNT-DESTINATION`.
+    ///
+    /// An amount is never guessed, from a destination or from the inputs of the melt, since a payout cannot be undone.
+    pub fn new(amount: Option<u64>, unit: String, request: &str) -> Result<Self, Refusal> {
+        let form = "payout1-AMOUNT-DESTINATION";
+        let Some(rest) = request.strip_prefix("payout1-") else {
+            let missing = || Refusal::new(Code::AmountMissing, format!("give an amount, or the request {form}"));
+            return Ok(Self { amount: amount.ok_or_else(missing)?, unit, request: request.to_owned() });
+        };
+        let number = |digits: &str| digits.parse().ok().filter(|number: &u64| number.to_string() == digits);
+        let Some((Some(named), destination)) = rest.split_once('-').map(|(digits, rest)| (number(digits), rest)) else {
+            return Err(Refusal::new(Code::Malformed, format!("the request does not have the form {form}")));
+        };
+        if amount.is_some_and(|amount| amount != named) {
+            return Err(Refusal::new(Code::AmountMismatch, "the request names another amount"));
+        }
+        Ok(Self { amount: named, unit, request: destination.to_owned() })
+    }
 }
 
 /// How far a quote has got. It is never pending.

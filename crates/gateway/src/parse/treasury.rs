@@ -1,8 +1,9 @@
 //! The requests of the `treasury` method.
 
-use super::{Amount, Input, Items, Output, Parsed, json, malformed};
-use tallow_cashu::treasury::{Call, MeltQuote, MeltRequest, MintQuote, MintRequest, Unreadable};
-use tallow_cashu::{Code, Refusal, Signature};
+use super::{Amount, Input, Items, Output, Parsed, Text, json, malformed};
+use tallow_cashu::treasury::{Call, MeltQuote, MeltQuoteRequest, MeltRequest, MintQuote, MintQuoteRequest};
+use tallow_cashu::treasury::{MintRequest, Unreadable};
+use tallow_cashu::{Code, Refusal};
 use tallow_protocol::message::operation::Operation;
 
 /// Reads a body that is just the fields of a call.
@@ -15,6 +16,37 @@ pub(crate) fn quote<T: std::str::FromStr<Err = Unreadable>>(id: &str, call: fn(T
     id.parse().map(|quote| call(quote).into()).map_err(|error| malformed(error.to_string()))
 }
 
+/// Reads the body of `POST /v1/mint/quote/treasury`.
+pub(crate) fn mint_quote(body: &[u8]) -> Result<Parsed, Refusal> {
+    #[derive(serde::Deserialize)]
+    #[serde(bound = "'de: 'a", expecting = "an object with amount and unit")]
+    struct Body<'a> {
+        amount: Amount,
+        unit: String,
+        pubkey: Option<Text<'a>>,
+    }
+
+    let Body { amount, unit, pubkey } = json(body)?;
+    let pubkey = pubkey.map(|key| key.0.parse()).transpose();
+    let pubkey = pubkey.map_err(|_| Refusal::new(Code::PubkeyInvalid, "pubkey must be 66 hex digits"))?;
+    Ok(Call::NewMintQuote(MintQuoteRequest { amount: amount.value()?, unit, pubkey }).into())
+}
+
+/// Reads the body of `POST /v1/melt/quote/treasury`.
+pub(crate) fn melt_quote(body: &[u8]) -> Result<Parsed, Refusal> {
+    #[derive(serde::Deserialize)]
+    #[serde(bound = "'de: 'a", expecting = "an object with unit and request")]
+    struct Body<'a> {
+        amount: Option<Amount>,
+        unit: String,
+        request: Text<'a>,
+    }
+
+    let Body { amount, unit, request } = json(body)?;
+    let amount = amount.map(|amount| amount.value()).transpose()?;
+    Ok(Call::NewMeltQuote(MeltQuoteRequest::new(amount, unit, &request.0)?).into())
+}
+
 /// Reads the body of `POST /v1/mint/treasury`.
 pub(crate) fn mint(body: &[u8]) -> Result<Parsed, Refusal> {
     #[derive(serde::Deserialize)]
@@ -22,10 +54,12 @@ pub(crate) fn mint(body: &[u8]) -> Result<Parsed, Refusal> {
     struct Body<'a> {
         quote: MintQuote,
         outputs: Items<Output<'a, Amount>>,
-        signature: Option<Signature>,
+        signature: Option<Text<'a>>,
     }
 
     let Body { quote, outputs, signature } = json(body)?;
+    // NUT-20 has one code for every signature that is not valid, and the signer gives it if the quote is locked.
+    let signature = signature.and_then(|text| text.0.parse().ok());
     Ok(Call::Mint(MintRequest { quote, outputs: outputs.outputs()?, signature }).into())
 }
 

@@ -2,7 +2,8 @@
 
 use crate::rig::{FORGED, Rig, body, keyset, payment, point, swap};
 use serde_json::json;
-use tallow_cashu::Hex;
+use tallow_cashu::{Hex, Unanswered};
+use tallow_gateway::Response;
 use tallow_protocol::Command;
 use tallow_protocol::fixture::START;
 use tallow_protocol::message::operation::{Doubt, Outcome};
@@ -20,17 +21,36 @@ fn a_swap_gets_the_same_bytes_however_it_is_spelled() {
 }
 
 #[test]
-fn a_refusal_has_a_code_and_a_doubt_has_none() {
+fn a_refusal_has_a_code_and_a_doubt_has_a_reason() {
     let mut rig = Rig::new();
     let refused = rig.post("/v1/swap", swap(1, 1, FORGED));
     assert_eq!((refused.status, body(&refused)), (400, json!({ "code": 10001, "detail": "forged" })));
-    let misfit = Outcome::Status(Vec::new());
-    let doubts = [Doubt::NotYet, Doubt::TooOld, Doubt::Frozen, Doubt::Alarm, Doubt::Busy, Doubt::Unavailable];
-    for outcome in doubts.map(Outcome::Unknown).into_iter().chain([misfit]) {
+    let misfit = (Outcome::Status(Vec::new()), "unavailable");
+    let doubts = [
+        (Doubt::NotYet(1234), "locktime"),
+        (Doubt::NotPaid, "unpaid"),
+        (Doubt::TooOld, "archived"),
+        (Doubt::Frozen, "frozen"),
+        (Doubt::Alarm, "books"),
+        // The gateway tries other signers for these two, until it has held the request for as long as it may.
+        (Doubt::Busy, "unavailable"),
+        (Doubt::Unavailable, "unavailable"),
+    ];
+    for (outcome, reason) in doubts.map(|(doubt, reason)| (Outcome::Unknown(doubt), reason)).into_iter().chain([misfit])
+    {
         rig.signers.iter_mut().for_each(|signer| signer.always = Some(outcome.clone()));
         let response = rig.post("/v1/swap", payment(1));
-        assert_eq!((response.status, body(&response).get("code")), (503, None), "{outcome:?}");
+        let said = body(&response);
+        assert_eq!((response.status, said.get("code"), &said["reason"]), (503, None, &json!(reason)), "{outcome:?}");
+        assert_eq!(said.get("opens_at"), (reason == "locktime").then_some(&json!(1234)));
     }
+}
+
+#[test]
+fn a_shed_request_has_a_reason_like_any_other() {
+    assert_eq!(Response::busy(), Unanswered::from(Doubt::Busy).into());
+    assert_eq!(body(&Response::busy())["reason"], "overloaded");
+    assert_eq!(body(&Response::unavailable("cut off")), json!({ "detail": "cut off", "reason": "unavailable" }));
 }
 
 #[test]
@@ -40,7 +60,7 @@ fn status_keeps_order_and_spelling() {
     let upper = point(2).to_string().to_uppercase();
     let response = rig.post("/v1/checkstate", json!({ "Ys": [upper, point(1)] }).to_string());
     let states = json!([
-        { "Y": upper, "state": "SPENT", "witness": "\"w\"", "spent_by": Hex([7; 32]) },
+        { "Y": upper, "state": "SPENT", "witness": "\"w\"", "keyset": keyset(1), "spent_by": Hex([7; 32]) },
         { "Y": point(1), "state": "UNSPENT", "witness": null },
     ]);
     assert_eq!(body(&response), json!({ "states": states }));

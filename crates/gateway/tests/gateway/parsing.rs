@@ -3,10 +3,45 @@
 use crate::rig::{Rig, body, keyset, payment, point, swap};
 use proptest::collection::vec;
 use proptest::prelude::*;
-use serde_json::json;
+use serde_json::{Value, json};
 use tallow_cashu::limits::BODY_BYTES_MAX;
+use tallow_cashu::treasury::{Call, MeltQuoteRequest};
 use tallow_cashu::{Backing, BlindedMessage, Hex, KeysetId, Proof, RestoreRequest, StatusRequest, SwapRequest};
-use tallow_protocol::message::operation::Operation;
+use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
+
+fn mint_quote(amount: Value, pubkey: Value) -> (&'static str, String) {
+    ("/v1/mint/quote/treasury", json!({ "amount": amount, "unit": "sat", "pubkey": pubkey }).to_string())
+}
+
+fn melt_quote(amount: Value, request: &str) -> (&'static str, String) {
+    ("/v1/melt/quote/treasury", json!({ "amount": amount, "unit": "sat", "request": request }).to_string())
+}
+
+/// What a signer is asked to do for a request to the `treasury` method.
+fn call((path, request): (&str, String)) -> Call {
+    let mut rig = Rig::new();
+    rig.signers.iter_mut().for_each(|signer| signer.always = Some(Outcome::Unknown(Doubt::Frozen)));
+    rig.post(path, request);
+    let Operation::Treasury(call) = &*rig.signers[0].started[0] else { panic!("it is not a treasury call") };
+    Call::clone(call)
+}
+
+#[test]
+fn a_melt_quote_has_its_amount_in_a_field_or_in_its_request() {
+    let expected = Call::NewMeltQuote(MeltQuoteRequest { amount: 5, unit: "sat".into(), request: "7-1".into() });
+    let from_cdk = json!({ "method": "treasury", "request": "payout1-5-7-1", "unit": "sat" }).to_string();
+    for request in
+        [("/v1/melt/quote/treasury", from_cdk), melt_quote(json!(5), "7-1"), melt_quote(json!(5), "payout1-5-7-1")]
+    {
+        assert_eq!(call(request), expected);
+    }
+}
+
+#[test]
+fn a_mint_signature_that_cannot_be_read_counts_as_missing() {
+    let request = json!({ "quote": format!("mint1-1-{}", "0".repeat(34)), "outputs": [], "signature": "junk" });
+    assert!(matches!(call(("/v1/mint/treasury", request.to_string())), Call::Mint(mint) if mint.signature.is_none()));
+}
 
 #[test]
 fn each_kind_of_bad_input_gets_its_code_and_reaches_no_signer() {
@@ -43,6 +78,16 @@ fn each_kind_of_bad_input_gets_its_code_and_reaches_no_signer() {
         (("/v1/checkstate", json!({ "Ys": vec![point(1); 1001] }).to_string()), 11014),
         (("/v1/checkstate", json!({ "Ys": ["02"] }).to_string()), 10000),
         (("/v1/checkstate", json!({ "Ys": [], "keyset": "" }).to_string()), 12001),
+        (mint_quote(json!(1), json!("")), 20009),
+        (mint_quote(json!(1), json!(&c[2..])), 20009),
+        (mint_quote(json!(-1), Value::Null), 11006),
+        (melt_quote(Value::Null, "account 7"), 11011),
+        (melt_quote(Value::Null, "5-account 7"), 11011),
+        (melt_quote(json!(6), "payout1-5-account 7"), 11012),
+        (melt_quote(Value::Null, "payout1-05-account 7"), 10000),
+        (melt_quote(Value::Null, "payout1-+5-account 7"), 10000),
+        (melt_quote(Value::Null, "payout1-5"), 10000),
+        (melt_quote(Value::Null, "payout1-18446744073709551616-account 7"), 10000),
     ];
     for ((path, request), code) in cases {
         let mut rig = Rig::new();

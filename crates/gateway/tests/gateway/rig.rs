@@ -160,8 +160,12 @@ impl Rig {
 
     pub fn say(&mut self, socket: u64, method: &str, params: Value) {
         let message = json!({ "jsonrpc": "2.0", "id": 5, "method": method, "params": params });
+        self.say_text(socket, &message.to_string());
+    }
+
+    pub fn say_text(&mut self, socket: u64, message: &str) {
         self.due = self.cx.now;
-        self.gateway.socket_message(socket, message.to_string().as_bytes(), &mut self.cx);
+        self.gateway.socket_message(socket, message.as_bytes(), &mut self.cx);
     }
 
     /// The gateway gets a turn only when something has happened or it asked for one.
@@ -273,7 +277,12 @@ fn outcome(operation: &Operation, spent: &BTreeSet<Point>) -> Outcome {
         }
         Operation::Swap(swap) => Outcome::Swapped(SwapResponse { signatures: sign(&swap.outputs) }),
         Operation::Status(status) => {
-            let record = || Spent { spent_by: Some(Hex([7; 32])), witness: Some("\"w\"".into()), receipt: None };
+            let record = || Spent {
+                keyset: Some(keyset(1)),
+                spent_by: Some(Hex([7; 32])),
+                witness: Some("\"w\"".into()),
+                receipt: None,
+            };
             Outcome::Status(status.ys.iter().map(|y| spent.contains(y).then(record)).collect())
         }
         Operation::Restore(restore) => {

@@ -68,7 +68,32 @@ fn limits_and_mistakes_get_errors_and_the_budget_holds() {
     rig.say(50, "subscribe", json!(7));
     rig.run(1);
     let codes: Vec<_> = rig.socket_messages.iter().map(|message| message["error"]["code"].as_i64()).collect();
-    assert_eq!(codes, [-32602, -32602, -32000, -32602, -32602, -32601, -32700].map(Some));
+    assert_eq!(codes, [-32602, -32602, -32000, -32602, -32602, -32601, -32602].map(Some));
     rig.run(3000);
     assert!((30_000..=34_000).contains(&coins_asked(&rig)));
+}
+
+#[test]
+fn each_kind_of_mistake_has_its_json_rpc_code_and_keeps_its_id() {
+    let call = |method: &str, params: Value| json!({ "id": 5, "method": method, "params": params }).to_string();
+    let cases = [
+        ("{".to_owned(), -32700, Value::Null),
+        ("[]".to_owned(), -32600, Value::Null),
+        (json!({ "id": 5 }).to_string(), -32600, json!(5)),
+        (json!({ "method": "subscribe", "params": subscription("a", 0..1) }).to_string(), -32600, Value::Null),
+        (json!({ "id": "x", "method": "publish" }).to_string(), -32601, json!("x")),
+        (json!({ "id": 5, "method": "subscribe" }).to_string(), -32602, json!(5)),
+        (call("subscribe", json!({ "kind": "proof_state", "filters": [] })), -32602, json!(5)),
+        (call("subscribe", json!({ "kind": "proof_state", "subId": "a" })), -32602, json!(5)),
+        (call("subscribe", json!({ "kind": "proof_state", "subId": "a", "filters": [1] })), -32602, json!(5)),
+        (call("subscribe", json!({ "kind": 1, "subId": "a", "filters": [] })), -32602, json!(5)),
+        (call("unsubscribe", json!({ "subId": 1 })), -32602, json!(5)),
+    ];
+    for (message, code, id) in cases {
+        let mut rig = Rig::new();
+        rig.say_text(1, &message);
+        rig.run(1);
+        let [answer] = &rig.socket_messages[..] else { panic!("{:?}", rig.socket_messages) };
+        assert_eq!((&answer["error"]["code"], &answer["id"]), (&json!(code), &id), "{message}");
+    }
 }

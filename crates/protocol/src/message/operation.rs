@@ -1,10 +1,10 @@
 //! Between a gateway and a signer: whole operations, and the signer's health.
 
-use crate::{Epoch, EpochNumber, Fingerprint, Position, View};
+use crate::{Epoch, EpochNumber, Fingerprint, Position, Timestamp, View};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
-use tallow_cashu::{KeysetId, Point, Refusal, RestoreRequest, RestoreResponse, Spent, StatusRequest};
-use tallow_cashu::{SwapRequest, SwapResponse, treasury};
+use tallow_cashu::{KeysetId, Point, Reason, Refusal, RestoreRequest, RestoreResponse, Spent, StatusRequest};
+use tallow_cashu::{SwapRequest, SwapResponse, Unanswered, treasury};
 
 /// Chosen by the gateway. Ids start at a random number, so that a reply to an earlier life matches nothing.
 pub type RequestId = u64;
@@ -64,9 +64,9 @@ pub enum Doubt {
     /// This signer is stopping, faulty, or lacks a seed. Another may do better.
     #[error("the bank cannot answer now; send the same request again later")]
     Unavailable,
-    /// A later log time would allow the swap.
+    /// Log time must reach this second before the locks of the swap open.
     #[error("not yet: a locktime has not passed")]
-    NotYet,
+    NotYet(Timestamp),
     /// The mint will be allowed once its deposit has been reported.
     #[error("not yet: the quote is not paid")]
     NotPaid,
@@ -79,6 +79,22 @@ pub enum Doubt {
     /// The leader found that the books do not allow it, and raised an alarm.
     #[error("the bank's books do not allow this spend at present")]
     Alarm,
+}
+
+impl From<Doubt> for Unanswered {
+    fn from(doubt: Doubt) -> Self {
+        let reason = match doubt {
+            Doubt::Busy => Reason::Overloaded,
+            Doubt::Unavailable => Reason::Unavailable,
+            Doubt::NotYet(_) => Reason::Locktime,
+            Doubt::NotPaid => Reason::Unpaid,
+            Doubt::TooOld => Reason::Archived,
+            Doubt::Frozen => Reason::Frozen,
+            Doubt::Alarm => Reason::Books,
+        };
+        let opens_at = if let Doubt::NotYet(time) = doubt { Some(time) } else { None };
+        Self { detail: doubt.to_string(), reason, opens_at }
+    }
 }
 
 /// Asks a signer how it is. It also tells the signer that the gateway is alive.

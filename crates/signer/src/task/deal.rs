@@ -171,7 +171,8 @@ impl<'a> Deal<'a> {
 
     pub(super) fn output_taken(self) -> Refusal {
         match self {
-            Self::Swap(_) | Self::Mint(_) => Refusal::new(Code::AlreadySigned, "an output is already signed"),
+            // Wallets look for this very text, and then skip ahead in their derivation counters.
+            Self::Swap(_) | Self::Mint(_) => Refusal::new(Code::AlreadySigned, "outputs have already been signed"),
             Self::Deposit(_) | Self::Melt(_) => Refusal::new(Code::QuotePaid, "the quote is already paid"),
         }
     }

@@ -25,7 +25,7 @@ use tallow_cashu::{BlindSignature, Code, Digest, Dleq, Hex, KeysetId, Refusal, S
 use tallow_curve::{Point, Signed};
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup};
-use tallow_protocol::{Claim, EpochNumber, Position, View};
+use tallow_protocol::{Claim, EpochNumber, Position, Timestamp, View};
 
 /// What a task needs next.
 #[derive(Debug)]
@@ -91,6 +91,8 @@ pub(crate) struct Known<'a> {
     pub view: &'a View,
     /// The committed position as of which it has the view.
     pub position: Position,
+    /// The time by this machine's clock, which may be wrong.
+    pub clock: Timestamp,
     pub keyring: &'a Keyring,
     pub secrets: &'a Secrets,
 }

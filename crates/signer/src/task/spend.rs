@@ -63,7 +63,9 @@ impl Spend {
                 if self.verified == Verified::Nothing && locked() {
                     self.verified = Verified::Signatures;
                     let attempts = deal.lock_attempts().map_err(stays_locked)?;
-                    let checks: Vec<_> = attempts.into_iter().map(|each| Check::Lock(each.into(), view.time)).collect();
+                    let (log_time, clock) = (view.time, setting.known.clock);
+                    let check = |attempt| Check::Lock { attempt: Box::new(attempt), log_time, clock };
+                    let checks: Vec<_> = attempts.into_iter().map(check).collect();
                     if !checks.is_empty() {
                         return Ok(Need::Check(checks));
                     }
@@ -189,13 +191,17 @@ impl Spend {
 }
 
 fn all_hold(results: &[Checked], deal: Deal) -> Result<(), Stop> {
-    results.iter().try_for_each(|result| match *result {
-        Checked::Holds | Checked::NotYet => Ok(()),
-        Checked::Forged => Err(Stop::Unsure(Outcome::Refused(deal.forged()))),
-        Checked::Locked(error) => Err(stays_locked(error)),
-    })?;
+    let mut opens_at = None;
+    for result in results {
+        match *result {
+            Checked::Holds => {}
+            Checked::NotYet(time) => opens_at = opens_at.max(Some(time)),
+            Checked::Forged => return Err(Stop::Unsure(Outcome::Refused(deal.forged()))),
+            Checked::Locked(error) => return Err(stays_locked(error)),
+        }
+    }
     // Waiting helps only if no other lock is shut for good.
-    if results.contains(&Checked::NotYet) { Err(Stop::Unsure(Outcome::Unknown(Doubt::NotYet))) } else { Ok(()) }
+    opens_at.map_or(Ok(()), |time| Err(Stop::Unsure(Outcome::Unknown(Doubt::NotYet(time)))))
 }
 
 fn stays_locked(error: lock::Error) -> Stop {

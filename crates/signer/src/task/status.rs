@@ -66,12 +66,13 @@ impl Status {
 fn spent(record: &Record, y: &Point, with_receipt: bool, known: &Known) -> Result<Spent, Stop> {
     let spent_by = record.spend.ok_or(Doubt::Unavailable)?.spent_by(y);
     let witness = record.witness.as_deref().map(|bytes| String::from_utf8_lossy(bytes).into_owned());
+    // The store may have heard of an epoch before we have. Only a receipt is worth asking the leader about that.
+    let keyset = known.keyring.id_of(record.epoch);
     let mut receipt = None;
     if with_receipt {
-        // The store may have heard of an epoch before we have.
-        let id = known.keyring.id_of(record.epoch).ok_or(Stop::Unsure(Outcome::Unknown(Doubt::Unavailable)))?;
+        let id = keyset.ok_or(Stop::Unsure(Outcome::Unknown(Doubt::Unavailable)))?;
         let (amount, witness) = (record.denomination.amount(), witness.clone());
         receipt = Some(Box::new(Receipt { id, amount, y: *y, spent_by, witness, signature: Hex([0; 64]) }));
     }
-    Ok(Spent { spent_by: Some(spent_by), witness, receipt })
+    Ok(Spent { keyset, spent_by: Some(spent_by), witness, receipt })
 }

@@ -33,7 +33,7 @@ impl Treasury {
             Call::NewMintQuote(request) => {
                 quotable(request.amount, &request.unit, unit)?;
                 if request.pubkey.is_some_and(|key| tallow_curve::Point::parse(&key.0).is_none()) {
-                    return Err(Refusal::new(Code::Malformed, "the public key is not on the curve").into());
+                    return Err(Refusal::new(Code::PubkeyInvalid, "the public key is not on the curve").into());
                 }
                 let quote =
                     MintQuote { amount: request.amount, nonce: known.secrets.nonce(unique), pubkey: request.pubkey };

@@ -17,6 +17,7 @@ const NOW: Position = 100;
 
 struct Rig {
     view: View,
+    clock: Timestamp,
     tools: Tools,
     treasury: schnorr::SecretKey,
     records: Vec<Record>,
@@ -30,7 +31,7 @@ impl Rig {
         view.epochs.iter_mut().for_each(|epoch| epoch.seed = seed_fingerprint(&[3; 32]));
         (view.charter.receipt_key, view.treasury_keys) = (secrets.receipt_key(), vec![Hex(treasury.public())]);
         let tools = Tools { backend: Backend::library(), secrets: Arc::new(secrets), keyring: Arc::default() };
-        let mut rig = Self { view, tools, treasury, records: Vec::new() };
+        let mut rig = Self { view, clock: fixture::START, tools, treasury, records: Vec::new() };
         rig.pass(0, 0);
         rig
     }
@@ -46,7 +47,8 @@ impl Rig {
     }
 
     fn known(&self) -> Known<'_> {
-        Known { view: &self.view, position: NOW, keyring: &self.tools.keyring, secrets: &self.tools.secrets }
+        let Tools { keyring, secrets, .. } = &self.tools;
+        Known { view: &self.view, position: NOW, clock: self.clock, keyring, secrets }
     }
 
     fn keyset(&self, epoch: EpochNumber) -> KeysetId {

@@ -31,6 +31,18 @@ fn spent_needs_no_leader_and_its_receipt_verifies() {
 }
 
 #[test]
+fn a_spent_coin_names_its_keyset_if_the_signer_knows_it() {
+    let mut rig = Rig::new();
+    rig.run(Operation::Swap(rig.swap("a", "b")));
+    for (epoch, keyset) in [(1, Some(rig.keyset(1))), (9, None)] {
+        rig.records[0].epoch = epoch;
+        let (mut task, read) = rig.start(status("a", false));
+        let Need::Reply(Outcome::Status(mut states)) = rig.give(&mut task, rig.read(&read, &[])) else { panic!() };
+        assert_eq!(states.remove(0).unwrap().keyset, keyset);
+    }
+}
+
+#[test]
 fn restore_returns_all_of_a_spend_at_its_true_amounts() {
     let mut rig = Rig::new();
     let paid = vec![rig.output("b", 4), rig.output("c", 4)];

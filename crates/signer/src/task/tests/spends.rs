@@ -13,7 +13,8 @@ fn a_retry_gets_the_same_signatures_and_a_rival_is_refused() {
     assert_eq!(rig.run(Swap(swap.clone())), first);
     swap.outputs = vec![rig.output("d", 8)];
     assert_eq!(code(rig.run(Swap(swap))), Code::AlreadySpent);
-    assert_eq!(code(rig.run(Swap(rig.swap("e", "c")))), Code::AlreadySigned);
+    let reused = Refusal::new(Code::AlreadySigned, "outputs have already been signed");
+    assert_eq!(rig.run(Swap(rig.swap("e", "c"))), Outcome::Refused(reused));
     assert_eq!(rig.records.len(), 3);
 }
 
@@ -109,7 +110,7 @@ fn a_refund_waits_for_log_time_and_its_witness_is_kept() {
     let mut swap = rig.swap(&condition.to_secret(&[7; 32]).unwrap(), "b");
     assert_eq!(code(rig.run(Swap(swap.clone()))), Code::ProofInvalid);
     lock::sign(&mut swap.inputs, &swap.outputs, None, &[&payer], None).unwrap();
-    assert_eq!(rig.run(Swap(swap.clone())), Outcome::Unknown(Doubt::NotYet));
+    assert_eq!(rig.run(Swap(swap.clone())), Outcome::Unknown(Doubt::NotYet(fixture::START + 6)));
     rig.pass(6, 2);
     assert!(matches!(rig.run(Swap(swap.clone())), Outcome::Swapped(_)));
     assert_eq!(rig.records[0].witness.as_deref(), swap.inputs[0].witness.as_deref().map(str::as_bytes));
@@ -127,6 +128,35 @@ fn a_lock_that_never_opens_outweighs_one_that_opens_later() {
     assert_eq!(code(rig.run(Swap(swap.clone()))), Code::ProofInvalid);
     lock::sign(&mut swap.inputs, &swap.outputs, None, &[&payee], None).unwrap();
     assert!(matches!(rig.run(Swap(swap)), Outcome::Swapped(_)));
+}
+
+#[test]
+fn a_wrong_key_is_refused_unless_the_locktime_is_near_by_the_log_or_by_the_clock() {
+    let mut rig = Rig::new();
+    let [payee, thief] = [5, 6].map(|byte| schnorr::SecretKey::new(&[byte; 32]).unwrap());
+    let coin = |seconds| {
+        let condition =
+            Condition { locktime: Some(fixture::START + seconds), ..Condition::to_key(Hex(payee.public())) };
+        rig.coin(&condition.to_secret(&[7; 32]).unwrap(), 4)
+    };
+    let mut swap = SwapRequest { inputs: vec![coin(601), coin(7)], outputs: vec![rig.output("b", 8)] };
+    let not_yet = Outcome::Unknown(Doubt::NotYet(fixture::START + 602));
+    assert_eq!(rig.run(Swap(swap.clone())), not_yet, "the last lock to open gives the time");
+    let digest = lock::secret_digest(&swap.inputs[0].secret);
+    swap.inputs[0].witness = Some(lock::Witness::new(&digest, &[&thief], None).to_json());
+    assert_eq!(code(rig.run(Swap(swap.clone()))), Code::ProofInvalid);
+    rig.clock += 1;
+    assert_eq!(rig.run(Swap(swap.clone())), not_yet);
+    rig.clock -= 1;
+    rig.pass(1, 2);
+    assert_eq!(rig.run(Swap(swap)), not_yet);
+}
+
+#[test]
+fn a_secret_that_only_looks_like_an_array_is_a_plain_coin() {
+    let mut rig = Rig::new();
+    assert!(matches!(rig.run(Swap(rig.swap("[1, 2", "b"))), Outcome::Swapped(_)));
+    assert_eq!(code(rig.run(Swap(rig.swap("[p2pk", "c")))), Code::ProofInvalid);
 }
 
 #[test]

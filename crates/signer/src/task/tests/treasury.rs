@@ -53,6 +53,12 @@ fn a_deposit_is_minted_once_by_its_owner_after_it_is_paid() {
 }
 
 #[test]
+fn a_quote_cannot_be_locked_to_a_point_that_is_off_the_curve() {
+    let request = api::MintQuoteRequest { amount: 1, unit: "sat".into(), pubkey: Some(Hex([4; 33])) };
+    assert_eq!(code(Rig::new().run(call(Call::NewMintQuote(request)))), Code::PubkeyInvalid);
+}
+
+#[test]
 fn a_melt_owes_one_payout_however_often_it_is_sent() {
     let mut rig = Rig::new();
     let quote = api::MeltQuote { amount: 8, nonce: Hex([1; 16]), destination: "account 7".into() };

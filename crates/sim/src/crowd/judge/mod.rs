@@ -281,9 +281,10 @@ impl Judge<'_> {
                     && schnorr::verify(&key.0, &receipt.digest().0, &receipt.signature.0)
             });
             let witness = coin.witness.as_deref().filter(|_| lock::is_condition(&coin.secret));
-            receipt_fits == request.receipts && spent.witness.as_deref().map(str::trim_end) == witness
+            let keyset_fits = spent.keyset.is_none_or(|id| id == coin.id);
+            keyset_fits && receipt_fits == request.receipts && spent.witness.as_deref().map(str::trim_end) == witness
         });
-        require!(fits, WrongAnswer, "{spent:?} has the wrong witness or receipt for spend {owner}");
+        require!(fits, WrongAnswer, "{spent:?} has the wrong keyset, witness or receipt for spend {owner}");
         Ok(Some(owner))
     }
 
