@@ -18,6 +18,7 @@ mod payouts;
 mod placement;
 mod record;
 mod slots;
+pub mod v1;
 mod view;
 
 pub use claim::{Claim, Records, Write};

@@ -16,9 +16,9 @@ pub enum PayoutStep {
 /// The payout feed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Payouts {
-    acknowledged: u64,
-    owed: VecDeque<MeltQuote>,
-    total: u128,
+    pub(crate) acknowledged: u64,
+    pub(crate) owed: VecDeque<MeltQuote>,
+    pub(crate) total: u128,
 }
 
 impl Payouts {

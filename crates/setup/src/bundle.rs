@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use tallow_protocol::{Member, View};
+use tallow_protocol::{Member, View, v1};
 use tallow_runtime::{Credentials, Identity, KeyedCertificate};
 
 pub(crate) const SETTINGS: &str = "node.json";
@@ -15,6 +15,7 @@ pub(crate) const AUTHORITIES: &str = "authorities.pem";
 pub(crate) const IDENTITY: &str = "identity.pem";
 const GENESIS: &str = "genesis";
 const GENESIS_MAGIC: &[u8; 8] = b"TALLOWGN";
+const GENESIS_VERSION: u32 = 2;
 
 /// How one node runs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -132,7 +133,7 @@ pub(crate) fn write_keyed(path: &Path, keyed: &KeyedCertificate) -> Result<(), E
 /// The file is the magic, the version, the view in Borsh, and a BLAKE3 hash of all that.
 pub(crate) fn write_genesis(folder: &Path, genesis: &View) -> Result<(), Error> {
     let path = folder.join(GENESIS);
-    let mut bytes = borsh::to_vec(&(GENESIS_MAGIC, files::VERSION, genesis)).at(&path)?;
+    let mut bytes = borsh::to_vec(&(GENESIS_MAGIC, GENESIS_VERSION, genesis)).at(&path)?;
     bytes.extend(blake3::hash(&bytes).as_bytes());
     files::write_atomically(&path, &bytes)
 }
@@ -145,6 +146,10 @@ pub(crate) fn read_genesis(folder: &Path) -> Result<View, Error> {
         Some((u32::from_le_bytes(*version), view, blake3::hash(hashed) == *hash))
     });
     let (version, view, intact) = parts.ok_or("it is not a bank's genesis").at(&path)?;
-    files::check_version(version).at(&path)?;
-    if intact { borsh::from_slice(view).at(&path) } else { Err(Error::file(&path, "it is damaged")) }
+    match version {
+        1..=GENESIS_VERSION if !intact => Err(Error::file(&path, "it is damaged")),
+        1 => borsh::from_slice::<v1::View>(view).map(View::from).at(&path),
+        GENESIS_VERSION => borsh::from_slice(view).at(&path),
+        _ => Err(format!("version {version} is unknown to this release, which reads 1 to {GENESIS_VERSION}")).at(&path),
+    }
 }

@@ -87,7 +87,7 @@ fn a_bundle_refuses_what_is_exposed_damaged_foreign_or_from_a_later_release() {
     assert!(complaint("identity.pem", &|path| _ = fs::copy(store.join("identity.pem"), path)).contains("does not fit"));
     assert!(complaint("keys.json", &edit("\"seeds\": [", "\"seeds\": ")).ends_with("it is damaged, near line 7"));
     assert!(complaint("genesis", &flip(50)).contains("damaged"));
-    assert!(complaint("genesis", &flip(8)).contains("version 3 is unknown"));
+    assert!(complaint("genesis", &flip(9)).contains("version 514 is unknown"));
     for file in ["keys.json", "node.json"] {
         assert!(complaint(file, &edit("\"version\": 1", "\"version\": 2")).contains("version 2 is unknown"));
     }

@@ -2,9 +2,9 @@
 
 use crate::Config;
 use borsh::{BorshDeserialize, BorshSerialize};
-use tallow_protocol::{Fingerprint, NodeId, Position, SlotSet, View};
+use tallow_protocol::{Fingerprint, NodeId, Position, SlotSet, View, v1};
 
-const VERSION: u16 = 1;
+const VERSION: u16 = 2;
 
 /// Why a store cannot start. Damage is no such reason: the store repairs that by itself.
 #[derive(Debug, thiserror::Error)]
@@ -13,7 +13,7 @@ pub enum OpenError {
     #[error(transparent)]
     Engine(#[from] tallow_runs::Error),
     /// Another release wrote the checkpoint.
-    #[error("the store's checkpoint is not in format {VERSION}, the only one that this release reads")]
+    #[error("the store's checkpoint is in no format that this release reads (1 to {VERSION})")]
     Format,
     /// The folder is another node's.
     #[error("the data folder belongs to store {store} of bank {bank}")]
@@ -43,13 +43,22 @@ impl Note {
         Self { store: config.id, position: 0, view: config.genesis.clone(), held }
     }
 
+    fn from_v1((store, position, view, held): (NodeId, Position, v1::View, SlotSet)) -> Self {
+        Self { store, position, view: view.into(), held }
+    }
+
     pub(crate) fn encode(&self) -> Vec<u8> {
         borsh::to_vec(&(VERSION, self)).expect("a note fits in memory")
     }
 
     pub(crate) fn decode(bytes: &[u8], config: &Config) -> Result<Self, OpenError> {
-        let body = bytes.strip_prefix(&VERSION.to_le_bytes()).ok_or(OpenError::Format)?;
-        let note: Self = borsh::from_slice(body).map_err(|_| OpenError::Format)?;
+        let (version, body) = bytes.split_first_chunk().ok_or(OpenError::Format)?;
+        let note = match u16::from_le_bytes(*version) {
+            1 => borsh::from_slice(body).map(Self::from_v1).ok(),
+            VERSION => borsh::from_slice(body).ok(),
+            _ => None,
+        };
+        let note = note.ok_or(OpenError::Format)?;
         let (store, bank) = (note.store, note.view.charter.bank);
         if (store, bank) != (config.id, config.genesis.charter.bank) {
             return Err(OpenError::Foreign { store, bank });

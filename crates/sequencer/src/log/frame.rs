@@ -4,6 +4,7 @@
 //! any frame after it was once whole. Frames start on block boundaries, so a torn write cannot reach into the
 //! frame before it, and the kernel never has to read a page in order to change part of it.
 
+use super::v1;
 use crate::Error;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use tallow_protocol::message::peer::{LogEntry, LogId};
 use tallow_protocol::{NodeId, Position};
 
 const MAGIC: [u8; 8] = *b"TALLOWLG";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const HEADER_BYTES: usize = 64;
 pub(super) const BLOCK_BYTES: usize = 4096;
 
@@ -149,7 +150,7 @@ pub(super) fn scan(bytes: &[u8], sequence: u64, mut salt: Option<u64>) -> Result
     while let Some(head) = bytes.get(offset..offset + HEADER_BYTES) {
         let header = unseal::<Header>(head).filter(|header| header.magic == MAGIC);
         if let Some(header) = header.as_ref().filter(|_| offset == 0) {
-            if header.version != VERSION {
+            if !(v1::VERSION..=VERSION).contains(&header.version) {
                 return Err(Error::Version(header.version));
             }
             salt.get_or_insert(header.salt);
@@ -166,7 +167,8 @@ pub(super) fn scan(bytes: &[u8], sequence: u64, mut salt: Option<u64>) -> Result
         let body = offset + HEADER_BYTES..offset + HEADER_BYTES + header.body_bytes as usize;
         offset = body.end.next_multiple_of(BLOCK_BYTES);
         let body = bytes.get(body).filter(|body| crc32fast::hash(body) == header.body_checksum);
-        if let Some(frame) = body.and_then(|body| borsh::from_slice(body).ok()) {
+        let decode = |body| if header.version == v1::VERSION { v1::decode(body) } else { borsh::from_slice(body).ok() };
+        if let Some(frame) = body.and_then(decode) {
             scan.frames.push((frame, Mark { salt: header.salt, offset: offset as u64 }));
             if !scan.corrupt {
                 (scan.intact, intact_bytes) = (scan.frames.len(), offset);
@@ -210,9 +212,9 @@ mod tests {
     #[test]
     fn another_version_is_refused() {
         let (mut bytes, _) = file(1, 5, &[10]);
-        let header = Header { version: 2, ..unseal(&bytes[..HEADER_BYTES]).unwrap() };
+        let header = Header { version: 3, ..unseal(&bytes[..HEADER_BYTES]).unwrap() };
         bytes[..HEADER_BYTES].copy_from_slice(&seal(&header));
-        assert!(matches!(scan(&bytes, 1, None), Err(Error::Version(2))));
+        assert!(matches!(scan(&bytes, 1, None), Err(Error::Version(3))));
     }
 
     proptest! {

@@ -10,6 +10,7 @@ mod marker;
 mod recover;
 mod spare;
 mod terms;
+mod v1;
 mod writer;
 
 pub(crate) use frame::{Promises, Segment};
