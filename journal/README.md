@@ -35,6 +35,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 ## Stores
 
 - [The store: sorted runs of our own](store.md)
+- [Two stuck stores, and three costs that grew too fast](merge-slivers.md)
 - [Filters: 16-bit blocked Bloom, given up by need](filters.md)
 - [Tombstones: 96 bits, no epoch, three runs deep](tombstones.md)
 - [A bounded queue that still took the bank down](cold-reads.md)

@@ -4,6 +4,7 @@ use crate::Damage;
 use crate::format::{Blocks, Run};
 use crate::rows::{Place, Row, Rows};
 use std::borrow::Cow;
+use std::cmp::Reverse;
 use tallow_protocol::Key;
 
 /// The rows of a run or a sorted memtable whose prefixes are in some range.
@@ -46,6 +47,9 @@ impl<'a> Source<'a> {
 /// The rows of several sources in key order, as `place` keeps them.
 pub(crate) struct Scan<'a> {
     place: Place,
+    /// The sources that it has not reached yet, nearest last. A large shelf has thousands, of which few cover any one
+    /// key, so reading and comparing them all would make each row cost as much as the shelf is large.
+    ahead: Vec<Source<'a>>,
     sources: Vec<Source<'a>>,
     /// The prefix of each source's current row.
     heads: Vec<u64>,
@@ -55,13 +59,10 @@ pub(crate) struct Scan<'a> {
 
 impl<'a> Scan<'a> {
     pub fn new(place: Place, sources: impl IntoIterator<Item = Source<'a>>) -> Result<Self, Damage> {
-        let mut scan = Self { place, sources: Vec::new(), heads: Vec::new(), last: None };
-        for mut source in sources {
-            if let Some(head) = source.head()? {
-                scan.heads.push(head);
-                scan.sources.push(source);
-            }
-        }
+        let mut ahead = Vec::from_iter(sources);
+        ahead.sort_by_key(|source| Reverse(source.prefixes.0));
+        let mut scan = Self { place, ahead, sources: Vec::new(), heads: Vec::new(), last: None };
+        scan.reach_least()?;
         Ok(scan)
     }
 
@@ -76,7 +77,7 @@ impl<'a> Scan<'a> {
             if let Some((source, ..)) = self.last {
                 self.advance(source)?;
             }
-            let Some(least) = self.least() else {
+            let Some(least) = self.reach_least()? else {
                 self.last = None;
                 return Ok(None);
             };
@@ -107,6 +108,20 @@ impl<'a> Scan<'a> {
             }
         }
         Ok(())
+    }
+
+    /// The source with the next row, once every source that could hold an earlier one has been opened.
+    #[inline]
+    fn reach_least(&mut self) -> Result<Option<usize>, Damage> {
+        loop {
+            let least = self.least();
+            let is_reached = |source: &mut Source| least.is_none_or(|least| source.prefixes.0 <= self.heads[least]);
+            let Some(mut source) = self.ahead.pop_if(is_reached) else { return Ok(least) };
+            if let Some(head) = source.head()? {
+                self.heads.push(head);
+                self.sources.push(source);
+            }
+        }
     }
 
     /// With few sources and random keys, a pass without branches beats a heap.

@@ -32,3 +32,8 @@ impl Stretch for Slots {
 pub(crate) fn slot_of(prefix: u64) -> u16 {
     (prefix >> 48) as u16
 }
+
+/// The whole key space, then the half that holds `slot`, then the quarter, and so on down to a pair of slots.
+pub(crate) fn aligned_around(slot: u16) -> impl Iterator<Item = Slots> {
+    (0..u16::BITS).map(|halvings| u16::MAX >> halvings).map(move |low| Slots { first: slot & !low, last: slot | low })
+}

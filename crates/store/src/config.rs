@@ -22,7 +22,7 @@ pub struct Config {
     pub compare_seconds: u64,
     /// How many jobs may be reading the disk for look-ups. More than it has threads would only queue out of reach.
     pub cold_jobs: usize,
-    /// About how much is copied or recounted in one job.
+    /// About how much is copied in one message. A recount takes several such chunks in one job.
     pub chunk_bytes: usize,
     /// A store copies its slots in about this many pieces. A restart loses only the unfinished ones.
     pub copy_pieces: u32,

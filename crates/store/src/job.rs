@@ -12,7 +12,7 @@ pub struct Job(Work);
 /// The result of a [`Job`].
 pub struct Done(pub(crate) Outcome);
 
-/// One chunk of a snapshot.
+/// What one job reads of a snapshot.
 pub(crate) struct Scan {
     pub(crate) snapshot: Snapshot,
     pub(crate) slots: Slots,
@@ -93,14 +93,8 @@ impl tallow_protocol::Job for Job {
                 let result = chunk.and_then(|chunk| import.add(&chunk));
                 Outcome::Imported { id, import, result }
             }
-            Work::Count { position, scan } => {
-                let slots = scan.slots;
-                let result = scan.run().map(|chunk| {
-                    let mut tally = Tally::default();
-                    tally.add(&chunk);
-                    (tally, chunk.next())
-                });
-                Outcome::Counted { position, slots, result }
+            Work::Count { position, scan: Scan { snapshot, slots, cursor, bytes_max } } => {
+                Outcome::Counted { position, slots, result: snapshot.count(slots, cursor, bytes_max) }
             }
             Work::Abandon(import) => {
                 drop(import);

@@ -13,7 +13,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use tallow_protocol::Slots;
 
-const TALLY_CHUNK_BYTES: usize = 16 << 20;
+/// The most rows that a recount holds in memory at once.
+const COUNT_CHUNK_BYTES: usize = 1 << 20;
 
 /// Every record that an engine held at one instant, with archived epochs as tombstones.
 ///
@@ -63,15 +64,22 @@ impl Snapshot {
         Ok(chunk)
     }
 
-    /// Recounts everything in `slots`.
-    pub fn tally(&self, slots: Slots) -> Result<Tally, Damage> {
-        let (mut tally, mut cursor) = (Tally::default(), Some(Cursor::START));
-        while let Some(from) = cursor {
-            let chunk = self.export(slots, from, TALLY_CHUNK_BYTES)?;
+    /// Recounts about `bytes_max` of the rows in `slots`, starting at `from`, and says where to go on.
+    pub fn count(&self, slots: Slots, from: Cursor, bytes_max: usize) -> Result<(Tally, Option<Cursor>), Damage> {
+        let (mut tally, mut cursor) = (Tally::default(), Some(from));
+        let chunks = bytes_max.div_ceil(COUNT_CHUNK_BYTES).max(1);
+        for _ in 0..chunks {
+            let Some(from) = cursor else { break };
+            let chunk = self.export(slots, from, bytes_max / chunks)?;
             tally.add(&chunk);
             cursor = chunk.next;
         }
-        Ok(tally)
+        Ok((tally, cursor))
+    }
+
+    /// Recounts everything in `slots`.
+    pub fn tally(&self, slots: Slots) -> Result<Tally, Damage> {
+        self.count(slots, Cursor::START, usize::MAX).map(|(tally, _)| tally)
     }
 
     fn sources(&self, slots: Slots, from: Cursor) -> BTreeMap<Place, Sources<'_>> {
@@ -85,7 +93,7 @@ impl Snapshot {
         };
         let of_runs = parts.iter().filter_map(|(run, live)| {
             let (place, prefixes) = ahead(run.summary.place, *live)?;
-            Some((place, Source::of_run(run, prefixes), run.extent(prefixes).1))
+            Some((place, Source::of_run(run, prefixes), run.rows_in(prefixes)))
         });
         let of_memory = sorted.get_or_init(|| memtable::sort(segments)).iter().filter_map(|rows| {
             let (place, prefixes) = ahead(rows.place, Slots::ALL)?;

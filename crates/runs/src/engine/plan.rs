@@ -8,8 +8,7 @@ use super::shelves::Part;
 use crate::Config;
 use crate::format::Run;
 use crate::rows::Place;
-use crate::slots::Stretch;
-
+use crate::slots::{Stretch, aligned_around};
 use std::sync::Arc;
 use tallow_protocol::Slots;
 
@@ -94,12 +93,15 @@ impl<'a> Family<'a> {
     }
 
     /// Spreads a merge from one slot over as many as its size allows.
+    ///
+    /// A merge cuts its inputs where it ends, and what is left of them limits the next merge. Merges therefore end only
+    /// at halves, quarters and so on of the key space, where later ones end too. Other cuts would pile up as slivers.
     fn widen(&self, pivot: u16, chosen: &[&Part], config: &Config) -> Merge {
-        let hull = |hull: Slots, part: &&Part| Slots {
+        let join = |hull: Slots, part: &&Part| Slots {
             first: hull.first.min(part.slots.first),
             last: hull.last.max(part.slots.last),
         };
-        let mut slots = chosen.iter().fold(chosen[0].slots, hull);
+        let hull = chosen.iter().fold(chosen[0].slots, join);
         let top = chosen[chosen.len() - 1];
         let is_like = |part: &&&Part| {
             part.run.summary.place != self.place
@@ -109,20 +111,11 @@ impl<'a> Family<'a> {
         let members =
             self.parts.iter().filter(|part| if part.slots.holds(pivot) { is_chosen(part) } else { is_like(part) });
         let within = |slots| members.clone().filter_map(move |part| Some((&part.run, part.slots.overlap(slots)?)));
-        let bytes = |slots| within(slots).map(|(run, slots)| run.extent(slots.prefixes()).0).sum::<u64>();
-        // The blocks at the pivot are read however narrow the merge is. Leaving them out makes every merge pass one.
-        let floor = bytes(Slots { first: pivot, last: pivot });
-        let bytes = |slots| bytes(slots) - floor;
-        if bytes(slots) > config.run_bytes {
-            slots.first = pivot;
-            let total = bytes(slots);
-            let share = total.div_ceil(total.div_ceil(config.run_bytes).max(1));
-            let mut shortest = pivot;
-            while share < total && shortest < slots.last {
-                let last = shortest.midpoint(slots.last);
-                if bytes(Slots { last, ..slots }) < share { shortest = last + 1 } else { slots.last = last }
-            }
-        }
+        let bytes = |slots| within(slots).map(|(run, slots)| run.bytes_in(slots)).sum::<u64>();
+        let slots = aligned_around(pivot)
+            .filter_map(|aligned| aligned.overlap(hull))
+            .find(|slots| bytes(*slots) <= config.run_bytes)
+            .unwrap_or(Slots { first: pivot, last: pivot });
         Merge { place: self.place, slots, inputs: within(slots).map(|(run, slots)| (run.clone(), slots)).collect() }
     }
 

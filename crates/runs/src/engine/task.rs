@@ -135,7 +135,7 @@ impl Scribe<'_> {
     }
 
     fn merge(&self, Merge { place, slots, inputs }: &Merge) -> io::Result<Result<Option<NewRun>, Damage>> {
-        let rows = inputs.iter().map(|(run, slots)| run.extent(slots.prefixes()).1).sum();
+        let rows = inputs.iter().map(|(run, slots)| run.rows_in(slots.prefixes())).sum();
         self.write(*place, *slots, rows, inputs.iter().map(|(run, slots)| Source::of_run(run, slots.prefixes())))
     }
 

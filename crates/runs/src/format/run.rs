@@ -153,11 +153,21 @@ impl Run {
         self.summary.rows as f64 / f64::from(self.summary.slots.count())
     }
 
-    /// The size of the blocks with these prefixes, and about how many rows they hold.
-    pub fn extent(&self, prefixes: (u64, u64)) -> (u64, u64) {
-        let blocks = self.blocks_with(prefixes);
-        let rows = (self.summary.rows * blocks.len() as u64).div_ceil(self.index.firsts.len() as u64);
-        (self.offset(blocks.end) - self.offset(blocks.start), rows)
+    /// About how many rows the blocks with these prefixes hold.
+    pub fn rows_in(&self, prefixes: (u64, u64)) -> u64 {
+        (self.summary.rows * self.blocks_with(prefixes).len() as u64).div_ceil(self.index.firsts.len() as u64)
+    }
+
+    /// About how many bytes its rows in `slots` would add to another run.
+    ///
+    /// The blocks at either end are not counted whole. If they were, a narrow part would weigh as much as a block, and
+    /// merges of such parts would be made narrower still.
+    pub fn bytes_in(&self, slots: Slots) -> u64 {
+        let by_share = self.density() * f64::from(slots.count()) * self.summary.place.row_bytes() as f64;
+        // The share misses witnesses, and rows that are spread unevenly.
+        let Range { start, end } = self.blocks_with(slots.prefixes());
+        let inner_blocks = if start + 2 < end { self.offset(end - 1) - self.offset(start + 1) } else { 0 };
+        inner_blocks.max(by_share as u64)
     }
 
     /// The only block that could hold a key with this prefix.

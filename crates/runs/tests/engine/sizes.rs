@@ -4,8 +4,8 @@ use crate::model;
 use crate::rig::Rig;
 use std::ops::Range;
 use tallow_protocol::message::read::{Lookup, Scope};
-use tallow_protocol::{EpochState, Metrics, Record, Shelf, Table, fixture};
-use tallow_runs::Config;
+use tallow_protocol::{EpochState, Metrics, Record, Shelf, Slots, Table, fixture};
+use tallow_runs::{Config, Cursor};
 
 fn config() -> Config {
     Config { memtable_bytes: 200_000, run_bytes: 400_000, memory_bytes: 1 << 30, ..Config::default() }
@@ -107,4 +107,48 @@ fn an_engine_whose_tasks_do_not_run_is_backlogged() {
     });
     assert!(inserted.is_some_and(|inserted| inserted < 100));
     rig.settle();
+}
+
+/// Each narrow part used to weigh a whole page, which made the next merge narrower still. A thousand flushes then left
+/// thousands of files, and each flush took dozens of merges.
+#[test]
+fn merges_leave_no_slivers_whatever_the_page_size() {
+    for (page_bytes, steps_between_flushes) in [(64, 4), (64, 1000), (4096, 4), (4096, 1000)] {
+        let config = Config { page_bytes, ..Config::tiny() };
+        let mut rig = Rig::new(5, config);
+        let (flushes, rows_per_flush, mut steps) = (512, 6, 0);
+        for n in 1..=flushes * rows_per_flush {
+            rig.insert(Record { key: fixture::key(n), witness: None, ..model::record(1, Table::Serials, n) });
+            if n % rows_per_flush == 0 {
+                rig.engine.checkpoint(Vec::new());
+                let enough = steps + steps_between_flushes;
+                while (steps < enough || rig.engine.is_backlogged()) && rig.step().unwrap() {
+                    steps += 1;
+                }
+                let (files, full_files) = (rig.engine.usage().runs, n * 54 / config.run_bytes);
+                assert!(files <= 3 * full_files + 20, "{files} files for {n} rows, with pages of {page_bytes}");
+            }
+        }
+        assert!(steps <= 20 * flushes, "{steps} steps, with pages of {page_bytes}");
+        rig.check(Slots::ALL);
+    }
+}
+
+/// A chunk that opened every run ahead of it would make a copy or a recount cost the square of the store's size.
+#[test]
+fn a_chunk_reads_only_the_runs_that_it_reaches() {
+    let mut rig = Rig::new(6, Config::tiny());
+    pay(&mut rig, 1, 0..2000);
+    rig.advance(1, EpochState::Expired);
+    rig.save();
+    let (snapshot, mut files) = (rig.engine.snapshot(), rig.disk.mount().list().unwrap());
+    files.retain(|name| name.ends_with(".run"));
+    let is_read = |name: &&String| {
+        rig.disk.flip(name, 0);
+        let met_damage = snapshot.export(Slots::ALL, Cursor::START, 100).is_err();
+        rig.disk.flip(name, 0);
+        met_damage
+    };
+    assert!(files.len() > 40);
+    assert_eq!(files.iter().filter(is_read).count(), 1);
 }

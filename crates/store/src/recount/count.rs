@@ -1,4 +1,4 @@
-//! One recount, a chunk at a time, so that flushes and merges get their turn on the same threads.
+//! One recount, a step at a time, so that merges and copies get their turn on the same threads.
 
 use super::compare::{Comparison, Finding};
 use crate::Context;
@@ -9,8 +9,11 @@ use tallow_protocol::message::store_admin::{RangeCount, RecountState};
 use tallow_protocol::{Position, Slots};
 use tallow_runs::{Cursor, Snapshot, Tally};
 
-/// How many chunks may be being counted while an operator waits. A periodic comparison takes one.
+/// How many jobs may be counting while an operator waits. A periodic comparison takes one.
 const AUDIT_JOBS_MAX: usize = 4;
+/// How many chunks one job counts. Each job waits its turn behind merges that are hundreds of chunks long, and only a
+/// copy needs small steps, because its rows must fit in a message.
+const CHUNKS_PER_JOB: usize = 16;
 
 struct Part {
     slots: Slots,
@@ -61,8 +64,9 @@ impl Count {
         self.snapshot.is_none()
     }
 
-    pub(super) fn spawn(&mut self, bytes_max: usize, jobs: &mut usize, cx: &mut Context) {
+    pub(super) fn spawn(&mut self, chunk_bytes: usize, jobs: &mut usize, cx: &mut Context) {
         let Some(snapshot) = self.snapshot.as_ref().filter(|_| self.wanted) else { return };
+        let bytes_max = chunk_bytes * CHUNKS_PER_JOB;
         let jobs_max = if self.expires_at.is_some() { AUDIT_JOBS_MAX } else { 1 };
         for part in &mut self.parts {
             if let Stage::Next(cursor) = &part.stage
@@ -76,7 +80,7 @@ impl Count {
         }
     }
 
-    /// Takes in a chunk's tally and where the next begins, or `None` if it could not be read.
+    /// Takes in a job's tally and where the next begins, or `None` if it could not be read.
     pub(super) fn add(&mut self, slots: Slots, chunk: Option<(Tally, Option<Cursor>)>) {
         match (chunk, self.parts.iter_mut().find(|part| part.slots == slots)) {
             (Some((tally, next)), Some(part)) => {

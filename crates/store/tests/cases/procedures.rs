@@ -184,3 +184,18 @@ fn status_says_which_zones_the_bank_cannot_do_without() {
     let lacks = |what: &str| report.zones.iter().map(|zone| zone.lacking.concat().contains(what)).collect::<Vec<_>>();
     assert_eq!((lacks("sequencers"), lacks("store")), (vec![true, false, true], vec![false, false, true]));
 }
+
+/// A job waits its turn however little it does, so a recount in steps of one chunk is mostly waiting.
+#[test]
+fn an_audit_takes_fewer_turns_than_a_store_has_chunks() {
+    let mut rig = Rig::new(11, 1);
+    rig.tune = |config| config.chunk_bytes = 256;
+    rig.crash(10);
+    rig.start(10);
+    rig.run(20_000);
+    rig.paying = false;
+    let (start, chunks) = (rig.now, rig.log.records.len() as u64 * 37 / 256);
+    rig.assert_audit_passes();
+    // A job takes 4.5 ms on average in the rig.
+    assert!(rig.now - start < 2 * chunks, "{} ms for {chunks} chunks", rig.now - start);
+}
