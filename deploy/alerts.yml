@@ -8,6 +8,18 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "No sequencer leads, so no payment clears."}
 
+      - alert: TallowPaymentsStopped
+        expr: min by (cause) (tallow_payments_stopped) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No payment could clear, for the cause {{ $labels.cause }}."}
+
+      - alert: TallowNoGateway
+        expr: absent(tallow_ready{role="gateway"} == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No gateway is ready, so no payment could clear."}
+
       - alert: TallowBooks
         expr: tallow_sequencer_alarm{alarm="books"} == 1
         labels: {severity: critical}
@@ -39,7 +51,7 @@ groups:
         annotations: {summary: "{{ $labels.node }} does not answer."}
 
       - alert: TallowNodeNotReady
-        expr: tallow_ready == 0
+        expr: tallow_ready == 0 unless on (node) tallow_payments_stopped{cause="frozen"} == 1
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} runs but cannot do its job."}

@@ -17,7 +17,7 @@ use std::time::Duration;
 use tallow_cashu::{Refusal, limits};
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome, Pong, RequestId};
 use tallow_protocol::message::view::ViewReply;
-use tallow_protocol::{Context, Event, Halt, Machine, Member, Message, Metrics, NoJob, NodeId, View};
+use tallow_protocol::{Context, Event, Halt, Machine, Member, Message, Metrics, NoJob, NodeId, Stoppage, View};
 
 /// How long a stopping gateway waits for the requests that it holds.
 const DRAIN_MAX: Duration = Duration::from_secs(5);
@@ -272,7 +272,12 @@ impl Machine for Gateway {
         !self.is_stopping() && self.pages.version().is_some() && self.dispatcher.has_ready_signer()
     }
 
+    fn stoppage(&self) -> Option<Stoppage> {
+        self.dispatcher.stoppage()
+    }
+
     fn report(&self, metrics: &mut Metrics) {
+        Stoppage::report(self.stoppage(), metrics);
         self.stats.report(metrics);
         self.dispatcher.report(metrics);
         metrics.gauge("gateway_watched_coins", "Unspent coins with a subscriber.", self.watch.coins() as f64);

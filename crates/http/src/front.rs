@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 use tallow_gateway::{Answer, Gateway, Request, Response, SocketId, Ticket};
-use tallow_protocol::{Context, Event, Machine, Map, Metrics, NoJob};
+use tallow_protocol::{Context, Event, Machine, Map, Metrics, NoJob, Stoppage};
 use tallow_runtime::Handle;
 use tokio::sync::{Notify, mpsc, oneshot};
 
@@ -107,6 +107,10 @@ impl Machine for Front {
 
     fn is_ready(&self) -> bool {
         !self.stopping && self.gateway.is_ready()
+    }
+
+    fn stoppage(&self) -> Option<Stoppage> {
+        self.gateway.stoppage()
     }
 
     fn report(&self, metrics: &mut Metrics) {

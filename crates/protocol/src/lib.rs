@@ -18,6 +18,7 @@ mod payouts;
 mod placement;
 mod record;
 mod slots;
+mod stoppage;
 pub mod v1;
 mod view;
 
@@ -34,6 +35,7 @@ pub use payouts::{PayoutStep, Payouts};
 pub use placement::{Placement, Range};
 pub use record::{Key, Kind, Record, Shelf, Table};
 pub use slots::{SlotSet, Slots};
+pub use stoppage::Stoppage;
 pub use view::{Charter, Fingerprint, View};
 
 /// A hash map whose order is the same in every run. Its keys must not be ones that a client can choose.

@@ -7,7 +7,7 @@
 //! Messages may be lost, repeated, delayed and reordered, and may have been meant for an earlier life of the
 //! node. Only the sender's identity can be trusted. Jobs run at the same time and finish in any order.
 
-use crate::{Member, Message, Metrics, NodeId, Peer, Uptime};
+use crate::{Member, Message, Metrics, NodeId, Peer, Stoppage, Uptime};
 use std::time::Duration;
 
 /// The logic of one node. It must be a pure function of what it is handed.
@@ -25,6 +25,11 @@ pub trait Machine {
 
     /// Whether the node can do its job right now.
     fn is_ready(&self) -> bool;
+
+    /// What stops payments through this node even if it is ready.
+    fn stoppage(&self) -> Option<Stoppage> {
+        None
+    }
 
     /// Adds its counters and gauges.
     fn report(&self, metrics: &mut Metrics);

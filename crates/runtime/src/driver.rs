@@ -168,7 +168,7 @@ impl<M: Machine> Driver<M> {
         self.pools.report(&mut metrics);
         self.transport.report(&mut metrics);
         // The asker may have given up.
-        _ = reply.send(Report { ready: core.machine.is_ready(), metrics });
+        _ = reply.send(Report { ready: core.machine.is_ready(), stoppage: core.machine.stoppage(), metrics });
         None
     }
 }

@@ -9,6 +9,9 @@ use std::time::Duration;
 use tallow_protocol::Metrics;
 use tokio::net::TcpListener;
 
+/// How `/ready` begins if the node is in good order but no payment could clear through it.
+pub const STOPPED: &str = "no payment could clear: ";
+
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// Serves the pages of a node with these drivers, until it is dropped. `report` adds the numbers of the process.
@@ -21,13 +24,15 @@ pub async fn serve(listener: TcpListener, drivers: Remote, report: impl Fn(&mut 
             return Page::text(StatusCode::SERVICE_UNAVAILABLE, "starting, stuck or stopping\n");
         };
         let ready = reports.iter().all(|report| report.ready);
-        match path {
-            "/metrics" => Page {
+        let stoppage = reports.iter().find_map(|report| report.stoppage);
+        match (path, stoppage) {
+            ("/metrics", _) => Page {
                 status: StatusCode::OK,
                 content_type: "text/plain; version=0.0.4; charset=utf-8",
-                body: exposition(&report, ready, reports).to_string(),
+                body: exposition(&report, ready && stoppage.is_none(), reports).to_string(),
             },
-            "/ready" if !ready => Page::text(StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+            ("/ready", _) if !ready => Page::text(StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+            ("/ready", Some(cause)) => Page::text(StatusCode::SERVICE_UNAVAILABLE, format!("{STOPPED}{cause}\n")),
             _ => Page::text(StatusCode::OK, "ok\n"),
         }
     })

@@ -1,7 +1,7 @@
 //! How other threads reach a node's drivers.
 
 use std::sync::{Arc, Mutex, MutexGuard};
-use tallow_protocol::Metrics;
+use tallow_protocol::{Metrics, Stoppage};
 use tokio::sync::mpsc::{self, Receiver, Sender};
 use tokio::sync::oneshot;
 
@@ -17,6 +17,8 @@ pub(crate) enum Request {
 pub struct Report {
     /// Whether it can do its job.
     pub ready: bool,
+    /// What stops payments through it even so.
+    pub stoppage: Option<Stoppage>,
     /// Its numbers and its driver's.
     pub metrics: Metrics,
 }

@@ -2,7 +2,7 @@
 
 use crate::compute::{Compute, Done, Job};
 use crate::gateways::Gateways;
-use crate::link::{Barriers, Claims, Follower, Payouts, Reads};
+use crate::link::{Barriers, Claims, Coverage, Follower, Payouts, Reads};
 use crate::task::{self, Known, Need, Progress, Task};
 use crate::work::Tools;
 use crate::{Context, Secrets, TaskId};
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallow_curve::{Backend, Fault};
 use tallow_protocol::message::operation::{Catalogue, Doubt, Operation, Outcome, Ping, Pong, RequestId, Requests};
-use tallow_protocol::{Event, Halt, Job as _, Machine, Map, Message, Metrics, NodeId, Peer, View};
+use tallow_protocol::{Event, Halt, Job as _, Machine, Map, Message, Metrics, NodeId, Peer, Stoppage, View};
 
 /// The most inputs, outputs and serials under way. Gateways admit far fewer; this bounds memory if they do not.
 const ITEMS_MAX: usize = 500_000;
@@ -58,6 +58,7 @@ pub struct Signer {
     compute: Compute,
     follower: Follower,
     reads: Reads,
+    coverage: Coverage,
     claims: Claims,
     barriers: Barriers,
     payouts: Payouts,
@@ -96,6 +97,7 @@ impl Signer {
             compute: Compute::default(),
             follower: Follower::new(config.genesis),
             reads: Reads::new(&mut cx.random),
+            coverage: Coverage::new(&mut cx.random),
             claims: Claims::new(&mut cx.random),
             barriers: Barriers::new(&mut cx.random),
             payouts: Payouts::new(&mut cx.random),
@@ -126,6 +128,7 @@ impl Signer {
             }
             Message::Ping(ping) => self.pong(from, &ping, cx),
             Message::ReadReply(reply) => self.reads.handle(from.node, reply, cx.now, &mut self.ready),
+            Message::StoreStatus(status) => self.coverage.handle(from.node, status, &self.follower.view),
             Message::Verdicts(verdicts) => {
                 self.claims.handle(from.node, verdicts, &mut self.follower, cx.now, &mut self.ready);
             }
@@ -151,6 +154,7 @@ impl Signer {
             id: ping.id,
             boot: self.boot,
             ready: self.is_ready(),
+            stoppage: self.stoppage(),
             threads: self.threads.try_into().unwrap_or(u16::MAX),
             queue_delay_micros: self.compute.delay(cx.now).as_micros().try_into().unwrap_or(u32::MAX),
             seeds: self.tools.secrets.seed_fingerprints(),
@@ -304,15 +308,21 @@ impl Machine for Signer {
         self.payouts.flush(&self.follower, is_alive, cx);
         self.compute.flush(self.threads, &self.tools, is_alive, cx);
         let reads_due = self.reads.flush(&mut self.follower, cx);
+        let coverage_due = self.coverage.flush(&self.follower.view, self.follower.position, cx);
         let waiting_since = [self.claims.waiting_since(), self.barriers.waiting_since()].into_iter().flatten().min();
-        self.follower.flush(waiting_since, cx).min(reads_due)
+        self.follower.flush(waiting_since, cx).min(reads_due).min(coverage_due)
     }
 
     fn is_ready(&self) -> bool {
         self.follower.hears_leader(self.now) && self.catalogue.is_some()
     }
 
+    fn stoppage(&self) -> Option<Stoppage> {
+        if self.coverage.is_complete() { Stoppage::of(&self.follower.view) } else { Some(Stoppage::NoStore) }
+    }
+
     fn report(&self, metrics: &mut Metrics) {
+        Stoppage::report(self.stoppage(), metrics);
         for (outcome, count) in &self.outcomes {
             metrics.counter("signer_operations", "Operations answered.", *count).label("outcome", outcome);
         }

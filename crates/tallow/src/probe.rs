@@ -18,7 +18,23 @@ pub fn ask<'a>(addresses: impl IntoIterator<Item = &'a str>, path: &str) -> Vec<
     })
 }
 
-/// For each `host:port`, whether its node is ready, or `None` if it does not answer.
-pub fn readiness<'a>(addresses: impl IntoIterator<Item = &'a str>) -> Vec<Option<bool>> {
-    ask(addresses, "/ready").into_iter().map(|page| page.map(|(status, _)| status == 200)).collect()
+/// What a node says on `/ready`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Readiness {
+    Ready,
+    /// It is in good order, but something else stops payments through it.
+    Stopped,
+    Unready,
+    Silent,
+}
+
+/// For each `host:port`, whether its node is ready.
+pub fn readiness<'a>(addresses: impl IntoIterator<Item = &'a str>) -> Vec<Readiness> {
+    let read = |page: Option<(u16, String)>| match page {
+        Some((200, _)) => Readiness::Ready,
+        Some((_, text)) if text.starts_with(tallow_runtime::monitor::STOPPED) => Readiness::Stopped,
+        Some(_) => Readiness::Unready,
+        None => Readiness::Silent,
+    };
+    ask(addresses, "/ready").into_iter().map(read).collect()
 }

@@ -1,5 +1,6 @@
 //! A look at the whole bank.
 
+mod clearing;
 mod report;
 
 pub use report::{Health, NodeStatus, StatusReport, ZoneStatus};
@@ -9,13 +10,15 @@ use crate::{EpochStatus, Error, Money, Procedure, Step, Survey};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_protocol::message::sequencer_admin::Standing;
-use tallow_protocol::{Context, EpochState, Ledger, Member, NoJob, NodeId, Position, Role, View};
+use tallow_protocol::{Context, EpochState, Ledger, Member, NoJob, NodeId, Position, Role, Stoppage, View};
 
 /// Asks every node how it is. It changes nothing, and works without a leader.
 #[derive(Debug, Default)]
 pub struct Status {
     /// When the first sequencer answered, and the position that it had committed.
     first_answer: Option<(Duration, Position)>,
+    /// The position in each store's first answer.
+    first_positions: BTreeMap<NodeId, Position>,
     gateways: BTreeMap<String, Health>,
 }
 
@@ -37,7 +40,14 @@ impl Procedure for Status {
     fn step(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Result<Step<StatusReport>, Error> {
         let Some((position, ledger)) = bank.books() else { return Ok(Step::waiting("waiting for any sequencer")) };
         let (began, position_min) = *self.first_answer.get_or_insert((cx.now, position));
-        let report = Look { bank, gateways: &self.gateways, view: &ledger.view, position, position_min }.report(ledger);
+        let view = &ledger.view;
+        for store in view.members_with(Role::Store) {
+            if let Some(status) = bank.store(store.id) {
+                self.first_positions.entry(store.id).or_insert(status.position);
+            }
+        }
+        let Self { gateways, first_positions, .. } = self;
+        let report = Look { bank, gateways, first_positions, view, position, position_min }.report(ledger);
         let settled = report.leader.is_some()
             && report.nodes.iter().all(|node| matches!(node.health, Health::Up | Health::Unasked));
         Ok(if settled || cx.now >= began + FRESH { Step::Done(report) } else { Step::waiting("asking every node") })
@@ -47,6 +57,7 @@ impl Procedure for Status {
 struct Look<'a> {
     bank: &'a Survey,
     gateways: &'a BTreeMap<String, Health>,
+    first_positions: &'a BTreeMap<NodeId, Position>,
     view: &'a View,
     position: Position,
     /// Answers are not taken at one instant, so a node counts as current if it has got this far.
@@ -73,6 +84,7 @@ impl Look<'_> {
             nodes: view.members.iter().map(|member| self.node(member)).collect(),
             zones: zones.into_iter().map(|zone| self.zone(zone)).collect(),
             epochs: EpochStatus::all(ledger).filter(|epoch| !epoch.archived).collect(),
+            stoppages: self.stoppages(ledger),
             alarms: alarms.collect(),
         }
     }
@@ -86,7 +98,10 @@ impl Look<'_> {
             zone: member.zone.clone(),
             address: member.address.clone(),
             health,
-            lag: position.map(|position| self.position.saturating_sub(position)),
+            lag: position.map(|position| match self.lead_of(member.id) {
+                Some(lead) => 0i64.saturating_sub_unsigned(lead),
+                None => 0i64.saturating_add_unsigned(self.position.saturating_sub(position)),
+            }),
             detail,
         }
     }
@@ -104,6 +119,7 @@ impl Look<'_> {
                 match live.find(|epoch| !pong.seeds.contains(&epoch.seed)) {
                     Some(epoch) => (false, None, format!("lacks the seed of epoch {}", epoch.number)),
                     None if !pong.ready => (false, None, "hears no leader".into()),
+                    None if pong.stoppage == Some(Stoppage::NoStore) => (false, None, Stoppage::NoStore.to_string()),
                     None => (true, None, format!("{} threads", pong.threads)),
                 }
             }
@@ -131,42 +147,20 @@ impl Look<'_> {
                 if let missing @ 1.. = followed.without(held).count() {
                     detail += &format!(", {:.1}% of keys still to copy", percent(missing));
                 }
-                (owned.without(held).is_empty(), Some(status.position), detail)
+                let lead = self.lead_of(member.id);
+                if let Some(lead) = lead {
+                    detail += &format!(", holds {lead} entries that no answering sequencer has committed");
+                }
+                (owned.without(held).is_empty() && lead.is_none(), Some(status.position), detail)
             }
         };
         let current = position.is_none_or(|position| position >= self.position_min);
         Some((if works && current { Health::Up } else { Health::Degraded }, position, detail))
     }
 
-    fn zone(&self, lost: &str) -> ZoneStatus {
-        let others = |role| self.view.members_with(role).filter(move |member| member.zone != lost);
-        let up = |member: &&Member| self.examine(member).is_some_and(|(health, ..)| health == Health::Up);
-        let mut lacking = Vec::new();
-
-        let voters: Vec<NodeId> = match self.bank.leader() {
-            Some((_, leader)) => leader.replicas.iter().filter(|it| it.voter).map(|it| it.node).collect(),
-            None => self.view.members_with(Role::Sequencer).map(|member| member.id).collect(),
-        };
-        if 2 * others(Role::Sequencer).filter(up).filter(|member| voters.contains(&member.id)).count() <= voters.len() {
-            lacking.push("no majority of sequencers".into());
-        }
-        let stores: Vec<_> = others(Role::Store).filter_map(|it| Some((it.id, self.bank.store(it.id)?))).collect();
-        let unserved = self.view.placement.ranges.iter().filter(|range| {
-            !stores.iter().any(|(id, status)| {
-                range.replicas.contains(id)
-                    && status.complete.covers(range.slots)
-                    && status.position >= self.position_min
-            })
-        });
-        if let count @ 1.. = unserved.count() {
-            lacking.push(format!("no current store for {count} of {} ranges", self.view.placement.ranges.len()));
-        }
-        if others(Role::Signer).find(up).is_none() {
-            lacking.push("no working signer".into());
-        }
-        if others(Role::Gateway).all(|member| self.gateways.contains_key(&member.name) && !up(&member)) {
-            lacking.push("no working gateway".into());
-        }
-        ZoneStatus { name: lost.into(), survives_loss: lacking.is_empty(), lacking }
+    /// How far a store is beyond every sequencer, if it is. Answers are not taken at one instant, so this compares
+    /// the store's first answer with the sequencers' latest.
+    fn lead_of(&self, store: NodeId) -> Option<u64> {
+        self.first_positions.get(&store)?.checked_sub(self.position).filter(|&lead| lead > 0)
     }
 }

@@ -29,6 +29,8 @@ pub struct StatusReport {
     pub zones: Vec<ZoneStatus>,
     /// Every epoch that is not archived.
     pub epochs: Vec<EpochStatus>,
+    /// Every reason why no payment could clear. It is empty if one could.
+    pub stoppages: Vec<String>,
     /// What an operator should look into.
     pub alarms: Vec<String>,
 }
@@ -48,8 +50,8 @@ pub struct NodeStatus {
     pub address: String,
     /// Whether it does its job.
     pub health: Health,
-    /// How many entries it is behind, if it follows the log.
-    pub lag: Option<u64>,
+    /// How many entries it is behind, if it follows the log. It is negative for a store that is ahead of the log.
+    pub lag: Option<i64>,
     /// More about it, for people.
     pub detail: String,
 }
@@ -80,9 +82,9 @@ pub struct ZoneStatus {
 }
 
 impl StatusReport {
-    /// Whether there is a leader, every node that was asked is up, any one zone could be lost, and nothing is amiss.
+    /// Whether a payment could clear, every node that was asked is up, any one zone could be lost, and nothing is amiss.
     pub fn is_healthy(&self) -> bool {
-        self.leader.is_some()
+        self.stoppages.is_empty()
             && self.nodes.iter().all(|node| matches!(node.health, Health::Up | Health::Unasked))
             && self.zones.iter().all(|zone| zone.survives_loss)
             && self.alarms.is_empty()
@@ -111,7 +113,10 @@ impl fmt::Display for StatusReport {
         let headings = ["EPOCH", "STATE", "ISSUED", "SPENT", "EXPIRED", "OUTSTANDING"];
         table::write(f, headings, self.epochs.iter().map(EpochStatus::cells))?;
 
-        for zone in &self.zones {
+        if !self.stoppages.is_empty() {
+            write!(f, "\nNO PAYMENT COULD CLEAR: {}.", self.stoppages.join("; "))?;
+        }
+        for zone in self.zones.iter().filter(|_| self.stoppages.is_empty()) {
             match zone.survives_loss {
                 true => write!(f, "\nThe bank would survive losing {}.", zone.name)?,
                 false => write!(f, "\nThe bank would STOP without {}: {}.", zone.name, zone.lacking.join("; "))?,

@@ -28,7 +28,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome, Pong, RequestId};
-use tallow_protocol::{Context, Map, Member, Metrics, NoJob, NodeId, Position, Role};
+use tallow_protocol::{Context, Map, Member, Metrics, NoJob, NodeId, Position, Role, Stoppage};
 
 /// How often rates are measured and overdue operations looked for.
 const TICK: Duration = Duration::from_millis(100);
@@ -196,6 +196,12 @@ impl Dispatcher {
 
     pub(crate) fn has_ready_signer(&self) -> bool {
         self.signers.iter().any(|signer| signer.health == Health::Ready)
+    }
+
+    /// What stops payments through one ready signer, if they are stopped through every one.
+    pub(crate) fn stoppage(&self) -> Option<Stoppage> {
+        let ready = self.signers.iter().filter(|signer| signer.health == Health::Ready);
+        ready.map(|signer| signer.stoppage).reduce(Option::and).flatten()
     }
 
     pub(crate) fn report(&self, metrics: &mut Metrics) {

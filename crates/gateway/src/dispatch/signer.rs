@@ -4,7 +4,7 @@ use super::lane::Lane;
 use super::window::Window;
 use std::time::Duration;
 use tallow_protocol::message::operation::{Ping, Pong, Requests};
-use tallow_protocol::{Context, Member, NoJob, NodeId, Position};
+use tallow_protocol::{Context, Member, NoJob, NodeId, Position, Stoppage};
 
 /// The time between pings while the signer has work of ours, or we are waiting for one that can take it.
 const PING_INTERVAL_BUSY: Duration = Duration::from_millis(25);
@@ -50,6 +50,8 @@ pub(super) struct Signer {
     pub(super) id: NodeId,
     pub(super) distance: Distance,
     pub(super) health: Health,
+    /// From its last pong.
+    pub(super) stoppage: Option<Stoppage>,
     /// Since when it has been unready while another signer was ready.
     pub(super) outdone_since: Option<Duration>,
     /// Whether what it holds must be sent again.
@@ -70,6 +72,7 @@ impl Signer {
             id,
             distance,
             health: Health::Down,
+            stoppage: None,
             outdone_since: None,
             has_lost_work: false,
             window: Window::new(),
@@ -95,6 +98,7 @@ impl Signer {
     pub(super) fn handle_pong(&mut self, pong: &Pong, now: Duration) {
         self.heard();
         self.health = if pong.ready { Health::Ready } else { Health::Unready };
+        self.stoppage = pong.stoppage;
         self.has_lost_work |= self.boot.replace(pong.boot).is_some_and(|boot| boot != pong.boot);
         if pong.ready {
             self.window.steer(Duration::from_micros(pong.queue_delay_micros.into()), now);
@@ -126,6 +130,7 @@ impl Signer {
         let interval = match need {
             _ if is_doubted || self.work.iter().any(|&work| work > 0) => PING_INTERVAL_BUSY,
             Need::News => PING_INTERVAL_BUSY,
+            _ if self.health == Health::Ready && self.stoppage.is_some() => PING_INTERVAL_MISSED,
             Need::Signers if self.health != Health::Ready => PING_INTERVAL_MISSED,
             Need::Signers | Need::Nothing => PING_INTERVAL_IDLE,
         };

@@ -219,6 +219,7 @@ impl Rig {
                     id: ping.id,
                     boot: signer.boot,
                     ready: signer.ready,
+                    stoppage: None,
                     threads: 1,
                     queue_delay_micros: (1000 * waiting).checked_div(signer.items_per_step).unwrap_or(0) as u32,
                     seeds: Vec::new(),

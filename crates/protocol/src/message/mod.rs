@@ -78,8 +78,8 @@ messages! {
     31 ReadReply(read::ReadReply): Store => Signer;
     32 Fetch(copy::Fetch): Store => Store;
     33 FetchReply(copy::FetchReply): Store => Store;
-    40 StoreQuery(store_admin::StoreQuery): Store | Admin => Store;
-    41 StoreStatus(store_admin::StoreStatus): Store => Store | Admin;
+    40 StoreQuery(store_admin::StoreQuery): Signer | Store | Admin => Store;
+    41 StoreStatus(store_admin::StoreStatus): Store => Signer | Store | Admin;
     42 Recount(store_admin::Recount): Store | Admin => Store;
     43 RecountReply(store_admin::RecountReply): Store => Store | Admin;
 }

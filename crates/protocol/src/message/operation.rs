@@ -1,6 +1,6 @@
 //! Between a gateway and a signer: whole operations, and the signer's health.
 
-use crate::{Epoch, EpochNumber, Fingerprint, Position, Timestamp, View};
+use crate::{Epoch, EpochNumber, Fingerprint, Position, Stoppage, Timestamp, View};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 use tallow_cashu::{KeysetId, Point, Reason, Refusal, RestoreRequest, RestoreResponse, Spent, StatusRequest};
@@ -115,6 +115,8 @@ pub struct Pong {
     pub boot: u64,
     /// Whether it hears from a leader. If not, it can still answer retries and "spent".
     pub ready: bool,
+    /// What stops payments through it even if it is ready.
+    pub stoppage: Option<Stoppage>,
     /// How many computing threads it has.
     pub threads: u16,
     /// How long its oldest queued computation has waited, in microseconds.

@@ -1,4 +1,4 @@
-//! Questions about a store as a whole, which operators and other stores ask. All are safe to send again.
+//! Questions about a store as a whole, which operators and other nodes ask. All are safe to send again.
 
 use crate::{EpochNumber, Position, SlotSet, Slots, Totals};
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -3,6 +3,7 @@
 
 mod barriers;
 mod claims;
+mod coverage;
 mod follower;
 mod payouts;
 mod reads;
@@ -10,6 +11,7 @@ mod replicas;
 
 pub(crate) use barriers::Barriers;
 pub(crate) use claims::Claims;
+pub(crate) use coverage::Coverage;
 pub(crate) use follower::Follower;
 pub(crate) use payouts::Payouts;
 pub(crate) use reads::Reads;

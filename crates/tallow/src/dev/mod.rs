@@ -4,6 +4,7 @@ mod cluster;
 mod local;
 mod plan;
 
+use crate::probe::Readiness;
 use crate::supervisor::{self, Supervisor};
 use crate::{logs, node, probe, setup};
 use anyhow::{Context, Result, anyhow, ensure};
@@ -158,8 +159,10 @@ fn answers(supervisor: &Supervisor, began: Instant) -> bool {
     let addresses: Vec<_> = supervisor.nodes().map(|node| node.bundle.settings.metrics_listen.to_string()).collect();
     let mut ready = probe::readiness(addresses.iter().map(String::as_str)).into_iter().zip(supervisor.nodes());
     if began.elapsed() < STRAGGLER_TIME {
-        !addresses.is_empty() && ready.all(|(ready, _)| ready == Some(true))
+        !addresses.is_empty() && ready.all(|(ready, _)| ready == Readiness::Ready)
     } else {
-        ready.any(|(ready, node)| ready == Some(true) && node.bundle.member.role == Role::Gateway)
+        ready.any(|(ready, node)| {
+            matches!(ready, Readiness::Ready | Readiness::Stopped) && node.bundle.member.role == Role::Gateway
+        })
     }
 }

@@ -16,7 +16,7 @@ function exact(_key, value, context) {
 }
 
 function verdict(report) {
-  if (!report.leader) return ["down", "No leader: payments do not clear."];
+  if (report.stoppages.length) return ["down", `No payment could clear: ${report.stoppages.join("; ")}.`];
   if (report.alarms.length) return ["down", "There are alarms."];
   if (report.zones.some((zone) => !zone.survives_loss)) return ["degraded", "The bank has no zone to spare."];
   if (report.nodes.some((node) => ["down", "degraded"].includes(node.health))) {
@@ -26,14 +26,14 @@ function verdict(report) {
 }
 
 function drawNode(node) {
-  const detail = [node.detail || node.address, node.lag ? `${number(node.lag)} behind` : ""].filter(Boolean);
+  const detail = [node.detail || node.address, node.lag > 0 ? `${number(node.lag)} behind` : ""].filter(Boolean);
   const health = element("span", node.health, `● ${node.health}`);
   return element("div", "node", element("span", "", node.name), health, element("small", "", detail.join(", ")));
 }
 
 function drawZone(zone, nodes) {
   const loss = zone.survives_loss
-    ? element("p", "up", "Payments would go on without it.")
+    ? element("p", "up", "The other zones have all that a payment needs.")
     : element("p", "down", `Without it: ${zone.lacking.join("; ")}.`);
   const own = nodes.filter((node) => node.zone === zone.name);
   return element("section", "", element("h2", "", `Zone ${zone.name}`), loss, ...own.map(drawNode));

@@ -2,7 +2,7 @@
 
 use super::{Operator, page, print};
 use crate::cli::Folder;
-use crate::probe;
+use crate::probe::{self, Readiness};
 use anyhow::{Result, anyhow, ensure};
 use std::net::SocketAddr;
 use std::process::ExitCode;
@@ -46,9 +46,10 @@ pub fn look(operator: &Operator) -> Result<StatusReport> {
     let gateways: Vec<_> = operator.plan.nodes.iter().filter(|node| node.role == Role::Gateway).collect();
     let readiness = probe::readiness(gateways.iter().map(|node| node.metrics_address.as_str()));
     let health = |ready| match ready {
-        Some(true) => Health::Up,
-        Some(false) => Health::Degraded,
-        None => Health::Down,
+        // The report names the cause of a stoppage, and it is no fault of the gateway's.
+        Readiness::Ready | Readiness::Stopped => Health::Up,
+        Readiness::Unready => Health::Degraded,
+        Readiness::Silent => Health::Down,
     };
     let gateways = gateways.iter().map(|node| node.name.clone()).zip(readiness.into_iter().map(health));
     operator.quietly(Status::new().with_gateways(gateways.collect())).map_err(|error| match error.downcast_ref() {

@@ -10,4 +10,5 @@ mod monitoring;
 mod old_data;
 mod page;
 mod restarts;
+mod status;
 mod treasury;

@@ -1,0 +1,67 @@
+//! Works out whether a payment could clear, now or after the loss of a zone.
+
+use super::{Health, Look, ZoneStatus};
+use crate::EpochStatus;
+use tallow_protocol::{Ledger, Member, NodeId, Role, Stoppage};
+
+impl Look<'_> {
+    /// Every reason why no payment could clear now.
+    pub(super) fn stoppages(&self, ledger: &Ledger) -> Vec<String> {
+        let no_leader = self.bank.leader().is_none().then(|| "no leader that a majority of sequencers follow".into());
+        no_leader.into_iter().chain(self.lacking(None)).chain(freeze(ledger)).collect()
+    }
+
+    pub(super) fn zone(&self, lost: &str) -> ZoneStatus {
+        let voters: Vec<NodeId> = match self.bank.leader() {
+            Some((_, leader)) => leader.replicas.iter().filter(|it| it.voter).map(|it| it.node).collect(),
+            None => self.view.members_with(Role::Sequencer).map(|member| member.id).collect(),
+        };
+        let left = self.outside(Role::Sequencer, Some(lost)).filter(|it| voters.contains(&it.id) && self.is_up(it));
+        let no_majority = (2 * left.count() <= voters.len()).then(|| "no majority of sequencers".into());
+        let lacking: Vec<_> = no_majority.into_iter().chain(self.lacking(Some(lost))).collect();
+        ZoneStatus { name: lost.into(), survives_loss: lacking.is_empty(), lacking }
+    }
+
+    /// The stores, signers and gateways that a payment needs and would not find outside the lost zone.
+    fn lacking(&self, lost: Option<&str>) -> Vec<String> {
+        let (mut lacking, ranges) = (Vec::new(), &self.view.placement.ranges);
+        let stores = self.outside(Role::Store, lost).filter_map(|it| Some((it.id, self.bank.store(it.id)?)));
+        let current: Vec<_> =
+            stores.filter(|(id, status)| status.position >= self.position_min && self.lead_of(*id).is_none()).collect();
+        let unserved = ranges.iter().filter(|range| {
+            !current.iter().any(|(id, status)| range.replicas.contains(id) && status.complete.covers(range.slots))
+        });
+        if let count @ 1.. = unserved.count() {
+            lacking.push(format!("no current store for {count} of {} ranges", ranges.len()));
+        }
+        if !self.outside(Role::Signer, lost).any(|signer| self.is_up(signer)) {
+            lacking.push("no working signer".into());
+        }
+        if self.outside(Role::Gateway, lost).all(|it| self.gateways.contains_key(&it.name) && !self.is_up(it)) {
+            lacking.push("no working gateway".into());
+        }
+        lacking
+    }
+
+    fn outside(&self, role: Role, lost: Option<&str>) -> impl Iterator<Item = &Member> {
+        self.view.members_with(role).filter(move |member| Some(member.zone.as_str()) != lost)
+    }
+
+    fn is_up(&self, member: &Member) -> bool {
+        self.examine(member).is_some_and(|(health, ..)| health == Health::Up)
+    }
+}
+
+/// Says how freezing stops all payments, if it does: they have nowhere to go, or nothing to spend.
+fn freeze(ledger: &Ledger) -> Option<String> {
+    if let Some(stoppage) = Stoppage::of(&ledger.view) {
+        return Some(format!(
+            "{stoppage} (`tallow unfreeze {}`, or `tallow rotate seed`)",
+            ledger.view.active_epoch().number
+        ));
+    }
+    let (frozen, open): (Vec<_>, Vec<_>) =
+        EpochStatus::all(ledger).filter(|epoch| epoch.outstanding > 0).partition(|epoch| epoch.frozen);
+    let first = frozen.first().filter(|_| open.is_empty())?;
+    Some(format!("every coin is in a frozen epoch (`tallow unfreeze {}`)", first.number))
+}

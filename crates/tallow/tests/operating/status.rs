@@ -1,0 +1,89 @@
+//! `tallow status` and `/ready` are green only if a payment could clear.
+
+use crate::bank::{Bank, Paid, copy_folder, exchange, page, tallow, until};
+use rustix::process::Signal;
+use std::time::Duration;
+use tallow_cashu::token::Coin;
+use tallow_wallet::Outcome;
+
+/// Checks that the coins cannot be spent, that `status` gives this cause, and that no gateway is ready.
+#[track_caller]
+fn is_stopped(bank: &Bank, coins: &[Coin], cause: &str) {
+    until(cause, || bank.status()["stoppages"].to_string().contains(cause));
+    let status = tallow(bank.dir(), &["status"]);
+    let text = String::from_utf8(status.stdout).unwrap();
+    assert!(status.status.code() == Some(1) && text.contains("NO PAYMENT COULD CLEAR"), "{text}");
+    let gateways: Vec<_> = bank.nodes().into_iter().filter(|node| node.role == "gateway").collect();
+    until("no gateway to be ready", || gateways.iter().all(|gateway| page(gateway, "/ready").is_none()));
+    let payment = exchange(&bank.client().with_patience(Duration::ZERO), coins);
+    assert!(matches!(payment, Outcome::Unknown(_)), "{payment:?}");
+}
+
+fn end_all(bank: &Bank, role: &str) {
+    bank.nodes().iter().filter(|node| node.role == role).for_each(|node| bank.end(&node.name, Signal::KILL));
+}
+
+#[test]
+fn a_frozen_bank_is_not_green_even_after_a_restart() {
+    let mut bank = Bank::start(&[]);
+    let paid = Paid::new(&bank.client(), bank.issue(3));
+    for epoch in ["1", "2"] {
+        bank.run(&["freeze", epoch]);
+    }
+    is_stopped(&bank, &paid.coins, "the active epoch is frozen");
+    let metrics = page(&bank.node("a-gateway"), "/metrics").unwrap();
+    assert!(
+        metrics
+            .lines()
+            .any(|line| line.starts_with(r#"tallow_payments_stopped{cause="frozen""#) && line.ends_with(" 1"))
+    );
+    bank.restart(&[]);
+    is_stopped(&bank, &paid.coins, "the active epoch is frozen");
+    paid.still_stands(&bank.gateways());
+
+    bank.run(&["rotate", "seed"]);
+    assert!(bank.status()["stoppages"].to_string().contains("every coin is in a frozen epoch"));
+    bank.run(&["unfreeze", "1"]);
+    bank.await_health();
+    until("the gateway to be ready", || page(&bank.node("a-gateway"), "/ready").is_some());
+    Paid::new(&bank.client(), paid.coins);
+}
+
+#[test]
+fn an_idle_bank_that_lacks_any_one_role_is_not_green() {
+    let mut bank = Bank::start(&["--no-restart"]);
+    let coins = bank.issue(3);
+    let causes = [("store", "no current store"), ("signer", "no working signer"), ("gateway", "no working gateway")];
+    for (role, cause) in causes {
+        bank.await_health();
+        end_all(&bank, role);
+        is_stopped(&bank, &coins, cause);
+        bank.restart(&["--no-restart"]);
+    }
+}
+
+#[test]
+fn a_store_that_is_ahead_of_the_log_shows_it() {
+    let mut bank = Bank::start(&["--no-restart"]);
+    let sequencers: Vec<_> = bank.nodes().into_iter().filter(|node| node.role == "sequencer").collect();
+    bank.stop();
+    let old = tempfile::TempDir::new().unwrap();
+    copy_folder(&sequencers[0].data_dir, old.path());
+    bank.restart(&["--no-restart"]);
+    bank.issue(3);
+    bank.await_health();
+
+    end_all(&bank, "sequencer");
+    std::fs::remove_dir_all(&sequencers[0].data_dir).unwrap();
+    copy_folder(old.path(), &sequencers[0].data_dir);
+    let command = bank.node(&sequencers[0].name).command;
+    let mut start = std::process::Command::new(&command[0]);
+    let _node = crate::monitoring::Tool(start.args(&command[1..]).stderr(std::process::Stdio::null()).spawn().unwrap());
+    until("the old sequencer to answer", || !bank.status().is_null());
+    let status = bank.status();
+    let stores: Vec<_> = status["nodes"].as_array().unwrap().iter().filter(|node| node["role"] == "store").collect();
+    assert_eq!(stores.len(), 3);
+    for store in stores {
+        assert!(store["health"] == "degraded" && store["lag"].as_i64().unwrap() < 0, "{store}");
+    }
+}
