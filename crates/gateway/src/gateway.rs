@@ -187,6 +187,7 @@ impl Gateway {
         if self.roster.learn(view) {
             self.dispatcher.set_members(&view.members);
             cx.members = Some(view.members.clone());
+            cx.access = Some(view.registry.access.clone());
         }
     }
 

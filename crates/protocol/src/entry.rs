@@ -1,6 +1,6 @@
 //! What the log holds.
 
-use crate::{Claim, EpochNumber, Fingerprint, Member, Placement, Timestamp};
+use crate::{Authorities, Claim, Enrolment, EpochNumber, Fingerprint, Member, Placement, Timestamp};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_cashu::Point;
 
@@ -38,4 +38,8 @@ pub enum Command {
     Place(Placement),
     /// Changes nothing. It marks a position at which sequencers note their totals and stores recount.
     Audit,
+    /// Hands out ids to nodes that are to become members.
+    Enrol(Enrolment),
+    /// Replaces the certificate authorities that nodes trust.
+    Authorities(Authorities),
 }

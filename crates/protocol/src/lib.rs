@@ -4,6 +4,7 @@
 //! totals), which sequencers keep, and the [`Record`]s, which stores keep. Each role is a [`Machine`] that
 //! exchanges [`Message`]s.
 
+mod access;
 mod claim;
 mod clock;
 mod entry;
@@ -17,11 +18,13 @@ mod metrics;
 mod payouts;
 mod placement;
 mod record;
+mod registry;
 mod slots;
 mod stoppage;
 pub mod v1;
 mod view;
 
+pub use access::{Access, Authorities};
 pub use claim::{Claim, Records, Write};
 pub use clock::{Clocks, Uptime};
 pub use entry::{Command, Entry, Position};
@@ -34,6 +37,7 @@ pub use metrics::{Metrics, Sample, SampleKind};
 pub use payouts::{PayoutStep, Payouts};
 pub use placement::{Placement, Range};
 pub use record::{Key, Kind, Record, Shelf, Table};
+pub use registry::{Enrolment, Registry};
 pub use slots::{SlotSet, Slots};
 pub use stoppage::Stoppage;
 pub use view::{Charter, Fingerprint, View};

@@ -7,7 +7,7 @@
 //! Messages may be lost, repeated, delayed and reordered, and may have been meant for an earlier life of the
 //! node. Only the sender's identity can be trusted. Jobs run at the same time and finish in any order.
 
-use crate::{Member, Message, Metrics, NodeId, Peer, Stoppage, Uptime};
+use crate::{Access, Member, Message, Metrics, NodeId, Peer, Stoppage, Uptime};
 use std::time::Duration;
 
 /// The logic of one node. It must be a pure function of what it is handed.
@@ -113,6 +113,8 @@ pub struct Context<J> {
     pub jobs: Vec<J>,
     /// A new list of members, from which the driver learns addresses.
     pub members: Option<Vec<Member>>,
+    /// Whose certificates count, by the newest committed view. The driver merges it with what it knows.
+    pub access: Option<Access>,
     /// Set once the machine has ended. The driver sends the last messages and gives it no more turns.
     pub halted: Option<Halt>,
 }
@@ -128,6 +130,7 @@ impl<J> Context<J> {
             messages: Vec::new(),
             jobs: Vec::new(),
             members: None,
+            access: None,
             halted: None,
         }
     }

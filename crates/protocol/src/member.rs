@@ -59,6 +59,13 @@ pub struct Member {
     pub address: String,
 }
 
+impl Member {
+    /// Whether the two differ at most in their address, which is all that a node may change.
+    pub fn is_same_node(&self, other: &Self) -> bool {
+        (self.id, &self.name, self.role, &self.zone) == (other.id, &other.name, other.role, &other.zone)
+    }
+}
+
 /// Whether a node that knows these members takes the holder of a valid certificate to be part of the bank.
 ///
 /// The list comes from sequencers, so a node that refused one newer than its list might never learn better. A

@@ -22,7 +22,7 @@ pub struct View {
 
 impl From<View> for crate::View {
     fn from(View { version, time, charter, treasury_keys, epochs, members, placement }: View) -> Self {
-        Self { version, time, charter, treasury_keys, epochs, members, placement }
+        Self { version, time, charter, treasury_keys, epochs, members, placement, registry: Default::default() }
     }
 }
 

@@ -1,6 +1,8 @@
 //! The part of the bank's state that every node follows: epochs, members and placement.
 
-use crate::{Command, Epoch, EpochNumber, EpochState, Member, NodeId, Placement, Position, Role, Schedule, Timestamp};
+use crate::{
+    Command, Epoch, EpochNumber, EpochState, Member, NodeId, Placement, Position, Registry, Role, Schedule, Timestamp,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_cashu::{Hex, Point};
 
@@ -43,6 +45,8 @@ pub struct View {
     pub members: Vec<Member>,
     /// Which stores hold which keys.
     pub placement: Placement,
+    /// The ids handed out, and whose certificates count.
+    pub registry: Registry,
 }
 
 impl View {
@@ -55,8 +59,9 @@ impl View {
         placement: Placement,
         time: Timestamp,
     ) -> Self {
-        let treasury_keys = vec![treasury_key];
-        let mut view = Self { version: 0, time, charter, treasury_keys, epochs: Vec::new(), members, placement };
+        let (treasury_keys, registry) = (vec![treasury_key], Registry::new(&members));
+        let mut view =
+            Self { version: 0, time, charter, treasury_keys, epochs: Vec::new(), members, placement, registry };
         view.open_epoch(seed, time);
         view.advance_epochs();
         view
@@ -103,7 +108,12 @@ impl View {
                 self.epochs.iter_mut().filter(|each| each.number == *epoch).for_each(|each| each.frozen = *frozen);
             }
             Command::TreasuryKeys(keys) => self.treasury_keys.clone_from(keys),
-            Command::Members(members) => self.members.clone_from(members),
+            Command::Members(members) => {
+                self.registry.change_members(&self.members, members);
+                self.members.clone_from(members);
+            }
+            Command::Enrol(enrolment) => self.registry.enrol(enrolment, &self.members),
+            Command::Authorities(authorities) => self.registry.access.authorities.clone_from(authorities),
             Command::Place(placement) => self.placement.clone_from(placement),
         }
         self.version = position;

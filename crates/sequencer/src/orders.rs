@@ -40,6 +40,8 @@ fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), 
         Command::Time(_) => Err("only the voters' clocks move log time".into()),
         Command::Freeze { epoch, .. } if view.epoch(*epoch).is_none() => Err(format!("there is no epoch {epoch}")),
         Command::Members(members) => check_members(members, view, membership),
+        Command::Enrol(enrolment) => view.registry.check_enrolment(enrolment),
+        Command::Authorities(authorities) => view.registry.check_authorities(authorities),
         Command::Place(placement) => check_placement(placement, view),
         Command::Reseed(_) | Command::Freeze { .. } | Command::TreasuryKeys(_) | Command::Audit => Ok(()),
     }

@@ -209,6 +209,7 @@ impl Sequencer {
             let newer = if *version > view.version { &sequencers[..] } else { &[] };
             let ours = view.members.iter().filter(|member| newer.iter().all(|other| other.id != member.id));
             cx.members = Some(ours.chain(newer).cloned().collect());
+            cx.access = Some(view.registry.access.clone());
         }
     }
 

@@ -140,6 +140,7 @@ impl Signer {
                 if self.follower.view.version != version {
                     self.follow_view();
                     cx.members = Some(self.follower.view.members.clone());
+                    cx.access = Some(self.follower.view.registry.access.clone());
                 }
             }
             _ => {}

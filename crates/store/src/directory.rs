@@ -30,7 +30,7 @@ impl Directory {
 
     pub(crate) fn learn(&mut self, view: &View, cx: &mut Context) {
         if view.version > self.view.version && view.charter.bank == self.view.charter.bank {
-            let moved = view.members != self.view.members;
+            let moved = view.members != self.view.members || view.registry != self.view.registry;
             self.view.clone_from(view);
             if moved {
                 self.publish(cx);
@@ -61,5 +61,6 @@ impl Directory {
 
     fn publish(&self, cx: &mut Context) {
         cx.members = Some(self.members().cloned().collect());
+        cx.access = Some(self.view.registry.access.clone());
     }
 }

@@ -125,10 +125,12 @@ impl Observer {
                     self.log.commit(reply.term, reply.position, now, coverage)?;
                 }
                 self.hear(from, Statement::Version { position: reply.position, version: reply.version });
-                reply.view.iter().for_each(|view| self.hear(from, Statement::View(View::clone(view))));
+                reply.view.iter().for_each(|view| self.hear(from, Statement::View(view.clone())));
             }
             Message::Pong(pong) => {
-                pong.catalogue.iter().for_each(|catalogue| self.hear(from, Statement::View(catalogue.view.clone())));
+                pong.catalogue
+                    .iter()
+                    .for_each(|catalogue| self.hear(from, Statement::View(catalogue.view.clone().into())));
             }
             _ => {}
         }

@@ -13,7 +13,7 @@ pub(super) enum Statement {
     /// A store's answers.
     Read(Vec<Lookup>, ReadReply),
     /// A view that is passed on or published.
-    View(View),
+    View(Box<View>),
     /// The version of the view as of a position.
     Version { position: Position, version: Position },
 }
@@ -55,7 +55,7 @@ impl Statement {
                 if view.version == 0 {
                     truth.members.clone_from(&view.members);
                 }
-                require!(*view == truth, FalseReport, "node {from} has a false view of version {}", view.version);
+                require!(**view == truth, FalseReport, "node {from} has a false view of version {}", view.version);
             }
             Self::Version { position, version } => {
                 let truth = log.view_at(*position).version;
