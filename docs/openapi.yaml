@@ -267,12 +267,26 @@ paths:
               type: object
               required: [request, payment, signature]
               properties:
-                request: { type: string }
-                payment: { type: string, description: The core system's id for the transfer. }
+                request: { type: string, description: Case and white space are ignored. }
+                payment: { type: string, description: "The core system's id for the transfer, of 1 to 1,024 bytes." }
                 signature: { $ref: "#/components/schemas/Schnorr" }
       responses:
         "200": { $ref: "#/components/responses/Recorded" }
         "400": { $ref: "#/components/responses/Refused" }
+        "403": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unknown" }
+
+  /v1/treasury/deposits:
+    post:
+      operationId: deposits
+      summary: For the core system, read the deposits after a number.
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/FeedQuery" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Deposits" }
+        "400": { $ref: "#/components/responses/Refused" }
+        "403": { $ref: "#/components/responses/Unauthorized" }
         "503": { $ref: "#/components/responses/Unknown" }
 
   /v1/treasury/payouts:
@@ -281,18 +295,11 @@ paths:
       summary: For the core system, read the payouts after a number.
       requestBody:
         required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [after, expiry, signature]
-              properties:
-                after: { type: integer, minimum: 0 }
-                expiry: { type: integer, description: The Unix time at which this query stops being good. }
-                signature: { $ref: "#/components/schemas/Schnorr" }
+        content: { application/json: { schema: { $ref: "#/components/schemas/FeedQuery" } } }
       responses:
         "200": { $ref: "#/components/responses/Payouts" }
         "400": { $ref: "#/components/responses/Refused" }
+        "403": { $ref: "#/components/responses/Unauthorized" }
         "503": { $ref: "#/components/responses/Unknown" }
 
   /v1/treasury/acknowledge:
@@ -312,6 +319,7 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Recorded" }
         "400": { $ref: "#/components/responses/Refused" }
+        "403": { $ref: "#/components/responses/Unauthorized" }
         "503": { $ref: "#/components/responses/Unknown" }
 
   /v1/ws:
@@ -394,6 +402,22 @@ components:
               fee_reserve: { const: 0 }
               state: { enum: [UNPAID, PAID] }
               expiry: { type: integer }
+    Deposits:
+      description: The next deposits.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [deposits, missing, last, signature]
+            additionalProperties: false
+            properties:
+              deposits: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/Deposit" } }
+              missing:
+                description: Numbers whose records are lost. Only a recovery that accepted a loss leaves any.
+                type: array
+                items: { type: integer, minimum: 1 }
+              last: { type: integer, minimum: 0 }
+              signature: { $ref: "#/components/schemas/Schnorr" }
     Payouts:
       description: The next payouts that are not acknowledged.
       content:
@@ -420,6 +444,17 @@ components:
             additionalProperties: false
             properties:
               code: { type: integer, minimum: 10000 }
+              detail: { type: string }
+    Unauthorized:
+      description: The signature is not by the present treasury key, or the query has expired. This is no answer.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [code, detail]
+            additionalProperties: false
+            properties:
+              code: { const: 20008 }
               detail: { type: string }
     Unknown:
       description: This is no answer. Keep the outputs and send the same request again.
@@ -527,6 +562,23 @@ components:
         spent_by: { $ref: "#/components/schemas/Hex32" }
         witness: { type: string }
         signature: { $ref: "#/components/schemas/Schnorr" }
+    FeedQuery:
+      type: object
+      required: [after, expiry, signature]
+      properties:
+        after: { type: integer, minimum: 0 }
+        expiry: { type: integer, description: The Unix time at which this query stops being good. }
+        signature: { $ref: "#/components/schemas/Schnorr" }
+    Deposit:
+      type: object
+      required: [number, time, amount, request, payment]
+      additionalProperties: false
+      properties:
+        number: { type: integer, minimum: 1 }
+        time: { type: integer, description: "The Unix time at which it was recorded, by log time." }
+        amount: { type: integer, minimum: 1 }
+        request: { type: string }
+        payment: { type: string }
     Payout:
       type: object
       required: [number, amount, destination, quote]

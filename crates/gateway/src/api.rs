@@ -53,7 +53,7 @@ pub struct Ticket {
 /// A response, whose body is JSON.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Response {
-    /// 200 is an answer, 400 a final refusal with a Cashu code, and 503 no answer. 404 and 405 are as in HTTP.
+    /// 200 is an answer, 400 a final refusal with a Cashu code, and 503 no answer. 403, 404 and 405 are as in HTTP.
     pub status: u16,
     /// The body.
     pub body: Bytes,
@@ -82,6 +82,11 @@ impl Response {
     /// Says that there is no answer, for a cause that is likely to pass soon.
     pub fn unavailable(detail: &str) -> Self {
         Unanswered { detail: detail.to_owned(), ..Doubt::Unavailable.into() }.into()
+    }
+
+    /// Turns away the core system's credentials. It is no 400, since the same call can succeed under another signature.
+    pub(crate) fn unauthorized(detail: String) -> Self {
+        Self { status: 403, ..Refusal::new(Code::SignatureInvalid, detail).into() }
     }
 
     /// Refuses a body past the limit. A server uses this to do so without reading it.

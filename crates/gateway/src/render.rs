@@ -12,6 +12,7 @@ const ITEM_BYTES: usize = 352;
 pub(crate) fn outcome(operation: &Operation, outcome: Outcome, spelling: Option<&[String]>) -> Response {
     match (outcome, operation) {
         (Outcome::Refused(refusal), _) => refusal.into(),
+        (Outcome::Unauthorized(detail), _) => Response::unauthorized(detail),
         (Outcome::Unknown(doubt), _) => doubt.into(),
         (Outcome::Treasury(answer), Operation::Treasury(_)) => json(&answer, 1),
         (Outcome::Swapped(response), Operation::Swap(_) | Operation::Treasury(_)) => {

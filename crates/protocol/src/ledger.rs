@@ -1,7 +1,8 @@
 //! The books: how much each keyset has issued and taken back.
 
 use crate::{
-    BOOKS, Claim, Command, Entry, Epoch, EpochNumber, EpochState, Kind, PayoutStep, Payouts, Position, View, Write,
+    BOOKS, Claim, Command, DEPOSIT_FEED, Entry, Epoch, EpochNumber, EpochState, Kind, PayoutStep, Payouts, Position,
+    View, Write,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
@@ -57,6 +58,9 @@ pub enum Objection {
     /// The core system has stopped collecting payouts.
     #[error("too many payouts await acknowledgement")]
     PayoutsOwed,
+    /// The signer is faulty.
+    #[error("it writes to the deposit feed, but is not its next item")]
+    Misnumbered,
 }
 
 /// Everything that the log determines, apart from the records.
@@ -94,6 +98,10 @@ impl Ledger {
     pub fn check(&self, claim: &Claim) -> Result<(), Objection> {
         let mut spent = SmallVec::<[(EpochNumber, u128); 4]>::new();
         for write in &claim.writes {
+            if write.epoch == DEPOSIT_FEED {
+                self.is_next_deposit(claim).then_some(()).ok_or(Objection::Misnumbered)?;
+                continue;
+            }
             let latest = if write.kind == Kind::Output { EpochState::Issuing } else { EpochState::Retired };
             let allows = |epoch: &Epoch| epoch.state <= latest && !epoch.frozen;
             if write.epoch != BOOKS && !self.view.epoch(write.epoch).is_some_and(allows) {

@@ -7,6 +7,7 @@
 mod access;
 mod claim;
 mod clock;
+pub mod deposits;
 mod entry;
 mod epoch;
 pub mod fixture;
@@ -27,6 +28,7 @@ mod view;
 pub use access::{Access, Authorities};
 pub use claim::{Claim, Records, Write};
 pub use clock::{Clocks, Uptime};
+pub use deposits::DEPOSIT_FEED;
 pub use entry::{Command, Entry, Position};
 pub use epoch::{BOOKS, Epoch, EpochNumber, EpochState, Schedule, Timestamp};
 pub use ledger::{Ledger, Objection, Totals};

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::VecDeque;
-use tallow_cashu::treasury::{MeltQuote, Payout, PayoutPage};
+use tallow_cashu::treasury::{MeltQuote, PAGE_ITEMS_MAX, Payout, PayoutPage};
 
 /// What a claim does to the payouts.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -24,7 +24,6 @@ pub struct Payouts {
 impl Payouts {
     /// While this many await acknowledgement, melts must wait.
     pub const OWED_MAX: usize = 10_000;
-    const PAGE_MAX: usize = 1000;
 
     /// How many await acknowledgement.
     pub fn owed_count(&self) -> usize {
@@ -51,7 +50,7 @@ impl Payouts {
         };
         let later = self.owed.iter().zip(self.acknowledged + 1..).filter(|(_, number)| *number > after);
         let last = self.acknowledged + self.owed.len() as u64;
-        PayoutPage { payouts: later.take(Self::PAGE_MAX).map(payout).collect(), acknowledged: self.acknowledged, last }
+        PayoutPage { payouts: later.take(PAGE_ITEMS_MAX).map(payout).collect(), acknowledged: self.acknowledged, last }
     }
 
     pub(crate) fn apply(&mut self, step: &PayoutStep) {

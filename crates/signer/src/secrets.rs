@@ -15,6 +15,7 @@ pub struct Secrets {
     serial_hasher: Secret,
     output_hasher: Secret,
     book_hasher: Secret,
+    payment_hasher: Secret,
     nonces: Secret,
     pub(crate) receipts: schnorr::SecretKey,
     seeds: Vec<(Fingerprint, Secret)>,
@@ -35,6 +36,7 @@ impl Secrets {
             serial_hasher: derive("tallow v1 serial keys", &index),
             output_hasher: derive("tallow v1 output keys", &index),
             book_hasher: derive("tallow v1 book keys", &index),
+            payment_hasher: derive("tallow v2 payment keys", &index),
             nonces: derive("tallow v1 quote nonces", &index),
             receipts: first_scalar(&derive("tallow v1 receipt key", &receipt), &[], schnorr::SecretKey::new),
             seeds: seeds.iter().map(|seed| (seed_fingerprint(seed), derive("tallow v1 coin keys", seed))).collect(),
@@ -73,6 +75,11 @@ impl Secrets {
         };
         let label = [&subject.0[..], &[kind, denomination.exponent()]].concat();
         Key(truncate(blake3::keyed_hash(&self.book_hasher, &label).as_bytes()))
+    }
+
+    /// The key under which the core system's id for a payment is recorded.
+    pub(crate) fn payment_key(&self, payment: &str) -> Key {
+        Key(truncate(blake3::keyed_hash(&self.payment_hasher, payment.as_bytes()).as_bytes()))
     }
 
     /// Turns a value that is unique into one that also cannot be guessed.

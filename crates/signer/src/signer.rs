@@ -210,7 +210,7 @@ impl Signer {
             Need::Read(lookups, position_min) => self.reads.push(id, lookups, position_min, &mut self.ready),
             Need::Refresh => self.barriers.push(id, cx.now),
             Need::Claim(absent_at, claim) => self.claims.push(id, absent_at, claim, cx.now),
-            Need::Payouts(after, position_min) => self.payouts.push(id, after, position_min),
+            Need::Feeds(after, position_min) => self.payouts.push(id, after, position_min),
             Need::Reply(outcome) => self.finish(id, outcome, cx),
         }
     }
@@ -228,6 +228,7 @@ impl Signer {
             Outcome::Restored(_) => "restored",
             Outcome::Treasury(_) => "treasury",
             Outcome::Refused(_) => "refused",
+            Outcome::Unauthorized(_) => "unauthorized",
             Outcome::Unknown(_) => "unknown",
         };
         *self.outcomes.entry(name).or_default() += 1;

@@ -33,7 +33,8 @@ enum Command {
     },
     /// Act as the core system: report deposits and collect payouts
     ///
-    /// Exit status: 0 done, 1 error, 3 refused for good, 4 not known yet. After 4, run the same command again.
+    /// Exit status: 0 done, 1 error, 3 refused for good, 4 not known yet, 5 a payment id was used before. After 4, run
+    /// the same command again.
     Treasury {
         #[command(flatten)]
         bank: Folder,

@@ -1,22 +1,35 @@
 //! `tallow treasury`. It reaches the bank through its public API, as a core system does.
 
 use crate::operate::print;
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Subcommand;
 use std::process::ExitCode;
+use tallow_cashu::Code;
 use tallow_cashu::treasury::DepositRequest;
 use tallow_setup::BankFolder;
 use tallow_wallet::cli::{EXIT_NOT_KNOWN_YET, EXIT_REFUSED};
 use tallow_wallet::{Client, CoreSystem, Failure};
 
+/// The payment has funded another request, so its money must not be given back.
+const EXIT_PAYMENT_REUSED: u8 = 5;
+
 #[derive(Debug, Subcommand)]
 pub enum Order {
     /// Report that a mint quote's request has been paid
+    ///
+    /// Give the payment back only on exit status 3, which means that another payment has paid the request. Status 5 means
+    /// that this payment has already funded another request.
     Deposit {
-        /// The request, which begins with `deposit1-`
+        /// The request, which begins with `deposit1-`; case and white space do not matter
         request: DepositRequest,
-        /// Your own id for the payment; with another id, the report counts as a second payment and is refused
+        /// Your own id for the payment, which no other payment may ever have
         payment: String,
+    },
+    /// Print the deposits that the bank has recorded, one JSON object a line
+    Deposits {
+        /// The number of the last deposit that you have, or 0
+        #[arg(long)]
+        after: u64,
     },
     /// Print the payouts that the bank owes, one JSON object a line
     Payouts {
@@ -34,27 +47,62 @@ pub enum Order {
 /// A core system returns a payment that is refused and repeats one that is in doubt, so each has its own exit status.
 pub fn run(folder: &BankFolder, order: Order) -> Result<ExitCode> {
     let core = CoreSystem { client: &client(folder)?, key: &folder.treasury_key()?, bank: folder.receipt_key()? };
-    let Err(error) = carry_out(&core, order) else { return Ok(ExitCode::SUCCESS) };
-    let failure: Failure = error.downcast()?;
-    eprintln!("{failure}");
-    Ok(if matches!(failure, Failure::Refused(_)) { EXIT_REFUSED } else { EXIT_NOT_KNOWN_YET }.into())
+    let Err(error) = carry_out(&core, &order) else { return Ok(ExitCode::SUCCESS) };
+    let status = match (error.downcast_ref(), order) {
+        (Some(Failure::Unknown(_)), _) => EXIT_NOT_KNOWN_YET,
+        (Some(Failure::Refused(refused)), _) if refused.is(Code::PaymentReused) => {
+            eprintln!("not recorded, and not to be given back: {refused}");
+            return Ok(EXIT_PAYMENT_REUSED.into());
+        }
+        // Any other refusal of a deposit is about how the report was written, and not about the payment.
+        (Some(Failure::Refused(refused)), Order::Deposit { .. }) if !refused.is(Code::QuotePaid) => {
+            bail!("the report must be corrected: {refused}")
+        }
+        (Some(Failure::Refused(_)), _) => EXIT_REFUSED,
+        (None, _) => return Err(error),
+    };
+    eprintln!("{error}");
+    Ok(status.into())
 }
 
-fn carry_out(core: &CoreSystem, order: Order) -> Result<()> {
-    match order {
-        Order::Deposit { request, payment } => Ok(core.deposit(request, &payment).into_result()?),
+fn carry_out(core: &CoreSystem, order: &Order) -> Result<()> {
+    match *order {
+        Order::Deposit { request, ref payment } => Ok(core.deposit(request, payment).into_result()?),
+        Order::Deposits { after } => print_deposits(core, after),
+        Order::Payouts { after } => print_payouts(core, after),
         Order::Acknowledge { through } => Ok(core.acknowledge(through).into_result()?),
-        Order::Payouts { mut after } => loop {
-            let page = core.payouts(after).into_result()?;
-            ensure!(after <= page.last, "there is no payout {after}: the last is number {}", page.last);
-            for payout in &page.payouts {
-                print(serde_json::to_string(payout)?)?;
-                after = payout.number;
-            }
-            if after == page.last {
-                return Ok(());
-            }
-        },
+    }
+}
+
+/// Stops at the end of the feed as the first page gives it, since a busy bank's feed has no other end.
+fn print_deposits(core: &CoreSystem, after: u64) -> Result<()> {
+    let mut page = core.deposits(after).into_result()?;
+    let (last, mut missing) = (page.last, 0);
+    ensure!(after <= last, "there is no deposit {after}: the last is number {last}");
+    loop {
+        page.deposits.iter().try_for_each(|deposit| print(serde_json::to_string(deposit)?))?;
+        page.missing.iter().for_each(|number| eprintln!("the record of deposit {number} is lost"));
+        missing += page.missing.len();
+        match page.end() {
+            Some(end) if end < last => page = core.deposits(end).into_result()?,
+            _ => break,
+        }
+    }
+    ensure!(missing == 0, "the list lacks {missing} of the deposits, which only your own records now hold");
+    Ok(())
+}
+
+fn print_payouts(core: &CoreSystem, mut after: u64) -> Result<()> {
+    loop {
+        let page = core.payouts(after).into_result()?;
+        ensure!(after <= page.last, "there is no payout {after}: the last is number {}", page.last);
+        for payout in &page.payouts {
+            print(serde_json::to_string(payout)?)?;
+            after = payout.number;
+        }
+        if after == page.last {
+            return Ok(());
+        }
     }
 }
 

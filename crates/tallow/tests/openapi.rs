@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 use tallow::LocalBank;
-use tallow_cashu::treasury::{Acknowledgement, Deposit, PayoutQuery};
+use tallow_cashu::treasury::{Acknowledgement, Deposit, DepositQuery, PayoutQuery};
 use tallow_cashu::{Hex, SwapResponse};
 use tallow_setup::BankFolder;
 use tallow_wallet::{Client, Output, Swap, random, serial, unix_now};
@@ -107,6 +107,13 @@ fn the_bank_does_what_its_description_says() {
     let signature = sign(Deposit::digest(&pubkey, &request, "1"));
     api.post("/v1/treasury/deposit", json!(Deposit { request, payment: "1".into(), signature }));
     api.post("/v1/mint/treasury", mint);
+    api.call("/v1/treasury/deposit", "", Some(json!(Deposit { request, payment: "2".into(), signature })), 403);
+    let signature = sign(DepositQuery::digest(&pubkey, 0, expiry));
+    let page = api.post("/v1/treasury/deposits", json!(DepositQuery { after: 0, expiry, signature }));
+    assert_eq!(page["deposits"][0]["request"], quote["request"]);
+    for path in ["/v1/treasury/deposits", "/v1/treasury/payouts", "/v1/treasury/acknowledge"] {
+        api.call(path, "", Some(json!({ "after": 1, "expiry": expiry, "through": 1, "signature": signature })), 403);
+    }
     api.get("/v1/mint/quote/treasury/{quote}", quote["quote"].as_str().unwrap());
 
     let operations = |(path, item): (&String, &Value)| -> Vec<String> {

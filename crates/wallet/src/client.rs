@@ -119,7 +119,12 @@ impl Client {
         self.insist(path, body, Outcome::from_http)
     }
 
-    fn insist<T>(&self, path: &str, body: Option<&[u8]>, read: impl Fn(u16, &[u8]) -> Outcome<T>) -> Outcome<T> {
+    pub(crate) fn insist<T>(
+        &self,
+        path: &str,
+        body: Option<&[u8]>,
+        read: impl Fn(u16, &[u8]) -> Outcome<T>,
+    ) -> Outcome<T> {
         let began = Instant::now();
         let mut jitter = seeded();
         let mut failures = 0;

@@ -1,16 +1,21 @@
-//! The calls by which a bank's core system reports deposits and collects payouts.
+//! The calls by which a bank's core system reports and lists deposits, and collects payouts.
 
-use crate::{Client, Outcome, unix_now};
-use serde::de::IgnoredAny;
+use crate::call::to_json;
+use crate::{Client, Outcome, Refused, unix_now};
+use serde::Serialize;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use std::time::Duration;
-use tallow_cashu::treasury::{Acknowledgement, Deposit, DepositRequest, PayoutPage, PayoutQuery, SignedPayouts};
-use tallow_cashu::{Digest, Hex, Point, Signature};
+use tallow_cashu::treasury::{Acknowledgement, Deposit, DepositPage, DepositQuery, DepositRequest};
+use tallow_cashu::treasury::{PayoutPage, PayoutQuery, SignedPage};
+use tallow_cashu::{Code, Digest, Hex, Point, Signature};
 use tallow_curve::schnorr;
 
-/// How long someone who captures a query for payouts could replay it. It allows for clocks that differ.
+/// How long someone who captures a query of a feed could replay it. It allows for clocks that differ.
 const QUERY_LIFE: Duration = Duration::from_secs(300);
 
 /// Signs and sends the treasury's calls. Each is safe to make again.
+///
+/// If the bank does not accept the key, the outcome is [`Outcome::Unknown`]: make the call again with the right one.
 #[derive(Debug)]
 pub struct CoreSystem<'a> {
     /// Reaches the bank.
@@ -23,32 +28,64 @@ pub struct CoreSystem<'a> {
 
 impl CoreSystem<'_> {
     /// Reports that the core system's payment with the id `payment` has paid `request`.
+    ///
+    /// Give the payment back only if it is refused with [`Code::QuotePaid`]. After [`Code::PaymentReused`], its money has
+    /// already been credited to another request.
     pub fn deposit(&self, request: DepositRequest, payment: &str) -> Outcome<()> {
         let signature = self.sign(Deposit::digest(&self.bank, &request, payment));
         let deposit = Deposit { request, payment: payment.to_owned(), signature };
-        self.client.post("/v1/treasury/deposit", &deposit).map(|IgnoredAny| ())
+        self.post("/v1/treasury/deposit", &deposit).map(|IgnoredAny| ())
+    }
+
+    /// The next deposits after a number. A page that the bank has not signed is no answer.
+    pub fn deposits(&self, after: u64) -> Outcome<DepositPage> {
+        let expiry = unix_now() + QUERY_LIFE.as_secs();
+        let query =
+            DepositQuery { after, expiry, signature: self.sign(DepositQuery::digest(&self.bank, after, expiry)) };
+        self.page("/v1/treasury/deposits", &query, |page: &DepositPage| page.digest(after, expiry))
     }
 
     /// The next unacknowledged payouts after a number. A page that the bank has not signed is no answer.
     pub fn payouts(&self, after: u64) -> Outcome<PayoutPage> {
         let expiry = unix_now() + QUERY_LIFE.as_secs();
         let query = PayoutQuery { after, expiry, signature: self.sign(PayoutQuery::digest(&self.bank, after, expiry)) };
-        self.client.post("/v1/treasury/payouts", &query).and_then(|SignedPayouts { page, signature }| {
-            if schnorr::verify(&self.bank.0, &page.digest(after).0, &signature.0) {
-                Outcome::Cleared(page)
-            } else {
-                Outcome::Unknown("a gateway gave payouts that the bank has not signed".into())
-            }
-        })
+        self.page("/v1/treasury/payouts", &query, |page: &PayoutPage| page.digest(after))
     }
 
     /// Lets the bank forget every payout up to a number.
     pub fn acknowledge(&self, through: u64) -> Outcome<()> {
         let signature = self.sign(Acknowledgement::digest(&self.bank, through));
-        self.client.post("/v1/treasury/acknowledge", &Acknowledgement { through, signature }).map(|IgnoredAny| ())
+        self.post("/v1/treasury/acknowledge", &Acknowledgement { through, signature }).map(|IgnoredAny| ())
     }
 
     fn sign(&self, digest: Digest) -> Signature {
         Hex(self.key.sign(&digest.0))
+    }
+
+    fn page<P: DeserializeOwned>(
+        &self,
+        path: &str,
+        query: &impl Serialize,
+        digest: impl Fn(&P) -> Digest,
+    ) -> Outcome<P> {
+        self.post(path, query).and_then(|SignedPage { page, signature }| {
+            if schnorr::verify(&self.bank.0, &digest(&page).0, &signature.0) {
+                Outcome::Cleared(page)
+            } else {
+                Outcome::Unknown("a gateway gave a page that the bank has not signed".into())
+            }
+        })
+    }
+
+    /// Like [`Client::post`], but gives up at once on bad credentials, since sending the same signature again cannot help.
+    fn post<T: DeserializeOwned>(&self, path: &str, call: &impl Serialize) -> Outcome<T> {
+        let read = |status, body: &[u8]| match serde_json::from_slice::<Refused>(body) {
+            Ok(unauthorized) if unauthorized.is(Code::SignatureInvalid) => Outcome::Cleared(Err(unauthorized)),
+            _ => Outcome::from_http(status, body).map(Ok),
+        };
+        self.client.insist(path, Some(&to_json(call)), read).and_then(|answer| match answer {
+            Ok(value) => Outcome::Cleared(value),
+            Err(why) => Outcome::Unknown(format!("bad credentials, so mend them and send it again: {why}")),
+        })
     }
 }

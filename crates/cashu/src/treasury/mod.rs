@@ -1,16 +1,22 @@
 //! Money in and out through the `treasury` payment method (NUT-04, NUT-05 and NUT-20).
 //!
 //! In: a wallet takes a [`MintQuote`] and pays its [`DepositRequest`] outside the bank. The core system reports that
-//! with a signed [`Deposit`], and the wallet mints. Out: a wallet melts coins against a [`MeltQuote`], which adds a
-//! [`Payout`] to a numbered feed. The core system reads the feed, pays, and acknowledges.
+//! with a signed [`Deposit`], which adds a [`RecordedDeposit`] to a numbered feed, and the wallet mints. Out: a wallet melts
+//! coins against a [`MeltQuote`], which adds a [`Payout`] to another feed. The core system reads that, pays, and
+//! acknowledges.
 //!
-//! Every call is safe to send again.
+//! Every call is safe to send again. The core system signs its own with a treasury key. Each of their digests covers
+//! `bank`, the `pubkey` of `/v1/info`, so a signature is good at one bank only.
 
-mod orders;
+mod deposits;
+mod payouts;
 mod quote;
+mod request;
 
-pub use orders::{Acknowledgement, Deposit, Payout, PayoutPage, PayoutQuery, SignedPayouts};
-pub use quote::{DESTINATION_BYTES_MAX, DepositRequest, MeltQuote, MintQuote, Unreadable};
+pub use deposits::{Deposit, DepositPage, DepositQuery, PAYMENT_BYTES_MAX, RecordedDeposit};
+pub use payouts::{Acknowledgement, Payout, PayoutPage, PayoutQuery};
+pub use quote::{DESTINATION_BYTES_MAX, MeltQuote, MintQuote, QuoteVersion, Unreadable};
+pub use request::DepositRequest;
 
 use crate::{BlindedMessage, Code, Digest, Hex, Point, Proof, Refusal, Signature};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -19,6 +25,8 @@ use sha2::{Digest as _, Sha256};
 
 /// The name of the payment method.
 pub const METHOD: &str = "treasury";
+/// The most items in one page of a feed.
+pub const PAGE_ITEMS_MAX: usize = 1000;
 
 /// A request to the `treasury` method.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,6 +45,8 @@ pub enum Call {
     Melt(MeltRequest),
     /// `POST /v1/treasury/deposit`
     Deposit(Deposit),
+    /// `POST /v1/treasury/deposits`
+    Deposits(DepositQuery),
     /// `POST /v1/treasury/payouts`
     Payouts(PayoutQuery),
     /// `POST /v1/treasury/acknowledge`
@@ -52,9 +62,21 @@ pub enum Answer {
     /// A melt quote.
     MeltQuote(MeltQuoteResponse),
     /// Part of the payout feed.
-    Payouts(SignedPayouts),
+    Payouts(SignedPage<PayoutPage>),
+    /// Part of the deposit feed.
+    Deposits(SignedPage<DepositPage>),
     /// The deposit or acknowledgement is committed.
     Recorded {},
+}
+
+/// A page of a feed, with the bank's word for it. Without that, a gateway could tell the core system whatever it liked.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct SignedPage<P> {
+    /// The page.
+    #[serde(flatten)]
+    pub page: P,
+    /// By the key that signs receipts, over the page's digest.
+    pub signature: Signature,
 }
 
 /// Asks for a mint quote.
@@ -226,6 +248,18 @@ pub struct MeltRequest {
     /// Blank outputs for change. There is never any, but a SIG_ALL witness covers them.
     #[serde(default)]
     pub outputs: Option<Vec<BlindedMessage>>,
+}
+
+/// Stands in for a signature of the core system that is missing or cannot be read, and verifies under no key.
+///
+/// Such a call thus gets the answer for bad credentials, and not a refusal that could be taken for one of the deposit.
+fn no_signature() -> Signature {
+    Hex([0; 64])
+}
+
+fn read_signature<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Signature, D::Error> {
+    let text: Option<String> = Deserialize::deserialize(deserializer)?;
+    Ok(text.and_then(|text| text.parse().ok()).unwrap_or_else(no_signature))
 }
 
 /// SHA-256 over a domain and then a value's Borsh encoding.

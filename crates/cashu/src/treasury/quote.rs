@@ -1,6 +1,6 @@
 //! Quotes. A quote's id spells out its terms, so the bank stores nothing for a quote that is never paid.
 
-use super::digest;
+use super::{DepositRequest, digest};
 use crate::{Digest, Hex, Point};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,8 @@ pub const DESTINATION_BYTES_MAX: usize = 140;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct MintQuote {
+    /// Decides the form of its request.
+    pub version: QuoteVersion,
     /// The amount.
     pub amount: u64,
     /// Makes the quote unique, and its id impossible to guess from its request.
@@ -22,14 +24,13 @@ pub struct MintQuote {
     pub pubkey: Option<Point>,
 }
 
-/// What the payer of a deposit quotes to the core system. It commits to a [`MintQuote`] without revealing it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub struct DepositRequest {
-    /// The amount to be paid.
-    pub amount: u64,
-    /// The hash of the quote.
-    pub quote: Digest,
+/// The two kinds of mint quote. A quote never expires, so both can be minted for ever.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum QuoteVersion {
+    /// Release 0.1.0 made these. Their requests have no checksum.
+    V1,
+    /// Every new quote is one of these.
+    V2,
 }
 
 /// An offer to pay an amount out.
@@ -46,20 +47,36 @@ pub struct MeltQuote {
 
 /// Some text is not the quote id or deposit request that it should be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("not a {0} of this bank")]
-pub struct Unreadable(&'static str);
+pub enum Unreadable {
+    /// It does not have the form of one.
+    #[error("not a {0} of this bank")]
+    NotA(&'static str),
+    /// It has the form of a deposit request, but not the right checksum.
+    #[error("the deposit request is mistyped: its checksum is wrong")]
+    Mistyped,
+}
+
+impl QuoteVersion {
+    fn prefix(self) -> &'static str {
+        match self {
+            Self::V1 => "mint1-",
+            Self::V2 => "mint2-",
+        }
+    }
+}
 
 impl MintQuote {
     /// The request that pays it.
     pub fn request(&self) -> DepositRequest {
-        DepositRequest { amount: self.amount, quote: digest("Tallow_MintQuote_v1", self) }
+        let (amount, terms) = (self.amount, self.terms());
+        match self.version {
+            QuoteVersion::V1 => DepositRequest { amount, quote: digest("Tallow_MintQuote_v1", &terms) },
+            QuoteVersion::V2 => DepositRequest::with_checksum(amount, &digest("Tallow_MintQuote_v2", &terms).0),
+        }
     }
-}
 
-impl DepositRequest {
-    /// Stands for the deposit in a spend id.
-    pub fn digest(&self) -> Digest {
-        digest("Tallow_DepositRequest_v1", self)
+    fn terms(&self) -> (u64, Hex<16>, Option<Point>) {
+        (self.amount, self.nonce, self.pubkey)
     }
 }
 
@@ -70,28 +87,42 @@ impl MeltQuote {
     }
 }
 
-/// Gives a type its text: a prefix that names its kind and version, the amount in decimal, a dash, and the rest of its
-/// Borsh encoding in hex. Wallets sign that text, so only one spelling is accepted.
-macro_rules! as_text {
-    ($type:ty, $prefix:literal, $name:literal) => {
-        impl fmt::Display for $type {
-            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-                let bytes = borsh::to_vec(self).map_err(|_| fmt::Error)?;
-                write!(f, "{}{}-{}", $prefix, self.amount, const_hex::encode(&bytes[size_of::<u64>()..]))
-            }
-        }
+impl fmt::Display for MintQuote {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&encode(self.version.prefix(), &self.terms()))
+    }
+}
 
-        impl FromStr for $type {
-            type Err = Unreadable;
+impl FromStr for MintQuote {
+    type Err = Unreadable;
 
-            fn from_str(text: &str) -> Result<Self, Unreadable> {
-                text.strip_prefix($prefix)
-                    .and_then(decode)
-                    .filter(|value: &Self| value.to_string() == text)
-                    .ok_or(Unreadable($name))
-            }
-        }
+    fn from_str(text: &str) -> Result<Self, Unreadable> {
+        let read = |version: QuoteVersion| {
+            decode(version.prefix(), text).map(|(amount, nonce, pubkey)| Self { version, amount, nonce, pubkey })
+        };
+        [QuoteVersion::V2, QuoteVersion::V1].into_iter().find_map(read).ok_or(Unreadable::NotA("mint quote"))
+    }
+}
 
+const MELT_PREFIX: &str = "melt1-";
+
+impl fmt::Display for MeltQuote {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&encode(MELT_PREFIX, self))
+    }
+}
+
+impl FromStr for MeltQuote {
+    type Err = Unreadable;
+
+    fn from_str(text: &str) -> Result<Self, Unreadable> {
+        decode(MELT_PREFIX, text).ok_or(Unreadable::NotA("melt quote"))
+    }
+}
+
+/// Lets serde read and write a type as its text.
+macro_rules! serde_as_text {
+    ($type:ty) => {
         impl TryFrom<String> for $type {
             type Error = Unreadable;
 
@@ -107,15 +138,25 @@ macro_rules! as_text {
         }
     };
 }
+pub(super) use serde_as_text;
 
-as_text!(MintQuote, "mint1-", "mint quote");
-as_text!(MeltQuote, "melt1-", "melt quote");
-as_text!(DepositRequest, "deposit1-", "deposit request");
+serde_as_text!(MintQuote);
+serde_as_text!(MeltQuote);
 
-fn decode<T: BorshDeserialize>(text: &str) -> Option<T> {
-    let (amount, rest) = text.split_once('-')?;
+/// The text of a value whose first field is an amount: a prefix that names its kind and version, the amount in decimal, a
+/// dash, and the rest of its Borsh encoding in hex.
+pub(super) fn encode(prefix: &str, value: &impl BorshSerialize) -> String {
+    let bytes = borsh::to_vec(value).expect("encoding to memory does not fail");
+    let (amount, rest) = bytes.split_first_chunk().expect("the first field is an amount");
+    format!("{prefix}{}-{}", u64::from_le_bytes(*amount), const_hex::encode(rest))
+}
+
+/// Undoes [`encode`]. Wallets sign the text of a quote, so no other spelling is accepted.
+pub(super) fn decode<T: BorshSerialize + BorshDeserialize>(prefix: &str, text: &str) -> Option<T> {
+    let (amount, rest) = text.strip_prefix(prefix)?.split_once('-')?;
     let amount = amount.parse::<u64>().ok()?.to_le_bytes();
-    borsh::from_slice(&[&amount[..], &const_hex::decode(rest).ok()?].concat()).ok()
+    let value = borsh::from_slice(&[&amount[..], &const_hex::decode(rest).ok()?].concat()).ok()?;
+    (encode(prefix, &value) == text).then_some(value)
 }
 
 #[cfg(test)]
@@ -135,7 +176,7 @@ mod tests {
         }
 
         #[test]
-        fn any_text_that_parses_prints_the_same(text in "mint1-[0-9]{0,21}-[0-9a-f]{30,32}0[0-2]([0-9a-f]{66})?") {
+        fn any_text_that_parses_prints_the_same(text in "mint[12]-[0-9]{0,21}-[0-9a-f]{30,32}0[0-2]([0-9a-f]{66})?") {
             if let Ok(quote) = text.parse::<MintQuote>() {
                 assert_eq!(quote.to_string(), text);
             }
@@ -144,9 +185,14 @@ mod tests {
 
     #[test]
     fn a_request_commits_to_every_term_of_its_quote() {
-        let quote = MintQuote { amount: 5, nonce: Hex([1; 16]), pubkey: None };
+        let quote = MintQuote { version: QuoteVersion::V2, amount: 5, nonce: Hex([1; 16]), pubkey: None };
         assert_eq!(quote.request().to_string().parse(), Ok(quote.request()));
-        for other in [MintQuote { amount: 6, ..quote }, MintQuote { pubkey: Some(Hex([2; 33])), ..quote }] {
+        let (locked, old) = (Some(Hex([2; 33])), QuoteVersion::V1);
+        for other in [
+            MintQuote { amount: 6, ..quote },
+            MintQuote { pubkey: locked, ..quote },
+            MintQuote { version: old, ..quote },
+        ] {
             assert_ne!(other.request().quote, quote.request().quote);
         }
     }

@@ -1,6 +1,6 @@
 //! The kinds of traffic, and what an operation weighs.
 
-use tallow_cashu::treasury::Call;
+use tallow_cashu::treasury::{Call, PAGE_ITEMS_MAX};
 use tallow_cashu::{Backing, Proof};
 use tallow_protocol::message::operation::Operation;
 
@@ -30,6 +30,8 @@ pub(crate) fn work(operation: &Operation) -> u32 {
         Operation::Treasury(call) => match &**call {
             Call::Mint(mint) => SCHNORR + mint.outputs.len(),
             Call::Melt(melt) => spending(&melt.inputs),
+            // A page is as many look-ups as a full status query.
+            Call::Deposits(_) => PAGE_ITEMS_MAX / 4,
             _ => SCHNORR,
         },
         Operation::Status(status) if status.receipts => SCHNORR * status.ys.len(),
@@ -56,7 +58,9 @@ impl Lane {
     pub(super) fn of(operation: &Operation, work: u32, suspect: bool) -> Self {
         match operation {
             _ if suspect => Self::Suspect,
-            Operation::Treasury(call) if !matches!(**call, Call::Mint(_) | Call::Melt(_)) => Self::Status,
+            Operation::Treasury(call) if !matches!(**call, Call::Deposit(_) | Call::Mint(_) | Call::Melt(_)) => {
+                Self::Status
+            }
             Operation::Swap(_) | Operation::Treasury(_) if work <= WORK_SMALL_MAX => Self::Payment,
             Operation::Swap(_) | Operation::Treasury(_) => Self::Large,
             Operation::Status(_) => Self::Status,

@@ -47,6 +47,22 @@ fn a_refusal_has_a_code_and_a_doubt_has_a_reason() {
 }
 
 #[test]
+fn bad_credentials_are_no_refusal_even_if_the_signature_cannot_be_read() {
+    let mut rig = Rig::new();
+    rig.signers.iter_mut().for_each(|signer| signer.always = Some(Outcome::Unauthorized("wrong key".into())));
+    let request = format!("deposit1-5-{}", Hex([0; 32]));
+    let fields = json!({ "request": request, "payment": "1", "after": 0, "expiry": 0, "through": 0 });
+    for path in ["deposit", "deposits", "payouts", "acknowledge"] {
+        for signature in [None, Some(json!(null)), Some(json!("")), Some(json!(Hex([1; 64])))] {
+            let mut call = fields.clone();
+            signature.into_iter().for_each(|signature| call["signature"] = signature);
+            let response = rig.post(&format!("/v1/treasury/{path}"), call.to_string());
+            assert_eq!((response.status, body(&response)), (403, json!({ "code": 20008, "detail": "wrong key" })));
+        }
+    }
+}
+
+#[test]
 fn a_shed_request_has_a_reason_like_any_other() {
     assert_eq!(Response::busy(), Unanswered::from(Doubt::Busy).into());
     assert_eq!(body(&Response::busy())["reason"], "overloaded");

@@ -51,6 +51,8 @@ pub enum Outcome {
     Treasury(Box<treasury::Answer>),
     /// It will never succeed.
     Refused(Refusal),
+    /// The core system's call does not have a signature that is good now. This says nothing about what it asks for.
+    Unauthorized(String),
     /// This is no answer.
     Unknown(Doubt),
 }

@@ -1,4 +1,4 @@
-//! Between a signer and the leader: the payout feed.
+//! Between a signer and the leader: the payout feed, and the length of the deposit feed.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_cashu::treasury::PayoutPage;
@@ -21,4 +21,6 @@ pub struct PayoutsReply {
     pub position: crate::Position,
     /// The payouts.
     pub page: PayoutPage,
+    /// The number of the last deposit. The stores hold the deposits themselves.
+    pub deposit_count: u64,
 }

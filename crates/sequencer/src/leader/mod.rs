@@ -122,6 +122,8 @@ impl Leader {
                 let (last, committed) = (group.last().position, group.state().position());
                 self.recent.warm(decoded.clone().flat_map(|(_, claim, _)| &claim.writes).map(|write| &write.key));
                 for (read_at, claim, bytes) in decoded {
+                    let numbered = self.ledger.number_deposit(claim).map(|claim| (encode(&claim), claim));
+                    let (bytes, claim) = numbered.as_ref().map_or((bytes, claim), |(bytes, claim)| (bytes, claim));
                     let verdict = self.judge(read_at, claim, bytes.len(), last, committed);
                     let run = VerdictRun { first_tag: tag, count: 1, verdict };
                     tag = tag.wrapping_add(1);

@@ -34,7 +34,8 @@ impl Payouts {
 
     pub fn handle(&mut self, reply: PayoutsReply, ready: &mut Vec<(TaskId, Progress)>) {
         if self.waiting.get(&reply.id).is_some_and(|waiting| reply.position >= waiting.position_min) {
-            ready.extend(self.waiting.remove(&reply.id).map(|waiting| (waiting.task, Progress::Payouts(reply.page))));
+            let progress = Progress::Feeds { payouts: reply.page, deposit_count: reply.deposit_count };
+            ready.extend(self.waiting.remove(&reply.id).map(|waiting| (waiting.task, progress)));
         }
     }
 

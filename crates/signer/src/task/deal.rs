@@ -1,9 +1,8 @@
-//! The four kinds of spend, reduced to one shape: inputs for outputs, some of which may be in the books.
+//! The three kinds of spend, reduced to one shape: inputs for outputs, some of which may be in the books.
 //!
 //! | Deal | Inputs | Outputs |
 //! |---|---|---|
 //! | swap | coins or notes | blinded |
-//! | deposit | a note, in the books | the deposit, in the books |
 //! | mint | the deposit, in the books | blinded |
 //! | melt | coins | the payout, in the books |
 //!
@@ -11,7 +10,7 @@
 
 use super::Known;
 use crate::work::Check;
-use tallow_cashu::treasury::{Answer, Call, Deposit, MeltQuoteResponse, MeltRequest, MintRequest, QuoteState};
+use tallow_cashu::treasury::{Answer, Call, MeltQuoteResponse, MeltRequest, MintRequest, QuoteState};
 use tallow_cashu::{BlindSignature, BlindedMessage, Code, Denomination, Digest, Proof, Refusal, SpendId};
 use tallow_cashu::{SwapRequest, SwapResponse, lock, side_digest};
 use tallow_protocol::message::operation::{Operation, Outcome};
@@ -21,7 +20,6 @@ use tallow_protocol::{BOOKS, Kind, PayoutStep, View, Write};
 #[derive(Clone, Copy)]
 pub(crate) enum Deal<'a> {
     Swap(&'a SwapRequest),
-    Deposit(&'a Deposit),
     Mint(&'a MintRequest),
     Melt(&'a MeltRequest),
 }
@@ -59,7 +57,6 @@ impl<'a> Deal<'a> {
         match operation {
             Operation::Swap(swap) => Some(Self::Swap(swap)),
             Operation::Treasury(call) => match &**call {
-                Call::Deposit(deposit) => Some(Self::Deposit(deposit)),
                 Call::Mint(mint) => Some(Self::Mint(mint)),
                 Call::Melt(melt) => Some(Self::Melt(melt)),
                 _ => None,
@@ -76,7 +73,7 @@ impl<'a> Deal<'a> {
     pub fn inputs(self) -> &'a [Proof] {
         match self {
             Self::Swap(SwapRequest { inputs, .. }) | Self::Melt(MeltRequest { inputs, .. }) => inputs,
-            Self::Deposit(_) | Self::Mint(_) => &[],
+            Self::Mint(_) => &[],
         }
     }
 
@@ -84,32 +81,23 @@ impl<'a> Deal<'a> {
     pub(super) fn outputs(self) -> &'a [BlindedMessage] {
         match self {
             Self::Swap(SwapRequest { outputs, .. }) | Self::Mint(MintRequest { outputs, .. }) => outputs,
-            Self::Deposit(_) | Self::Melt(_) => &[],
+            Self::Melt(_) => &[],
         }
     }
 
     pub(super) fn booked_input(self) -> Option<Booking> {
-        let (request, kind) = match self {
-            Self::Deposit(deposit) => (deposit.request, Kind::Note),
-            Self::Mint(mint) => (mint.quote.request(), Kind::Coin),
-            Self::Swap(_) | Self::Melt(_) => return None,
-        };
-        Some(Booking { subject: request.digest(), kind, amount: request.amount })
+        let Self::Mint(mint) = self else { return None };
+        Some(Booking { subject: mint.quote.request().digest(), kind: Kind::Coin, amount: mint.quote.amount })
     }
 
     pub(super) fn booked_output(self) -> Option<Booking> {
-        let (subject, amount) = match self {
-            Self::Deposit(deposit) => (deposit.request.digest(), deposit.request.amount),
-            Self::Melt(melt) => (melt.quote.digest(), melt.quote.amount),
-            Self::Swap(_) | Self::Mint(_) => return None,
-        };
-        Some(Booking { subject, kind: Kind::Output, amount })
+        let Self::Melt(melt) = self else { return None };
+        Some(Booking { subject: melt.quote.digest(), kind: Kind::Output, amount: melt.quote.amount })
     }
 
     /// What must be in the books already. A coin's signature shows that it was paid for; for a mint, this does.
     pub(super) fn prerequisite(self) -> Option<Booking> {
-        let input = self.booked_input().filter(|_| matches!(self, Self::Mint(_)))?;
-        Some(Booking { kind: Kind::Output, ..input })
+        self.booked_input().map(|input| Booking { kind: Kind::Output, ..input })
     }
 
     pub(super) fn payout(self) -> Option<Box<PayoutStep>> {
@@ -118,13 +106,12 @@ impl<'a> Deal<'a> {
     }
 
     /// `ys` has the serial of each input.
-    pub(super) fn id(self, ys: impl Iterator<Item = tallow_cashu::Point>, view: &View) -> SpendId {
+    pub(super) fn id(self, ys: impl Iterator<Item = tallow_cashu::Point>) -> SpendId {
         let inputs = match self.booked_input() {
             Some(booking) => booking.subject,
             None => side_digest(self.inputs().iter().zip(ys).map(|(input, y)| (input.id, input.amount, y))),
         };
         let outputs = match self {
-            Self::Deposit(deposit) => deposit_digest(deposit, view),
             Self::Melt(melt) => melt.quote.digest(),
             Self::Swap(_) | Self::Mint(_) => {
                 side_digest(self.outputs().iter().map(|each| (each.id, each.amount, each.b)))
@@ -134,16 +121,10 @@ impl<'a> Deal<'a> {
     }
 
     /// The signature that allows the booked input to be spent, if it needs one.
-    pub(super) fn authority(self, view: &View) -> Option<Check> {
-        match self {
-            Self::Deposit(deposit) => Some(Check::treasury(view, deposit_digest(deposit, view), deposit.signature)),
-            Self::Mint(mint) => mint.quote.pubkey.map(|key| Check::Signature {
-                keys: vec![key],
-                digests: mint.digests().to_vec(),
-                signature: mint.signature,
-            }),
-            Self::Swap(_) | Self::Melt(_) => None,
-        }
+    pub(super) fn authority(self) -> Option<Check> {
+        let Self::Mint(mint) = self else { return None };
+        let keys = vec![mint.quote.pubkey?];
+        Some(Check::Signature { keys, digests: mint.digests().to_vec(), signature: mint.signature })
     }
 
     pub(super) fn lock_attempts(self) -> Result<Vec<lock::Attempt>, lock::Error> {
@@ -157,14 +138,13 @@ impl<'a> Deal<'a> {
     pub(super) fn forged(self) -> Refusal {
         match self {
             Self::Swap(_) | Self::Melt(_) => Refusal::new(Code::ProofInvalid, "an input's signature is not valid"),
-            Self::Deposit(_) | Self::Mint(_) => Refusal::new(Code::SignatureInvalid, "the signature is not valid"),
+            Self::Mint(_) => Refusal::new(Code::SignatureInvalid, "the signature is not valid"),
         }
     }
 
     pub(super) fn input_taken(self) -> Refusal {
         match self {
             Self::Swap(_) | Self::Melt(_) => Refusal::new(Code::AlreadySpent, "an input is already spent"),
-            Self::Deposit(_) => Refusal::new(Code::QuotePaid, "another payment has paid this request"),
             Self::Mint(_) => Refusal::new(Code::QuoteIssued, "the quote has been minted to other outputs"),
         }
     }
@@ -173,21 +153,16 @@ impl<'a> Deal<'a> {
         match self {
             // Wallets look for this very text, and then skip ahead in their derivation counters.
             Self::Swap(_) | Self::Mint(_) => Refusal::new(Code::AlreadySigned, "outputs have already been signed"),
-            Self::Deposit(_) | Self::Melt(_) => Refusal::new(Code::QuotePaid, "the quote is already paid"),
+            Self::Melt(_) => Refusal::new(Code::QuotePaid, "the quote is already paid"),
         }
     }
 
     pub(super) fn success(self, signatures: Vec<BlindSignature>, view: &View) -> Outcome {
         Outcome::Treasury(Box::new(match self {
             Self::Swap(_) | Self::Mint(_) => return Outcome::Swapped(SwapResponse { signatures }),
-            Self::Deposit(_) => Answer::Recorded {},
             Self::Melt(melt) => {
                 Answer::MeltQuote(MeltQuoteResponse::new(melt.quote.clone(), &view.charter.unit, QuoteState::Paid))
             }
         }))
     }
-}
-
-fn deposit_digest(deposit: &Deposit, view: &View) -> Digest {
-    Deposit::digest(&view.charter.receipt_key, &deposit.request, &deposit.payment)
 }

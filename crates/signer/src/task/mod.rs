@@ -4,6 +4,8 @@
 //! and whichever nodes fail meanwhile, so nothing here deals with timeouts, batches or replicas.
 
 mod deal;
+mod deposit;
+mod deposit_feed;
 mod restore;
 mod spend;
 mod status;
@@ -20,7 +22,7 @@ use crate::keyring::{KeyName, Keyring};
 use crate::work::{Check, Checked, Decoded, Raw};
 use std::sync::Arc;
 use tallow_cashu::limits::ARRAY_ITEMS_MAX;
-use tallow_cashu::treasury::PayoutPage;
+use tallow_cashu::treasury::{Call, PAGE_ITEMS_MAX, PayoutPage};
 use tallow_cashu::{BlindSignature, Code, Digest, Dleq, Hex, KeysetId, Refusal, Signature};
 use tallow_curve::{Point, Signed};
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
@@ -46,8 +48,9 @@ pub(crate) enum Need {
     SignAgain(Vec<(KeyName, Point)>),
     /// Answered by [`Progress::Attested`].
     Attest(Vec<Digest>),
-    /// The payouts after a number, as of at least this position. Answered by [`Progress::Payouts`].
-    Payouts(u64, Position),
+    /// The payouts after a number and the count of deposits, as of at least this position. Answered by
+    /// [`Progress::Feeds`].
+    Feeds(u64, Position),
     /// The task is over.
     Reply(Outcome),
 }
@@ -63,7 +66,10 @@ pub(crate) enum Progress {
     Claimed(Claimed),
     Signed(Vec<Signed>),
     Attested(Vec<Signature>),
-    Payouts(PayoutPage),
+    Feeds {
+        payouts: PayoutPage,
+        deposit_count: u64,
+    },
 }
 
 /// The answers to some look-ups, perhaps from several stores. None is [`Answer::Unavailable`].
@@ -112,6 +118,8 @@ enum State {
     Spend(spend::Spend),
     Status(status::Status),
     Restore(restore::Restore),
+    Deposit(deposit::Deposit),
+    DepositFeed(deposit_feed::DepositFeed),
     Treasury(treasury::Treasury),
 }
 
@@ -161,6 +169,12 @@ impl Task {
                 self.begin(known)
             }
             (State::Spend(spend), operation, progress) => spend.advance(progress, Deal::expect(operation), &setting),
+            (State::Deposit(task), Operation::Treasury(call), progress) if let Call::Deposit(report) = &**call => {
+                task.advance(progress, report, known)
+            }
+            (State::DepositFeed(task), Operation::Treasury(call), progress) if let Call::Deposits(query) = &**call => {
+                task.advance(progress, query, known)
+            }
             (State::Treasury(task), Operation::Treasury(call), progress) => task.advance(progress, call, known),
             (State::Status(status), Operation::Status(request), progress) => {
                 status.advance(progress, request, &setting)
@@ -177,9 +191,14 @@ impl Task {
         let setting = Setting { operation: &self.operation, known, refreshed: self.refreshed };
         let need;
         (self.state, need) = match &*self.operation {
-            Operation::Treasury(call) if Deal::of(&self.operation).is_none() => {
-                treasury::Treasury::start(call, self.unique, known).map(|(task, need)| (State::Treasury(task), need))?
-            }
+            Operation::Treasury(call) if Deal::of(&self.operation).is_none() => match &**call {
+                Call::Deposit(report) => {
+                    deposit::Deposit::start(report, &setting).map(|(task, need)| (State::Deposit(task), need))?
+                }
+                Call::Deposits(_) => (State::DepositFeed(deposit_feed::DepositFeed::Refreshing), Need::Refresh),
+                _ => treasury::Treasury::start(call, self.unique, known)
+                    .map(|(task, need)| (State::Treasury(task), need))?,
+            },
             operation @ (Operation::Swap(_) | Operation::Treasury(_)) => {
                 spend::Spend::start(Deal::expect(operation), &setting)
                     .map(|(spend, need)| (State::Spend(spend), need))?
@@ -206,14 +225,20 @@ impl Task {
     }
 }
 
-/// A page of the payout feed is the largest answer to a call that has no inputs or outputs.
-const TREASURY_CALL_SIZE: usize = 256;
+/// A page of the payout feed is about as large as this many inputs.
+const PAYOUT_PAGE_SIZE: usize = 256;
 
-/// How many inputs, outputs and serials an operation has.
+/// How many inputs, outputs and serials an operation has, or is as large as.
 pub(crate) fn size(operation: &Operation) -> usize {
     match operation {
+        Operation::Treasury(call) if Deal::of(operation).is_none() => match **call {
+            Call::Deposits(_) => PAGE_ITEMS_MAX,
+            Call::Payouts(_) => PAYOUT_PAGE_SIZE,
+            _ => 1,
+        },
         Operation::Swap(_) | Operation::Treasury(_) => {
-            Deal::of(operation).map_or(TREASURY_CALL_SIZE, |deal| deal.inputs().len() + deal.outputs().len())
+            let deal = Deal::expect(operation);
+            deal.inputs().len() + deal.outputs().len()
         }
         Operation::Status(status) => status.ys.len(),
         Operation::Restore(restore) => restore.outputs.len(),

@@ -81,7 +81,7 @@ impl Spend {
                 let signatures = signed.map(|(output, signed)| blind_signature(output.id, output.amount, signed));
                 Ok(Need::Reply(deal.success(signatures.collect(), view)))
             }
-            Progress::Refreshed(_) | Progress::Attested(_) | Progress::Payouts(_) => unexpected(&progress),
+            Progress::Refreshed(_) | Progress::Attested(_) | Progress::Feeds { .. } => unexpected(&progress),
         }
     }
 
@@ -100,7 +100,7 @@ impl Spend {
         self.claim.writes.extend(booked(deal.booked_input()));
         self.claim.writes.extend(self.names.iter().zip(&self.points).enumerate().map(write));
         self.claim.writes.extend(booked(deal.booked_output()));
-        self.claim.spend = deal.id(self.points.iter().map(|y| Hex(y.point.to_bytes())), setting.known.view);
+        self.claim.spend = deal.id(self.points.iter().map(|y| Hex(y.point.to_bytes())));
     }
 
     /// Looks up every key that it will write, and then its prerequisite.
@@ -180,7 +180,7 @@ impl Spend {
                 Check::treasury(view, note_digest(&input.id, input.amount, &Hex(y.point.to_bytes())), signature)
             }
         });
-        Need::Check(checks.chain(deal.authority(view)).collect())
+        Need::Check(checks.chain(deal.authority()).collect())
     }
 
     /// Only for a spend that is known to be committed.

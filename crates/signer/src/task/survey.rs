@@ -13,7 +13,8 @@ pub(super) struct Survey {
     lookups: Vec<Lookup>,
     /// One for each look-up. They are final once [`Survey::advance`] returns `None`.
     pub answers: Vec<Answer>,
-    absent_at: Position,
+    /// Every key that is still absent was unwritten as of this position.
+    pub absent_at: Position,
     found_by: Position,
     confirmed: Option<Position>,
 }

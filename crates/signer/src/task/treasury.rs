@@ -1,15 +1,15 @@
-//! The treasury calls that are not spends: quotes, and the payout feed.
+//! The treasury calls that move no money: quotes, and the payout feed. Also the check on the core system's credentials.
 
 use super::deal::Booking;
 use super::survey::Survey;
 use super::{Claimed, Known, Need, Progress, Stop, terms, unexpected};
 use crate::work::{Check, Checked};
 use tallow_cashu::treasury::{Acknowledgement, Answer, Call, MeltQuote, MeltQuoteResponse, MintQuote};
-use tallow_cashu::treasury::{MintQuoteResponse, PayoutPage, PayoutQuery, QuoteState, SignedPayouts};
-use tallow_cashu::{Code, Hex, Refusal, SpendId};
+use tallow_cashu::treasury::{MintQuoteResponse, PayoutPage, PayoutQuery, QuoteState, QuoteVersion, SignedPage};
+use tallow_cashu::{Code, Digest, Hex, Refusal, Signature, SpendId};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read;
-use tallow_protocol::{Claim, Kind, PayoutStep, Position};
+use tallow_protocol::{Claim, Kind, PayoutStep, Position, Timestamp, View};
 
 #[derive(Default)]
 pub(super) struct Treasury {
@@ -35,8 +35,8 @@ impl Treasury {
                 if request.pubkey.is_some_and(|key| tallow_curve::Point::parse(&key.0).is_none()) {
                     return Err(Refusal::new(Code::PubkeyInvalid, "the public key is not on the curve").into());
                 }
-                let quote =
-                    MintQuote { amount: request.amount, nonce: known.secrets.nonce(unique), pubkey: request.pubkey };
+                let (version, nonce) = (QuoteVersion::V2, known.secrets.nonce(unique));
+                let quote = MintQuote { version, amount: request.amount, nonce, pubkey: request.pubkey };
                 reply(Answer::MintQuote(MintQuoteResponse::new(quote, unit, QuoteState::Unpaid)))
             }
             Call::NewMeltQuote(request) => {
@@ -50,7 +50,9 @@ impl Treasury {
             Call::MeltQuote(quote) => survey(quote.digest(), quote.amount, &[Kind::Output]),
             // These are judged by the treasury keys and the time as they are now.
             Call::Payouts(_) | Call::Acknowledge(_) => Need::Refresh,
-            Call::Deposit(_) | Call::Mint(_) | Call::Melt(_) => unreachable!("that is a deal"),
+            Call::Deposit(_) | Call::Deposits(_) | Call::Mint(_) | Call::Melt(_) => {
+                unreachable!("that has its own task")
+            }
         };
         Ok((task, need))
     }
@@ -66,35 +68,32 @@ impl Treasury {
             })),
 
             (Call::Payouts(query), Progress::Refreshed(position)) => {
-                if view.time >= query.expiry {
-                    return Err(Refusal::new(Code::SignatureInvalid, "the query has expired").into());
-                }
                 self.confirmed = position;
-                let digest = PayoutQuery::digest(bank, query.after, query.expiry);
-                Ok(Need::Check(vec![Check::treasury(view, digest, query.signature)]))
+                check_query(PayoutQuery::digest(bank, query.after, query.expiry), query.expiry, query.signature, view)
             }
             (Call::Acknowledge(order), Progress::Refreshed(position)) => {
                 self.confirmed = position;
                 let digest = Acknowledgement::digest(bank, order.through);
                 Ok(Need::Check(vec![Check::treasury(view, digest, order.signature)]))
             }
-            (_, Progress::Checked(results)) if results != [Checked::Holds] => {
-                Err(Refusal::new(Code::SignatureInvalid, "the signature is not the treasury's").into())
+            (Call::Payouts(query), Progress::Checked(results)) => {
+                authorized(&results).map(|()| Need::Feeds(query.after, self.confirmed))
             }
-            (Call::Payouts(query), Progress::Checked(_)) => Ok(Need::Payouts(query.after, self.confirmed)),
-            (Call::Payouts(query), Progress::Payouts(page)) if query.after < page.acknowledged => {
+            (Call::Payouts(query), Progress::Feeds { payouts: page, .. }) if query.after < page.acknowledged => {
                 let detail = format!("payouts up to number {} are acknowledged: resume after it", page.acknowledged);
                 Err(Refusal::new(Code::Malformed, detail).into())
             }
-            (Call::Payouts(query), Progress::Payouts(page)) => {
+            (Call::Payouts(query), Progress::Feeds { payouts: page, .. }) => {
                 Ok(Need::Attest(vec![self.page.insert(page).digest(query.after)]))
             }
             (Call::Payouts(_), Progress::Attested(signatures)) => {
                 let page = self.page.take().expect("only a page is attested");
-                Ok(reply(Answer::Payouts(SignedPayouts { page, signature: signatures[0] })))
+                Ok(reply(Answer::Payouts(SignedPage { page, signature: signatures[0] })))
             }
-            (Call::Acknowledge(_), Progress::Checked(_)) => Ok(Need::Payouts(u64::MAX, self.confirmed)),
-            (Call::Acknowledge(order), Progress::Payouts(page)) => self.acknowledge(order.through, &page),
+            (Call::Acknowledge(_), Progress::Checked(results)) => {
+                authorized(&results).map(|()| Need::Feeds(u64::MAX, self.confirmed))
+            }
+            (Call::Acknowledge(order), Progress::Feeds { payouts: page, .. }) => self.acknowledge(order.through, &page),
             (_, Progress::Claimed(Claimed::Committed)) => Ok(reply(Answer::Recorded {})),
             (_, Progress::Claimed(Claimed::ReadAgain(_))) => Ok(Need::Refresh),
             (_, Progress::Claimed(Claimed::Alarm)) => Err(Doubt::Alarm.into()),
@@ -129,6 +128,23 @@ fn quotable(amount: u64, unit: &str, ours: &str) -> Result<(), Refusal> {
     terms::positive(amount)
 }
 
-fn reply(answer: Answer) -> Need {
+/// Asks for the check of a query's signature, unless the query has expired. The view must be fresh.
+pub(super) fn check_query(digest: Digest, expiry: Timestamp, signature: Signature, view: &View) -> Result<Need, Stop> {
+    if view.time >= expiry {
+        let detail = format!("the query has expired, since log time is {}; check your clock", view.time);
+        return Err(Stop::Reply(Outcome::Unauthorized(detail)));
+    }
+    Ok(Need::Check(vec![Check::treasury(view, digest, signature)]))
+}
+
+/// Takes the result of [`Check::treasury`] on a call of the core system.
+pub(super) fn authorized(results: &[Checked]) -> Result<(), Stop> {
+    if results != [Checked::Holds] {
+        return Err(Stop::Unsure(Outcome::Unauthorized("the signature is not by the treasury's present key".into())));
+    }
+    Ok(())
+}
+
+pub(super) fn reply(answer: Answer) -> Need {
     Need::Reply(Outcome::Treasury(Box::new(answer)))
 }

@@ -1,7 +1,7 @@
 //! What the clients sent and what they were told.
 
 use std::time::Duration;
-use tallow_cashu::treasury::{Deposit, MeltQuote, MintQuote, PayoutPage, QuoteState};
+use tallow_cashu::treasury::{Deposit, DepositPage, MeltQuote, MintQuote, PayoutPage, QuoteState};
 use tallow_cashu::{BlindSignature, BlindedMessage, Digest, Hex, KeysetId, Point, Proof, RestoreResponse};
 use tallow_cashu::{SpendId, Spent, StatusRequest, side_digest};
 use tallow_wallet::Refused;
@@ -84,6 +84,10 @@ pub(super) enum Question {
     /// The state of the quote that this spend is about.
     Quote(usize),
     /// The core system's calls, with the treasury key that signed them.
+    Deposits {
+        after: u64,
+        key: Point,
+    },
     Payouts {
         after: u64,
         key: Point,
@@ -99,6 +103,7 @@ pub(super) enum Answer {
     Cleared(Vec<BlindSignature>),
     /// Also the answer to a mint that comes before its deposit.
     Quote(QuoteState),
+    Deposits(DepositPage),
     Payouts(PayoutPage),
     States(Vec<Option<Spent>>),
     Restored(RestoreResponse),
@@ -134,6 +139,10 @@ impl Output {
 }
 
 impl Form {
+    pub fn report(&self) -> Option<&Deposit> {
+        if let Self::Deposit { order, .. } = self { Some(order) } else { None }
+    }
+
     pub fn booking(&self) -> Option<Booking> {
         match self {
             Self::Swap => None,

@@ -130,10 +130,9 @@ impl Crowd {
         match &answer {
             Answer::Refused(refused) => world.coverage.hit(&format!("answer: refused {}", refused.code)),
             Answer::TooOld => world.coverage.hit("answer: too old to tell"),
-            Answer::Payouts(page) => {
-                self.has_all_payouts |= open.insist;
-                self.take_payouts(world, page);
-            }
+            Answer::Payouts(page) => self.take_payouts(world, page, open.insist),
+            // The last page of deposits is asked for only once the last page of payouts has come.
+            Answer::Deposits(_) => self.has_all_payouts |= open.insist,
             _ => {}
         }
         if let Question::Spend { spend, spoiled, outputs } = &open.question {

@@ -1,18 +1,32 @@
-//! Money in and out: customers who deposit, mint and melt, and the core system that collects the payouts.
+//! Money in and out: customers who deposit, mint and melt, and the core system that reads both feeds.
 
 use super::Crowd;
 use super::history::{Form, Output, Question, Spend, Standing};
 use super::moves::new_secret;
 use crate::{Call, Dice, World};
-use tallow_cashu::treasury::{Acknowledgement, Deposit, MeltQuote, MintQuote, PayoutPage, PayoutQuery};
+use tallow_cashu::treasury::{Acknowledgement, Deposit, DepositQuery, MeltQuote, MintQuote};
+use tallow_cashu::treasury::{PayoutPage, PayoutQuery, QuoteVersion};
 use tallow_cashu::{Denomination, Digest, Hex, Point, Signature};
 
 impl Crowd {
-    /// Reports a payment for a new quote. Sometimes it is paid twice, or minted before it is paid.
+    /// Reports a payment for a new quote. Sometimes the quote is paid twice, or minted before it is paid, and sometimes a
+    /// recent payment is reported again for another request.
     pub(super) fn deposit(&mut self, world: &mut World) {
-        let quote = MintQuote { amount: world.random.u64(1..24), nonce: nonce(world), pubkey: None };
-        for payment in 0..world.random.pick(&[1, 1, 2]) {
-            let (request, payment) = (quote.request(), format!("payment {payment}"));
+        let version = world.random.pick(&[QuoteVersion::V1, QuoteVersion::V2]);
+        let quote = MintQuote { version, amount: world.random.u64(1..24), nonce: nonce(world), pubkey: None };
+        for _ in 0..world.random.pick(&[1, 1, 2]) {
+            let reports = self.spends.iter().rev().filter_map(|spend| spend.form.report()).take(3);
+            let used: Vec<_> = reports.filter(|it| it.request != quote.request()).map(|it| &it.payment).collect();
+            let reused = world.random.choice(used).filter(|_| world.random.percent(30)).cloned();
+            let (request, payment) = (quote.request(), reused.unwrap_or_else(|| nonce(world).to_string()));
+            if self
+                .spends
+                .last()
+                .and_then(|spend| spend.form.report())
+                .is_some_and(|it| (it.request, &it.payment) == (request, &payment))
+            {
+                continue;
+            }
             let (digest, key) = (Deposit::digest(&bank(world), &request, &payment), world.treasury_key());
             let order = Deposit { request, payment, signature: Hex(key.sign(&digest.0)) };
             let form = Form::Deposit { quote, order, digest };
@@ -54,7 +68,16 @@ impl Crowd {
         self.ask(world, Question::Payouts { after: self.payouts_read, key }, insist);
     }
 
-    pub(super) fn take_payouts(&mut self, world: &mut World, page: &PayoutPage) {
+    /// Reads the whole feed if it must have an answer, and otherwise from anywhere up to just past its end.
+    fn read_deposits(&mut self, world: &mut World, insist: bool) {
+        let (key, count) = (Hex(world.treasury_key().public()), world.log().ledger().deposit_count());
+        let after = if insist { 0 } else { world.random.u64(count.saturating_sub(8)..=count + 1) };
+        self.ask(world, Question::Deposits { after, key }, insist);
+    }
+
+    /// The core system reconciles its deposits after each page of payouts.
+    pub(super) fn take_payouts(&mut self, world: &mut World, page: &PayoutPage, insist: bool) {
+        self.read_deposits(world, insist);
         let Some(last) = page.payouts.last() else { return };
         self.payouts_read = self.payouts_read.max(last.number);
         if world.random.bool() {
@@ -69,6 +92,12 @@ fn sign(digest: &Digest, key: &mut Point, world: &World) -> Signature {
     let secret = world.treasury_key();
     *key = Hex(secret.public());
     Hex(secret.sign(&digest.0))
+}
+
+pub(super) fn deposits_call(after: u64, key: &mut Point, world: &World) -> Call {
+    let expiry = u64::MAX;
+    let signature = sign(&DepositQuery::digest(&bank(world), after, expiry), key, world);
+    Call::post("/v1/treasury/deposits", &DepositQuery { after, expiry, signature })
 }
 
 pub(super) fn payouts_call(after: u64, key: &mut Point, world: &World) -> Call {

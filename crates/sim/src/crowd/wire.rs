@@ -7,7 +7,7 @@ use crate::{Call, Dice, Violation, World};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tallow_cashu::treasury::{MeltRequest, MintRequest, QuoteState};
-use tallow_cashu::{Backing, BlindedMessage, Proof, RestoreRequest, Spent, SwapRequest, SwapResponse, lock};
+use tallow_cashu::{Backing, BlindedMessage, Code, Proof, RestoreRequest, Spent, SwapRequest, SwapResponse, lock};
 use tallow_gateway::Response;
 use tallow_protocol::message::operation::Doubt;
 use tallow_wallet::Outcome;
@@ -19,6 +19,7 @@ pub(super) fn call(question: &mut Question, spends: &[Spend], world: &mut World)
         Question::Status(request) => Call::post("/v1/checkstate", request),
         Question::Restore(outputs) => Call::post("/v1/restore", &RestoreRequest { outputs: outputs.clone() }),
         Question::Quote(spend) => treasury::quote_call(&spends[*spend].form),
+        Question::Deposits { after, key } => treasury::deposits_call(*after, key, world),
         Question::Payouts { after, key } => treasury::payouts_call(*after, key, world),
         Question::Acknowledge { through, key } => treasury::acknowledge_call(*through, key, world),
     }
@@ -80,11 +81,23 @@ pub(super) fn answer(question: &Question, response: &Response) -> Result<Option<
             Answer::States(states.into_iter().map(|it| (it.state != "UNSPENT").then_some(it.spent)).collect())
         }),
         Question::Quote(_) => Outcome::from_http(status, body).map(|Quote { state }| Answer::Quote(state)),
+        Question::Deposits { .. } => Outcome::from_http(status, body).map(Answer::Deposits),
         Question::Payouts { .. } => Outcome::from_http(status, body).map(Answer::Payouts),
     };
     Ok(match outcome {
         Outcome::Cleared(answer) => Some(answer),
-        Outcome::Refused(refused) => Some(Answer::Refused(refused)),
+        Outcome::Refused(refused) => {
+            // These clients lock no quote, so only the core system can get this code.
+            require!(!refused.is(Code::SignatureInvalid), Contradicted, "bad credentials got a final refusal");
+            Some(Answer::Refused(refused))
+        }
+        // They never sign a report again either, so bad credentials are the end of it, and are judged as a refusal is.
+        Outcome::Unknown(_)
+            if status == 403
+                && let Outcome::<()>::Refused(why) = Outcome::from_http(400, body) =>
+        {
+            Some(Answer::Refused(why))
+        }
         Outcome::Unknown(_) if *response == Doubt::TooOld.into() => Some(Answer::TooOld),
         Outcome::Unknown(_) if *response == Doubt::NotPaid.into() => Some(Answer::Quote(QuoteState::Unpaid)),
         Outcome::Unknown(reason) => {

@@ -1,20 +1,168 @@
 //! What `tallow treasury` promises to a core system.
 
-use crate::bank::{Bank, fail, tallow};
+use crate::bank::{Bank, copy_folder, fail, tallow};
 use serde_json::{Value, json};
 use std::io::{Read, Write};
 use std::net::TcpListener;
+use std::path::Path;
 use tallow_cashu::token::Coin;
-use tallow_cashu::treasury::PayoutQuery;
+use tallow_cashu::treasury::{DepositQuery, PayoutQuery};
+use tallow_cashu::{Hex, SwapResponse};
 use tallow_setup::BankFolder;
+use tallow_wallet::{Client, CoreSystem, Output, Swap, random};
+use tempfile::TempDir;
+
+/// A new quote, as the bank describes it.
+fn quote(bank: &Bank, amount: u64) -> Value {
+    bank.client().post("/v1/mint/quote/treasury", &json!({ "amount": amount, "unit": "sat" })).into_result().unwrap()
+}
+
+fn text(value: &Value) -> &str {
+    value.as_str().unwrap()
+}
+
+/// The exit status of a report.
+fn report(folder: &Path, request: &str, payment: &str) -> i32 {
+    tallow(folder, &["treasury", "deposit", request, payment]).status.code().unwrap()
+}
+
+fn feed(bank: &Bank, after: u64) -> Vec<Value> {
+    let printed = bank.run(&["treasury", "deposits", "--after", &after.to_string()]);
+    printed.lines().map(|line| line.parse().unwrap()).collect()
+}
+
+fn mint(bank: &Bank, quote: &Value) {
+    let (client, amount) = (bank.client(), quote["amount"].as_u64().unwrap());
+    let keyset = client.active_keyset().into_result().unwrap();
+    let swap = Swap { inputs: Vec::new(), outputs: Output::split(keyset.info.id, amount, random) };
+    let request = json!({ "quote": quote["quote"], "outputs": swap.request().outputs });
+    let signed: SwapResponse = client.post("/v1/mint/treasury", &request).into_result().unwrap();
+    swap.finish(&keyset, &signed.signatures).unwrap();
+}
+
+/// A gateway that gives this answer to the first request.
+fn liar(page: String) -> Client {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        let (mut socket, _) = listener.accept().unwrap();
+        write!(socket, "HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{page}", page.len()).unwrap();
+        _ = socket.read_to_end(&mut Vec::new());
+    });
+    Client::new(&[url], None).unwrap()
+}
 
 #[test]
-fn a_refusal_has_its_own_exit_status() {
+fn only_a_second_payment_of_a_request_gets_the_status_that_returns_money() {
     let bank = Bank::start(&[]);
-    let request = format!("deposit1-5-{}", "0".repeat(64));
-    let report = |payment| tallow(bank.dir(), &["treasury", "deposit", &request, payment]).status.code();
-    assert_eq!(["first", "first", "second"].map(report), [0, 0, 3].map(Some));
+    let [one, two, three] = [5, 6, 7].map(|amount| quote(&bank, amount)["request"].take());
+    let reports = [(&one, "a"), (&one, "a"), (&one, "b"), (&two, "a"), (&two, "c"), (&two, "a"), (&three, "")];
+    assert_eq!(reports.map(|(request, payment)| report(bank.dir(), text(request), payment)), [0, 0, 3, 5, 0, 5, 1]);
+
+    let old = TempDir::new().unwrap();
+    std::fs::copy(bank.dir().join("bank.toml"), old.path().join("bank.toml")).unwrap();
+    copy_folder(&bank.dir().join("treasury"), &old.path().join("treasury"));
+    bank.run(&["rotate", "treasury"]);
+    let reports = [(&three, "d"), (&one, "d"), (&one, "a")];
+    assert_eq!(reports.map(|(request, payment)| report(old.path(), text(request), payment)), [4, 4, 0]);
+    for order in [["deposits", "--after=0"], ["payouts", "--after=0"], ["acknowledge", "0"]] {
+        let output = tallow(old.path(), &["treasury", order[0], order[1]]);
+        assert!(output.status.code() == Some(4) && String::from_utf8_lossy(&output.stderr).contains("bad credentials"));
+    }
+    assert_eq!(report(bank.dir(), text(&three), "d"), 0);
     fail(bank.dir(), &["treasury", "payouts", "--after=1"], "there is no payout 1");
+}
+
+#[test]
+fn a_request_survives_a_reference_field_but_not_a_typo() {
+    let bank = Bank::start(&[]);
+    let quote = quote(&bank, 1250);
+    let request = text(&quote["request"]);
+    let (start, end) = request.split_at(50);
+    for typo in [
+        format!("{start}{}{}", if end.starts_with('0') { 1 } else { 0 }, &end[1..]),
+        request.replacen("1250", "1520", 1),
+    ] {
+        let output = tallow(bank.dir(), &["treasury", "deposit", &typo, "a"]);
+        assert!(output.status.code() == Some(2) && String::from_utf8_lossy(&output.stderr).contains("mistyped"));
+    }
+    assert_eq!(report(bank.dir(), &format!(" {}\r\n{end} ", start.to_uppercase()), "a"), 0);
+    assert_eq!(feed(&bank, 0)[0]["request"], request);
+    mint(&bank, &quote);
+}
+
+#[test]
+fn the_feed_lists_racing_deposits_once_each_and_outlives_a_restart() {
+    let mut bank = Bank::start(&[]);
+    let folder = BankFolder::new(bank.dir()).unwrap();
+    let (client, key) = (bank.client(), folder.treasury_key().unwrap());
+    let core = CoreSystem { client: &client, key: &key, bank: folder.receipt_key().unwrap() };
+    // Each of 1,100 payments is reported for two requests, from two threads that keep about the same pace.
+    let reporter = |thread: u64| {
+        let payments = (thread / 2..1100).step_by(8).map(|payment| format!("payment\n{payment}"));
+        let funds = |payment: String| {
+            let request = quote(&bank, 1 + thread)["request"].take();
+            let outcome = core.deposit(text(&request).parse().unwrap(), &payment);
+            outcome.into_result().map_err(|why| assert!(why.to_string().contains("90001"), "{why}")).ok()?;
+            Some((payment, text(&request).to_owned(), 1 + thread))
+        };
+        payments.filter_map(funds).collect::<Vec<_>>()
+    };
+    let mut recorded: Vec<_> = std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..16).map(|thread| scope.spawn(move || reporter(thread))).collect();
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    });
+    let all = feed(&bank, 0);
+    assert!(all.iter().map(|item| item["number"].as_u64().unwrap()).eq(1..=1100));
+    let terms = |it: &Value| (text(&it["payment"]).into(), text(&it["request"]).into(), it["amount"].as_u64().unwrap());
+    let mut listed: Vec<_> = all.iter().map(terms).collect();
+    listed.sort();
+    recorded.sort();
+    assert_eq!(listed, recorded);
+
+    bank.restart(&[]);
+    assert_eq!((&feed(&bank, 50)[..], feed(&bank, 1100).len()), (&all[50..], 0));
+    fail(bank.dir(), &["treasury", "deposits", "--after=1101"], "there is no deposit 1101");
+    bank.run(&["audit"]);
+}
+
+/// Release 0.1.0 wrote the fixture. It made five quotes and recorded four deposits: two by one payment, and one whose id
+/// is now too long. Two sequencers were restarted in between, so each replays from another position.
+#[test]
+fn the_deposits_and_requests_of_the_first_release_still_work() {
+    let (scratch, archive) = (TempDir::new().unwrap(), "tests/operating/deposits-0.1.0.tar.gz");
+    let mut tar = std::process::Command::new("tar");
+    tar.args(["--no-same-owner", "-xzpf"]).arg(Path::new(env!("CARGO_MANIFEST_DIR")).join(archive));
+    assert!(tar.current_dir(&scratch).status().unwrap().success());
+    let old: [Value; 5] =
+        serde_json::from_slice(&std::fs::read(scratch.path().join("deposits.json")).unwrap()).unwrap();
+    let bank = Bank::start_in(scratch, &[]);
+    for paid in &old[..4] {
+        let statuses = [text(&paid["payment"]), "second"].map(|id| report(bank.dir(), text(&paid["request"]), id));
+        assert_eq!(statuses, [0, 3]);
+    }
+    assert_eq!(feed(&bank, 0).len(), 0);
+    assert_eq!(report(bank.dir(), &text(&old[4]["request"]).to_uppercase(), "new"), 0);
+    let [item] = &feed(&bank, 0)[..] else { panic!("the feed starts at the upgrade") };
+    assert_eq!((&item["number"], &item["request"]), (&json!(1), &old[4]["request"]));
+    for quote in &old {
+        let path = format!("/v1/mint/quote/treasury/{}", text(&quote["quote"]));
+        assert_eq!(bank.client().call::<Value>(&path, None).into_result().unwrap()["request"], quote["request"]);
+        mint(&bank, quote);
+    }
+    bank.run(&["audit"]);
+}
+
+#[test]
+fn a_gateway_cannot_hide_a_deposit_behind_an_old_page() {
+    let bank = Bank::start(&[]);
+    let folder = BankFolder::new(bank.dir()).unwrap();
+    let (key, pubkey) = (folder.treasury_key().unwrap(), folder.receipt_key().unwrap());
+    let signature = Hex(key.sign(&DepositQuery::digest(&pubkey, 0, u64::MAX).0));
+    let query = DepositQuery { after: 0, expiry: u64::MAX, signature };
+    let old: Value = bank.client().post("/v1/treasury/deposits", &query).into_result().unwrap();
+    let replayed = CoreSystem { client: &liar(old.to_string()), key: &key, bank: pubkey }.deposits(0);
+    assert!(replayed.into_result().unwrap_err().to_string().contains("has not signed"));
 }
 
 #[test]
@@ -39,21 +187,14 @@ fn a_gateway_cannot_change_or_hide_a_payout() {
     let folder = BankFolder::new(bank.dir()).unwrap();
     let [first, rest] = [0, 1].map(|after| {
         let digest = PayoutQuery::digest(&folder.receipt_key().unwrap(), after, u64::MAX);
-        let signature = tallow_cashu::Hex(folder.treasury_key().unwrap().sign(&digest.0));
+        let signature = Hex(folder.treasury_key().unwrap().sign(&digest.0));
         post("/v1/treasury/payouts", json!(PayoutQuery { after, expiry: u64::MAX, signature })).to_string()
     });
 
     let collect = |page: String| {
-        let liar = TcpListener::bind("127.0.0.1:0").unwrap();
-        let url = format!("http://{}", liar.local_addr().unwrap());
-        std::thread::spawn(move || {
-            let (mut socket, _) = liar.accept().unwrap();
-            write!(socket, "HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{page}", page.len()).unwrap();
-            _ = socket.read_to_end(&mut Vec::new());
-        });
-        let client = tallow_wallet::Client::new(&[url], None).unwrap();
+        let client = liar(page);
         let (key, bank) = (&folder.treasury_key().unwrap(), folder.receipt_key().unwrap());
-        tallow_wallet::CoreSystem { client: &client, key, bank }.payouts(0).into_result()
+        CoreSystem { client: &client, key, bank }.payouts(0).into_result()
     };
     assert_eq!(collect(first.clone()).unwrap().payouts[0].destination, "customer");
     for lie in [first.replace("customer", "thief"), first.replace("\"amount\":8", "\"amount\":9"), rest] {

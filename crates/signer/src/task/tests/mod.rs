@@ -1,5 +1,6 @@
 //! Scripted cases for each rule. The rig does the cryptography, and each test plays the stores and the leader.
 
+mod deposits;
 mod queries;
 mod spends;
 mod treasury;
@@ -10,7 +11,7 @@ use crate::{Secrets, seed_fingerprint};
 use tallow_cashu::{Backing, BlindedMessage, Denomination, Proof, SwapRequest};
 use tallow_curve::{Backend, Blinded, schnorr, wallet};
 use tallow_protocol::message::read::Scope;
-use tallow_protocol::{Command, Record, fixture};
+use tallow_protocol::{Command, Ledger, Record, fixture};
 
 /// The position of every store, unless a test says otherwise.
 const NOW: Position = 100;
@@ -21,6 +22,8 @@ struct Rig {
     tools: Tools,
     treasury: schnorr::SecretKey,
     records: Vec<Record>,
+    /// Holds the deposits alone, to number them as the leader does.
+    deposits: Ledger,
 }
 
 impl Rig {
@@ -31,7 +34,14 @@ impl Rig {
         view.epochs.iter_mut().for_each(|epoch| epoch.seed = seed_fingerprint(&[3; 32]));
         (view.charter.receipt_key, view.treasury_keys) = (secrets.receipt_key(), vec![Hex(treasury.public())]);
         let tools = Tools { backend: Backend::library(), secrets: Arc::new(secrets), keyring: Arc::default() };
-        let mut rig = Self { view, clock: fixture::START, tools, treasury, records: Vec::new() };
+        let mut rig = Self {
+            deposits: Ledger::new(view.clone()),
+            view,
+            clock: fixture::START,
+            tools,
+            treasury,
+            records: Vec::new(),
+        };
         rig.pass(0, 0);
         rig
     }
@@ -117,8 +127,13 @@ impl Rig {
                 Need::Reply(outcome) => return outcome,
                 Need::Refresh => Progress::Refreshed(NOW),
                 Need::Claim(_, claim) => {
-                    self.records.extend(claim.into_records());
+                    let numbered = self.deposits.number_deposit(&claim).inspect(|it| self.deposits.apply_claim(it));
+                    self.records.extend(numbered.unwrap_or(claim).into_records());
                     Progress::Claimed(Claimed::Committed)
+                }
+                Need::Feeds(after, _) => {
+                    let (payouts, deposit_count) = (self.deposits.payouts.page(after), self.deposits.deposit_count());
+                    Progress::Feeds { payouts, deposit_count }
                 }
                 read => self.read(&read, &[]),
             };

@@ -1,10 +1,7 @@
+use super::deposits::{call, deposit};
 use super::*;
 use tallow_cashu::treasury::{self as api, Call, QuoteState};
 use tallow_protocol::PayoutStep;
-
-fn call(call: Call) -> Operation {
-    Operation::Treasury(Box::new(call))
-}
 
 #[track_caller]
 fn state(outcome: Outcome) -> QuoteState {
@@ -18,17 +15,16 @@ fn state(outcome: Outcome) -> QuoteState {
     }
 }
 
-fn deposit(rig: &Rig, quote: &api::MintQuote, payment: &str, key: &schnorr::SecretKey) -> Operation {
-    let digest = api::Deposit::digest(&rig.view.charter.receipt_key, &quote.request(), payment);
-    let signature = Hex(key.sign(&digest.0));
-    call(Call::Deposit(api::Deposit { request: quote.request(), payment: payment.into(), signature }))
-}
-
 #[test]
 fn a_deposit_is_minted_once_by_its_owner_after_it_is_paid() {
     let mut rig = Rig::new();
     let owner = schnorr::SecretKey::new(&[5; 32]).unwrap();
-    let quote = api::MintQuote { amount: 5, nonce: Hex([1; 16]), pubkey: Some(Hex(owner.public())) };
+    let quote = api::MintQuote {
+        version: api::QuoteVersion::V2,
+        amount: 5,
+        nonce: Hex([1; 16]),
+        pubkey: Some(Hex(owner.public())),
+    };
     let mint = |rig: &Rig, secret: &str, key: &schnorr::SecretKey| {
         let outputs = vec![rig.output(secret, 4), rig.output(&secret.repeat(2), 1)];
         let mut request = api::MintRequest { quote, outputs, signature: None };
@@ -36,7 +32,7 @@ fn a_deposit_is_minted_once_by_its_owner_after_it_is_paid() {
         call(Call::Mint(request))
     };
     assert_eq!(rig.run(mint(&rig, "a", &owner)), Outcome::Unknown(Doubt::NotPaid));
-    assert_eq!(code(rig.run(deposit(&rig, &quote, "p1", &owner))), Code::SignatureInvalid);
+    assert!(matches!(rig.run(deposit(&rig, &quote, "p1", &owner)), Outcome::Unauthorized(_)));
     assert_eq!(state(rig.run(call(Call::MintQuote(quote)))), QuoteState::Unpaid);
     for _ in 0..2 {
         let recorded = Outcome::Treasury(Box::new(api::Answer::Recorded {}));

@@ -6,6 +6,7 @@ use crate::report::require;
 use crate::{Breach, Violation};
 use tallow_cashu::treasury::{PayoutPage, QuoteState};
 use tallow_cashu::{Code, Point};
+use tallow_protocol::DEPOSIT_FEED;
 use tallow_wallet::Refused;
 
 impl Judge<'_> {
@@ -64,7 +65,7 @@ impl Judge<'_> {
     pub(super) fn check_core_refusal(&self, question: &Question, refused: &Refused) -> Result<(), Violation> {
         let has_grounds = match question {
             Question::Payouts { after, .. } if refused.is(Code::Malformed) => *after < self.crowd.payouts_read,
-            Question::Payouts { key, .. } | Question::Acknowledge { key, .. } => {
+            Question::Deposits { key, .. } | Question::Payouts { key, .. } | Question::Acknowledge { key, .. } => {
                 refused.is(Code::SignatureInvalid) && self.is_replaced(key)
             }
             _ => false,
@@ -96,7 +97,8 @@ impl Judge<'_> {
         require!(taken <= paid, ValueCreated, "{taken} was signed or paid out for coins and deposits worth {paid}");
 
         let paid_for: u64 = self.outputs.values().map(|(_, amount)| amount).sum();
-        let totals = || self.world.log().ledger().totals.values();
+        let epochs = || self.world.log().ledger().totals.iter();
+        let totals = || epochs().filter(|(epoch, _)| **epoch != DEPOSIT_FEED).map(|(_, totals)| totals);
         let books = (totals().map(|it| it.spent + it.notes).sum(), totals().map(|it| it.issued).sum());
         let ours = (u128::from(paid + minted), u128::from(paid_for + deposited + melted));
         require!(books == ours, Burned, "the books have {books:?} in and out, and the clients {ours:?}");

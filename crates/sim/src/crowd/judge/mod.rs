@@ -4,6 +4,7 @@
 //! of each serial and output, and every answer must agree with those owners and with what had been seen before it.
 
 mod books;
+mod deposits;
 
 use super::Crowd;
 use super::history::{Answer, Booking, Exchange, Name, Question, Spend, Standing};
@@ -36,6 +37,7 @@ struct Judge<'a> {
     bookings: BTreeMap<Booking, usize>,
     /// The number that the feed gave to each melt.
     payouts: BTreeMap<usize, u64>,
+    deposits: deposits::Deposits,
 }
 
 /// The spends that one answer shows to be committed, and the committed ones that it says are not.
@@ -64,9 +66,11 @@ pub(super) fn judge(crowd: &Crowd, world: &World, complete: bool) -> Result<(), 
         signatures,
         bookings,
         payouts,
+        deposits: Default::default(),
     };
     judge.find_owners(complete)?;
     judge.find_bookings()?;
+    judge.find_deposits(complete)?;
     for exchange in &crowd.exchanges {
         let call = exchange.call;
         judge.check(exchange).map_err(|found| found.breach.because(format!("call {call}: {}", found.detail)))?;
@@ -151,6 +155,8 @@ impl Judge<'_> {
                 shown.push(*spend);
             }
             (Question::Spend { spend, spoiled, .. }, Answer::Refused(refused)) => {
+                // This code has the core system give the money back, so it says that the payment has funded nothing.
+                denied.extend(self.funded_by_payment_of(*spend).filter(|_| refused.is(Code::QuotePaid)));
                 shown.extend(self.check_refusal(*spend, *spoiled, refused, exchange)?);
             }
             (Question::Spend { spend, .. }, Answer::TooOld) => {
@@ -181,6 +187,7 @@ impl Judge<'_> {
             (Question::Spend { spend, .. } | Question::Quote(spend), Answer::Quote(state)) => {
                 return self.check_quote(*spend, *state);
             }
+            (Question::Deposits { after, .. }, Answer::Deposits(page)) => return self.check_deposits(*after, page),
             (Question::Payouts { after, .. }, Answer::Payouts(page)) => return self.check_payouts(*after, page),
             (Question::Acknowledge { .. }, Answer::Cleared(_)) => {}
             (question, Answer::Refused(refused)) => self.check_core_refusal(question, refused)?,
@@ -231,6 +238,9 @@ impl Judge<'_> {
             !rivals.is_empty()
         } else if refused.is(Code::QuotePaid) || refused.is(Code::QuoteIssued) {
             rivals.extend(spend.form.booking().and_then(|booking| self.bookings.get(&booking)));
+            !rivals.is_empty()
+        } else if refused.is(Code::PaymentReused) {
+            rivals.extend(self.funded_by_payment_of(index));
             !rivals.is_empty()
         } else if refused.is(Code::KeysetExpired) {
             spend.inputs.iter().any(|input| has_come(self.expiry(&input.proof.id), exchange))

@@ -1,29 +1,9 @@
-//! What the core system sends, signed with a treasury key, and the payouts that it gets, signed by the bank.
-//!
-//! Each digest covers `bank`, the `pubkey` of `/v1/info`, so a signature is good at one bank only.
+//! The payout feed: the core system's query and acknowledgement, and the pages that it gets.
 
-use super::{DepositRequest, MeltQuote, digest};
+use super::{MeltQuote, digest};
 use crate::{Digest, Point, Signature};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-
-/// Reports that a deposit request has been paid.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct Deposit {
-    /// The request.
-    pub request: DepositRequest,
-    /// The core system's id for the payment. It tells a retry from a second payment, which is refused.
-    pub payment: String,
-    /// Over [`Deposit::digest`].
-    pub signature: Signature,
-}
-
-impl Deposit {
-    /// The hash to sign.
-    pub fn digest(bank: &Point, request: &DepositRequest, payment: &str) -> Digest {
-        digest("Tallow_Deposit_v1", &(bank, request, payment))
-    }
-}
 
 /// Asks for the payouts after a number.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -33,6 +13,7 @@ pub struct PayoutQuery {
     /// When, in seconds since 1970, this query stops being good.
     pub expiry: u64,
     /// Over [`PayoutQuery::digest`].
+    #[serde(default = "super::no_signature", deserialize_with = "super::read_signature")]
     pub signature: Signature,
 }
 
@@ -49,6 +30,7 @@ pub struct Acknowledgement {
     /// The last of them.
     pub through: u64,
     /// Over [`Acknowledgement::digest`].
+    #[serde(default = "super::no_signature", deserialize_with = "super::read_signature")]
     pub signature: Signature,
 }
 
@@ -91,14 +73,4 @@ impl PayoutPage {
         let lines: Vec<_> = self.payouts.iter().map(line).collect();
         digest("Tallow_PayoutPage_v1", &(after, self.acknowledged, self.last, lines))
     }
-}
-
-/// A page with the bank's word for it. Without that, a gateway could have the core system pay whatever it liked.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct SignedPayouts {
-    /// The page.
-    #[serde(flatten)]
-    pub page: PayoutPage,
-    /// By the key that signs receipts, over [`PayoutPage::digest`].
-    pub signature: Signature,
 }

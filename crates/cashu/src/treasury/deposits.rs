@@ -1,0 +1,88 @@
+//! The core system's report of a deposit, and the feed in which it can read them all back.
+
+use super::{DepositRequest, digest};
+use crate::{Digest, Point, Signature};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// The longest id of a payment.
+pub const PAYMENT_BYTES_MAX: usize = 1024;
+
+/// Reports that a deposit request has been paid.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Deposit {
+    /// The request.
+    pub request: DepositRequest,
+    /// The core system's id for the payment. One payment funds one request, and one request takes one payment.
+    pub payment: String,
+    /// Over [`Deposit::digest`].
+    #[serde(default = "super::no_signature", deserialize_with = "super::read_signature")]
+    pub signature: Signature,
+}
+
+impl Deposit {
+    /// The hash to sign.
+    pub fn digest(bank: &Point, request: &DepositRequest, payment: &str) -> Digest {
+        digest("Tallow_Deposit_v1", &(bank, request, payment))
+    }
+}
+
+/// Asks for the deposits after a number.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct DepositQuery {
+    /// The last deposit that the reader has, or zero.
+    pub after: u64,
+    /// When, in seconds since 1970, this query stops being good.
+    pub expiry: u64,
+    /// Over [`DepositQuery::digest`].
+    #[serde(default = "super::no_signature", deserialize_with = "super::read_signature")]
+    pub signature: Signature,
+}
+
+impl DepositQuery {
+    /// The hash to sign.
+    pub fn digest(bank: &Point, after: u64, expiry: u64) -> Digest {
+        digest("Tallow_Deposits_v1", &(bank, after, expiry))
+    }
+}
+
+/// One item of the deposit feed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct RecordedDeposit {
+    /// Deposits count up from one, without gaps. A number never changes its meaning.
+    pub number: u64,
+    /// Log time when it was recorded, in seconds since 1970.
+    pub time: u64,
+    /// The request's amount.
+    pub amount: u64,
+    /// The request that was paid.
+    pub request: DepositRequest,
+    /// The core system's id for the payment.
+    pub payment: String,
+}
+
+/// Part of the deposit feed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct DepositPage {
+    /// The next deposits after the number asked for.
+    pub deposits: Vec<RecordedDeposit>,
+    /// The numbers in this page's range whose records are lost. Only a recovery that accepted a loss leaves any.
+    pub missing: Vec<u64>,
+    /// The last deposit so far.
+    pub last: u64,
+}
+
+impl DepositPage {
+    /// The hash that the bank signs when this answers a query. It covers the expiry, so that a gateway cannot hide new
+    /// deposits behind the answer to an earlier query.
+    pub fn digest(&self, after: u64, expiry: u64) -> Digest {
+        let item = |it: &RecordedDeposit| (it.number, it.time, it.amount, it.request.to_string(), it.payment.clone());
+        let items: Vec<_> = self.deposits.iter().map(item).collect();
+        digest("Tallow_DepositPage_v1", &(after, expiry, self.last, items, &self.missing))
+    }
+
+    /// The last number that it accounts for, after which a reader resumes. `None` if it is empty.
+    pub fn end(&self) -> Option<u64> {
+        self.deposits.last().map(|deposit| deposit.number).max(self.missing.last().copied())
+    }
+}

@@ -1,0 +1,119 @@
+use super::*;
+use tallow_cashu::treasury::{
+    self as api, Call, DepositPage, DepositQuery, MintQuote, PAYMENT_BYTES_MAX, QuoteVersion,
+};
+use tallow_protocol::{DEPOSIT_FEED, deposits};
+
+pub fn call(call: Call) -> Operation {
+    Operation::Treasury(Box::new(call))
+}
+
+pub fn deposit(rig: &Rig, quote: &MintQuote, payment: &str, key: &schnorr::SecretKey) -> Operation {
+    let digest = api::Deposit::digest(&rig.view.charter.receipt_key, &quote.request(), payment);
+    let signature = Hex(key.sign(&digest.0));
+    call(Call::Deposit(api::Deposit { request: quote.request(), payment: payment.into(), signature }))
+}
+
+fn quote(n: u64) -> MintQuote {
+    MintQuote { version: QuoteVersion::V2, amount: 5, nonce: Hex(u128::from(n).to_le_bytes()), pubkey: None }
+}
+
+fn recorded() -> Outcome {
+    Outcome::Treasury(Box::new(api::Answer::Recorded {}))
+}
+
+impl Rig {
+    /// Reports that a payment has paid the `n`th quote.
+    fn report(&mut self, n: u64, payment: &str) -> Outcome {
+        self.run(deposit(self, &quote(n), payment, &self.treasury))
+    }
+
+    fn query(&self, after: u64, expiry: u64) -> Operation {
+        let signature = Hex(self.treasury.sign(&DepositQuery::digest(&self.view.charter.receipt_key, after, expiry).0));
+        call(Call::Deposits(DepositQuery { after, expiry, signature }))
+    }
+
+    #[track_caller]
+    fn page(&mut self, after: u64) -> DepositPage {
+        let Outcome::Treasury(answer) = self.run(self.query(after, u64::MAX)) else { panic!("there is no page") };
+        let api::Answer::Deposits(api::SignedPage { page, signature }) = *answer else { panic!("{answer:?}") };
+        assert!(schnorr::verify(&self.view.charter.receipt_key.0, &page.digest(after, u64::MAX).0, &signature.0));
+        page
+    }
+}
+
+#[test]
+fn a_payment_funds_one_request_and_is_never_sent_back_once_it_has() {
+    let mut rig = Rig::new();
+    assert_eq!([rig.report(1, "a"), rig.report(2, "b"), rig.report(1, "a")], [(); 3].map(|()| recorded()));
+    let records = rig.records.len();
+    let refusals = [(3, "a"), (2, "a"), (2, "c")].map(|(n, payment)| code(rig.report(n, payment)));
+    assert_eq!(refusals, [Code::PaymentReused, Code::PaymentReused, Code::QuotePaid]);
+    assert_eq!(rig.records.len(), records);
+    assert_eq!(rig.report(3, "c"), recorded());
+}
+
+#[test]
+fn a_lagging_store_changes_no_answer() {
+    let mut rig = Rig::new();
+    assert_eq!([rig.report(1, "a"), rig.report(2, "b")], [recorded(), recorded()]);
+    let mut answer = |n, lagging: &[usize]| {
+        let (mut task, read) = rig.start(deposit(&rig, &quote(n), "a", &rig.treasury));
+        let need = rig.give(&mut task, rig.read(&read, lagging));
+        rig.finish(&mut task, need)
+    };
+    assert_eq!(answer(1, &[0]), recorded(), "a retry whose payment id is seen before its note");
+    assert_eq!(code(answer(2, &[1])), Code::PaymentReused, "a paid request, with the payment id not seen yet");
+}
+
+#[test]
+fn a_replaced_key_gets_no_verdict_on_a_deposit_but_can_retry_one() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.report(1, "a"), recorded());
+    let new = schnorr::SecretKey::new(&[9; 32]).unwrap();
+    rig.apply(2, &Command::TreasuryKeys(vec![Hex(new.public())]));
+    assert_eq!(rig.report(1, "a"), recorded());
+    for (n, payment) in [(2, "b"), (1, "b"), (2, "a"), (2, "")] {
+        assert!(matches!(rig.report(n, payment), Outcome::Unauthorized(_)));
+    }
+    assert!(matches!(rig.run(rig.query(0, u64::MAX)), Outcome::Unauthorized(_)));
+    rig.treasury = new;
+    assert_eq!(rig.report(2, "b"), recorded());
+    assert!(matches!(rig.run(rig.query(0, fixture::START)), Outcome::Unauthorized(why) if why.contains("expired")));
+}
+
+#[test]
+fn a_claim_is_dated_no_later_than_the_keys_that_checked_it() {
+    let rig = Rig::new();
+    let (mut task, read) = rig.start(deposit(&rig, &quote(1), "a", &rig.treasury));
+    let ahead = Reading { answers: vec![Answer::Absent; 2], absent_at: NOW + 5, found_by: 0 };
+    assert!(matches!((read, rig.give(&mut task, Progress::Read(ahead))), (Need::Read(..), Need::Refresh)));
+    assert!(matches!(rig.give(&mut task, Progress::Refreshed(NOW)), Need::Claim(NOW, _)));
+}
+
+#[test]
+fn a_payment_id_is_neither_empty_nor_too_long() {
+    let mut rig = Rig::new();
+    for payment in [String::new(), "x".repeat(PAYMENT_BYTES_MAX + 1)] {
+        assert_eq!(code(rig.report(1, &payment)), Code::Malformed);
+    }
+    assert_eq!(rig.report(1, &"x".repeat(PAYMENT_BYTES_MAX)), recorded());
+}
+
+#[test]
+fn a_page_resumes_anywhere_and_names_what_is_lost() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.page(0), DepositPage { deposits: Vec::new(), missing: Vec::new(), last: 0 });
+    (1..=1002).for_each(|n| assert_eq!(rig.report(n, &format!("payment {n}")), recorded()));
+    for (after, count) in [(0, 1000), (1, 1000), (1000, 2), (1002, 0), (u64::MAX, 0)] {
+        let page = rig.page(after);
+        assert_eq!((page.deposits.len(), page.last), (count, 1002));
+        for (index, item) in page.deposits.into_iter().enumerate() {
+            let n = after + 1 + index as u64;
+            assert_eq!((item.number, item.request, item.payment), (n, quote(n).request(), format!("payment {n}")));
+        }
+    }
+    rig.records.retain(|record| (record.epoch, record.key) != (DEPOSIT_FEED, deposits::lookup(1002).key));
+    let page = rig.page(1000);
+    assert_eq!((page.deposits.len(), &page.missing[..], page.end()), (1, &[1002][..], Some(1002)));
+}
