@@ -45,6 +45,7 @@ pub enum Fact {
     Status(Status),
     Restore(Restore),
     Quote(Option<Quote>),
+    Deposits(Option<super::deposits::Deposits>),
     Payouts(Option<Payouts>),
     Acknowledge,
 }
@@ -105,6 +106,7 @@ pub struct Status {
 pub struct State {
     pub y: Point,
     pub is_spent: bool,
+    pub keyset: Option<KeysetId>,
     pub spent_by: Option<Digest>,
     pub witness: Option<String>,
     pub receipt: Option<Box<Receipt>>,

@@ -23,6 +23,8 @@ pub enum Slot {
     Serial(Point),
     Output(KeysetId, Point),
     Ticket(Ticket),
+    /// The core system's id for a payment.
+    Payment(String),
 }
 
 pub struct Spend {
@@ -59,6 +61,7 @@ pub struct History {
     /// What each quote was made for.
     pub quotes: HashMap<Ticket, (u64, String)>,
     pub quote_states: Vec<(When, Quote)>,
+    pub deposits: Vec<(When, super::deposits::Deposits)>,
     pub payouts: Vec<(When, Payouts)>,
     /// Every call by a patient client, and whether it failed.
     pub calls: Vec<(When, bool)>,
@@ -135,6 +138,7 @@ impl History {
                 self.quotes.entry(quote.ticket.clone()).or_insert_with(|| (quote.amount, quote.request.clone()));
                 self.quote_states.push((when, quote));
             }
+            Fact::Deposits(page) => self.deposits.extend(page.map(|page| (when, page))),
             Fact::Payouts(Some(page)) => self.payouts.push((when, page)),
             Fact::Quote(None) | Fact::Payouts(None) | Fact::Acknowledge => {}
         }
@@ -155,7 +159,8 @@ impl History {
             let index = self.spends.len();
             let serials = terms.inputs.iter().map(|input| Slot::Serial(input.point));
             let outputs = terms.outputs.iter().map(|output| Slot::Output(output.keyset, output.point));
-            for slot in serials.chain(outputs).chain(terms.ticket.clone().map(Slot::Ticket)) {
+            let others = [terms.ticket.clone().map(Slot::Ticket), terms.payment.clone().map(Slot::Payment)];
+            for slot in serials.chain(outputs).chain(others.into_iter().flatten()) {
                 let users = self.users.entry(slot).or_default();
                 users.extend((users.last() != Some(&index)).then_some(index));
             }

@@ -5,6 +5,7 @@
 //! overlap, so the checker needs no search and takes linear time.
 
 mod closing;
+mod deposits;
 mod fact;
 mod history;
 mod lock;

@@ -1,5 +1,6 @@
 //! Turns a call into a fact, and checks all that can be checked of one call alone.
 
+use super::deposits::Deposits;
 use super::fact::{
     Entry, Fact, Keyset, Payouts, Quote, QuoteState, Receipt, Reply, Restore, Showing, Signed, State, Status, Terms,
     Ticket, When,
@@ -26,6 +27,7 @@ struct Request {
     receipts: bool,
     amount: Option<u64>,
     after: u64,
+    expiry: u64,
 }
 
 #[derive(Deserialize)]
@@ -68,19 +70,22 @@ fn reply(call: &Call) -> Result<Reply> {
     #[derive(Deserialize)]
     struct Problem {
         code: Option<u32>,
-        detail: String,
+        reason: Option<String>,
+        #[serde(rename = "detail")]
+        _detail: String,
     }
     let Some(status) = call.status else { return Ok(Reply::Failed) };
     if status == 200 {
         return Ok(Reply::Done);
     }
-    let Problem { code, detail } = serde_json::from_str(&call.response).with_context(|| format!("status {status}"))?;
-    Ok(match (status, code) {
-        (400, Some(code)) => Reply::Refused(code),
-        (503, None) if detail.starts_with("not yet") => Reply::NotYet,
-        (503, None) if detail.starts_with("too old to tell") => Reply::TooOld,
-        (503, None) => Reply::Failed,
-        _ => bail!("status {status} with code {code:?}"),
+    let Problem { code, reason, .. } =
+        serde_json::from_str(&call.response).with_context(|| format!("status {status}"))?;
+    Ok(match (status, code, reason.as_deref()) {
+        (400, Some(code), None) => Reply::Refused(code),
+        (503, None, Some("locktime" | "unpaid")) => Reply::NotYet,
+        (503, None, Some("archived")) => Reply::TooOld,
+        (503, None, Some(_)) => Reply::Failed,
+        _ => bail!("status {status} with code {code:?} and reason {reason:?}"),
     })
 }
 
@@ -106,6 +111,7 @@ fn fact(header: &Header, path: &str, request: Request, body: Option<&str>) -> Re
             Fact::Restore(Restore { asked, found })
         }
         [kind, "quote", ..] => Fact::Quote(body.map(|body| quote(kind, &request, body)).transpose()?),
+        ["treasury", "deposits"] => Fact::Deposits(body.map(|body| deposits(header, &request, body)).transpose()?),
         ["treasury", "payouts"] => Fact::Payouts(body.map(|body| payouts(header, request.after, body)).transpose()?),
         ["treasury", "acknowledge"] => Fact::Acknowledge,
         _ => bail!("the checker does not know this path"),
@@ -193,6 +199,7 @@ fn states(header: &Header, ys: &[Point], body: &str) -> Result<Vec<State>> {
         #[serde(rename = "Y")]
         y: Point,
         state: String,
+        keyset: Option<KeysetId>,
         witness: Option<String>,
         spent_by: Option<Digest>,
         receipt: Option<Paper>,
@@ -209,7 +216,7 @@ fn states(header: &Header, ys: &[Point], body: &str) -> Result<Vec<State>> {
     }
     let rows = serde_json::from_str::<Page>(body)?.states;
     ensure!(rows.iter().map(|row| &row.y).eq(ys), "its Ys are not those asked for");
-    let state = |Row { y, state, witness, spent_by, receipt }| {
+    let state = |Row { y, state, keyset, witness, spent_by, receipt }| {
         let is_spent = state == "SPENT";
         ensure!(is_spent || (state == "UNSPENT" && spent_by.is_none() && receipt.is_none()), "{y} is {state}");
         let receipt = receipt.map(|paper| {
@@ -218,9 +225,16 @@ fn states(header: &Header, ys: &[Point], body: &str) -> Result<Vec<State>> {
             let agrees = (paper.y, Some(paper.spent_by), &paper.witness) == (y, spent_by, &witness);
             Box::new(Receipt { coin, is_genuine: agrees && is_signed(header.bank, message, paper.signature) })
         });
-        Ok(State { y, is_spent, spent_by, witness, receipt })
+        Ok(State { y, is_spent, keyset, spent_by, witness, receipt })
     };
     rows.into_iter().map(state).collect()
+}
+
+fn deposits(header: &Header, asked: &Request, body: &str) -> Result<Deposits> {
+    let mut page: Deposits = serde_json::from_str(body)?;
+    (page.after, page.expiry) = (asked.after, asked.expiry);
+    ensure!(is_signed(header.bank, page.message(), page.signature), "the bank has not signed it");
+    Ok(page)
 }
 
 fn payouts(header: &Header, after: u64, body: &str) -> Result<Payouts> {

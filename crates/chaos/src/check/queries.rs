@@ -82,6 +82,9 @@ fn check_spent(history: &History, when: When, status: &Status, state: &State, re
         }
         return;
     }
+    if state.keyset.is_some_and(|keyset| !holds(&|spend, place| spend.terms.inputs[place].keyset == keyset)) {
+        report.breach(Rule::Proofs, &[when], format_args!("{y} was not spent under the keyset that its state names"));
+    }
     let opened_it = |spend: &Spend, place: usize| {
         let mut showings = spend.attempts.iter().map(|attempt| &attempt.showings[place]);
         showings.any(|showing| showing.witness == state.witness && showing.opens_at.is_some())

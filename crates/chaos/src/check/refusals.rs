@@ -71,6 +71,7 @@ fn has_grounds(history: &History, spend: &Spend, attempt: &Attempt, code: u32) -
         (20002, Some(ticket @ Ticket::Mint(_))) | (20006, Some(ticket @ (Ticket::Deposit(_) | Ticket::Melt(_)))) => {
             is_taken(Slot::Ticket(ticket.clone()))
         }
+        (90001, _) => terms.payment.clone().is_some_and(|payment| is_taken(Slot::Payment(payment))),
         _ => false,
     }
 }

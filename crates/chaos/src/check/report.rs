@@ -27,7 +27,7 @@ pub enum Rule {
     NoBurn,
     /// Signatures, receipts and witnesses verify, and keys never change.
     Proofs,
-    /// Quotes only advance, and the feed has each melt exactly once.
+    /// Quotes only advance, and the feeds have each deposit and each melt exactly once.
     Treasury,
     /// Every response is one that the protocol allows.
     Form,

@@ -20,7 +20,7 @@ pub fn check(history: &History, report: &mut Report) {
             let what = match slot.1 {
                 Slot::Serial(_) => "a coin was honoured twice",
                 Slot::Output(..) => "an output was paid for twice",
-                Slot::Ticket(_) => "a quote or a deposit request was honoured twice",
+                Slot::Ticket(_) | Slot::Payment(_) => "a quote or a deposit request was honoured twice",
             };
             if let Some(other) = taken.insert(slot, shown) {
                 report.breach(Rule::Once, &[other, shown], what);

@@ -1,4 +1,4 @@
-//! Rules about deposits, quotes and the payout feed.
+//! Rules about quotes and the payout feed.
 
 use super::fact::{Payout, QuoteState, Ticket, When};
 use super::history::{History, Slot};
@@ -35,6 +35,7 @@ pub fn check(history: &History, report: &mut Report) {
         }
     }
     check_feed(history, report);
+    super::deposits::check(history, report);
 }
 
 fn used(history: &History, ticket: &Ticket) -> Option<When> {

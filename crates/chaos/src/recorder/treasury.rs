@@ -8,6 +8,7 @@ use crate::crypto::{Schnorr, sha256, sign};
 use crate::record::SECOND;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 #[derive(Deserialize)]
@@ -21,9 +22,9 @@ impl Shared {
         sign(&self.treasury, sha256(&[tag.as_bytes(), &self.bank.0, &fields.concat()]))
     }
 
-    /// The report of a new payment of `request`.
-    fn payment_of(&self, request: &str, amount: u64) -> Option<Deal> {
-        let (hash, payment) = (const_hex::decode(request.rsplit('-').next()?).ok()?, random_text());
+    /// The report that `payment` has paid `request`.
+    fn payment_of(&self, request: &str, amount: u64, payment: &str) -> Option<Deal> {
+        let hash = const_hex::decode(request.rsplit('-').next()?).ok()?;
         let length = (payment.len() as u32).to_le_bytes();
         let signature = self.order("Tallow_Deposit_v1", &[&amount.to_le_bytes(), &hash, &length, payment.as_bytes()]);
         let fields = json!({ "request": request, "payment": payment, "signature": signature });
@@ -32,16 +33,22 @@ impl Shared {
 }
 
 impl Wallet {
-    /// A mint that comes too early, two payments of one request, and two mints of it.
+    /// A mint that comes too early, two payments that are each reported for two requests, and two mints of one request.
     pub fn deposit(&mut self) {
         let (amount, shared) = (fastrand::u64(1..64), self.client.shared.clone());
         let asked = json!({ "amount": amount, "unit": "sat" }).to_string();
-        let Some(Quote { quote, request }) = self.client.call("/v1/mint/quote/treasury", asked).parse() else { return };
-        let [Some(first), Some(second)] = [(); 2].map(|()| shared.payment_of(&request, amount)) else { return };
+        let quotes = [(); 2].map(|()| self.client.call("/v1/mint/quote/treasury", asked.clone()).parse());
+        let [Some(Quote { quote, request }), Some(other)] = quotes else { return };
+        let (one, two) = (random_text(), random_text());
+        let reports = [(&request, &one), (&request, &two), (&other.request, &one), (&other.request, &two)];
+        let reports = reports.map(|(request, payment)| shared.payment_of(request, amount, payment));
+        let [Some(first), Some(second), Some(reused), Some(late)] = reports else { return };
         let mint = || Deal::new("/v1/mint/treasury", Vec::new(), self.blanks(amount, 1), json!({ "quote": quote }));
-        let [first, second, mint, rival] = [first, second, mint(), mint()].map(|deal| shared.enter(deal));
+        let [first, second, reused, late, mint, rival] =
+            [first, second, reused, late, mint(), mint()].map(|deal| shared.enter(deal));
         self.client.send(&mint);
-        self.race([first, second]);
+        self.race([first, second, reused]);
+        self.client.send(&late);
         Self::ask_about(&mut self.client, &mint);
         self.race([mint, rival]);
     }
@@ -58,12 +65,13 @@ impl Wallet {
     }
 }
 
-/// The core system's place in the payout feed.
+/// The core system's place in the payout feed, and in the deposit feed.
 #[derive(Default)]
 pub struct Feed {
     read: AtomicU64,
     /// The highest number that it has tried to acknowledge.
     acknowledged: AtomicU64,
+    deposits: DepositFeed,
 }
 
 impl Feed {
@@ -83,6 +91,31 @@ impl Feed {
             let signature = shared.order("Tallow_Acknowledge_v1", &[&through.to_le_bytes()]);
             client.call("/v1/treasury/acknowledge", json!({ "through": through, "signature": signature }).to_string());
         }
-        (page["last"].as_u64()? <= through).then_some(through)
+        (self.deposits.follow(client)? && page["last"].as_u64()? <= through).then_some(through)
+    }
+}
+
+/// The core system's place in the deposit feed.
+#[derive(Default)]
+struct DepositFeed {
+    /// Where the feed ended when the record began.
+    start: OnceLock<u64>,
+    read: AtomicU64,
+}
+
+impl DepositFeed {
+    /// Reads on from its place or from a little before, and says whether it has read to the end.
+    fn follow(&self, client: &mut Client) -> Option<bool> {
+        let resume = |start: &u64| self.read.load(Relaxed).saturating_sub(fastrand::u64(..20)).max(*start);
+        let (after, expiry) = (self.start.get().map_or(u64::MAX, resume), client.shared.record.now() / SECOND + 3600);
+        let signature = client.shared.order("Tallow_Deposits_v1", &[&after.to_le_bytes(), &expiry.to_le_bytes()]);
+        let query = json!({ "after": after, "expiry": expiry, "signature": signature });
+        let page: Value = client.call("/v1/treasury/deposits", query.to_string()).parse()?;
+        let (last, count) =
+            (page["last"].as_u64()?, page["deposits"].as_array()?.len() + page["missing"].as_array()?.len());
+        self.start.get_or_init(|| last);
+        let end = after.min(last) + count as u64;
+        self.read.fetch_max(end, Relaxed);
+        Some(end == last)
     }
 }

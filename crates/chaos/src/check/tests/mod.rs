@@ -1,5 +1,6 @@
 //! Each rule must catch a doctored record, and let its honest twin pass.
 
+mod deposits;
 mod story;
 
 use super::report::Rule;
@@ -233,6 +234,7 @@ fn proofs_and_receipts_verify() {
     };
     breaks(Rule::Proofs, &paid(), doctored(|state| state["receipt"]["amount"] = 4.into()));
     breaks(Rule::Proofs, &paid(), doctored(|state| state["receipt"] = Value::Null));
+    breaks(Rule::Proofs, &paid(), doctored(|state| state["keyset"] = json!("08".repeat(33))));
     breaks(Rule::Proofs, &paid(), doctored(|state| *state = json!({ "Y": A.y(), "state": "SPENT" })));
 }
 
@@ -281,7 +283,7 @@ fn the_feed_has_each_melt_once() {
 
 #[test]
 fn responses_keep_to_the_protocol() {
-    for (status, code) in [(429, None), (400, None), (503, Some(11001))] {
+    for (status, code) in [(429, None), (400, None), (503, Some(11001)), (503, None)] {
         let problem = json!({ "code": code, "detail": "" });
         breaks(Rule::Form, &paid(), |it| _ = it.call("/v1/swap", json!({}), Some(status), problem));
     }

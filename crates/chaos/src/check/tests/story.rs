@@ -133,8 +133,10 @@ impl Story {
     }
 
     pub fn put_off(&mut self, inputs: &[Value], new: &[Coin], detail: &str) {
+        let reasons = [("not yet", "locktime"), ("too old to tell", "archived")];
+        let reason = reasons.iter().find(|(words, _)| detail.starts_with(words)).map_or("unavailable", |it| it.1);
         let call = self.swap(inputs, new);
-        (call.status, call.response) = (Some(503), json!({ "detail": detail }).to_string());
+        (call.status, call.response) = (Some(503), json!({ "detail": detail, "reason": reason }).to_string());
     }
 
     pub fn status(&mut self, keyset: Option<KeysetId>, states: &[Value]) -> &mut Call {
