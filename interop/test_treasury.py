@@ -2,11 +2,12 @@
 
 import json
 import subprocess
+import textwrap
 
 import pytest
 
 from conftest import Wallets
-from wallets import CashuTs, WalletError
+from wallets import CashuTs, CdkCli, WalletError
 
 
 def test_cashu_ts_mints_a_deposit_once_and_melts_to_one_payout(wallets: Wallets) -> None:
@@ -22,6 +23,8 @@ def test_cashu_ts_mints_a_deposit_once_and_melts_to_one_payout(wallets: Wallets)
     with pytest.raises(WalletError):
         wallet.mint(1000, quote)
     assert (wallet.balance(), thief.balance()) == (1000, 0)
+    deposits = map(json.loads, bank.treasury("deposits", "--after", "0").splitlines())
+    assert [(it["amount"], it["request"]) for it in deposits if it["payment"] == "transfer-1"] == [(1000, request)]
 
     assert wallet.melt(300, "account 1") == ["PAID", "PAID"]
     assert wallet.melt(45, "account 2") == ["PAID", "PAID"]
@@ -39,3 +42,12 @@ def test_cashu_ts_mints_a_deposit_once_and_melts_to_one_payout(wallets: Wallets)
     # A reader that has lost its place is told so, rather than handed a feed with a hole in it.
     with pytest.raises(subprocess.CalledProcessError):
         feed(0)
+
+
+def test_cdk_cli_mints_a_deposit_whose_reference_a_bank_has_reformatted(wallets: Wallets) -> None:
+    def pay(request: str) -> None:
+        wallets.bank.treasury("deposit", "\r\n".join(textwrap.wrap(request.upper(), 35)), "transfer-3")
+
+    wallet = wallets.empty(CdkCli)
+    wallet.deposit(1000, pay)
+    assert wallet.balance() == 1000

@@ -4,6 +4,7 @@ import re
 import shutil
 import subprocess
 from abc import ABC, abstractmethod
+from collections.abc import Callable
 from pathlib import Path
 
 from bank import PATIENCE_SECONDS
@@ -140,6 +141,17 @@ class CdkCli(Wallet):
 
     def receive(self, token: str) -> None:
         self._run("receive", "--allow-untrusted", token)
+
+    def deposit(self, amount: int, pay: Callable[[str], None]) -> None:
+        """Takes a quote, hands its request to `pay`, and then mints it."""
+        mint = ["mint", self.url, "--method", "treasury"]
+        # The command waits for the payment, so the first run is told to give up.
+        try:
+            quoted = self._run(*mint, str(amount), "--wait-duration", "1")
+        except WalletError as gave_up:
+            quoted = str(gave_up)
+        pay(_find(r"Please pay: (\S+)", quoted))
+        self._run(*mint, "--quote-id", _find(r"Quote: id=([^,]+)", quoted))
 
     def send(self, amount: int, lock_to: str | None = None) -> str:
         lock = ["--pubkey", lock_to] if lock_to else []
