@@ -1,17 +1,25 @@
 //! Banks that earlier releases wrote must still open, and still keep their promises.
 //!
-//! `fixtures/` holds their folders, keys included. Never remove one. To add a release's, run the ignored test and copy the
-//! archive that it leaves in `target/tmp/`.
+//! `fixtures/` holds their folders, keys included. Never remove one. To add a release's, run the ignored tests and copy the
+//! archives that they leave in `target/tmp/`.
+
+mod killed;
+mod making;
+mod unpacked;
 
 use crate::bank::{Bank, Paid, until};
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use tallow_cashu::{StatusRequest, token::Coin};
 use tallow_wallet::serial;
 use tempfile::TempDir;
 
 const PAID: &str = "paid.json";
+
+fn fixtures() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
+}
 
 fn tar(flags: &str, archive: &Path, folder: &Path, parts: &[&str]) {
     assert!(Command::new("tar").arg(flags).arg(archive).arg("-C").arg(folder).args(parts).status().unwrap().success());
@@ -61,8 +69,9 @@ fn check(archive: &Path) {
 
 #[test]
 fn every_releases_fixture_opens() {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures");
-    let archives: Vec<_> = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect();
+    let entries = fs::read_dir(fixtures()).unwrap().map(Result::unwrap);
+    let stopped = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("banks-"));
+    let archives: Vec<_> = stopped.map(|entry| entry.path()).collect();
     assert!(!archives.is_empty());
     archives.iter().for_each(|archive| check(archive));
 }
@@ -73,4 +82,13 @@ fn a_fresh_fixture_opens() {
     let archive = Path::new(env!("CARGO_TARGET_TMPDIR")).join(concat!("banks-", env!("CARGO_PKG_VERSION"), ".tar.gz"));
     write(&archive);
     check(&archive);
+}
+
+#[test]
+#[ignore = "makes a release's fixture, with the program that TALLOW_RELEASE names or else this one"]
+fn a_fresh_fixture_of_a_killed_bank_opens() {
+    let program = std::env::var_os("TALLOW_RELEASE").unwrap_or(crate::bank::TALLOW.into());
+    let archive = Path::new(env!("CARGO_TARGET_TMPDIR")).join("killed.tar.gz");
+    making::write(program.as_ref(), &archive);
+    killed::is_whole(&mut unpacked::Unpacked::new(&archive));
 }

@@ -1,0 +1,173 @@
+//! A bank that release 0.1.0 was running when it was killed under load opens by starting its nodes, and nothing else.
+
+use super::unpacked::{Call, Unpacked};
+use crate::bank::{Paid, read_token};
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
+use std::thread::sleep;
+use std::time::Duration;
+use tallow_setup::BankFolder;
+use tallow_wallet::{CoreSystem, serial};
+
+pub const SEQUENCERS: [&str; 3] = ["a-sequencer", "b-sequencer", "c-sequencer"];
+
+pub fn unpack() -> Unpacked {
+    Unpacked::new(&super::fixtures().join("killed-0.1.0.tar.gz"))
+}
+
+fn json(text: &str) -> Value {
+    serde_json::from_str(text).unwrap()
+}
+
+fn list(value: &Value) -> &[Value] {
+    value.as_array().map(Vec::as_slice).unwrap_or_default()
+}
+
+/// Each swap that cleared before the kill, with a first output that the bank has never seen.
+pub fn second_spends(record: &[Call]) -> impl Iterator<Item = String> {
+    let swaps = record.iter().filter(|call| call.path == "/v1/swap" && call.status == Some(200));
+    swaps.enumerate().map(|(index, call)| {
+        let mut rival = json(&call.request);
+        rival["outputs"][0]["B_"] = json!(serial(&format!("rival {index}")));
+        rival.to_string()
+    })
+}
+
+/// Checks that all that clients were told before the kill still stands, and settles what they were not told.
+fn keeps_its_word(bank: &Unpacked) {
+    let record = Call::read(bank.dir());
+    let mut spends = BTreeMap::new();
+    for (index, call) in record.iter().enumerate().filter(|(_, call)| call.is_spend()) {
+        let (status, response) = bank.answer(index, &call.path, &call.request);
+        match call.status {
+            Some(200) => assert_eq!((status, &response), (200, &call.response), "{}", call.request),
+            // Code 10001 refuses a witness and not a spend, so a request that got it may since have become a retry.
+            Some(400) if json(&call.response)["code"] != 10001 => assert_eq!(status, 400, "{}", call.request),
+            _ => {}
+        }
+        let request = json(&call.request.to_lowercase());
+        let mut outputs: Vec<_> = list(&request["outputs"]).iter().map(|output| output["b_"].to_string()).collect();
+        outputs.sort();
+        for input in list(&request["inputs"]).iter().filter(|_| status == 200) {
+            let (coin, spend) =
+                ((input["id"].to_string(), input["secret"].to_string()), (request["quote"].clone(), outputs.clone()));
+            assert_eq!(*spends.entry(coin).or_insert(spend.clone()), spend, "{input} was honoured twice");
+        }
+    }
+    for (index, rival) in second_spends(&record).enumerate() {
+        let (status, response) = bank.answer(index, "/v1/swap", &rival);
+        assert_eq!((status, &json(&response)["code"]), (400, &json!(11001)), "{rival}");
+    }
+    for (index, call) in record.iter().enumerate().filter(|(_, call)| call.path == "/v1/checkstate") {
+        let (before, now) = (json(&call.response), json(&bank.answer(index, &call.path, &call.request).1));
+        for (place, before) in list(&before["states"]).iter().enumerate().filter(|(_, it)| it["state"] == "SPENT") {
+            for field in ["state", "spent_by", "witness", "receipt"] {
+                assert_eq!(now["states"][place][field], before[field]);
+            }
+        }
+    }
+    keeps_its_payouts(bank, &record);
+}
+
+/// Each melt has one payout, under the number that the core system read before the kill, if it read one.
+fn keeps_its_payouts(bank: &Unpacked, record: &[Call]) {
+    let (folder, client) = (BankFolder::new(bank.dir()).unwrap(), &bank.client());
+    let core = CoreSystem { client, key: &folder.treasury_key().unwrap(), bank: folder.receipt_key().unwrap() };
+    let pages = record.iter().filter(|call| call.path == "/v1/treasury/payouts").map(|call| json(&call.response));
+    let mut payouts: BTreeMap<_, _> =
+        pages.flat_map(|page| list(&page["payouts"]).to_vec()).map(|it| (it["number"].as_u64().unwrap(), it)).collect();
+    let read = *payouts.keys().last().unwrap();
+    // The feed refuses to go back before the last acknowledgement, which the record may lack.
+    let page = (0..=read).find_map(|after| core.payouts(after).into_result().ok()).unwrap();
+    for payout in page.payouts {
+        assert_eq!(*payouts.entry(payout.number).or_insert(json!(payout)), json!(payout));
+    }
+    let melts = record.iter().filter(|call| call.path == "/v1/melt/treasury");
+    let paid = melts.filter(|call| bank.answer(0, &call.path, &call.request).0 == 200);
+    let mut due: Vec<_> = paid.map(|call| json(&call.request)["quote"].to_string()).collect();
+    let mut listed: Vec<_> = payouts.values().map(|payout| payout["quote"].to_string()).collect();
+    due.sort();
+    due.dedup();
+    listed.sort();
+    assert_eq!(listed, due);
+}
+
+pub fn pay(bank: &Unpacked) -> Paid {
+    let client = bank.client();
+    Paid::new(&client, read_token(&client, &bank.run(&["issue", "255"])).coins)
+}
+
+pub fn is_whole(bank: &mut Unpacked) {
+    bank.start_all_but(&[]);
+    bank.run(&["status", "--wait=2min"]);
+    keeps_its_word(bank);
+    pay(bank).still_stands(&bank.gateways);
+    bank.run(&["audit"]);
+}
+
+#[test]
+fn the_record_holds_each_kind_of_spend() {
+    let record = Call::read(unpack().dir());
+    let cleared = |path, word| {
+        record.iter().filter(|it| it.path == path && it.status == Some(200) && it.request.contains(word)).count()
+    };
+    assert!(cleared("/v1/swap", "") > 200 && cleared("/v1/swap", "witness") > 0);
+    assert!(
+        ["/v1/treasury/deposit", "/v1/mint/treasury", "/v1/melt/treasury"].iter().all(|path| cleared(path, "") > 0)
+    );
+    assert!(record.iter().any(|call| call.path == "/v1/swap" && call.status.is_none()));
+}
+
+#[test]
+fn it_opens_with_its_wallets_and_its_vault() {
+    let mut bank = unpack();
+    is_whole(&mut bank);
+
+    // Bob's swap was under way at the kill.
+    let wallet = |name, arguments: &[&str]| bank.run(&[&["wallet", "-w", name], arguments].concat());
+    assert!(wallet("bob", &["receive", "token.txt"]).starts_with("cleared: 21 sat"));
+    assert!(wallet("alice", &["settle", "invoice.txt"]).starts_with("taken: 21"));
+    let rest = wallet("alice", &["send", "979"]);
+    wallet("bob", &["receive", rest.trim()]);
+    assert!(wallet("bob", &["balance"]).contains("1000 sat"));
+
+    for command in [&["bundles"][..], &["rotate", "seed"], &["rotate", "certificates"]] {
+        bank.run(command);
+    }
+    is_whole(&mut bank);
+}
+
+#[test]
+fn it_opens_after_a_power_cut() {
+    let mut bank = unpack();
+    bank.cut_power();
+    is_whole(&mut bank);
+}
+
+#[test]
+fn it_waits_for_no_dead_store_or_signer() {
+    // The first store is the furthest ahead, and the last the furthest behind.
+    for (dead, is_power_cut) in [(["a-store", "b-signer"], true), (["c-store", "c-signer"], false)] {
+        let mut bank = unpack();
+        if is_power_cut {
+            bank.cut_power();
+        }
+        bank.start_all_but(&dead);
+        keeps_its_word(&bank);
+        let paid = pay(&bank);
+        is_whole(&mut bank);
+        paid.still_stands(&bank.gateways);
+    }
+}
+
+#[test]
+fn it_opens_though_sequencers_are_killed_as_they_start() {
+    let mut bank = unpack();
+    for round in 0..18 {
+        bank.start_all_but(&[]);
+        sleep(Duration::from_millis(2 * round * round));
+        // The round's bits go through every set of the three.
+        (0..3).filter(|bit| (round % 7 + 1) >> bit & 1 == 1).for_each(|bit| bank.kill(SEQUENCERS[bit]));
+    }
+    is_whole(&mut bank);
+}
