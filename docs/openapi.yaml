@@ -413,9 +413,13 @@ components:
             properties:
               deposits: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/Deposit" } }
               missing:
-                description: Numbers whose records are lost. Only a recovery that accepted a loss leaves any.
+                description: Numbers that have no item. Only a recovery that accepted a loss leaves any.
                 type: array
-                items: { type: integer, minimum: 1 }
+                items:
+                  type: object
+                  required: [first, last]
+                  additionalProperties: false
+                  properties: { first: { type: integer, minimum: 1 }, last: { type: integer, minimum: 1 } }
               last: { type: integer, minimum: 0 }
               signature: { $ref: "#/components/schemas/Schnorr" }
     Payouts:

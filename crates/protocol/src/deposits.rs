@@ -15,7 +15,7 @@ use crate::message::read::{Lookup, Scope};
 use crate::{Claim, EpochNumber, Key, Kind, Ledger, Record, Shelf, Table, Timestamp, Write};
 use sha2::{Digest as _, Sha256};
 use tallow_cashu::Denomination;
-use tallow_cashu::treasury::{Deposit, DepositRequest, RecordedDeposit};
+use tallow_cashu::treasury::{Deposit, DepositRequest, Gap, RecordedDeposit};
 
 /// Where the feed is filed. Like [`BOOKS`](crate::BOOKS), it has no keys and never expires. Its totals are not money.
 pub const DEPOSIT_FEED: EpochNumber = EpochNumber::MAX;
@@ -54,10 +54,17 @@ fn key(number: u64) -> Key {
 }
 
 impl Ledger {
-    /// The number of the last deposit in the feed.
-    pub fn deposit_count(&self) -> u64 {
+    /// The last number of the deposit feed.
+    pub fn last_deposit(&self) -> u64 {
         let count = self.totals.get(&DEPOSIT_FEED).map_or(0, |totals| totals.spent);
-        count.try_into().expect("each deposit counts one")
+        let skipped: u64 = self.deposit_gaps.iter().map(|gap| gap.last - gap.first + 1).sum();
+        u64::try_from(count).expect("each deposit counts one") + skipped
+    }
+
+    /// Leaves out the next numbers, which deposits that were lost with the end of a log may have had.
+    pub fn skip_deposit_numbers(&mut self, count: u64) {
+        let last = self.last_deposit();
+        self.deposit_gaps.extend((count > 0).then_some(Gap { first: last + 1, last: last + count }));
     }
 
     /// If the claim is a deposit's, the same claim with the next number and the present time.
@@ -66,7 +73,7 @@ impl Ledger {
         claim.writes.first().filter(|write| write.epoch == DEPOSIT_FEED)?;
         let mut claim = claim.clone();
         let item = &mut claim.writes[0];
-        item.key = key(self.deposit_count() + 1);
+        item.key = key(self.last_deposit() + 1);
         *item.witness.as_deref_mut()?.first_chunk_mut()? = self.view.time.to_le_bytes();
         Some(claim)
     }
@@ -75,7 +82,7 @@ impl Ledger {
     pub(crate) fn is_next_deposit(&self, claim: &Claim) -> bool {
         let writes: Vec<_> = claim.writes.iter().filter(|write| write.epoch == DEPOSIT_FEED).collect();
         let [item, payment] = writes[..] else { return false };
-        let next = Write { witness: item.witness.clone(), ..unit(Kind::Coin, key(self.deposit_count() + 1)) };
+        let next = Write { witness: item.witness.clone(), ..unit(Kind::Coin, key(self.last_deposit() + 1)) };
         *item == next && item.witness.is_some() && *payment == payment_write(payment.key)
     }
 }
@@ -109,7 +116,20 @@ mod tests {
             let item = read(number, &record).unwrap();
             assert_eq!((item.time, item.amount, item.payment), (START, 8, format!("payment {number}")));
         }
-        assert_eq!((ledger.deposit_count(), ledger.deposits_owed(), ledger.fees), (3, 32, 0));
+        assert_eq!((ledger.last_deposit(), ledger.deposits_owed(), ledger.fees), (3, 32, 0));
+    }
+
+    #[test]
+    fn a_skipped_number_is_never_given_and_is_in_no_total() {
+        let mut ledger = Ledger::new(fixture::view(1));
+        for (skipped, number) in [(0, 1), (100, 102), (1, 104)] {
+            ledger.skip_deposit_numbers(skipped);
+            let claim = ledger.number_deposit(&deposit(number)).unwrap();
+            assert_eq!((claim.writes[0].key, ledger.check(&claim)), (lookup(number).key, Ok(())));
+            ledger.apply_claim(&claim);
+        }
+        assert_eq!(ledger.deposit_gaps, [Gap { first: 2, last: 101 }, Gap { first: 103, last: 103 }]);
+        assert_eq!(ledger.totals[&DEPOSIT_FEED].spent, 3);
     }
 
     #[test]

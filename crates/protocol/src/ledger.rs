@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use tallow_cashu::Denomination;
+use tallow_cashu::treasury::Gap;
 
 /// The value of an epoch's records, by kind.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -74,12 +75,14 @@ pub struct Ledger {
     pub fees: u128,
     /// Money on its way out.
     pub payouts: Payouts,
+    /// The numbers that the deposit feed has [skipped](Ledger::skip_deposit_numbers), in order.
+    pub deposit_gaps: Vec<Gap>,
 }
 
 impl Ledger {
     /// The books of a new bank.
     pub fn new(genesis: View) -> Self {
-        Self { view: genesis, totals: BTreeMap::new(), fees: 0, payouts: Payouts::default() }
+        Self { view: genesis, totals: BTreeMap::new(), fees: 0, payouts: Payouts::default(), deposit_gaps: Vec::new() }
     }
 
     /// The value of deposits that are paid and not yet minted.

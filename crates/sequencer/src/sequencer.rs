@@ -85,8 +85,8 @@ impl Sequencer {
             Message::ViewQuery(query) => self.view_queries.push((from, query)),
             Message::PayoutsQuery(PayoutsQuery { id, after }) => {
                 let state = self.group.state();
-                let (page, deposit_count) = (state.ledger.payouts.page(after), state.ledger.deposit_count());
-                cx.reply(from, PayoutsReply { id, position: state.position(), page, deposit_count });
+                let (page, deposits) = (state.ledger.payouts.page(after), (&state.ledger).into());
+                cx.reply(from, PayoutsReply { id, position: state.position(), page, deposits });
             }
             Message::Order(order) => self.orders.push((from, order)),
             _ => {}

@@ -5,7 +5,7 @@ use anyhow::{Result, bail, ensure};
 use clap::Subcommand;
 use std::process::ExitCode;
 use tallow_cashu::Code;
-use tallow_cashu::treasury::DepositRequest;
+use tallow_cashu::treasury::{DepositRequest, Gap};
 use tallow_setup::BankFolder;
 use tallow_wallet::cli::{EXIT_NOT_KNOWN_YET, EXIT_REFUSED};
 use tallow_wallet::{Client, CoreSystem, Failure};
@@ -77,18 +77,20 @@ fn carry_out(core: &CoreSystem, order: &Order) -> Result<()> {
 /// Stops at the end of the feed as the first page gives it, since a busy bank's feed has no other end.
 fn print_deposits(core: &CoreSystem, after: u64) -> Result<()> {
     let mut page = core.deposits(after).into_result()?;
-    let (last, mut missing) = (page.last, 0);
+    let (last, mut is_whole) = (page.last, true);
     ensure!(after <= last, "there is no deposit {after}: the last is number {last}");
     loop {
         page.deposits.iter().try_for_each(|deposit| print(serde_json::to_string(deposit)?))?;
-        page.missing.iter().for_each(|number| eprintln!("the record of deposit {number} is lost"));
-        missing += page.missing.len();
+        for Gap { first, last } in &page.missing {
+            eprintln!("the numbers {first} to {last} are missing, since the bank lost data");
+            is_whole = false;
+        }
         match page.end() {
             Some(end) if end < last => page = core.deposits(end).into_result()?,
             _ => break,
         }
     }
-    ensure!(missing == 0, "the list lacks {missing} of the deposits, which only your own records now hold");
+    ensure!(is_whole, "the list may lack deposits; compare it with your own records");
     Ok(())
 }
 

@@ -61,13 +61,22 @@ pub struct RecordedDeposit {
     pub payment: String,
 }
 
+/// Consecutive numbers of the feed that have no item. Any deposits that had them are lost, and none will get them again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Gap {
+    /// The first of them.
+    pub first: u64,
+    /// The last of them.
+    pub last: u64,
+}
+
 /// Part of the deposit feed.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct DepositPage {
     /// The next deposits after the number asked for.
     pub deposits: Vec<RecordedDeposit>,
-    /// The numbers in this page's range whose records are lost. Only a recovery that accepted a loss leaves any.
-    pub missing: Vec<u64>,
+    /// The numbers within this page that have no item, in order. Only a recovery that accepted a loss leaves any.
+    pub missing: Vec<Gap>,
     /// The last deposit so far.
     pub last: u64,
 }
@@ -83,6 +92,6 @@ impl DepositPage {
 
     /// The last number that it accounts for, after which a reader resumes. `None` if it is empty.
     pub fn end(&self) -> Option<u64> {
-        self.deposits.last().map(|deposit| deposit.number).max(self.missing.last().copied())
+        self.deposits.last().map(|deposit| deposit.number).max(self.missing.last().map(|gap| gap.last))
     }
 }

@@ -13,7 +13,7 @@ mod payouts;
 mod quote;
 mod request;
 
-pub use deposits::{Deposit, DepositPage, DepositQuery, PAYMENT_BYTES_MAX, RecordedDeposit};
+pub use deposits::{Deposit, DepositPage, DepositQuery, Gap, PAYMENT_BYTES_MAX, RecordedDeposit};
 pub use payouts::{Acknowledgement, Payout, PayoutPage, PayoutQuery};
 pub use quote::{DESTINATION_BYTES_MAX, MeltQuote, MintQuote, QuoteVersion, Unreadable};
 pub use request::DepositRequest;

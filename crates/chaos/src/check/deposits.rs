@@ -18,7 +18,7 @@ pub struct Deposits {
     #[serde(skip)]
     pub expiry: u64,
     deposits: Vec<Deposit>,
-    missing: Vec<u64>,
+    missing: Vec<Gap>,
     last: u64,
     pub signature: Schnorr,
 }
@@ -30,6 +30,12 @@ struct Deposit {
     amount: u64,
     request: String,
     payment: String,
+}
+
+#[derive(Deserialize)]
+struct Gap {
+    first: u64,
+    last: u64,
 }
 
 impl Deposits {
@@ -46,7 +52,7 @@ impl Deposits {
             }
         }
         bytes.extend(length(self.missing.len()));
-        bytes.extend(self.missing.iter().flat_map(|number| number.to_le_bytes()));
+        bytes.extend(self.missing.iter().flat_map(|gap| [gap.first, gap.last]).flat_map(u64::to_le_bytes));
         sha256(&[b"Tallow_DepositPage_v1", &bytes])
     }
 }

@@ -111,10 +111,10 @@ impl DepositFeed {
         let signature = client.shared.order("Tallow_Deposits_v1", &[&after.to_le_bytes(), &expiry.to_le_bytes()]);
         let query = json!({ "after": after, "expiry": expiry, "signature": signature });
         let page: Value = client.call("/v1/treasury/deposits", query.to_string()).parse()?;
-        let (last, count) =
-            (page["last"].as_u64()?, page["deposits"].as_array()?.len() + page["missing"].as_array()?.len());
+        let last = page["last"].as_u64()?;
         self.start.get_or_init(|| last);
-        let end = after.min(last) + count as u64;
+        let final_of = |list: &str, field: &str| page[list].as_array()?.last()?[field].as_u64();
+        let end = final_of("deposits", "number").max(final_of("missing", "last")).unwrap_or(after.min(last));
         self.read.fetch_max(end, Relaxed);
         Some(end == last)
     }

@@ -1,7 +1,8 @@
 //! Between a signer and the leader: the payout feed, and the length of the deposit feed.
 
+use crate::Ledger;
 use borsh::{BorshDeserialize, BorshSerialize};
-use tallow_cashu::treasury::PayoutPage;
+use tallow_cashu::treasury::{Gap, PayoutPage};
 
 /// Asks a sequencer for the committed payouts after a number.
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -21,6 +22,21 @@ pub struct PayoutsReply {
     pub position: crate::Position,
     /// The payouts.
     pub page: PayoutPage,
-    /// The number of the last deposit. The stores hold the deposits themselves.
-    pub deposit_count: u64,
+    /// The numbers of the deposit feed. The stores hold its items.
+    pub deposits: DepositNumbers,
+}
+
+/// Which numbers the deposit feed has given out.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct DepositNumbers {
+    /// It has reached this one.
+    pub last: u64,
+    /// It has skipped these, which are in order.
+    pub gaps: Vec<Gap>,
+}
+
+impl From<&Ledger> for DepositNumbers {
+    fn from(ledger: &Ledger) -> Self {
+        Self { last: ledger.last_deposit(), gaps: ledger.deposit_gaps.clone() }
+    }
 }

@@ -3,8 +3,9 @@
 use super::survey::Survey;
 use super::{Known, Need, Progress, Stop, treasury};
 use std::ops::RangeInclusive;
-use tallow_cashu::treasury::{self as api, DepositPage, DepositQuery, PAGE_ITEMS_MAX, SignedPage};
+use tallow_cashu::treasury::{self as api, DepositPage, DepositQuery, Gap, PAGE_ITEMS_MAX, SignedPage};
 use tallow_protocol::message::operation::Doubt;
+use tallow_protocol::message::payouts::DepositNumbers;
 use tallow_protocol::message::read::Answer;
 use tallow_protocol::{Position, deposits};
 
@@ -14,7 +15,7 @@ pub(super) enum DepositFeed {
     /// It has a position that covers every deposit that was answered before the query arrived.
     Confirmed(Position),
     Reading {
-        last: u64,
+        feed: DepositNumbers,
         survey: Survey,
     },
     Signing(DepositPage),
@@ -32,15 +33,15 @@ impl DepositFeed {
                 treasury::authorized(&results)?;
                 (Self::Confirmed(position), Need::Feeds(u64::MAX, position))
             }
-            (Self::Confirmed(_), Progress::Feeds { deposit_count: last, .. }) => {
-                // The count may be newer than our confirmed position, so an item is missing only as of a later one.
-                let (survey, need) = Survey::start(numbers(query, last).map(deposits::lookup).collect(), None);
-                (Self::Reading { last, survey }, need)
+            (Self::Confirmed(_), Progress::Feeds { deposits: feed, .. }) => {
+                // The numbers may be newer than our confirmed position, so an item is missing only as of a later one.
+                let (survey, need) = Survey::start(numbers(query, &feed).map(deposits::lookup).collect(), None);
+                (Self::Reading { feed, survey }, need)
             }
-            (Self::Reading { last, mut survey }, progress) => match survey.advance(progress) {
-                Some(need) => (Self::Reading { last, survey }, need),
+            (Self::Reading { feed, mut survey }, progress) => match survey.advance(progress) {
+                Some(need) => (Self::Reading { feed, survey }, need),
                 None => {
-                    let page = page(query, last, &survey.answers).ok_or(Doubt::Unavailable)?;
+                    let page = page(query, &feed, &survey.answers).ok_or(Doubt::Unavailable)?;
                     let digest = page.digest(query.after, query.expiry);
                     (Self::Signing(page), Need::Attest(vec![digest]))
                 }
@@ -54,19 +55,30 @@ impl DepositFeed {
     }
 }
 
-fn numbers(query: &DepositQuery, last: u64) -> RangeInclusive<u64> {
-    query.after.saturating_add(1)..=last.min(query.after.saturating_add(PAGE_ITEMS_MAX as u64))
+/// The first of the skipped numbers that the reader has not passed.
+fn next_gap(query: &DepositQuery, feed: &DepositNumbers) -> Option<Gap> {
+    let gap = feed.gaps.iter().find(|gap| gap.last > query.after)?;
+    Some(Gap { first: gap.first.max(query.after + 1), ..*gap })
+}
+
+/// The numbers to look up. They stop at a gap, which may be far too long to look through.
+fn numbers(query: &DepositQuery, feed: &DepositNumbers) -> RangeInclusive<u64> {
+    let end = next_gap(query, feed).map_or(feed.last, |gap| gap.first - 1);
+    query.after.saturating_add(1)..=end.min(query.after.saturating_add(PAGE_ITEMS_MAX as u64))
 }
 
 /// `None` if a store has answered with something that is no item.
-fn page(query: &DepositQuery, last: u64, answers: &[Answer]) -> Option<DepositPage> {
-    let mut page = DepositPage { deposits: Vec::new(), missing: Vec::new(), last };
-    for (number, answer) in numbers(query, last).zip(answers) {
-        match answer {
-            Answer::Found(record) => page.deposits.push(deposits::read(number, record)?),
-            Answer::Absent => page.missing.push(number),
-            Answer::Tombstone | Answer::Archived | Answer::Unavailable => return None,
+fn page(query: &DepositQuery, feed: &DepositNumbers, answers: &[Answer]) -> Option<DepositPage> {
+    let mut page = DepositPage { deposits: Vec::new(), missing: Vec::new(), last: feed.last };
+    for (number, answer) in numbers(query, feed).zip(answers) {
+        match (answer, page.missing.last_mut()) {
+            (Answer::Found(record), _) => page.deposits.push(deposits::read(number, record)?),
+            (Answer::Absent, Some(gap)) if gap.last + 1 == number => gap.last = number,
+            (Answer::Absent, _) => page.missing.push(Gap { first: number, last: number }),
+            (Answer::Tombstone | Answer::Archived | Answer::Unavailable, _) => return None,
         }
     }
+    let end = page.end().unwrap_or(query.after);
+    page.missing.extend(next_gap(query, feed).filter(|gap| gap.first - 1 == end));
     Some(page)
 }

@@ -26,6 +26,7 @@ use tallow_cashu::treasury::{Call, PAGE_ITEMS_MAX, PayoutPage};
 use tallow_cashu::{BlindSignature, Code, Digest, Dleq, Hex, KeysetId, Refusal, Signature};
 use tallow_curve::{Point, Signed};
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
+use tallow_protocol::message::payouts::DepositNumbers;
 use tallow_protocol::message::read::{Answer, Lookup};
 use tallow_protocol::{Claim, EpochNumber, Position, Timestamp, View};
 
@@ -48,7 +49,7 @@ pub(crate) enum Need {
     SignAgain(Vec<(KeyName, Point)>),
     /// Answered by [`Progress::Attested`].
     Attest(Vec<Digest>),
-    /// The payouts after a number and the count of deposits, as of at least this position. Answered by
+    /// The payouts after a number and the numbers of deposits, as of at least this position. Answered by
     /// [`Progress::Feeds`].
     Feeds(u64, Position),
     /// The task is over.
@@ -68,7 +69,7 @@ pub(crate) enum Progress {
     Attested(Vec<Signature>),
     Feeds {
         payouts: PayoutPage,
-        deposit_count: u64,
+        deposits: DepositNumbers,
     },
 }
 

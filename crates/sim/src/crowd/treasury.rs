@@ -70,7 +70,7 @@ impl Crowd {
 
     /// Reads the whole feed if it must have an answer, and otherwise from anywhere up to just past its end.
     fn read_deposits(&mut self, world: &mut World, insist: bool) {
-        let (key, count) = (Hex(world.treasury_key().public()), world.log().ledger().deposit_count());
+        let (key, count) = (Hex(world.treasury_key().public()), world.log().ledger().last_deposit());
         let after = if insist { 0 } else { world.random.u64(count.saturating_sub(8)..=count + 1) };
         self.ask(world, Question::Deposits { after, key }, insist);
     }

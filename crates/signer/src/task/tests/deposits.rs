@@ -1,4 +1,5 @@
 use super::*;
+use tallow_cashu::treasury::Gap;
 use tallow_cashu::treasury::{
     self as api, Call, DepositPage, DepositQuery, MintQuote, PAYMENT_BYTES_MAX, QuoteVersion,
 };
@@ -113,7 +114,25 @@ fn a_page_resumes_anywhere_and_names_what_is_lost() {
             assert_eq!((item.number, item.request, item.payment), (n, quote(n).request(), format!("payment {n}")));
         }
     }
-    rig.records.retain(|record| (record.epoch, record.key) != (DEPOSIT_FEED, deposits::lookup(1002).key));
-    let page = rig.page(1000);
-    assert_eq!((page.deposits.len(), &page.missing[..], page.end()), (1, &[1002][..], Some(1002)));
+    let lost = [1001, 1002].map(|number| (DEPOSIT_FEED, deposits::lookup(number).key));
+    rig.records.retain(|record| !lost.contains(&(record.epoch, record.key)));
+    let page = rig.page(999);
+    assert_eq!((page.deposits.len(), page.end(), page.missing), (1, Some(1002), vec![Gap { first: 1001, last: 1002 }]));
+}
+
+#[test]
+fn one_page_passes_over_any_number_of_skipped_numbers() {
+    const SKIPPED: u64 = 1 << 40;
+    let mut rig = Rig::new();
+    assert_eq!(rig.report(1, "a"), recorded());
+    rig.deposits.skip_deposit_numbers(SKIPPED);
+    assert_eq!(rig.report(2, "b"), recorded());
+    let mut read = |after| {
+        let DepositPage { deposits, missing, last } = rig.page(after);
+        assert_eq!(last, SKIPPED + 2);
+        (deposits.iter().map(|item| item.number).collect::<Vec<_>>(), missing)
+    };
+    let gap = |first| vec![Gap { first, last: SKIPPED + 1 }];
+    assert_eq!([0, 1, 7].map(&mut read), [(vec![1], gap(2)), (vec![], gap(2)), (vec![], gap(8))]);
+    assert_eq!(read(SKIPPED + 1), (vec![SKIPPED + 2], vec![]));
 }

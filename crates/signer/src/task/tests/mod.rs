@@ -132,8 +132,7 @@ impl Rig {
                     Progress::Claimed(Claimed::Committed)
                 }
                 Need::Feeds(after, _) => {
-                    let (payouts, deposit_count) = (self.deposits.payouts.page(after), self.deposits.deposit_count());
-                    Progress::Feeds { payouts, deposit_count }
+                    Progress::Feeds { payouts: self.deposits.payouts.page(after), deposits: (&self.deposits).into() }
                 }
                 read => self.read(&read, &[]),
             };
