@@ -2,7 +2,7 @@
 
 use crate::{Error, Procedure, Step, Survey};
 use tallow_cashu::Point;
-use tallow_protocol::{Command, Context, EpochNumber, Fingerprint, NoJob, Role, View};
+use tallow_protocol::{Authorities, Command, Context, EpochNumber, Fingerprint, NoJob, Role, View};
 
 /// A change to the bank's keys or epochs.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,6 +18,8 @@ pub enum Change {
     },
     /// Replaces the keys that may sign treasury notes.
     TreasuryKeys(Vec<Point>),
+    /// Replaces the certificate authorities. The leader refuses any that are not newer than its own.
+    Authorities(Authorities),
 }
 
 impl Change {
@@ -34,6 +36,9 @@ impl Change {
                 (found.frozen != frozen).then_some(Command::Freeze { epoch, frozen })
             }
             Self::TreasuryKeys(ref keys) => (view.treasury_keys != *keys).then(|| Command::TreasuryKeys(keys.clone())),
+            Self::Authorities(ref new) => {
+                (view.registry.access.authorities != *new).then(|| Command::Authorities(new.clone()))
+            }
         })
     }
 }

@@ -44,7 +44,7 @@ pub(crate) fn check(view: &View, add: &[Member], remove: &[NodeId], roles: &[Rol
             return refuse(format!("{} cannot replace itself; a replacement needs a new id", new.name));
         }
         for other in view.members.iter().chain(add) {
-            if other.id == new.id && (&other.name, other.role, &other.zone) != (&new.name, new.role, &new.zone) {
+            if other.id == new.id && !other.is_same_node(new) {
                 return refuse(format!("the id {} belongs to {} in {}", new.id, other.name, other.zone));
             }
             if other.id != new.id && other.name == new.name {

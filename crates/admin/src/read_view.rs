@@ -1,6 +1,6 @@
 //! The bank's present members, epochs and placement.
 
-use crate::{Error, Procedure, Step, Survey};
+use crate::{Error, Procedure, Progress, Step, Survey};
 use tallow_protocol::{Context, NoJob, View};
 
 /// Yields a view that shows every change committed before the procedure began.
@@ -12,5 +12,22 @@ impl Procedure for ReadView {
 
     fn step(&mut self, bank: &mut Survey, _: &mut Context<NoJob>) -> Result<Step<View>, Error> {
         Ok(bank.view().cloned().map_or_else(Step::waiting_for_leader, Step::Done))
+    }
+}
+
+/// Like [`ReadView`], but if the bank has no leader it settles for the newest view that any sequencer has shown.
+#[derive(Debug)]
+pub struct ReadAnyView;
+
+impl Procedure for ReadAnyView {
+    /// The view, if any sequencer answered, and whether it is the leader's.
+    type Output = Option<(View, bool)>;
+
+    fn step(&mut self, bank: &mut Survey, _: &mut Context<NoJob>) -> Result<Step<Self::Output>, Error> {
+        Ok(bank.view().map_or_else(Step::waiting_for_leader, |view| Step::Done(Some((view.clone(), true)))))
+    }
+
+    fn give_up(&mut self, bank: &Survey, _: &Progress) -> Result<Self::Output, Error> {
+        Ok(bank.books().map(|(_, ledger)| (ledger.view.clone(), false)))
     }
 }

@@ -4,9 +4,11 @@
 //! list of members, and everything else does when the authority is replaced.
 
 use rcgen::{BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair};
-use rustls::pki_types::ServerName;
+use rustls::pki_types::pem::{self, PemObject};
+use rustls::pki_types::{CertificateDer, ServerName};
 use std::fmt;
-use tallow_protocol::{Fingerprint, NodeId, Role};
+use tallow_cashu::Hex;
+use tallow_protocol::{Authorities, Fingerprint, NodeId, Role};
 use zeroize::Zeroizing;
 
 /// Whom a certificate names.
@@ -44,6 +46,38 @@ pub struct KeyedCertificate {
     pub certificate: String,
     /// The key.
     pub key: Zeroizing<String>,
+}
+
+impl KeyedCertificate {
+    /// How the log names this certificate, if it is an authority's.
+    pub fn fingerprint(&self) -> Result<Fingerprint, pem::Error> {
+        Ok(fingerprint(&CertificateDer::from_pem_slice(self.certificate.as_bytes())?))
+    }
+}
+
+pub(crate) fn fingerprint(certificate: &CertificateDer) -> Fingerprint {
+    Hex(*blake3::hash(certificate).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+/// Begins the line that numbers a list of authorities. PEM allows text outside its blocks, and having the number in the
+/// same file means that a copy cannot deliver one without the other.
+const VERSION_PREFIX: &str = "Version: ";
+
+/// Lists authorities for [`Credentials::new`](crate::Credentials::new). `certificates` are theirs, in order.
+pub fn list_authorities(authorities: &Authorities, certificates: &[&str]) -> String {
+    let heading = authorities.is_numbered().then(|| format!("{VERSION_PREFIX}{}\n", authorities.version));
+    heading.unwrap_or_default() + &certificates.concat()
+}
+
+/// Reads what [`list_authorities`] wrote.
+pub fn parse_authorities(text: &str) -> Result<Authorities, pem::Error> {
+    let version = text.lines().find_map(|line| line.strip_prefix(VERSION_PREFIX)?.trim().parse().ok());
+    let trusted = CertificateDer::pem_slice_iter(text.as_bytes()).map(|certificate| Ok(fingerprint(&certificate?)));
+    let trusted: Vec<_> = trusted.collect::<Result<_, pem::Error>>()?;
+    if trusted.is_empty() {
+        return Err(pem::Error::NoItemsFound);
+    }
+    Ok(Authorities { version: version.unwrap_or(0), trusted })
 }
 
 /// Issues one bank's certificates.

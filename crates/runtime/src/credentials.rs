@@ -1,6 +1,7 @@
 //! A node's TLS material, which can be replaced while it runs.
 
-use crate::{Identity, KeyedCertificate};
+use crate::certificate::fingerprint;
+use crate::{Identity, KeyedCertificate, parse_authorities};
 use rustls::client::{Resumption, verify_server_name};
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
@@ -8,6 +9,10 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, VerifierBuilderError, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use std::sync::{Arc, RwLock};
+use tallow_protocol::{Access, Fingerprint, NodeId};
+use tokio::sync::watch;
+
+const AUTHORITIES: &str = "trusted authorities";
 
 /// Why TLS material cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -21,6 +26,12 @@ pub enum CredentialsError {
     /// The parts do not fit each other, or name another node.
     #[error("the certificate does not fit this node, its key or the trusted authorities: {0}")]
     Tls(#[from] rustls::Error),
+    /// They come from a bundle that is older than one that the node has had, or than the log.
+    #[error(
+        "this bundle's certificate is from an authority that the bank no longer trusts; \
+         run `tallow bundles` with the newest vault, and copy the bundle again"
+    )]
+    Revoked,
 }
 
 /// Who a node is, how it proves that, and whom it trusts. Clones share replacements.
@@ -28,19 +39,52 @@ pub enum CredentialsError {
 pub struct Credentials {
     identity: Identity,
     tls: Arc<RwLock<Arc<Tls>>>,
+    /// Narrows what `tls` accepts, and outlasts its replacement.
+    access: watch::Sender<Access>,
 }
 
 impl Credentials {
     /// Checks that `own` names `identity` and comes from one of `authorities`, a list of PEM certificates.
     pub fn new(identity: Identity, authorities: &str, own: &KeyedCertificate) -> Result<Self, CredentialsError> {
-        Ok(Self { identity, tls: Arc::new(RwLock::new(Arc::new(Tls::new(identity, authorities, own)?))) })
+        let tls = Arc::new(RwLock::new(Arc::new(Tls::new(identity, authorities, own)?)));
+        let authorities = parse_authorities(authorities).map_err(|error| CredentialsError::Pem(AUTHORITIES, error))?;
+        Ok(Self { identity, tls, access: watch::Sender::new(Access { authorities, ..Access::default() }) })
+    }
+
+    /// Carries on from what the node knew before it started.
+    pub fn resume(self, mut known: Access) -> Result<Self, CredentialsError> {
+        self.merge_into(&mut known)?;
+        Ok(Self { access: watch::Sender::new(known), ..self })
     }
 
     /// Uses the material of `newer`, which names the same node. Peers that it does not trust are cut off.
-    pub fn replace(&self, newer: &Self) {
+    pub fn replace(&self, newer: &Self) -> Result<(), CredentialsError> {
         assert_eq!(self.identity, newer.identity);
+        let mut known = self.access.borrow().clone();
+        newer.merge_into(&mut known)?;
+        self.learn(&known);
         let tls = newer.current();
         *self.tls.write().expect("no holder of the lock panics") = tls;
+        Ok(())
+    }
+
+    fn merge_into(&self, known: &mut Access) -> Result<(), CredentialsError> {
+        known.merge(&self.access.borrow());
+        if known.trusts(self.current().issuer) { Ok(()) } else { Err(CredentialsError::Revoked) }
+    }
+
+    /// Whose certificates count, now and after each change.
+    pub fn access(&self) -> watch::Receiver<Access> {
+        self.access.subscribe()
+    }
+
+    pub(crate) fn learn(&self, access: &Access) {
+        self.access.send_if_modified(|known| known.merge(access));
+    }
+
+    pub(crate) fn is_revoked(&self, id: NodeId, issuer: Fingerprint) -> bool {
+        let access = self.access.borrow();
+        access.revoked.contains(&id) || !access.trusts(issuer)
     }
 
     /// Whom the certificate names.
@@ -62,17 +106,18 @@ impl Credentials {
 pub(crate) struct Tls {
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
-    verifier: Arc<dyn ClientCertVerifier>,
+    /// One for each authority, since a certificate is revoked along with the one that issued it.
+    verifiers: Vec<(Fingerprint, Arc<dyn ClientCertVerifier>)>,
+    /// The authority of our own certificate.
+    issuer: Fingerprint,
     digest: blake3::Hash,
 }
 
 impl Tls {
     fn new(identity: Identity, authorities: &str, own: &KeyedCertificate) -> Result<Self, CredentialsError> {
-        let mut roots = RootCertStore::empty();
-        for root in CertificateDer::pem_slice_iter(authorities.as_bytes()) {
-            roots.add(root.map_err(|error| CredentialsError::Pem("trusted authorities", error))?)?;
-        }
-        let roots = Arc::new(roots);
+        let authorities: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(authorities.as_bytes()).collect();
+        let authorities = authorities.map_err(|error| CredentialsError::Pem(AUTHORITIES, error))?;
+        let roots = root_store(&authorities)?;
         let certificate = CertificateDer::from_pem_slice(own.certificate.as_bytes())
             .map_err(|error| CredentialsError::Pem("certificate", error))?;
         // The parser's own error may quote the key.
@@ -85,6 +130,11 @@ impl Tls {
         provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
         let provider = Arc::new(provider);
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        let mut verifiers = Vec::new();
+        for authority in authorities.chunks(1) {
+            let verifier = WebPkiClientVerifier::builder_with_provider(root_store(authority)?, provider.clone());
+            verifiers.push((fingerprint(&authority[0]), verifier.build()?));
+        }
 
         // Sessions are never resumed, so every connection is judged by today's authorities.
         let mut client = ClientConfig::builder_with_provider(provider.clone())
@@ -94,19 +144,36 @@ impl Tls {
         client.resumption = Resumption::disabled();
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(verifier.clone())
+            .with_client_cert_verifier(verifier)
             .with_single_cert(vec![certificate.clone()], key)?;
         server.send_tls13_tickets = 0;
 
-        let digest = blake3::hash([authorities, &own.certificate].concat().as_bytes());
-        let tls = Self { client: client.into(), server: server.into(), verifier, digest };
-        tls.verify(&certificate, identity)?;
-        Ok(tls)
+        let mut digest = blake3::Hasher::new();
+        authorities.iter().chain([&certificate]).for_each(|each| _ = digest.update(each));
+        let issuer = verify(&verifiers, &certificate, identity)?;
+        Ok(Self { client: client.into(), server: server.into(), verifiers, issuer, digest: digest.finalize() })
     }
 
-    /// Checks that a trusted authority issued the certificate, and to `identity`.
-    pub fn verify(&self, certificate: &CertificateDer, identity: Identity) -> Result<(), rustls::Error> {
-        self.verifier.verify_client_cert(certificate, &[], UnixTime::now())?;
-        verify_server_name(&ParsedCertificate::try_from(certificate)?, &identity.server_name())
+    /// Checks that a trusted authority issued the certificate, and to `identity`. Returns that authority.
+    pub fn verify(&self, certificate: &CertificateDer, identity: Identity) -> Result<Fingerprint, rustls::Error> {
+        verify(&self.verifiers, certificate, identity)
     }
+}
+
+fn root_store(authorities: &[CertificateDer<'static>]) -> Result<Arc<RootCertStore>, rustls::Error> {
+    let mut roots = RootCertStore::empty();
+    authorities.iter().try_for_each(|authority| roots.add(authority.clone()))?;
+    Ok(roots.into())
+}
+
+fn verify(
+    verifiers: &[(Fingerprint, Arc<dyn ClientCertVerifier>)],
+    certificate: &CertificateDer,
+    identity: Identity,
+) -> Result<Fingerprint, rustls::Error> {
+    verify_server_name(&ParsedCertificate::try_from(certificate)?, &identity.server_name())?;
+    let outcomes = verifiers.iter().map(|(authority, verifier)| {
+        verifier.verify_client_cert(certificate, &[], UnixTime::now()).map(|_| *authority)
+    });
+    outcomes.reduce(Result::or).unwrap_or(Err(rustls::CertificateError::UnknownIssuer.into()))
 }

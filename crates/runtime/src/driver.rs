@@ -152,6 +152,9 @@ impl<M: Machine> Driver<M> {
         if let Some(members) = cx.members.take() {
             self.transport.set_members(members);
         }
+        if let Some(access) = cx.access.take() {
+            self.transport.learn_access(&access);
+        }
         cx.messages.drain(..).for_each(|(peer, message)| self.transport.send(peer, &message));
         self.turns += 1;
         self.busy += began.elapsed();

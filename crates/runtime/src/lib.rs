@@ -29,7 +29,7 @@ mod remote;
 mod transport;
 pub mod web;
 
-pub use certificate::{Authority, Identity, KeyedCertificate};
+pub use certificate::{Authority, Identity, KeyedCertificate, list_authorities, parse_authorities};
 pub use credentials::{Credentials, CredentialsError};
 pub use driver::{Driver, Handle, Settings, block_on, new_context};
 pub use gather::Gather;

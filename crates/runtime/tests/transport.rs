@@ -127,10 +127,14 @@ impl Bank {
     }
 }
 
-#[expect(clippy::unwrap_used, reason = "a test's helper")]
 fn credentials(identity: Identity, issuer: &Authority, trusted: &[&Authority]) -> Credentials {
+    credentials_at(3, identity, issuer, trusted)
+}
+
+#[expect(clippy::unwrap_used, reason = "a test's helper")]
+fn credentials_at(version: u64, identity: Identity, issuer: &Authority, trusted: &[&Authority]) -> Credentials {
     let trusted: String = trusted.iter().map(|authority| authority.export().unwrap().certificate).collect();
-    Credentials::new(identity, &trusted, &issuer.issue(identity).unwrap()).unwrap()
+    Credentials::new(identity, &format!("Version: {version}\n{trusted}"), &issuer.issue(identity).unwrap()).unwrap()
 }
 
 impl Node {
@@ -288,7 +292,7 @@ fn replacing_the_authority_cuts_off_only_those_left_behind() {
         let failures = left_behind.handle.peek(|recorder| recorder.unreachable);
         let next = Authority::generate().unwrap();
         for own in [sequencer, renewed].map(|node| &node.settings.credentials) {
-            own.replace(&credentials(own.identity(), &next, &[&next]));
+            own.replace(&credentials_at(6, own.identity(), &next, &[&next])).unwrap();
         }
         renewed.reach_sequencer(2).await;
         left_behind.until(|recorder| recorder.unreachable > failures).await;

@@ -57,6 +57,7 @@ fn check_members(members: &[Member], view: &View, membership: &Membership) -> Re
             return Err(format!("node {id} cannot change its role or zone; give its successor a new id"));
         }
     }
+    view.registry.check_ids(members, &view.members)?;
     let stores = view.placement.ranges.iter().flat_map(|range| range.stores());
     match membership::voters(membership).into_iter().chain(stores).find(|id| !ids.contains(id)) {
         Some(id) => Err(format!("node {id} still votes or holds a range; replace it first")),

@@ -15,7 +15,6 @@ pub(crate) const AUTHORITIES: &str = "authorities.pem";
 pub(crate) const IDENTITY: &str = "identity.pem";
 const GENESIS: &str = "genesis";
 const GENESIS_MAGIC: &[u8; 8] = b"TALLOWGN";
-const GENESIS_VERSION: u32 = 2;
 
 /// How one node runs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,12 +81,8 @@ impl Bundle {
 
     /// The bundles in a machine's folder, in order of name.
     pub fn paths_in(machine: &Path) -> Result<Vec<PathBuf>, Error> {
-        let mut paths = Vec::new();
-        for entry in std::fs::read_dir(machine).at(machine)? {
-            paths.push(entry.at(machine)?.path());
-        }
+        let mut paths = files::list(machine, |_| true)?;
         paths.retain(|path| path.join(SETTINGS).exists());
-        paths.sort();
         Ok(paths)
     }
 
@@ -103,7 +98,7 @@ impl Bundle {
     }
 }
 
-fn beside(bundle: &Path, path: &Path) -> PathBuf {
+pub(crate) fn beside(bundle: &Path, path: &Path) -> PathBuf {
     let mut base = bundle.parent().unwrap_or(bundle);
     let mut path = path;
     // The bundle's path has no links in it, so going up can be done by name.
@@ -130,26 +125,14 @@ pub(crate) fn write_keyed(path: &Path, keyed: &KeyedCertificate) -> Result<(), E
     files::write_atomically(path, text.as_bytes())
 }
 
-/// The file is the magic, the version, the view in Borsh, and a BLAKE3 hash of all that.
 pub(crate) fn write_genesis(folder: &Path, genesis: &View) -> Result<(), Error> {
-    let path = folder.join(GENESIS);
-    let mut bytes = borsh::to_vec(&(GENESIS_MAGIC, GENESIS_VERSION, genesis)).at(&path)?;
-    bytes.extend(blake3::hash(&bytes).as_bytes());
-    files::write_atomically(&path, &bytes)
+    files::write_hashed(&folder.join(GENESIS), GENESIS_MAGIC, genesis)
 }
 
 pub(crate) fn read_genesis(folder: &Path) -> Result<View, Error> {
     let path = folder.join(GENESIS);
-    let bytes = std::fs::read(&path).at(&path)?;
-    let parts = bytes.split_last_chunk::<{ blake3::OUT_LEN }>().and_then(|(hashed, hash)| {
-        let (version, view) = hashed.strip_prefix(GENESIS_MAGIC)?.split_first_chunk()?;
-        Some((u32::from_le_bytes(*version), view, blake3::hash(hashed) == *hash))
-    });
-    let (version, view, intact) = parts.ok_or("it is not a bank's genesis").at(&path)?;
-    match version {
-        1..=GENESIS_VERSION if !intact => Err(Error::file(&path, "it is damaged")),
-        1 => borsh::from_slice::<v1::View>(view).map(View::from).at(&path),
-        GENESIS_VERSION => borsh::from_slice(view).at(&path),
-        _ => Err(format!("version {version} is unknown to this release, which reads 1 to {GENESIS_VERSION}")).at(&path),
+    match files::read_hashed(&path, GENESIS_MAGIC)? {
+        (1, view) => borsh::from_slice::<v1::View>(&view).map(View::from).at(&path),
+        (_, view) => borsh::from_slice(&view).at(&path),
     }
 }

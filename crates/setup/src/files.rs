@@ -6,16 +6,16 @@ use serde::{Deserialize, Serialize};
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use zeroize::Zeroizing;
 
-/// Of every file that this crate reads.
-pub(crate) const VERSION: u32 = 1;
+/// Of every file that this crate writes.
+const VERSION: u32 = 2;
 
-pub(crate) fn check_version(version: u32) -> Result<(), String> {
+fn check_version(version: u32) -> Result<(), String> {
     match version {
-        VERSION => Ok(()),
-        _ => Err(format!("version {version} is unknown to this release, which reads version {VERSION}")),
+        1..=VERSION => Ok(()),
+        _ => Err(format!("version {version} is unknown to this release, which reads 1 to {VERSION}")),
     }
 }
 
@@ -52,6 +52,33 @@ fn create_folder(path: &Path) -> io::Result<()> {
     create_folder(parent)?;
     DirBuilder::new().recursive(true).mode(0o700).create(path)?;
     sync_folder_of(path)
+}
+
+/// The entries of a folder whose names are wanted, in order.
+pub(crate) fn list(folder: &Path, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<PathBuf>, Error> {
+    let mut entries = fs::read_dir(folder).and_then(Iterator::collect::<io::Result<Vec<_>>>).at(folder)?;
+    entries.retain(|entry| is_wanted(&entry.file_name().to_string_lossy()));
+    entries.sort_by_key(fs::DirEntry::file_name);
+    Ok(entries.iter().map(fs::DirEntry::path).collect())
+}
+
+/// Writes the magic, the version, the body in Borsh, and a BLAKE3 hash of all that.
+pub(crate) fn write_hashed(path: &Path, magic: &[u8; 8], body: &impl borsh::BorshSerialize) -> Result<(), Error> {
+    let mut bytes = borsh::to_vec(&(magic, VERSION, body)).at(path)?;
+    bytes.extend(blake3::hash(&bytes).as_bytes());
+    write_atomically(path, &bytes)
+}
+
+/// The version and the body of what [`write_hashed`] wrote.
+pub(crate) fn read_hashed(path: &Path, magic: &[u8; 8]) -> Result<(u32, Vec<u8>), Error> {
+    let bytes = fs::read(path).at(path)?;
+    let parts = bytes.split_last_chunk::<{ blake3::OUT_LEN }>().and_then(|(hashed, hash)| {
+        let (version, body) = hashed.strip_prefix(magic)?.split_first_chunk()?;
+        Some((u32::from_le_bytes(*version), body, blake3::hash(hashed) == *hash))
+    });
+    let (version, body, is_intact) = parts.ok_or("it is damaged, or is another kind of file").at(path)?;
+    check_version(version).at(path)?;
+    if is_intact { Ok((version, body.into())) } else { Err(Error::file(path, "it is damaged")) }
 }
 
 pub(crate) fn read_text(path: &Path) -> Result<String, Error> {

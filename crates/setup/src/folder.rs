@@ -1,14 +1,17 @@
 //! The operator's folder.
 
 use crate::error::{At, Error};
-use crate::vault::ROSTER;
-use crate::{Bundle, NodeSettings, Plan, PlannedNode, Roster, SignerKeys, Vault, bundle, files, keys};
+use crate::{
+    Bundle, NodeSettings, Plan, PlannedNode, Roster, SignerKeys, Vault, bundle, evidence, files, keys, permit,
+};
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
+use tallow_admin::Permit;
 use tallow_cashu::{Hex, Point};
 use tallow_curve::schnorr;
-use tallow_protocol::{Charter, NodeId, Placement, Role, Timestamp, View};
+use tallow_protocol::{Charter, Member, NodeId, Placement, Role, Timestamp, View};
 use tallow_runtime::{Credentials, Identity, Remote, Settings};
 
 const MACHINES: &str = "machines";
@@ -16,6 +19,8 @@ const ADMIN: &str = "admin";
 const TREASURY: &str = "treasury";
 const VAULT: &str = "vault";
 const PARTS: [&str; 4] = [VAULT, TREASURY, MACHINES, ADMIN];
+/// Holds a whole new bank while its parts are moved into place.
+const STAGED: &str = ".new-bank";
 const RANGES_PER_STORE: usize = 2;
 
 /// A folder with a `bank.toml`, and whichever parts of the bank its user is trusted with.
@@ -46,22 +51,37 @@ impl BankFolder {
         if self.plan_path().exists() { Plan::read(&self.plan_path()) } else { Err(Error::file(&self.path, advice)) }
     }
 
-    /// Whether a bank was created here.
+    /// Whether a bank was created here, and not merely begun.
     pub fn has_bank(&self) -> bool {
-        PARTS.iter().any(|part| self.path.join(part).exists())
+        let has_part = |folder: &Path| PARTS.iter().any(|part| folder.join(part).exists());
+        has_part(&self.path) && !has_part(&self.path.join(STAGED))
     }
 
-    /// Creates a bank whose first epoch starts at `now`. It never overwrites one.
-    pub fn create_bank(&self, plan: &Plan, now: Timestamp) -> Result<(), Error> {
+    /// Creates a bank whose first epoch starts at `now`, or finishes an interrupted call. It never overwrites a bank.
+    ///
+    /// The sequencers' permits to write their first log last for `start_within`.
+    pub fn create_bank(&self, plan: &Plan, now: Timestamp, start_within: Duration) -> Result<(), Error> {
+        let _turn =
+            fs::File::open(self.plan_path()).and_then(|file| file.lock().map(|()| file)).at(&self.plan_path())?;
         if self.has_bank() {
             return Err(Error::file(&self.path, "it already holds a bank; `tallow apply` changes that one"));
         }
-        let staging = tempfile::Builder::new().prefix(".new-bank").tempdir_in(&self.path).at(&self.path)?;
-        let staged = Self::new(staging.path())?;
-        let treasury_key = Hex(keys::create_treasury_key(&staged.treasury_key_path())?.public());
+        let staged = self.path.join(STAGED);
+        if !PARTS.iter().any(|part| staged.join(part).exists()) {
+            let draft = tempfile::Builder::new().prefix(STAGED).tempdir_in(&self.path).at(&self.path)?;
+            let permit = Permit { issued_at: now, expires_at: now.saturating_add(start_within.as_secs()) };
+            Self::new(draft.path())?.fill(plan, permit)?;
+            files::rename(draft.path(), &staged)?;
+        }
+        for part in PARTS.iter().filter(|part| staged.join(part).exists()) {
+            files::rename(&staged.join(part), &self.path.join(part))?;
+        }
+        fs::remove_dir(&staged).at(&staged)
+    }
 
-        let (keys, mut roster) = (SignerKeys::generate(), Roster::default());
-        roster.enrol(plan).at(&self.plan_path())?;
+    fn fill(&self, plan: &Plan, permit: Permit) -> Result<(), Error> {
+        let treasury_key = Hex(keys::create_treasury_key(&self.treasury_key_path())?.public());
+        let (keys, roster) = (SignerKeys::generate(), Roster::of_founders(plan));
         let secrets = keys.secrets();
         let charter = Charter {
             bank: secrets.bank(),
@@ -71,19 +91,24 @@ impl BankFolder {
             schedule: plan.schedule,
             receipt_key: secrets.receipt_key(),
         };
-        let members = roster.members().to_vec();
+        let (members, now) = (roster.members().to_vec(), permit.issued_at);
         let genesis = View::genesis(charter, keys.seeds()[0], treasury_key, members, placement(&roster), now);
-        staged.write_bundles(plan, &Vault::create(staged.path.join(VAULT), &genesis, &keys, &roster)?)?;
+        self.write_bundles(plan, &Vault::create(self.path.join(VAULT), genesis, &keys, &roster)?)?;
+        let mut sequencers = plan.nodes.iter().filter(|node| node.role == Role::Sequencer);
+        sequencers.try_for_each(|node| permit::write(&self.bundle_path(node), secrets.bank(), permit))
+    }
 
-        for part in PARTS {
-            fs::rename(staged.path.join(part), self.path.join(part)).at(&self.path.join(part))?;
-        }
-        fs::File::open(&self.path).and_then(|folder| folder.sync_all()).at(&self.path)
+    /// Deletes the permits to create the bank from the bundles here. Call it on any sign that the bank has run.
+    pub fn withdraw_permits(&self) -> Result<(), Error> {
+        self.node_folders()?.iter().try_for_each(|folder| permit::withdraw(folder))
     }
 
     /// Opens and locks the vault, and checks that the plan changes nothing that is fixed.
+    ///
+    /// The vault may be an old one. Check it against the [evidence](Self::evidence) before it writes bundles.
     pub fn vault(&self, plan: &Plan) -> Result<Vault, Error> {
-        let vault = Vault::open(self.path.join(VAULT))?;
+        let mut vault = Vault::open(self.path.join(VAULT))?;
+        vault.roster = self.newest_roster(&vault)?;
         let Charter { name, unit, fee_ppk, schedule, .. } = &vault.genesis.charter;
         let kept = [
             ("name", *name == plan.name),
@@ -100,12 +125,15 @@ impl BankFolder {
     /// Brings up to date the admin's bundle, and that of each member in the plan. Files that are right are not touched.
     pub fn write_bundles(&self, plan: &Plan, vault: &Vault) -> Result<(), Error> {
         let bank = vault.genesis.charter.bank;
-        let admin = self.path.join(ADMIN);
+        let (admin, treasury) = (self.admin_path(), self.treasury_path());
+        for folder in self.node_folders()?.iter().chain([&admin, &treasury]) {
+            evidence::check_replaceable(folder, vault)?;
+        }
         vault.certify(&admin, Identity::admin(bank))?;
         bundle::write_genesis(&admin, &vault.genesis)?;
-        files::write_json(&admin.join(ROSTER), &vault.roster)?;
-        if self.path.join(TREASURY).exists() {
-            bundle::write_genesis(&self.path.join(TREASURY), &vault.genesis)?;
+        vault.roster.write(&admin)?;
+        if treasury.exists() {
+            bundle::write_genesis(&treasury, &vault.genesis)?;
         }
 
         for node in &plan.nodes {
@@ -135,9 +163,10 @@ impl BankFolder {
     }
 
     /// Deletes the bundles of nodes that are not in the plan.
-    pub fn remove_old_bundles(&self, plan: &Plan) -> Result<(), Error> {
+    pub fn remove_old_bundles(&self, plan: &Plan, vault: &Vault) -> Result<(), Error> {
         for path in self.bundle_paths()? {
             if plan.nodes.iter().all(|node| self.bundle_path(node) != path) {
+                evidence::check_replaceable(&path, vault)?;
                 fs::remove_dir_all(&path).at(&path)?;
                 // This fails for a machine that has other nodes, as it should.
                 _ = path.parent().map(fs::remove_dir);
@@ -153,27 +182,37 @@ impl BankFolder {
 
     /// The bundles of every machine.
     pub fn bundle_paths(&self) -> Result<Vec<PathBuf>, Error> {
-        let machines = self.path.join(MACHINES);
         let mut paths = Vec::new();
-        for machine in fs::read_dir(&machines).at(&machines)? {
-            let machine = machine.at(&machines)?.path();
-            if machine.is_dir() {
-                paths.extend(Bundle::paths_in(&machine)?);
-            }
+        for machine in files::list(&self.path.join(MACHINES), |_| true)?.iter().filter(|path| path.is_dir()) {
+            paths.extend(Bundle::paths_in(machine)?);
         }
-        paths.sort();
         Ok(paths)
+    }
+
+    /// Every folder that is a bundle, or may be part of one.
+    pub(crate) fn node_folders(&self) -> Result<Vec<PathBuf>, Error> {
+        let folders_in = |parent: &Path| -> Result<Vec<_>, Error> {
+            let paths = if parent.exists() { files::list(parent, |_| true)? } else { Vec::new() };
+            Ok(paths.into_iter().filter(|path| path.is_dir()).collect())
+        };
+        let machines = folders_in(&self.path.join(MACHINES))?;
+        Ok(machines.iter().map(|machine| folders_in(machine)).collect::<Result<Vec<_>, _>>()?.concat())
+    }
+
+    pub(crate) fn admin_path(&self) -> PathBuf {
+        self.path.join(ADMIN)
+    }
+
+    pub(crate) fn treasury_path(&self) -> PathBuf {
+        self.path.join(TREASURY)
     }
 
     /// What an operator's command needs to reach the bank.
     pub fn admin(&self, plan: &Plan) -> Result<Settings, Error> {
-        let path = self.path.join(ADMIN);
-        let genesis = bundle::read_genesis(&path)?;
-        let roster: Roster = files::read_json(&path.join(ROSTER))?;
-        let credentials: Credentials = bundle::read_credentials(&path, Identity::admin(genesis.charter.bank))?;
-        let routes = plan.nodes.iter().map(|node| (node.name.clone(), node.address.clone())).collect();
-        let members = roster.members().to_vec();
-        Ok(Settings { credentials, members, routes, threads: 1, remote: Remote::default() })
+        let path = self.admin_path();
+        let identity = Identity::admin(bundle::read_genesis(&path)?.charter.bank);
+        let members = Roster::read(&path)?.members().to_vec();
+        Ok(admin_settings(plan, bundle::read_credentials(&path, identity)?, members))
     }
 
     /// The key that issues money.
@@ -186,26 +225,16 @@ impl BankFolder {
         Ok(bundle::read_genesis(&self.path.join(TREASURY))?.charter.receipt_key)
     }
 
-    /// The key that is to replace the treasury's, which is made by the first call. It also mends a lost `treasury/`.
-    pub fn next_treasury_key(&self) -> Result<schnorr::SecretKey, Error> {
-        bundle::write_genesis(&self.path.join(TREASURY), &bundle::read_genesis(&self.path.join(ADMIN))?)?;
-        let path = self.next_treasury_key_path();
-        if path.exists() { keys::read_treasury_key(&path) } else { keys::create_treasury_key(&path) }
-    }
-
-    /// Puts the next treasury key in the place of the present one.
-    pub fn adopt_next_treasury_key(&self) -> Result<(), Error> {
-        files::rename(&self.next_treasury_key_path(), &self.treasury_key_path())
-    }
-
     /// Where the treasury keeps its key.
     pub fn treasury_key_path(&self) -> PathBuf {
         self.path.join(TREASURY).join("key.json")
     }
+}
 
-    fn next_treasury_key_path(&self) -> PathBuf {
-        self.path.join(TREASURY).join("key-next.json")
-    }
+/// How an operator with these credentials reaches these members, at the plan's addresses.
+pub fn admin_settings(plan: &Plan, credentials: Credentials, members: Vec<Member>) -> Settings {
+    let routes = plan.nodes.iter().map(|node| (node.name.clone(), node.address.clone())).collect();
+    Settings { credentials, members, routes, threads: 1, remote: Remote::default() }
 }
 
 /// The nodes that the plan has moved since the members were told of them.

@@ -2,11 +2,12 @@
 
 use crate::error::Error;
 use crate::files;
+use crate::sealed::{self, Seal};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 use tallow_cashu::Hex;
 use tallow_curve::schnorr;
-use tallow_protocol::Fingerprint;
+use tallow_protocol::{Charter, Fingerprint};
 use tallow_signer::{Secrets, seed_fingerprint};
 use zeroize::Zeroize;
 
@@ -33,7 +34,7 @@ impl Drop for Secret {
 pub struct SignerKeys {
     index: Secret,
     receipt: Secret,
-    /// Oldest first. None is ever removed, since retries need them.
+    /// The bank's first one leads. None is ever removed, since retries need them.
     seeds: Vec<Secret>,
 }
 
@@ -56,7 +57,60 @@ impl SignerKeys {
         seed_fingerprint(&self.seeds.push_mut(Secret::generate()).0.0)
     }
 
-    /// The fingerprints of its seeds, oldest first.
+    fn include(&mut self, seed: &[u8; 32]) {
+        if !self.seeds().contains(&seed_fingerprint(seed)) {
+            self.seeds.push(Secret(Hex(*seed)));
+        }
+    }
+
+    /// Adds the seeds of a `keys.json` or a sealed file, or of all such files in a folder.
+    pub(crate) fn import(&mut self, path: &Path) -> Result<(), Error> {
+        if path.is_dir() {
+            let paths = files::list(path, |name| name == Self::FILE || sealed::is_sealed(name))?;
+            if paths.is_empty() {
+                return Err(Error::file(path, "it holds no keys.json and no sealed seed"));
+            }
+            return paths.iter().try_for_each(|path| self.import(path));
+        }
+        if sealed::is_sealed(&path.to_string_lossy()) {
+            return self.seal().read(path).map(|seed| self.include(&seed));
+        }
+        let other: Self = files::read_secret_json(path)?;
+        if (&other.index, &other.receipt) != (&self.index, &self.receipt) {
+            return Err(Error::file(path, "it is damaged, or belongs to another bank"));
+        }
+        other.seeds.iter().for_each(|seed| self.include(&seed.0.0));
+        Ok(())
+    }
+
+    /// Adds the seeds that a signer has sealed in its data folder, and seals there those that it has not.
+    ///
+    /// Returns what went wrong. None of it need stop the signer, whose bundle normally has every seed.
+    pub fn sync_with(&mut self, data_dir: &Path) -> Vec<Error> {
+        let paths = sealed::paths_in(data_dir);
+        let mut errors: Vec<_> = paths.iter().filter_map(|path| self.import(path).err()).collect();
+        // Every copy of the vault has the first seed.
+        errors.extend(self.seeds.iter().skip(1).filter_map(|seed| self.seal().write(data_dir, &seed.0.0).err()));
+        errors
+    }
+
+    /// The fingerprints of this bank's seeds that are sealed in a folder.
+    pub(crate) fn sealed_in(&self, folder: &Path) -> Vec<Fingerprint> {
+        let seeds = sealed::paths_in(folder).into_iter().filter_map(|path| self.seal().read(&path).ok());
+        seeds.map(|seed| seed_fingerprint(&seed)).collect()
+    }
+
+    fn seal(&self) -> Seal {
+        Seal::new(&self.index.0.0, &self.receipt.0.0)
+    }
+
+    /// Whether these are the keys of the bank with this charter.
+    pub fn belong_to(&self, charter: &Charter) -> bool {
+        let secrets = self.secrets();
+        (secrets.bank(), secrets.receipt_key()) == (charter.bank, charter.receipt_key)
+    }
+
+    /// The fingerprints of its seeds.
     pub fn seeds(&self) -> Vec<Fingerprint> {
         self.seeds.iter().map(|seed| seed_fingerprint(&seed.0.0)).collect()
     }

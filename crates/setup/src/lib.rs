@@ -10,22 +10,29 @@
 //! | `treasury/` | the key that issues money | the treasury |
 //! | `vault/` | the signing secrets and the certificate authority | a safe |
 
+mod access;
 mod bundle;
 mod error;
+mod evidence;
 mod files;
 mod folder;
 mod keys;
+mod permit;
 mod plan;
 mod roster;
+mod sealed;
+mod treasury;
 mod vault;
 
+pub use access::{read_access, write_access};
 pub use bundle::{Bundle, NodeSettings, PublicTls};
 pub use error::Error;
 pub use files::write_atomically;
-pub use folder::BankFolder;
+pub use folder::{BankFolder, admin_settings};
 pub use keys::SignerKeys;
 pub use plan::{Mistake, Plan, PlannedNode};
 pub use roster::Roster;
+pub use treasury::TreasuryRotation;
 pub use vault::Vault;
 
 /// A `bank.toml` that explains every setting.

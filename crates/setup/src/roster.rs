@@ -1,19 +1,41 @@
-//! Which id each node has.
+//! The operator's copy of which id each node has. The log is the authority.
 
-use crate::Plan;
+use crate::error::Error;
+use crate::{Plan, PlannedNode, files};
 use serde::{Deserialize, Serialize};
-use tallow_protocol::{Member, NodeId, Role};
+use std::cmp::Reverse;
+use std::path::Path;
+use tallow_protocol::{Member, NodeId, Position, Role, View};
 
-/// The members that have been given a bundle and not yet been removed.
+const FILE: &str = "roster.json";
+
+/// The nodes that have been given an id and not yet been removed.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Roster {
-    /// Ids are never used twice, or a removed node's certificate would work again.
+    /// The version of the view that it was copied from. Format version 1 did not say.
+    #[serde(default)]
+    view_version: Position,
     last_id: u32,
     #[serde(with = "members")]
     members: Vec<Member>,
 }
 
 impl Roster {
+    /// Numbers a new bank's nodes.
+    pub(crate) fn of_founders(plan: &Plan) -> Self {
+        let member = |(node, id): (&PlannedNode, u32)| node.applicant().with_id(NodeId(id));
+        let members: Vec<_> = plan.nodes.iter().zip(1..).map(member).collect();
+        Self { view_version: 0, last_id: last_id(&members), members }
+    }
+
+    pub(crate) fn read(folder: &Path) -> Result<Self, Error> {
+        files::read_json(&folder.join(FILE))
+    }
+
+    pub(crate) fn write(&self, folder: &Path) -> Result<(), Error> {
+        files::write_json(&folder.join(FILE), self)
+    }
+
     /// In order of id.
     pub fn members(&self) -> &[Member] {
         &self.members
@@ -24,37 +46,39 @@ impl Roster {
         self.members.iter().find(|member| member.name == name)
     }
 
-    /// Takes in the running bank's members, which a vault restored from an old backup may not know.
-    pub fn learn(&mut self, live: &[Member]) {
-        self.members.retain(|known| live.iter().all(|member| member.id != known.id && member.name != known.name));
-        self.members.extend_from_slice(live);
-        self.members.sort_by_key(|member| member.id);
-        self.last_id = self.members.iter().map(|member| member.id.0).fold(self.last_id, u32::max);
+    /// The highest id that it has heard of.
+    pub fn last_id(&self) -> NodeId {
+        NodeId(self.last_id)
     }
 
-    /// Gives an id to each node that is new in the plan, and takes over changed addresses. It removes nothing.
-    pub fn enrol(&mut self, plan: &Plan) -> Result<(), String> {
-        for node in &plan.nodes {
-            let (name, role, zone, address) = (node.name.clone(), node.role, node.zone.clone(), node.address.clone());
-            match self.members.iter_mut().find(|member| member.name == name) {
-                Some(member) if (member.role, &member.zone) == (role, &zone) => member.address = address,
-                Some(Member { role, zone, .. }) => {
-                    let role = role.name();
-                    return Err(format!("{name} is a {role} in zone {zone}, and neither can change; use a new name"));
-                }
-                None => {
-                    self.last_id += 1;
-                    self.members.push(Member { id: NodeId(self.last_id), name, role, zone, address });
-                }
-            }
+    /// Copies a view's members and enrolled nodes, unless the view may be stale and is older than the last one.
+    pub fn follow(&mut self, view: &View, is_current: bool) {
+        if is_current || view.version > self.view_version {
+            self.members = [&view.members[..], &view.registry.enrolled].concat();
+            self.members.sort_by_key(|member| member.id);
+            self.last_id = self.last_id.max(last_id(&self.members)).max(view.registry.last_id.map_or(0, |id| id.0));
+            self.view_version = view.version;
         }
-        Ok(())
     }
 
-    /// Forgets the members that the plan does not have.
-    pub fn retain(&mut self, plan: &Plan) {
-        self.members.retain(|member| plan.node(&member.name).is_some());
+    /// Takes the other's members if they are the later ones. With no new id, a later list is a shorter one.
+    pub(crate) fn merge(&mut self, other: Self) {
+        let age = |roster: &Self| (roster.view_version, roster.last_id, Reverse(roster.members.len()));
+        if age(&other) > age(self) {
+            *self = Self { last_id: self.last_id.max(other.last_id), ..other };
+        }
     }
+
+    /// Takes a bundle's members if they include an id that is news.
+    pub(crate) fn merge_bundled(&mut self, members: Vec<Member>) {
+        if last_id(&members) > self.last_id {
+            (self.last_id, self.members) = (last_id(&members), members);
+        }
+    }
+}
+
+fn last_id(members: &[Member]) -> u32 {
+    members.iter().map(|member| member.id.0).max().unwrap_or(0)
 }
 
 /// The role of this name. An admin is not a node.

@@ -1,17 +1,20 @@
-//! The secrets from which every bundle can be made again.
+//! The secrets from which every bundle can be made again. Nothing is ever deleted from it.
 
 use crate::bundle::{self, AUTHORITIES, IDENTITY};
 use crate::error::{At, Error};
 use crate::{Roster, SignerKeys, files};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use tallow_protocol::{Fingerprint, View};
-use tallow_runtime::{Authority, Credentials, Identity};
+use tallow_admin::Holdings;
+use tallow_protocol::{Authorities, Fingerprint, View};
+use tallow_runtime::{Authority, Credentials, Identity, KeyedCertificate, list_authorities, parse_authorities};
 
-/// The authority that issues certificates.
-const AUTHORITY: &str = "authority.pem";
-/// One that is trusted but does not issue: the next while it is being introduced, then the last while it is retired.
-const OTHER_AUTHORITY: [&str; 2] = ["authority-next.pem", "authority-last.pem"];
-pub(crate) const ROSTER: &str = "roster.json";
+/// Begins the name of each file that holds an authority's certificate and key.
+const AUTHORITY_PREFIX: &str = "authority";
+/// The bank's first authority. In format version 1 it is whichever one issues.
+const FIRST_AUTHORITY: &str = "authority.pem";
+/// In format version 1, the other authority after the first and after the second step of a rotation.
+const VERSION_1_OTHERS: [(u64, &str); 2] = [(1, "authority-next.pem"), (2, "authority-last.pem")];
 
 /// The folder `vault/`. With it and `bank.toml`, all else but the treasury's key and the nodes' data can be restored.
 pub struct Vault {
@@ -20,37 +23,56 @@ pub struct Vault {
     pub genesis: View,
     /// The signers' secrets.
     pub keys: SignerKeys,
-    /// The members.
+    /// The members, as the log last listed them.
     pub roster: Roster,
-    /// Two commands at once could give out one id twice, or lose a seed.
+    /// The authorities to trust, as the log last listed them.
+    pub authorities: Authorities,
+    /// Every authority that this vault has made, whether or not it is still trusted.
+    authority_keys: BTreeMap<Fingerprint, KeyedCertificate>,
+    /// Two commands at once could lose a seed.
     _lock: std::fs::File,
 }
 
 impl Vault {
-    pub(crate) fn create(path: PathBuf, genesis: &View, keys: &SignerKeys, roster: &Roster) -> Result<Self, Error> {
+    /// Makes the bank's first authority, and records it in the genesis.
+    pub(crate) fn create(path: PathBuf, mut genesis: View, keys: &SignerKeys, roster: &Roster) -> Result<Self, Error> {
+        let (authority, file) = (Authority::generate()?.export()?, path.join(FIRST_AUTHORITY));
+        let authorities = Authorities::sole(authority.fingerprint().at(&file)?, 0);
+        genesis.registry.access.authorities = authorities.clone();
         keys.write(&path)?;
-        bundle::write_genesis(&path, genesis)?;
-        bundle::write_keyed(&path.join(AUTHORITY), &Authority::generate()?.export()?)?;
-        files::write_json(&path.join(ROSTER), roster)?;
-        Self::open(path)
+        bundle::write_genesis(&path, &genesis)?;
+        bundle::write_keyed(&file, &authority)?;
+        roster.write(&path)?;
+        let vault = Self { authorities, ..Self::open(path)? };
+        vault.save().map(|()| vault)
     }
 
     pub(crate) fn open(path: PathBuf) -> Result<Self, Error> {
         let lock = std::fs::File::open(&path).at(&path)?;
         lock.try_lock().map_err(|_| "another command is using it").at(&path)?;
         let (genesis, keys) = (bundle::read_genesis(&path)?, SignerKeys::read(&path)?);
-        let secrets = keys.secrets();
-        if (secrets.bank(), secrets.receipt_key()) != (genesis.charter.bank, genesis.charter.receipt_key)
-            || !keys.seeds().contains(&genesis.active_epoch().seed)
-        {
+        if !keys.belong_to(&genesis.charter) || !keys.seeds().contains(&genesis.active_epoch().seed) {
             return Err(Error::file(&path.join(SignerKeys::FILE), "it is damaged, or belongs to another bank"));
         }
-        Ok(Self { roster: files::read_json(&path.join(ROSTER))?, genesis, keys, path, _lock: lock })
+        let is_authority = |name: &str| name.starts_with(AUTHORITY_PREFIX) && name.ends_with(".pem");
+        let authority_keys = files::list(&path, is_authority)?.into_iter().map(|file| read_authority(&file));
+        let authority_keys = authority_keys.collect::<Result<_, _>>()?;
+        let (roster, authorities) = (Roster::read(&path)?, read_authorities(&path)?);
+        Ok(Self { path, genesis, keys, roster, authorities, authority_keys, _lock: lock })
     }
 
-    /// Saves a change to the roster.
-    pub fn save_roster(&self) -> Result<(), Error> {
-        files::write_json(&self.path.join(ROSTER), &self.roster)
+    /// The fingerprints of what it holds.
+    pub fn holdings(&self) -> Holdings {
+        let authority_keys = self.authority_keys.keys().copied().collect();
+        Holdings { seeds: self.keys.seeds(), authority_keys, authorities: self.authorities.clone() }
+    }
+
+    /// Saves the roster and the authorities.
+    pub fn save(&self) -> Result<(), Error> {
+        if self.authorities.is_numbered() {
+            files::write_atomically(&self.path.join(AUTHORITIES), self.list(&self.authorities)?.as_bytes())?;
+        }
+        self.roster.write(&self.path)
     }
 
     /// Adds a fresh seed, durably.
@@ -60,35 +82,68 @@ impl Vault {
         Ok(seed)
     }
 
-    /// Takes the next of the three steps that replace the authority, and returns its number.
-    ///
-    /// First a new one is trusted, then it issues, then the old one is no longer trusted. Nodes that are one step apart
-    /// can talk, so bundles must reach every node after each.
-    pub fn rotate_authority(&self) -> Result<u8, Error> {
-        let [next, last] = OTHER_AUTHORITY.map(|name| self.path.join(name));
-        let issuing = self.path.join(AUTHORITY);
-        if next.exists() {
-            bundle::write_keyed(&last, &bundle::read_keyed(&issuing)?)?;
-            files::rename(&next, &issuing).map(|()| 2)
-        } else if last.exists() {
-            files::remove(&last).map(|()| 3)
-        } else {
-            bundle::write_keyed(&next, &Authority::generate()?.export()?).map(|()| 1)
-        }
+    /// Adds the seeds in a signer's `keys.json`, bundle or data folder, and says how many were new.
+    pub fn import_seeds(&mut self, source: &Path) -> Result<usize, Error> {
+        let before = self.keys.seeds().len();
+        self.keys.import(source)?;
+        self.keys.write(&self.path)?;
+        Ok(self.keys.seeds().len() - before)
+    }
+
+    /// Adds a fresh authority, durably. Nobody trusts it yet.
+    pub fn add_authority(&mut self) -> Result<Fingerprint, Error> {
+        let authority = Authority::generate()?.export()?;
+        let fingerprint = authority.fingerprint().at(&self.path)?;
+        bundle::write_keyed(&self.path.join(format!("{AUTHORITY_PREFIX}-{fingerprint}.pem")), &authority)?;
+        self.authority_keys.insert(fingerprint, authority);
+        Ok(fingerprint)
+    }
+
+    /// An operator's credentials under these authorities, which are never written down.
+    pub fn admin_credentials(&self, authorities: &Authorities) -> Result<Credentials, Error> {
+        let identity = Identity::admin(self.genesis.charter.bank);
+        let own = Authority::from_key(&self.issuer(authorities)?.key)?.issue(identity)?;
+        Credentials::new(identity, &self.list(authorities)?, &own).at(&self.path)
     }
 
     /// Writes the trusted authorities into a bundle, and a certificate unless it has one from the present issuer.
     pub(crate) fn certify(&self, folder: &Path, identity: Identity) -> Result<(), Error> {
-        let issuer = bundle::read_keyed(&self.path.join(AUTHORITY))?;
-        let mut trusted = issuer.certificate.clone();
-        for path in OTHER_AUTHORITY.map(|name| self.path.join(name)).iter().filter(|path| path.exists()) {
-            trusted += &bundle::read_keyed(path)?.certificate;
-        }
-        files::write_atomically(&folder.join(AUTHORITIES), trusted.as_bytes())?;
-        let path = folder.join(IDENTITY);
+        files::write_atomically(&folder.join(AUTHORITIES), self.list(&self.authorities)?.as_bytes())?;
+        let (issuer, path) = (self.issuer(&self.authorities)?, folder.join(IDENTITY));
         if bundle::read_keyed(&path).is_ok_and(|own| Credentials::new(identity, &issuer.certificate, &own).is_ok()) {
             return Ok(());
         }
         bundle::write_keyed(&path, &Authority::from_key(&issuer.key)?.issue(identity)?)
     }
+
+    fn list(&self, authorities: &Authorities) -> Result<String, Error> {
+        let certificates = authorities.trusted.iter().map(|each| Ok(self.authority(each)?.certificate.as_str()));
+        Ok(list_authorities(authorities, &certificates.collect::<Result<Vec<_>, Error>>()?))
+    }
+
+    fn issuer(&self, authorities: &Authorities) -> Result<&KeyedCertificate, Error> {
+        self.authority(authorities.trusted.first().ok_or("it trusts no authority").at(&self.path)?)
+    }
+
+    fn authority(&self, fingerprint: &Fingerprint) -> Result<&KeyedCertificate, Error> {
+        let lack = || format!("it lacks the key of the authority {fingerprint}; restore it from a backup");
+        self.authority_keys.get(fingerprint).ok_or_else(lack).at(&self.path)
+    }
+}
+
+fn read_authority(path: &Path) -> Result<(Fingerprint, KeyedCertificate), Error> {
+    let authority = bundle::read_keyed(path)?;
+    Ok((authority.fingerprint().at(path)?, authority))
+}
+
+fn read_authorities(vault: &Path) -> Result<Authorities, Error> {
+    let list = vault.join(AUTHORITIES);
+    if list.exists() {
+        return parse_authorities(&files::read_text(&list)?).at(&list);
+    }
+    // Format version 1 kept no list, and showed the step of a rotation in the names of its files.
+    let other = VERSION_1_OTHERS.into_iter().find(|(_, name)| vault.join(name).exists());
+    let names = [FIRST_AUTHORITY].into_iter().chain(other.map(|(_, name)| name));
+    let trusted = names.map(|name| Ok(read_authority(&vault.join(name))?.0)).collect::<Result<_, Error>>()?;
+    Ok(Authorities { version: other.map_or(0, |(step, _)| step), trusted })
 }

@@ -4,7 +4,8 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use tallow_setup::{BankFolder, Bundle, EXAMPLE, Plan};
+use std::time::Duration;
+use tallow_setup::{BankFolder, Bundle, EXAMPLE, Plan, TreasuryRotation};
 use tempfile::TempDir;
 
 fn bank() -> (TempDir, BankFolder, Plan) {
@@ -12,7 +13,7 @@ fn bank() -> (TempDir, BankFolder, Plan) {
     let folder = BankFolder::new(scratch.path()).unwrap();
     fs::write(folder.plan_path(), EXAMPLE).unwrap();
     let plan = folder.plan().unwrap();
-    folder.create_bank(&plan, 1_800_000_000).unwrap();
+    folder.create_bank(&plan, 1_800_000_000, Duration::MAX).unwrap();
     (scratch, folder, plan)
 }
 
@@ -56,7 +57,7 @@ fn each_secret_goes_only_where_it_is_needed_and_is_its_owners_alone() {
 fn a_bank_is_never_overwritten_even_with_its_vault_away() {
     let (_scratch, folder, plan) = bank();
     fs::remove_dir_all(folder.path().join("vault")).unwrap();
-    assert!(folder.create_bank(&plan, 0).unwrap_err().to_string().contains("already holds a bank"));
+    assert!(folder.create_bank(&plan, 0, Duration::MAX).unwrap_err().to_string().contains("already holds a bank"));
 }
 
 #[test]
@@ -89,20 +90,68 @@ fn a_bundle_refuses_what_is_exposed_damaged_foreign_or_from_a_later_release() {
     assert!(complaint("genesis", &flip(50)).contains("damaged"));
     assert!(complaint("genesis", &flip(9)).contains("version 514 is unknown"));
     for file in ["keys.json", "node.json"] {
-        assert!(complaint(file, &edit("\"version\": 1", "\"version\": 2")).contains("version 2 is unknown"));
+        assert!(complaint(file, &edit("\"version\": 2", "\"version\": 3")).contains("version 3 is unknown"));
     }
 }
 
 #[test]
-fn an_id_is_never_used_twice_and_the_charter_never_changes() {
+fn the_charter_never_changes() {
     let (_scratch, folder, plan) = bank();
-    let mut roster = folder.vault(&plan).unwrap().roster;
-    let renamed = Plan::parse(&EXAMPLE.replace("\"c1\"", "\"c2\"")).unwrap();
-    for plan in [&renamed, &plan] {
-        roster.enrol(plan).unwrap();
-        roster.retain(plan);
-    }
-    assert_eq!((roster.members().len(), roster.named("c1-sequencer").unwrap().id.0), (12, 17));
     let changed = Plan { fee_ppk: 1, ..plan };
     assert!(folder.vault(&changed).err().unwrap().to_string().contains("fee_ppk cannot change"));
+}
+
+#[test]
+fn an_interrupted_init_is_finished_with_the_same_keys() {
+    let (_scratch, folder, plan) = bank();
+    let (key, staged) = (folder.treasury_key().unwrap().public(), folder.path().join(".new-bank"));
+    fs::create_dir(&staged).unwrap();
+    for part in ["treasury", "machines", "admin"] {
+        fs::rename(folder.path().join(part), staged.join(part)).unwrap();
+    }
+    folder.create_bank(&plan, 0, Duration::MAX).unwrap();
+    assert!(folder.has_bank() && folder.treasury_key().unwrap().public() == key);
+}
+
+#[test]
+fn no_secret_is_replaced_by_a_vault_that_lacks_it() {
+    let ((_scratch, folder, plan), (_other_scratch, other, _)) = (bank(), bank());
+    let signer = |folder: &BankFolder| folder.bundle_path(plan.node("a1-signer").unwrap());
+    let (keys, vault_keys) = (signer(&folder).join("keys.json"), folder.path().join("vault/keys.json"));
+    let (old, mut vault) = (fs::read(&vault_keys).unwrap(), folder.vault(&plan).unwrap());
+    vault.add_seed().and_then(|_| folder.write_bundles(&plan, &vault)).unwrap();
+    drop(vault);
+    fs::write(&vault_keys, old).unwrap();
+
+    let (mut vault, newer) = (folder.vault(&plan).unwrap(), fs::read(&keys).unwrap());
+    let renamed = Plan::parse(&EXAMPLE.replace("\"a1\"", "\"a2\"")).unwrap();
+    let foreign = fs::read(signer(&other).join("keys.json")).unwrap();
+    for (bytes, cause) in
+        [(&foreign[..], "another bank's"), (&newer[..200], "may hold a seed"), (&newer, "import-seeds")]
+    {
+        fs::write(&keys, bytes).unwrap();
+        assert!(folder.write_bundles(&plan, &vault).unwrap_err().to_string().contains(cause));
+        assert!(folder.remove_old_bundles(&renamed, &vault).unwrap_err().to_string().contains(cause));
+        assert_eq!(fs::read(&keys).unwrap(), bytes);
+    }
+    assert!(vault.import_seeds(&signer(&other)).unwrap_err().to_string().contains("another bank"));
+    assert_eq!(vault.import_seeds(&signer(&folder)).unwrap(), 1);
+    folder.write_bundles(&plan, &vault).unwrap();
+
+    fs::remove_dir_all(folder.path().join("treasury")).unwrap();
+    fs::rename(other.path().join("treasury"), folder.path().join("treasury")).unwrap();
+    assert!(TreasuryRotation::begin(&folder).err().unwrap().to_string().contains("another bank"));
+    assert!(folder.write_bundles(&plan, &vault).unwrap_err().to_string().contains("another bank"));
+}
+
+#[test]
+fn a_sealed_seed_opens_only_with_the_banks_keys() {
+    let ((scratch, folder, plan), (_other_scratch, other, _)) = (bank(), bank());
+    let mut old = Bundle::open(&folder.bundle_path(plan.node("a1-signer").unwrap())).unwrap().signer_keys().unwrap();
+    let (mut vault, data) = (folder.vault(&plan).unwrap(), scratch.path().join("data"));
+    vault.add_seed().unwrap();
+    assert!(vault.keys.sync_with(&data).is_empty());
+    assert_eq!(holders(&folder, "vault/keys.json", "\",\n    \""), ["vault/keys.json"]);
+    assert!(other.vault(&plan).unwrap().import_seeds(&data).is_err());
+    assert!(old.sync_with(&data).is_empty() && old == vault.keys);
 }

@@ -1,6 +1,6 @@
 //! The list of commands.
 
-use crate::operate::{self, apply, keys, status};
+use crate::operate::{self, apply, keys, status, vault};
 use crate::{demo, dev, issue, node, setup, supervisor, treasury};
 use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
@@ -57,12 +57,9 @@ enum Command {
         file: PathBuf,
     },
     /// Create the bank in bank.toml: its keys, its certificates and a bundle for each node
-    Init(Folder),
-    /// Give a new bank's sequencers their first, empty log; never do this twice
-    Format {
-        /// A machine's folder of bundles
-        machine: PathBuf,
-    },
+    Init(setup::InitOptions),
+    /// Give a new bank's sequencers their first, empty log; it works once
+    Format(node::format::Machine),
     /// Run a machine's nodes, and restart any that die
     Start(supervisor::Options),
     /// Run one node
@@ -82,8 +79,16 @@ enum Command {
     },
     /// Add, remove and replace nodes of the running bank until it matches bank.toml
     Apply(apply::Options),
-    /// Write the bundles again from the vault, without touching the running bank
+    /// Write the bundles again from the vault, unless that is older than the bank
     Bundles(Folder),
+    /// Add to an old vault the seeds that it lacks
+    ImportSeeds {
+        #[command(flatten)]
+        bank: Folder,
+        /// A signer's bundle or data folder, or another vault
+        #[arg(required = true, value_name = "FOLDER")]
+        sources: Vec<PathBuf>,
+    },
     /// Replace keys while the bank runs
     #[command(subcommand)]
     Rotate(keys::Rotate),
@@ -133,21 +138,29 @@ impl Cli {
             Command::Demo => demo::run()?,
             Command::Dev(options) => dev::run(options)?,
             Command::Issue { bank, amount } => issue::run(&bank.open()?, amount)?,
-            Command::Treasury { bank, order } => return treasury::run(&bank.open()?, order),
+            Command::Treasury { bank, order } => {
+                let folder = bank.open()?;
+                let status = treasury::run(&folder, order)?;
+                if status == ExitCode::SUCCESS {
+                    setup::withdraw_permits(&folder);
+                }
+                return Ok(status);
+            }
             Command::Wallet(args) => return tallow_wallet::cli::run(&args),
             Command::Load(args) => operate::load(&args)?,
             Command::Chaos(args) => return tallow_chaos::run(args),
             Command::Example => operate::print(tallow_setup::EXAMPLE.trim_end())?,
             Command::Check { file } => setup::check(&file)?,
-            Command::Init(bank) => setup::init(&bank.open()?)?,
-            Command::Format { machine } => setup::format(&machine)?,
+            Command::Init(options) => setup::init(options)?,
+            Command::Format(machine) => node::format::run(&machine)?,
             Command::Start(options) => supervisor::run(options)?,
             Command::Node(options) => return Ok(node::run(options)),
             Command::Status(options) => return status::run(options),
             Command::Targets(bank) => setup::targets(&bank.open()?)?,
             Command::Audit { bank, json } => return operate::audit(bank.open()?, json),
             Command::Apply(options) => apply::run(options)?,
-            Command::Bundles(bank) => setup::bundles(&bank.open()?)?,
+            Command::Bundles(bank) => vault::bundles(bank.open()?)?,
+            Command::ImportSeeds { bank, sources } => vault::import_seeds(&bank.open()?, &sources)?,
             Command::Rotate(what) => keys::rotate(what)?,
             Command::Freeze(Epoch { bank, epoch }) => keys::freeze(bank.open()?, epoch, true)?,
             Command::Unfreeze(Epoch { bank, epoch }) => keys::freeze(bank.open()?, epoch, false)?,

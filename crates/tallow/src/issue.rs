@@ -31,6 +31,7 @@ pub fn run(folder: &BankFolder, amount: u64) -> Result<()> {
         Err(error) => return Err(error).with_context(|| format!("cannot read {}", path.display())),
     };
     finish(&client, saved, &path)?;
+    crate::setup::withdraw_permits(folder);
     Ok(turn.sync_all()?)
 }
 

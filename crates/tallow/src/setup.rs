@@ -1,13 +1,21 @@
 //! The commands that come before a bank runs.
 
-use crate::node;
+use crate::cli::Folder;
 use crate::operate::print;
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use serde_json::json;
 use std::path::Path;
-use std::time::SystemTime;
-use tallow_protocol::Role;
-use tallow_setup::{BankFolder, Bundle, Plan, PlannedNode};
+use std::time::{Duration, SystemTime};
+use tallow_setup::{BankFolder, Plan, PlannedNode};
+
+#[derive(Debug, clap::Args)]
+pub struct InitOptions {
+    #[command(flatten)]
+    bank: Folder,
+    /// How long the bundles can create the bank; until then, a stray copy of them could do so a second time
+    #[arg(long, value_name = "TIME", default_value = "3days")]
+    start_within: humantime::Duration,
+}
 
 pub fn check(file: &Path) -> Result<()> {
     let plan = Plan::read(file)?;
@@ -37,37 +45,27 @@ pub fn targets(folder: &BankFolder) -> Result<()> {
     print(serde_json::to_string_pretty(&folder.plan()?.nodes.iter().map(target).collect::<Vec<_>>())?)
 }
 
-pub fn init(folder: &BankFolder) -> Result<()> {
-    create_bank(folder)?;
+pub fn init(InitOptions { bank, start_within }: InitOptions) -> Result<()> {
+    let folder = bank.open()?;
+    create_bank(&folder, *start_within)?;
     print(format_args!(
         "Created a bank in {}.\n\n\
          \x20 vault/      signing keys and the certificate authority: back it up now, and keep it off the nodes\n\
          \x20 treasury/   the key that issues money: for the treasury alone\n\
          \x20 admin/      the certificate for status, audit and other operators' commands\n\
          \x20 machines/   a folder for each machine\n\n\
-         Copy each folder in machines/ to its machine, and run there:  tallow start --new-bank FOLDER",
+         Copy each folder in machines/ to its machine, and within {start_within} run there:  tallow start --new-bank FOLDER",
         folder.path().display()
     ))
 }
 
-pub fn create_bank(folder: &BankFolder) -> Result<()> {
-    Ok(folder.create_bank(&folder.plan()?, SystemTime::UNIX_EPOCH.elapsed()?.as_secs())?)
+pub fn create_bank(folder: &BankFolder, start_within: Duration) -> Result<()> {
+    Ok(folder.create_bank(&folder.plan()?, SystemTime::UNIX_EPOCH.elapsed()?.as_secs(), start_within)?)
 }
 
-pub fn format(machine: &Path) -> Result<()> {
-    let paths = Bundle::paths_in(machine)?;
-    ensure!(!paths.is_empty(), "{} holds no bundle", machine.display());
-    for path in paths {
-        let bundle = Bundle::open(&path)?;
-        if bundle.member.role == Role::Sequencer {
-            node::format(&bundle)?;
-        }
+/// Call it once the bank has answered. Bundles that are copied from here afterwards cannot create the bank again.
+pub fn withdraw_permits(folder: &BankFolder) {
+    if let Err(error) = folder.withdraw_permits() {
+        eprintln!("warning: the bank exists, but a permit to create it could not be deleted: {error}");
     }
-    Ok(())
-}
-
-pub fn bundles(folder: &BankFolder) -> Result<()> {
-    let plan = folder.plan()?;
-    folder.write_bundles(&plan, &folder.vault(&plan)?)?;
-    print("The bundles in machines/ and admin/ are up to date.")
 }

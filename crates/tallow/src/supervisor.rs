@@ -1,6 +1,7 @@
 //! Keeps a process running for each bundle in a folder.
 
-use crate::{logs, node, setup};
+use crate::node::format::{self, Machine};
+use crate::{logs, node};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use std::collections::BTreeMap;
@@ -9,6 +10,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
+use tallow_admin::Refusal;
 use tallow_protocol::Role;
 use tallow_runtime::block_on;
 use tallow_runtime::process::StopSignals;
@@ -25,24 +27,28 @@ const PAUSE_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
-    /// The machine's folder of bundles, from machines/
-    machine: PathBuf,
-    /// For the first start of a bank that `tallow init` has just created, and never again
+    #[command(flatten)]
+    machine: Machine,
+    /// For the first start of a bank that `tallow init` has just made; later it has no effect
     #[arg(long)]
     new_bank: bool,
 }
 
 pub fn run(Options { machine, new_bank }: Options) -> Result<()> {
     follow_parent();
-    ensure!(!Bundle::paths_in(&machine)?.is_empty(), "{} holds no bundle", machine.display());
-    if new_bank {
-        setup::format(&machine)?;
-    }
+    ensure!(!Bundle::paths_in(&machine.bundles)?.is_empty(), "{} holds no bundle", machine.bundles.display());
+    let refused = if new_bank { machine.format()? } else { Vec::new() };
     logs::start("supervisor", LevelFilter::INFO);
+    for (name, refusal) in refused {
+        match refusal {
+            Refusal::InUse => tracing::info!(child = name, "ignoring --new-bank, since its data folder is not empty"),
+            _ => tracing::warn!("{}", format::explain(&name, refusal)),
+        }
+    }
     block_on(async move {
         let mut supervisor = Supervisor::new(true, None, Box::new(|_| Vec::new()))?;
         loop {
-            match Bundle::paths_in(&machine) {
+            match Bundle::paths_in(&machine.bundles) {
                 Ok(paths) => _ = supervisor.tend(&paths),
                 Err(error) => tracing::error!(%error, "cannot list the bundles"),
             }

@@ -31,16 +31,17 @@ pub(super) async fn keep_link(transport: Rc<Transport>, peer: Peer, link: Rc<Lin
         let address = transport.directory.borrow().address_of(&member).to_owned();
         let identity = Identity { role: member.role, id: node, ..transport.credentials.identity() };
         let began = Instant::now();
-        let error = match connect(&transport, identity, &address, &mut attempts).await {
-            Ok(session) => {
-                attempts = JoinSet::new();
-                if last_complaint.take().is_some() {
-                    tracing::info!(peer = member.name, "connected again");
+        let error =
+            match connect(&transport, identity, &address, &mut attempts).await.and_then(|it| it.checked(&transport)) {
+                Ok(session) => {
+                    attempts = JoinSet::new();
+                    if last_complaint.take().is_some() {
+                        tracing::info!(peer = member.name, "connected again");
+                    }
+                    connection::serve(&transport, peer, &link, session).await
                 }
-                connection::serve(&transport, peer, &link, session).await
-            }
-            Err(error) => error,
-        };
+                Err(error) => error,
+            };
         let complaint = error.to_string();
         if last_complaint.as_ref() != Some(&complaint) {
             tracing::warn!(peer = member.name, address, error = complaint, "cannot reach a peer");

@@ -10,6 +10,7 @@ use rustls::pki_types::CertificateDer;
 use socket2::{SockRef, TcpKeepalive};
 use std::sync::Arc;
 use std::time::Duration;
+use tallow_protocol::Fingerprint;
 use tallow_protocol::message::VERSION;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -27,10 +28,18 @@ pub(super) struct Session {
     pub trust: Trust,
 }
 
+impl Session {
+    /// Refuses a peer that we dialled, before anything is sent to it, if its certificate no longer counts.
+    pub fn checked(mut self, transport: &Transport) -> Result<Self, LinkError> {
+        self.trust.check(transport).map(|()| self)
+    }
+}
+
 /// Why we believe that a peer is who it is.
 pub(super) struct Trust {
     pub peer: Identity,
     certificate: CertificateDer<'static>,
+    issuer: Fingerprint,
     verified_under: Arc<Tls>,
 }
 
@@ -38,8 +47,8 @@ impl Trust {
     fn new(stream: &Stream, peer: Identity, tls: Arc<Tls>) -> Result<Self, LinkError> {
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
         let certificate = chain.first().ok_or(rustls::Error::NoCertificatesPresented)?.clone();
-        tls.verify(&certificate, peer)?;
-        Ok(Self { peer, certificate, verified_under: tls })
+        let issuer = tls.verify(&certificate, peer)?;
+        Ok(Self { peer, certificate, issuer, verified_under: tls })
     }
 
     /// Checks the peer against the present members and authorities.
@@ -48,6 +57,9 @@ impl Trust {
         if !Arc::ptr_eq(&tls, &self.verified_under) {
             tls.verify(&self.certificate, self.peer)?;
             self.verified_under = tls;
+        }
+        if transport.credentials.is_revoked(self.peer.id, self.issuer) {
+            return Err(LinkError::Revoked(self.peer));
         }
         if transport.directory.borrow().admits(self.peer) { Ok(()) } else { Err(LinkError::NotMember(self.peer)) }
     }

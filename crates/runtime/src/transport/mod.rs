@@ -17,7 +17,7 @@ use std::cell::{Cell, RefCell};
 use std::io;
 use std::rc::Rc;
 use std::time::Duration;
-use tallow_protocol::{Map, Member, Message, Metrics, Peer, message};
+use tallow_protocol::{Access, Map, Member, Message, Metrics, Peer, message};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -50,6 +50,8 @@ enum LinkError {
     Untrusted(#[from] rustls::Error),
     #[error("{} {} is not a member", .0.role.name(), .0.id)]
     NotMember(crate::Identity),
+    #[error("the certificate of {} {} is revoked", .0.role.name(), .0.id)]
+    Revoked(crate::Identity),
     #[error("the peer does not count this node as a member")]
     Refused,
     #[error(transparent)]
@@ -118,6 +120,10 @@ impl Transport {
 
     pub fn set_members(&self, members: Vec<Member>) {
         self.directory.borrow_mut().set_members(members);
+    }
+
+    pub fn learn_access(&self, access: &Access) {
+        self.credentials.learn(access);
     }
 
     /// Swaps what has arrived into `empty`.

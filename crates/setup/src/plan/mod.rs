@@ -9,6 +9,7 @@ use crate::{PublicTls, files};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use tallow_admin::Applicant;
 use tallow_protocol::{Role, Schedule};
 use toml::Spanned;
 
@@ -77,6 +78,13 @@ pub struct PlannedNode {
     span: Range<usize>,
 }
 
+impl PlannedNode {
+    /// The node as the log is asked to list it.
+    pub fn applicant(&self) -> Applicant {
+        Applicant { name: self.name.clone(), role: self.role, zone: self.zone.clone(), address: self.address.clone() }
+    }
+}
+
 impl Plan {
     /// Reads and checks a file.
     pub fn read(path: &Path) -> Result<Self, Error> {
@@ -131,7 +139,7 @@ impl Checker<'_> {
 
     fn file(&mut self) -> Option<syntax::File> {
         let syntax::Version { version } = self.syntax()?;
-        files::check_version(*version.get_ref()).map_err(|cause| self.refuse(version.span(), cause)).ok()?;
+        check_version(*version.get_ref()).map_err(|cause| self.refuse(version.span(), cause)).ok()?;
         self.syntax()
     }
 
@@ -217,5 +225,12 @@ impl Checker<'_> {
             format!("{:?} is not a time such as \"90days\" or \"12h\": {cause}", given.get_ref()),
         );
         None
+    }
+}
+
+fn check_version(version: u32) -> Result<(), String> {
+    match version {
+        1 => Ok(()),
+        _ => Err(format!("version {version} is unknown to this release, which reads version 1")),
     }
 }

@@ -4,6 +4,8 @@ mod cluster;
 mod local;
 mod plan;
 
+use crate::node::format::{self, USED_PERMITS};
+use crate::operate::vault;
 use crate::probe::Readiness;
 use crate::supervisor::{self, Supervisor};
 use crate::{logs, node, probe, setup};
@@ -16,13 +18,16 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
+use tallow_admin::Refusal;
 use tallow_protocol::Role;
 use tallow_runtime::block_on;
 use tallow_setup::{BankFolder, Bundle, write_atomically};
 use tracing::level_filters::LevelFilter;
 
-/// Is there from before a bank is created until its sequencers have their logs, and so never once a node has run.
+/// Is there from before `bank.toml` is written until the bank is made, so that a second run can finish.
 const UNFINISHED: &str = ".unfinished";
+/// How long an interrupted first start can be finished.
+const START_WITHIN: Duration = Duration::from_secs(3 * 24 * 60 * 60);
 /// After this long, a bank that answers is announced even though some of its nodes are not ready.
 const STRAGGLER_TIME: Duration = Duration::from_secs(10);
 
@@ -93,20 +98,24 @@ fn prepare(folder: &BankFolder, options: &Options) -> Result<plan::Ports> {
     ensure!(folder.plan()?.dev, "this is not a dev bank; run its machines with `tallow start`");
     let ports = plan::claim_ports(folder, options.port)?;
     if is_new {
-        setup::create_bank(folder)?;
+        setup::create_bank(folder, START_WITHIN)?;
+    }
+    if unfinished.exists() {
+        fs::remove_file(&unfinished)?;
     }
     let plan = folder.plan()?;
     options.new.warn_unless_like(&plan);
-    folder.write_bundles(&plan, &folder.vault(&plan)?)?;
-    if unfinished.exists() {
-        for node in plan.nodes.iter().filter(|node| node.role == Role::Sequencer) {
-            let bundle = Bundle::open(&folder.bundle_path(node))?;
-            if !bundle.settings.data_dir.exists() {
-                node::format(&bundle)?;
-            }
+    vault::refresh_stopped(folder, &plan)?;
+    // A bank that was made a moment ago has no copies, so it need leave no record on the machine.
+    let used_permits = (!is_new).then_some(Path::new(USED_PERMITS));
+    for bundle in folder.bundle_paths()?.iter().map(|path| Bundle::open(path)) {
+        let bundle = bundle?;
+        if bundle.member.role == Role::Sequencer
+            && let Err(refusal) = format::format(&bundle, used_permits)?
+            && !matches!(refusal, Refusal::InUse | Refusal::NoPermit)
+        {
+            eprintln!("warning: {}", format::explain(&bundle.member.name, refusal));
         }
-        fs::remove_file(&unfinished)?;
-        File::open(folder.path())?.sync_all()?;
     }
     Ok(ports)
 }

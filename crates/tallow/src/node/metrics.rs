@@ -1,10 +1,12 @@
 //! The numbers that belong to a node's process, whatever its role.
 
-use tallow_protocol::{Metrics, Role};
+use super::KeysReport;
+use tallow_protocol::{Fingerprint, Metrics, Role};
 use tallow_runtime::Credentials;
 use tallow_setup::Bundle;
 
-pub fn report(Bundle { member, settings, .. }: &Bundle, credentials: &Credentials, metrics: &mut Metrics) {
+pub fn report(bundle: &Bundle, credentials: &Credentials, seeds: &[Fingerprint], metrics: &mut Metrics) {
+    let Bundle { member, settings, genesis, .. } = bundle;
     metrics
         .gauge("info", "Which node this is, what it runs, and a digest of the certificates that it uses.", 1.0)
         .label("node", &member.name)
@@ -12,6 +14,8 @@ pub fn report(Bundle { member, settings, .. }: &Bundle, credentials: &Credential
         .label("zone", &member.zone)
         .label("version", env!("CARGO_PKG_VERSION"))
         .label("certificates", credentials.digest());
+    let authorities = credentials.access().borrow().authorities.clone();
+    KeysReport { bank: genesis.charter.bank, id: member.id, authorities, seeds: seeds.into() }.add_to(metrics);
     if matches!(member.role, Role::Sequencer | Role::Store)
         && let Ok(disk) = rustix::fs::statvfs(&settings.data_dir)
     {

@@ -1,14 +1,18 @@
 //! One node's process. Its role has threads of its own, and the main thread minds signals, metrics and files.
 
+mod access;
+pub mod format;
+mod keys_report;
 mod metrics;
 mod reload;
 mod role;
 
 use crate::{logs, supervisor};
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
+pub use keys_report::KeysReport;
 use reload::Watcher;
-pub use role::{format, marker_name, memory_dir, shared_memory};
+pub use role::{marker_name, memory_dir, shared_memory};
 use std::num::NonZeroUsize;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -17,7 +21,7 @@ use std::time::Duration;
 use tallow_protocol::{Halt, Metrics, Role};
 use tallow_runtime::process::{self, StopSignals};
 use tallow_runtime::{Remote, Settings, block_on, listen, monitor};
-use tallow_setup::Bundle;
+use tallow_setup::{Bundle, SignerKeys};
 use tokio::sync::oneshot;
 use tracing::level_filters::LevelFilter;
 
@@ -102,19 +106,22 @@ async fn attend(mut bundle: Bundle, options: Options) -> Result<()> {
     let (address, members, routes) = (own.metrics_listen, own.members.clone(), own.routes.clone());
 
     let remote = Remote::default();
-    let settings = Settings { credentials: bundle.credentials()?, members, routes, threads, remote: remote.clone() };
+    let settings = Settings { credentials: access::resume(&bundle)?, members, routes, threads, remote: remote.clone() };
     let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
     let listener = tokio::net::TcpListener::from_std(listener)?;
     let (reported, credentials) = (bundle.clone(), settings.credentials.clone());
-    let report = move |numbers: &mut Metrics| metrics::report(&reported, &credentials, numbers);
+    let keys = (member.role == Role::Signer).then(|| signer_keys(&bundle)).transpose()?;
+    let seeds = keys.as_ref().map(SignerKeys::seeds).unwrap_or_default();
+    let mut watcher = Watcher::new(bundle.clone(), settings.credentials.clone(), seeds.clone())?;
+    let report = move |numbers: &mut Metrics| metrics::report(&reported, &credentials, &seeds, numbers);
     tokio::task::spawn_local(monitor::serve(listener, remote.clone(), report));
-    let mut watcher = Watcher::new(bundle.clone(), settings.credentials.clone())?;
+    tokio::task::spawn_local(access::keep_saved(bundle.clone(), settings.credentials.clone()));
     let public_tls = watcher.public_tls();
 
     let version = env!("CARGO_PKG_VERSION");
     tracing::info!(role = member.role.name(), id = member.id.0, zone = member.zone, threads, version, "starting");
     let (ended, mut end) = oneshot::channel();
-    let work = move || _ = ended.send(role::run(&bundle, settings, public_tls, options.memory_dir));
+    let work = move || _ = ended.send(role::run(&bundle, settings, keys, public_tls, options.memory_dir));
     std::thread::Builder::new().name(member.role.name().into()).spawn(work)?;
 
     let has_new_keys = tokio::select! {
@@ -133,6 +140,20 @@ async fn attend(mut bundle: Bundle, options: Options) -> Result<()> {
         bail!(Command::new(arguments.next().context("the program has no name")?).args(arguments).exec());
     }
     Ok(())
+}
+
+/// The bundle's keys, with any seeds that an earlier bundle had.
+fn signer_keys(bundle: &Bundle) -> Result<SignerKeys> {
+    let mut keys = bundle.signer_keys()?;
+    ensure!(keys.belong_to(&bundle.genesis.charter), "keys.json is damaged, or belongs to another bank");
+    let bundled = keys.seeds().len();
+    for error in keys.sync_with(&bundle.settings.data_dir) {
+        tracing::error!(%error, "cannot keep a copy of a seed");
+    }
+    if keys.seeds().len() > bundled {
+        tracing::error!("the bundle lacks a seed that this signer has kept, so it comes from an old vault");
+    }
+    Ok(keys)
 }
 
 fn outcome(end: Result<Halt>) -> Result<()> {

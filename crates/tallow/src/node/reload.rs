@@ -21,11 +21,10 @@ pub struct Watcher {
 }
 
 impl Watcher {
-    pub fn new(bundle: Bundle, credentials: Credentials) -> Result<Self> {
+    pub fn new(bundle: Bundle, credentials: Credentials, seeds: Vec<Fingerprint>) -> Result<Self> {
         let public = bundle.settings.public_tls.as_ref().map(read_public).transpose()?;
         let public_tls = public.as_ref().map(|(chain, key)| Tls::new(chain, key)).transpose()?;
         let public_chain = public.map(|(chain, _)| chain);
-        let seeds = if bundle.member.role == Role::Signer { bundle.signer_keys()?.seeds() } else { Vec::new() };
         Ok(Self { bundle, credentials, public_tls, public_chain, seeds })
     }
 
@@ -60,8 +59,9 @@ impl Watcher {
 
     fn reload(&mut self) -> Result<bool> {
         let credentials = self.bundle.credentials()?;
-        if credentials.digest() != self.credentials.digest() {
-            self.credentials.replace(&credentials);
+        let is_new = credentials.digest() != self.credentials.digest();
+        self.credentials.replace(&credentials)?;
+        if is_new {
             tracing::info!(digest = credentials.digest(), "took up new internal certificates");
         }
         if let Some((tls, files)) = self.public_tls.as_ref().zip(self.bundle.settings.public_tls.as_ref()) {
@@ -75,9 +75,11 @@ impl Watcher {
             return Ok(false);
         }
         let keys = self.bundle.signer_keys()?;
-        ensure!(keys.secrets().bank() == self.bundle.genesis.charter.bank, "the keys belong to another bank");
-        ensure!(keys.seeds().starts_with(&self.seeds), "the keys lack a seed that this signer has");
-        Ok(keys.seeds().len() > self.seeds.len())
+        ensure!(keys.belong_to(&self.bundle.genesis.charter), "the keys belong to another bank");
+        let bundled = keys.seeds();
+        let is_whole = self.seeds.iter().all(|seed| bundled.contains(seed));
+        ensure!(is_whole, "the keys lack a seed that this signer has, so they come from an old vault");
+        Ok(bundled.len() > self.seeds.len())
     }
 }
 

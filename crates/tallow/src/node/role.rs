@@ -10,13 +10,19 @@ use tallow_http::Tls;
 use tallow_protocol::{Context, Halt, Machine, Role};
 use tallow_runtime::{Driver, Settings, block_on, listen, new_context};
 use tallow_sequencer::Sequencer;
-use tallow_setup::Bundle;
+use tallow_setup::{Bundle, SignerKeys};
 use tallow_signer::Signer;
 use tallow_store::Store;
 use tempfile::TempDir;
 
 /// Runs the node until it halts.
-pub fn run(bundle: &Bundle, settings: Settings, tls: Option<Tls>, memory: Option<PathBuf>) -> Result<Halt> {
+pub fn run(
+    bundle: &Bundle,
+    settings: Settings,
+    keys: Option<SignerKeys>,
+    tls: Option<Tls>,
+    memory: Option<PathBuf>,
+) -> Result<Halt> {
     let (id, genesis, own) = (bundle.member.id, bundle.genesis.clone(), &bundle.settings);
     let disk = Arc::new(OsDisk::new(&own.data_dir)?);
     match bundle.member.role {
@@ -30,9 +36,11 @@ pub fn run(bundle: &Bundle, settings: Settings, tls: Option<Tls>, memory: Option
             // A signer follows no log, so it may begin from newer members than the bank's first.
             let genesis = tallow_protocol::View { members: settings.members.clone(), ..genesis };
             let config = tallow_signer::Config { id, genesis, threads: settings.threads, backend };
-            drive(bundle, settings, |cx| Ok(Signer::new(config, bundle.signer_keys()?.secrets(), cx)?))
+            let secrets = keys.context("a signer needs keys")?.secrets();
+            drive(bundle, settings, |cx| Ok(Signer::new(config, secrets, cx)?))
         }
         Role::Sequencer => {
+            super::format::forget_unfinished(&*disk)?;
             let (memory, _scratch) = open_memory(&memory.unwrap_or_else(|| memory_dir(bundle)))?;
             let config = tallow_sequencer::Config::new(id, genesis);
             drive(bundle, settings, |cx| Ok(Sequencer::open(config, disk.clone(), memory, cx)?))
@@ -58,16 +66,6 @@ fn drive<M: Machine + 'static>(
     let address = bundle.settings.listen;
     let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
     Ok(block_on(Driver::new(machine, cx, settings).listening(listener).run())?)
-}
-
-/// Gives one of a new bank's sequencers its first log.
-pub fn format(bundle: &Bundle) -> Result<()> {
-    let (name, path) = (&bundle.member.name, &bundle.settings.data_dir);
-    let advice = "start it without `--new-bank` or `tallow format`";
-    ensure!(bundle.genesis.member(bundle.member.id).is_some(), "{name} joins a bank that exists; {advice}");
-    let disk = OsDisk::new(path)?;
-    ensure!(disk.list()?.is_empty(), "{} is not empty, so the bank is not new; {advice}", path.display());
-    Ok(tallow_sequencer::create(&disk, bundle.member.id, &bundle.genesis)?)
 }
 
 /// Where a sequencer keeps the marker that proves its disk current after a restart.

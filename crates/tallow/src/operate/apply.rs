@@ -1,14 +1,16 @@
 //! Makes the running bank's members those of `bank.toml`.
 //!
-//! The vault's roster lists a node from before it joins until after it has left, and each procedure can be repeated,
-//! so after an interruption the same command carries on.
+//! The log lists a node from before its bundle is written until it has left, and each procedure can be repeated, so
+//! after an interruption the same command carries on.
 
+use super::vault::{self, Checked};
 use super::{Operator, print};
 use crate::cli::Folder;
 use anyhow::{Result, ensure};
 use std::collections::BTreeSet;
-use tallow_admin::{ChangeMembers, ChangeStores, Error, ReadView, ReplaceSequencer};
+use tallow_admin::{ChangeMembers, ChangeStores, Enrol, Error, ReadView, ReplaceSequencer};
 use tallow_protocol::{Member, NodeId, Role, View};
+use tallow_setup::PlannedNode;
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -25,35 +27,46 @@ pub struct Options {
 pub fn run(options: Options) -> Result<()> {
     let operator = Operator::open(options.bank.open()?)?;
     let (folder, plan) = (&operator.folder, &operator.plan);
-    let mut vault = folder.vault(plan)?;
-    let view = operator.run(ReadView)?;
-    let enrolled = vault.roster.members().to_vec();
-    vault.roster.learn(&view.members);
-    vault.roster.enrol(plan).map_err(anyhow::Error::msg)?;
-    let wanted: Vec<_> = plan.nodes.iter().filter_map(|node| vault.roster.named(&node.name)).cloned().collect();
-    let changes = Changes::new(&view, &wanted)?;
-    changes.describe()?;
+    let (checked, view) = Checked::with_bank(&operator)?;
+    let known = checked.known_before.clone();
+    let is_known = |node: &Member| known.iter().any(|known| known.id == node.id);
+    let is_planned = |node: &Member| plan.node(&node.name).is_some();
+    let strangers = view.members.iter().filter(|member| !is_known(member) && !is_planned(member));
+    let strangers: Vec<_> = strangers.map(|member| member.name.as_str()).collect();
+    ensure!(
+        strangers.is_empty(),
+        "this folder is older than the bank, and nothing was changed: the bank has {}, which neither bank.toml nor \
+         vault/ knows.\nUse the newer bank.toml. To remove them, run `tallow bundles` and then this again.",
+        strangers.join(", ")
+    );
+    let call_off = view.registry.enrolled.iter().filter(|node| is_known(node) && !is_planned(node));
+    let enrol = Enrol {
+        applicants: plan.nodes.iter().map(PlannedNode::applicant).collect(),
+        call_off: call_off.map(|node| node.id).collect(),
+        last_id_on_file: checked.vault.roster.last_id(),
+    };
+    Changes::new(&view, &enrol.work_out(&view)?.0, plan.dev)?.describe()?;
     if options.dry_run {
         return Ok(());
     }
 
-    vault.save_roster()?;
-    folder.write_bundles(plan, &vault)?;
-    let is_new = |name: &String| enrolled.iter().all(|member| member.name != *name);
-    let machines: BTreeSet<_> = plan.nodes.iter().filter(|node| is_new(&node.name)).map(|node| &node.machine).collect();
-    for machine in machines {
+    let mut vault = checked.settle(&operator)?;
+    let wanted = operator.run(enrol)?;
+    vault.roster.follow(&operator.run(ReadView)?, true);
+    vault::publish(&operator, &vault)?;
+    let new = plan.nodes.iter().zip(&wanted).filter(|(_, member)| view.member(member.id).is_none());
+    for machine in new.map(|(node, _)| &node.machine).collect::<BTreeSet<_>>() {
         print(format_args!("Now copy machines/{machine} to that machine, and have `tallow start` run there."))?;
     }
-    let is_still_admitted = |old: &&Member| tallow_protocol::admits(&wanted, old.id, old.role);
-    for Member { name, .. } in changes.remove.iter().filter(is_still_admitted) {
-        eprintln!("warning: {name} has no successor, so its certificate works until `tallow rotate certificates`");
-    }
-    changes.carry_out(&Operator { patience: *options.patience, ..operator.clone() }, &view)?;
+    Changes::new(&view, &wanted, plan.dev)?
+        .carry_out(&Operator { patience: *options.patience, ..operator.clone() }, &view)?;
 
-    vault.roster.retain(plan);
-    vault.save_roster()?;
-    folder.write_bundles(plan, &vault)?;
-    folder.remove_old_bundles(plan)?;
+    let view = operator.run(ReadView)?;
+    vault.roster.follow(&view, true);
+    vault::publish(&operator, &vault)?;
+    folder.remove_old_bundles(plan, &vault)?;
+    let matches = view.members.len() == wanted.len() && wanted.iter().all(|member| view.member(member.id).is_some());
+    ensure!(matches, "another operator has changed the members meanwhile; see `tallow apply --dry-run`");
     print("The bank matches bank.toml. Copy machines/ to the machines, so that each knows the members when it starts.")
 }
 
@@ -68,8 +81,8 @@ struct Changes {
 }
 
 impl Changes {
-    fn new(view: &View, wanted: &[Member]) -> Result<Self> {
-        let add: Vec<_> = wanted.iter().filter(|member| !view.members.contains(member)).cloned().collect();
+    fn new(view: &View, wanted: &[Member], is_dev: bool) -> Result<Self> {
+        let mut add: Vec<_> = wanted.iter().filter(|member| !view.members.contains(member)).cloned().collect();
         let remove = view.members.iter().filter(|member| wanted.iter().all(|kept| kept.id != member.id));
         let remove: Vec<_> = remove.cloned().collect();
         let mut sequencers = Vec::new();
@@ -80,7 +93,12 @@ impl Changes {
         }
         for Member { id, name, .. } in with(&add, &[Role::Sequencer]) {
             let replaces = sequencers.iter().any(|(_, new)| new.id == id);
-            ensure!(replaces, "a sequencer cannot change its address; give {name} a new name, and it will be replaced");
+            // `tallow dev --port` moves every node, and the bundles' routes go on covering that.
+            add.retain(|node| replaces || node.id != id);
+            ensure!(
+                replaces || is_dev,
+                "a sequencer cannot change its address; give {name} a new name, and it will be replaced"
+            );
         }
         Ok(Self { add, remove, stores: with(wanted, &[Role::Store]), sequencers })
     }

@@ -1,18 +1,21 @@
 //! What to do when a key is due for replacement, or may have been stolen.
 
+use super::vault::{self, Checked, Inquiry};
 use super::{Operator, print};
 use crate::cli::Folder;
 use crate::probe;
 use anyhow::{Result, ensure};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use tallow_admin::{Change, ReadView};
-use tallow_cashu::Hex;
-use tallow_setup::{BankFolder, Bundle, Plan};
+use tallow_protocol::Authorities;
+use tallow_setup::{BankFolder, Bundle, Error, TreasuryRotation, Vault};
 
 /// Long enough for a person to copy bundles.
 const COPY_PATIENCE: Duration = Duration::from_secs(600);
 /// Long enough for a node to notice files that have been copied.
 const RELOAD_TIME: Duration = Duration::from_secs(10);
+/// No authority's version comes near this, so a node's metrics cannot use up the numbers.
+const VERSION_MAX: u64 = 1 << 48;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Rotate {
@@ -21,66 +24,104 @@ pub enum Rotate {
     /// Replace the treasury's key; notes that the old one signed can no longer be spent
     Treasury(Folder),
     /// Take the next of the three steps that replace the certificate authority and every certificate
-    Certificates(Folder),
+    Certificates {
+        #[command(flatten)]
+        bank: Folder,
+        /// Take all three in one, without the old authority's key. The bank stops until the bundles are copied
+        #[arg(long)]
+        at_once: bool,
+    },
 }
 
 pub fn rotate(what: Rotate) -> Result<()> {
-    let (Rotate::Seed(bank) | Rotate::Treasury(bank) | Rotate::Certificates(bank)) = &what;
+    let (Rotate::Seed(bank) | Rotate::Treasury(bank) | Rotate::Certificates { bank, .. }) = &what;
     let operator = Operator::open(bank.open()?)?;
     match what {
         Rotate::Seed(_) => seed(operator),
         Rotate::Treasury(_) => treasury(&operator),
-        Rotate::Certificates(_) => certificates(&operator),
+        Rotate::Certificates { at_once: false, .. } => certificates(&operator),
+        Rotate::Certificates { at_once: true, .. } => certificates_at_once(&operator),
     }
 }
 
 /// Always a fresh seed, since one left by an interrupted run may have been stolen meanwhile.
 fn seed(operator: Operator) -> Result<()> {
-    let mut vault = operator.folder.vault(&operator.plan)?;
-    let held = vault.keys.seeds();
-    let is_current = operator.run(ReadView)?.epochs.iter().all(|epoch| held.contains(&epoch.seed));
-    ensure!(is_current, "the bank uses a seed that this vault lacks; restore a newer backup, or a signer's keys.json");
+    let mut vault = Checked::with_bank(&operator)?.0.settle(&operator)?;
     let seed = vault.add_seed()?;
-    operator.folder.write_bundles(&operator.plan, &vault)?;
+    vault::publish(&operator, &vault)?;
     print("Back up vault/ now. Then copy machines/ to the machines; each signer takes up the new seed by itself.")?;
     Operator { patience: COPY_PATIENCE, ..operator }.run(Change::Reseed(seed))?;
     print("New coins are signed under the new seed. Old ones can still be spent, unless you `tallow freeze` them.")
 }
 
-/// The new key is on disk before the bank hears of it, and a second run uses the same one.
 fn treasury(operator: &Operator) -> Result<()> {
-    let key = Hex(operator.folder.next_treasury_key()?.public());
+    let rotation = TreasuryRotation::begin(&operator.folder)?;
+    let key = rotation.next_key(&operator.run(ReadView)?.treasury_keys)?;
     operator.run(Change::TreasuryKeys(vec![key]))?;
-    operator.folder.adopt_next_treasury_key()?;
+    rotation.finish()?;
     print("Only the new key in treasury/ can issue money now.")
 }
 
-fn certificates(Operator { folder, plan, .. }: &Operator) -> Result<()> {
-    let vault = folder.vault(plan)?;
-    // This completes the step before, in case that was interrupted.
-    folder.write_bundles(plan, &vault)?;
-    await_certificates(folder, plan)?;
-    let step = vault.rotate_authority()?;
-    folder.write_bundles(plan, &vault)?;
-    let (done, then) = match step {
-        1 => ("the bundles trust a new authority beside the old", "Then run this again."),
-        2 => ("the bundles hold certificates from the new authority", "Then run this again."),
-        _ => ("the bundles no longer trust the old authority", "Then back up vault/."),
+/// A new key is on disk before the log names it, and the log has each step before any bundle does.
+fn certificates(operator: &Operator) -> Result<()> {
+    let mut vault = Checked::with_bank(operator)?.0.settle(operator)?;
+    ensure!(vault.authorities.is_numbered(), "no node's metrics can be read, so the step that is due is not known");
+    await_certificates(operator, &vault)?;
+    let next = match vault.authorities.advance() {
+        Some(next) => next,
+        None => vault.add_authority().map(|fresh| vault.authorities.introduce(fresh))?,
+    };
+    operator.run(Change::Authorities(next.clone()))?;
+    vault.authorities = next;
+    vault::publish(operator, &vault)?;
+    let (step, done, then) = match vault.authorities.step() {
+        1 => (1, "the bundles trust a new authority beside the old", "Back up vault/, and run this again."),
+        2 => (2, "the bundles hold certificates from the new authority", "Then run this again."),
+        _ => (3, "the bank no longer trusts the old authority", "Then back up vault/."),
     };
     print(format_args!(
         "Step {step} of 3: {done}.\nCopy machines/ to every machine, and admin/ to every operator. {then}"
     ))
 }
 
+/// Any vault can do this safely, however old, because a fresh authority brings back nobody who was shut out.
+fn certificates_at_once(operator: &Operator) -> Result<()> {
+    let mut inquiry = Inquiry::begin(operator)?;
+    let holdings = inquiry.vault.holdings();
+    if let Ok(likely) = holdings.likely_authorities(&inquiry.evidence) {
+        inquiry.ask_log(&likely, vault::GLANCE)?;
+    }
+    holdings.check_seeds(&inquiry.evidence).map_err(Error::from)?;
+    inquiry.check_roster()?;
+    let Inquiry { mut vault, evidence, .. } = inquiry;
+    // The bank may be at a step that nothing here has seen. Steps are far rarer than seconds, so the time is past it.
+    let seen = evidence.iter().map(|seen| seen.authorities.version).filter(|version| *version < VERSION_MAX);
+    let version = seen.fold(vault.authorities.version, u64::max).max(SystemTime::UNIX_EPOCH.elapsed()?.as_secs());
+    vault.authorities = Authorities::sole(vault.add_authority()?, version + 1);
+    vault::publish(operator, &vault)?;
+    print(
+        "The bundles trust only a new authority, and a node that has its new bundle cannot talk to one that has not.\n\
+         Copy machines/ to every machine now, and admin/ to every operator. Then run `tallow bundles`, and back up vault/.",
+    )
+}
+
 /// A node that is two steps behind the others is cut off, so a step waits until running nodes have taken the last.
-fn await_certificates(folder: &BankFolder, plan: &Plan) -> Result<()> {
-    let digest = |node| Ok(Bundle::open(&folder.bundle_path(node))?.credentials()?.digest());
-    let digests: Vec<_> = plan.nodes.iter().map(digest).collect::<Result<_>>()?;
+fn await_certificates(Operator { folder, plan, .. }: &Operator, vault: &Vault) -> Result<()> {
+    for member in vault.roster.members() {
+        let name = &member.name;
+        ensure!(
+            plan.node(name).is_some(),
+            "{name} is not in bank.toml, so it would be cut off; first run `tallow apply`"
+        );
+    }
+    let nodes: Vec<_> = plan.nodes.iter().filter(|node| vault.roster.named(&node.name).is_some()).collect();
+    let digest = |node: &&_| Ok(Bundle::open(&folder.bundle_path(node))?.credentials()?.digest());
+    let digests: Vec<_> = nodes.iter().map(digest).collect::<Result<_>>()?;
     let began = Instant::now();
     loop {
-        let pages = probe::ask(plan.nodes.iter().map(|node| node.metrics_address.as_str()), "/metrics");
+        let pages = probe::ask(nodes.iter().map(|node| node.metrics_address.as_str()), "/metrics");
         let (mut behind, mut silent) = (Vec::new(), Vec::new());
-        for ((node, digest), page) in plan.nodes.iter().zip(&digests).zip(pages) {
+        for ((node, digest), page) in nodes.iter().zip(&digests).zip(pages) {
             match page {
                 Some((200, page)) if page.contains(digest) => {}
                 Some((200, _)) => behind.push(node.name.as_str()),

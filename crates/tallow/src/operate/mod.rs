@@ -4,6 +4,7 @@ pub mod apply;
 pub mod keys;
 mod page;
 pub mod status;
+pub mod vault;
 
 use anyhow::{Context, Result, ensure};
 use std::fmt::Display;
@@ -11,8 +12,8 @@ use std::io::Write;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 use tallow_admin::{Admin, Audit, Instruct, Procedure, Progress, Verdict};
-use tallow_protocol::{Member, Role};
-use tallow_runtime::{Driver, block_on, new_context};
+use tallow_protocol::{Machine, Member, Role};
+use tallow_runtime::{Driver, Settings, block_on, new_context};
 use tallow_setup::{BankFolder, Plan};
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -40,6 +41,11 @@ impl Operator {
 
     /// Runs a procedure, and shows its progress on standard error.
     pub fn run<P: Procedure + 'static>(&self, procedure: P) -> Result<P::Output> {
+        self.run_as(self.folder.admin(&self.plan)?, procedure)
+    }
+
+    /// Like [`Self::run`], with other credentials and members than those in `admin/`.
+    pub fn run_as<P: Procedure + 'static>(&self, settings: Settings, procedure: P) -> Result<P::Output> {
         let (mut shown, mut shown_at) = (Progress::default(), Instant::now());
         let show = move |progress: &Progress| {
             if *progress != shown && shown_at.elapsed() >= PROGRESS_EVERY {
@@ -47,11 +53,11 @@ impl Operator {
                 (shown, shown_at) = (progress.clone(), Instant::now());
             }
         };
-        Ok(self.drive(procedure, show)?.finish()?)
+        Ok(self.drive(settings, procedure, show)?.finish()?)
     }
 
     pub fn quietly<P: Procedure + 'static>(&self, procedure: P) -> Result<P::Output> {
-        Ok(self.drive(procedure, |_| {})?.finish()?)
+        Ok(self.drive(self.folder.admin(&self.plan)?, procedure, |_| {})?.finish()?)
     }
 
     /// The members that have a bundle.
@@ -61,10 +67,10 @@ impl Operator {
 
     fn drive<P: Procedure + 'static>(
         &self,
+        settings: Settings,
         procedure: P,
         mut show: impl FnMut(&Progress) + 'static,
     ) -> Result<Admin<P>> {
-        let settings = self.folder.admin(&self.plan)?;
         let admin = Admin::new(procedure, settings.members.clone()).with_patience(self.patience);
         let driver = Driver::new(admin, new_context(), settings);
         let handle = driver.handle();
@@ -78,7 +84,11 @@ impl Operator {
             tokio::select! { _ = driver.run() => {}, () = watch => {} }
             handle
         })?;
-        Ok(handle.into_machine().expect("the driver has ended"))
+        let admin = handle.into_machine().expect("the driver has ended");
+        if admin.is_ready() {
+            crate::setup::withdraw_permits(&self.folder);
+        }
+        Ok(admin)
     }
 }
 
@@ -92,7 +102,9 @@ pub fn load(args: &tallow_load::Args) -> Result<()> {
             treasury: folder.treasury_key()?,
         })
     };
-    tallow_load::run(args, args.dir().map(bank).transpose()?)
+    tallow_load::run(args, args.dir().map(bank).transpose()?)?;
+    args.dir().map(BankFolder::new).transpose()?.inspect(crate::setup::withdraw_permits);
+    Ok(())
 }
 
 pub fn audit(folder: BankFolder, json: bool) -> Result<ExitCode> {

@@ -255,7 +255,7 @@ pub fn free_ports<const N: usize>() -> [u16; N] {
     // Unlike those that the system hands out, these cannot be taken meanwhile by an outgoing connection.
     static NEXT: Mutex<u16> = Mutex::new(0);
     let mut next = NEXT.lock().unwrap();
-    let first = 4000 + (std::process::id() % 50) as u16 * 100;
+    let first = 4000 + (std::process::id() % 25) as u16 * 400;
     std::array::from_fn(|_| {
         loop {
             *next += 1;

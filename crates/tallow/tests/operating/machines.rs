@@ -57,9 +57,11 @@ fn a_bank_comes_up_from_its_plan_and_serves_tls() {
     fail(dir, &["rotate", "certificates"], "these nodes lack it: c-gateway, c-signer, c-sequencer, c-store");
 
     drop(running);
-    fail(machines.path(), &["start", "--new-bank", "a"], "the bank is not new");
+    fail(machines.path(), &["format", "a"], "the bank is not new");
     for name in ["a", "b", "c"] {
         let bundle = Bundle::open(&machines.path().join(format!("{name}/{name}-sequencer"))).unwrap();
         fs::remove_dir_all(tallow::memory_dir(&bundle)).unwrap();
+        let (bank, id) = (bundle.genesis.charter.bank, bundle.member.id);
+        fs::remove_file(format!("/var/tmp/tallow-permit-used-{bank}-{id}")).unwrap();
     }
 }

@@ -3,11 +3,13 @@
 
 mod bank;
 mod changes;
+mod creation;
 mod dev;
 mod keys;
 mod machines;
 mod monitoring;
 mod old_data;
+mod old_vaults;
 mod page;
 mod restarts;
 mod status;

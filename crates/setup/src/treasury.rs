@@ -1,0 +1,56 @@
+//! Replaces the key in `treasury/`. The new key is on disk before the bank hears of it, and no key is ever deleted.
+
+use crate::error::{At, Error};
+use crate::{BankFolder, bundle, evidence, files, keys};
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use tallow_cashu::{Hex, Point};
+use zeroize::Zeroizing;
+
+/// A replacement of the treasury's key that is under way.
+pub struct TreasuryRotation {
+    present: PathBuf,
+    next: PathBuf,
+    /// Of two rotations at once, one could put in place a key that the bank has not heard of.
+    _lock: File,
+}
+
+impl TreasuryRotation {
+    /// Waits for its turn in the folder. It also makes a lost `treasury/` again.
+    pub fn begin(folder: &BankFolder) -> Result<Self, Error> {
+        let (path, genesis) = (folder.treasury_path(), bundle::read_genesis(&folder.admin_path())?);
+        evidence::check_bank(&path, &genesis.charter)?;
+        bundle::write_genesis(&path, &genesis)?;
+        let lock = File::open(&path).and_then(|lock| lock.lock().map(|()| lock)).at(&path)?;
+        Ok(Self { present: folder.treasury_key_path(), next: path.join("key-next.json"), _lock: lock })
+    }
+
+    /// The key that the bank is to accept, given those that it does.
+    ///
+    /// A key left by an interrupted run is used only if the bank already has it. Any other may come from a backup, and
+    /// have been revoked since.
+    pub fn next_key(&self, accepted: &[Point]) -> Result<Point, Error> {
+        if self.next.exists() {
+            let left = Hex(keys::read_treasury_key(&self.next)?.public());
+            if accepted.contains(&left) {
+                return Ok(left);
+            }
+        }
+        keep_copy(&self.next)?;
+        Ok(Hex(keys::create_treasury_key(&self.next)?.public()))
+    }
+
+    /// Puts the next key in the place of the present one.
+    pub fn finish(self) -> Result<(), Error> {
+        keep_copy(&self.present)?;
+        files::rename(&self.next, &self.present)
+    }
+}
+
+fn keep_copy(path: &Path) -> Result<(), Error> {
+    if !path.exists() {
+        return Ok(());
+    }
+    let bytes = Zeroizing::new(std::fs::read(path).at(path)?);
+    files::write_atomically(&path.with_file_name(format!("key-old-{:.16}.json", blake3::hash(&bytes).to_hex())), &bytes)
+}

@@ -1,0 +1,198 @@
+//! Opens a vault for a command, and checks it against the bank first.
+//!
+//! A vault may have come from an old backup, with or without the folder around it, while the bank is up or down. So the
+//! check takes whatever evidence there is: the bundles here, the nodes' metrics, and the log. The log is reached with a
+//! certificate made from the vault itself, since `admin/` may be missing or be as old.
+
+use super::{Operator, print};
+use crate::node::KeysReport;
+use crate::probe;
+use anyhow::{Result, bail};
+use std::net::{TcpStream, ToSocketAddrs};
+use std::path::PathBuf;
+use std::time::Duration;
+use tallow_admin::{Change, Enrol, Evidence, ReadAnyView, ReadView, Source};
+use tallow_protocol::{Authorities, Member, Role, View};
+use tallow_setup::{BankFolder, Error, Plan, PlannedNode, Vault, admin_settings};
+
+/// How long a command that can do without the bank waits for it.
+pub const GLANCE: Duration = Duration::from_secs(3);
+const CONNECT_TIME_MAX: Duration = Duration::from_secs(1);
+
+/// A vault that is as new as all the evidence. Its roster and authorities are up to date, but not yet saved.
+pub struct Checked {
+    pub vault: Vault,
+    /// The leader's view, if the bank has a leader.
+    view: Option<View>,
+    /// The nodes that this folder knew before the check.
+    pub known_before: Vec<Member>,
+    /// Whether any running node or the log was heard.
+    has_heard_bank: bool,
+    /// Whether the authorities are sure enough for the log of an upgraded bank to record them.
+    may_record: bool,
+}
+
+/// What can be learnt without the log.
+pub struct Inquiry<'a> {
+    operator: &'a Operator,
+    pub vault: Vault,
+    pub evidence: Vec<Evidence>,
+    /// The bank's nodes that answered on their metrics ports, with the ids that they gave.
+    running: Vec<Member>,
+    /// Sequencers that take connections, but whose metrics could not be read.
+    unexplained: Vec<&'a PlannedNode>,
+}
+
+impl<'a> Inquiry<'a> {
+    pub fn begin(operator: &'a Operator) -> Result<Self> {
+        let Operator { folder, plan, .. } = operator;
+        let vault = folder.vault(plan)?;
+        let evidence = folder.evidence(plan, &vault)?;
+        let mut inquiry = Self { operator, vault, evidence, running: Vec::new(), unexplained: Vec::new() };
+        for (node, report) in plan.nodes.iter().zip(ask_keys(&plan.nodes)) {
+            match report {
+                Some(KeysReport { bank, id, authorities, seeds }) if bank == inquiry.vault.genesis.charter.bank => {
+                    inquiry.evidence.push(Evidence { source: Source::Node(node.name.clone()), seeds, authorities });
+                    inquiry.running.push(node.applicant().with_id(id));
+                }
+                None if node.role == Role::Sequencer && is_listening(node) => inquiry.unexplained.push(node),
+                _ => {}
+            }
+        }
+        inquiry.vault.holdings().check_seeds(&inquiry.evidence).map_err(Error::from)?;
+        Ok(inquiry)
+    }
+
+    /// Asks the sequencers, and takes the members from what they show. Returns their view, and whether it is current.
+    pub fn ask_log(&mut self, authorities: &Authorities, patience: Duration) -> Result<Option<(View, bool)>> {
+        let is_new = |node: &&Member| node.id > self.vault.roster.last_id();
+        let contacts = self.vault.roster.members().iter().chain(self.running.iter().filter(is_new)).cloned().collect();
+        let settings = admin_settings(&self.operator.plan, self.vault.admin_credentials(authorities)?, contacts);
+        let answer = Operator { patience, ..self.operator.clone() }.run_as(settings, ReadAnyView)?;
+        if let Some((view, is_current)) = &answer {
+            self.evidence.push(Evidence::of_log(view));
+            self.vault.roster.follow(view, *is_current);
+        }
+        Ok(answer)
+    }
+
+    /// Refuses a vault that could not write the bundle of a node that is running.
+    pub fn check_roster(&self) -> Result<()> {
+        match self.running.iter().find(|node| node.id > self.vault.roster.last_id()) {
+            Some(Member { name, .. }) => bail!(
+                "vault/ is older than the bank, and nothing was changed: it does not know the running node {name}.\n\
+                 Restore a newer backup of vault/, or copy that node's bundle from its machine into machines/."
+            ),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Checked {
+    /// For a command that needs the bank to be up. Returns the leader's view as well.
+    pub fn with_bank(operator: &Operator) -> Result<(Self, View)> {
+        let checked = Self::open(operator, operator.patience)?;
+        let Some(view) = checked.view.clone() else { bail!("the bank has no leader; see `tallow status`") };
+        Ok((checked, view))
+    }
+
+    fn open(operator: &Operator, patience: Duration) -> Result<Self> {
+        let mut inquiry = Inquiry::begin(operator)?;
+        let (holdings, known_before) = (inquiry.vault.holdings(), inquiry.vault.roster.members().to_vec());
+        let likely = holdings.likely_authorities(&inquiry.evidence).map_err(Error::from)?;
+        let answer = inquiry.ask_log(&likely, patience)?;
+        let authorities = holdings.check(&inquiry.evidence).map_err(Error::from)?;
+        if let Some(node) = inquiry.unexplained.iter().find(|node| answer.is_none() && is_unexplained(node)) {
+            bail!(
+                "vault/ may be older than the bank, and nothing was changed: {} takes connections but does not answer \
+                 this vault, and its metrics at {} cannot be read.\nRestore a newer backup of vault/, or run this where \
+                 that port can be reached.",
+                node.name,
+                node.metrics_address
+            );
+        }
+        inquiry.check_roster()?;
+        let Inquiry { mut vault, running, .. } = inquiry;
+        // Only a node can show whether an upgraded bank has gone further in the rotation that this vault is in.
+        let may_record = authorities.is_numbered() || authorities.step() == 0 || !running.is_empty();
+        vault.authorities = authorities;
+        let has_heard_bank = answer.is_some() || !running.is_empty();
+        let view = answer.and_then(|(view, is_current)| is_current.then_some(view));
+        Ok(Self { vault, view, known_before, has_heard_bank, may_record })
+    }
+
+    /// Brings the files up to date, which completes any command that was interrupted, and has the log record what it
+    /// lacks: the ids and authorities of an upgraded bank, or authorities that were replaced at once.
+    pub fn settle(self, operator: &Operator) -> Result<Vault> {
+        let Self { mut vault, view, may_record, .. } = self;
+        publish(operator, &vault)?;
+        let Some(view) = view else { return Ok(vault) };
+        if view.registry.last_id.is_none() {
+            let last_id_on_file = vault.roster.last_id();
+            operator.run(Enrol { applicants: Vec::new(), call_off: Vec::new(), last_id_on_file })?;
+            vault.roster.follow(&operator.run(ReadView)?, true);
+        }
+        if !vault.authorities.is_numbered() && may_record {
+            vault.authorities.version += Authorities::FIRST_VERSION;
+        }
+        if vault.authorities.is_newer_than(&view.registry.access.authorities) {
+            operator.run(Change::Authorities(vault.authorities.clone()))?;
+        }
+        publish(operator, &vault).map(|()| vault)
+    }
+}
+
+/// Saves the vault, and writes the bundles from it.
+pub fn publish(Operator { folder, plan, .. }: &Operator, vault: &Vault) -> Result<()> {
+    vault.save()?;
+    Ok(folder.write_bundles(plan, vault)?)
+}
+
+/// Writes the bundles of a bank whose nodes are all on this computer and stopped, so that its files are all the evidence.
+pub fn refresh_stopped(folder: &BankFolder, plan: &Plan) -> Result<()> {
+    let mut vault = folder.vault(plan)?;
+    vault.authorities = vault.holdings().check(&folder.evidence(plan, &vault)?).map_err(Error::from)?;
+    vault.save()?;
+    Ok(folder.write_bundles(plan, &vault)?)
+}
+
+fn is_unexplained(node: &PlannedNode) -> bool {
+    is_listening(node) && ask_keys(std::slice::from_ref(node)) == [None]
+}
+
+fn ask_keys(nodes: &[PlannedNode]) -> Vec<Option<KeysReport>> {
+    let pages = probe::ask(nodes.iter().map(|node| node.metrics_address.as_str()), "/metrics");
+    pages.into_iter().map(|page| KeysReport::parse(&page?.1)).collect()
+}
+
+fn is_listening(node: &PlannedNode) -> bool {
+    let mut addresses = node.address.to_socket_addrs().into_iter().flatten();
+    addresses.any(|address| TcpStream::connect_timeout(&address, CONNECT_TIME_MAX).is_ok())
+}
+
+/// `tallow bundles`.
+pub fn bundles(folder: BankFolder) -> Result<()> {
+    let operator = Operator::open(folder)?;
+    let checked = Checked::open(&operator, GLANCE)?;
+    let has_heard_bank = checked.has_heard_bank;
+    let vault = checked.settle(&operator)?;
+    for PlannedNode { name, .. } in operator.plan.nodes.iter().filter(|node| vault.roster.named(&node.name).is_none()) {
+        eprintln!("warning: {name} is in bank.toml but not in the bank, so it has no bundle until `tallow apply`");
+    }
+    for Member { name, .. } in vault.roster.members().iter().filter(|it| operator.plan.node(&it.name).is_none()) {
+        eprintln!("warning: {name} is in the bank but not in bank.toml, so `tallow apply` would remove it");
+    }
+    if !has_heard_bank {
+        eprintln!(
+            "No node answers, so the vault was checked only against the files here. Run this again once one does."
+        );
+    }
+    print("The bundles in machines/ and admin/ are up to date.")
+}
+
+/// `tallow import-seeds`. It only adds, so it needs no check.
+pub fn import_seeds(folder: &BankFolder, sources: &[PathBuf]) -> Result<()> {
+    let mut vault = folder.vault(&folder.plan()?)?;
+    let count: usize = sources.iter().map(|source| vault.import_seeds(source)).sum::<Result<_, _>>()?;
+    print(format_args!("Seeds added to vault/: {count}. Back it up, and run `tallow bundles`."))
+}
