@@ -59,5 +59,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [The runtime and the transport](runtime-and-transport.md)
 - [Scaling out](scaling-out.md)
 - [Setting up and changing a bank](setting-up.md)
+- [A bank is created once](created-once.md)
+- [Old vaults and old bundles](old-vaults.md)
 - [The simulator: what it checks, and what it found](simulator.md)
 - [The soak](soak.md)
