@@ -21,6 +21,23 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Info" } } }
         "503": { $ref: "#/components/responses/Unknown" }
 
+  /v1/time:
+    get:
+      operationId: time
+      summary: Read the time by which locks open and keysets expire.
+      responses:
+        "200":
+          description: Log time. A gateway that is cut off counts on from what it last heard.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [time]
+                additionalProperties: false
+                properties:
+                  time: { type: integer, description: Seconds since 1970. }
+        "503": { $ref: "#/components/responses/Unknown" }
+
   /v1/keysets:
     get:
       operationId: keysets
@@ -510,6 +527,8 @@ components:
         active: { type: boolean }
         input_fee_ppk: { type: integer, minimum: 0, description: "The fee for each input, in thousandths of the unit." }
         final_expiry: { type: integer, description: The Unix time from which its coins cannot be spent. }
+        frozen: { const: true, description: Present while an operator has stopped new spends of it. }
+        expired: { const: true, description: Present once log time has reached `final_expiry`. }
     Input:
       type: object
       required: [id, amount, secret]

@@ -196,7 +196,7 @@ impl Gateway {
             self.learn_members(&catalogue.view, cx);
         }
         if let Some(asked) = self.dispatcher.handle_pong(from, pong, cx.now).filter(|_| pong.ready) {
-            self.pages.confirm(asked);
+            self.pages.confirm(asked, pong.time);
             self.release_pages(cx.now, false);
         }
     }

@@ -1,4 +1,5 @@
-//! What the bank publishes: its description and its keys (NUT-01, 02 and 06), rendered once for each catalogue.
+//! What the bank publishes: its description and its keys (NUT-01, 02 and 06), rendered once for each catalogue, and
+//! its time.
 
 use crate::{HOLD_MAX, Response, Ticket, render};
 use serde::Serialize;
@@ -6,8 +7,8 @@ use serde_json::json;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_cashu::{Code, KeysetId, Point, Refusal, limits, treasury};
-use tallow_protocol::Position;
 use tallow_protocol::message::operation::{Catalogue, Doubt};
+use tallow_protocol::{EpochState, Position, Timestamp};
 
 /// A catalogue that a signer confirmed this recently is served without asking again.
 const FRESH_FOR: Duration = Duration::from_millis(100);
@@ -21,6 +22,7 @@ const RETRY_SECONDS_ADVERTISED: u64 = 300;
 #[derive(Clone, Copy)]
 pub(crate) enum Page {
     Info,
+    Time,
     ActiveKeys,
     Keysets,
     Keys(KeysetId),
@@ -41,6 +43,8 @@ pub(crate) struct Pages {
     rendered: Option<Rendered>,
     /// When we sent the latest ping that a ready signer has answered.
     confirmed: Option<Duration>,
+    /// Log time in that answer.
+    time: Timestamp,
     waiting: BTreeMap<Ticket, Reader>,
 }
 
@@ -58,19 +62,31 @@ impl Pages {
         newer
     }
 
-    /// Notes that a ready signer had nothing newer when it answered a ping sent at `asked`.
-    pub(crate) fn confirm(&mut self, asked: Duration) {
-        self.confirmed = self.confirmed.max(Some(asked));
+    /// Notes that a ready signer had nothing newer, at this log time, when it answered a ping sent at `asked`.
+    pub(crate) fn confirm(&mut self, asked: Duration, time: Timestamp) {
+        if Some(asked) >= self.confirmed {
+            (self.confirmed, self.time) = (Some(asked), time);
+        }
+    }
+
+    /// A gateway that is cut off counts on from what it last heard, since a wallet would make too short a lock from that.
+    fn time(&self, now: Duration) -> Option<Response> {
+        let time = self.time + now.saturating_sub(self.confirmed?).as_secs();
+        Some(render::json(&json!({ "time": time }), 0))
     }
 
     /// The response, if it can be given yet.
     pub(crate) fn read(&self, reader: &Reader, now: Duration) -> Option<Response> {
         let waited = now - reader.since;
         let confirmed_since = |time: Duration| self.confirmed.is_some_and(|confirmed| confirmed >= time);
-        match self.rendered.as_ref().map(|rendered| rendered.find(reader)) {
+        let found = match reader.page {
+            Page::Time => self.time(now).map(Some),
+            _ => self.rendered.as_ref().map(|rendered| rendered.find(reader).cloned()),
+        };
+        match found {
             Some(Some(response)) => {
                 let serve = confirmed_since(reader.since.saturating_sub(FRESH_FOR)) || waited >= CONFIRM_WAIT_MAX;
-                serve.then(|| response.clone())
+                serve.then_some(response)
             }
             // A refusal is final, so it needs word from after the request arrived.
             Some(None) if confirmed_since(reader.since) => {
@@ -120,6 +136,10 @@ struct Listing<'a> {
     active: bool,
     input_fee_ppk: u64,
     final_expiry: u64,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    frozen: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    expired: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     keys: Option<BTreeMap<u64, Point>>,
 }
@@ -137,6 +157,8 @@ impl Rendered {
                 active: epoch.number == active,
                 input_fee_ppk: charter.fee_ppk,
                 final_expiry: epoch.expires_at,
+                frozen: epoch.frozen,
+                expired: epoch.state >= EpochState::Expired,
                 keys: None,
             };
             let amounts = (0..u64::BITS).map(|exponent| 1 << exponent);
@@ -157,6 +179,7 @@ impl Rendered {
     fn find(&self, reader: &Reader) -> Option<&Response> {
         match reader.page {
             Page::Info => Some(&self.info),
+            Page::Time => None,
             Page::ActiveKeys => Some(&self.active_keys),
             Page::Keysets if reader.hide_upcoming => Some(&self.keysets_so_far),
             Page::Keysets => Some(&self.keysets),

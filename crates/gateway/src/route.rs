@@ -23,6 +23,7 @@ pub(crate) fn route(method: &str, path: &str) -> Result<Route, Response> {
         "/v1/checkstate" => ("POST", Route::Call(parse::status)),
         "/v1/restore" => ("POST", Route::Call(parse::restore)),
         "/v1/info" => ("GET", Route::Page(Page::Info)),
+        "/v1/time" => ("GET", Route::Page(Page::Time)),
         "/v1/keys" => ("GET", Route::Page(Page::ActiveKeys)),
         "/v1/keysets" => ("GET", Route::Page(Page::Keysets)),
         "/v1/mint/quote/treasury" => ("POST", Route::Call(treasury::mint_quote)),

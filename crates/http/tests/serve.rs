@@ -47,6 +47,7 @@ impl Machine for Signer {
                         boot: 0,
                         ready: true,
                         stoppage: None,
+                        time: 0,
                         threads: 1,
                         queue_delay_micros: 0,
                         seeds,

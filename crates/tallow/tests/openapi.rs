@@ -70,7 +70,7 @@ fn the_bank_does_what_its_description_says() {
     let (id, sign) = (keyset.info.id, |digest: Hex<32>| Hex(treasury.sign(&digest.0)));
     let mut api = Checker { document: serde_saphyr::from_str(&text).unwrap(), client, called: BTreeSet::new() };
 
-    for path in ["/v1/info", "/v1/keysets", "/v1/keys", "/v1/keys/{id}"] {
+    for path in ["/v1/info", "/v1/time", "/v1/keysets", "/v1/keys", "/v1/keys/{id}"] {
         api.get(path, &id.to_string());
     }
     api.call("/v1/keys/{id}", &Hex([1; 33]).to_string(), None, 400);

@@ -120,6 +120,28 @@ fn a_gateway_that_is_cut_off_serves_what_it_knows_and_refuses_nothing() {
 }
 
 #[test]
+fn the_list_says_which_keysets_are_frozen_or_expired() {
+    let mut rig = Rig::new();
+    rig.view.apply(1, &Command::Time(START + 30));
+    rig.view.apply(2, &Command::Freeze { epoch: 2, frozen: true });
+    rig.run(2000);
+    let page = body(&rig.get("/v1/keysets", false));
+    let flags = |index: usize| ["frozen", "expired"].map(|flag| page["keysets"][index].get(flag).cloned());
+    assert_eq!([0, 1, 2].map(flags), [[None, Some(json!(true))], [Some(json!(true)), None], [None, None]]);
+}
+
+#[test]
+fn the_time_is_the_logs_and_runs_on_while_a_gateway_is_cut_off() {
+    let mut rig = Rig::new();
+    rig.view.apply(1, &Command::Time(START + 3));
+    rig.run(2000);
+    assert_eq!(body(&rig.get("/v1/time", false)), json!({ "time": START + 3 }));
+    rig.signers.iter_mut().for_each(|signer| signer.silent = true);
+    rig.run(60_000);
+    assert_eq!(body(&rig.get("/v1/time", false)), json!({ "time": START + 63 }));
+}
+
+#[test]
 fn other_paths_and_methods_have_no_code() {
     let mut rig = Rig::new();
     for (response, status) in [(rig.get("/v1/swap", false), 405), (rig.post("/v2/swap", "{}"), 404)] {

@@ -119,6 +119,8 @@ pub struct Pong {
     pub ready: bool,
     /// What stops payments through it even if it is ready.
     pub stoppage: Option<Stoppage>,
+    /// Log time, as far as it has followed the log.
+    pub time: Timestamp,
     /// How many computing threads it has.
     pub threads: u16,
     /// How long its oldest queued computation has waited, in microseconds.
