@@ -1,5 +1,6 @@
 //! Tokens: coins as text that a payer hands to a payee (NUT-00). We write `cashuB`, and also read `cashuA`.
 
+use self::TokenError::Damaged;
 use crate::{Backing, Hex, KeysetId, Point, Proof};
 use base64::Engine;
 use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
@@ -76,14 +77,17 @@ pub struct Token {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TokenError {
     /// The text is something else.
-    #[error("this is not a Cashu token: it does not start with \"cashu\"")]
+    #[error("this holds no Cashu token: one starts with \"cashu\"")]
     NotAToken,
     /// The letter after `cashu` is neither A nor B.
     #[error("this token's version, {0:?}, is unknown; only cashuA and cashuB can be read")]
     Version(char),
-    /// The body does not decode.
+    /// The body does not decode. The reason never quotes it, since what is left may still be money.
     #[error("the token is damaged or cut short: {0}")]
-    Damaged(String),
+    Damaged(&'static str),
+    /// A message holds this many different ones.
+    #[error("this holds {0} tokens; give one at a time")]
+    Several(usize),
     /// No keyset of the bank has this id.
     #[error("the bank has no keyset {0}, so the token is from another bank or expired long ago")]
     UnknownKeyset(KeysetId),
@@ -92,14 +96,22 @@ pub enum TokenError {
     AmbiguousKeyset(KeysetId),
 }
 
-fn damaged(reason: impl fmt::Display) -> TokenError {
-    TokenError::Damaged(reason.to_string())
-}
+const UNDECODABLE: TokenError = Damaged("its contents do not decode");
 
 impl Token {
     /// What the coins add up to.
     pub fn amount(&self) -> u128 {
         self.coins.iter().map(|coin| u128::from(coin.amount)).sum()
+    }
+
+    /// Reads the token of this version, `A` or `B`, that the decoded `bytes` begin with, and leaves what follows it.
+    pub fn read(version: char, bytes: &mut &[u8]) -> Result<Self, TokenError> {
+        let token = match version {
+            'A' => read_a(bytes)?,
+            'B' => read_b(bytes)?,
+            other => return Err(TokenError::Version(other)),
+        };
+        if token.coins.is_empty() { Err(Damaged("it holds no coins")) } else { Ok(token) }
     }
 
     /// Replaces each short keyset id with the one of `known` that it stands for.
@@ -142,21 +154,19 @@ impl FromStr for Token {
         let text: String = text.split_whitespace().collect();
         let text = text.strip_prefix("cashu://").or(text.strip_prefix("cashu:")).unwrap_or(&text);
         let mut letters = text.strip_prefix("cashu").ok_or(TokenError::NotAToken)?.chars();
-        let read = match letters.next().ok_or(TokenError::NotAToken)? {
-            'A' => read_a,
-            'B' => read_b,
-            other => return Err(TokenError::Version(other)),
-        };
-        // Some wallets use the standard alphabet.
-        let token = read(&BASE64.decode(letters.as_str().replace('+', "-").replace('/', "_")).map_err(damaged)?)?;
-        if token.coins.is_empty() {
-            return Err(damaged("it holds no coins"));
+        let version = letters.next().ok_or(TokenError::NotAToken)?;
+        if !matches!(version, 'A' | 'B') {
+            return Err(TokenError::Version(version));
         }
-        Ok(token)
+        // Some wallets use the standard alphabet.
+        let bytes = BASE64.decode(letters.as_str().replace('+', "-").replace('/', "_")).map_err(|_| UNDECODABLE)?;
+        let mut rest = &bytes[..];
+        let token = Self::read(version, &mut rest)?;
+        if rest.is_empty() { Ok(token) } else { Err(Damaged("more text follows it")) }
     }
 }
 
-fn read_a(json: &[u8]) -> Result<Token, TokenError> {
+fn read_a(json: &mut &[u8]) -> Result<Token, TokenError> {
     #[derive(Deserialize)]
     struct TokenA {
         token: Vec<GroupA>,
@@ -168,23 +178,22 @@ fn read_a(json: &[u8]) -> Result<Token, TokenError> {
         mint: String,
         proofs: Vec<Coin>,
     }
-    let TokenA { token: groups, unit, memo } = serde_json::from_slice(json).map_err(damaged)?;
+    let mut values = serde_json::Deserializer::from_slice(json).into_iter();
+    let TokenA { token: groups, unit, memo } = values.next().and_then(Result::ok).ok_or(UNDECODABLE)?;
+    *json = json[values.byte_offset()..].trim_ascii_start();
     let mint = groups.first().map(|group| group.mint.clone()).unwrap_or_default();
     if groups.iter().any(|group| group.mint != mint) {
-        return Err(damaged("it mixes coins of several banks"));
+        return Err(Damaged("it mixes coins of several banks"));
     }
     let coins = groups.into_iter().flat_map(|group| group.proofs).collect();
     Ok(Token { mint, unit: unit.unwrap_or_else(|| "sat".into()), memo, coins })
 }
 
-fn read_b(mut cbor: &[u8]) -> Result<Token, TokenError> {
-    let body: TokenB = ciborium::from_reader(&mut cbor).map_err(|_| damaged("its contents do not decode"))?;
-    if !cbor.is_empty() {
-        return Err(damaged("more text follows it"));
-    }
+fn read_b(cbor: &mut &[u8]) -> Result<Token, TokenError> {
+    let body: TokenB = ciborium::from_reader(cbor).map_err(|_| UNDECODABLE)?;
     let mut coins = Vec::new();
     for GroupB { i, p } in body.t {
-        let id: KeysetId = const_hex::encode(i).parse().map_err(|_| damaged("a keyset id has the wrong length"))?;
+        let id: KeysetId = const_hex::encode(i).parse().map_err(|_| Damaged("a keyset id has the wrong length"))?;
         coins.extend(p.into_iter().map(|coin| Coin {
             id,
             amount: coin.a,

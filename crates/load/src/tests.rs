@@ -39,7 +39,15 @@ fn batch(payments: usize, width: usize, mix: Mix, secrets: &Secrets) -> Batch {
 impl Rig {
     /// One wallet-shaped payment with one rival.
     fn new() -> Self {
-        let info = KeysetInfo { id: ID, unit: "sat".into(), active: true, input_fee_ppk: 0, final_expiry: None };
+        let info = KeysetInfo {
+            id: ID,
+            unit: "sat".into(),
+            active: true,
+            input_fee_ppk: 0,
+            final_expiry: None,
+            frozen: false,
+            expired: false,
+        };
         let keys = (0..5).map(|bit| (1 << bit, Hex(key(1).public()))).collect();
         let secrets = Secrets::new(&[7; 32]);
         let batch = batch(1, 5, Mix { rivals: 1.0, polls: 1.0, ..Mix::default() }, &secrets);

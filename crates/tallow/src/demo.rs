@@ -15,7 +15,7 @@ use tallow_cashu::{Code, Hex, StatusRequest};
 use tallow_disk::OsDisk;
 use tallow_setup::BankFolder;
 use tallow_wallet::{Client, Keyset, Outcome, Swap, random, serial};
-use tallow_wallet::{Closing, Id, Online, Seed, Settings, Standing, Wallet, unix_now};
+use tallow_wallet::{Closing, Id, Online, Seed, Settings, Standing, Wallet};
 
 const AMOUNT: u64 = 64;
 
@@ -106,7 +106,7 @@ impl Demo {
         let (mint, unit) = (self.client.gateways()[0].clone(), self.keyset.info.unit.clone());
         let seed = Seed(Hex([random(), random()].as_flattened().try_into()?));
         let settings = Settings { mint, unit, receipt_key: self.client.receipt_key().into_result()?, seed };
-        let wallet = Wallet::create(Arc::new(OsDisk::new(folder)?), &settings, None)?;
+        let wallet = Wallet::create(Arc::new(OsDisk::new(folder)?), &settings, random())?;
         let mut online = Online::new(wallet, Client::new(self.client.gateways(), None)?, Duration::from_secs(60));
         ensure!(online.catch_up()?, "the bank does not answer: {}", online.doubt());
         Ok(online)
@@ -144,13 +144,13 @@ impl Demo {
 }
 
 fn pay(payer: &mut Online, payee: &mut Online) -> Result<(Id, Token)> {
-    let id = payer.wallet.pay(&payee.wallet.invoice(AMOUNT, None, None)?, unix_now())?;
+    let id = payer.wallet.pay(&payee.wallet.invoice(AMOUNT, None, None)?)?;
     let Standing::Handed(token) = payer.finish(id)? else { bail!("the payer could not make a token") };
     Ok((id, token))
 }
 
 fn receive(payee: &mut Online, token: &Token) -> Result<Closing> {
-    let id = payee.wallet.receive(token, unix_now())?;
+    let id = payee.wallet.receive(token)?;
     let Standing::Closed(closing) = payee.finish(id)? else { bail!("the bank does not answer: {}", payee.doubt()) };
     Ok(closing)
 }

@@ -3,6 +3,7 @@
 mod cli;
 mod demo;
 mod dev;
+mod errors;
 mod issue;
 mod logs;
 mod node;
@@ -14,4 +15,5 @@ mod treasury;
 
 pub use cli::Cli;
 pub use dev::{Cluster, ClusterNode, LocalBank, Process};
+pub use errors::main;
 pub use node::memory_dir;

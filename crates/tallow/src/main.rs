@@ -1,6 +1,5 @@
 //! The one binary: every role of a node, and every command of an operator.
 
-use clap::Parser;
 use std::process::ExitCode;
 
 /// Most of what a node allocates is freed on another thread, which is slow with the system's allocator.
@@ -8,8 +7,5 @@ use std::process::ExitCode;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
-    tallow::Cli::parse().run().unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        ExitCode::FAILURE
-    })
+    tallow::main()
 }

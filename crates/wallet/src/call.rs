@@ -17,7 +17,7 @@ pub struct Request {
 /// Ties an answer to its question, so that a late or repeated one is ignored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket {
-    /// The deal that asks, or `None` for a question about keysets.
+    /// The deal that asks, or `None` for a question about keysets or the time.
     pub deal: Option<Id>,
     pub(crate) round: u64,
 }
@@ -29,6 +29,8 @@ pub enum Call {
     Keysets,
     /// `GET /v1/keys/{id}`.
     Keys(KeysetInfo),
+    /// `GET /v1/time`.
+    Time,
     /// `POST /v1/swap`.
     Swap(SwapRequest),
     /// `POST /v1/checkstate`.
@@ -44,6 +46,8 @@ pub enum Answer {
     Keysets(Vec<KeysetInfo>),
     /// One keyset.
     Keys(Keyset),
+    /// The time by which the bank opens locks, in seconds since 1970. `None` from a mint that has no such call.
+    Time(Option<u64>),
     /// The signatures.
     Swap(SwapResponse),
     /// For each serial, in order: `None` if it is not spent.
@@ -58,6 +62,7 @@ impl Call {
         match self {
             Self::Keysets => "/v1/keysets".into(),
             Self::Keys(info) => format!("/v1/keys/{}", info.id),
+            Self::Time => "/v1/time".into(),
             Self::Swap(_) => "/v1/swap".into(),
             Self::Status(_) => "/v1/checkstate".into(),
             Self::Restore(_) => "/v1/restore".into(),
@@ -67,7 +72,7 @@ impl Call {
     /// What to post, or `None` for a GET.
     pub fn body(&self) -> Option<Vec<u8>> {
         match self {
-            Self::Keysets | Self::Keys(_) => None,
+            Self::Keysets | Self::Keys(_) | Self::Time => None,
             Self::Swap(request) => Some(to_json(request)),
             Self::Status(request) => Some(to_json(request)),
             Self::Restore(request) => Some(to_json(request)),
@@ -79,11 +84,18 @@ impl Call {
         match self {
             Self::Keysets => read_keysets(status, body).map(Answer::Keysets),
             Self::Keys(info) => read_keys(info, status, body).map(Answer::Keys),
+            Self::Time if status == 404 => Outcome::Cleared(Answer::Time(None)),
+            Self::Time => Outcome::from_http(status, body).map(|Clock { time }| Answer::Time(Some(time))),
             Self::Swap(_) => Outcome::from_http(status, body).map(Answer::Swap),
             Self::Status(request) => read_status(request, status, body).map(Answer::Status),
             Self::Restore(_) => Outcome::from_http(status, body).map(Answer::Restore),
         }
     }
+}
+
+#[derive(Deserialize)]
+struct Clock {
+    time: u64,
 }
 
 #[derive(Deserialize)]

@@ -31,12 +31,23 @@ pub enum Error {
     Funds {
         /// With fees.
         needed: u128,
-        /// Leaves out coins that another deal is using.
+        /// Leaves out coins that another deal is using, that are frozen, or that are worth no more than their fee.
         available: u128,
     },
     /// The wallet has nothing of this name and kind.
     #[error("this wallet has made no payment {0}")]
     NoSuchPayment(Id),
+    /// The wallet did not write this invoice, or was restored since.
+    #[error("this wallet has no invoice {0}")]
+    NoSuchInvoice(Id),
+    /// The token was handed in for one invoice, and was made for another.
+    #[error("the token is for invoice {named}, not for invoice {wanted}")]
+    OtherInvoice {
+        /// The invoice that the token names.
+        named: Id,
+        /// The invoice that it was to pay.
+        wanted: Id,
+    },
     /// The invoice cannot be paid.
     #[error("the invoice cannot be paid: {0}")]
     Invoice(&'static str),

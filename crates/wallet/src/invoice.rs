@@ -28,7 +28,8 @@ pub(crate) fn id_of(parts: &[&[u8]]) -> Id {
 /// A request for payment. `Display` writes it as one word.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Invoice {
-    /// The bank's URL, for people. Wallets go by `keyset`.
+    /// The bank's URL, for people: wallets go by `keyset`. Its fragment is a nonce that makes the invoice unique, kept
+    /// there so that wallets of version 0.1.0 can read and pay the invoice.
     pub mint: String,
     /// The keyset of the payee's outputs. The invoice can be paid for as long as that keyset issues.
     pub keyset: KeysetId,
@@ -59,20 +60,38 @@ pub struct Lock {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InvoiceError {
     /// The text is something else.
-    #[error("this is not an invoice: it does not start with \"{PREFIX}\"")]
+    #[error("this holds no invoice: one starts with \"{PREFIX}\"")]
     NotAnInvoice,
     /// It is from a newer wallet.
     #[error("this invoice's version, {0:?}, is unknown; only {VERSION:?} can be read")]
     Version(char),
     /// The checksum or the signature is wrong.
-    #[error("the invoice is damaged, cut short, or followed by other text")]
+    #[error("the invoice is damaged or cut short")]
     Damaged,
+    /// A message holds this many different ones.
+    #[error("this holds {0} invoices; give one at a time")]
+    Several(usize),
 }
 
 impl Invoice {
     /// Its name, which is also the name of its payment.
     pub fn id(&self) -> Id {
+        let nonce = self.mint.rsplit_once('#').map_or("", |(_, nonce)| nonce);
+        id_of(&[b"invoice", &self.outputs.0, nonce.as_bytes()])
+    }
+
+    /// The name that a payer of version 0.1.0 gives it, which leaves out the nonce.
+    pub(crate) fn legacy_id(&self) -> Id {
         id_of(&[b"invoice", &self.outputs.0])
+    }
+
+    /// Reads the invoice that `bytes` begin with, and leaves what follows it.
+    pub(crate) fn read(bytes: &mut &[u8]) -> Result<Self, InvoiceError> {
+        let whole = *bytes;
+        let invoice: Self = BorshDeserialize::deserialize(bytes).map_err(|_| InvoiceError::Damaged)?;
+        let hash = Sha256::digest(&whole[..whole.len() - bytes.len()]);
+        *bytes = bytes.strip_prefix(&hash[..CHECKSUM_BYTES]).ok_or(InvoiceError::Damaged)?;
+        invoice.is_genuine().then_some(invoice).ok_or(InvoiceError::Damaged)
     }
 
     pub(crate) fn locked(mut self, key: Point, seconds: u32, payee: &schnorr::SecretKey) -> Self {
@@ -116,12 +135,10 @@ impl FromStr for Invoice {
         if let Some(version) = letters.next().filter(|version| *version != VERSION) {
             return Err(InvoiceError::Version(version));
         }
-        let read = || {
-            let bytes = BASE64_URL_SAFE_NO_PAD.decode(letters.as_str()).ok()?;
-            let (body, checksum) = bytes.split_last_chunk::<CHECKSUM_BYTES>()?;
-            Sha256::digest(body).starts_with(checksum).then(|| borsh::from_slice(body).ok())?
-        };
-        read().filter(Self::is_genuine).ok_or(InvoiceError::Damaged)
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(letters.as_str()).map_err(|_| InvoiceError::Damaged)?;
+        let mut rest = &bytes[..];
+        let invoice = Self::read(&mut rest)?;
+        rest.is_empty().then_some(invoice).ok_or(InvoiceError::Damaged)
     }
 }
 

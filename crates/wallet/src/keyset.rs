@@ -18,6 +18,12 @@ pub struct KeysetInfo {
     pub input_fee_ppk: u64,
     /// When its coins expire, in seconds since 1970.
     pub final_expiry: Option<u64>,
+    /// Whether an operator has stopped new spends of it for now.
+    #[serde(default)]
+    pub frozen: bool,
+    /// Whether the bank's time has passed `final_expiry`.
+    #[serde(default)]
+    pub expired: bool,
 }
 
 /// A keyset with its public keys.

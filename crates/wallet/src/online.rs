@@ -19,12 +19,13 @@ pub struct Online {
     patience: Duration,
     /// Why the last request that went unanswered did.
     doubt: String,
+    began_scan: bool,
 }
 
 impl Online {
     /// Each wait for the bank lasts at most about `patience`.
     pub fn new(wallet: Wallet, client: Client, patience: Duration) -> Self {
-        Self { wallet, client: client.with_patience(Duration::ZERO), patience, doubt: String::new() }
+        Self { wallet, client: client.with_patience(Duration::ZERO), patience, doubt: String::new(), began_scan: false }
     }
 
     /// Why the bank has not answered, when a deal is still open.
@@ -32,17 +33,31 @@ impl Online {
         &self.doubt
     }
 
-    /// Learns the bank's keysets, gives every unfinished deal a try, and refreshes old coins. Returns whether the wallet
-    /// is now ready for orders.
+    /// Whether an answer has shown that the wallet's files were out of date, so that it began a scan by itself.
+    pub fn began_scan(&self) -> bool {
+        self.began_scan
+    }
+
+    /// Learns the bank's keysets, gives every unfinished deal a try, refreshes old coins and takes back overdue
+    /// payments. Returns whether the wallet is now ready for orders.
     pub fn catch_up(&mut self) -> Result<bool, Error> {
         self.wallet.look_for_new_keysets();
-        self.work(Some(Wallet::restore_id()), true)?;
-        match self.wallet.refresh(unix_now()) {
+        self.work(None, true)?;
+        match self.wallet.refresh() {
             Err(Error::NotReady) => return Ok(false),
             refreshing => refreshing?,
         }
-        if self.wallet.balance().tied_up > 0 {
-            self.work(None, true)?;
+        self.work(None, true)?;
+        Ok(self.wallet.scan_gap().is_none())
+    }
+
+    /// Works on each of the wallet's [refreshes](Wallet::refreshes). Returns whether they all ended.
+    pub fn finish_refreshes(&mut self) -> Result<bool, Error> {
+        while let Some(&id) = self.wallet.refreshes().first() {
+            self.work(Some(id), false)?;
+            if self.wallet.refreshes().contains(&id) {
+                return Ok(false);
+            }
         }
         Ok(true)
     }
@@ -77,18 +92,20 @@ impl Online {
         Ok(if let Standing::Closed(closing) = self.finish(id)? { Some(closing) } else { None })
     }
 
-    /// Repeats the requests about keysets and those of `urgent`. With `others`, the other deals go on until they meet
-    /// a doubt: one that waits for a locktime must not hold up the user.
+    /// Repeats the requests of `urgent`, and those that every deal waits for. With `others`, the other deals go on until
+    /// they meet a doubt: one that waits for a locktime must not hold up the user.
     fn work(&mut self, urgent: Option<Id>, others: bool) -> Result<(), Error> {
         let (mut jitter, mut failures, mut stuck) = (seeded(), 0, BTreeSet::new());
         let mut last_answer = Instant::now();
-        let is_urgent = |deal: Option<Id>| deal.is_none() || deal == urgent;
+        let is_urgent = |deal: Option<Id>| deal.is_none_or(|id| id == Wallet::restore_id()) || deal == urgent;
         loop {
-            let mut requests = self.wallet.requests(unix_now())?.into_iter();
+            let mut requests = self.wallet.requests()?.into_iter();
             let wanted = |deal| is_urgent(deal) || others && !stuck.contains(&deal);
             let Some(request) = requests.find(|request| wanted(request.ticket.deal)) else { return Ok(()) };
-            let Some(doubt) = self.wallet.handle(request.ticket, self.client.perform(&request.call), unix_now())?
-            else {
+            let was_scanning = self.wallet.scan_gap().is_some();
+            let doubt = self.wallet.handle(request.ticket, self.client.perform(&request.call), unix_now())?;
+            self.began_scan |= !was_scanning && self.wallet.scan_gap().is_some();
+            let Some(doubt) = doubt else {
                 (failures, last_answer) = (0, Instant::now());
                 continue;
             };

@@ -19,7 +19,7 @@ pub enum Outcome<T> {
 
 /// A final refusal. Unlike the bank's own [`Refusal`], it can hold the codes of other mints.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
-#[error("{detail:?} (code {code})")]
+#[error("{} (code {code})", crate::text::quoted(detail))]
 pub struct Refused {
     /// The specification's error code.
     pub code: u32,

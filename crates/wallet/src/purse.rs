@@ -1,22 +1,38 @@
 //! The coins that a wallet can spend, and what it knows of the keysets that they belong to.
 
-use crate::{Error, KeysetInfo, Output, Refused, Seed};
+use crate::counters::{Counters, HIGH_START};
+use crate::swap::Source;
+use crate::{Error, KeysetInfo, Output, Refused, Swap};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tallow_cashu::limits::ARRAY_ITEMS_MAX;
-use tallow_cashu::lock::Condition;
 use tallow_cashu::token::Coin;
-use tallow_cashu::{Code, Denomination, KeysetId, fee};
+use tallow_cashu::{Code, Denomination, KeysetId, fee, lock};
 
 /// A purse with more coins than this exchanges them for fewer, so that any payment fits in one request.
 const COINS_MAX: usize = 256;
-/// How far to move a counter whose outputs turn out to be signed, as after an incomplete restore.
-const COUNTER_SKIP: u64 = 50;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Purse {
     pub coins: Vec<Coin>,
     pub keysets: BTreeMap<KeysetId, Entry>,
+    /// The secrets of coins to swap at once, since a restore would miss them or a past payee may know them.
+    #[serde(default)]
+    pub misplaced: BTreeSet<String>,
+    #[serde(default)]
+    pub leaks: Leaks,
+}
+
+/// Whether payees know any of the seed's unsigned counters. Version 0.1.0 showed them in every locked token.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Leaks {
+    /// That version never used the seed.
+    None,
+    /// They lie behind the wallet's counters, provided that its folder holds the seed's whole history.
+    #[default]
+    Possible,
+    /// The wallet has moved to high counters, or has found that the seed never paid anybody.
+    Avoided,
 }
 
 /// A keyset whose keys the wallet has fetched.
@@ -27,19 +43,27 @@ pub struct Entry {
     pub listed: bool,
     /// The bank has refused outputs of it, whatever a lagging gateway lists.
     pub retired: bool,
-    /// The bank has refused coins of it. The wallet's own clock never decides that.
+    /// The bank has said that its coins have expired. No clock decides that.
     pub expired: bool,
-    /// The first NUT-13 counter that is unused.
-    pub counter: u64,
+    /// It is no longer active, and the wallet has looked in it for outputs that it does not know of.
+    #[serde(default)]
+    pub probed: bool,
+    #[serde(flatten)]
+    pub counters: Counters,
 }
 
 impl Entry {
     pub fn new(info: KeysetInfo) -> Self {
-        Self { info, listed: true, retired: false, expired: false, counter: 0 }
+        Self { listed: true, retired: false, expired: info.expired, probed: false, counters: Counters::default(), info }
     }
 
     pub fn expiry(&self) -> u64 {
         self.info.final_expiry.filter(|&expiry| expiry != 0).unwrap_or(u64::MAX)
+    }
+
+    /// Whether the bank has forgotten which spends had its coins.
+    pub fn is_archived(&self, time: u64) -> bool {
+        !self.listed && self.expiry() < time
     }
 }
 
@@ -54,9 +78,12 @@ impl Purse {
         self.keysets.values().filter(usable).max_by_key(|entry| entry.expiry()).ok_or(Error::NotReady)
     }
 
-    /// Whether the bank has forgotten which spends had any of these keysets' coins.
-    pub fn any_archived(&self, mut ids: impl Iterator<Item = KeysetId>, now: u64) -> bool {
-        ids.any(|id| !self.keysets[&id].listed && self.keysets[&id].expiry() < now)
+    pub fn counters(&mut self, id: KeysetId) -> &mut Counters {
+        &mut self.keysets.get_mut(&id).expect("outputs are made only for known keysets").counters
+    }
+
+    pub fn any_archived(&self, mut ids: impl Iterator<Item = KeysetId>, time: u64) -> bool {
+        ids.any(|id| self.keysets[&id].is_archived(time))
     }
 
     pub fn fee(&self, inputs: &[Coin]) -> u128 {
@@ -68,46 +95,75 @@ impl Purse {
         u64::try_from(value(inputs).saturating_sub(self.fee(inputs))).map_err(|_| Error::Amount)
     }
 
-    /// New outputs of the active keyset.
-    pub fn outputs(&mut self, seed: &Seed, amounts: &[u64], lock: Option<&Condition>) -> Result<Vec<Output>, Error> {
-        let Entry { info: KeysetInfo { id, .. }, counter, .. } = *self.active()?;
-        let outputs = amounts.iter().zip(counter..).map(|(&amount, counter)| seed.output(id, counter, amount, lock));
-        let outputs = outputs.collect::<Result<_, _>>()?;
-        self.keysets.entry(id).and_modify(|entry| entry.counter += amounts.len() as u64);
-        Ok(outputs)
+    /// The value of the coins whose keysets pass a test.
+    pub fn value_where(&self, test: impl Fn(&Entry) -> bool) -> u128 {
+        value(self.coins.iter().filter(|coin| test(&self.keysets[&coin.id])))
     }
 
-    /// The fewest new outputs worth `amount`.
-    pub fn split(&mut self, seed: &Seed, amount: u64) -> Result<Vec<Output>, Error> {
-        self.outputs(seed, &Denomination::split(amount).map(Denomination::amount).collect::<Vec<_>>(), None)
+    /// Puts coins in. A scan and a repeated swap can both bring the same coin, which counts once.
+    pub fn add(&mut self, mut coins: Vec<Coin>) {
+        let held: BTreeSet<_> = self.coins.iter().map(|coin| &coin.secret).collect();
+        coins.retain(|coin| !held.contains(&coin.secret));
+        self.coins.append(&mut coins);
     }
 
-    /// Takes out coins that buy at least `amount`, smallest first so that small change does not pile up.
+    /// What a coin adds to a swap once its fee is paid, in thousandths. It is zero for one that cannot be spent now.
+    fn worth(&self, coin: &Coin) -> u128 {
+        let Entry { info, expired, .. } = &self.keysets[&coin.id];
+        let worth = (1000 * u128::from(coin.amount)).saturating_sub(info.input_fee_ppk.into());
+        if *expired || info.frozen { 0 } else { worth }
+    }
+
+    /// Takes out coins that buy at least `amount`, smallest first so that small change does not pile up. It fails only
+    /// if no choice of coins that fits in one request buys that much.
     pub fn take(&mut self, amount: u64) -> Result<Vec<Coin>, Error> {
-        self.coins.sort_by_key(|coin| (self.keysets[&coin.id].expired, coin.amount));
-        let spendable = self.coins.partition_point(|coin| !self.keysets[&coin.id].expired);
-        let coins = &self.coins[spendable.saturating_sub(ARRAY_ITEMS_MAX)..spendable];
-        let needed = |count| u128::from(amount) + self.fee(&coins[..count]);
-        match (1..=coins.len()).find(|&count| value(&coins[..count]) >= needed(count)) {
-            Some(count) => Ok(self.coins.drain(spendable - coins.len()..spendable - coins.len() + count).collect()),
-            None => Err(Error::Funds { needed: needed(coins.len()), available: value(coins) }),
+        let mut coins = std::mem::take(&mut self.coins);
+        coins.sort_by_key(|coin| self.worth(coin));
+        self.coins = coins;
+        let worthless = self.coins.partition_point(|coin| self.worth(coin) == 0);
+        let first = worthless.max(self.coins.len().saturating_sub(ARRAY_ITEMS_MAX));
+        let (usable, mut bought) = (&self.coins[first..], 0);
+        let is_enough = |coin: &Coin| {
+            bought += self.worth(coin);
+            bought / 1000 >= u128::from(amount)
+        };
+        match usable.iter().position(is_enough) {
+            Some(last) => Ok(self.coins.drain(first..=first + last).collect()),
+            None => Err(Error::Funds { needed: u128::from(amount) + self.fee(usable), available: value(usable) }),
         }
     }
 
     /// Takes out one keyset's coins, if they have less than half the life of new ones or are too many.
-    pub fn take_stale(&mut self, now: u64) -> Option<Vec<Coin>> {
-        let life = |entry: &Entry| entry.expiry().saturating_sub(now);
+    pub fn take_stale(&mut self, time: u64) -> Option<Vec<Coin>> {
+        let life = |entry: &Entry| entry.expiry().saturating_sub(time);
         let fresh = life(self.active().ok()?);
-        let stale = self.keysets.values().filter(|entry| !entry.expired).find(|entry| {
-            let coins = || self.coins.iter().filter(|coin| coin.id == entry.info.id);
-            let is_worth_the_fee = value(coins()) > fee(coins().map(|_| entry.info.input_fee_ppk));
-            is_worth_the_fee && (life(entry) < fresh / 2 || coins().count() > COINS_MAX)
-        });
-        let id = stale?.info.id;
+        self.take_for_refresh(|_, _| true, |entry, count| life(entry) < fresh / 2 || count > COINS_MAX)
+    }
+
+    /// Takes out one keyset's misplaced coins.
+    pub fn take_misplaced(&mut self) -> Option<Vec<Coin>> {
+        self.take_for_refresh(|purse, coin| purse.misplaced.contains(&coin.secret), |_, _| true)
+    }
+
+    /// Takes out the wanted coins of the first keyset for which they are due and buy anything.
+    fn take_for_refresh(
+        &mut self,
+        is_wanted: impl Fn(&Self, &Coin) -> bool,
+        is_due: impl Fn(&Entry, usize) -> bool,
+    ) -> Option<Vec<Coin>> {
+        let chosen = self.keysets.values().find_map(|entry| {
+            let fits = |coin: &&Coin| coin.id == entry.info.id && self.worth(coin) > 0 && is_wanted(self, coin);
+            let coins: Vec<_> = self.coins.iter().filter(fits).collect();
+            let buys = coins.iter().map(|coin| self.worth(coin)).sum::<u128>() / 1000;
+            (buys > 0 && is_due(entry, coins.len())).then_some(coins)
+        })?;
         // The amounts of one swap must add up within 64 bits.
         let mut room = u64::MAX;
-        let mut fits = |coin: &Coin| room.checked_sub(coin.amount).map(|left| room = left).is_some();
-        Some(self.coins.extract_if(.., |coin| coin.id == id && fits(coin)).take(ARRAY_ITEMS_MAX).collect())
+        let fits = |coin: &&Coin| room.checked_sub(coin.amount).map(|left| room = left).is_some();
+        let secrets: BTreeSet<_> =
+            chosen.into_iter().filter(fits).take(ARRAY_ITEMS_MAX).map(|coin| coin.secret.clone()).collect();
+        self.misplaced.retain(|secret| !secrets.contains(secret));
+        Some(self.coins.extract_if(.., |coin| secrets.contains(&coin.secret)).collect())
     }
 
     /// Learns what a refusal says about keysets. Returns whether other outputs might succeed.
@@ -124,26 +180,34 @@ impl Purse {
         refused.is(Code::KeysetInactive) || refused.is(Code::AlreadySigned)
     }
 
-    /// Corrects the counter after `outputs` were refused and thrown away.
-    pub fn discard(&mut self, seed: &Seed, refused: &Refused, outputs: &[Output]) {
-        if !refused.is(Code::AlreadySigned) {
-            self.give_back(seed, outputs);
-        } else if let Some(entry) = outputs.last().and_then(|last| self.keysets.get_mut(&last.message.id)) {
-            entry.counter += COUNTER_SKIP;
+    /// Notes that a swap has cleared: which coins it spent, which counters are signed, and which new coins are misplaced.
+    pub fn note_signed(&mut self, Swap { inputs, outputs }: &Swap) {
+        // A restored wallet holds the coins of its uncollected tokens, and may be handed one of those tokens back.
+        let spent: BTreeSet<_> = inputs.iter().map(|input| (input.id, &input.secret)).collect();
+        self.coins.retain(|coin| !spent.contains(&(coin.id, &coin.secret)));
+        inputs.iter().for_each(|input| _ = self.misplaced.remove(&input.secret));
+        for output in outputs {
+            let counters = self.counters(output.message.id);
+            let is_misplaced = match output.source {
+                Source::Counter(counter) => {
+                    counters.note_signed(counter);
+                    counters.is_high() && counter < HIGH_START
+                }
+                Source::Unrecorded => counters.is_high(),
+                Source::Random => true,
+            };
+            if is_misplaced && !lock::is_condition(&output.secret) {
+                self.misplaced.insert(output.secret.clone());
+            }
         }
     }
 
-    /// Frees the counters of outputs that will never be signed, if they are the newest. Otherwise anybody could send bad
-    /// tokens until the unused counters were too many for a restore to cross.
-    pub fn give_back(&mut self, seed: &Seed, outputs: &[Output]) {
-        let Some(last) = outputs.last() else { return };
-        let Some(entry) = self.keysets.get_mut(&last.message.id) else { return };
-        let newest = entry
-            .counter
-            .checked_sub(1)
-            .and_then(|counter| seed.output(last.message.id, counter, last.message.amount, None).ok());
-        if newest.as_ref() == Some(last) {
-            entry.counter = entry.counter.saturating_sub(outputs.len() as u64);
+    /// Frees the counters of outputs that will never be signed, so that bad tokens leave no gap.
+    pub fn give_back(&mut self, outputs: &[Output]) {
+        for output in outputs.iter().rev() {
+            if let Source::Counter(counter) = output.source {
+                self.counters(output.message.id).give_back(counter);
+            }
         }
     }
 }

@@ -1,11 +1,12 @@
 //! Everything secret that a wallet derives from its seed.
 
+use crate::swap::Source;
 use crate::{Id, Output};
 use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
-use tallow_cashu::lock::{self, Condition};
-use tallow_cashu::{Hex, KeysetId};
+use tallow_cashu::{BlindedMessage, Hex, KeysetId};
+use tallow_curve::Backend;
 use tallow_curve::schnorr::SecretKey;
 
 /// The 64 bytes that a BIP-39 phrase stands for.
@@ -19,18 +20,21 @@ impl std::fmt::Debug for Seed {
 }
 
 impl Seed {
-    /// The output with this counter (NUT-13). The secret of a locked one has the plain secret as its nonce.
-    pub(crate) fn output(
-        &self,
-        id: KeysetId,
-        counter: u64,
-        amount: u64,
-        lock: Option<&Condition>,
-    ) -> Result<Output, lock::Error> {
-        let [nonce, r] =
-            [0, 1].map(|part| self.derive(&[b"Cashu_KDF_HMAC_SHA256", id.as_bytes(), &counter.to_be_bytes(), &[part]]));
-        let secret = lock.map_or_else(|| Ok(Hex(nonce).to_string()), |lock| lock.to_secret(&nonce))?;
-        Ok(Output::new(id, amount, secret, r))
+    /// The plain output (NUT-13) for each counter and amount. They are blinded together, since a scan needs very many.
+    pub(crate) fn outputs(&self, id: KeysetId, wanted: impl Iterator<Item = (u64, u64)>) -> Vec<Output> {
+        let derive = |counter: u64, part| {
+            self.derive(&[b"Cashu_KDF_HMAC_SHA256", id.as_bytes(), &counter.to_be_bytes(), &[part]])
+        };
+        let wanted: Vec<_> = wanted.collect();
+        let secrets: Vec<_> = wanted.iter().map(|&(counter, _)| Hex(derive(counter, 0)).to_string()).collect();
+        let ys = Backend::fastest().hash_to_curve(&secrets.iter().map(String::as_bytes).collect::<Vec<_>>());
+        let pairs: Vec<_> = ys.into_iter().zip(&wanted).map(|(y, &(counter, _))| (y, derive(counter, 1))).collect();
+        let blinded = Backend::fastest().blind(&pairs).into_iter().zip(&pairs);
+        let outputs = wanted.into_iter().zip(secrets).zip(blinded).map(|(((counter, amount), secret), (b, (_, r)))| {
+            let b = Hex(b.expect("uniform bytes are a scalar").to_bytes());
+            Output { message: BlindedMessage { id, amount, b }, secret, r: Hex(*r), source: Source::Counter(counter) }
+        });
+        outputs.collect()
     }
 
     /// The wallet's lasting key. It signs invoices, which the bank never sees.
@@ -58,6 +62,26 @@ impl Seed {
     }
 }
 
+/// Secret bytes that never repeat, even in a wallet that is restored or copied.
+#[derive(Debug)]
+pub(crate) struct Random {
+    key: Seed,
+    draws: u64,
+}
+
+impl Random {
+    /// `entropy` must be new each time. The seed keeps the bytes secret even if `entropy` can be guessed.
+    pub(crate) fn new(seed: &Seed, entropy: [u8; 32]) -> Self {
+        let halves = [0, 1].map(|half| seed.derive(&[b"Tallow_Random_v1", &entropy, &[half]]));
+        Self { key: Seed(Hex(std::array::from_fn(|index| halves[index / 32][index % 32]))), draws: 0 }
+    }
+
+    pub(crate) fn draw(&mut self) -> [u8; 32] {
+        self.draws += 1;
+        self.key.derive(&[&self.draws.to_be_bytes()])
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -71,6 +95,7 @@ mod tests {
         let secret = "094a2b6c63bfa7970bc09cda0e1cfc9cd3d7c619b8e98fabcfc60aea9e4963e5";
         let r: Hex<32> = "099ed70fc2f7ac769bc20b2a75cb662e80779827b7cc358981318643030577d0".parse().unwrap();
         let seed = Seed(Hex(phrase.unwrap().to_seed("")));
-        assert_eq!(seed.output(id, 3, 1, None), Ok(Output::new(id, 1, secret.into(), r.0)));
+        let outputs = seed.outputs(id, (0..20).map(|counter| (counter, 1)));
+        assert_eq!(outputs[3], Output::new(id, 1, secret.into(), r.0).with_source(Source::Counter(3)));
     }
 }

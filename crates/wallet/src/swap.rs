@@ -34,8 +34,22 @@ pub enum BadReply {
 pub struct Output {
     /// What the bank sees.
     pub message: BlindedMessage,
-    secret: String,
-    r: Hex<32>,
+    pub(crate) secret: String,
+    pub(crate) r: Hex<32>,
+    #[serde(default)]
+    pub(crate) source: Source,
+}
+
+/// Where an output's secrets came from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Source {
+    /// The caller gave them, or version 0.1.0 derived them from a counter that it did not record.
+    #[default]
+    Unrecorded,
+    /// From the seed and this counter (NUT-13).
+    Counter(u64),
+    /// From nothing that a restore could find again.
+    Random,
 }
 
 impl std::fmt::Debug for Output {
@@ -52,7 +66,11 @@ impl Output {
     /// If `r` is no scalar, which for uniform bytes has probability 2^-128.
     pub fn new(id: KeysetId, amount: u64, secret: String, r: [u8; 32]) -> Self {
         let b = Hex(wallet::blind(secret.as_bytes(), &r).expect("uniform bytes are a scalar"));
-        Self { message: BlindedMessage { id, amount, b }, secret, r: Hex(r) }
+        Self { message: BlindedMessage { id, amount, b }, secret, r: Hex(r), source: Source::Unrecorded }
+    }
+
+    pub(crate) fn with_source(self, source: Source) -> Self {
+        Self { source, ..self }
     }
 
     /// The fewest outputs worth `amount`, with secrets drawn from `random`.

@@ -1,7 +1,8 @@
-//! Reading files that people have saved.
+//! Reading files that people have saved, and showing strangers' text.
 
 use std::io::{self, Read};
 use std::path::Path;
+use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 
 /// More than any token, invoice or report needs.
 const TEXT_BYTES_MAX: u64 = 256 << 20;
@@ -18,4 +19,48 @@ pub fn read_text(path: &Path) -> io::Result<String> {
         Ok(encoding_rs::UTF_8.decode(&bytes).0.into_owned())
     };
     read().map_err(|error: io::Error| io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display())))
+}
+
+/// A stranger's text in quotes. Every script stays readable, and whatever could move the cursor, turn the line round,
+/// hide text or end the quotation is escaped.
+pub fn quoted(text: &str) -> String {
+    use GeneralCategory::{Control, Format, LineSeparator, ParagraphSeparator};
+    let mut shown = String::from('"');
+    for letter in text.chars() {
+        match (letter, letter.general_category()) {
+            // These join or part the letters of Persian, Indic and Southeast Asian words, and of emoji.
+            ('\u{180e}' | '\u{200b}'..='\u{200d}', _) => shown.push(letter),
+            ('"' | '\\', _) | (_, Control | Format | LineSeparator | ParagraphSeparator) => {
+                shown.extend(letter.escape_default());
+            }
+            _ => shown.push(letter),
+        }
+    }
+    shown + "\""
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_script_stays_readable() {
+        for text in [
+            "दूध और चाय",
+            "می\u{200c}خواهم",
+            "น้ำชา",
+            "שָׁלוֹם",
+            "お茶\u{3000}代",
+            "thé\u{a0}à l'e\u{301}cole",
+            "👩\u{200d}🍳❤\u{fe0f}",
+        ] {
+            assert_eq!(quoted(text), format!("\"{text}\""));
+        }
+    }
+
+    #[test]
+    fn control_and_direction_characters_are_escaped() {
+        let shown = quoted("a\"\\\n\u{1b}[2J\u{9b}\u{202e}\u{2066}\u{200f}\u{61c}\u{2028}\u{e0041}");
+        assert_eq!(shown, r#""a\"\\\n\u{1b}[2J\u{9b}\u{202e}\u{2066}\u{200f}\u{61c}\u{2028}\u{e0041}""#);
+    }
 }

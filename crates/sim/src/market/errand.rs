@@ -38,10 +38,9 @@ impl Errand {
 impl Market {
     /// Moves a user's errands on, and sends its wallet's requests.
     pub(super) fn attend(&mut self, user: usize, world: &mut World) -> Result<(), Violation> {
-        let now = world.wall_clock().as_secs();
         let mut index = 0;
         while self.users[user].wallet.is_some() && index < self.users[user].errands.len() {
-            match self.try_errand(user, index, now) {
+            match self.try_errand(user, index) {
                 Ok(Some(standing)) => {
                     let errand = self.users[user].errands.remove(index);
                     self.conclude(user, errand.job, standing, world)?;
@@ -54,7 +53,7 @@ impl Market {
             }
         }
         let life = self.users[user].life;
-        match self.users[user].wallet.as_mut().map(|wallet| wallet.requests(now)).transpose() {
+        match self.users[user].wallet.as_mut().map(|wallet| wallet.requests()).transpose() {
             Err(error) => self.fall(user, &error, world)?,
             Ok(requests) => {
                 for request in requests.into_iter().flatten() {
@@ -68,7 +67,7 @@ impl Market {
     }
 
     /// `None` while the errand is not done. An invoice is done at once, and has no deal to stand for.
-    fn try_errand(&mut self, user: usize, index: usize, now: u64) -> Result<Option<Standing>, Error> {
+    fn try_errand(&mut self, user: usize, index: usize) -> Result<Option<Standing>, Error> {
         let user = &mut self.users[user];
         let (wallet, Errand { job, deal }) = (user.wallet.as_mut().expect("it is alive"), &mut user.errands[index]);
         let invoice = |payment: usize| self.payments[payment].invoice.as_ref().expect("it was sent");
@@ -79,13 +78,14 @@ impl Market {
                 payment.invoice = Some(wallet.invoice(payment.amount, None, payment.lock_seconds)?);
                 return Ok(Some(Standing::Open));
             }
-            (_, Job::Fund(token)) => wallet.receive(token, now)?,
-            (_, Job::Pay(payment)) => wallet.pay(invoice(*payment), now)?,
+            (_, Job::Fund(token)) => wallet.receive(token)?,
+            (_, Job::Pay(payment)) => wallet.pay(invoice(*payment))?,
             (_, Job::Receive(payment)) => {
-                wallet.receive(self.payments[*payment].token.as_ref().expect("it was sent"), now)?
+                wallet.receive(self.payments[*payment].token.as_ref().expect("it was sent"))?
             }
             (_, Job::Settle(payment)) => wallet.settle(invoice(*payment).id()).map(|()| invoice(*payment).id())?,
-            (_, Job::Sweep) => wallet.send(wallet.balance().available as u64, now)?,
+            (_, Job::Sweep) if wallet.balance().frozen + wallet.balance().tied_up > 0 => return Ok(None),
+            (_, Job::Sweep) => wallet.send(wallet.balance().available as u64)?,
         };
         *deal = Some(id);
         Ok(wallet.standing(id)?.filter(|standing| *standing != Standing::Open))

@@ -1,7 +1,7 @@
 //! A person with a wallet on a machine that keeps dying. The person's own list of errands survives that.
 
 use super::errand::Errand;
-use crate::{Breach, Violation, World};
+use crate::{Breach, Dice, Violation, World};
 use std::collections::BTreeSet;
 use tallow_cashu::Hex;
 use tallow_disk::SimDisk;
@@ -29,7 +29,7 @@ impl User {
         let charter = &world.genesis.charter;
         let (unit, receipt_key) = (charter.unit.clone(), charter.receipt_key);
         let settings = Settings { mint: "bank".into(), unit, receipt_key, seed: Seed(Hex(seed)) };
-        let wallet = Some(Wallet::create(disk.mount(), &settings, None).expect("the disk is sound"));
+        let wallet = Some(Wallet::create(disk.mount(), &settings, world.random.bytes()).expect("the disk is sound"));
         disk.fail_after(world.random.u64(..WRITES_MAX));
         Self { wallet, life: 0, errands: Vec::new(), asking: BTreeSet::new(), swept: None, disk }
     }
@@ -65,7 +65,7 @@ impl User {
     }
 
     pub fn revive(&mut self, world: &mut World) -> Result<(), Violation> {
-        let wallet = Wallet::open(self.disk.mount());
+        let wallet = Wallet::open(self.disk.mount(), world.random.bytes());
         self.wallet =
             Some(wallet.map_err(|error| Breach::Crashed.because(format!("a wallet does not open: {error}")))?);
         self.disk.fail_after(world.random.u64(..WRITES_MAX));

@@ -3,8 +3,10 @@
 
 #![cfg(test)]
 
+mod commands;
 mod files;
 mod link;
+mod upgrade;
 mod user;
 
 use rustix::process::Signal;
@@ -19,7 +21,7 @@ use tallow::LocalBank;
 use tallow_cashu::token::Token;
 use tallow_cashu::{Point, SpendId, Spent, StatusRequest, side_digest};
 use tallow_disk::OsDisk;
-use tallow_wallet::{Client, Invoice, Wallet, seeded, serial};
+use tallow_wallet::{Client, Invoice, Wallet, random, seeded, serial};
 use user::{PROGRAM, User};
 
 const FUNDS: u64 = 1_000_000;
@@ -96,13 +98,20 @@ impl Market {
         assert!(tokens.iter().all(|token| *token == tokens[0]), "one invoice was paid with two tokens");
 
         // The payer settles in its own time, whatever became of the token, so the two sometimes race.
+        let sales = AtomicUsize::new(0);
+        let receive = || {
+            let reply = payee.insist(&["receive", &tokens[0], "--invoice", &invoice]);
+            sales.fetch_add(usize::from(reply.status == 0), Relaxed);
+            reply.out
+        };
         let (payers_view, payees_views) = thread::scope(|scope| {
-            let receiving = scope.spawn(|| after_each(&link::copies(), || payee.run(&["receive", &tokens[0]])));
+            let receiving = scope.spawn(|| after_each(&link::copies(), receive));
             sleep(Duration::from_millis(random.u64(..600)));
             (payer.run(&["settle", &invoice]), receiving.join().unwrap())
         });
 
         let paid = self.went_to_the_invoice(&invoice.parse().unwrap(), tokens[0].parse().unwrap());
+        assert!(sales.into_inner() <= usize::from(paid), "a shop would have shipped twice, or unpaid");
         let (payer_says, payee_says) = match paid {
             true => (format!("taken: {amount} went to the payee, by the invoice's"), format!("cleared: {amount} ")),
             false => (format!("back: {amount} "), "refused for good".into()),
@@ -146,7 +155,7 @@ impl Market {
 
     fn check_balance(&self, user: &User, expected: u64) {
         assert_eq!(user.run(&["balance"]), format!("{expected} sat"));
-        let wallet = Wallet::open(Arc::new(OsDisk::new(&user.folder).unwrap())).unwrap();
+        let wallet = Wallet::open(Arc::new(OsDisk::new(&user.folder).unwrap()), random()).unwrap();
         let states = self.status(wallet.coins().iter().map(|coin| serial(&coin.secret)).collect());
         assert!(states.iter().all(Option::is_none), "a wallet counts a coin that is spent");
     }

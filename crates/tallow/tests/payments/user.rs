@@ -1,7 +1,7 @@
 //! A person who runs `tallow wallet`, on a machine that keeps killing it.
 
-use std::path::PathBuf;
-use std::process::{Command, Stdio};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output, Stdio};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -9,6 +9,29 @@ use tallow_wallet::seeded;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tallow");
 const NOT_KNOWN_YET: i32 = 4;
+
+/// How a command ended.
+#[derive(Debug)]
+pub struct Reply {
+    pub status: i32,
+    pub out: String,
+    pub remarks: String,
+}
+
+impl From<Output> for Reply {
+    fn from(Output { status, stdout, stderr }: Output) -> Self {
+        let [out, remarks] = [stdout, stderr].map(|bytes| String::from_utf8(bytes).unwrap().trim_end().to_owned());
+        Self { status: status.code().unwrap(), out, remarks }
+    }
+}
+
+/// Prints a token of new money.
+pub fn issue(bank: &Path, amount: u64) -> String {
+    let reply =
+        Reply::from(Command::new(PROGRAM).args(["issue", &amount.to_string(), "--dir"]).arg(bank).output().unwrap());
+    assert_eq!(reply.status, 0, "{reply:?}");
+    reply.out
+}
 
 pub struct User {
     pub folder: PathBuf,
@@ -29,14 +52,31 @@ impl User {
         String::from_utf8(output.stdout).unwrap()
     }
 
-    fn command(&self, arguments: &[&str]) -> Command {
+    pub fn command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(PROGRAM);
         command.args(["wallet", "--wallet"]).arg(&self.folder).args(arguments);
         command
     }
 
-    /// Runs the command again and again until it gives a final answer, and returns what it printed.
+    /// Runs the command once, and lets it finish.
+    pub fn once(&self, arguments: &[&str]) -> Reply {
+        self.command(arguments).output().unwrap().into()
+    }
+
+    /// Runs the command once, and returns what it printed. It must succeed.
+    pub fn ok(&self, arguments: &[&str]) -> String {
+        let reply = self.once(arguments);
+        assert_eq!(reply.status, 0, "{}: {reply:?}", self.folder.display());
+        reply.out
+    }
+
+    /// What [`User::insist`] printed.
     pub fn run(&self, arguments: &[&str]) -> String {
+        self.insist(arguments).out
+    }
+
+    /// Runs the command again and again until it gives a final answer.
+    pub fn insist(&self, arguments: &[&str]) -> Reply {
         loop {
             let mut pace = self.pace.lock().unwrap();
             let (mut random, began) = (seeded(), Instant::now());
@@ -49,9 +89,9 @@ impl User {
             match output.status.code() {
                 None => _ = self.kills.fetch_add(1, Relaxed),
                 Some(NOT_KNOWN_YET) => {}
-                Some(0 | 3) => {
+                Some(0 | 3 | 5) => {
                     *pace = began.elapsed();
-                    return String::from_utf8(output.stdout).unwrap().trim_end().to_owned();
+                    return output.into();
                 }
                 Some(_) => panic!("{} failed: {}", arguments[0], String::from_utf8_lossy(&output.stderr)),
             }

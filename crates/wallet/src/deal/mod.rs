@@ -3,20 +3,25 @@
 //! A question is saved before it is sent and is dropped only for a final answer. That one rule is why a wallet can be
 //! killed at any step, and why it never has two swaps of the same coins in doubt.
 
+mod means;
 mod payment;
+mod probe;
 mod question;
 mod receive;
 mod reclaim;
-mod restore;
+mod scan;
 
+pub use means::Means;
 pub use payment::Payment;
+pub use probe::Probe;
 pub use question::{Question, Reply};
-pub use receive::Receive;
+pub use receive::{Receive, Received, ShortLock};
 pub use reclaim::Reclaim;
-pub use restore::Restore;
+pub use scan::{Cause, Scan};
 
+use crate::counters::Purpose;
 use crate::purse::{Purse, value};
-use crate::{Error, Evidence, Refused, Seed};
+use crate::{Error, Evidence, Id, Refused};
 use serde::{Deserialize, Serialize};
 use tallow_cashu::token::Token;
 
@@ -31,12 +36,12 @@ pub enum Standing {
     Closed(Closing),
 }
 
-/// How a deal ended. It never changes.
+/// How a deal ended. It never changes, except that a scan can be begun again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Closing {
     /// The coins received, refreshed or restored are in the wallet.
     Cleared {
-        /// Their value.
+        /// Their value. A scan gives that of all the wallet's coins that have not expired.
         amount: u128,
     },
     /// The wallet will never have these coins.
@@ -78,15 +83,9 @@ pub enum Task {
     Pay(Box<Payment>),
     Receive(Box<Receive>),
     Refresh(Reclaim),
-    Restore(Restore),
-}
-
-/// What a deal works with.
-pub struct Means<'a> {
-    pub purse: &'a mut Purse,
-    pub seed: &'a Seed,
-    /// Unix time by the wallet's clock.
-    pub now: u64,
+    #[serde(alias = "Restore")]
+    Scan(Scan),
+    Probe(Probe),
 }
 
 /// What a deal does next.
@@ -113,20 +112,45 @@ impl Deal {
             _ if self.closing.is_some() => 0,
             Task::Pay(payment) => value(&payment.inputs),
             Task::Refresh(reclaim) => value(&reclaim.coins),
-            Task::Receive(_) | Task::Restore(_) => 0,
+            Task::Receive(_) | Task::Scan(_) | Task::Probe(_) => 0,
+        }
+    }
+
+    /// The secrets of the coins that it holds or is waiting for.
+    pub fn secrets(&self) -> Vec<String> {
+        let coins = match &self.task {
+            Task::Pay(payment) => payment.coins(),
+            Task::Receive(receive) => &receive.coins,
+            Task::Refresh(reclaim) => &reclaim.coins,
+            Task::Scan(_) | Task::Probe(_) => &[],
+        };
+        let outputs = if let Some((_, Question::Swap(swap))) = &self.asked { &swap.outputs[..] } else { &[] };
+        coins.iter().map(|coin| &coin.secret).chain(outputs.iter().map(|output| &output.secret)).cloned().collect()
+    }
+
+    /// Whether `reply` shows that another copy of the wallet has been at work: a coin that it took for its own is
+    /// spent, a swap that it took for new had been made before, or an output that it never sent is signed.
+    pub fn is_surprised_by(&self, reply: &Reply) -> bool {
+        match (&self.task, reply) {
+            (Task::Pay(payment), Reply::Status { unspent, .. }) => unspent.len() < payment.inputs.len(),
+            (Task::Refresh(reclaim), Reply::Status { unspent, .. }) => unspent.len() < reclaim.coins.len(),
+            (Task::Receive(receive), Reply::Swapped(_)) => receive.was_spent,
+            (Task::Probe(_), Reply::Restored { found, .. }) => !found.is_empty(),
+            _ => false,
         }
     }
 
     /// Decides the next move, which takes effect once the deal is saved. An error changes nothing.
-    pub fn plan(&mut self, means: &mut Means, round: u64) -> Result<(), Error> {
+    pub fn plan(&mut self, id: Id, means: &mut Means, round: u64) -> Result<(), Error> {
         let next = match &mut self.task {
-            Task::Pay(payment) => payment.plan(means)?,
+            Task::Pay(payment) => payment.plan(id, means)?,
             Task::Receive(receive) => receive.plan(means)?,
-            Task::Refresh(reclaim) => match reclaim.plan(means, &[])? {
+            Task::Refresh(reclaim) => match reclaim.plan(means, Purpose::Own, &[])? {
                 Some(question) => Move::Ask(question),
                 None => Move::Close(reclaim.close_refresh(means.purse)),
             },
-            Task::Restore(restore) => restore.plan(means)?,
+            Task::Scan(scan) => scan.plan(means)?,
+            Task::Probe(probe) => probe.plan(means),
         };
         match next {
             Move::Ask(question) => self.asked = Some((round, question)),
@@ -143,7 +167,8 @@ impl Deal {
             Task::Pay(payment) => payment.hear(reply, purse),
             Task::Receive(receive) => receive.hear(reply, purse),
             Task::Refresh(reclaim) => reclaim.hear(reply, purse),
-            Task::Restore(restore) => restore.hear(reply, purse),
+            Task::Scan(scan) => scan.hear(reply, purse),
+            Task::Probe(probe) => probe.is_answered = true,
         }
     }
 }

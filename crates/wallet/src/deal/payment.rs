@@ -1,8 +1,9 @@
 //! The payer's side: make a token, hand it over, and later learn for certain who got it.
 
 use super::{Closing, Means, Move, Question, Reclaim, Reply};
+use crate::counters::Purpose;
 use crate::purse::{Purse, amounts_with_fee};
-use crate::{Error, Evidence, Invoice, Swap};
+use crate::{Error, Evidence, Id, Invoice, Lock, Swap};
 use serde::{Deserialize, Serialize};
 use tallow_cashu::lock::Condition;
 use tallow_cashu::token::Coin;
@@ -24,7 +25,8 @@ enum Stage {
         token_coins: usize,
         called_off: bool,
     },
-    /// Some inputs were spent already, as by a copy of this wallet. The rest go back to the purse.
+    /// The bank is asked which inputs a copy of this wallet has spent. That comes first too, since a folder that was
+    /// rolled back can repeat a swap exactly, and would then hand out a token that an earlier payee has.
     Sifting {
         called_off: bool,
     },
@@ -35,7 +37,7 @@ enum Stage {
 
 impl Payment {
     pub fn new(amount: u64, invoice: Option<Invoice>) -> Self {
-        Self { amount, invoice, inputs: Vec::new(), stage: Stage::Making { token_coins: 0, called_off: false } }
+        Self { amount, invoice, inputs: Vec::new(), stage: Stage::Sifting { called_off: false } }
     }
 
     /// The token's coins, until settling begins.
@@ -56,44 +58,76 @@ impl Payment {
         }
     }
 
-    pub fn plan(&mut self, means: &mut Means) -> Result<Move, Error> {
-        let not_paid = |reason: String| Move::Close(Closing::NotPaid { reason });
-        Ok(match &self.stage {
-            Stage::Making { called_off: true, .. } => not_paid("it was called off".into()),
-            Stage::Making { .. } => match self.make(means) {
-                Err(error @ (Error::Funds { .. } | Error::Invoice(_) | Error::Lock(_))) => not_paid(error.to_string()),
-                swap => Move::Ask(Question::Swap(swap?)),
-            },
-            Stage::Sifting { .. } => Move::Ask(Question::Status { coins: self.inputs.clone(), receipts: false }),
-            Stage::Failed(reason) => not_paid(reason.clone()),
-            Stage::Handed(_) => Move::Rest,
-            Stage::Settling(reclaim) => {
-                let key = self.invoice.as_ref().map(|invoice| means.seed.refund_key(invoice.id()));
-                reclaim
-                    .plan(means, key.as_ref().as_slice())?
-                    .map_or_else(|| Move::Close(self.settled(reclaim)), Move::Ask)
-            }
-        })
+    /// Whether its next step is to make a lock, for which it needs the bank's time.
+    pub fn needs_time(&self) -> bool {
+        matches!(self.stage, Stage::Making { called_off: false, .. }) && self.lock().is_some()
     }
 
-    /// Takes coins from the purse, and builds the swap that turns them into the token and change.
-    pub fn make(&mut self, Means { purse, seed, now }: &mut Means) -> Result<Swap, Error> {
+    fn lock(&self) -> Option<&Lock> {
+        self.invoice.as_ref()?.lock.as_ref()
+    }
+
+    /// The token's coins once it is made, and until then those that will buy it.
+    pub fn coins(&self) -> &[Coin] {
+        match &self.stage {
+            Stage::Handed(coins) | Stage::Settling(Reclaim { coins, .. }) => coins,
+            Stage::Making { .. } | Stage::Sifting { .. } | Stage::Failed(_) => &self.inputs,
+        }
+    }
+
+    /// `id` is the payment's, from which its refund key is derived.
+    pub fn plan(&mut self, id: Id, means: &mut Means) -> Result<Move, Error> {
+        let reason = match &self.stage {
+            Stage::Making { called_off: true, .. } => "it was called off".into(),
+            Stage::Making { .. } => match self.make(id, means) {
+                Err(error @ (Error::Funds { .. } | Error::Invoice(_) | Error::Lock(_))) => error.to_string(),
+                swap => return Ok(Move::Ask(Question::Swap(swap?))),
+            },
+            Stage::Failed(reason) => reason.clone(),
+            Stage::Sifting { .. } => {
+                return Ok(Move::Ask(Question::Status { coins: self.inputs.clone(), receipts: false }));
+            }
+            Stage::Handed(_) => return Ok(Move::Rest),
+            Stage::Settling(reclaim) => {
+                if let Some(question) = reclaim.plan(means, Purpose::Contested, &[&means.seed.refund_key(id)])? {
+                    return Ok(Move::Ask(question));
+                }
+                // Coins that expired uncollected are still the payer's, and its balance shows them as expired.
+                if reclaim.refusal.as_ref().is_some_and(|refusal| refusal.is(Code::KeysetExpired)) {
+                    means.purse.add(reclaim.coins.clone());
+                }
+                return Ok(Move::Close(self.settled(reclaim)));
+            }
+        };
+        means.purse.add(std::mem::take(&mut self.inputs));
+        Ok(Move::Close(Closing::NotPaid { reason }))
+    }
+
+    /// Takes enough coins from the purse, in place of any that it has, and returns the amounts of the token's coins.
+    pub fn reserve(&mut self, purse: &mut Purse, time: u64) -> Result<Vec<u64>, Error> {
         let active = purse.active()?;
-        let amounts = amounts_with_fee(self.amount, active.info.input_fee_ppk)?;
-        let lock = self.invoice.as_ref().and_then(|invoice| {
-            let (lock, refund) = (invoice.lock.as_ref()?, Hex(seed.refund_key(invoice.id()).public()));
-            Some(Condition::to_key(lock.key).with_refund(*now + u64::from(lock.seconds), refund))
-        });
-        if lock.as_ref().is_some_and(|lock| lock.locktime >= Some(active.expiry())) {
+        if self.lock().is_some_and(|lock| time.saturating_add(lock.seconds.into()) >= active.expiry()) {
             return Err(Error::Invoice("its lock would last until the coins had expired"));
         }
-        let total = amounts.iter().sum();
-        let inputs = purse.take(total)?;
-        let outputs = purse.net(&inputs).and_then(|net| {
-            Ok([purse.outputs(seed, &amounts, lock.as_ref())?, purse.split(seed, net - total)?].concat())
-        });
-        let outputs = outputs.inspect_err(|_| purse.coins.extend_from_slice(&inputs))?;
-        self.inputs = inputs;
+        let amounts = amounts_with_fee(self.amount, active.info.input_fee_ppk)?;
+        purse.add(std::mem::take(&mut self.inputs));
+        self.inputs = purse.take(amounts.iter().sum())?;
+        Ok(amounts)
+    }
+
+    /// Builds the swap that turns the wallet's coins into the token and change.
+    fn make(&mut self, id: Id, means: &mut Means) -> Result<Swap, Error> {
+        let time = if self.lock().is_some() { means.fresh_time.ok_or(Error::NotReady)? } else { 0 };
+        let amounts = self.reserve(means.purse, time)?;
+        let change = means.purse.net(&self.inputs)? - amounts.iter().sum::<u64>();
+        let token = match self.lock() {
+            Some(lock) => {
+                let (locktime, refund) = (time + u64::from(lock.seconds), Hex(means.seed.refund_key(id).public()));
+                means.random_outputs(&amounts, Some(&Condition::to_key(lock.key).with_refund(locktime, refund)))?
+            }
+            None => means.outputs(&amounts, Purpose::Own)?,
+        };
+        let outputs = [token, means.split(change, Purpose::Own)?].concat();
         self.stage = Stage::Making { token_coins: amounts.len(), called_off: false };
         Ok(Swap { inputs: self.inputs.iter().map(Coin::to_input).collect(), outputs })
     }
@@ -112,7 +146,7 @@ impl Payment {
             (Stage::Settling(reclaim), reply) => reclaim.hear(reply, purse),
             (&mut Stage::Making { token_coins, called_off }, Reply::Swapped(mut coins)) => {
                 self.inputs.clear();
-                purse.coins.extend(coins.split_off(token_coins));
+                purse.add(coins.split_off(token_coins));
                 self.stage =
                     if called_off { Stage::Settling(Reclaim::new(coins, false)) } else { Stage::Handed(coins) };
             }
@@ -121,14 +155,13 @@ impl Payment {
                     self.stage = Stage::Sifting { called_off };
                     return;
                 }
-                purse.coins.append(&mut self.inputs);
+                purse.add(std::mem::take(&mut self.inputs));
                 if !try_other_outputs && !refusal.is(Code::KeysetExpired) {
                     self.stage = Stage::Failed(format!("the bank refused: {refusal}"));
                 }
             }
             (&mut Stage::Sifting { called_off }, Reply::Status { unspent, .. }) => {
-                self.inputs.clear();
-                purse.coins.extend(unspent);
+                self.inputs = unspent;
                 self.stage = Stage::Making { token_coins: 0, called_off };
             }
             _ => unreachable!("a reply is checked against the question that this stage asked"),

@@ -32,8 +32,12 @@ pub enum Reply {
         /// Of the other coins, those for which the bank gave a receipt.
         receipts: Vec<SpentCoin>,
     },
-    /// The coins of the outputs that were signed, each with its output's place in the question.
-    Restored(Vec<(usize, Coin)>),
+    Restored {
+        /// How many outputs the question had.
+        asked: usize,
+        /// The coins of those that were signed, each with its output's place in the question.
+        found: Vec<(usize, Coin)>,
+    },
 }
 
 impl Reply {
@@ -110,17 +114,18 @@ fn restored(outputs: &[Output], reply: RestoreResponse, keyset: &Keyset) -> Resu
         output.message.amount = signature.amount;
         Ok((place, output.unblind(keyset, signature).map_err(|bad| bad.to_string())?))
     });
-    coins.collect::<Result<_, String>>().map(Reply::Restored)
+    coins.collect::<Result<_, String>>().map(|found| Reply::Restored { asked: outputs.len(), found })
 }
 
 fn status(coins: &[Coin], states: Vec<Option<Spent>>, bank: &Point) -> Result<Reply, String> {
     let (mut unspent, mut receipts) = (Vec::new(), Vec::new());
     for (coin, state) in coins.iter().zip(states) {
+        // The same secret under another keyset is another coin.
+        let state = state.filter(|spent| spent.keyset.is_none_or(|keyset| keyset == coin.id));
         match state.map(|spent| spent.receipt) {
             None => unspent.push(coin.clone()),
             Some(None) => {}
             Some(Some(receipt)) if receipt.y == serial(&coin.secret) && is_signed(&receipt, bank) => {
-                // The same secret under another keyset is another coin.
                 if receipt.id == coin.id {
                     receipts.push(SpentCoin { secret: coin.secret.clone(), receipt: *receipt });
                 } else {

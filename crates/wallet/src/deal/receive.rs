@@ -1,13 +1,18 @@
 //! The payee's side: swap a token's coins for new ones, or learn who has them.
 
 use super::{Closing, Means, Move, Question, Reply};
+use crate::counters::Purpose;
 use crate::purse::{Purse, value};
-use crate::{Error, Evidence, Id, Invoice, Output, Refused, Swap};
+use crate::{Error, Evidence, Id, Invoice, Lock, Output, Refused, Seed, Swap};
 use serde::{Deserialize, Serialize};
 use tallow_cashu::Code;
+use tallow_cashu::lock::{Condition, Signers};
 use tallow_cashu::token::Coin;
 
-#[derive(Debug, Serialize, Deserialize)]
+/// By how much two gateways' readings of the bank's time may differ.
+const TIME_SLACK_SECONDS: u64 = 5;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Receive {
     pub coins: Vec<Coin>,
     /// The invoice that the token's memo names. A wallet restored from its seed has only this, and derives its keys.
@@ -18,11 +23,69 @@ pub struct Receive {
     /// Waits here while the bank is asked who has the coins.
     refusal: Option<Refused>,
     closing: Option<Closing>,
+    /// Whether the coins are still to be asked about. A folder that was rolled back can repeat a swap exactly, and the
+    /// bank would answer that as it does any retry.
+    #[serde(default)]
+    pub look_first: bool,
+    /// The coins were spent before this deal's swap. If that clears all the same, it repeats the lost copy's.
+    #[serde(default)]
+    pub was_spent: bool,
+    #[serde(default)]
+    pub short_lock: Option<ShortLock>,
+    /// The token has cleared, and the user has not been told yet.
+    #[serde(default)]
+    pub is_unreported: bool,
+}
+
+/// What a payee should know of a token that has cleared.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Received {
+    /// The invoice of this wallet's that it paid.
+    pub invoice: Option<Invoice>,
+    /// The invoice that it names, if this wallet has no record of that.
+    pub unknown_invoice: Option<Id>,
+    /// Whether it was [acknowledged](crate::Wallet::acknowledge) before, so that it brings no new money.
+    pub is_repeat: bool,
+    /// Present if its coins were not locked for as long as the invoice asked.
+    pub short_lock: Option<ShortLock>,
+}
+
+/// A lock that falls short of its invoice's, in seconds of the bank's time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShortLock {
+    /// What the invoice asked for.
+    pub asked: u32,
+    /// What was left when the token came. It is zero if a coin was not locked to the invoice's key alone.
+    pub left: u64,
+}
+
+impl ShortLock {
+    /// A payee cannot see when a token was made. It knows that this was after `written_at`, when it wrote the invoice,
+    /// and it allows half of the lock for the token's journey.
+    pub(crate) fn of(coins: &[Coin], lock: &Lock, written_at: u64, time: u64) -> Option<Self> {
+        let locktime = |coin: &Coin| match Condition::parse(&coin.secret) {
+            Ok(Some(found)) if found.payee == Signers::one(lock.key) => found.locktime.unwrap_or(u64::MAX),
+            _ => 0,
+        };
+        let (locktime, asked) = (coins.iter().map(locktime).min()?, u64::from(lock.seconds));
+        let due = written_at.saturating_add(asked).max(time.saturating_add(asked / 2));
+        (locktime.saturating_add(TIME_SLACK_SECONDS) < due)
+            .then_some(Self { asked: lock.seconds, left: locktime.saturating_sub(time) })
+    }
 }
 
 impl Receive {
     pub fn new(coins: Vec<Coin>, named: Option<Id>, invoice: Option<(Invoice, Vec<Output>)>) -> Self {
-        Self { coins, named, invoice, refusal: None, closing: None }
+        Self { coins, named, invoice, ..Self::default() }
+    }
+
+    pub fn received(&self) -> Received {
+        Received {
+            invoice: self.invoice.as_ref().map(|(invoice, _)| invoice.clone()),
+            unknown_invoice: self.named.filter(|_| self.invoice.is_none()),
+            is_repeat: !self.is_unreported,
+            short_lock: self.short_lock,
+        }
     }
 
     /// The invoice of this wallet's that the token pays.
@@ -34,21 +97,25 @@ impl Receive {
         if let Some(closing) = self.closing.take() {
             return Ok(Move::Close(closing));
         }
-        if self.refusal.is_some() {
+        if self.look_first || self.refusal.is_some() {
             return Ok(Move::Ask(Question::Status { coins: self.coins.clone(), receipts: true }));
         }
-        let Means { purse, seed, .. } = means;
-        let keys = self.named.into_iter().flat_map(|id| [seed.payee_key(id), seed.refund_key(id)]);
-        let keys: Vec<_> = keys.chain([seed.identity()]).collect();
         let outputs = match &self.invoice {
             Some((_, outputs)) => outputs.clone(),
-            None => purse.split(seed, purse.net(&self.coins)?)?,
+            None => means.split(means.purse.net(&self.coins)?, Purpose::Contested)?,
         };
-        let swap = Swap::unlocking(&self.coins, outputs.clone(), &keys.iter().collect::<Vec<_>>());
-        if swap.is_err() && self.invoice.is_none() {
-            purse.give_back(seed, &outputs);
-        }
-        Ok(Move::Ask(Question::Swap(swap?)))
+        Ok(Move::Ask(Question::Swap(self.swap(means.seed, outputs)?)))
+    }
+
+    /// Fails if the wallet's keys can never open the coins.
+    pub fn check_locks(&self, seed: &Seed) -> Result<(), Error> {
+        self.swap(seed, Vec::new()).map(drop)
+    }
+
+    fn swap(&self, seed: &Seed, outputs: Vec<Output>) -> Result<Swap, Error> {
+        let keys = self.named.into_iter().flat_map(|id| [seed.payee_key(id), seed.refund_key(id)]);
+        let keys: Vec<_> = keys.chain([seed.identity()]).collect();
+        Ok(Swap::unlocking(&self.coins, outputs, &keys.iter().collect::<Vec<_>>())?)
     }
 
     pub fn hear(&mut self, reply: Reply, purse: &mut Purse) {
@@ -56,18 +123,22 @@ impl Receive {
         match reply {
             Reply::Swapped(coins) => {
                 self.closing = Some(Closing::Cleared { amount: value(&coins) });
-                purse.coins.extend(coins);
+                self.is_unreported = !self.was_spent;
+                purse.add(coins);
             }
             Reply::Refused { try_other_outputs: true, .. } if invoice.is_none() => {}
             Reply::Refused { refusal, .. } if refusal.is(Code::AlreadySpent) => self.refusal = Some(refusal),
             Reply::Refused { refusal, .. } => {
                 self.closing = Some(Closing::Refused { refusal, evidence: Evidence { invoice, coins: Vec::new() } });
             }
+            Reply::Status { unspent, .. } if self.look_first => {
+                (self.look_first, self.was_spent) = (false, unspent.len() < self.coins.len());
+            }
             Reply::Status { receipts, .. } => {
                 let evidence = Evidence { invoice, coins: receipts };
                 self.closing = self.refusal.take().map(|refusal| Closing::Refused { refusal, evidence });
             }
-            Reply::Restored(_) => unreachable!("a reply is checked against the question that was asked"),
+            Reply::Restored { .. } => unreachable!("a reply is checked against the question that was asked"),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Swapping coins to oneself, in a race with anybody else who holds them. It settles a payment and refreshes old coins.
 
 use super::{Closing, Means, Question, Reply};
+use crate::counters::Purpose;
 use crate::purse::{Purse, value};
 use crate::{Error, Refused, SpentCoin, Swap};
 use serde::{Deserialize, Serialize};
@@ -29,14 +30,14 @@ impl Reclaim {
     }
 
     /// `None` once there is nothing more to try. `keys` open the coins' locks.
-    pub fn plan(&self, means: &mut Means, keys: &[&SecretKey]) -> Result<Option<Question>, Error> {
+    pub fn plan(&self, means: &mut Means, purpose: Purpose, keys: &[&SecretKey]) -> Result<Option<Question>, Error> {
         if self.look_first {
             return Ok(Some(Question::Status { coins: self.coins.clone(), receipts: true }));
         }
         if self.coins.is_empty() || self.refusal.is_some() {
             return Ok(None);
         }
-        let outputs = means.purse.split(means.seed, means.purse.net(&self.coins)?)?;
+        let outputs = means.split(means.purse.net(&self.coins)?, purpose)?;
         Ok(Some(Question::Swap(Swap::unlocking(&self.coins, outputs, keys)?)))
     }
 
@@ -45,9 +46,9 @@ impl Reclaim {
             Reply::Swapped(coins) => {
                 self.back += value(&coins);
                 self.coins.clear();
-                purse.coins.extend(coins);
+                purse.add(coins);
             }
-            Reply::Refused { try_other_outputs: true, .. } | Reply::Restored(_) => {}
+            Reply::Refused { try_other_outputs: true, .. } | Reply::Restored { .. } => {}
             // Whatever the reason, only status can say whether another spend got there first.
             Reply::Refused { refusal, .. } => {
                 self.refusal = Some(refusal).filter(|refusal| !refusal.is(Code::AlreadySpent));
@@ -64,7 +65,7 @@ impl Reclaim {
 
     /// Coins that could not be refreshed are kept all the same: the bank's books still hold their value.
     pub fn close_refresh(&mut self, purse: &mut Purse) -> Closing {
-        purse.coins.append(&mut self.coins);
+        purse.add(std::mem::take(&mut self.coins));
         Closing::Cleared { amount: self.back }
     }
 }

@@ -1,17 +1,27 @@
 //! A wallet's logic. It touches no socket and no clock, and reaches its files through [`Disk`].
 
-mod orders;
+mod answers;
+mod keysets;
+mod paying;
+mod receiving;
+mod state;
+mod upkeep;
 
-use crate::deal::{Deal, Means, Question, Reply, Restore, Task};
+use crate::deal::{Cause, Deal, Means, Task};
 use crate::invoice::id_of;
-use crate::purse::{Entry, Purse, value};
-use crate::{Answer, Call, Error, Id, Keyset, KeysetInfo, Outcome, Request, Seed, Standing, Ticket, files};
+use crate::purse::Leaks;
+use crate::seed::Random;
+use crate::{Error, GAP, Id, Keyset, KeysetInfo, Origin, Seed, Standing, files};
 use serde::{Deserialize, Serialize};
+use state::State;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tallow_cashu::token::Token;
-use tallow_cashu::{Code, KeysetId, Point};
+use tallow_cashu::token::{Coin, Token};
+use tallow_cashu::{KeysetId, Point};
 use tallow_disk::Disk;
+
+/// A token's memo is this and an id, if it pays an invoice.
+const MEMO_PREFIX: &str = "invoice ";
 
 /// What never changes about a wallet.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,63 +43,106 @@ pub struct Balance {
     pub available: u128,
     /// In swaps that the bank has not answered yet.
     pub tied_up: u128,
-    /// Refused by the bank as expired.
+    /// In keysets that the bank has frozen for now.
+    pub frozen: u128,
+    /// In keysets that have expired.
     pub expired: u128,
     /// The amount of each payment whose token is out, and that has not been settled.
     pub unsettled: BTreeMap<Id, u64>,
-}
-
-/// What changes. It is one file, so every step is atomic. Deals that are at rest have a file each.
-#[derive(Debug, Default, Serialize, Deserialize)]
-struct State {
-    purse: Purse,
-    deals: BTreeMap<Id, Deal>,
-    unsettled: BTreeMap<Id, u64>,
-    /// Numbers questions, and deals that have no other name.
-    serial: u64,
 }
 
 /// A wallet at one bank.
 ///
 /// Give it orders, such as [`pay`](Self::pay). Then send each of its [`requests`](Self::requests) and
 /// [`handle`](Self::handle) the outcomes until the order's [`standing`](Self::standing) is no longer open. Whatever a
-/// method returns is on disk by then, so the process may be killed at any moment. `now` is Unix time in seconds.
+/// method returns is on disk by then, so the process may be killed at any moment.
+///
+/// Each way of opening one takes `entropy`: random bytes that are new every time, by which a restored or copied wallet
+/// avoids repeating itself.
 #[derive(Debug)]
 pub struct Wallet {
     disk: Arc<dyn Disk>,
     settings: Settings,
     state: State,
     unsaved: bool,
+    random: Random,
     keys: BTreeMap<KeysetId, Arc<Keyset>>,
     /// The bank's list of keysets. `None` asks for it again.
     listing: Option<Vec<KeysetInfo>>,
+    /// The bank's time when it was last asked. `None` asks for it again.
+    time: Option<u64>,
+    /// How often it has given its time. It tells a new reading from a late copy of an old one.
+    time_readings: u64,
 }
 
 impl Wallet {
-    /// Makes a wallet. With `restore_gap` it first searches for the seed's coins, until so many counters in a row are
-    /// unused.
-    pub fn create(disk: Arc<dyn Disk>, settings: &Settings, restore_gap: Option<u64>) -> Result<Self, Error> {
+    /// Makes a wallet for a seed that has never been used.
+    pub fn create(disk: Arc<dyn Disk>, settings: &Settings, entropy: [u8; 32]) -> Result<Self, Error> {
+        Self::found(disk, settings, State::new(Leaks::None), entropy)
+    }
+
+    /// Makes a wallet for a seed that has been used. It first scans for the seed's coins, until `gap` counters in a row
+    /// are unsigned: see [`Origin::gap`].
+    pub fn restore(
+        disk: Arc<dyn Disk>,
+        settings: &Settings,
+        origin: Origin,
+        gap: u64,
+        entropy: [u8; 32],
+    ) -> Result<Self, Error> {
+        let leaks = if origin == Origin::Current { Leaks::None } else { Leaks::Possible };
+        let mut state = State { is_restored: true, ..State::new(leaks) };
+        state.begin_scan(Cause::Words, gap, Default::default());
+        Self::found(disk, settings, state, entropy)
+    }
+
+    fn found(disk: Arc<dyn Disk>, settings: &Settings, state: State, entropy: [u8; 32]) -> Result<Self, Error> {
         if files::read::<Settings>(&*disk, "settings")?.is_some() {
             return Err(Error::Exists);
         }
-        let restore = restore_gap.map(|gap| (Self::restore_id(), Deal::new(Task::Restore(Restore::new(gap)))));
-        files::write(&*disk, "state", &State { deals: restore.into_iter().collect(), ..State::default() })?;
+        files::write(&*disk, "state", &state)?;
         files::write(&*disk, "settings", settings)?;
-        Self::open(disk)
+        Self::open(disk, entropy)
     }
 
     /// Opens a wallet, and carries on with whatever it was doing.
-    pub fn open(disk: Arc<dyn Disk>) -> Result<Self, Error> {
+    pub fn open(disk: Arc<dyn Disk>, entropy: [u8; 32]) -> Result<Self, Error> {
         // A killed process may have left a rename that a power cut could still undo.
         disk.sync_names()?;
-        let settings = files::read(&*disk, "settings")?.ok_or(Error::Missing)?;
-        let state = files::read(&*disk, "state")?.ok_or_else(|| missing("state"))?;
-        Ok(Self { disk, settings, state, unsaved: false, keys: BTreeMap::new(), listing: None })
+        let settings: Settings = files::read(&*disk, "settings")?.ok_or(Error::Missing)?;
+        let files::Versioned { version, content: state } =
+            files::read_versioned(&*disk, "state")?.ok_or_else(|| files::missing("state"))?;
+        let random = Random::new(&settings.seed, entropy);
+        let (keys, listing, time, time_readings) = Default::default();
+        let mut wallet = Self { disk, settings, state, unsaved: false, random, keys, listing, time, time_readings };
+        if version == 1 {
+            wallet.upgrade()?;
+        }
+        Ok(wallet)
     }
 
-    /// The name of the deal that restores a wallet.
+    /// Has a folder of version 1 checked against the bank, since its counters may have leaked or be out of reach.
+    fn upgrade(&mut self) -> Result<(), Error> {
+        let id = Self::restore_id();
+        let unfinished = self.state.deals.remove(&id);
+        self.state.is_restored = unfinished.is_some() || self.at_rest(id)?.is_some();
+        match unfinished {
+            Some(Deal { task: Task::Scan(scan), .. }) => {
+                self.scan(Cause::Words, scan.gap.max(Origin::Unknown.gap()))?
+            }
+            _ => self.scan(Cause::Upgrade, GAP)?,
+        }
+        self.save()
+    }
+
+    /// The name of the deal that scans for the seed's coins. The wallet takes no orders while that is open.
     pub fn restore_id() -> Id {
         id_of(&[b"restore"])
+    }
+
+    /// Whether it was made from words, and not with a new seed.
+    pub fn is_restored(&self) -> bool {
+        self.state.is_restored
     }
 
     /// What it was created with.
@@ -100,13 +153,17 @@ impl Wallet {
     /// Where its money is.
     pub fn balance(&self) -> Balance {
         let State { purse, deals, unsettled, .. } = &self.state;
-        let expired = value(purse.coins.iter().filter(|coin| purse.keysets[&coin.id].expired));
-        let tied_up = deals.values().map(Deal::tied_up).sum();
-        Balance { available: value(&purse.coins) - expired, tied_up, expired, unsettled: unsettled.clone() }
+        Balance {
+            available: purse.value_where(|entry| !entry.expired && !entry.info.frozen),
+            tied_up: deals.values().map(Deal::tied_up).sum(),
+            frozen: purse.value_where(|entry| !entry.expired && entry.info.frozen),
+            expired: purse.value_where(|entry| entry.expired),
+            unsettled: unsettled.clone(),
+        }
     }
 
-    /// The coins behind the available and expired balances.
-    pub fn coins(&self) -> &[tallow_cashu::token::Coin] {
+    /// The coins behind the available, frozen and expired balances.
+    pub fn coins(&self) -> &[Coin] {
         &self.state.purse.coins
     }
 
@@ -121,186 +178,46 @@ impl Wallet {
             (None, Task::Pay(payment)) => Standing::Handed(Token {
                 mint: self.settings.mint.clone(),
                 unit: self.settings.unit.clone(),
-                memo: payment.invoice.as_ref().map(|invoice| format!("{}{}", orders::MEMO_PREFIX, invoice.id())),
+                memo: payment.invoice.as_ref().map(|_| format!("{MEMO_PREFIX}{id}")),
                 coins: payment.handed().unwrap_or_default().to_vec(),
             }),
             (None, _) => Standing::Open,
         }))
     }
 
-    /// Makes the wallet ask for the bank's keysets again. It also does so when opened, and when they turn out stale.
-    pub fn look_for_new_keysets(&mut self) {
-        self.listing = None;
+    /// Returns the bank's time, if the wallet can take an order. Outputs made during a scan could repeat earlier ones.
+    fn check_ready(&self) -> Result<u64, Error> {
+        self.time.filter(|_| self.is_informed() && self.state.scan().is_none()).ok_or(Error::NotReady)
     }
 
-    /// Every question that it needs answered. The caller chooses when to repeat them: see [`backoff`](crate::backoff).
-    pub fn requests(&mut self, now: u64) -> Result<Vec<Request>, Error> {
-        let about_keysets = match &self.listing {
-            None => vec![Call::Keysets],
-            Some(_) => self.unfetched().map(|info| Call::Keys(info.clone())).collect(),
-        };
-        if about_keysets.is_empty() {
-            self.plan(now);
+    fn means(&mut self) -> Means<'_> {
+        Means { purse: &mut self.state.purse, seed: &self.settings.seed, random: &mut self.random, fresh_time: None }
+    }
+
+    fn fresh_id(&mut self) -> Id {
+        id_of(&[&self.random.draw()])
+    }
+
+    /// Plans a new deal's first move, and saves it. A deal that cannot move yet is tried again later.
+    fn admit(&mut self, id: Id, mut deal: Deal) -> Result<Id, Error> {
+        let round = self.state.next_serial();
+        match deal.plan(id, &mut self.means(), round) {
+            Ok(()) | Err(Error::NotReady) => {}
+            Err(error) => return Err(error),
         }
-        self.save()?;
-        let of_deals = self.state.deals.iter().filter_map(|(id, deal)| {
-            let (round, question) = deal.asked.as_ref()?;
-            let call = question.call(self.state.purse.any_archived(question.input_keysets().into_iter(), now));
-            Some(Request { ticket: Ticket { deal: Some(*id), round: *round }, call })
-        });
-        let about_keysets = about_keysets
-            .into_iter()
-            .zip(0..)
-            .map(|(call, round)| Request { ticket: Ticket { deal: None, round }, call });
-        Ok(about_keysets.chain(of_deals).collect())
-    }
-
-    /// Takes in the outcome of a request. If that is no answer after all, returns why: the request stays.
-    pub fn handle(&mut self, ticket: Ticket, outcome: Outcome<Answer>, now: u64) -> Result<Option<String>, Error> {
-        let doubt = match (ticket.deal, outcome) {
-            (_, Outcome::Unknown(reason)) => Some(reason),
-            (Some(id), outcome) => self.answer_deal(id, ticket.round, outcome)?,
-            (None, Outcome::Cleared(Answer::Keysets(listing))) => self.take_listing(listing),
-            (None, Outcome::Cleared(Answer::Keys(keyset))) if keyset.matches_id() => self.take_keys(keyset)?,
-            (None, _) => {
-                self.listing = None;
-                Some("the bank did not give the keys of a keyset that it lists".into())
-            }
-        };
-        if self.is_informed() {
-            self.plan(now);
-        }
-        self.save()?;
-        Ok(doubt)
-    }
-
-    fn unfetched(&self) -> impl Iterator<Item = &KeysetInfo> {
-        self.listing.iter().flatten().filter(|info| !self.state.purse.keysets.contains_key(&info.id))
-    }
-
-    fn is_informed(&self) -> bool {
-        self.listing.is_some() && self.unfetched().next().is_none()
-    }
-
-    fn take_listing(&mut self, mut listing: Vec<KeysetInfo>) -> Option<String> {
-        // Version 1 ids need another derivation from the seed, and do not commit to their keys.
-        listing.retain(|info| info.unit == self.settings.unit && matches!(info.id, KeysetId::V2(_)));
-        let keysets = &mut self.state.purse.keysets;
-        for (id, entry) in keysets.iter_mut() {
-            let listed = listing.iter().find(|info| info.id == *id);
-            (entry.listed, entry.info.active) = (listed.is_some(), listed.is_some_and(|info| info.active));
-        }
-        let usable = listing
-            .iter()
-            .any(|info| info.active && keysets.get(&info.id).is_none_or(|entry| !entry.retired && !entry.expired));
-        self.listing = usable.then_some(listing);
-        (!usable).then(|| "the bank lists no active keyset that this wallet can use".into())
-    }
-
-    fn take_keys(&mut self, keyset: Keyset) -> Result<Option<String>, Error> {
-        let Some(info) = self.unfetched().find(|info| info.id == keyset.info.id) else { return Ok(None) };
-        let entry = Entry::new(KeysetInfo { active: info.active, ..keyset.info.clone() });
-        files::write(&*self.disk, &format!("keyset-{}", entry.info.id), &keyset)?;
-        self.state.purse.keysets.insert(entry.info.id, entry);
+        self.state.deals.insert(id, deal);
         self.unsaved = true;
-        Ok(None)
-    }
-
-    fn keyset(&mut self, id: KeysetId) -> Result<Arc<Keyset>, Error> {
-        if !self.keys.contains_key(&id) {
-            let name = format!("keyset-{id}");
-            self.keys.insert(id, Arc::new(files::read(&*self.disk, &name)?.ok_or_else(|| missing(&name))?));
-        }
-        Ok(Arc::clone(&self.keys[&id]))
-    }
-
-    fn answer_deal(&mut self, id: Id, round: u64, outcome: Outcome<Answer>) -> Result<Option<String>, Error> {
-        let asked = self.state.deals.get(&id).and_then(|deal| deal.asked.as_ref()).filter(|(asked, _)| *asked == round);
-        let Some(outputs) = asked.map(|(_, question)| question.output_keyset()) else { return Ok(None) };
-        let keyset = outputs.map(|id| self.keyset(id)).transpose()?;
-        let State { purse, deals, .. } = &mut self.state;
-        let deal = deals.get_mut(&id).expect("found above");
-        let (_, question) = deal.asked.as_ref().expect("found above");
-        let inputs = question.input_keysets();
-        let mut reply = match outcome.into_result() {
-            Ok(answer) => match question.check(answer, keyset.as_deref(), &self.settings.receipt_key) {
-                Ok(reply) => reply,
-                Err(reason) => return Ok(Some(reason)),
-            },
-            Err(crate::Failure::Refused(refusal)) if !inputs.is_empty() => {
-                Reply::Refused { refusal, try_other_outputs: false }
-            }
-            Err(failure) => return Ok(Some(failure.to_string())),
-        };
-        let own_invoice = if let Task::Receive(receive) = &deal.task { receive.own_invoice() } else { None };
-        if let (Reply::Swapped(_), Some(invoice)) = (&reply, own_invoice)
-            && !credit_once(&*self.disk, invoice, id)?
-        {
-            reply = Reply::refused(Code::AlreadySigned, "the invoice's outputs are already signed");
-        }
-        if let Reply::Refused { refusal, try_other_outputs } = &mut reply {
-            *try_other_outputs = purse.learn(refusal, &inputs, outputs);
-            if let (Question::Swap(swap), None) = (question, own_invoice) {
-                purse.discard(&self.settings.seed, refusal, &swap.outputs);
-            }
-        }
-        deal.hear(reply, purse);
-        if purse.active().is_err() {
-            self.listing = None;
-        }
-        self.unsaved = true;
-        Ok(None)
-    }
-
-    /// Moves on each deal that is not waiting for the bank. One that cannot move yet is tried again next time.
-    fn plan(&mut self, now: u64) {
-        let State { purse, deals, serial, .. } = &mut self.state;
-        let mut means = Means { purse, seed: &self.settings.seed, now };
-        for deal in deals.values_mut().filter(|deal| deal.asked.is_none() && !deal.is_at_rest()) {
-            *serial += 1;
-            self.unsaved |= deal.plan(&mut means, *serial).is_ok();
-        }
-    }
-
-    fn at_rest(&self, id: Id) -> Result<Option<Deal>, Error> {
-        files::read(&*self.disk, &format!("deal-{id}"))
-    }
-
-    /// A deal's own file counts only once the state no longer holds the deal, so a crash between the two writes repeats
-    /// the deal's last step and no more.
-    fn save(&mut self) -> Result<(), Error> {
-        if !self.unsaved {
-            return Ok(());
-        }
-        let State { deals, unsettled, .. } = &mut self.state;
-        for (id, deal) in deals.iter() {
-            match &deal.task {
-                Task::Pay(payment) if payment.is_unsettled() && deal.closing.is_none() => {
-                    unsettled.insert(*id, payment.amount)
-                }
-                _ => unsettled.remove(id),
-            };
-            if deal.is_at_rest() && !matches!(deal.task, Task::Refresh(_)) {
-                files::write(&*self.disk, &format!("deal-{id}"), deal)?;
-            }
-        }
-        deals.retain(|_, deal| !deal.is_at_rest());
-        files::write(&*self.disk, "state", &self.state)?;
-        self.unsaved = false;
-        Ok(())
+        self.save().map(|()| id)
     }
 }
 
-/// Whether `deal` is the one that gets an invoice's coins. Every token for an invoice asks for the same outputs, and a
-/// restore, which stands in for a swap of archived coins, gives their signatures without saying which token paid.
-fn credit_once(disk: &dyn Disk, invoice: Id, deal: Id) -> Result<bool, Error> {
-    let name = format!("paid-{invoice}");
-    match files::read::<Id>(disk, &name)? {
-        Some(first) => Ok(first == deal),
-        None => files::write(disk, &name, &deal).map(|()| true),
-    }
+fn check_amount(amount: u64) -> Result<(), Error> {
+    (1..1 << 63).contains(&amount).then_some(()).ok_or(Error::Amount)
 }
 
-fn missing(name: &str) -> Error {
-    Error::File(format!("{name}.json"), "it is missing".into())
+fn check_lock(seconds: Option<u32>) -> Result<(), Error> {
+    seconds
+        .is_none_or(|seconds| seconds <= crate::LOCK_SECONDS_MAX)
+        .then_some(())
+        .ok_or(Error::Invoice("its lock lasts over a week"))
 }

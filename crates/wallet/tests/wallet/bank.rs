@@ -14,6 +14,8 @@ pub struct Bank {
     pub now: u64,
     /// The bank no longer lists keysets before this one, nor answers swaps of their coins.
     pub archived: usize,
+    /// The index of a keyset that is frozen.
+    pub frozen: Option<usize>,
     fee_ppk: u64,
     receipts: schnorr::SecretKey,
     keysets: Vec<(Keyset, BTreeMap<u64, SigningKey>)>,
@@ -25,7 +27,8 @@ impl Bank {
     pub fn new(fee_ppk: u64) -> Self {
         let receipts = schnorr::SecretKey::new(&[1; 32]).expect("a scalar");
         let (spent, signed) = Default::default();
-        let mut bank = Self { now: 1, archived: 0, fee_ppk, receipts, keysets: Vec::new(), spent, signed };
+        let mut bank =
+            Self { now: 1, archived: 0, frozen: None, fee_ppk, receipts, keysets: Vec::new(), spent, signed };
         bank.rotate();
         bank
     }
@@ -40,7 +43,8 @@ impl Bank {
         let keys: BTreeMap<_, _> = secret.iter().map(|(amount, key)| (*amount, Hex(key.public()))).collect();
         let final_expiry = Some(self.now + LIFE);
         let id = keyset_id(keys.clone(), "sat", self.fee_ppk, final_expiry);
-        let info = KeysetInfo { id, unit: "sat".into(), active: true, input_fee_ppk: self.fee_ppk, final_expiry };
+        let (unit, input_fee_ppk) = ("sat".into(), self.fee_ppk);
+        let info = KeysetInfo { id, unit, active: true, input_fee_ppk, final_expiry, frozen: false, expired: false };
         self.keysets.iter_mut().for_each(|(keyset, _)| keyset.info.active = false);
         self.keysets.push((Keyset { info, keys }, secret));
     }
@@ -53,11 +57,23 @@ impl Bank {
         Token { mint: "bank".into(), unit: "sat".into(), memo: None, coins: coins.collect() }
     }
 
+    /// The value that the bank has signed for outputs with this secret and blinding factor, which their holder can restore.
+    pub fn signed_for(&self, secret: &str, r: [u8; 32]) -> u64 {
+        let b = Output::new(self.keysets[0].0.info.id, 1, secret.into(), r).message.b;
+        self.signed.get(&b).map_or(0, |output| output.amount)
+    }
+
     pub fn answer(&mut self, call: &Call) -> Outcome<Answer> {
         Outcome::Cleared(match call {
             Call::Keysets => {
-                Answer::Keysets(self.keysets[self.archived..].iter().map(|(keyset, _)| keyset.info.clone()).collect())
+                let listed = |(index, (Keyset { info, .. }, _)): (usize, &(Keyset, _))| KeysetInfo {
+                    frozen: self.frozen == Some(index),
+                    expired: info.final_expiry < Some(self.now),
+                    ..info.clone()
+                };
+                Answer::Keysets(self.keysets.iter().enumerate().skip(self.archived).map(listed).collect())
             }
+            Call::Time => Answer::Time(Some(self.now)),
             Call::Keys(info) => Answer::Keys(self.keysets[self.index(info.id)].0.clone()),
             Call::Swap(request) => return self.swap(request).map(Answer::Swap),
             Call::Status(request) => {
@@ -87,6 +103,9 @@ impl Bank {
         if self.spent.get(&ys[0]).is_none_or(|receipt| receipt.spent_by != spend.spent_by(&ys[0])) {
             if let Some(code) = self.objection(request, &ys) {
                 return Outcome::Refused(Refusal::new(code, "no").into());
+            }
+            if inputs.iter().any(|input| Some(self.index(input.id)) == self.frozen) {
+                return Outcome::Unknown("frozen".into());
             }
             match lock::check(&lock::Spend { inputs, outputs, quote: None }, self.now) {
                 lock::Verdict::Unlocked => {}

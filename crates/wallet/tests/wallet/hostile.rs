@@ -3,7 +3,7 @@
 use super::*;
 
 /// A token of the right shape that the bank never signed. It has no proofs, so only the bank can tell.
-fn forgery(mut token: Token, label: u8) -> Token {
+pub fn forgery(mut token: Token, label: u8) -> Token {
     for coin in &mut token.coins {
         (coin.secret, coin.dleq) = (format!("{label} {}", coin.amount), None);
     }
@@ -23,7 +23,8 @@ fn archived_coins_cannot_claim_the_signatures_of_an_invoice_that_another_token_p
 
     // One is still unanswered when its keyset is archived, and the other comes later.
     let [early, late] = [1, 2].map(|label| forgery(Token { memo: token.memo.clone(), ..old.clone() }, label));
-    payee.wallet.receive(&early, bank.now).unwrap();
+    payee.wallet.receive(&early).unwrap();
+    payee.next_swap(&mut bank);
     (bank.now, bank.archived) = (LIFE + 2, 1);
     payee.restart(&mut bank);
     assert!(is_refused(&payee.receive(&mut bank, &early).unwrap(), Code::AlreadySigned));
@@ -34,20 +35,20 @@ fn archived_coins_cannot_claim_the_signatures_of_an_invoice_that_another_token_p
 #[test]
 fn refused_tokens_of_any_kind_do_not_hide_later_coins_from_a_restore() {
     let (mut bank, mut payer, mut payee) = world(0);
-    let strangers = User::create(&mut bank, 3, None).wallet.invoice(511, None, Some(9)).unwrap();
+    let strangers = User::create(&mut bank, 3).wallet.invoice(511, None, Some(9)).unwrap();
     let (locked, shape) = (payer.pay(&mut bank, &strangers).unwrap(), bank.issue(511));
     for label in 0..60 {
         assert!(is_refused(&payee.receive(&mut bank, &forgery(shape.clone(), label)).unwrap(), Code::ProofInvalid));
         assert!(matches!(payee.receive(&mut bank, &locked), Err(Error::Lock(_))));
     }
     payee.receive(&mut bank, &shape).unwrap();
-    assert_eq!(User::create(&mut bank, 2, Some(100)).available(), 511);
+    assert_eq!(User::restore(&mut bank, 2, Origin::Current, 100).available(), 511);
 }
 
 #[test]
 fn settling_ends_when_what_is_left_only_pays_its_fee() {
     let (mut bank, mut payer, mut thief) = world(100);
-    let id = payer.wallet.send(16, bank.now).unwrap();
+    let id = payer.wallet.send(16).unwrap();
     let Standing::Handed(mut token) = payer.finish(&mut bank, id).unwrap() else { panic!() };
     token.coins.retain(|coin| coin.amount != 1);
     thief.receive(&mut bank, &token).unwrap();
@@ -72,7 +73,7 @@ fn coins_worth_more_than_one_swap_can_hold_are_refreshed() {
     bank.now += LIFE * 6 / 10;
     bank.rotate();
     rich.restart(&mut bank);
-    rich.wallet.refresh(bank.now).unwrap();
+    rich.wallet.refresh().unwrap();
     rich.work(&mut bank).unwrap();
     assert_eq!(rich.available(), 1 << 64);
 }

@@ -3,37 +3,68 @@
 #![cfg(test)]
 
 mod bank;
+mod expiry;
 mod hostile;
+mod locks;
+mod repeats;
+mod restoring;
+mod selection;
 
 use bank::{Bank, LIFE};
 use tallow_cashu::token::Token;
 use tallow_cashu::{Code, Hex};
 use tallow_disk::SimDisk;
-use tallow_wallet::{
-    Answer, Closing, Error, Evidence, Finding, Forged, Id, Invoice, Outcome, Seed, Settings, Standing, Wallet,
-};
+use tallow_wallet::{Answer, Call, Closing, Error, Evidence, Finding, Forged, GAP, Id, Invoice, Origin, Outcome};
+use tallow_wallet::{Request, Seed, Settings, Standing, Wallet, random};
 
 struct User {
     disk: SimDisk,
     wallet: Wallet,
+    /// By how many seconds its clock is ahead of the bank's.
+    skew: i64,
+}
+
+fn settings(bank: &Bank, seed: u8) -> Settings {
+    Settings { mint: "bank".into(), unit: "sat".into(), receipt_key: bank.key(), seed: Seed(Hex([seed; 64])) }
 }
 
 impl User {
-    fn create(bank: &mut Bank, seed: u8, restore_gap: Option<u64>) -> Self {
-        let settings =
-            Settings { mint: "bank".into(), unit: "sat".into(), receipt_key: bank.key(), seed: Seed(Hex([seed; 64])) };
-        let disk = SimDisk::new(seed.into());
-        let mut user = Self { wallet: Wallet::create(disk.mount(), &settings, restore_gap).unwrap(), disk };
+    fn start(bank: &mut Bank, disk: SimDisk, open: impl FnOnce(&SimDisk) -> Result<Wallet, Error>) -> Self {
+        let mut user = Self { wallet: open(&disk).unwrap(), disk, skew: 0 };
         user.work(bank).unwrap();
         user
+    }
+
+    fn create(bank: &mut Bank, seed: u8) -> Self {
+        let settings = settings(bank, seed);
+        Self::start(bank, SimDisk::new(seed.into()), |disk| Wallet::create(disk.mount(), &settings, random()))
+    }
+
+    fn restore(bank: &mut Bank, seed: u8, origin: Origin, gap: u64) -> Self {
+        let settings = settings(bank, seed);
+        Self::start(bank, SimDisk::new(0), |disk| Wallet::restore(disk.mount(), &settings, origin, gap, random()))
+    }
+
+    /// A snapshot of its folder, opened by a wallet that is not told so.
+    fn copy(&self, bank: &mut Bank) -> Self {
+        Self::start(bank, self.copy_of_disk(), |disk| Wallet::open(disk.mount(), random()))
+    }
+
+    fn copy_of_disk(&self) -> SimDisk {
+        let (from, disk) = (self.disk.mount(), SimDisk::new(0));
+        for name in from.list().unwrap() {
+            disk.mount().replace(&name, &from.open(&name).unwrap().read_all().unwrap()).unwrap();
+        }
+        disk
     }
 
     /// Answers the wallet's requests until it has none, or only those that the bank leaves in doubt.
     fn work(&mut self, bank: &mut Bank) -> Result<(), Error> {
         loop {
             let mut moved = false;
-            for request in self.wallet.requests(bank.now)? {
-                moved |= self.wallet.handle(request.ticket, bank.answer(&request.call), bank.now)?.is_none();
+            for request in self.wallet.requests()? {
+                let now = bank.now.saturating_add_signed(self.skew);
+                moved |= self.wallet.handle(request.ticket, bank.answer(&request.call), now)?.is_none();
             }
             if !moved {
                 return Ok(());
@@ -41,9 +72,38 @@ impl User {
         }
     }
 
+    /// Answers the wallet's requests until it asks for a swap, and returns that.
+    fn next_swap(&mut self, bank: &mut Bank) -> Request {
+        loop {
+            let request = self.wallet.requests().unwrap().remove(0);
+            if matches!(request.call, Call::Swap(_)) {
+                return request;
+            }
+            self.wallet.handle(request.ticket, bank.answer(&request.call), bank.now).unwrap();
+        }
+    }
+
+    /// Does what every command does first.
+    fn catch_up(&mut self, bank: &mut Bank) {
+        self.restart(bank);
+        self.wallet.refresh().unwrap();
+        self.work(bank).unwrap();
+    }
+
+    fn fund(&mut self, bank: &mut Bank, amount: u64) {
+        let token = bank.issue(amount);
+        assert!(matches!(self.receive(bank, &token).unwrap(), Closing::Cleared { .. }));
+    }
+
+    fn send(&mut self, bank: &mut Bank, amount: u64) -> (Id, Token) {
+        let id = self.wallet.send(amount).unwrap();
+        let Standing::Handed(token) = self.finish(bank, id).unwrap() else { panic!("no token") };
+        (id, token)
+    }
+
     fn restart(&mut self, bank: &mut Bank) {
         self.disk.crash();
-        self.wallet = Wallet::open(self.disk.mount()).unwrap();
+        self.wallet = Wallet::open(self.disk.mount(), random()).unwrap();
         self.work(bank).unwrap();
     }
 
@@ -53,13 +113,13 @@ impl User {
     }
 
     fn pay(&mut self, bank: &mut Bank, invoice: &Invoice) -> Result<Token, Error> {
-        let id = self.wallet.pay(invoice, bank.now)?;
+        let id = self.wallet.pay(invoice)?;
         let Standing::Handed(token) = self.finish(bank, id)? else { panic!("no token") };
         Ok(token.to_string().parse().unwrap())
     }
 
     fn receive(&mut self, bank: &mut Bank, token: &Token) -> Result<Closing, Error> {
-        let id = self.wallet.receive(token, bank.now)?;
+        let id = self.wallet.receive(token)?;
         self.finish(bank, id).map(closed)
     }
 
@@ -90,7 +150,7 @@ fn is_refused(closing: &Closing, code: Code) -> bool {
 /// A bank, a payer who was given 1,000, and a payee.
 fn world(fee_ppk: u64) -> (Bank, User, User) {
     let mut bank = Bank::new(fee_ppk);
-    let [mut payer, payee] = [1, 2].map(|seed| User::create(&mut bank, seed, None));
+    let [mut payer, payee] = [1, 2].map(|seed| User::create(&mut bank, seed));
     let token = bank.issue(1000);
     payer.receive(&mut bank, &token).unwrap();
     (bank, payer, payee)
@@ -134,7 +194,7 @@ fn a_token_that_vanished_comes_back_and_is_void_if_it_turns_up() {
 fn unspent_is_not_an_answer() {
     let (mut bank, mut payer, mut payee, id, token) = paid(None);
     payer.wallet.settle(id).unwrap();
-    let status = payer.wallet.requests(bank.now).unwrap().remove(0);
+    let status = payer.wallet.requests().unwrap().remove(0);
     let unspent = bank.answer(&status.call);
     payee.receive(&mut bank, &token).unwrap();
     for _ in 0..2 {
@@ -148,7 +208,7 @@ fn unspent_is_not_an_answer() {
 fn a_thief_of_one_coin_is_told_from_the_payee_and_the_rest_comes_back() {
     let (mut bank, mut payer, _, id, mut token) = paid(None);
     token.coins.retain(|coin| coin.amount == 16);
-    User::create(&mut bank, 3, None).receive(&mut bank, &token).unwrap();
+    User::create(&mut bank, 3).receive(&mut bank, &token).unwrap();
     let Closing::Taken { evidence, back: 5 } = payer.settle(&mut bank, id).unwrap() else { panic!() };
     assert_eq!(evidence.verify(&bank.key()), Ok(Finding { to_other: 16, ..Finding::default() }));
 }
@@ -156,9 +216,9 @@ fn a_thief_of_one_coin_is_told_from_the_payee_and_the_rest_comes_back() {
 #[test]
 fn a_payee_who_takes_locked_coins_by_another_spend_is_shown_up() {
     let (mut bank, mut payer, payee, id, token) = paid(Some(60));
-    assert!(matches!(User::create(&mut bank, 3, None).receive(&mut bank, &token), Err(Error::Lock(_))));
+    assert!(matches!(User::create(&mut bank, 3).receive(&mut bank, &token), Err(Error::Lock(_))));
     // The same seed without the invoice's file has the key, and uses other outputs.
-    let mut sly = User::create(&mut bank, 2, None);
+    let mut sly = User::create(&mut bank, 2);
     sly.wallet.invoice(1, None, None).unwrap();
     sly.receive(&mut bank, &token).unwrap();
 
@@ -236,8 +296,8 @@ fn a_false_signature_is_no_answer_and_a_forged_token_does_not_block_the_true_one
     forged.coins[0].dleq = None;
     assert!(is_refused(&payee.receive(&mut bank, &forged).unwrap(), Code::ProofInvalid));
 
-    let id = payee.wallet.receive(&token, bank.now).unwrap();
-    let request = payee.wallet.requests(bank.now).unwrap().remove(0);
+    let id = payee.wallet.receive(&token).unwrap();
+    let request = payee.next_swap(&mut bank);
     let Outcome::Cleared(Answer::Swap(mut reply)) = bank.answer(&request.call) else { panic!() };
     reply.signatures[0].c = reply.signatures[1].c;
     assert!(payee.wallet.handle(request.ticket, Outcome::Cleared(Answer::Swap(reply)), bank.now).unwrap().is_some());
@@ -264,10 +324,10 @@ fn refreshed_coins_outlive_their_keyset_and_others_are_set_aside() {
         bank.now += LIFE * 6 / 10;
         bank.rotate();
         user.restart(&mut bank);
-        user.wallet.refresh(bank.now).unwrap();
+        user.wallet.refresh().unwrap();
         user.work(&mut bank).unwrap();
     }
-    let id = payer.wallet.send(979, bank.now).unwrap();
+    let id = payer.wallet.send(979).unwrap();
     assert!(matches!(payer.finish(&mut bank, id).unwrap(), Standing::Handed(_)));
     assert_eq!((payee.available(), payee.wallet.balance().expired), (0, 21));
 }
@@ -279,8 +339,9 @@ fn a_reply_lost_until_the_coins_are_archived_is_found_by_restore() {
     bank.now += LIFE / 2;
     bank.rotate();
     payee.restart(&mut bank);
-    payee.wallet.receive(&token, bank.now).unwrap();
-    let _lost = bank.answer(&payee.wallet.requests(bank.now).unwrap()[0].call);
+    payee.wallet.receive(&token).unwrap();
+    let swap = payee.next_swap(&mut bank);
+    let _lost = bank.answer(&swap.call);
     (bank.now, bank.archived) = (LIFE + 2, 1);
     payee.restart(&mut bank);
     assert_eq!(payee.available(), 21);
@@ -298,19 +359,19 @@ fn a_seed_restores_the_coins_despite_many_spent_tokens_and_the_old_copy_notices(
     let token = bank.issue(7);
     payer.receive(&mut bank, &token).unwrap();
 
-    let mut copy = User::create(&mut bank, 1, Some(100));
+    let mut copy = User::restore(&mut bank, 1, Origin::Current, 100);
     assert_eq!(copy.available(), 1007);
-    let id = copy.wallet.send(3, bank.now).unwrap();
-    copy.finish(&mut bank, id).unwrap();
-    let id = payer.wallet.send(5, bank.now).unwrap();
+    let (_, token) = copy.send(&mut bank, 3);
+    payee.receive(&mut bank, &token).unwrap();
+    let id = payer.wallet.send(5).unwrap();
     assert!(matches!(payer.finish(&mut bank, id).unwrap(), Standing::Handed(_)));
     assert_eq!(payer.available(), 999);
 }
 
 #[test]
 fn a_payment_beyond_the_balance_changes_nothing() {
-    let (bank, mut payer, _) = world(0);
-    assert!(matches!(payer.wallet.send(1001, bank.now), Err(Error::Funds { needed: 1001, available: 1000 })));
-    assert!(matches!(payer.wallet.send(0, bank.now), Err(Error::Amount)));
-    assert_eq!((payer.available(), payer.wallet.requests(bank.now).unwrap()), (1000, Vec::new()));
+    let (_, mut payer, _) = world(0);
+    assert!(matches!(payer.wallet.send(1001), Err(Error::Funds { needed: 1001, available: 1000 })));
+    assert!(matches!(payer.wallet.send(0), Err(Error::Amount)));
+    assert_eq!((payer.available(), payer.wallet.requests().unwrap()), (1000, Vec::new()));
 }

@@ -1,6 +1,8 @@
 //! The words in which `tallow wallet` reports to people.
 
-use crate::{Closing, Finding, Invoice};
+use crate::text::quoted;
+use crate::{Closing, Finding, Id, Invoice, Received, ShortLock};
+use std::time::{Duration, UNIX_EPOCH};
 use tallow_cashu::Code;
 
 /// One line that starts with `cleared`, `refused`, `not paid`, `back` or `taken`.
@@ -13,7 +15,9 @@ pub fn closing(closing: &Closing, unit: &str) -> String {
         Closing::Refused { refusal, evidence } => {
             let why = match evidence.invoice {
                 Some(_) if refusal.is(Code::KeysetInactive) => "; the invoice is too old, so the payer should settle",
-                Some(_) if refusal.is(Code::AlreadySigned) => "; another token has paid the invoice",
+                Some(_) if refusal.is(Code::AlreadySigned) => {
+                    "; another token has paid the invoice, or this folder was an old copy when it wrote it"
+                }
                 _ => "",
             };
             format!("refused for good: {refusal}{why}")
@@ -48,7 +52,44 @@ pub fn finding(Finding { by_invoice, to_payee, to_payer, to_other }: Finding) ->
 
 /// The memo is a stranger's text, so it is quoted and escaped.
 pub fn invoice(invoice: &Invoice) -> String {
-    let memo = invoice.memo.as_ref().map(|memo| format!(", {memo:?}")).unwrap_or_default();
+    let memo = invoice.memo.as_ref().map(|memo| format!(", {}", quoted(memo))).unwrap_or_default();
     let lock = invoice.lock.as_ref().map(|lock| format!(", locked for {} s, signed by {}", lock.seconds, lock.payee));
     format!("invoice {} for {}{memo}{}", invoice.id(), invoice.amount, lock.unwrap_or_default())
+}
+
+/// Remarks on a token that has cleared, one to a line.
+pub fn received(Received { invoice: paid, unknown_invoice, is_repeat, short_lock }: &Received) -> Vec<String> {
+    let lock = |ShortLock { asked, left }| {
+        format!(
+            "short lock: the invoice asked for {asked} s, and {left} s were left. The coins are yours all the same."
+        )
+    };
+    let remarks = [
+        paid.as_ref().map(invoice),
+        unknown_invoice.map(|id| format!("The token names invoice {id}, of which this wallet has no record.")),
+        short_lock.map(lock),
+        is_repeat.then(|| "already received: this token cleared before, and brings no new money".into()),
+    ];
+    remarks.into_iter().flatten().collect()
+}
+
+/// Until when a token can be collected. `None` if that is too far off to have a date.
+pub fn deadline(time: u64) -> Option<String> {
+    const YEAR_10000: u64 = 253_402_300_800;
+    let date =
+        (time < YEAR_10000).then(|| humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(time)))?;
+    Some(format!("The last day to collect it is {date}. After that this wallet takes it back, before it expires."))
+}
+
+/// What became of a payment that the wallet settled by itself.
+pub fn taken_back(id: Id, ending: &Closing, unit: &str) -> String {
+    match ending {
+        Closing::Back { amount } => {
+            format!("Nobody collected payment {id}, and its coins were about to expire: {amount} {unit} taken back.")
+        }
+        Closing::Refused { refusal, .. } if refusal.is(Code::KeysetExpired) => {
+            format!("Nobody collected payment {id}, and its coins have expired.")
+        }
+        _ => format!("Payment {id} was settled, since its coins were about to expire: {}", closing(ending, unit)),
+    }
 }

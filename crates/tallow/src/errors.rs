@@ -1,0 +1,51 @@
+//! How every command reports a mistake without repeating a token or seed words.
+
+use crate::Cli;
+use clap::error::{ContextKind, ErrorKind};
+use clap::{CommandFactory, FromArgMatches};
+use std::process::ExitCode;
+use tallow_wallet::secrets::{hide, holds_secret};
+
+const EXIT_USAGE: u8 = 2;
+
+/// Parses the command line, runs it, and reports any error.
+pub fn main() -> ExitCode {
+    let arguments: Vec<_> = std::env::args_os().skip(1).map(|each| each.to_string_lossy().into_owned()).collect();
+    let has_secret = holds_secret(&arguments.join(" "));
+    let parsed = Cli::command().try_get_matches().and_then(|matches| Ok((Cli::from_arg_matches(&matches)?, matches)));
+    let (cli, matches) = match parsed {
+        Ok(parsed) => parsed,
+        Err(error) => return report_usage(&error, has_secret, arguments.iter().any(|each| each == "wallet")),
+    };
+    // Only these take free text. Anywhere else a secret would become a path or an address, and could reach any log.
+    let wallet_command = matches.subcommand_matches("wallet").and_then(|wallet| wallet.subcommand_name());
+    if has_secret && !matches!(wallet_command, Some("receive" | "pay" | "settle" | "invoice")) {
+        eprintln!(
+            "error: this command takes no token or seed words as an argument; it reads them from a file, if at all"
+        );
+        return ExitCode::FAILURE;
+    }
+    cli.run().unwrap_or_else(|error| {
+        eprintln!("error: {}", hide(&format!("{error:#}")));
+        ExitCode::FAILURE
+    })
+}
+
+/// The parser quotes what it rejects, and its hints quote parts of that. One stray word of a phrase, or one line of a
+/// token, cannot be told from other text, so no value is shown if there may be a secret among the arguments.
+fn report_usage(error: &clap::Error, has_secret: bool, is_for_wallet: bool) -> ExitCode {
+    let Some(what) = error.kind().as_str() else { error.exit() };
+    let is_name = |text: &String| {
+        text.starts_with(['-', '<']) && text.chars().all(|letter| !letter.is_ascii_digit()) && hide(text) == *text
+    };
+    let name = error.get(ContextKind::InvalidArg).map(ToString::to_string).filter(is_name);
+    if has_secret || is_for_wallet && error.kind() == ErrorKind::UnknownArgument && name.is_none() {
+        let name = name.map(|name| format!(": {name}")).unwrap_or_default();
+        let usage = error.get(ContextKind::Usage).map(|usage| format!("\n\n{usage}")).unwrap_or_default();
+        eprintln!("error: {what}{name} (values are not shown, since they may be secret){usage}");
+        eprintln!("\nFor more information, try '--help'.");
+    } else {
+        eprint!("{}", hide(&error.to_string()));
+    }
+    EXIT_USAGE.into()
+}

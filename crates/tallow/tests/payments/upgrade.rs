@@ -1,0 +1,169 @@
+//! Wallets that version 0.1.0 wrote must open whole, and be safe from what it showed their payees.
+//!
+//! `fixtures/write.py` made the archive with that release, and says what each wallet in it has done. Never remove one.
+
+use crate::user::{PROGRAM, User, issue};
+use serde_json::{Value, json};
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use tallow::LocalBank;
+use tallow_cashu::token::Token;
+use tallow_cashu::{Hex, RestoreResponse};
+use tallow_wallet::{Client, Output, Swap, random};
+use tempfile::TempDir;
+
+struct Fixture {
+    _bank: LocalBank,
+    client: Client,
+    folder: TempDir,
+}
+
+impl Fixture {
+    fn open() -> Self {
+        let folder = TempDir::new().unwrap();
+        let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/payments/fixtures/wallets-0.1.0.tar.gz");
+        let tar = Command::new("tar").args(["--no-same-owner", "-xzpf", archive, "-C"]).arg(folder.path()).status();
+        assert!(tar.unwrap().success());
+        let bank = LocalBank::start(Path::new(PROGRAM), &folder.path().join("bank"), &[]).unwrap();
+        Self { client: Client::new(&bank.cluster().unwrap().gateways, None).unwrap(), _bank: bank, folder }
+    }
+
+    fn path(&self, name: &str) -> String {
+        self.folder.path().join(name).display().to_string()
+    }
+
+    /// One of the wallets, told where the bank listens now.
+    fn user(&self, name: &str) -> User {
+        let line = self.folder.path().join(name).join("line.json");
+        if line.exists() {
+            let content = json!({ "urls": self.client.gateways(), "ca": null });
+            fs::write(line, json!({ "version": 1, "content": content }).to_string()).unwrap();
+        }
+        User::new(self.path(name).into())
+    }
+
+    /// The wallets that were killed in `command`, at each of its writes.
+    fn killed_in(&self, command: &str) -> Vec<(String, User)> {
+        let names = (1..).map(|step| format!("killed-{command}-{step}"));
+        let names = names.take_while(|name| Path::new(&self.path(name)).exists());
+        let users: Vec<_> = names.map(|name| (self.path(&name), self.user(&name))).collect();
+        assert!(users.len() > 3);
+        users
+    }
+
+    fn fund(&self, user: &User, amount: u64) {
+        user.ok(&["receive", &issue(self.path("bank").as_ref(), amount)]);
+    }
+
+    /// Restores a wallet's words into a new folder, and returns that with what the command printed.
+    fn restore(&self, name: &str, flags: &[&str]) -> (User, String) {
+        let (user, words) = (self.user(&Hex(random()).to_string()), self.path(&format!("{name}.words")));
+        let result = user.ok(&[&["restore", &words, "--url", &self.client.gateways()[0]], flags].concat());
+        (user, result)
+    }
+
+    /// What the payee of a wallet's locked token can steal, by taking its nonces for the secrets of plain coins.
+    fn loot(&self, name: &str) -> u64 {
+        let token: Token = fs::read_to_string(self.path(&format!("{name}.token"))).unwrap().parse().unwrap();
+        let keyset = self.client.active_keyset().into_result().unwrap();
+        let steal = |coin: &tallow_cashu::token::Coin| {
+            let nonce = serde_json::from_str::<Value>(&coin.secret).unwrap()[1]["nonce"].as_str().unwrap().to_owned();
+            let mut output = Output::new(keyset.info.id, 1, nonce, coin.dleq.unwrap().r.0);
+            let found: RestoreResponse =
+                self.client.post("/v1/restore", &json!({ "outputs": [output.message] })).into_result().unwrap();
+            let signature = found.signatures.first()?;
+            output.message.amount = signature.amount;
+            let coins = [output.unblind(&keyset, signature).unwrap()];
+            let swap = Swap::exchange(&coins, keyset.info.id, signature.amount, random);
+            self.client.swap(&swap, &keyset).into_result().ok().map(|_| signature.amount)
+        };
+        token.coins.iter().filter_map(steal).sum()
+    }
+}
+
+fn first_counter_unused(user: &User) -> u64 {
+    let state: Value = serde_json::from_slice(&fs::read(user.folder.join("state.json")).unwrap()).unwrap();
+    let keysets = state["content"]["purse"]["keysets"].as_object().unwrap();
+    keysets.values().map(|entry| entry["counter"].as_u64().unwrap()).max().unwrap()
+}
+
+#[test]
+fn an_ordinary_wallet_carries_on_where_it_was() {
+    let fixture = Fixture::open();
+    let (user, bob) = (fixture.user("ordinary"), fixture.user("bob"));
+    let balance = user.ok(&["balance"]);
+    assert!(balance.starts_with("90 sat\n") && balance.contains("\n7 sat in unsettled payment"), "{balance}");
+    assert_eq!(user.once(&["receive", &fixture.path("ordinary.funds")]).status, 5);
+    let [token, invoice] = ["ordinary.token", "ordinary.invoice"].map(|name| fixture.path(name));
+    assert_eq!(user.ok(&["receive", &token, "--invoice", &invoice]), "cleared: 5 sat");
+    assert_eq!(bob.ok(&["settle", &invoice]), "taken: 5 went to the payee, by the invoice's own spend");
+    assert_eq!(bob.ok(&["receive", &fixture.path("ordinary.sent")]), "cleared: 7 sat");
+    assert!(first_counter_unused(&user) < 50, "its coins should stay where any NUT-13 wallet finds them");
+}
+
+#[test]
+fn a_past_payee_can_take_nothing_from_a_wallet_that_is_upgraded_restored_or_put_back() {
+    let fixture = Fixture::open();
+    let (restored, _) = fixture.restore("lost", &[]);
+    let users = [
+        ("payer", fixture.user("payer"), 0),
+        ("lost", restored, 0),
+        ("early", fixture.user("early-when-empty"), 0),
+        ("late", fixture.user("late-when-funded"), 0),
+        ("exposed", fixture.user("exposed-restored"), 448),
+    ];
+    for (name, user, held) in users {
+        fixture.fund(&user, 511);
+        assert_eq!(fixture.loot(name), 0, "{name}");
+        let expected = format!("{} sat", held + 511);
+        assert_eq!(user.ok(&["balance"]).lines().next().unwrap(), expected, "{name}");
+        assert_eq!(fixture.restore(name, &["--gap=3000"]).1, format!("cleared: {expected}"), "{name}");
+    }
+}
+
+/// Shows that the theft above is tried in earnest.
+#[test]
+fn a_past_payee_can_rob_a_wallet_that_the_old_release_restored_until_it_is_upgraded() {
+    assert_eq!(Fixture::open().loot("exposed"), 448);
+}
+
+#[test]
+fn a_plain_restore_crosses_the_gaps_that_the_old_release_left_and_an_upgrade_closes_them() {
+    let fixture = Fixture::open();
+    assert_eq!(fixture.restore("lost-shop", &[]).1, "cleared: 5003 sat");
+    let (bob, idle, busy) = (fixture.user("bob"), fixture.user("idle-shop"), fixture.user("busy-shop"));
+    fixture.fund(&idle, 5000);
+    for (name, shop) in [("idle-shop", idle), ("busy-shop", busy)] {
+        shop.ok(&["receive", &bob.ok(&["pay", &fixture.path(&format!("{name}.invoice"))])]);
+        assert_eq!(fixture.restore(name, &["--gap=300"]).1, "cleared: 5034 sat");
+    }
+}
+
+#[test]
+fn a_command_that_was_killed_at_any_write_can_be_run_again_after_the_upgrade() {
+    let fixture = Fixture::open();
+    let bob = fixture.user("bob");
+    for (path, user) in fixture.killed_in("pay") {
+        let invoice = format!("{path}.invoice");
+        assert_eq!(bob.ok(&["receive", &user.ok(&["pay", &invoice])]), "cleared: 21 sat");
+        assert!(user.ok(&["settle", &invoice]).ends_with("by the invoice's own spend"));
+        assert_eq!(user.ok(&["balance"]), "79 sat");
+        assert!(first_counter_unused(&user) < 50, "a swap in flight was taken for a sign of an old copy");
+    }
+    let mut receivers = fixture.killed_in("receive");
+    let (_, not_killed) = receivers.pop().unwrap();
+    assert_eq!(not_killed.ok(&["balance"]), "121 sat");
+    for (path, user) in receivers {
+        assert_eq!(user.ok(&["receive", &format!("{path}.token")]), "cleared: 21 sat");
+        assert_eq!(user.ok(&["balance"]), "121 sat");
+    }
+    for (path, user) in fixture.killed_in("settle") {
+        assert!(user.ok(&["settle", &format!("{path}.invoice")]).starts_with("back: 21 sat"));
+        assert_eq!(user.ok(&["balance"]), "100 sat");
+    }
+    for (path, user) in fixture.killed_in("restore") {
+        let restore = ["restore", &format!("{path}.words"), "--url", &fixture.client.gateways()[0], "--gap=1"];
+        assert_eq!(user.ok(&restore), "cleared: 100 sat");
+    }
+}

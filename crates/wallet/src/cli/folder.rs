@@ -1,0 +1,95 @@
+//! A wallet's folder on a real disk: making it, opening it, and noticing that it is a copy.
+
+use super::args::Line;
+use crate::{Client, Error, GAP, Online, Origin, Seed, Settings, Wallet, files, random};
+use anyhow::{Context, Result, ensure};
+use bip39::Mnemonic;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+use tallow_cashu::Hex;
+use tallow_disk::{Disk, OsDisk};
+
+pub struct Folder<'a> {
+    pub path: &'a Path,
+    pub patience: Duration,
+}
+
+impl Folder<'_> {
+    /// Makes a wallet with a new seed. `show` comes first, so that no crash can leave a wallet whose words are unknown.
+    pub fn init(&self, line: &Line, words: &Mnemonic, show: impl FnOnce() -> Result<()>) -> Result<()> {
+        let disk = self.disk()?;
+        ensure!(files::read::<Settings>(&*disk, "settings")?.is_none(), Error::Exists);
+        let settings = self.prepare(&*disk, line, words)?;
+        show()?;
+        Wallet::create(disk, &settings, random())?;
+        Ok(())
+    }
+
+    /// Makes a wallet from its words. If they have made this one already, it carries on with its scan, or scans again.
+    pub fn restore(&self, line: &Line, words: &Mnemonic, gap: Option<u64>) -> Result<()> {
+        let (disk, origin) = (self.disk()?, Origin::of(words));
+        let gap = gap.unwrap_or(origin.gap());
+        let Some(settings) = files::read::<Settings>(&*disk, "settings")? else {
+            let settings = self.prepare(&*disk, line, words)?;
+            Wallet::restore(disk, &settings, origin, gap, random())?;
+            return Ok(());
+        };
+        ensure!(settings.seed.0.0 == words.to_seed(""), Error::Exists);
+        let mut wallet = Wallet::open(disk, random())?;
+        ensure!(wallet.is_restored(), "{}; `tallow wallet rescan` looks for its coins", Error::Exists);
+        scan_unless_scanning(&mut wallet, gap)
+    }
+
+    pub fn open(&self) -> Result<Online> {
+        let hint = || format!("there is no wallet in {}; make one with `tallow wallet init`", self.path.display());
+        ensure!(self.path.is_dir(), hint());
+        let disk = self.disk()?;
+        let line: Line = files::read(&*disk, "line")?.with_context(hint)?;
+        let mut wallet = Wallet::open(Arc::clone(&disk), random())?;
+        let (stamp, recorded) = (self.stamp()?, files::read(&*disk, "stamp")?);
+        if recorded != Some(stamp) {
+            // A folder of version 1 has no stamp, and is scanned anyway.
+            if recorded.is_some() || wallet.scan_gap().is_none() {
+                eprintln!("This folder may be an old copy, so its coins will be checked against the bank.");
+                wallet.rescan(GAP)?;
+            }
+            files::write(&*disk, "stamp", &stamp)?;
+        }
+        Ok(Online::new(wallet, Client::new(&line.urls, line.ca.as_deref())?, self.patience))
+    }
+
+    fn disk(&self) -> Result<Arc<dyn Disk>> {
+        Ok(Arc::new(OsDisk::new(self.path).with_context(|| format!("cannot use {}", self.path.display()))?))
+    }
+
+    /// Asks the bank for a new wallet's settings, and writes the files that are the command line's own.
+    fn prepare(&self, disk: &dyn Disk, line: &Line, words: &Mnemonic) -> Result<Settings> {
+        let client = Client::new(&line.urls, line.ca.as_deref())?.with_patience(self.patience);
+        let own = ["line.json", "stamp.json", "state.json", "settings.json"];
+        let is_ours = |name: &String| own.iter().any(|own| name.starts_with(own));
+        ensure!(disk.list()?.iter().all(is_ours), "{} holds other files; name a new folder", self.path.display());
+        let unit = client.active_keyset().into_result().context("cannot reach the bank")?.info.unit;
+        let receipt_key = client.receipt_key().into_result().context("cannot read the bank's key")?;
+        std::fs::set_permissions(self.path, std::fs::Permissions::from_mode(0o700))?;
+        let ca = line.ca.as_ref().map(std::path::absolute).transpose()?;
+        files::write(disk, "line", &Line { ca, ..line.clone() })?;
+        files::write(disk, "stamp", &self.stamp()?)?;
+        Ok(Settings { mint: client.gateways()[0].clone(), unit, receipt_key, seed: Seed(Hex(words.to_seed(""))) })
+    }
+
+    /// When the status of a file that is never rewritten last changed. No tool that copies files can preserve that.
+    fn stamp(&self) -> Result<(i64, i64)> {
+        let file = self.path.join("line.json").metadata()?;
+        Ok((file.ctime(), file.ctime_nsec()))
+    }
+}
+
+/// A command that is run again after a timeout must carry on with its scan, or a long one might never end.
+pub fn scan_unless_scanning(wallet: &mut Wallet, gap: u64) -> Result<()> {
+    if wallet.scan_gap() < Some(gap) {
+        wallet.rescan(gap)?;
+    }
+    Ok(())
+}

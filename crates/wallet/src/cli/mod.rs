@@ -1,0 +1,116 @@
+//! `tallow wallet`. Tokens, invoices and results go to standard output, and remarks to standard error.
+
+mod args;
+mod describe;
+mod folder;
+mod output;
+mod session;
+
+pub use args::Args;
+
+use crate::{Evidence, Id, Invoice, Settings, files, find_invoice, find_token, random, read_text, words};
+use anyhow::{Context, Result, ensure};
+use args::Command;
+use bip39::Mnemonic;
+use folder::Folder;
+use output::say;
+use session::Session;
+use std::path::Path;
+use std::process::ExitCode;
+use tallow_cashu::{Hex, Point};
+
+/// The exit status for a final refusal.
+pub const EXIT_REFUSED: u8 = 3;
+/// The exit status when the bank has given no answer.
+pub const EXIT_NOT_KNOWN_YET: u8 = 4;
+/// The exit status for a token that has been reported as cleared before.
+pub const EXIT_ALREADY_RECEIVED: u8 = 5;
+
+/// Does what the command line says.
+pub fn run(args: &Args) -> Result<ExitCode> {
+    let folder = Folder { path: &args.wallet, patience: args.patience };
+    let session = || folder.open().map(Session::new);
+    match &args.command {
+        Command::Init(line) => {
+            let words = words::generate(random()[..16].try_into()?);
+            folder.init(line, &words, || {
+                eprintln!("Write these words down. They are shown only once, and whoever has them has the money.");
+                say(&words)
+            })?;
+            Ok(ExitCode::SUCCESS)
+        }
+        Command::Restore { words, line, gap } => {
+            ensure!(words == "-" || words.exists(), "there is no such file of words; name one, or - to type them");
+            let words = Mnemonic::parse(read_text(words)?.to_lowercase()).context("these are not a wallet's words")?;
+            folder.restore(line, &words, *gap)?;
+            session()?.finish_scan()
+        }
+        Command::Rescan { gap } => {
+            let mut online = folder.open()?;
+            folder::scan_unless_scanning(&mut online.wallet, *gap)?;
+            Session::new(online).finish_scan()
+        }
+        Command::Balance { json } => session()?.balance(*json),
+        Command::Invoice { amount, memo, lock } => {
+            let seconds = lock.map(|lock| u32::try_from(lock.as_millis().div_ceil(1000)).unwrap_or(u32::MAX));
+            session()?.invoice(*amount, memo.as_deref(), seconds)
+        }
+        Command::Pay { invoice, at_most } => {
+            let invoice = read_invoice(invoice)?;
+            ensure!(at_most.is_none_or(|most| invoice.amount <= most), "the invoice is for {}", invoice.amount);
+            eprintln!("{}", describe::invoice(&invoice));
+            session()?.pay(|wallet| wallet.pay(&invoice))
+        }
+        Command::Send { amount } => session()?.pay(|wallet| wallet.send(*amount)),
+        Command::Receive { token, invoice, evidence } => {
+            let token = find_token(&text_or_file(token, "cashu", "a token")?)?;
+            let id_of = |given: &String| given.parse::<Id>().or_else(|_| read_invoice(given).map(|found| found.id()));
+            let invoice = invoice.as_ref().map(id_of).transpose()?;
+            session()?.receive(&token, invoice, evidence.as_deref())
+        }
+        Command::Settle { payment, wait, evidence } => {
+            if let Ok(id) = payment.parse() {
+                return session()?.settle(id, *wait, evidence.as_deref());
+            }
+            let (invoice, online) = (read_invoice(payment)?, folder.open()?);
+            let id = online.wallet.payment_for(&invoice)?.unwrap_or(invoice.id());
+            Session::new(online).settle(id, *wait, evidence.as_deref())
+        }
+        Command::Verify { evidence, bank_key } => verify(evidence, bank_key).map(|()| ExitCode::SUCCESS),
+        Command::Keys => {
+            let online = folder.open()?;
+            let Settings { seed, receipt_key, .. } = online.wallet.settings();
+            say(format!("wallet {}\nbank   {receipt_key}", Hex(seed.identity().public())))?;
+            Ok(ExitCode::SUCCESS)
+        }
+    }
+}
+
+fn verify(path: &Path, bank_key: &Point) -> Result<()> {
+    let evidence: Evidence = files::decode(&path.display().to_string(), read_text(path)?.as_bytes())?.content;
+    let finding = evidence.verify(bank_key)?;
+    evidence.invoice.iter().try_for_each(|invoice| say(describe::invoice(invoice)))?;
+    for coin in &evidence.coins {
+        say(format!("spent: coin {} of {}", coin.receipt.y, coin.receipt.amount))?;
+    }
+    if evidence.invoice.as_ref().is_some_and(|invoice| invoice.lock.is_none()) {
+        say("the invoice is not signed, so anybody could have written it")?;
+    }
+    say(describe::finding(finding))
+}
+
+fn read_invoice(argument: &str) -> Result<Invoice> {
+    Ok(find_invoice(&text_or_file(argument, "tallowinvoice", "an invoice")?)?)
+}
+
+/// The text of the file that `argument` names, or else the argument itself if it has the `marker` of what is `wanted`.
+/// An argument that is neither is never repeated, since it may be a damaged secret.
+fn text_or_file(argument: &str, marker: &str, wanted: &str) -> Result<String> {
+    if argument != "-" && !Path::new(argument).exists() {
+        ensure!(argument.contains(marker), "the argument is neither {wanted} nor the name of a file");
+        return Ok(argument.to_owned());
+    }
+    let text = read_text(Path::new(argument))?;
+    ensure!(!text.trim().is_empty(), "{argument} is empty");
+    Ok(text)
+}

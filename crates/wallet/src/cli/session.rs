@@ -1,0 +1,184 @@
+//! One command's dealings with an open wallet: it gives the order, waits for the bank, and reports.
+
+use super::output::{save, say};
+use super::{EXIT_ALREADY_RECEIVED, EXIT_NOT_KNOWN_YET, EXIT_REFUSED, describe};
+use crate::{Balance, Closing, Error, Id, Online, Standing, Wallet, files};
+use anyhow::{Result, bail};
+use std::path::Path;
+use std::process::ExitCode;
+use std::time::Duration;
+use tallow_cashu::token::Token;
+
+/// Evidence has kept its form, so `verify` of any release reads it.
+const EVIDENCE_VERSION: u32 = 1;
+
+pub struct Session {
+    online: Online,
+    unit: String,
+}
+
+/// However the command ends, a balance that changed for this reason must not change in silence.
+impl Drop for Session {
+    fn drop(&mut self) {
+        if self.online.began_scan() {
+            eprintln!("Another copy of this wallet may have used its coins, so it checks them all against the bank.");
+        }
+    }
+}
+
+impl Session {
+    pub fn new(online: Online) -> Self {
+        Self { unit: online.wallet.settings().unit.escape_debug().to_string(), online }
+    }
+
+    pub fn balance(&mut self, json: bool) -> Result<ExitCode> {
+        if !self.catch_up()? {
+            eprintln!("The bank did not answer, so this may be out of date: {}", self.online.doubt());
+        }
+        let balance = self.online.wallet.balance();
+        if json {
+            say(serde_json::to_string(&balance)?)?;
+        } else {
+            let lines = [format!("{} {}", balance.available, self.unit)].into_iter().chain(self.elsewhere(&balance));
+            say(lines.collect::<Vec<_>>().join("\n"))?;
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+
+    /// A line for each part of the balance that cannot be spent now.
+    fn elsewhere(&self, balance: &Balance) -> Vec<String> {
+        let parts = [
+            (balance.tied_up, "in swaps that the bank has not answered".into()),
+            (balance.frozen, "frozen by the bank".into()),
+            (balance.expired, "expired".into()),
+        ];
+        let unsettled =
+            balance.unsettled.iter().map(|(id, amount)| (u128::from(*amount), format!("in unsettled payment {id}")));
+        let parts = parts.into_iter().chain(unsettled).filter(|(amount, _)| *amount > 0);
+        parts.map(|(amount, place)| format!("{amount} {} {place}", self.unit)).collect()
+    }
+
+    pub fn finish_scan(&mut self) -> Result<ExitCode> {
+        if self.online.finish(Wallet::restore_id())? == Standing::Open || !self.online.finish_refreshes()? {
+            return Ok(self.not_known_yet("the scan is saved, and later commands carry on with it"));
+        }
+        let balance = self.online.wallet.balance();
+        self.elsewhere(&balance).iter().for_each(|line| eprintln!("{line}"));
+        say(describe::closing(&Closing::Cleared { amount: balance.available + balance.frozen }, &self.unit))?;
+        Ok(ExitCode::SUCCESS)
+    }
+
+    pub fn invoice(&mut self, amount: u64, memo: Option<&str>, lock_seconds: Option<u32>) -> Result<ExitCode> {
+        self.order(
+            |wallet| wallet.invoice(amount, memo.map(String::from), lock_seconds),
+            |_, invoice| say(invoice).map(|()| ExitCode::SUCCESS),
+        )
+    }
+
+    pub fn pay(&mut self, start: impl Fn(&mut Wallet) -> Result<Id, Error>) -> Result<ExitCode> {
+        self.order(start, |session, id| match session.online.finish(id)? {
+            Standing::Open => Ok(session.still_open(id)),
+            Standing::Handed(token) => {
+                eprintln!("Hand this token over. `tallow wallet settle {id}` tells who got it, or takes it back.");
+                if let Some(deadline) = session.online.wallet.deadline(id)?.and_then(describe::deadline) {
+                    eprintln!("{deadline}");
+                }
+                say(token).map(|()| ExitCode::SUCCESS)
+            }
+            Standing::Closed(closing) => {
+                eprintln!("This payment is closed, so it has no token: {}", describe::closing(&closing, &session.unit));
+                Ok(EXIT_REFUSED.into())
+            }
+        })
+    }
+
+    pub fn receive(&mut self, token: &Token, invoice: Option<Id>, evidence_path: Option<&Path>) -> Result<ExitCode> {
+        let start = |wallet: &mut Wallet| match invoice {
+            Some(invoice) => wallet.receive_for(token, invoice),
+            None => wallet.receive(token),
+        };
+        self.order(start, |session, id| {
+            let Standing::Closed(closing) = session.online.finish(id)? else { return Ok(session.still_open(id)) };
+            let Some(received) = session.online.wallet.received(id)? else {
+                return session.report(&closing, evidence_path);
+            };
+            if !session.online.finish_refreshes()? {
+                eprintln!("The words may not restore these coins until the bank answers a later command.");
+            }
+            describe::received(&received).iter().for_each(|remark| eprintln!("{remark}"));
+            // The acknowledgement comes last, so that a run which died before it had reported is not taken for one that had.
+            session.report(&closing, evidence_path)?;
+            session.online.wallet.acknowledge(id)?;
+            Ok(if received.is_repeat { EXIT_ALREADY_RECEIVED.into() } else { ExitCode::SUCCESS })
+        })
+    }
+
+    pub fn settle(&mut self, id: Id, wait: Duration, evidence_path: Option<&Path>) -> Result<ExitCode> {
+        self.online.wait_for_payee(id, wait)?;
+        match self.online.settle(id)? {
+            Some(closing) => {
+                self.online.finish_refreshes()?;
+                self.report(&closing, evidence_path)
+            }
+            None => Ok(self.still_open(id)),
+        }
+    }
+
+    /// Catches up with the bank, and tells of the payments that this took back.
+    fn catch_up(&mut self) -> Result<bool> {
+        let is_ready = self.online.catch_up()?;
+        for (id, closing) in self.online.wallet.taken_back()? {
+            eprintln!("{}", describe::taken_back(id, &closing, &self.unit));
+            self.online.wallet.acknowledge(id)?;
+        }
+        Ok(is_ready)
+    }
+
+    /// Gives the wallet an order, once it has caught up with the bank if the order needs that.
+    fn order<T>(
+        &mut self,
+        give: impl Fn(&mut Wallet) -> Result<T, Error>,
+        then: impl FnOnce(&mut Self, T) -> Result<ExitCode>,
+    ) -> Result<ExitCode> {
+        let mut given = give(&mut self.online.wallet);
+        if matches!(given, Err(Error::NotReady)) && self.catch_up()? {
+            given = give(&mut self.online.wallet);
+        }
+        let Balance { tied_up, frozen, .. } = self.online.wallet.balance();
+        match given {
+            Ok(given) => then(self, given),
+            Err(Error::NotReady) => Ok(self.not_known_yet("nothing was started")),
+            Err(Error::Funds { .. }) if tied_up > 0 => {
+                Ok(self.not_known_yet("nothing was started, since an earlier swap still holds coins"))
+            }
+            Err(Error::Funds { needed, available }) if needed <= available + frozen => {
+                eprintln!("not known yet: nothing was started, since the bank has frozen {frozen} {}", self.unit);
+                Ok(EXIT_NOT_KNOWN_YET.into())
+            }
+            Err(refusal @ Error::OtherInvoice { .. }) => {
+                say(format!("refused for good: {refusal}")).map(|()| EXIT_REFUSED.into())
+            }
+            Err(error) => bail!(error),
+        }
+    }
+
+    /// Saves the evidence, if there is any and it is wanted, and then says how a deal ended.
+    fn report(&self, closing: &Closing, evidence_path: Option<&Path>) -> Result<ExitCode> {
+        if let (Closing::Refused { evidence, .. } | Closing::Taken { evidence, .. }, Some(path)) =
+            (closing, evidence_path)
+        {
+            save(path, &files::encode(EVIDENCE_VERSION, evidence))?;
+        }
+        say(describe::closing(closing, &self.unit))?;
+        Ok(if matches!(closing, Closing::Refused { .. }) { EXIT_REFUSED.into() } else { ExitCode::SUCCESS })
+    }
+
+    fn still_open(&self, id: Id) -> ExitCode {
+        self.not_known_yet(&format!("{id} is saved, and later commands carry on with it"))
+    }
+
+    fn not_known_yet(&self, state: &str) -> ExitCode {
+        eprintln!("not known yet: {state} ({})", self.online.doubt());
+        EXIT_NOT_KNOWN_YET.into()
+    }
+}

@@ -1,0 +1,109 @@
+//! Which of a keyset's NUT-13 counters a wallet uses next.
+//!
+//! A restore walks the counters and stops at a long gap of unsigned ones. So outputs that may never be signed get
+//! counters only within reach of one that is known to be signed.
+
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+/// How many unsigned counters in a row end a scan. This wallet never leaves so many.
+pub const GAP: u64 = 3000;
+/// The same for a seed that version 0.1.0 may have used, which left a few counters unsigned for every unpaid invoice.
+pub const GAP_LEGACY: u64 = 100_000;
+/// Where a wallet carries on if payees may know some of its lower counters. Version 0.1.0 never came near it.
+pub const HIGH_START: u64 = 1 << 30;
+
+/// How far past the last signed counter an invoice's outputs may lie. NUT-13 has other wallets cross a gap of 300.
+const INVOICE_REACH: u64 = 200;
+/// The same for swaps that are in flight together, which leave a gap only if they are refused.
+const CONTESTED_REACH: u64 = 2000;
+
+/// So many unpaid invoices are remembered for [`Counters::first_of_a_copy`], whose counters must fit in one request.
+const UNPAID_MAX: usize = 750;
+
+/// What outputs are for, which says how likely they are to stay unsigned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// An invoice, which may never be paid.
+    Invoice,
+    /// A swap of coins that somebody else holds too.
+    Contested,
+    /// A swap of the wallet's own coins.
+    Own,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    /// The first counter that is unused.
+    #[serde(rename = "counter")]
+    next: u64,
+    /// One more than the highest counter that is known to be signed.
+    #[serde(default)]
+    signed_end: u64,
+    /// A lost wallet with this seed may have written invoices on the counters below this one.
+    #[serde(default)]
+    invoices_from: u64,
+    /// The first counter of each of the latest invoices that are not known to be paid.
+    #[serde(default)]
+    unpaid: BTreeSet<u64>,
+}
+
+impl Counters {
+    pub fn next(&self) -> u64 {
+        self.next
+    }
+
+    /// Whether the wallet has left the low counters of this keyset for good.
+    pub fn is_high(&self) -> bool {
+        self.next >= HIGH_START
+    }
+
+    /// Uses up `count` counters, unless that could leave too long a gap.
+    pub fn take(&mut self, count: usize, purpose: Purpose) -> Option<Range<u64>> {
+        if purpose == Purpose::Invoice {
+            self.next = self.next.max(self.invoices_from);
+        }
+        let reach = match purpose {
+            Purpose::Invoice => INVOICE_REACH,
+            Purpose::Contested => CONTESTED_REACH,
+            Purpose::Own => u64::MAX,
+        };
+        let taken = self.next..self.next + count as u64;
+        (taken.end - self.signed_end <= reach).then(|| {
+            self.next = taken.end;
+            if purpose == Purpose::Invoice && self.unpaid.insert(taken.start) && self.unpaid.len() > UNPAID_MAX {
+                self.unpaid.pop_first();
+            }
+            taken
+        })
+    }
+
+    /// The counters among which another copy of the wallet would have had its first output signed.
+    pub fn first_of_a_copy(&self) -> impl Iterator<Item = u64> {
+        self.unpaid.iter().copied().chain(self.next..=self.next + INVOICE_REACH)
+    }
+
+    /// Frees a counter that no payee has seen and that will never be signed, if it is the newest.
+    pub fn give_back(&mut self, counter: u64) {
+        if self.next == counter + 1 {
+            self.next = counter.max(self.signed_end);
+        }
+    }
+
+    pub fn note_signed(&mut self, counter: u64) {
+        self.unpaid.remove(&counter);
+        self.signed_end = self.signed_end.max(counter + 1);
+        self.next = self.next.max(self.signed_end);
+    }
+
+    /// Keeps new invoices off every counter that a lost wallet's invoices can have used.
+    pub fn avoid_lost_invoices(&mut self) {
+        self.invoices_from = self.signed_end + INVOICE_REACH;
+    }
+
+    pub fn move_high(&mut self) {
+        // A scan starts at the first high counter, so that is within reach as if its predecessor were signed.
+        self.note_signed(HIGH_START - 1);
+    }
+}

@@ -1,0 +1,45 @@
+//! What a deal works with, and how it makes outputs.
+
+use crate::counters::Purpose;
+use crate::purse::Purse;
+use crate::seed::Random;
+use crate::swap::Source;
+use crate::{Error, Output, Seed};
+use tallow_cashu::lock::Condition;
+use tallow_cashu::{Denomination, Hex};
+
+pub struct Means<'a> {
+    pub purse: &'a mut Purse,
+    pub seed: &'a Seed,
+    pub random: &'a mut Random,
+    /// The bank's time, if the bank has given it this instant. Only such a reading may date a lock.
+    pub fresh_time: Option<u64>,
+}
+
+impl Means<'_> {
+    /// New plain outputs of the active keyset. They are random if no counters are within reach.
+    pub fn outputs(&mut self, amounts: &[u64], purpose: Purpose) -> Result<Vec<Output>, Error> {
+        let id = self.purse.active()?.info.id;
+        let Some(counters) = self.purse.counters(id).take(amounts.len(), purpose) else {
+            return self.random_outputs(amounts, None);
+        };
+        Ok(self.seed.outputs(id, counters.zip(amounts.iter().copied())))
+    }
+
+    /// The fewest new plain outputs worth `amount`.
+    pub fn split(&mut self, amount: u64, purpose: Purpose) -> Result<Vec<Output>, Error> {
+        self.outputs(&Denomination::split(amount).map(Denomination::amount).collect::<Vec<_>>(), purpose)
+    }
+
+    /// New outputs that no counter stands for. Locked ones must be such: their payee sees their nonce and blinding
+    /// factor, and a restore cannot find them, so it would use their counters again.
+    pub fn random_outputs(&mut self, amounts: &[u64], lock: Option<&Condition>) -> Result<Vec<Output>, Error> {
+        let id = self.purse.active()?.info.id;
+        let output = |&amount| {
+            let nonce = self.random.draw();
+            let secret = lock.map_or_else(|| Ok(Hex(nonce).to_string()), |lock| lock.to_secret(&nonce))?;
+            Ok(Output::new(id, amount, secret, self.random.draw()).with_source(Source::Random))
+        };
+        amounts.iter().map(output).collect()
+    }
+}

@@ -1,0 +1,186 @@
+//! Finding a seed's coins at the bank (NUT-09 and NUT-13), and bringing the purse into agreement with them.
+//!
+//! A wallet scans when it is restored from its words, when version 0.1.0 wrote its folder, and when the folder may be
+//! an old copy. No other deal makes outputs meanwhile, since they could repeat earlier ones.
+
+use super::{Closing, Means, Move, Question, Reply};
+use crate::Error;
+use crate::counters::{GAP, GAP_LEGACY, HIGH_START};
+use crate::purse::{Leaks, Purse};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use tallow_cashu::KeysetId;
+use tallow_cashu::limits::ARRAY_ITEMS_MAX;
+use tallow_cashu::token::Coin;
+
+/// Version 0.1.0 skipped this many counters on finding that its folder was an old copy. A gap so long may be that
+/// trace, and is in any case more than some wallets' restores can cross.
+const GAP_SUSPECT: u64 = 50;
+
+/// Why a wallet scans.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    /// It has only its words.
+    #[default]
+    Words,
+    /// Version 0.1.0 wrote its folder.
+    Upgrade,
+    /// Its folder may be out of date.
+    Copy,
+}
+
+/// The defaults let a restore of version 0.1.0 be read. It is then begun again.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Scan {
+    pub cause: Cause,
+    /// A walk ends after this many unsigned counters in a row.
+    pub gap: u64,
+    /// The secrets of coins that other deals have, or are waiting for. They stay out of the purse.
+    held: BTreeSet<String>,
+    /// The keyset and first counter of each walk that has ended.
+    walked: BTreeSet<(KeysetId, u64)>,
+    walk: Option<Walk>,
+    /// Signed, and perhaps spent.
+    found: Vec<Coin>,
+    /// The secrets of the unspent coins at high counters.
+    high: BTreeSet<String>,
+    signs: Signs,
+}
+
+/// A walk along one keyset's counters.
+#[derive(Debug, Serialize, Deserialize)]
+struct Walk {
+    keyset: KeysetId,
+    start: u64,
+    next: u64,
+    signed_end: u64,
+}
+
+/// What a scan has seen that bears on leaked counters.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Signs {
+    /// The seed has done something that the folder does not know of.
+    unknown_history: bool,
+    /// The seed has spent a coin, so it may have paid a locked invoice.
+    spending: bool,
+    long_gap: bool,
+}
+
+impl Scan {
+    pub fn new(cause: Cause, gap: u64) -> Self {
+        Self { cause, gap, ..Self::default() }
+    }
+
+    /// Begins again, keeping what it has learnt about leaks.
+    pub fn restart(&mut self, held: BTreeSet<String>) {
+        *self = Self { held, signs: self.signs, ..Self::new(self.cause, self.gap) };
+    }
+
+    pub fn plan(&mut self, Means { purse, seed, .. }: &mut Means) -> Result<Move, Error> {
+        let active_expiry = purse.active()?.expiry();
+        if !self.found.is_empty() {
+            return Ok(Move::Ask(Question::Status { coins: self.found.clone(), receipts: false }));
+        }
+        loop {
+            self.walk = self.walk.take().or_else(|| self.next_walk(purse));
+            let Some(Walk { keyset, start, next, signed_end }) = self.walk else {
+                if self.must_go_further(purse) {
+                    (self.gap, self.walked) = (GAP_LEGACY, BTreeSet::new());
+                    continue;
+                }
+                return Ok(Move::Close(self.conclude(purse, active_expiry)));
+            };
+            let entry = &purse.keysets[&keyset];
+            let is_walking_the_counter = entry.counters.is_high() == (start == HIGH_START);
+            let used_end = if is_walking_the_counter { entry.counters.next().max(signed_end) } else { signed_end };
+            // Only low counters can have long gaps, and those matter only in a keyset that has been active and is alive.
+            let may_be_long = start == 0 && entry.expiry() <= active_expiry && !entry.expired;
+            let end = used_end.saturating_add(if may_be_long { self.gap } else { self.gap.min(GAP) });
+            if next < end && entry.listed {
+                let counters = (next..end).take(ARRAY_ITEMS_MAX).map(|counter| (counter, 1));
+                return Ok(Move::Ask(Question::Restore(seed.outputs(keyset, counters))));
+            }
+            self.signs.long_gap |= !entry.expired && entry.listed && used_end - signed_end >= GAP_SUSPECT;
+            self.walked.insert((keyset, start));
+            self.walk = None;
+        }
+    }
+
+    fn next_walk(&self, purse: &Purse) -> Option<Walk> {
+        let starts: &[u64] = if purse.leaks == Leaks::None { &[0] } else { &[0, HIGH_START] };
+        let mut walks = purse.keysets.keys().flat_map(|&keyset| starts.iter().map(move |&start| (keyset, start)));
+        let (keyset, start) = walks.find(|walk| !self.walked.contains(walk))?;
+        Some(Walk { keyset, start, next: start, signed_end: start })
+    }
+
+    /// Whether the folder has turned out to miss some of what version 0.1.0 may have done, with its long gaps.
+    fn must_go_further(&self, purse: &Purse) -> bool {
+        purse.leaks == Leaks::Possible
+            && self.signs.unknown_history
+            && self.cause != Cause::Words
+            && self.gap < GAP_LEGACY
+    }
+
+    /// No query can show which counters payees have seen. So a wallet that cannot rule out leaked counters ahead of its
+    /// own, or under its coins, leaves the low ones altogether.
+    fn conclude(&self, purse: &mut Purse, active_expiry: u64) -> Closing {
+        let Signs { unknown_history, spending, long_gap } = self.signs;
+        if purse.leaks == Leaks::Possible {
+            let must_move = unknown_history && spending || long_gap && self.cause == Cause::Upgrade;
+            if must_move {
+                purse.keysets.values_mut().for_each(|entry| entry.counters.move_high());
+            }
+            if must_move || self.cause == Cause::Words {
+                purse.leaks = Leaks::Avoided;
+            }
+        }
+        let is_low = |coin: &&Coin| purse.keysets[&coin.id].counters.is_high() && !self.high.contains(&coin.secret);
+        purse.misplaced.extend(purse.coins.iter().filter(is_low).map(|coin| coin.secret.clone()));
+        if self.cause != Cause::Upgrade || unknown_history {
+            let used = purse.keysets.values_mut().filter(|entry| entry.expiry() <= active_expiry);
+            used.for_each(|entry| entry.counters.avoid_lost_invoices());
+        }
+        purse.keysets.values_mut().for_each(|entry| entry.probed |= entry.expiry() < active_expiry);
+        Closing::Cleared { amount: purse.value_where(|entry| !entry.expired) }
+    }
+
+    /// Notes that the folder does not hold the seed's whole history.
+    pub fn note_unknown_history(&mut self) {
+        self.signs.unknown_history = true;
+    }
+
+    pub fn hear(&mut self, reply: Reply, purse: &mut Purse) {
+        let Some(walk) = &mut self.walk else { return };
+        match reply {
+            Reply::Restored { asked, mut found } => {
+                found.sort_by_key(|(place, _)| *place);
+                let is_alive = !purse.keysets[&walk.keyset].expired;
+                let counters = purse.counters(walk.keyset);
+                for counter in found.iter().map(|(place, _)| walk.next + *place as u64) {
+                    self.signs.unknown_history |= counter >= counters.next();
+                    self.signs.long_gap |= is_alive && counter - walk.signed_end >= GAP_SUSPECT;
+                    counters.note_signed(counter);
+                    walk.signed_end = counter + 1;
+                }
+                walk.next += asked as u64;
+                self.found = found.into_iter().map(|(_, coin)| coin).collect();
+            }
+            Reply::Status { mut unspent, .. } => {
+                let mut spent: BTreeSet<_> = self.found.drain(..).map(|coin| coin.secret).collect();
+                unspent.iter().for_each(|coin| _ = spent.remove(&coin.secret));
+                if walk.start == HIGH_START {
+                    self.high.extend(unspent.iter().map(|coin| coin.secret.clone()));
+                }
+                unspent.retain(|coin| !self.held.contains(&coin.secret));
+                let count_before = purse.coins.len();
+                purse.coins.retain(|coin| !spent.contains(&coin.secret));
+                let count_kept = purse.coins.len();
+                purse.add(unspent);
+                self.signs.spending |= !spent.is_empty();
+                self.signs.unknown_history |= count_kept != count_before || count_kept != purse.coins.len();
+            }
+            Reply::Swapped(_) | Reply::Refused { .. } => unreachable!("only a swap is ever answered so"),
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! A wallet's conversation with the bank: what it asks, and how each answer moves its deals on.
+
+use super::Wallet;
+use super::state::State;
+use crate::deal::{Cause, Deal, Means, Question, Reply, Task};
+use crate::{Answer, Call, Error, Failure, GAP, Id, Outcome, Request, Ticket};
+use tallow_cashu::Code;
+
+impl Wallet {
+    /// Every question that it needs answered. The caller chooses when to repeat them: see [`backoff`](crate::backoff).
+    pub fn requests(&mut self) -> Result<Vec<Request>, Error> {
+        self.plan(None);
+        self.save()?;
+        let about_keysets = match &self.listing {
+            None => vec![Call::Keysets],
+            Some(_) => self.unfetched().map(|info| Call::Keys(info.clone())).collect(),
+        };
+        let about_keysets = about_keysets
+            .into_iter()
+            .zip(0..)
+            .map(|(call, round)| Request { ticket: Ticket { deal: None, round }, call });
+        let about_time = self.wants_time().then(|| Request { ticket: self.time_ticket(), call: Call::Time });
+        let of_deals = self.state.deals.iter().filter_map(|(id, deal)| {
+            let (round, question) = deal.asked.as_ref()?;
+            let archived = self.state.purse.any_archived(question.input_keysets().into_iter(), self.time.unwrap_or(0));
+            Some(Request { ticket: Ticket { deal: Some(*id), round: *round }, call: question.call(archived) })
+        });
+        Ok(about_keysets.chain(about_time).chain(of_deals).collect())
+    }
+
+    /// Takes in the outcome of a request. If that is no answer after all, returns why: the request stays.
+    ///
+    /// `now` is Unix time by the wallet's clock. It counts only at a mint that does not give its own time.
+    pub fn handle(&mut self, ticket: Ticket, outcome: Outcome<Answer>, now: u64) -> Result<Option<String>, Error> {
+        let mut fresh_time = None;
+        let doubt = match (ticket.deal, outcome) {
+            (_, Outcome::Unknown(reason)) => Some(reason),
+            (Some(id), outcome) => self.answer_deal(id, ticket.round, outcome)?,
+            (None, Outcome::Cleared(Answer::Time(time))) => {
+                if ticket == self.time_ticket() {
+                    fresh_time = Some(time.unwrap_or(now));
+                    (self.time, self.time_readings) = (fresh_time, self.time_readings + 1);
+                }
+                None
+            }
+            (None, Outcome::Cleared(Answer::Keysets(listing))) => self.take_listing(listing),
+            (None, Outcome::Cleared(Answer::Keys(keyset))) if keyset.matches_id() => self.take_keys(keyset)?,
+            (None, _) => {
+                self.listing = None;
+                Some("the bank did not give its time, or the keys of a keyset that it lists".into())
+            }
+        };
+        self.plan(fresh_time);
+        self.save()?;
+        Ok(doubt)
+    }
+
+    /// These tickets count down from the top, so that they differ from those about keysets.
+    fn time_ticket(&self) -> Ticket {
+        Ticket { deal: None, round: u64::MAX - self.time_readings }
+    }
+
+    fn wants_time(&self) -> bool {
+        let needs_time = |deal: &Deal| deal.asked.is_none() && matches!(&deal.task, Task::Pay(pay) if pay.needs_time());
+        self.time.is_none() || self.check_ready().is_ok() && self.state.deals.values().any(needs_time)
+    }
+
+    fn answer_deal(&mut self, id: Id, round: u64, outcome: Outcome<Answer>) -> Result<Option<String>, Error> {
+        let asked = self.state.deals.get(&id).and_then(|deal| deal.asked.as_ref()).filter(|(asked, _)| *asked == round);
+        let Some(outputs) = asked.map(|(_, question)| question.output_keyset()) else { return Ok(None) };
+        let keyset = outputs.map(|id| self.keyset(id)).transpose()?;
+        let deal = &self.state.deals[&id];
+        let (_, question) = deal.asked.as_ref().expect("found above");
+        let inputs = question.input_keysets();
+        let mut reply = match outcome.into_result() {
+            Ok(answer) => match question.check(answer, keyset.as_deref(), &self.settings.receipt_key) {
+                Ok(reply) => reply,
+                Err(reason) => return Ok(Some(reason)),
+            },
+            Err(Failure::Refused(refusal)) if !inputs.is_empty() => {
+                Reply::Refused { refusal, try_other_outputs: false }
+            }
+            Err(failure) => return Ok(Some(failure.to_string())),
+        };
+        let own_invoice = if let Task::Receive(receive) = &deal.task { receive.own_invoice() } else { None };
+        if let (Reply::Swapped(_), Some(invoice)) = (&reply, own_invoice)
+            && !self.credit_once(invoice, id)?
+        {
+            reply = Reply::refused(Code::AlreadySigned, "the invoice's outputs are already signed");
+        }
+        let were_signed = matches!(&reply, Reply::Refused { refusal, .. } if refusal.is(Code::AlreadySigned));
+        let is_out_of_date = deal.is_surprised_by(&reply)
+            || were_signed && !own_invoice.map_or(Ok(false), |invoice| self.may_have_been_paid(invoice))?;
+
+        let State { purse, deals, shared_below, .. } = &mut self.state;
+        let deal = deals.get_mut(&id).expect("found above");
+        match (&deal.asked, &mut reply) {
+            (Some((_, Question::Swap(swap))), Reply::Swapped(_)) => purse.note_signed(swap),
+            (Some((_, Question::Swap(swap))), Reply::Refused { refusal, try_other_outputs }) => {
+                *try_other_outputs = purse.learn(refusal, &inputs, outputs);
+                if own_invoice.is_none() && !were_signed {
+                    purse.give_back(&swap.outputs);
+                }
+            }
+            _ => {}
+        }
+        deal.hear(reply, purse);
+        if purse.active().is_err() {
+            self.listing = None;
+        }
+        self.unsaved = true;
+        if is_out_of_date {
+            self.scan(Cause::Copy, GAP)?;
+        } else if round < *shared_below {
+            // The scan left this deal's coins alone, and a lost copy of the wallet may have spent them since.
+            self.scan_again(Cause::Copy, GAP)?;
+        }
+        Ok(None)
+    }
+
+    /// Moves on each deal that is not waiting for the bank. One that cannot move yet is tried again next time.
+    fn plan(&mut self, fresh_time: Option<u64>) {
+        let Some(time) = self.time.filter(|_| self.is_informed()) else { return };
+        self.note_archived(time);
+        self.plan_deals(fresh_time, |task| matches!(task, Task::Scan(_)));
+        if self.state.scan().is_none() {
+            self.plan_deals(fresh_time, |_| true);
+            if self.begin_refreshes(|purse| purse.take_misplaced()) {
+                self.plan_deals(fresh_time, |task| matches!(task, Task::Refresh(_)));
+            }
+        }
+    }
+
+    fn plan_deals(&mut self, fresh_time: Option<u64>, is_chosen: impl Fn(&Task) -> bool) {
+        let State { purse, deals, serial, .. } = &mut self.state;
+        let mut means = Means { purse, seed: &self.settings.seed, random: &mut self.random, fresh_time };
+        for (id, deal) in deals.iter_mut().filter(|(_, deal)| deal.asked.is_none() && !deal.is_at_rest()) {
+            if is_chosen(&deal.task) {
+                *serial += 1;
+                self.unsaved |= deal.plan(*id, &mut means, *serial).is_ok();
+            }
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! The payee's orders. Giving the same token again names the same deal and starts nothing.
+
+use super::{MEMO_PREFIX, Wallet, check_amount, check_lock};
+use crate::counters::Purpose;
+use crate::deal::{Deal, Receive, Reply, Task};
+use crate::invoice::id_of;
+use crate::{Closing, Error, Id, Invoice, Output, Received, ShortLock, files, serial};
+use serde::{Deserialize, Serialize};
+use tallow_cashu::limits::ARRAY_ITEMS_MAX;
+use tallow_cashu::token::{Coin, CoinDleq, Token};
+use tallow_cashu::{Code, Hex, side_digest};
+
+/// An invoice as its payee keeps it. Version 1 has the first two fields, as an array.
+#[derive(Serialize, Deserialize)]
+struct Written {
+    invoice: Invoice,
+    outputs: Vec<Output>,
+    #[serde(default)]
+    serial: u64,
+    /// The bank's time, no later than the writing.
+    #[serde(default)]
+    time: u64,
+}
+
+impl Wallet {
+    /// Writes an invoice that differs from every other. With `lock_seconds`, the coins are locked to this wallet for
+    /// that long.
+    pub fn invoice(&mut self, amount: u64, memo: Option<String>, lock_seconds: Option<u32>) -> Result<Invoice, Error> {
+        let time = self.check_ready()?;
+        check_amount(amount)?;
+        check_lock(lock_seconds)?;
+        let (outputs, nonce) = (self.means().split(amount, Purpose::Invoice)?, self.fresh_id());
+        let (mint, keyset) = (format!("{}#{nonce}", self.settings.mint), outputs[0].message.id);
+        let mut invoice = Invoice { mint, keyset, amount, memo, outputs: Output::digest(&outputs), lock: None };
+        let (id, seed) = (invoice.id(), &self.settings.seed);
+        if let Some(seconds) = lock_seconds {
+            invoice = invoice.locked(Hex(seed.payee_key(id).public()), seconds, &seed.identity());
+        }
+        let written = Written { invoice, outputs, serial: self.state.next_serial(), time };
+        self.unsaved = true;
+        self.save()?;
+        files::write(&*self.disk, &format!("invoice-{id}"), &written)?;
+        files::write(&*self.disk, &format!("alias-{}", written.invoice.legacy_id()), &id)?;
+        Ok(written.invoice)
+    }
+
+    /// The invoice of this wallet's that a payer of any version calls `name`.
+    fn written(&self, name: Id) -> Result<Option<Written>, Error> {
+        let read = |id: Id| files::read(&*self.disk, &format!("invoice-{id}"));
+        match read(name)? {
+            None => files::read(&*self.disk, &format!("alias-{name}"))?.map_or(Ok(None), read),
+            written => Ok(written),
+        }
+    }
+
+    /// Starts to swap a token's coins for new ones. If it names an invoice of this wallet's, it pays that.
+    pub fn receive(&mut self, token: &Token) -> Result<Id, Error> {
+        let named = named_invoice(token);
+        self.start_receiving(token, named, named.map(|name| self.written(name)).transpose()?.flatten())
+    }
+
+    /// Starts to receive a token as the payment of this invoice and no other. The token need not name it.
+    pub fn receive_for(&mut self, token: &Token, invoice: Id) -> Result<Id, Error> {
+        let written = self.written(invoice)?.ok_or(Error::NoSuchInvoice(invoice))?;
+        let wanted = written.invoice.id();
+        match named_invoice(token).filter(|named| ![wanted, written.invoice.legacy_id()].contains(named)) {
+            Some(named) => Err(Error::OtherInvoice { named, wanted }),
+            None => self.start_receiving(token, None, Some(written)),
+        }
+    }
+
+    fn start_receiving(&mut self, token: &Token, named: Option<Id>, written: Option<Written>) -> Result<Id, Error> {
+        let mut token = token.clone();
+        if let Err(unknown) = token.resolve(&self.state.purse.keysets.keys().copied().collect::<Vec<_>>()) {
+            self.check_ready()?;
+            self.listing = None;
+            return Err(unknown.into());
+        }
+        let named = written.as_ref().map(|written| written.invoice.id()).or(named);
+        let mut coins = token.coins;
+        coins.sort_by(|a, b| (a.amount, &a.secret, a.id).cmp(&(b.amount, &b.secret, b.id)));
+        let inputs = side_digest(coins.iter().map(|coin| (coin.id, coin.amount, serial(&coin.secret))));
+        let id = id_of(&[b"receive", &inputs.0, named.as_ref().map_or(&[], |id| &id.0)]);
+        if self.state.deals.contains_key(&id)
+            || self.at_rest(id)?.is_some_and(|deal| !is_worth_another_try(&deal, &coins))
+        {
+            return Ok(id);
+        }
+
+        let time = self.check_ready()?;
+        self.check_coins(&coins)?;
+        match self.state.purse.net(&coins)? {
+            0 => return Err(Error::Coins("it is worth no more than the bank's fee")),
+            net if written.as_ref().is_some_and(|written| written.invoice.amount != net) => {
+                return Err(Error::Coins("it is not for the amount of its invoice"));
+            }
+            _ => {}
+        }
+        let is_archived = self.state.purse.any_archived(coins.iter().map(|coin| coin.id), time);
+        let short_lock = written
+            .as_ref()
+            .and_then(|written| ShortLock::of(&coins, written.invoice.lock.as_ref()?, written.time, time));
+        let mut receive = Receive::new(coins, named, written.map(|written| (written.invoice, written.outputs)));
+        (receive.look_first, receive.short_lock) = (!is_archived, short_lock);
+        receive.check_locks(&self.settings.seed)?;
+        let mut deal = Deal::new(Task::Receive(Box::new(receive)));
+        if is_archived {
+            deal.hear(Reply::long_expired(), &mut self.state.purse);
+        }
+        self.admit(id, deal)
+    }
+
+    fn check_coins(&mut self, coins: &[Coin]) -> Result<(), Error> {
+        if coins.len() > ARRAY_ITEMS_MAX {
+            return Err(Error::Coins("it has more coins than the bank takes in one swap"));
+        }
+        for coin in coins {
+            let key =
+                *self.keyset(coin.id)?.keys.get(&coin.amount).ok_or(Error::Coins("no coin has such an amount"))?;
+            let holds = |CoinDleq { e, s, r }| {
+                tallow_curve::wallet::verify_coin(&key.0, coin.secret.as_bytes(), &coin.c.0, &e.0, &s.0, &r.0)
+            };
+            if !coin.dleq.is_none_or(holds) {
+                return Err(Error::Coins("a coin is forged or damaged"));
+            }
+        }
+        Ok(())
+    }
+
+    /// What there is to tell of a token that has cleared. `None` for any other deal.
+    pub fn received(&self, id: Id) -> Result<Option<Received>, Error> {
+        Ok(match self.at_rest(id)?.filter(|_| !self.state.deals.contains_key(&id)) {
+            Some(Deal { task: Task::Receive(receive), closing: Some(Closing::Cleared { .. }), .. }) => {
+                Some(receive.received())
+            }
+            _ => None,
+        })
+    }
+
+    /// Whether the wallet can explain why the invoice's outputs are signed: by another token that it has cleared or is
+    /// clearing, or by a lost copy whose coins it has scanned for since. Otherwise any payer could make it scan.
+    pub(super) fn may_have_been_paid(&self, invoice: Id) -> Result<bool, Error> {
+        let is_paid = files::read::<Id>(&*self.disk, &format!("paid-{invoice}"))?.is_some();
+        let pays_it =
+            |deal: &&Deal| matches!(&deal.task, Task::Receive(receive) if receive.own_invoice() == Some(invoice));
+        let has_rival = self.state.deals.values().filter(pays_it).count() > 1;
+        Ok(is_paid
+            || has_rival
+            || self.written(invoice)?.is_some_and(|written| written.serial < self.state.shared_below))
+    }
+
+    /// Whether `deal` is the one that gets an invoice's coins. Every token for an invoice asks for the same outputs, and
+    /// a restore, which stands in for a swap of archived coins, gives their signatures without saying which token paid.
+    pub(super) fn credit_once(&self, invoice: Id, deal: Id) -> Result<bool, Error> {
+        let name = format!("paid-{invoice}");
+        match files::read::<Id>(&*self.disk, &name)? {
+            Some(first) => Ok(first == deal),
+            None => files::write(&*self.disk, &name, &deal).map(|()| true),
+        }
+    }
+}
+
+fn named_invoice(token: &Token) -> Option<Id> {
+    token.memo.as_ref()?.strip_prefix(MEMO_PREFIX)?.parse().ok()
+}
+
+/// A bad signature or witness refuses those bytes, not the coins. A damaged copy must not block the true token.
+fn is_worth_another_try(deal: &Deal, coins: &[Coin]) -> bool {
+    let Some(Closing::Refused { refusal, .. }) = &deal.closing else { return false };
+    let was_invalid = refusal.is(Code::ProofInvalid) || refusal.is(Code::Malformed);
+    was_invalid && matches!(&deal.task, Task::Receive(earlier) if earlier.coins != coins)
+}

@@ -1,0 +1,106 @@
+//! What changes in a wallet, and how it is saved.
+
+use super::Wallet;
+use crate::deal::{Cause, Deal, Scan, Task};
+use crate::purse::{Leaks, Purse};
+use crate::{Closing, Error, Id, files};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// It is one file, so every step is atomic. Deals that are at rest have a file each.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct State {
+    pub purse: Purse,
+    pub deals: BTreeMap<Id, Deal>,
+    pub unsettled: BTreeMap<Id, u64>,
+    /// Numbers questions and invoices.
+    pub serial: u64,
+    /// When each unsettled payment is to be taken back, by the bank's time.
+    #[serde(default)]
+    pub deadlines: BTreeMap<Id, u64>,
+    /// The payments that the wallet began to take back by itself, until the user has been told.
+    #[serde(default)]
+    pub overdue: BTreeSet<Id>,
+    /// A lost copy of this wallet may have dealt with the questions and invoices that are numbered below this.
+    #[serde(default)]
+    pub shared_below: u64,
+    #[serde(default)]
+    pub is_restored: bool,
+}
+
+impl State {
+    pub fn new(leaks: Leaks) -> Self {
+        Self { purse: Purse { leaks, ..Purse::default() }, ..Self::default() }
+    }
+
+    pub fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+
+    /// The scan that is under way.
+    pub fn scan(&self) -> Option<&Scan> {
+        match self.deals.get(&Wallet::restore_id())? {
+            Deal { task: Task::Scan(scan), closing: None, .. } => Some(scan),
+            _ => None,
+        }
+    }
+
+    /// Begins a scan. One that is under way begins again, with its own cause and at least its own gap.
+    pub fn begin_scan(&mut self, cause: Cause, gap: u64, held: BTreeSet<String>) {
+        let mut scan = match self.deals.remove(&Wallet::restore_id()) {
+            Some(Deal { task: Task::Scan(scan), closing: None, .. }) => scan,
+            _ => Scan::new(cause, gap),
+        };
+        scan.gap = scan.gap.max(gap);
+        scan.restart(held);
+        // A restore by version 0.1.0 went back over leaked counters, and may have left coins on them.
+        if cause == Cause::Upgrade && self.is_restored {
+            scan.note_unknown_history();
+        }
+        self.deals.insert(Wallet::restore_id(), Deal::new(Task::Scan(scan)));
+    }
+}
+
+impl Wallet {
+    pub(super) fn at_rest(&self, id: Id) -> Result<Option<Deal>, Error> {
+        files::read(&*self.disk, &format!("deal-{id}"))
+    }
+
+    pub(super) fn lay_to_rest(&self, id: Id, deal: &Deal) -> Result<(), Error> {
+        files::write(&*self.disk, &format!("deal-{id}"), deal)
+    }
+
+    /// A deal's own file counts only once the state no longer holds the deal, so a crash between the two writes repeats
+    /// the deal's last step and no more.
+    pub(super) fn save(&mut self) -> Result<(), Error> {
+        if !self.unsaved {
+            return Ok(());
+        }
+        for (id, deal) in &self.state.deals {
+            match &deal.task {
+                Task::Pay(payment) if payment.is_unsettled() && deal.closing.is_none() => {
+                    self.state.unsettled.insert(*id, payment.amount);
+                    if let Some(deadline) = payment.handed().and_then(|coins| self.deadline_for(coins)) {
+                        self.state.deadlines.insert(*id, deadline);
+                    }
+                }
+                _ => {
+                    self.state.unsettled.remove(id);
+                    self.state.deadlines.remove(id);
+                }
+            }
+            // An overdue payment that its payee had collected is no news.
+            if matches!(deal.closing, Some(Closing::Taken { back: 0, .. })) {
+                self.state.overdue.remove(id);
+            }
+            if deal.is_at_rest() && !matches!(deal.task, Task::Refresh(_) | Task::Probe(_)) {
+                self.lay_to_rest(*id, deal)?;
+            }
+        }
+        self.state.deals.retain(|_, deal| !deal.is_at_rest());
+        files::write(&*self.disk, "state", &self.state)?;
+        self.unsaved = false;
+        Ok(())
+    }
+}

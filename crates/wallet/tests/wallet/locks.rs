@@ -1,0 +1,80 @@
+//! What a locked token shows its payee, and how long its lock lasts.
+
+use super::*;
+use tallow_cashu::lock::Condition;
+use tallow_wallet::ShortLock;
+
+/// What a payee can have the bank sign again, by taking each coin's nonce for the secret of a plain coin.
+fn loot(bank: &Bank, token: &Token) -> u64 {
+    let nonce = |secret: &str| serde_json::from_str::<serde_json::Value>(secret).unwrap()[1]["nonce"].clone();
+    token.coins.iter().map(|coin| bank.signed_for(nonce(&coin.secret).as_str().unwrap(), coin.dleq.unwrap().r.0)).sum()
+}
+
+fn locktime(token: &Token) -> u64 {
+    Condition::parse(&token.coins[0].secret).unwrap().unwrap().locktime.unwrap()
+}
+
+#[test]
+fn a_payee_learns_nothing_of_the_coins_that_a_restored_or_copied_payer_gets_later() {
+    for from_words in [true, false] {
+        let (mut bank, mut payer, mut payee) = world(0);
+        let mut payers_next = payer.copy(&mut bank);
+        let token = payer.pay(&mut bank, &payee.wallet.invoice(1000, None, Some(60)).unwrap()).unwrap();
+        if from_words {
+            payers_next = User::restore(&mut bank, 1, Origin::Current, GAP);
+        }
+        payers_next.fund(&mut bank, 511);
+        assert_eq!(loot(&bank, &token), 0);
+    }
+}
+
+#[test]
+fn a_lock_lasts_from_the_banks_time_of_paying_whatever_the_payers_clock_says() {
+    for skew in [-1200, 100_000] {
+        let (mut bank, mut payer, mut payee) = world(0);
+        let invoice = payee.wallet.invoice(21, None, Some(600)).unwrap();
+        (bank.now, payer.skew) = (300, skew);
+        let token = payer.pay(&mut bank, &invoice).unwrap();
+        assert_eq!(locktime(&token), 900);
+        payee.restart(&mut bank);
+        let id = payee.wallet.receive(&token).unwrap();
+        payee.work(&mut bank).unwrap();
+        assert_eq!(payee.wallet.received(id).unwrap().unwrap().short_lock, None);
+    }
+}
+
+#[test]
+fn a_late_copy_of_an_old_reading_does_not_date_a_lock() {
+    let (mut bank, mut payer, mut payee) = world(0);
+    payer.wallet.look_for_new_keysets();
+    let old = payer.wallet.requests().unwrap().into_iter().find(|request| request.call == Call::Time).unwrap();
+    payer.work(&mut bank).unwrap();
+    bank.now = 300;
+    let invoice = payee.wallet.invoice(21, None, Some(600)).unwrap();
+    payer.wallet.pay(&invoice).unwrap();
+    let status = payer.wallet.requests().unwrap().remove(0);
+    payer.wallet.handle(status.ticket, bank.answer(&status.call), 0).unwrap();
+    payer.wallet.handle(old.ticket, Outcome::Cleared(Answer::Time(Some(1))), 0).unwrap();
+    assert_eq!(locktime(&payer.pay(&mut bank, &invoice).unwrap()), 900);
+}
+
+#[test]
+fn a_payee_takes_coins_with_too_short_a_lock_or_none_and_reports_it() {
+    for (seconds, left) in [(Some(400), 400), (Some(0), 0), (None, 0)] {
+        let (mut bank, mut payer, mut payee) = world(0);
+        let asked = payee.wallet.invoice(21, None, Some(600)).unwrap();
+        let lock = asked.lock.clone().zip(seconds).map(|(lock, seconds)| tallow_wallet::Lock { seconds, ..lock });
+        let token = payer.pay(&mut bank, &Invoice { lock, ..asked }).unwrap();
+        let id = payee.wallet.receive(&token).unwrap();
+        assert_eq!(closed(payee.finish(&mut bank, id).unwrap()), Closing::Cleared { amount: 21 });
+        assert_eq!(payee.wallet.received(id).unwrap().unwrap().short_lock, Some(ShortLock { asked: 600, left }));
+    }
+}
+
+#[test]
+fn a_payment_that_is_called_off_before_its_lock_is_made_keeps_its_coins() {
+    let (mut bank, mut payer, mut payee) = world(0);
+    let id = payer.wallet.pay(&payee.wallet.invoice(21, None, Some(600)).unwrap()).unwrap();
+    assert!(matches!(payer.settle(&mut bank, id).unwrap(), Closing::NotPaid { .. }));
+    assert_eq!(payer.available(), 1000);
+}

@@ -1,0 +1,163 @@
+//! Finding a wallet's money from its words, or from an old copy of its folder.
+
+use super::*;
+
+/// NUT-13 has every wallet cross a gap of this many counters.
+const STOCK_GAP: u64 = 300;
+
+fn abandon_invoices(user: &mut User, count: usize) -> Vec<Invoice> {
+    (0..count).map(|_| user.wallet.invoice(31, None, None).unwrap()).collect()
+}
+
+/// What a wallet that knows only NUT-13 finds.
+fn found_by_a_stock_wallet(bank: &mut Bank, seed: u8) -> u128 {
+    User::restore(bank, seed, Origin::Current, STOCK_GAP).available()
+}
+
+#[test]
+fn any_wallet_finds_everything_however_many_invoices_were_abandoned() {
+    let (mut bank, mut payer, mut shop) = world(0);
+    shop.fund(&mut bank, 3);
+    let invoices = abandon_invoices(&mut shop, 700);
+    shop.fund(&mut bank, 5000);
+    assert_eq!(found_by_a_stock_wallet(&mut bank, 2), 5003);
+    for invoice in [&invoices[699], &invoices[0], &invoices[350], &abandon_invoices(&mut shop, 700)[699]] {
+        let token = payer.pay(&mut bank, invoice).unwrap();
+        assert_eq!(shop.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 31 });
+        assert!(evidence(payer.settle(&mut bank, invoice.id()).unwrap()).finding().by_invoice);
+        assert_eq!(found_by_a_stock_wallet(&mut bank, 2), shop.available());
+    }
+    assert_eq!(shop.available(), 5003 + 4 * 31);
+}
+
+#[test]
+fn a_power_cut_while_an_out_of_reach_invoice_is_paid_leaves_nothing_out_of_reach() {
+    for writes in 0.. {
+        let (mut bank, mut payer, mut shop) = world(0);
+        let token = payer.pay(&mut bank, &abandon_invoices(&mut shop, 41)[40]).unwrap();
+        let mut cuts = 0;
+        shop.disk.fail_after(writes);
+        insist(&mut shop, &mut bank, &mut cuts, |shop, bank| shop.receive(bank, &token));
+        assert_eq!([shop.available(), found_by_a_stock_wallet(&mut bank, 2)], [31, 31]);
+        if cuts == 0 {
+            break;
+        }
+    }
+}
+
+#[test]
+fn forged_tokens_that_are_in_flight_together_hide_nothing() {
+    let (mut bank, _, mut shop) = world(0);
+    for label in 0..220 {
+        shop.wallet.receive(&hostile::forgery(bank.issue((1 << 15) - 1), label)).unwrap();
+    }
+    for status in shop.wallet.requests().unwrap() {
+        shop.wallet.handle(status.ticket, bank.answer(&status.call), bank.now).unwrap();
+    }
+    shop.fund(&mut bank, 21);
+    assert_eq!(User::restore(&mut bank, 2, Origin::Current, GAP).available(), 21);
+}
+
+#[test]
+fn a_scan_counts_no_coin_that_a_token_or_a_swap_of_this_wallet_has() {
+    let (mut bank, mut payer, mut payee) = world(0);
+    let (out, _) = payer.send(&mut bank, 100);
+    let waiting = payer.wallet.send(200).unwrap();
+    let swap = payer.next_swap(&mut bank);
+    let _lost = bank.answer(&swap.call);
+    payer.wallet.rescan(GAP).unwrap();
+    assert!(matches!(payer.wallet.send(1), Err(Error::NotReady)));
+    while let Some(request) = payer.wallet.requests().unwrap().into_iter().find(|request| *request != swap) {
+        payer.wallet.handle(request.ticket, bank.answer(&request.call), bank.now).unwrap();
+    }
+    let Standing::Handed(token) = payer.finish(&mut bank, waiting).unwrap() else { panic!() };
+    assert_eq!(payer.available(), 700);
+    assert_eq!(payee.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 200 });
+    assert_eq!(payer.settle(&mut bank, out).unwrap(), Closing::Back { amount: 100 });
+    assert_eq!(payer.available(), 800);
+}
+
+#[test]
+fn a_restored_wallet_that_receives_its_own_old_token_counts_it_once() {
+    let (mut bank, mut lost, _) = world(0);
+    let (_, token) = lost.send(&mut bank, 21);
+    let mut restored = User::restore(&mut bank, 1, Origin::Current, GAP);
+    assert_eq!(restored.available(), 1000);
+    restored.receive(&mut bank, &token).unwrap();
+    assert_eq!(restored.available(), 1000);
+}
+
+#[test]
+fn a_copy_made_in_the_middle_of_a_swap_does_not_count_what_was_spent_afterwards() {
+    let (mut bank, mut payer, mut lost) = world(0);
+    lost.wallet.receive(&bank.issue(21)).unwrap();
+    let swap = lost.next_swap(&mut bank);
+    let disk = lost.copy_of_disk();
+    lost.wallet.handle(swap.ticket, bank.answer(&swap.call), bank.now).unwrap();
+    let (_, token) = lost.send(&mut bank, 20);
+    payer.receive(&mut bank, &token).unwrap();
+
+    let mut copy = User { wallet: Wallet::open(disk.mount(), random()).unwrap(), disk, skew: 0 };
+    copy.wallet.rescan(GAP).unwrap();
+    while let Some(request) = copy.wallet.requests().unwrap().into_iter().find(|request| *request != swap) {
+        copy.wallet.handle(request.ticket, bank.answer(&request.call), bank.now).unwrap();
+    }
+    copy.work(&mut bank).unwrap();
+    assert_eq!(copy.available(), 1);
+}
+
+#[test]
+fn a_copy_that_nobody_announced_finds_later_income_at_its_next_swap_or_the_next_rotation() {
+    for (by_invoice, rotate) in [(false, false), (false, true), (true, true)] {
+        let (mut bank, mut payer, mut lost) = world(0);
+        let invoice = lost.wallet.invoice(21, None, None).unwrap();
+        let mut copy = lost.copy(&mut bank);
+        let token = if by_invoice { payer.pay(&mut bank, &invoice).unwrap() } else { bank.issue(21) };
+        lost.receive(&mut bank, &token).unwrap();
+        if rotate {
+            bank.now += 1;
+            bank.rotate();
+        }
+        copy.catch_up(&mut bank);
+        copy.fund(&mut bank, 100);
+        assert_eq!(copy.available(), 121);
+    }
+}
+
+#[test]
+fn words_of_unknown_origin_leave_the_low_counters_only_if_they_have_spent() {
+    let (mut bank, mut lost, mut payee) = world(0);
+    let mut restored = User::restore(&mut bank, 1, Origin::Unknown, GAP);
+    restored.fund(&mut bank, 24);
+    assert_eq!(found_by_a_stock_wallet(&mut bank, 1), 1024);
+
+    let (_, token) = lost.send(&mut bank, 24);
+    payee.receive(&mut bank, &token).unwrap();
+    let mut restored = User::restore(&mut bank, 1, Origin::Unknown, GAP);
+    restored.fund(&mut bank, 7);
+    assert_eq!([restored.available(), found_by_a_stock_wallet(&mut bank, 1)], [1007, 0]);
+    assert_eq!(User::restore(&mut bank, 1, Origin::Unknown, GAP).available(), 1007);
+
+    // A later keyset has no leaked counters, so refreshed coins are back where any wallet looks.
+    bank.now += LIFE * 6 / 10;
+    bank.rotate();
+    restored.catch_up(&mut bank);
+    assert_eq!(found_by_a_stock_wallet(&mut bank, 1), 1007);
+}
+
+#[test]
+fn a_power_cut_at_any_write_of_a_restore_loses_nothing() {
+    for writes in 0.. {
+        let (mut bank, mut lost, _) = world(0);
+        lost.send(&mut bank, 21);
+        let disk = SimDisk::new(writes);
+        let wallet = Wallet::restore(disk.mount(), &settings(&bank, 1), Origin::Unknown, 10, random()).unwrap();
+        let (mut restored, mut cuts) = (User { disk, wallet, skew: 0 }, 0);
+        restored.disk.fail_after(writes);
+        insist(&mut restored, &mut bank, &mut cuts, User::work);
+        assert_eq!([restored.available(), found_by_a_stock_wallet(&mut bank, 1)], [1000, 0]);
+        if cuts == 0 {
+            break;
+        }
+    }
+}
