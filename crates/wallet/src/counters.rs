@@ -54,6 +54,11 @@ impl Counters {
         self.next
     }
 
+    /// Whether its newest counters are unsigned, so that a restore would use them again.
+    pub fn ends_unsigned(&self) -> bool {
+        self.next > self.signed_end
+    }
+
     /// Whether the wallet has left the low counters of this keyset for good.
     pub fn is_high(&self) -> bool {
         self.next >= HIGH_START

@@ -108,7 +108,7 @@ impl Purse {
     }
 
     /// What a coin adds to a swap once its fee is paid, in thousandths. It is zero for one that cannot be spent now.
-    fn worth(&self, coin: &Coin) -> u128 {
+    pub fn worth(&self, coin: &Coin) -> u128 {
         let Entry { info, expired, .. } = &self.keysets[&coin.id];
         let worth = (1000 * u128::from(coin.amount)).saturating_sub(info.input_fee_ppk.into());
         if *expired || info.frozen { 0 } else { worth }

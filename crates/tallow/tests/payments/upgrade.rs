@@ -122,6 +122,16 @@ fn a_past_payee_can_take_nothing_from_a_wallet_that_is_upgraded_restored_or_put_
     }
 }
 
+#[test]
+fn an_upgrade_has_a_counter_signed_past_the_leaked_ones_so_that_no_other_wallets_restore_uses_them() {
+    let fixture = Fixture::open();
+    let saver = fixture.user("saver");
+    assert_eq!(first_counter_unused(&saver), 3);
+    assert!(saver.ok(&["balance"]).starts_with("64 sat\n"));
+    assert_eq!(first_counter_unused(&saver), 4);
+    assert_eq!(fixture.restore("saver", &["--gap=2"]).1, "cleared: 64 sat");
+}
+
 /// Shows that the theft above is tried in earnest.
 #[test]
 fn a_past_payee_can_rob_a_wallet_that_the_old_release_restored_until_it_is_upgraded() {

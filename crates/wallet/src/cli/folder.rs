@@ -28,9 +28,8 @@ impl Folder<'_> {
     }
 
     /// Makes a wallet from its words. If they have made this one already, it carries on with its scan, or scans again.
-    pub fn restore(&self, line: &Line, words: &Mnemonic, gap: Option<u64>) -> Result<()> {
-        let (disk, origin) = (self.disk()?, Origin::of(words));
-        let gap = gap.unwrap_or(origin.gap());
+    pub fn restore(&self, line: &Line, words: &Mnemonic, origin: Origin, gap: u64) -> Result<()> {
+        let disk = self.disk()?;
         let Some(settings) = files::read::<Settings>(&*disk, "settings")? else {
             let settings = self.prepare(&*disk, line, words)?;
             Wallet::restore(disk, &settings, origin, gap, random())?;

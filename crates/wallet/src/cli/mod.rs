@@ -8,7 +8,7 @@ mod session;
 
 pub use args::Args;
 
-use crate::{Evidence, Id, Invoice, Settings, files, find_invoice, find_token, random, read_text, words};
+use crate::{Evidence, Id, Invoice, Origin, Settings, files, find_invoice, find_token, random, read_text, words};
 use anyhow::{Context, Result, ensure};
 use args::Command;
 use bip39::Mnemonic;
@@ -42,7 +42,15 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         Command::Restore { words, line, gap } => {
             ensure!(words == "-" || words.exists(), "there is no such file of words; name one, or - to type them");
             let words = Mnemonic::parse(read_text(words)?.to_lowercase()).context("these are not a wallet's words")?;
-            folder.restore(line, &words, *gap)?;
+            let origin = Origin::of(&words);
+            let gap = gap.unwrap_or(origin.gap());
+            folder.restore(line, &words, origin, gap)?;
+            if origin == Origin::Unknown {
+                eprintln!(
+                    "These words are from an older wallet or another. The search ends after {gap} unused outputs"
+                );
+                eprintln!("in a row; if unpaid invoices may have left more, run this again with a larger --gap.");
+            }
             session()?.finish_scan()
         }
         Command::Rescan { gap } => {

@@ -63,7 +63,7 @@ impl Payment {
         matches!(self.stage, Stage::Making { called_off: false, .. }) && self.lock().is_some()
     }
 
-    fn lock(&self) -> Option<&Lock> {
+    pub fn lock(&self) -> Option<&Lock> {
         self.invoice.as_ref()?.lock.as_ref()
     }
 
@@ -81,12 +81,10 @@ impl Payment {
             Stage::Making { called_off: true, .. } => "it was called off".into(),
             Stage::Making { .. } => match self.make(id, means) {
                 Err(error @ (Error::Funds { .. } | Error::Invoice(_) | Error::Lock(_))) => error.to_string(),
-                swap => return Ok(Move::Ask(Question::Swap(swap?))),
+                question => return question.map(Move::Ask),
             },
             Stage::Failed(reason) => reason.clone(),
-            Stage::Sifting { .. } => {
-                return Ok(Move::Ask(Question::Status { coins: self.inputs.clone(), receipts: false }));
-            }
+            Stage::Sifting { .. } => return Ok(Move::Ask(self.about_inputs())),
             Stage::Handed(_) => return Ok(Move::Rest),
             Stage::Settling(reclaim) => {
                 if let Some(question) = reclaim.plan(means, Purpose::Contested, &[&means.seed.refund_key(id)])? {
@@ -103,23 +101,39 @@ impl Payment {
         Ok(Move::Close(Closing::NotPaid { reason }))
     }
 
-    /// Takes enough coins from the purse, in place of any that it has, and returns the amounts of the token's coins.
-    pub fn reserve(&mut self, purse: &mut Purse, time: u64) -> Result<Vec<u64>, Error> {
-        let active = purse.active()?;
-        if self.lock().is_some_and(|lock| time.saturating_add(lock.seconds.into()) >= active.expiry()) {
-            return Err(Error::Invoice("its lock would last until the coins had expired"));
-        }
-        let amounts = amounts_with_fee(self.amount, active.info.input_fee_ppk)?;
-        purse.add(std::mem::take(&mut self.inputs));
-        self.inputs = purse.take(amounts.iter().sum())?;
-        Ok(amounts)
+    fn about_inputs(&self) -> Question {
+        Question::Status { coins: self.inputs.clone(), receipts: false }
     }
 
-    /// Builds the swap that turns the wallet's coins into the token and change.
-    fn make(&mut self, id: Id, means: &mut Means) -> Result<Swap, Error> {
+    fn token_amounts(&self, purse: &Purse) -> Result<Vec<u64>, Error> {
+        amounts_with_fee(self.amount, purse.active()?.info.input_fee_ppk)
+    }
+
+    /// Fails if a lock made at this time could never be taken back.
+    pub fn check_lock(&self, purse: &Purse, time: u64) -> Result<(), Error> {
+        let expiry = purse.active()?.expiry();
+        let is_too_long = self.lock().is_some_and(|lock| time.saturating_add(lock.seconds.into()) >= expiry);
+        (!is_too_long).then_some(()).ok_or(Error::Invoice("its lock would last until the coins had expired"))
+    }
+
+    /// Takes enough coins from the purse, in place of any that it has. They are to be sifted before they are swapped.
+    pub fn reserve(&mut self, purse: &mut Purse) -> Result<(), Error> {
+        let total = self.token_amounts(purse)?.iter().sum();
+        purse.add(std::mem::take(&mut self.inputs));
+        self.inputs = purse.take(total)?;
+        self.stage = Stage::Sifting { called_off: false };
+        Ok(())
+    }
+
+    /// Asks for the swap that turns its coins into the token and change. If they no longer do, it chooses others.
+    fn make(&mut self, id: Id, means: &mut Means) -> Result<Question, Error> {
+        let amounts = self.token_amounts(means.purse)?;
+        let change = means.purse.net(&self.inputs)?.checked_sub(amounts.iter().sum());
+        let Some(change) = change.filter(|_| self.inputs.iter().all(|coin| means.purse.worth(coin) > 0)) else {
+            return self.reserve(means.purse).map(|()| self.about_inputs());
+        };
         let time = if self.lock().is_some() { means.fresh_time.ok_or(Error::NotReady)? } else { 0 };
-        let amounts = self.reserve(means.purse, time)?;
-        let change = means.purse.net(&self.inputs)? - amounts.iter().sum::<u64>();
+        self.check_lock(means.purse, time)?;
         let token = match self.lock() {
             Some(lock) => {
                 let (locktime, refund) = (time + u64::from(lock.seconds), Hex(means.seed.refund_key(id).public()));
@@ -129,7 +143,7 @@ impl Payment {
         };
         let outputs = [token, means.split(change, Purpose::Own)?].concat();
         self.stage = Stage::Making { token_coins: amounts.len(), called_off: false };
-        Ok(Swap { inputs: self.inputs.iter().map(Coin::to_input).collect(), outputs })
+        Ok(Question::Swap(Swap { inputs: self.inputs.iter().map(Coin::to_input).collect(), outputs }))
     }
 
     fn settled(&self, reclaim: &Reclaim) -> Closing {

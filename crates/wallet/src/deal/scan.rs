@@ -24,7 +24,12 @@ pub enum Cause {
     #[default]
     Words,
     /// Version 0.1.0 wrote its folder.
-    Upgrade,
+    Upgrade {
+        /// The folder holds a payment of a locked invoice.
+        has_leaked: bool,
+        /// That version made it from words, which went back over leaked counters and may have left coins on them.
+        was_restored: bool,
+    },
     /// Its folder may be out of date.
     Copy,
 }
@@ -69,7 +74,8 @@ struct Signs {
 
 impl Scan {
     pub fn new(cause: Cause, gap: u64) -> Self {
-        Self { cause, gap, ..Self::default() }
+        let unknown_history = matches!(cause, Cause::Upgrade { was_restored: true, .. });
+        Self { cause, gap, signs: Signs { unknown_history, ..Signs::default() }, ..Self::default() }
     }
 
     /// Begins again, keeping what it has learnt about leaks.
@@ -126,8 +132,9 @@ impl Scan {
     /// own, or under its coins, leaves the low ones altogether.
     fn conclude(&self, purse: &mut Purse, active_expiry: u64) -> Closing {
         let Signs { unknown_history, spending, long_gap } = self.signs;
+        let is_upgrade = matches!(self.cause, Cause::Upgrade { .. });
         if purse.leaks == Leaks::Possible {
-            let must_move = unknown_history && spending || long_gap && self.cause == Cause::Upgrade;
+            let must_move = unknown_history && spending || long_gap && is_upgrade;
             if must_move {
                 purse.keysets.values_mut().for_each(|entry| entry.counters.move_high());
             }
@@ -137,17 +144,15 @@ impl Scan {
         }
         let is_low = |coin: &&Coin| purse.keysets[&coin.id].counters.is_high() && !self.high.contains(&coin.secret);
         purse.misplaced.extend(purse.coins.iter().filter(is_low).map(|coin| coin.secret.clone()));
-        if self.cause != Cause::Upgrade || unknown_history {
+        if matches!(self.cause, Cause::Upgrade { has_leaked: true, .. }) {
+            seal_leaked_counters(purse);
+        }
+        if !is_upgrade || unknown_history {
             let used = purse.keysets.values_mut().filter(|entry| entry.expiry() <= active_expiry);
             used.for_each(|entry| entry.counters.avoid_lost_invoices());
         }
         purse.keysets.values_mut().for_each(|entry| entry.probed |= entry.expiry() < active_expiry);
         Closing::Cleared { amount: purse.value_where(|entry| !entry.expired) }
-    }
-
-    /// Notes that the folder does not hold the seed's whole history.
-    pub fn note_unknown_history(&mut self) {
-        self.signs.unknown_history = true;
     }
 
     pub fn hear(&mut self, reply: Reply, purse: &mut Purse) {
@@ -182,5 +187,14 @@ impl Scan {
             }
             Reply::Swapped(_) | Reply::Refused { .. } => unreachable!("only a swap is ever answered so"),
         }
+    }
+}
+
+/// Another wallet that is given the words carries on after the last signed counter. Swapping one coin puts a signed
+/// counter after those that may have leaked.
+fn seal_leaked_counters(purse: &mut Purse) {
+    if purse.active().is_ok_and(|entry| entry.counters.ends_unsigned()) {
+        let smallest = purse.coins.iter().filter(|coin| purse.worth(coin) >= 1000).min_by_key(|coin| coin.amount);
+        purse.misplaced.extend(smallest.map(|coin| coin.secret.clone()));
     }
 }

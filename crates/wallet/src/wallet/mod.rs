@@ -130,9 +130,22 @@ impl Wallet {
             Some(Deal { task: Task::Scan(scan), .. }) => {
                 self.scan(Cause::Words, scan.gap.max(Origin::Unknown.gap()))?
             }
-            _ => self.scan(Cause::Upgrade, GAP)?,
+            _ => self
+                .scan(Cause::Upgrade { has_leaked: self.has_paid_locked()?, was_restored: self.is_restored() }, GAP)?,
         }
         self.save()
+    }
+
+    fn has_paid_locked(&self) -> Result<bool, Error> {
+        for name in self.disk.list()? {
+            let id = name.strip_prefix("deal-").and_then(|rest| rest.strip_suffix(".json")?.parse().ok());
+            if let Some(Deal { task: Task::Pay(payment), .. }) = id.map(|id| self.at_rest(id)).transpose()?.flatten()
+                && payment.lock().is_some()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The name of the deal that scans for the seed's coins. The wallet takes no orders while that is open.

@@ -41,7 +41,8 @@ impl Wallet {
 
     fn start_payment(&mut self, id: Id, mut payment: Payment, time: u64) -> Result<Id, Error> {
         check_amount(payment.amount)?;
-        payment.reserve(&mut self.state.purse, time)?;
+        payment.check_lock(&self.state.purse, time)?;
+        payment.reserve(&mut self.state.purse)?;
         self.admit(id, Deal::new(Task::Pay(Box::new(payment))))
     }
 

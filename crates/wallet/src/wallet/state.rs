@@ -54,10 +54,6 @@ impl State {
         };
         scan.gap = scan.gap.max(gap);
         scan.restart(held);
-        // A restore by version 0.1.0 went back over leaked counters, and may have left coins on them.
-        if cause == Cause::Upgrade && self.is_restored {
-            scan.note_unknown_history();
-        }
         self.deals.insert(Wallet::restore_id(), Deal::new(Task::Scan(scan)));
     }
 }

@@ -161,3 +161,23 @@ fn a_power_cut_at_any_write_of_a_restore_loses_nothing() {
         }
     }
 }
+
+#[test]
+fn a_copy_made_while_a_payment_waits_for_the_time_does_not_keep_the_coins_that_were_spent_afterwards() {
+    let (mut bank, mut lost, mut payee) = world(0);
+    lost.fund(&mut bank, 7);
+    let invoice = payee.wallet.invoice(7, None, Some(60)).unwrap();
+    lost.wallet.pay(&invoice).unwrap();
+    let status = lost.wallet.requests().unwrap().remove(0);
+    lost.wallet.handle(status.ticket, bank.answer(&status.call), bank.now).unwrap();
+    let disk = lost.copy_of_disk();
+    lost.pay(&mut bank, &invoice).unwrap();
+    lost.fund(&mut bank, 7);
+
+    let mut copy = User::start(&mut bank, disk, |disk| {
+        let mut wallet = Wallet::open(disk.mount(), random())?;
+        wallet.rescan(GAP).map(|()| wallet)
+    });
+    assert_eq!(copy.available(), 1000);
+    copy.send(&mut bank, 1000);
+}
