@@ -59,6 +59,10 @@ pub enum Breach {
     FalseReport,
     /// A node with a sound disk lacks something that it had said was saved.
     LostData,
+    /// An id or an authority that was revoked, or is another's, counted again.
+    Readmitted,
+    /// Bundles were written without a key that the bank uses.
+    KeyLost,
     /// The bank's own audit did not pass.
     Audit,
     /// A node panicked, or stopped without cause.

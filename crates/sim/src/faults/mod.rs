@@ -3,6 +3,8 @@
 //! Faults overlap freely. The only limits are those that the bank states: at one time only one sequencer has a damaged
 //! disk, only one zone has damaged stores, and only one sequencer has a wrong wall clock.
 
+mod custody;
+mod new_bank;
 mod operator;
 mod strike;
 
@@ -22,6 +24,7 @@ const INDEFINITELY: Duration = Duration::from_secs(1 << 20);
 
 pub(crate) struct Nemesis {
     pub operator: Operator,
+    custody: custody::Custody,
     /// How many faults have struck.
     pub strikes: usize,
     mix: Vec<(Fault, u32)>,
@@ -70,6 +73,7 @@ impl Nemesis {
     pub fn new(world: &mut World) -> Self {
         Self {
             operator: Operator::new(&mut world.random),
+            custody: Default::default(),
             strikes: 0,
             mix: Fault::mix(&mut world.random),
             targets: [(Role::Sequencer, 5), (Role::Store, 4), (Role::Signer, 2), (Role::Gateway, 1)]
@@ -87,6 +91,7 @@ impl Nemesis {
     pub fn poll(&mut self, world: &mut World) {
         let now = world.now();
         self.operator.poll(world);
+        self.custody.poll(world);
         while let Some(due) = self.later.first_entry().filter(|due| due.key().0 <= now) {
             let later = due.remove();
             self.resume(later, world);
@@ -99,8 +104,11 @@ impl Nemesis {
                     world.coverage.hit(&format!("fault: {fault:?}"));
                 }
                 // A procedure is over in a few tenths of a second, unless a fault comes in time.
-                let gap_max =
-                    if fault == Fault::Operate { Duration::from_millis(400) } else { world.setup.fault_gap_max };
+                let gap_max = if matches!(fault, Fault::Operate | Fault::Custody) {
+                    Duration::from_millis(400)
+                } else {
+                    world.setup.fault_gap_max
+                };
                 let from = now + world.random.span(gap_max / 16, gap_max);
                 self.next = if world.random.bool() { Next::At(from) } else { Next::AtClaim { from, claims_sent: 0 } };
             }

@@ -6,7 +6,8 @@ use fastrand::Rng;
 use std::collections::VecDeque;
 use std::time::Duration;
 use tallow_admin::{
-    Audit, AuditReport, Change, ChangeMembers, ChangeStores, Error, Instruct, ReplaceSequencer, Verdict,
+    Applicant, Audit, AuditReport, Change, ChangeMembers, ChangeStores, Enrol, Error, Instruct, ReplaceSequencer,
+    Verdict,
 };
 use tallow_cashu::Hex;
 use tallow_protocol::{EpochNumber, Member, NodeId, Role};
@@ -41,6 +42,8 @@ enum Wish {
 enum Task {
     HandOver(NodeId),
     Vouch(NodeId),
+    /// Takes an id for a new node, which may then replace another.
+    Enrol(Applicant, Option<NodeId>),
     /// Adds a node, removes one, or both. They have this role.
     Staff(Role, Option<Member>, Option<NodeId>),
     Reseed(u64),
@@ -92,13 +95,13 @@ impl Operator {
         let task = match wish {
             Wish::HandOver => Task::HandOver(world.observer.leader().filter(|leader| candidates.contains(leader))?),
             Wish::Vouch => Task::Vouch(Some(old.id).filter(|id| !is_damaged(*id))?),
-            Wish::AddStore => Task::Staff(role, Some(hire(&old, world)), None),
+            Wish::AddStore => Task::Enrol(applicant_like(&old, world), None),
             Wish::RemoveStore => {
                 let others = world.ids(|member| member.role == role && member.zone == old.zone && member.id != old.id);
                 Task::Staff(role, None, Some(others.first().map(|_| old.id)?))
             }
             Wish::ReplaceSequencer | Wish::ReplaceStore | Wish::ReplaceSigner => {
-                Task::Staff(role, Some(hire(&old, world)), Some(old.id))
+                Task::Enrol(applicant_like(&old, world), Some(old.id))
             }
             Wish::Reseed => {
                 self.reseeds += 1;
@@ -153,6 +156,12 @@ impl Operator {
                     _ => {}
                 }
             }
+            (Ok(output), &Task::Enrol(_, old)) => {
+                let new = output.downcast::<Vec<Member>>().expect("an enrolment gives members").remove(0);
+                rack(&new, world);
+                self.tasks[0] = Task::Staff(new.role, Some(new), old);
+                return;
+            }
             (Ok(_), Task::TreasuryKey(index)) => world.treasury = *index,
             (Ok(_), Task::Staff(_, _, old)) => finish_staffing(*old, world),
             (Ok(_), _) => {}
@@ -166,6 +175,9 @@ impl Task {
         match self.clone() {
             Self::HandOver(id) => world.administer(Instruct::hand_over(id)),
             Self::Vouch(id) => world.administer(Instruct::vouch(id)),
+            Self::Enrol(new, _) => {
+                world.administer(Enrol { applicants: vec![new], call_off: Vec::new(), last_id_on_file: NodeId(0) })
+            }
             Self::Staff(Role::Sequencer, Some(new), Some(old)) => world.administer(ReplaceSequencer::new(old, new)),
             Self::Staff(Role::Store, new, old) => {
                 world.administer(ChangeStores::new(Vec::from_iter(new), Vec::from_iter(old)))
@@ -197,14 +209,18 @@ fn finish_staffing(old: Option<NodeId>, world: &mut World) {
     ids.into_iter().for_each(|id| world.node(id).contacts.clone_from(&members));
 }
 
-/// Racks and starts a new machine with the role and zone of `like`.
-fn hire(like: &Member, world: &mut World) -> Member {
-    let members = world.nodes.values().filter(|node| node.member.role != Role::Admin);
-    let id = NodeId(members.count() as u32 + 1);
-    let (name, address) = (format!("{}-{id}", like.role.name()), format!("node-{id}.invalid:1"));
-    let member = Member { id, name, address, ..like.clone() };
+/// A new machine with the role and zone of `like`.
+fn applicant_like(like: &Member, world: &World) -> Applicant {
+    let name = format!("new-{}-{}", like.role.name(), world.nodes.len());
+    Applicant { address: format!("{name}.invalid:1"), name, role: like.role, zone: like.zone.clone() }
+}
+
+/// Racks and starts it.
+fn rack(new: &Member, world: &mut World) {
+    if world.nodes.contains_key(&new.id) {
+        return world.fail(Breach::Readmitted.because(format!("a second node was given the id {}", new.id)));
+    }
     let mut contacts = world.log().view().members.clone();
-    contacts.push(member.clone());
-    world.add_node(member.clone(), contacts);
-    member
+    contacts.push(new.clone());
+    world.add_node(new.clone(), contacts);
 }

@@ -46,6 +46,10 @@ pub(super) enum Fault {
     ClockRate,
     /// The operator starts a procedure, or interrupts the one that is running.
     Operate,
+    /// Another operator uses a vault of any age, or copies an old bundle.
+    Custody,
+    /// A start script says `--new-bank` on empty disks.
+    NewBankAgain,
 }
 
 impl Fault {
@@ -58,6 +62,7 @@ impl Fault {
         let faults = deaths.into_iter().chain(links).chain(machines);
         let mut mix: Vec<_> = faults.map(|fault| (fault, random.pick(&[0, 0, 0, 1, 2, 6]))).collect();
         mix.extend([(Kill, random.pick(&[1, 4])), (Operate, random.pick(&[0, 4, 12]))]);
+        mix.extend([(Custody, random.pick(&[0, 0, 0, 4, 24])), (NewBankAgain, random.pick(&[0, 0, 1]))]);
         mix
     }
 }
@@ -68,7 +73,8 @@ impl Nemesis {
         use Fault::*;
         let now = world.now();
         let until = now + world.random.span(world.setup.fault_time_max / 16, world.setup.fault_time_max);
-        let needs_disk = matches!(fault, CrashAtWrite | DiskError | FullDisk | Rot | OldDisk | EmptyDisk);
+        let needs_disk =
+            matches!(fault, CrashAtWrite | DiskError | FullDisk | Rot | OldDisk | EmptyDisk | NewBankAgain);
         let id = self.choose_victim(needs_disk, world);
         let death = world.random.pick(&[Death::Kill, Death::PowerLoss, Death::PowerLoss]);
         tracing::info!("fault {fault:?} at {now:?} until {until:?}, on node {id} if it takes one");
@@ -169,6 +175,8 @@ impl Nemesis {
                 world.node(id).clock.set_rate(percent, now);
                 self.plan(until, Later::Mend(id));
             }
+            Custody => self.custody.act(world)?,
+            NewBankAgain => self.new_bank_again(id, world),
             Operate => {
                 self.forget_repaired(world);
                 self.operator.act(|id| self.damaged.contains_key(&id), world)?;

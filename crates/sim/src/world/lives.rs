@@ -23,6 +23,7 @@ impl World {
             memory: self.empty_disk(),
             clock: Clock::new(self.healthy_clock_error()),
             contacts,
+            access: Default::default(),
             life: 0,
             running: None,
             down_until: Duration::ZERO,

@@ -218,6 +218,9 @@ impl World {
             running.directory = members;
         }
         turn.jobs.iter().for_each(|&(job, pool)| running.pools[pool as usize].queue.push_back(job));
+        if let Some(access) = &turn.access {
+            self.node(id).access.merge(access);
+        }
         if self.meets_doom(id) {
             return;
         }

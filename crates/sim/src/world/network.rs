@@ -96,7 +96,9 @@ impl World {
             return inbound.map(|_| 0);
         }
         let listener = self.nodes.get(&to.node).filter(|node| node.member.role != Role::Gateway);
-        let accepts = listener.and_then(|node| node.running.as_ref());
+        let is_revoked =
+            |other: &&super::Node| other.access.revoked.contains(&from) || sender.access.revoked.contains(&to.node);
+        let accepts = listener.filter(|node| !is_revoked(node)).and_then(|node| node.running.as_ref());
         if !accepts.is_some_and(|running| admits(&running.directory, from, sender.member.role)) {
             self.hint(from, to);
             return None;

@@ -5,7 +5,7 @@ use super::process::{Input, JobId, Process};
 use std::collections::VecDeque;
 use std::time::Duration;
 use tallow_disk::SimDisk;
-use tallow_protocol::{Member, Uptime, fixture};
+use tallow_protocol::{Access, Member, Uptime, fixture};
 
 pub(crate) struct Node {
     pub member: Member,
@@ -15,6 +15,8 @@ pub(crate) struct Node {
     pub clock: Clock,
     /// The members that its configuration lists.
     pub contacts: Vec<Member>,
+    /// Whose certificates count, as it keeps that from one start to the next.
+    pub access: Access,
     /// Counts starts, so that what was scheduled for an earlier life is dropped.
     pub life: u32,
     pub running: Option<Running>,

@@ -32,6 +32,7 @@ pub(crate) struct Turn {
     pub messages: Vec<(Peer, Message)>,
     pub jobs: Vec<(JobId, Pool)>,
     pub members: Option<Vec<Member>>,
+    pub access: Option<tallow_protocol::Access>,
     pub responses: Vec<(CallId, Response)>,
     pub halted: Option<Halt>,
     pub due: Duration,
@@ -151,7 +152,15 @@ impl<M: Face + 'static> Process for Runner<M> {
             self.jobs.insert(self.jobs_started, job);
         }
         let messages = std::mem::take(&mut self.cx.messages);
-        Turn { messages, jobs, members: self.cx.members.take(), responses, halted: self.cx.halted.clone(), due }
+        Turn {
+            messages,
+            jobs,
+            members: self.cx.members.take(),
+            access: self.cx.access.take(),
+            responses,
+            halted: self.cx.halted.clone(),
+            due,
+        }
     }
 
     fn run_job(&mut self, job: JobId) {

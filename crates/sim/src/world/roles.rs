@@ -13,7 +13,7 @@ use tallow_store::Store;
 
 impl World {
     /// Does for one of a bank's first nodes what creating the bank does.
-    pub(super) fn create(&mut self, id: NodeId) {
+    pub(crate) fn create(&mut self, id: NodeId) {
         let node = &self.nodes[&id];
         if node.member.role == Role::Sequencer {
             tallow_sequencer::create(&*node.disk.mount(), id, &self.genesis).expect("the disk is new and sound");
