@@ -284,6 +284,22 @@ fn a_removed_member_is_cut_off() {
 }
 
 #[test]
+fn a_revoked_node_is_neither_admitted_nor_sent_to_while_it_is_still_listed() {
+    for (judge, revoked) in [(0, SIGNER), (1, SEQUENCER)] {
+        run(async move |mut bank| {
+            let nodes = [SEQUENCER, SIGNER].map(|id| bank.start(id));
+            let [sequencer, signer] = &nodes;
+            signer.reach_sequencer(1).await;
+            let failures = signer.handle.peek(|recorder| recorder.unreachable);
+            let access = tallow_protocol::Access { revoked: [revoked].into(), ..Default::default() };
+            nodes[judge].handle.with(|_, cx| cx.access = Some(access));
+            signer.until(|recorder| recorder.unreachable > failures).await;
+            signer.is_turned_away_by(sequencer).await;
+        });
+    }
+}
+
+#[test]
 fn replacing_the_authority_cuts_off_only_those_left_behind() {
     run(async |mut bank| {
         let nodes = [SEQUENCER, SIGNER, NodeId(5)].map(|id| bank.start(id));

@@ -106,7 +106,7 @@ impl Checked {
             bail!(
                 "vault/ may be older than the bank, and nothing was changed: {} takes connections but does not answer \
                  this vault, and its metrics at {} cannot be read.\nRestore a newer backup of vault/, or run this where \
-                 that port can be reached.",
+                 that port can be reached. If the node runs an earlier release, upgrade it.",
                 node.name,
                 node.metrics_address
             );

@@ -72,6 +72,16 @@ fn add_signer(folder: &Path, machine: &str) {
     fs::write(folder.join("bank.toml"), plan).unwrap();
 }
 
+fn hide_metrics(folder: &Path) {
+    let mut plan: toml::Table = fs::read_to_string(folder.join("bank.toml")).unwrap().parse().unwrap();
+    for machine in plan["machine"].as_array_mut().unwrap() {
+        for node in machine["node"].as_array_mut().unwrap() {
+            node["metrics_port"] = i64::from(free_ports::<1>()[0]).into();
+        }
+    }
+    fs::write(folder.join("bank.toml"), plan.to_string()).unwrap();
+}
+
 fn signer_of(folder: &Path, machine: &str) -> Bundle {
     Bundle::open(&folder.join(format!("machines/{machine}/{machine}-signer"))).unwrap()
 }
@@ -109,13 +119,7 @@ fn a_vault_that_lacks_a_seed_is_refused_until_the_seed_is_imported() {
     });
 
     // With the metrics out of reach, the log alone tells.
-    let mut plan: toml::Table = fs::read_to_string(backup.path().join("bank.toml")).unwrap().parse().unwrap();
-    for machine in plan["machine"].as_array_mut().unwrap() {
-        for node in machine["node"].as_array_mut().unwrap() {
-            node["metrics_port"] = i64::from(free_ports::<1>()[0]).into();
-        }
-    }
-    fs::write(backup.path().join("bank.toml"), plan.to_string()).unwrap();
+    hide_metrics(backup.path());
     refuses_every_command(backup.path(), "the bank's log has a seed that it lacks");
 
     bank.stop();
@@ -155,12 +159,21 @@ fn a_vault_that_lacks_the_authority_is_refused_until_a_fresh_one_replaces_it() {
     let paid = Paid::new(&bank.client(), bank.issue(3));
     bank.under_load(&bank.gateways(), || {
         rotate_certificates(&bank);
+        add_signer(bank.dir(), "x");
+        bank.apply();
         refuses_every_command(backup.path(), "--at-once");
+        let firewalled = copy_of(backup.path(), &["vault"]);
+        hide_metrics(firewalled.path());
+        fail(firewalled.path(), &["bundles"], "takes connections but does not answer this vault");
         restore(backup.path(), bank.dir(), &["vault"]);
         refuses_every_command(bank.dir(), "--at-once");
     });
 
     let second_operator = copy_of(bank.dir(), &["admin"]);
+    fs::copy(bank.dir().join("bank.toml"), backup.path().join("bank.toml")).unwrap();
+    fail(backup.path(), &["rotate", "certificates", "--at-once"], "it does not know the running node x-signer");
+    fs::create_dir(backup.path().join("machines")).unwrap();
+    restore(bank.dir(), backup.path(), &["machines/x"]);
     succeed(backup.path(), &["rotate", "certificates", "--at-once"]);
     deliver(backup.path(), bank.dir());
     succeed(backup.path(), &["status", "--wait=2min"]);
