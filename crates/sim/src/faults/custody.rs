@@ -100,7 +100,9 @@ impl Custody {
             Some(old) => old,
             None => {
                 let authority_keys = (0..=self.backups.len() as u128).map(|index| Hex(index.to_le_bytes())).collect();
-                Holdings { seeds, authority_keys, ..self.backups[0].clone() }
+                let mut authorities = self.backups[0].authorities.clone();
+                authorities.merge(&world.log().view().registry.access.authorities);
+                Holdings { seeds, authority_keys, authorities }
             }
         };
         let in_use = world.log().view().epochs.iter().map(|epoch| epoch.seed).collect();

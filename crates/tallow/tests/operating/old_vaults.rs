@@ -367,7 +367,8 @@ fn an_upgraded_banks_old_bundles_revive_no_authority_and_create_no_bank() {
     }
     bank.nodes().iter().for_each(|node| bank.end(&node.name, Signal::KILL));
     restore(dir, bank.dir(), &["admin"]);
-    bank.await_health();
+    // The fixture's clock is behind, which is an alarm, so only the leader is waited for.
+    until("a leader", || !bank.status()["leader"].is_null());
     let old_operator = copy_of(bank.dir(), &[]);
     restore(&dir.join("backups/first"), old_operator.path(), &["admin"]);
     fs::copy(dir.join("backups/step-2/admin/authorities.pem"), old_operator.path().join("admin/authorities.pem"))
