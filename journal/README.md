@@ -20,6 +20,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [The signer: rules in one place, failures in another](signer-tasks.md)
 - [Locked coins](locks.md)
 - [Deposits and payouts](deposits-and-payouts.md)
+- [The deposit feed, and what a core system is told](deposit-feed.md)
 
 ## The log
 

@@ -25,7 +25,7 @@ The id is not a UUID, as NUT-04 suggests it should be. cashu-ts treats it as opa
 | **Existing records, in an epoch that never expires** | Chosen |
 
 An amount is written as one record for each of its powers of two. A deposit is then a note swapped for outputs in epoch 0,
-a mint spends those, and a melt's outputs are in epoch 0. All four kinds of spend run through one state machine, with the
+a mint spends those, and a melt's outputs are in epoch 0. All four kinds of spend have the
 same retry rule and the same audit, and the store needed no new format. The overdraft check covers minting too, once
 payouts are set aside from what epoch 0 may spend. The cost is about ten records for a six-digit amount where one would do,
 on the rarest operation that the bank has.
@@ -34,7 +34,8 @@ on the rarest operation that the bank has.
 
 We first tried to keep the feed in the stores too, under keys hashed from the payout's number, so that it could be read from
 any point for ever. Someone has to choose the number. If signers do, every concurrent melt races for the same key and one
-wins each commit. If the leader does, it must rewrite claims, and the record needs a kind with no value. Neither was built.
+wins each commit. If the leader does, it must rewrite claims, and the record needs a kind with no value. Neither was built for
+payouts; the [deposit feed](deposit-feed.md) later took the second way.
 
 The feed is instead a queue in the ledger: applying a claim numbers its payout, and snapshots carry the queue. It is bounded
 at 10,000 unacknowledged payouts, about 2 MB, because the ledger travels in one message. What we gave up is reading behind the
