@@ -80,8 +80,8 @@ impl Response {
     }
 
     /// Says that there is no answer, for a cause that is likely to pass soon.
-    pub fn unavailable(detail: &str) -> Self {
-        Unanswered { detail: detail.to_owned(), ..Doubt::Unavailable.into() }.into()
+    pub fn unavailable(cause: &str) -> Self {
+        Unanswered { detail: format!("the bank cannot answer now: {cause}"), ..Doubt::Unavailable.into() }.into()
     }
 
     /// Turns away the core system's credentials. It is no 400, since the same call can succeed under another signature.

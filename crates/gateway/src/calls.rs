@@ -79,8 +79,8 @@ impl Calls {
         call.waiters.is_empty() && self.remove(id).is_some()
     }
 
-    pub(crate) fn waiters(&self) -> impl Iterator<Item = &Waiter> {
-        self.by_id.values().flat_map(|call| &call.waiters)
+    pub(crate) fn waiters(&self) -> impl Iterator<Item = (&Operation, &Waiter)> {
+        self.by_id.values().flat_map(|call| call.waiters.iter().map(|waiter| (&*call.operation, waiter)))
     }
 
     pub(crate) fn is_empty(&self) -> bool {

@@ -68,7 +68,8 @@ impl Gateway {
         });
         held.map_or_else(
             |response| {
-                self.stats.responded("other", response.status, Duration::ZERO);
+                let is_shed_swap = response.status == 503 && request.path == "/v1/swap";
+                self.stats.responded(if is_shed_swap { "swap" } else { "other" }, response.status, Duration::ZERO);
                 Answer::Now(response)
             },
             Answer::Later,
@@ -172,8 +173,8 @@ impl Gateway {
 
     fn finish(&mut self, id: RequestId, outcome: Outcome, now: Duration) {
         let Some(call) = self.calls.remove(id) else { return self.watch.finish(id, &outcome, now) };
+        let (kind, work) = (stats::kind(&call.operation, &outcome), dispatch::work(&call.operation));
         let response = render::outcome(&call.operation, outcome, call.spelling.as_deref());
-        let (kind, work) = (stats::kind(&call.operation), dispatch::work(&call.operation));
         for (waiter, response) in call.waiters.iter().zip(std::iter::repeat_n(response, call.waiters.len())) {
             if response.status != 503 {
                 self.screen.record(waiter.caller, work, response.status != 200);
@@ -212,12 +213,14 @@ impl Gateway {
     fn sweep(&mut self, now: Duration, give_up: bool) {
         self.sweep_at = now + SWEEP_INTERVAL;
         self.release_pages(now, give_up);
-        let is_due = |waiter: &&Waiter| give_up || now - waiter.since >= HOLD_MAX;
-        let due: Vec<Ticket> = self.calls.waiters().filter(is_due).map(|waiter| waiter.ticket).collect();
-        for ticket in due {
+        let is_due = |(_, waiter): &(_, &Waiter)| give_up || now - waiter.since >= HOLD_MAX;
+        let outcome = Outcome::Unknown(Doubt::Unavailable);
+        let due = self.calls.waiters().filter(is_due);
+        let due: Vec<_> = due.map(|(operation, waiter)| (stats::kind(operation, &outcome), waiter.ticket)).collect();
+        for (kind, ticket) in due {
             self.release(ticket);
             self.stats.expired += 1;
-            self.stats.responded("other", 503, HOLD_MAX);
+            self.stats.responded(kind, 503, HOLD_MAX);
             self.responses.push_back((ticket, Doubt::Unavailable.into()));
         }
     }

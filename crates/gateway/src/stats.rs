@@ -3,13 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_protocol::Metrics;
-use tallow_protocol::message::operation::Operation;
+use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
 
 const BUCKETS_MILLIS: [u64; 13] = [1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 2000, 10_000, 60_000];
 
 /// The label of an operation in metrics.
-pub(crate) fn kind(operation: &Operation) -> &'static str {
+pub(crate) fn kind(operation: &Operation, outcome: &Outcome) -> &'static str {
     match operation {
+        // A healthy bank gives these 503s too, and any client can earn them, so they must not look like failing payments.
+        _ if matches!(outcome, Outcome::Unknown(Doubt::NotYet(_) | Doubt::NotPaid | Doubt::TooOld)) => "untimely",
         Operation::Swap(_) => "swap",
         Operation::Status(_) => "status",
         Operation::Restore(_) => "restore",

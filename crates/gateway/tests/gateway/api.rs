@@ -2,11 +2,11 @@
 
 use crate::rig::{FORGED, Rig, body, keyset, payment, point, swap};
 use serde_json::json;
-use tallow_cashu::{Hex, Unanswered};
+use tallow_cashu::{Hex, Unanswered, limits};
 use tallow_gateway::Response;
-use tallow_protocol::Command;
 use tallow_protocol::fixture::START;
 use tallow_protocol::message::operation::{Doubt, Outcome};
+use tallow_protocol::{Command, Machine, Metrics};
 
 #[test]
 fn a_swap_gets_the_same_bytes_however_it_is_spelled() {
@@ -66,7 +66,35 @@ fn bad_credentials_are_no_refusal_even_if_the_signature_cannot_be_read() {
 fn a_shed_request_has_a_reason_like_any_other() {
     assert_eq!(Response::busy(), Unanswered::from(Doubt::Busy).into());
     assert_eq!(body(&Response::busy())["reason"], "overloaded");
-    assert_eq!(body(&Response::unavailable("cut off")), json!({ "detail": "cut off", "reason": "unavailable" }));
+    assert_eq!(body(&Response::unavailable("the body was cut short"))["reason"], "unavailable");
+}
+
+/// How many 503s the metrics have under this kind.
+fn unanswered(rig: &Rig, kind: &str) -> f64 {
+    let (mut metrics, labels) = (Metrics::default(), [("kind", kind.into()), ("status", "503".into())]);
+    rig.gateway.report(&mut metrics);
+    metrics.samples.iter().filter(|sample| sample.labels == labels).map(|sample| sample.value).sum()
+}
+
+#[test]
+fn a_swap_without_an_answer_counts_as_failing_unless_it_is_early_or_too_old() {
+    let untimely = [Doubt::NotYet(1), Doubt::TooOld].map(|doubt| (doubt, "untimely"));
+    for (doubt, kind) in untimely.into_iter().chain([(Doubt::Frozen, "swap"), (Doubt::Unavailable, "swap")]) {
+        let mut rig = Rig::new();
+        rig.signers.iter_mut().for_each(|signer| signer.always = Some(Outcome::Unknown(doubt)));
+        rig.post("/v1/swap", payment(1));
+        assert_eq!(unanswered(&rig, kind), 1.0, "{doubt}");
+    }
+}
+
+#[test]
+fn a_swap_that_is_shed_counts_as_failing() {
+    let mut rig = Rig::new();
+    // At one instant the gateway has time to parse only a few bodies of this size.
+    let large = " ".repeat(limits::BODY_BYTES_MAX);
+    let shed = (0..20).filter(|_| rig.post("/v1/swap", &large).status == 503).count();
+    assert!(shed > 0);
+    assert_eq!(unanswered(&rig, "swap"), shed as f64);
 }
 
 #[test]
