@@ -52,3 +52,6 @@ We left copies at one chunk a job. Their time is in proportion to their size, an
 
 `merges_leave_no_slivers_whatever_the_page_size`, `a_chunk_reads_only_the_runs_that_it_reaches` and
 `an_audit_takes_fewer_turns_than_a_store_has_chunks` count files, reads and turns. Each fails on the old code.
+
+With all three changes and the market otherwise as it was, seeds `0..5000` pass. The longest took 40 simulated seconds of the 75 or
+more that it may, and 5 took over 35. Before, 10 of the first 300 did.

@@ -1,63 +1,97 @@
-//! What users do: each gives its wallet an order, gives it again after a crash, and acts on the result.
+//! What users do: each gives its wallet an order, and gives it again after a crash.
 
-use super::{Caller, Later, Market, WEATHER};
-use crate::report::require;
-use crate::{Dice, Violation, World};
-use std::time::Duration;
+use super::plan::{Kind, Payment};
+use super::{Caller, Market};
+use crate::{Violation, World};
 use tallow_cashu::token::Token;
-use tallow_wallet::{Closing, Error, Id, Standing};
-
-/// How long a payee waits before it sends a lost invoice again.
-const RESEND_AFTER: Duration = Duration::from_millis(300);
+use tallow_wallet::{Call, Error, Id, Invoice, Standing, Wallet};
 
 #[derive(Debug)]
 pub struct Errand {
-    job: Job,
+    pub job: Job,
+    /// Whether any life of the wallet may have taken the order.
+    pub has_begun: bool,
     /// Set once this life of the wallet has taken the order.
-    pub deal: Option<Id>,
+    deal: Option<Id>,
 }
 
-/// The number is that of a payment.
+/// A `usize` is the number of a payment.
 #[derive(Clone, Debug)]
 pub enum Job {
     Fund(Token),
     Invoice(usize),
+    /// Write this many invoices that nobody will pay.
+    Hoard(u64),
     Pay(usize),
     Receive(usize),
+    /// Receive the token of the `earlier` payment, under this memo, as the answer to another invoice.
+    ReceiveAgain {
+        payment: usize,
+        earlier: usize,
+        token: Token,
+        names_invoice: bool,
+    },
     Settle(usize),
-    /// Spend the whole balance, to show that it is real.
-    Sweep,
+    /// Settle a payment that the wallet lists, and that the user has forgotten or never heard of.
+    SettleListed(Id),
+    Rescan,
+    /// Send the most that the wallet's coins can pay.
+    SendAll,
+}
+
+/// Where an order has got to.
+pub enum Progress {
+    Waiting,
+    /// It needed no deal.
+    Done,
+    /// The wallet would not take it, and never will.
+    Rejected(Error),
+    Reached(Id, Standing),
 }
 
 impl Errand {
     pub fn new(job: Job) -> Self {
-        Self { job, deal: None }
+        Self { job, has_begun: false, deal: None }
+    }
+
+    pub fn interrupt(&mut self) {
+        self.deal = None;
     }
 }
 
 impl Market {
     /// Moves a user's errands on, and sends its wallet's requests.
     pub(super) fn attend(&mut self, user: usize, world: &mut World) -> Result<(), Violation> {
+        self.maybe_lose(user, world)?;
         let mut index = 0;
         while self.users[user].wallet.is_some() && index < self.users[user].errands.len() {
-            match self.try_errand(user, index) {
-                Ok(Some(standing)) => {
+            match self.try_errand(user, index, world) {
+                Ok(Progress::Waiting) => index += 1,
+                Ok(progress) => {
                     let errand = self.users[user].errands.remove(index);
-                    self.conclude(user, errand.job, standing, world)?;
-                }
-                // The wallet lacks the newest keyset, or its coins are in other swaps.
-                Ok(None) | Err(Error::NotReady | Error::Funds { .. } | Error::Invoice(_) | Error::Token(_)) => {
-                    index += 1
+                    self.conclude(user, errand.job, progress, world)?;
                 }
                 Err(error) => return self.fall(user, &error, world),
             }
         }
-        let life = self.users[user].life;
-        match self.users[user].wallet.as_mut().map(|wallet| wallet.requests()).transpose() {
+        let person = &mut self.users[user];
+        let (life, losses) = (person.life, person.losses.len() as u32);
+        let Some(wallet) = &mut person.wallet else { return Ok(()) };
+        self.past_payees.check(user, losses > 0, wallet.coins())?;
+        let refreshed = if person.is_refresh_due { wallet.refresh() } else { Ok(()) };
+        person.is_refresh_due = matches!(refreshed, Err(Error::NotReady));
+        let requests = match refreshed {
+            Ok(()) | Err(Error::NotReady) => wallet.requests(),
+            Err(error) => Err(error),
+        };
+        match requests {
             Err(error) => self.fall(user, &error, world)?,
             Ok(requests) => {
-                for request in requests.into_iter().flatten() {
+                for request in requests {
                     if self.users[user].asking.insert(request.ticket) {
+                        if let Call::Swap(swap) = &request.call {
+                            self.swaps.record(user, losses, swap);
+                        }
                         self.send(Caller::Wallet { user, life, ticket: request.ticket }, request.call, world);
                     }
                 }
@@ -66,85 +100,104 @@ impl Market {
         Ok(())
     }
 
-    /// `None` while the errand is not done. An invoice is done at once, and has no deal to stand for.
-    fn try_errand(&mut self, user: usize, index: usize) -> Result<Option<Standing>, Error> {
-        let user = &mut self.users[user];
-        let (wallet, Errand { job, deal }) = (user.wallet.as_mut().expect("it is alive"), &mut user.errands[index]);
-        let invoice = |payment: usize| self.payments[payment].invoice.as_ref().expect("it was sent");
-        let id = match (*deal, &*job) {
-            (Some(id), _) => id,
-            (_, Job::Invoice(payment)) => {
-                let payment = &mut self.payments[*payment];
-                payment.invoice = Some(wallet.invoice(payment.amount, None, payment.lock_seconds)?);
-                return Ok(Some(Standing::Open));
-            }
-            (_, Job::Fund(token)) => wallet.receive(token)?,
-            (_, Job::Pay(payment)) => wallet.pay(invoice(*payment))?,
-            (_, Job::Receive(payment)) => {
-                wallet.receive(self.payments[*payment].token.as_ref().expect("it was sent"))?
-            }
-            (_, Job::Settle(payment)) => wallet.settle(invoice(*payment).id()).map(|()| invoice(*payment).id())?,
-            (_, Job::Sweep) if wallet.balance().frozen + wallet.balance().tied_up > 0 => return Ok(None),
-            (_, Job::Sweep) => wallet.send(wallet.balance().available as u64)?,
-        };
-        *deal = Some(id);
-        Ok(wallet.standing(id)?.filter(|standing| *standing != Standing::Open))
-    }
-
-    fn conclude(&mut self, user: usize, job: Job, standing: Standing, world: &mut World) -> Result<(), Violation> {
-        match (job, standing) {
-            (Job::Fund(_), Standing::Closed(Closing::Cleared { .. })) => {}
-            (Job::Sweep, Standing::Handed(token)) => self.users[user].swept = Some(token.amount()),
-            (Job::Invoice(payment), _) => {
-                let mut sent_after = Duration::ZERO;
-                while !self.post(sent_after, self.payments[payment].payer, Job::Pay(payment), world) {
-                    sent_after += RESEND_AFTER;
-                }
-            }
-            (Job::Pay(payment), Standing::Handed(token)) => {
-                let first = self.payments[payment].token.replace(token.clone());
-                require!(
-                    first.as_ref().is_none_or(|first| *first == token),
-                    DoubleSpend,
-                    "invoice {payment} has two tokens"
-                );
-                self.post(Duration::ZERO, self.payments[payment].payee, Job::Receive(payment), world);
-                // The payer settles in its own time, whatever became of the token, so the two often race.
-                let patience = world.random.millis(10, 3000);
-                self.after(patience, Later::Errand(user, Job::Settle(payment)), world);
-            }
-            (job @ (Job::Pay(payment) | Job::Settle(payment) | Job::Receive(payment)), Standing::Closed(closing)) => {
-                let record = &mut self.payments[payment];
-                let says = if matches!(job, Job::Receive(_)) { &mut record.payee_says } else { &mut record.payer_says };
-                let first = says.replace(closing.clone());
-                require!(
-                    first.as_ref().is_none_or(|first| *first == closing),
-                    Contradicted,
-                    "{job:?}: {first:?}, then {closing:?}"
-                );
-                if first.is_none() {
-                    world.coverage.hit(&format!("market: {}", ending(&job, &closing)));
-                }
-            }
-            (job, standing) => require!(false, Burned, "user {user}: {job:?} ended as {standing:?}"),
+    fn try_errand(&mut self, user: usize, index: usize, world: &World) -> Result<Progress, Error> {
+        let errand = &self.users[user].errands[index];
+        // A loss waits for the commands that are under way, so the user begins no more.
+        if !errand.has_begun && !self.users[user].losses_due.is_empty() {
+            return Ok(Progress::Waiting);
         }
-        Ok(())
+        let id = match errand.deal.map_or_else(|| self.order(user, index, world), |id| Ok(Some(id))) {
+            Ok(Some(id)) => id,
+            Ok(None) => return Ok(Progress::Done),
+            Err(Error::Funds { .. }) if self.users[user].misses_money() => {
+                self.users[user].errands.push(Errand::new(Job::Rescan));
+                return Ok(Progress::Waiting);
+            }
+            // The wallet lacks the newest keyset, or its coins are in other swaps.
+            Err(Error::NotReady | Error::Funds { .. } | Error::Invoice(_) | Error::Token(_)) => {
+                return Ok(Progress::Waiting);
+            }
+            Err(error @ (Error::Coins(_) | Error::Lock(_) | Error::OtherInvoice { .. })) => {
+                return Ok(Progress::Rejected(error));
+            }
+            Err(error) => {
+                self.users[user].errands[index].has_begun = true;
+                return Err(error);
+            }
+        };
+        let person = &mut self.users[user];
+        (person.errands[index].deal, person.errands[index].has_begun) = (Some(id), true);
+        let standing = person.wallet.as_mut().expect("it is alive").standing(id)?;
+        Ok(standing.filter(|it| *it != Standing::Open).map_or(Progress::Waiting, |it| Progress::Reached(id, it)))
     }
 
-    /// Sends a message between payer and payee. Returns whether any copy will arrive.
-    fn post(&mut self, sent_after: Duration, to: usize, job: Job, world: &mut World) -> bool {
-        let copies = WEATHER.fate(&mut world.random);
-        copies.map(|(delay, _)| self.after(sent_after + delay, Later::Errand(to, job.clone()), world)).count() > 0
+    /// Gives the order, and returns its deal if it has one.
+    fn order(&mut self, user: usize, index: usize, world: &World) -> Result<Option<Id>, Error> {
+        let person = &mut self.users[user];
+        let has_forgotten = person.has_forgotten();
+        let wallet = person.wallet.as_mut().expect("it is alive");
+        Ok(Some(match &mut person.errands[index].job {
+            Job::Fund(token) => wallet.receive(token)?,
+            Job::Invoice(payment) => {
+                let payment = &mut self.payments[*payment];
+                payment.invoice = Some(wallet.invoice(payment.amount, None, payment.lock_seconds())?);
+                return Ok(None);
+            }
+            Job::Hoard(count) => {
+                person.has_hoarded = true;
+                while *count > 0 {
+                    wallet.invoice(15, None, None)?;
+                    *count -= 1;
+                }
+                return Ok(None);
+            }
+            Job::Pay(payment) => {
+                let payment = &mut self.payments[*payment];
+                // A repeated invoice must give the same token, which only a wallet that remembers it can do.
+                if payment.is_forgotten && (payment.first_report(true).is_some() || payment.token.is_some()) {
+                    return Ok(None);
+                }
+                payment.begun_at.get_or_insert(world.log().view().time);
+                match payment.kind {
+                    Kind::Sent => wallet.send(payment.amount)?,
+                    Kind::LockOmitted => wallet.pay(&Invoice { lock: None, ..payment.invoice().clone() })?,
+                    _ => wallet.pay(payment.invoice())?,
+                }
+            }
+            Job::Receive(payment) => {
+                let payment = &self.payments[*payment];
+                receive(wallet, payment.token(), payment, true)?
+            }
+            Job::ReceiveAgain { payment, token, names_invoice, .. } => {
+                receive(wallet, token, &self.payments[*payment], *names_invoice)?
+            }
+            Job::Settle(payment) => {
+                let payment = &self.payments[*payment];
+                let (token, id) = payment.token.as_ref().expect("the token was handed over");
+                // An old copy may know the payment only half made, and so cannot speak for this token.
+                if payment.is_forgotten
+                    && has_forgotten
+                    && wallet.standing(*id)? != Some(Standing::Handed(token.clone()))
+                {
+                    wallet.receive(token)?
+                } else {
+                    wallet.settle(*id).map(|()| *id)?
+                }
+            }
+            Job::SettleListed(id) => wallet.settle(*id).map(|()| *id)?,
+            Job::Rescan => wallet.rescan(self.gap).map(|()| Wallet::restore_id())?,
+            Job::SendAll => match super::judge::most_payable(wallet, &self.expiries, world) {
+                0 => return Ok(None),
+                amount => wallet.send(amount)?,
+            },
+        }))
     }
 }
 
-fn ending(job: &Job, closing: &Closing) -> String {
-    let who = if matches!(job, Job::Receive(_)) { "payee" } else { "payer" };
-    match closing {
-        Closing::Cleared { .. } => format!("{who} says cleared"),
-        Closing::Refused { refusal, .. } => format!("{who} says refused with {}", refusal.code),
-        Closing::NotPaid { .. } => format!("{who} says not paid"),
-        Closing::Back { .. } => format!("{who} says back"),
-        Closing::Taken { .. } => format!("{who} says taken"),
+/// A shop names the invoice that it wants paid, unless its wallet may have forgotten that.
+fn receive(wallet: &mut Wallet, token: &Token, payment: &Payment, names_invoice: bool) -> Result<Id, Error> {
+    match payment.invoice.as_ref().filter(|_| names_invoice && !payment.is_forgotten) {
+        Some(invoice) => wallet.receive_for(token, invoice.id()),
+        None => wallet.receive(token),
     }
 }

@@ -1,28 +1,40 @@
 //! Real wallets that pay each other, while 30% of the messages between payer, payee and bank are lost, repeated or
-//! delayed, and wallets die at any write. In the end both parties to every payment must agree with the committed log.
+//! delayed, and wallets die at any write. Their users also lose them, have wrong clocks, abandon invoices and tokens,
+//! and cheat. In the end every wallet must agree with the committed log, and hold exactly what the log says.
 
+mod closing;
 mod errand;
 mod judge;
+mod loss;
+mod payees;
+mod plan;
+mod spends;
+mod trade;
 mod treasurer;
 mod user;
 
 use crate::{Breach, CallId, ClientEvent, Dice, Phase, Scenario, Setup, Violation, Weather, World};
+use closing::Stage;
 use errand::{Errand, Job};
-use std::collections::BTreeMap;
+use payees::PastPayees;
+use plan::{Backup, Kind, Payment, TRADING_TIME, USERS};
+use spends::Swaps;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tallow_cashu::token::Token;
+use tallow_cashu::KeysetId;
 use tallow_protocol::Schedule;
-use tallow_wallet::{Call, Closing, Invoice, Outcome, Ticket};
+use tallow_wallet::{Answer, Call, Id, Outcome, Ticket};
 use treasurer::Treasurer;
 use user::User;
 
-/// Payments begun in each run.
-const PAYMENTS: usize = 250;
-const USERS: usize = 16;
-/// Payments begin over this time, and faults go on for half as long again.
-const TRADING_TIME: Duration = Duration::from_secs(10);
 /// How often users look at errands that could not start.
 const GLANCE_EVERY: Duration = Duration::from_millis(250);
+/// A wallet's clock may be 20 minutes, a day or three years off, either way.
+const CLOCK_ERRORS_SECONDS: [i64; 4] = [0, 1200, 86_400, 3 * 365 * 86_400];
+/// Coins last 36 to 42 s under it, so that the last tenth of their life comes after the bank's faults.
+const SHORT_LIVED: Schedule = Schedule { active: 6, spendable: 36, retry_window: 600 };
+/// A zone stays lost until trade has ended, or until this time.
+const HEAL_BY: Duration = Duration::from_secs(30);
 
 /// The mishaps are drawn independently, so these shares leave just under 70% of messages untouched.
 const WEATHER: Weather = Weather {
@@ -33,28 +45,34 @@ const WEATHER: Weather = Weather {
     latency_max: Duration::from_millis(10),
 };
 
+/// When each keyset that a wallet has been told of expires.
+type Expiries = BTreeMap<KeysetId, u64>;
+
 /// The scenario of payers and payees.
 pub struct Market {
     users: Vec<User>,
     treasurer: Treasurer,
+    past_payees: PastPayees,
     payments: Vec<Payment>,
+    invoice_ids: BTreeSet<Id>,
+    swaps: Swaps,
+    expiries: Expiries,
+    /// Whether keysets expire during the run.
+    has_expiry: bool,
+    /// After how many unused counters a scan stops.
+    gap: u64,
     /// By timer token.
     later: BTreeMap<u64, Later>,
     timers_set: u64,
     calls: BTreeMap<CallId, (Caller, Call)>,
     phase: Phase,
-}
-
-/// One payment, and what each party has concluded about it.
-struct Payment {
-    payer: usize,
-    payee: usize,
-    amount: u64,
-    lock_seconds: Option<u32>,
-    invoice: Option<Invoice>,
-    token: Option<Token>,
-    payer_says: Option<Closing>,
-    payee_says: Option<Closing>,
+    stage: Stage,
+    glances: usize,
+    /// Whether the past payees still wait for the answer to their last question.
+    is_payees_turn: bool,
+    /// For each user, the most that the judge found it could send, and the value of the token that it then made.
+    payable: Vec<u64>,
+    proven: [Option<u128>; USERS],
 }
 
 enum Later {
@@ -63,54 +81,70 @@ enum Later {
     /// A request that went unanswered may be sent again.
     Repeat(Caller),
     Revive(usize),
+    CopyFolder(usize),
+    Loss(usize, Backup),
     Glance,
 }
 
 #[derive(Clone, Copy)]
 enum Caller {
     Treasurer,
+    PastPayees,
     Wallet { user: usize, life: u32, ticket: Ticket },
 }
 
 impl Market {
-    /// The bank of a seed, changed so that no money can be lost to fees or expiry. Keysets may still rotate.
+    /// The bank of a seed, with keysets that last for the whole run, or rotate during it, or also expire.
     pub fn setup(seed: u64) -> Setup {
         let setup = Setup::new(seed);
-        let schedule = Schedule { active: 3 * setup.schedule.active, ..Schedule::default() };
-        Setup { schedule, fee_ppk: 0, outside: WEATHER, faults_for: TRADING_TIME * 3 / 2, ..setup }
+        let random = &mut fastrand::Rng::with_seed(setup.seed);
+        let rotating = Schedule { active: 3 * setup.schedule.active, ..Schedule::default() };
+        // Coins that are worth less than their fee cannot be refreshed, so there is no fee if coins expire.
+        let (schedule, fee_ppk) =
+            if random.percent(20) { (SHORT_LIVED, 0) } else { (rotating, random.pick(&[0, 0, 100, 2000])) };
+        Setup { schedule, fee_ppk, outside: WEATHER, faults_for: TRADING_TIME * 3 / 2, ..setup }
     }
 
-    /// Draws who pays whom, and when.
+    /// Draws who pays whom, who loses a wallet, and when.
     pub fn new(world: &mut World) -> Self {
+        // A scan is slow, so most runs scale down both its gap and the number of abandoned invoices.
+        let gap = if world.setup.schedule == Schedule::default() && world.random.percent(10) { 3000 } else { 300 };
+        let clock_errors = if world.random.bool() { &CLOCK_ERRORS_SECONDS[..] } else { &[0] };
+        let users: Vec<_> = (0..USERS).map(|_| User::new(clock_errors, world)).collect();
         let mut market = Self {
-            users: (0..USERS).map(|_| User::new(world)).collect(),
+            payments: plan::draw_payments(|user| users[user].looks_after_coins, world),
+            users,
             treasurer: Treasurer::default(),
-            payments: Vec::new(),
+            past_payees: PastPayees::default(),
+            invoice_ids: BTreeSet::new(),
+            swaps: Swaps::default(),
+            expiries: Expiries::new(),
+            has_expiry: world.setup.schedule == SHORT_LIVED,
+            gap,
             later: BTreeMap::new(),
             timers_set: 0,
             calls: BTreeMap::new(),
             phase: Phase::Faults,
+            stage: Stage::Trading,
+            glances: 0,
+            is_payees_turn: false,
+            payable: Vec::new(),
+            proven: [None; USERS],
         };
-        for index in 0..PAYMENTS {
-            let payer = world.random.usize(..USERS);
-            let payee = (payer + world.random.usize(1..USERS)) % USERS;
-            let (amount, lock_seconds) = (world.random.u64(1..16), world.random.percent(25).then_some(1));
-            let (invoice, token, payer_says, payee_says) = Default::default();
-            market.payments.push(Payment {
-                payer,
-                payee,
-                amount,
-                lock_seconds,
-                invoice,
-                token,
-                payer_says,
-                payee_says,
-            });
-            market.after(
-                TRADING_TIME * index as u32 / PAYMENTS as u32,
-                Later::Errand(payee, Job::Invoice(index)),
-                world,
-            );
+        let count = market.payments.len();
+        for index in 0..count {
+            let Payment { payer, payee, kind, .. } = market.payments[index];
+            let (user, job) = if kind == Kind::Sent { (payer, Job::Pay(index)) } else { (payee, Job::Invoice(index)) };
+            market.after(TRADING_TIME * index as u32 / count as u32, Later::Errand(user, job), world);
+        }
+        for (user, at, backup) in plan::draw_losses(world) {
+            let age = world.random.span(Duration::from_millis(200), at);
+            market.after(at - age, Later::CopyFolder(user), world);
+            market.after(at, Later::Loss(user, backup), world);
+            if world.random.percent(15) {
+                // Each takes four counters, and a scan may run 500 past its gap.
+                market.after(at / 4, Later::Errand(user, Job::Hoard(gap / 4 + 150)), world);
+            }
         }
         market.after(Duration::ZERO, Later::Repeat(Caller::Treasurer), world);
         market.after(GLANCE_EVERY, Later::Glance, world);
@@ -126,37 +160,70 @@ impl Market {
     fn send(&mut self, caller: Caller, call: Call, world: &mut World) {
         let gateways = world.gateways();
         let (gateway, patience) = (world.random.pick(&gateways), world.random.millis(100, 1000));
+        // A scan asks about a thousand outputs at once.
+        let patience = if matches!(call, Call::Restore(_)) { 3 * patience } else { patience };
         let id = world.call(gateway, crate::Call { path: call.path(), body: call.body().map(Into::into) }, patience);
         self.calls.insert(id, (caller, call));
     }
 
-    fn receive(
+    /// Returns whether they had anything to ask.
+    fn ask_as_past_payees(&mut self, world: &mut World) -> bool {
+        self.past_payees.call().map(|call| self.send(Caller::PastPayees, call, world)).is_some()
+    }
+
+    fn receive(&mut self, caller: Caller, outcome: Outcome<Answer>, world: &mut World) -> Result<(), Violation> {
+        if let Outcome::Cleared(Answer::Keysets(keysets)) = &outcome {
+            self.expiries.extend(keysets.iter().map(|info| (info.id, info.final_expiry.unwrap_or(u64::MAX))));
+        }
+        match (caller, outcome) {
+            (Caller::Wallet { user, life, ticket }, outcome) => {
+                self.answer_wallet(user, life, ticket, outcome, world)?
+            }
+            (Caller::PastPayees, Outcome::Cleared(Answer::Restore(reply))) => {
+                PastPayees::hear(&reply)?;
+                self.is_payees_turn = false;
+            }
+            (Caller::PastPayees, _) => self.repeat(caller, world),
+            (Caller::Treasurer, outcome) => {
+                let tokens = self.treasurer.hear(outcome, &self.users, world)?;
+                if tokens.is_empty() {
+                    self.repeat(caller, world);
+                }
+                for (user, token) in tokens.into_iter().enumerate() {
+                    if self.users[user].is_upgraded {
+                        self.past_payees.see_old_locked_coins(&self.users[user].settings.seed, token.coins[0].id);
+                        self.users[user].upgrade(self.gap, world)?;
+                    }
+                    self.after(Duration::ZERO, Later::Errand(user, Job::Fund(token)), world);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn repeat(&mut self, caller: Caller, world: &mut World) {
+        let pause = world.random.millis(5, 200);
+        self.after(pause, Later::Repeat(caller), world);
+    }
+
+    fn answer_wallet(
         &mut self,
-        caller: Caller,
-        outcome: Outcome<tallow_wallet::Answer>,
+        user: usize,
+        life: u32,
+        ticket: Ticket,
+        outcome: Outcome<Answer>,
         world: &mut World,
     ) -> Result<(), Violation> {
-        let pause = world.random.millis(5, 200);
-        let Caller::Wallet { user, life, ticket } = caller else {
-            let tokens = self.treasurer.hear(outcome, USERS, world)?;
-            if tokens.is_empty() {
-                self.after(pause, Later::Repeat(caller), world);
-            }
-            for (user, token) in tokens.into_iter().enumerate() {
-                self.after(Duration::ZERO, Later::Errand(user, Job::Fund(token)), world);
-            }
-            return Ok(());
-        };
         if let Outcome::Refused(refused) = &outcome {
             tracing::debug!("user {user} is refused {ticket:?}: {refused}");
         }
-        let now = world.wall_clock().as_secs();
+        let now = self.users[user].now(world);
         let Some(wallet) = self.users[user].wallet_in(life) else { return Ok(()) };
         match wallet.handle(ticket, outcome, now) {
             Ok(None) => _ = self.users[user].asking.remove(&ticket),
             Ok(Some(doubt)) => {
                 tracing::debug!("user {user} is in doubt about {ticket:?}: {doubt}");
-                self.after(pause, Later::Repeat(caller), world);
+                self.repeat(Caller::Wallet { user, life, ticket }, world);
                 return Ok(());
             }
             Err(error) => return self.fall(user, &error, world),
@@ -168,6 +235,10 @@ impl Market {
         let user = match later {
             Later::Repeat(Caller::Treasurer) => {
                 self.send(Caller::Treasurer, self.treasurer.call(), world);
+                return Ok(());
+            }
+            Later::Repeat(Caller::PastPayees) => {
+                self.ask_as_past_payees(world);
                 return Ok(());
             }
             Later::Repeat(Caller::Wallet { user, life, ticket }) => {
@@ -184,25 +255,37 @@ impl Market {
                 self.users[user].revive(world)?;
                 user
             }
+            Later::CopyFolder(user) => {
+                self.users[user].copy_folder();
+                user
+            }
+            Later::Loss(user, backup) => {
+                self.users[user].expect_loss(backup);
+                user
+            }
             Later::Glance => return self.glance(world),
         };
         self.attend(user, world)
     }
 
-    /// Kills a wallet between two steps, and at the very end has each prove its balance by spending it.
+    /// Kills a wallet between two steps, has some catch up with the bank, and moves on to the next stage when it is due.
     fn glance(&mut self, world: &mut World) -> Result<(), Violation> {
+        self.glances += 1;
         if self.phase == Phase::Faults {
             let victim = world.random.usize(..USERS);
             self.kill(victim, world);
         }
-        let is_quiet = self.phase == Phase::Healed && self.lack().is_none();
+        if self.phase == Phase::Healed && self.lack(world).is_none() {
+            self.advance(world)?;
+        }
+        let glances_between_commands = if self.has_expiry { 4 } else { 10 };
         for user in 0..USERS {
-            if let Some(wallet) = self.users[user].wallet.as_mut().filter(|_| world.random.percent(10)) {
-                wallet.look_for_new_keysets();
-            }
-            if is_quiet && self.users[user].swept.is_none() {
-                self.users[user].stay_alive();
-                self.users[user].errands.push(Errand::new(Job::Sweep));
+            let person = &mut self.users[user];
+            let waits_for_thaw = person.wallet.as_ref().is_some_and(|wallet| wallet.balance().frozen > 0);
+            let is_turn = (self.glances + user).is_multiple_of(glances_between_commands);
+            if is_turn && (self.stage == Stage::Trading || waits_for_thaw) {
+                person.catch_up();
+                person.is_refresh_due = person.looks_after_coins;
             }
             self.attend(user, world)?;
         }
@@ -222,19 +305,10 @@ impl Market {
 
     fn kill(&mut self, user: usize, world: &mut World) {
         if self.users[user].die(world) {
+            world.coverage.hit("market: wallet died");
             let delay = world.random.millis(1, 300);
             self.after(delay, Later::Revive(user), world);
         }
-    }
-
-    /// What has yet to happen before the wallets can be swept.
-    fn lack(&self) -> Option<String> {
-        let open = self.payments.iter().position(|payment| payment.payer_says.is_none());
-        let busy = self.users.iter().position(|user| !user.errands.is_empty() || user.wallet.is_none());
-        let in_flight = self.later.values().any(|later| matches!(later, Later::Errand(..)));
-        let busy = busy.map(|user| format!("user {user} is still at {:?}", self.users[user].errands));
-        busy.or(open.map(|index| format!("payment {index} is open")))
-            .or(in_flight.then(|| "a message is on its way".into()))
     }
 }
 
@@ -253,18 +327,25 @@ impl Scenario for Market {
         }
     }
 
-    /// The bank heals. The links to it and the wallets' machines do not.
+    /// The links to the bank stay bad until the lost zone is back. After that the wallets have a minute for their scans,
+    /// and a few seconds for the last tenth of a coin's life, which bad luck alone could use up.
     fn enter(&mut self, phase: Phase, world: &mut World) {
         (self.phase, world.outside) = (phase, WEATHER);
-        if phase == Phase::Majority {
-            let settled = self.payments.iter().filter(|payment| payment.payer_says.is_some()).count();
-            world.coverage.add("market: payments settled before the bank's faults ended", settled as u64);
+        if phase == Phase::Healed {
+            let settled = self.payments.iter().filter(|payment| payment.first_report(true).is_some()).count();
+            world.coverage.add("market: payments settled while the links were bad", settled as u64);
+            world.outside = WEATHER.calm();
+            self.users.iter_mut().for_each(User::stay_alive);
         }
     }
 
-    fn unfinished(&self, _: &World) -> Option<String> {
-        let unswept = self.users.iter().any(|user| user.swept.is_none()).then(|| "a wallet is not swept".into());
-        self.lack().or(unswept).filter(|_| self.phase == Phase::Healed)
+    fn unfinished(&self, world: &World) -> Option<String> {
+        match self.phase {
+            Phase::Faults => None,
+            Phase::Majority => self.lack(world).filter(|_| world.now() < HEAL_BY),
+            Phase::Healed => (self.stage != Stage::Over)
+                .then(|| format!("while {:?}, {}", self.stage, self.lack(world).unwrap_or_default())),
+        }
     }
 
     fn judge(&self, world: &World, complete: bool) -> Result<(), Violation> {

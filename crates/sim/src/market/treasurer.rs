@@ -1,5 +1,7 @@
 //! Issues the money that the users trade with, in one swap.
 
+use super::payees::nut13;
+use super::user::User;
 use crate::{Breach, Dice, Violation, World};
 use tallow_cashu::Hex;
 use tallow_cashu::token::Token;
@@ -28,8 +30,13 @@ impl Treasurer {
         }
     }
 
-    /// Returns a token for each of `users`, a power of two, once it has them.
-    pub fn hear(&mut self, outcome: Outcome<Answer>, users: usize, world: &mut World) -> Result<Vec<Token>, Violation> {
+    /// Returns a token for each of `users`, whose number is a power of two, once it has them.
+    pub fn hear(
+        &mut self,
+        outcome: Outcome<Answer>,
+        users: &[User],
+        world: &mut World,
+    ) -> Result<Vec<Token>, Violation> {
         match (outcome, &*self) {
             // The keyset or the treasury's key was replaced meanwhile.
             (Outcome::Refused(_), _) => *self = Self::Listing,
@@ -38,9 +45,17 @@ impl Treasurer {
             }
             (Outcome::Cleared(Answer::Keys(keyset)), _) => {
                 let (id, key) = (keyset.info.id, world.treasury_key());
-                let inputs = vec![note(&key, id, users as u64 * FUNDS, Hex(world.random.bytes()).to_string())];
+                let mut inputs =
+                    vec![note(&key, id, users.len() as u64 * FUNDS, Hex(world.random.bytes()).to_string())];
                 let output = |_| Output::new(id, COIN, Hex(world.random.bytes()).to_string(), world.random.bytes());
-                *self = Self::Issuing(keyset, Swap { inputs, outputs: (0..users * COINS_EACH).map(output).collect() });
+                let mut outputs: Vec<_> = (0..users.len() * COINS_EACH).map(output).collect();
+                // A user who comes from 0.1.0 has had a coin and spent it. A note with its secret leaves the same record.
+                for user in users.iter().filter(|user| user.is_upgraded) {
+                    let [secret, r] = nut13(&user.settings.seed, id, 0);
+                    inputs.push(note(&key, id, 1, Hex(secret).to_string()));
+                    outputs.push(Output::new(id, 1, Hex(secret).to_string(), r));
+                }
+                *self = Self::Issuing(keyset, Swap { inputs, outputs });
             }
             (Outcome::Cleared(Answer::Swap(reply)), Self::Issuing(keyset, swap)) => {
                 let coins = swap
@@ -48,7 +63,7 @@ impl Treasurer {
                     .map_err(|bad| Breach::WrongAnswer.because(bad.to_string()))?;
                 let token =
                     |coins: &[_]| Token { mint: "bank".into(), unit: "sat".into(), memo: None, coins: coins.to_vec() };
-                return Ok(coins.chunks(COINS_EACH).map(token).collect());
+                return Ok(coins.chunks(COINS_EACH).take(users.len()).map(token).collect());
             }
             _ => {}
         }

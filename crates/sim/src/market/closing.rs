@@ -1,0 +1,114 @@
+//! The end of a run: users put their wallets in order, the judge counts them, and each proves its coins by sending them.
+
+use super::errand::{Errand, Job};
+use super::plan::{Backup, USERS};
+use super::{Later, Market, judge};
+use crate::{Dice, Violation, World};
+use tallow_wallet::Wallet;
+
+/// The steps of a run, in order. Each begins once every user has finished the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    Trading,
+    /// Those who neglected their wallets come back to them.
+    Returning,
+    /// Users settle whatever their wallets still list.
+    Settling,
+    /// The wallets have been counted, and send all that they have.
+    Proving,
+    Over,
+}
+
+impl Market {
+    /// What has yet to happen before the next stage.
+    pub(super) fn lack(&self, world: &World) -> Option<String> {
+        let is_busy = |user: &usize| {
+            let user = &self.users[*user];
+            let is_asking = user.is_refresh_due || user.asking.iter().any(|ticket| ticket.deal.is_some());
+            let is_asking = is_asking && self.stage > Stage::Trading;
+            user.wallet.is_none() || !user.errands.is_empty() || !user.losses_due.is_empty() || is_asking
+        };
+        let busy = (0..USERS).find(is_busy).map(|user| {
+            let person = &self.users[user];
+            format!("user {user} is still at {:?}, and asks {:?}", person.errands, person.asking)
+        });
+        let open = || self.payments.iter().position(|payment| payment.is_open());
+        let is_pending = |later: &Later| matches!(later, Later::Errand(..) | Later::Loss(..));
+        busy.or_else(|| open().map(|index| format!("payment {index} is open")))
+            .or_else(|| self.later.values().any(is_pending).then(|| "a message is on its way".into()))
+            .or_else(|| (world.log().view().time <= self.last_expiry(world)).then(|| "a keyset has not expired".into()))
+            .or_else(|| self.is_payees_turn.then(|| "past payees have not heard from the bank".into()))
+    }
+
+    /// If keysets expire in this run, it goes on until the first has, and so has that of every abandoned token.
+    fn last_expiry(&self, world: &World) -> u64 {
+        let abandoned = self.payments.iter().filter(|it| it.is_abandoned).filter_map(|it| it.token.as_ref());
+        let expiries = abandoned.map(|(token, _)| self.expiries[&token.coins[0].id]);
+        if self.has_expiry { expiries.fold(world.genesis.epochs[0].expires_at, u64::max) } else { 0 }
+    }
+
+    /// Begins the next stage. Nothing may be lacking.
+    pub(super) fn advance(&mut self, world: &mut World) -> Result<(), Violation> {
+        let stage = self.stage;
+        self.stage = match stage {
+            Stage::Trading => {
+                (0..USERS).for_each(|user| self.come_back(user, world));
+                Stage::Returning
+            }
+            Stage::Returning | Stage::Settling if self.settle_listed() => Stage::Settling,
+            Stage::Returning | Stage::Settling => {
+                self.payable = judge::count(self, world)?;
+                self.users.iter_mut().for_each(|user| user.errands.push(Errand::new(Job::SendAll)));
+                self.is_payees_turn = self.ask_as_past_payees(world);
+                Stage::Proving
+            }
+            Stage::Proving | Stage::Over => Stage::Over,
+        };
+        Ok(())
+    }
+
+    fn come_back(&mut self, user: usize, world: &mut World) {
+        // A scan cannot find the outputs of a swap that the bank commits afterwards, so the user restores again.
+        let spends = self.swaps.committed(world);
+        let person = &mut self.users[user];
+        let is_late = spends.all.iter().filter(|(sent, _)| sent.user == user).any(|(sent, committed_at)| {
+            let loss = person.losses.get(sent.losses as usize);
+            loss.is_some_and(|(lost_at, backup)| *backup == Backup::WordsAfterFire && committed_at >= lost_at)
+        });
+        if is_late {
+            world.coverage.hit("market: a destroyed wallet's swap committed later");
+            person.errands.push(Errand::new(Job::Rescan));
+        }
+        if self.has_expiry && !person.looks_after_coins && person.losses.is_empty() && world.random.percent(30) {
+            // Words do not bring back locked coins, but a user who abandons no token has none out by now.
+            person.losses_due.push_back(Backup::Words);
+        }
+        if person.last_backup() == Some(Backup::Snapshot) {
+            // A wallet must find out by itself once it uses a coin that its lost self has spent, or its keyset has been
+            // replaced. If neither will happen, nothing can tell it, and the user asks for a scan.
+            let coins = person.wallet.iter().flat_map(Wallet::coins);
+            let will_collide =
+                coins.filter(|coin| coin.amount * 1000 > world.setup.fee_ppk).any(|it| spends.of(it).is_some());
+            let (view, lost_at) = (world.log().view(), person.losses.last().map_or(0, |(at, _)| at.as_secs()));
+            let has_rotated =
+                (world.genesis.time + lost_at + 1..view.time - 1).contains(&view.active_epoch().starts_at);
+            person.errands.push(Errand::new(if will_collide || has_rotated { Job::SendAll } else { Job::Rescan }));
+        }
+        person.catch_up();
+    }
+
+    /// Returns whether any wallet still listed a payment.
+    fn settle_listed(&mut self) -> bool {
+        for user in &mut self.users {
+            let listed = user.wallet.iter().flat_map(|wallet| wallet.balance().unsettled.into_keys());
+            user.errands.extend(listed.map(|id| Errand::new(Job::SettleListed(id))));
+        }
+        self.users.iter().any(|user| !user.errands.is_empty())
+    }
+
+    pub(super) fn finish_sending_all(&mut self, user: usize, token_value: u128) {
+        if self.stage == Stage::Proving {
+            self.proven[user] = Some(token_value);
+        }
+    }
+}

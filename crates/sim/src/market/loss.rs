@@ -1,0 +1,48 @@
+//! Losing a wallet, and carrying on from its words or from an old copy of its folder.
+
+use super::Market;
+use super::errand::{Errand, Job};
+use super::plan::{Backup, Kind};
+use crate::{Violation, World};
+use tallow_wallet::Call;
+
+impl Market {
+    /// Lets the user's next loss happen, once the moment allows it.
+    pub(super) fn maybe_lose(&mut self, user: usize, world: &mut World) -> Result<(), Violation> {
+        let Some(&backup) = self.users[user].losses_due.front() else { return Ok(()) };
+        if !self.may_lose(user, backup) {
+            return Ok(());
+        }
+        tracing::info!("user {user} loses a wallet, and carries on from {backup:?}");
+        world.coverage.hit(&format!("market: wallet restored from {backup:?}"));
+        self.users[user].losses_due.pop_front();
+        self.users[user].replace_wallet(backup, self.gap, world)?;
+
+        for (index, payment) in self.payments.iter_mut().enumerate() {
+            let has_begun = payment.invoice.is_some() || payment.begun_at.is_some();
+            payment.is_forgotten |= has_begun && [payment.payer, payment.payee].contains(&user);
+            // No scan finds locked coins, so the manual tells the user to take them back with their token.
+            let is_out = payment.payer == user && payment.is_abandoned && payment.token.is_some();
+            if is_out && matches!(payment.kind, Kind::Locked(_)) {
+                self.users[user].errands.push(Errand::new(Job::Settle(index)));
+            }
+        }
+        Ok(())
+    }
+
+    /// A wallet is lost between commands, except in a fire. A fire spares only the two moments at which the manual says
+    /// that words cannot bring the money back: while locked coins are made, and while an invoice with outputs that do
+    /// not come from the words is paid.
+    fn may_lose(&mut self, user: usize, backup: Backup) -> bool {
+        let person = &mut self.users[user];
+        let mut under_way = person.errands.iter().filter(|errand| errand.has_begun);
+        if backup == Backup::WordsAfterFire && !(person.has_hoarded || person.has_forgotten() || person.is_upgraded) {
+            let locks =
+                |job: &Job| matches!(job, Job::Pay(index) if matches!(self.payments[*index].kind, Kind::Locked(_)));
+            return person.wallet.is_some() && !under_way.any(|errand| locks(&errand.job));
+        }
+        let is_idle = under_way.next().is_none();
+        let requests = person.wallet.as_mut().filter(|_| is_idle).and_then(|wallet| wallet.requests().ok());
+        requests.is_some_and(|requests| !requests.iter().any(|request| matches!(request.call, Call::Swap(_))))
+    }
+}

@@ -1,0 +1,139 @@
+//! What the people of one run will do. Each seed leaves out some kinds of behaviour, so that none hides another.
+
+use crate::{Dice, World};
+use std::time::Duration;
+use tallow_cashu::token::Token;
+use tallow_wallet::{Closing, Id, Invoice};
+
+pub const USERS: usize = 16;
+/// Tokens that payers set out to make in each run. Invoices that nobody means to pay come on top.
+const PAYMENTS: usize = 250;
+/// Payments begin over this time, and faults go on for half as long again.
+pub const TRADING_TIME: Duration = Duration::from_secs(10);
+
+/// One sale, and what each party has concluded about it.
+#[derive(Debug)]
+pub struct Payment {
+    pub payer: usize,
+    pub payee: usize,
+    pub amount: u64,
+    pub kind: Kind,
+    /// The token is never delivered, and its payer never thinks of it again.
+    pub is_abandoned: bool,
+    pub invoice: Option<Invoice>,
+    /// The bank's time when the payer set out to pay.
+    pub begun_at: Option<u64>,
+    /// The token, and what the payer's wallet calls the payment.
+    pub token: Option<(Token, Id)>,
+    /// Whether either party's wallet has been lost since the payment began. Such a wallet may say less than it once knew.
+    pub is_forgotten: bool,
+    pub reports: Vec<Report>,
+    /// Whether the payee has been told that it cleared, and whether the payee's wallet has then saved that.
+    pub is_shipped: bool,
+    pub is_acknowledged: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Plain,
+    /// The invoice asks for a lock of so many seconds.
+    Locked(u32),
+    /// There is no invoice.
+    Sent,
+    /// The invoice asks for a long lock, and the payer leaves it out.
+    LockOmitted,
+    /// The payer answers the invoice with a token that the payee has cleared before.
+    Replayed,
+}
+
+/// How a wallet said that a payment had ended.
+#[derive(Debug)]
+pub struct Report {
+    pub is_payers: bool,
+    pub closing: Closing,
+    /// Whether both wallets still remembered the whole payment.
+    pub is_informed: bool,
+}
+
+/// How a user comes back from losing a wallet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Backup {
+    Words,
+    /// The words again, but the machine is destroyed in the middle of its commands.
+    WordsAfterFire,
+    /// An old copy of the folder, which the wallet is told is one.
+    Copy,
+    /// An old copy that nothing gives away, as when a whole machine is rolled back.
+    Snapshot,
+}
+
+impl Payment {
+    pub fn lock_seconds(&self) -> Option<u32> {
+        match self.kind {
+            Kind::Locked(seconds) => Some(seconds),
+            Kind::LockOmitted => Some(3600),
+            Kind::Plain | Kind::Sent | Kind::Replayed => None,
+        }
+    }
+
+    pub fn invoice(&self) -> &Invoice {
+        self.invoice.as_ref().expect("the invoice was sent")
+    }
+
+    pub fn token(&self) -> &Token {
+        &self.token.as_ref().expect("the token was handed over").0
+    }
+
+    /// The first thing that this party's wallet said.
+    pub fn first_report(&self, is_payers: bool) -> Option<&Report> {
+        self.reports.iter().find(|report| report.is_payers == is_payers)
+    }
+
+    /// Whether its payer still waits to hear how it ends.
+    pub fn is_open(&self) -> bool {
+        let is_over = self.kind == Kind::Replayed || self.is_abandoned && self.token.is_some();
+        !is_over && self.first_report(true).is_none()
+    }
+}
+
+/// Draws who pays whom, in the order in which they begin. Only those who `look_after_coins` abandon tokens.
+pub fn draw_payments(look_after_coins: impl Fn(usize) -> bool, world: &mut World) -> Vec<Payment> {
+    let random = &mut world.random;
+    // With few amounts, a wallet that has been rolled back often repeats exactly what it did before.
+    let amount_max = random.pick(&[1, 3, 15, 15]);
+    let mut share = |weight| random.pick(&[0, weight, weight]);
+    let kinds = [(Kind::Plain, 50), (Kind::Locked(1), 22), (Kind::Locked(3), 3), (Kind::Sent, share(10))];
+    let kinds = [kinds.as_slice(), &[(Kind::LockOmitted, share(2)), (Kind::Replayed, share(15))]].concat();
+    let abandoned_percent = share(8) as u8;
+
+    let (mut payments, mut tokens) = (Vec::new(), 0);
+    while tokens < PAYMENTS {
+        let (payer, kind) = (random.usize(..USERS), random.weighted(&kinds));
+        tokens += usize::from(kind != Kind::Replayed);
+        payments.push(Payment {
+            payer,
+            payee: (payer + random.usize(1..USERS)) % USERS,
+            amount: random.u64(1..=amount_max),
+            kind,
+            is_abandoned: kind != Kind::Replayed && look_after_coins(payer) && random.percent(abandoned_percent),
+            invoice: None,
+            begun_at: None,
+            token: None,
+            is_forgotten: false,
+            reports: Vec::new(),
+            is_shipped: false,
+            is_acknowledged: false,
+        });
+    }
+    payments
+}
+
+/// Draws who loses a wallet, when, and what is left of it.
+pub fn draw_losses(world: &mut World) -> Vec<(usize, Duration, Backup)> {
+    let random = &mut world.random;
+    let backups = [Backup::Words, Backup::WordsAfterFire, Backup::Copy, Backup::Snapshot];
+    let backups: Vec<_> = backups.into_iter().filter(|_| random.bool()).collect();
+    let count = if backups.is_empty() { 0 } else { random.usize(1..=4) };
+    let mut loss = |_| (random.usize(..USERS), TRADING_TIME * random.u32(20..100) / 100, random.pick(&backups));
+    (0..count).map(&mut loss).collect()
+}

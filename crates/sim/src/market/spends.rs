@@ -1,0 +1,64 @@
+//! Who spent which coin, worked out from the swaps that wallets sent and from the committed log. No wallet has a say.
+
+use crate::World;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tallow_cashu::token::{Coin, Token};
+use tallow_cashu::{Digest, KeysetId, SpendId, SwapRequest, side_digest};
+use tallow_wallet::serial;
+
+/// A swap that some wallet sent.
+pub struct Sent {
+    pub user: usize,
+    /// How many wallets the user had lost by then.
+    pub losses: u32,
+    pub outputs: Digest,
+    /// What the inputs are worth beyond the outputs.
+    pub fee: u128,
+    inputs: Vec<(KeysetId, String)>,
+}
+
+#[derive(Default)]
+pub struct Swaps(BTreeMap<SpendId, Sent>);
+
+/// The swaps that have committed.
+pub struct Spends<'a> {
+    /// With the time of each commit.
+    pub all: Vec<(&'a Sent, Duration)>,
+    by_coin: BTreeMap<(KeysetId, &'a str), &'a Sent>,
+}
+
+impl Swaps {
+    pub fn record(&mut self, user: usize, losses: u32, SwapRequest { inputs, outputs }: &SwapRequest) {
+        let input_digest = side_digest(inputs.iter().map(|input| (input.id, input.amount, serial(&input.secret))));
+        let output_digest = side_digest(outputs.iter().map(|output| (output.id, output.amount, output.b)));
+        let given: u128 = inputs.iter().map(|input| u128::from(input.amount)).sum();
+        let asked: u128 = outputs.iter().map(|output| u128::from(output.amount)).sum();
+        self.0.entry(SpendId::new(&input_digest, &output_digest)).or_insert_with(|| Sent {
+            user,
+            losses,
+            outputs: output_digest,
+            fee: given.saturating_sub(asked),
+            inputs: inputs.iter().map(|input| (input.id, input.secret.clone())).collect(),
+        });
+    }
+
+    pub fn committed(&self, world: &World) -> Spends<'_> {
+        let log = world.log().spends();
+        let all: Vec<_> = self.0.iter().filter_map(|(id, sent)| Some((sent, log.get(id)?.at))).collect();
+        let coins = all.iter().flat_map(|(sent, _)| sent.inputs.iter().map(|(id, secret)| ((*id, &**secret), *sent)));
+        Spends { by_coin: coins.collect(), all }
+    }
+}
+
+impl Spends<'_> {
+    /// The swap that took this coin.
+    pub fn of<'a>(&'a self, coin: &'a Coin) -> Option<&'a Sent> {
+        self.by_coin.get(&(coin.id, coin.secret.as_str())).copied()
+    }
+
+    /// Whether this user has spent every coin of the token.
+    pub fn is_taken_by(&self, user: usize, token: &Token) -> bool {
+        token.coins.iter().all(|coin| self.of(coin).is_some_and(|sent| sent.user == user))
+    }
+}
