@@ -1,27 +1,49 @@
-"""Tokens between `tallow wallet` and wallets that we did not write."""
+"""Tokens and seed words between `tallow wallet` and wallets that we did not write."""
 
 import subprocess
+from functools import partial
 from pathlib import Path
 
 import pytest
 
 from bank import TALLOW
 from conftest import Wallets
-from wallets import STOCK_WALLETS, Wallet
+from wallets import STOCK_WALLETS, Nutshell, Wallet
+
+
+def tallow_wallet(folder: Path, *arguments: str) -> str:
+    command = [str(TALLOW), "wallet", "--wallet", str(folder), *arguments]
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
 
 
 @pytest.mark.parametrize("kind", STOCK_WALLETS)
 def test_exchanges_tokens_with_a_stock_wallet(wallets: Wallets, kind: type[Wallet], tmp_path: Path) -> None:
-    def ours(*arguments: str) -> str:
-        command = [str(TALLOW), "wallet", "--wallet", str(tmp_path), *arguments]
-        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
-
+    ours = partial(tallow_wallet, tmp_path)
     theirs = wallets.funded(kind, 1024)
     ours("init", "--url", wallets.bank.url)
-    assert ours("receive", theirs.send(333)) == "cleared: 333 sat"
+    assert ours("receive", theirs.send(300)) == "cleared: 300 sat"
+    assert ours("receive", f"Here: https://wallet.example/#token={theirs.send(33)} thanks") == "cleared: 33 sat"
     assert ours("receive", theirs.send(21, lock_to=ours("keys").split()[1])) == "cleared: 21 sat"
 
     theirs.receive(ours("send", "354"))
     assert theirs.balance() == 1024
     unsettled = ours("balance").split()[-1]
     assert ours("settle", unsettled) == "taken: 354 went to a spend that no invoice names"
+
+
+@pytest.mark.parametrize("kind", STOCK_WALLETS)
+def test_a_stock_wallet_restores_it_from_its_words(wallets: Wallets, kind: type[Wallet], tmp_path: Path) -> None:
+    shop, other = partial(tallow_wallet, tmp_path / "shop"), partial(tallow_wallet, tmp_path / "other")
+    words = shop("init", "--url", wallets.bank.url)
+    other("init", "--url", wallets.bank.url)
+    shop("receive", wallets.bank.issue(100))
+    other("receive", shop("pay", other("invoice", "40", "--lock", "10m")))
+
+    # Nutshell stops after 50 unused counters, where NUT-13 asks for 300.
+    unpaid = [shop("invoice", "31") for _ in range(5 if kind is Nutshell else 700)]
+    shop("receive", other("pay", unpaid[-1]))
+    shop("receive", wallets.bank.issue(5000))
+
+    theirs = wallets.empty(kind)
+    theirs.restore_from(words)
+    assert theirs.balance() == 5091

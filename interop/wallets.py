@@ -1,5 +1,6 @@
 """One small adapter for each stock wallet. Every operation is a new process, so all state is the wallet's own."""
 
+import hashlib
 import re
 import shutil
 import subprocess
@@ -45,6 +46,10 @@ class Wallet(ABC):
     @abstractmethod
     def restore(self) -> None:
         """Deletes everything but the seed, then recovers the coins from the bank."""
+
+    @abstractmethod
+    def restore_from(self, words: str) -> None:
+        """Becomes the wallet with these BIP-39 words, and recovers its coins from the bank."""
 
     @abstractmethod
     def _command(self) -> list[str]:
@@ -108,6 +113,11 @@ class CashuTs(Wallet):
         (self.folder / "wallet.json").unlink()
         self._run("restore")
 
+    def restore_from(self, words: str) -> None:
+        self._wipe()
+        (self.folder / "seed").write_bytes(hashlib.pbkdf2_hmac("sha512", words.encode(), b"mnemonic", 2048))
+        self._run("restore")
+
     def _command(self) -> list[str]:
         return [str(TOOLS / "node/bin/node"), "--no-warnings", str(HERE / "cashu-ts/driver.ts"), self.url]
 
@@ -128,9 +138,11 @@ class Nutshell(Wallet):
         return _find(PUBLIC_KEY, self._run("lock", "p2pk"))
 
     def restore(self) -> None:
-        mnemonic = _find(r"Mnemonic:\n - (.+)", self._run("info", "--mnemonic"))
+        self.restore_from(_find(r"Mnemonic:\n - (.+)", self._run("info", "--mnemonic")))
+
+    def restore_from(self, words: str) -> None:
         self._wipe()
-        self._run("restore", typed=f"{mnemonic}\n")
+        self._run("restore", typed=f"{words}\n")
 
     def _command(self) -> list[str]:
         return [str(TOOLS / "nutshell/bin/cashu"), "--yes", "--host", self.url]
@@ -166,9 +178,11 @@ class CdkCli(Wallet):
         return _find(PUBLIC_KEY, self._run("generate-public-key", "--mint-url", self.url))
 
     def restore(self) -> None:
-        mnemonic = (self.folder / "seed").read_text()
+        self.restore_from((self.folder / "seed").read_text())
+
+    def restore_from(self, words: str) -> None:
         self._wipe()
-        (self.folder / "seed").write_text(mnemonic)
+        (self.folder / "seed").write_text(words)
         self._run("restore", self.url)
 
     def _command(self) -> list[str]:
