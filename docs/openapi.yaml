@@ -27,15 +27,16 @@ paths:
       summary: Read the time by which locks open and keysets expire.
       responses:
         "200":
-          description: Log time. A gateway that is cut off counts on from what it last heard.
+          description: Log time, as the gateway last heard it.
           content:
             application/json:
               schema:
                 type: object
-                required: [time]
+                required: [time, current]
                 additionalProperties: false
                 properties:
                   time: { type: integer, description: Seconds since 1970. }
+                  current: { type: boolean, description: "False if it could not ask just now, so that the time may be far behind." }
         "503": { $ref: "#/components/responses/Unknown" }
 
   /v1/keysets:

@@ -69,25 +69,20 @@ impl Pages {
         }
     }
 
-    /// A gateway that is cut off counts on from what it last heard, since a wallet would make too short a lock from that.
-    fn time(&self, now: Duration) -> Option<Response> {
-        let time = self.time + now.saturating_sub(self.confirmed?).as_secs();
-        Some(render::json(&json!({ "time": time }), 0))
-    }
-
     /// The response, if it can be given yet.
     pub(crate) fn read(&self, reader: &Reader, now: Duration) -> Option<Response> {
         let waited = now - reader.since;
         let confirmed_since = |time: Duration| self.confirmed.is_some_and(|confirmed| confirmed >= time);
+        let is_fresh = confirmed_since(reader.since.saturating_sub(FRESH_FOR));
         let found = match reader.page {
-            Page::Time => self.time(now).map(Some),
+            // An old reading would make too short a lock, and is good enough for a wallet's other needs.
+            Page::Time => {
+                self.confirmed.map(|_| Some(render::json(&json!({ "time": self.time, "current": is_fresh }), 0)))
+            }
             _ => self.rendered.as_ref().map(|rendered| rendered.find(reader).cloned()),
         };
         match found {
-            Some(Some(response)) => {
-                let serve = confirmed_since(reader.since.saturating_sub(FRESH_FOR)) || waited >= CONFIRM_WAIT_MAX;
-                serve.then_some(response)
-            }
+            Some(Some(response)) => (is_fresh || waited >= CONFIRM_WAIT_MAX).then_some(response),
             // A refusal is final, so it needs word from after the request arrived.
             Some(None) if confirmed_since(reader.since) => {
                 Some(Refusal::new(Code::KeysetUnknown, "the keyset is not known, or is archived").into())

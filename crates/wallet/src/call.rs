@@ -48,6 +48,8 @@ pub enum Answer {
     Keys(Keyset),
     /// The time by which the bank opens locks, in seconds since 1970. `None` from a mint that has no such call.
     Time(Option<u64>),
+    /// A time that the bank has reached, from a gateway that cannot say how long ago.
+    OldTime(u64),
     /// The signatures.
     Swap(SwapResponse),
     /// For each serial, in order: `None` if it is not spent.
@@ -85,7 +87,8 @@ impl Call {
             Self::Keysets => read_keysets(status, body).map(Answer::Keysets),
             Self::Keys(info) => read_keys(info, status, body).map(Answer::Keys),
             Self::Time if status == 404 => Outcome::Cleared(Answer::Time(None)),
-            Self::Time => Outcome::from_http(status, body).map(|Clock { time }| Answer::Time(Some(time))),
+            Self::Time => Outcome::from_http(status, body)
+                .map(|Clock { time, current }| if current { Answer::Time(Some(time)) } else { Answer::OldTime(time) }),
             Self::Swap(_) => Outcome::from_http(status, body).map(Answer::Swap),
             Self::Status(request) => read_status(request, status, body).map(Answer::Status),
             Self::Restore(_) => Outcome::from_http(status, body).map(Answer::Restore),
@@ -96,6 +99,7 @@ impl Call {
 #[derive(Deserialize)]
 struct Clock {
     time: u64,
+    current: bool,
 }
 
 #[derive(Deserialize)]

@@ -158,7 +158,12 @@ impl Client {
 
     /// Carries one of a wallet's calls to the bank.
     pub fn perform(&self, call: &Call) -> Outcome<Answer> {
-        self.ask(call, |status, body| call.read(status, body))
+        let outcome = self.ask(call, |status, body| call.read(status, body));
+        // That gateway is cut off from the rest of the bank.
+        if matches!(outcome, Outcome::Cleared(Answer::OldTime(_))) {
+            self.current.fetch_add(1, Ordering::Relaxed);
+        }
+        outcome
     }
 
     fn ask<T>(&self, call: &Call, read: impl Fn(u16, &[u8]) -> Outcome<T>) -> Outcome<T> {

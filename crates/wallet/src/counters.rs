@@ -19,8 +19,8 @@ const INVOICE_REACH: u64 = 200;
 /// The same for swaps that are in flight together, which leave a gap only if they are refused.
 const CONTESTED_REACH: u64 = 2000;
 
-/// So many unpaid invoices are remembered for [`Counters::first_of_a_copy`], whose counters must fit in one request.
-const UNPAID_MAX: usize = 750;
+/// So many unsigned counters are remembered for [`Counters::first_of_a_copy`], whose counters must fit in one request.
+const UNSIGNED_MAX: usize = 750;
 
 /// What outputs are for, which says how likely they are to stay unsigned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,9 +44,9 @@ pub struct Counters {
     /// A lost wallet with this seed may have written invoices on the counters below this one.
     #[serde(default)]
     invoices_from: u64,
-    /// The first counter of each of the latest invoices that are not known to be paid.
+    /// The latest counters that were used or skipped, and are not known to be signed.
     #[serde(default)]
-    unpaid: BTreeSet<u64>,
+    unsigned: BTreeSet<u64>,
 }
 
 impl Counters {
@@ -67,7 +67,7 @@ impl Counters {
     /// Uses up `count` counters, unless that could leave too long a gap.
     pub fn take(&mut self, count: usize, purpose: Purpose) -> Option<Range<u64>> {
         if purpose == Purpose::Invoice {
-            self.next = self.next.max(self.invoices_from);
+            self.advance_to(self.invoices_from);
         }
         let reach = match purpose {
             Purpose::Invoice => INVOICE_REACH,
@@ -76,17 +76,22 @@ impl Counters {
         };
         let taken = self.next..self.next + count as u64;
         (taken.end - self.signed_end <= reach).then(|| {
-            self.next = taken.end;
-            if purpose == Purpose::Invoice && self.unpaid.insert(taken.start) && self.unpaid.len() > UNPAID_MAX {
-                self.unpaid.pop_first();
-            }
+            self.advance_to(taken.end);
             taken
         })
     }
 
+    fn advance_to(&mut self, next: u64) {
+        self.unsigned.extend(self.next..next);
+        while self.unsigned.len() > UNSIGNED_MAX {
+            self.unsigned.pop_first();
+        }
+        self.next = self.next.max(next);
+    }
+
     /// The counters among which another copy of the wallet would have had its first output signed.
     pub fn first_of_a_copy(&self) -> impl Iterator<Item = u64> {
-        self.unpaid.iter().copied().chain(self.next..=self.next + INVOICE_REACH)
+        self.unsigned.range(..self.next).copied().chain(self.next..=self.next + INVOICE_REACH)
     }
 
     /// Frees a counter that no payee has seen and that will never be signed, if it is the newest.
@@ -97,7 +102,7 @@ impl Counters {
     }
 
     pub fn note_signed(&mut self, counter: u64) {
-        self.unpaid.remove(&counter);
+        self.unsigned.remove(&counter);
         self.signed_end = self.signed_end.max(counter + 1);
         self.next = self.next.max(self.signed_end);
     }

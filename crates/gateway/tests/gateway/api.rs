@@ -159,14 +159,14 @@ fn the_list_says_which_keysets_are_frozen_or_expired() {
 }
 
 #[test]
-fn the_time_is_the_logs_and_runs_on_while_a_gateway_is_cut_off() {
+fn the_time_is_the_logs_and_a_gateway_that_is_cut_off_says_that_it_is_old() {
     let mut rig = Rig::new();
     rig.view.apply(1, &Command::Time(START + 3));
     rig.run(2000);
-    assert_eq!(body(&rig.get("/v1/time", false)), json!({ "time": START + 3 }));
+    assert_eq!(body(&rig.get("/v1/time", false)), json!({ "time": START + 3, "current": true }));
     rig.signers.iter_mut().for_each(|signer| signer.silent = true);
     rig.run(60_000);
-    assert_eq!(body(&rig.get("/v1/time", false)), json!({ "time": START + 63 }));
+    assert_eq!(body(&rig.get("/v1/time", false)), json!({ "time": START + 3, "current": false }));
 }
 
 #[test]

@@ -43,6 +43,10 @@ impl Wallet {
                 }
                 None
             }
+            (None, Outcome::Cleared(Answer::OldTime(time))) => {
+                self.time = self.time.or(Some(time));
+                self.wants_time().then(|| "the gateway cannot tell the bank's time, which a lock needs".into())
+            }
             (None, Outcome::Cleared(Answer::Keysets(listing))) => self.take_listing(listing),
             (None, Outcome::Cleared(Answer::Keys(keyset))) if keyset.matches_id() => self.take_keys(keyset)?,
             (None, _) => {

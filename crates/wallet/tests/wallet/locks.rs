@@ -44,7 +44,7 @@ fn a_lock_lasts_from_the_banks_time_of_paying_whatever_the_payers_clock_says() {
 }
 
 #[test]
-fn a_late_copy_of_an_old_reading_does_not_date_a_lock() {
+fn neither_a_late_reading_nor_that_of_a_cut_off_gateway_dates_a_lock() {
     let (mut bank, mut payer, mut payee) = world(0);
     payer.wallet.look_for_new_keysets();
     let old = payer.wallet.requests().unwrap().into_iter().find(|request| request.call == Call::Time).unwrap();
@@ -55,6 +55,8 @@ fn a_late_copy_of_an_old_reading_does_not_date_a_lock() {
     let status = payer.wallet.requests().unwrap().remove(0);
     payer.wallet.handle(status.ticket, bank.answer(&status.call), 0).unwrap();
     payer.wallet.handle(old.ticket, Outcome::Cleared(Answer::Time(Some(1))), 0).unwrap();
+    let time = payer.wallet.requests().unwrap().remove(0);
+    assert!(payer.wallet.handle(time.ticket, Outcome::Cleared(Answer::OldTime(1)), 0).unwrap().is_some());
     assert_eq!(locktime(&payer.pay(&mut bank, &invoice).unwrap()), 900);
 }
 
@@ -77,4 +79,15 @@ fn a_payment_that_is_called_off_before_its_lock_is_made_keeps_its_coins() {
     let id = payer.wallet.pay(&payee.wallet.invoice(21, None, Some(600)).unwrap()).unwrap();
     assert!(matches!(payer.settle(&mut bank, id).unwrap(), Closing::NotPaid { .. }));
     assert_eq!(payer.available(), 1000);
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_is_enough_to_write_an_invoice() {
+    let (mut bank, _, mut payee) = world(0);
+    payee.wallet.look_for_new_keysets();
+    for Request { ticket, call } in payee.wallet.requests().unwrap() {
+        let outcome = if call == Call::Time { Outcome::Cleared(Answer::OldTime(1)) } else { bank.answer(&call) };
+        assert_eq!(payee.wallet.handle(ticket, outcome, 0).unwrap(), None);
+    }
+    payee.wallet.invoice(21, None, Some(600)).unwrap();
 }

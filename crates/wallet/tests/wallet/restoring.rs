@@ -181,3 +181,17 @@ fn a_copy_made_while_a_payment_waits_for_the_time_does_not_keep_the_coins_that_w
     assert_eq!(copy.available(), 1000);
     copy.send(&mut bank, 1000);
 }
+
+#[test]
+fn a_copy_finds_a_coin_on_a_counter_that_it_has_since_used_for_something_unsigned() {
+    let (mut bank, _, mut lost) = world(0);
+    lost.wallet.invoice(1, None, None).unwrap();
+    let mut copy = lost.copy(&mut bank);
+    lost.wallet.invoice(1, None, None).unwrap();
+    lost.fund(&mut bank, 8);
+    copy.wallet.invoice(3, None, None).unwrap();
+    bank.now += 1;
+    bank.rotate();
+    copy.catch_up(&mut bank);
+    assert_eq!(copy.available(), 8);
+}
