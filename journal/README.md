@@ -50,6 +50,10 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Dispatch and failover](dispatch-and-failover.md)
 - [What HTTP costs](http-cost.md)
 - [Settling a payment](settling-a-payment.md)
+- [Counters that payees have seen](leaked-counters.md)
+- [Invoices that nobody pays, and invoices that repeat](invoices-and-restore.md)
+- [A wallet that has been rolled back](old-wallet-copies.md)
+- [Which clock a wallet goes by](wallet-time.md)
 - [Can one list of keysets serve three wallets?](stock-wallets-and-rotation.md)
 - [A load generator that is not the bottleneck](load-generator.md)
 

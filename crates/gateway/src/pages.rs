@@ -43,7 +43,7 @@ pub(crate) struct Pages {
     rendered: Option<Rendered>,
     /// When we sent the latest ping that a ready signer has answered.
     confirmed: Option<Duration>,
-    /// Log time in that answer.
+    /// Log time in that answer, or in a later catalogue.
     time: Timestamp,
     waiting: BTreeMap<Ticket, Reader>,
 }
@@ -57,7 +57,7 @@ impl Pages {
     pub(crate) fn update(&mut self, catalogue: &Catalogue) -> bool {
         let newer = self.version() < Some(catalogue.view.version);
         if newer {
-            self.rendered = Some(Rendered::new(catalogue));
+            (self.rendered, self.time) = (Some(Rendered::new(catalogue)), self.time.max(catalogue.view.time));
         }
         newer
     }
@@ -77,7 +77,7 @@ impl Pages {
         let found = match reader.page {
             // An old reading would make too short a lock, and is good enough for a wallet's other needs.
             Page::Time => {
-                self.confirmed.map(|_| Some(render::json(&json!({ "time": self.time, "current": is_fresh }), 0)))
+                self.version().map(|_| Some(render::json(&json!({ "time": self.time, "current": is_fresh }), 0)))
             }
             _ => self.rendered.as_ref().map(|rendered| rendered.find(reader).cloned()),
         };
