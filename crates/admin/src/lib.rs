@@ -10,6 +10,7 @@
 mod admin;
 mod audit;
 mod change;
+mod confirm_time;
 mod enrol;
 mod instruct;
 mod members;
@@ -27,6 +28,7 @@ mod vault;
 pub use admin::{Admin, Error, Procedure, Progress, Step};
 pub use audit::{Audit, AuditReport, EpochAudit, Verdict};
 pub use change::Change;
+pub use confirm_time::ConfirmTime;
 pub use enrol::{Applicant, Enrol};
 pub use instruct::Instruct;
 pub use members::ChangeMembers;

@@ -1,6 +1,6 @@
 //! What the log holds.
 
-use crate::{Authorities, Claim, Enrolment, EpochNumber, Fingerprint, Member, Placement, Timestamp};
+use crate::{Authorities, Claim, Enrolment, EpochNumber, Fingerprint, Member, Placement, Timekeeping, Timestamp};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_cashu::Point;
 
@@ -42,4 +42,8 @@ pub enum Command {
     Enrol(Enrolment),
     /// Replaces the certificate authorities that nodes trust.
     Authorities(Authorities),
+    /// Sets log time back, because it is ahead of the clocks. No epoch returns to an earlier stage.
+    Rewind(Timestamp),
+    /// Replaces what the log remembers about the sequencers' clocks. The view stays as it is.
+    Timekeeping(Box<Timekeeping>),
 }

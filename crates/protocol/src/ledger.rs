@@ -2,7 +2,7 @@
 
 use crate::{
     BOOKS, Claim, Command, DEPOSIT_FEED, Entry, Epoch, EpochNumber, EpochState, Kind, PayoutStep, Payouts, Position,
-    View, Write,
+    Timekeeping, View, Write,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
@@ -77,12 +77,21 @@ pub struct Ledger {
     pub payouts: Payouts,
     /// The numbers that the deposit feed has [skipped](Ledger::skip_deposit_numbers), in order.
     pub deposit_gaps: Vec<Gap>,
+    /// The evidence that limits log time.
+    pub timekeeping: Timekeeping,
 }
 
 impl Ledger {
     /// The books of a new bank.
     pub fn new(genesis: View) -> Self {
-        Self { view: genesis, totals: BTreeMap::new(), fees: 0, payouts: Payouts::default(), deposit_gaps: Vec::new() }
+        Self {
+            view: genesis,
+            totals: BTreeMap::new(),
+            fees: 0,
+            payouts: Payouts::default(),
+            deposit_gaps: Vec::new(),
+            timekeeping: Timekeeping::default(),
+        }
     }
 
     /// The value of deposits that are paid and not yet minted.
@@ -158,6 +167,9 @@ impl Ledger {
     /// Applies the command that the log holds at `position`.
     pub fn apply_command(&mut self, position: Position, command: &Command) {
         self.view.apply(position, command);
+        if let Command::Timekeeping(timekeeping) = command {
+            self.timekeeping.clone_from(timekeeping);
+        }
     }
 
     /// Applies the entry that the log holds at `position`.

@@ -22,6 +22,7 @@ mod record;
 mod registry;
 mod slots;
 mod stoppage;
+mod timekeeping;
 pub mod v1;
 mod view;
 
@@ -42,6 +43,7 @@ pub use record::{Key, Kind, Record, Shelf, Table};
 pub use registry::{Enrolment, Registry};
 pub use slots::{SlotSet, Slots};
 pub use stoppage::Stoppage;
+pub use timekeeping::{Anchor, Outage, OutageEstimate, Timekeeping};
 pub use view::{Charter, Fingerprint, View};
 
 /// A hash map whose order is the same in every run. Its keys must not be ones that a client can choose.

@@ -31,7 +31,7 @@ pub struct Charter {
 /// The result of applying every [`Command`] up to some position.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct View {
-    /// The position of the last change to anything but `time`.
+    /// The position of the last change other than an advance of `time`.
     pub version: Position,
     /// Log time.
     pub time: Timestamp,
@@ -90,7 +90,8 @@ impl View {
     /// Applies the command that the log holds at `position`.
     pub fn apply(&mut self, position: Position, command: &Command) {
         match command {
-            Command::Audit => return,
+            Command::Audit | Command::Timekeeping(_) => return,
+            Command::Rewind(time) => self.time = self.time.min(*time),
             Command::Time(time) => {
                 self.time = self.time.max(*time);
                 if !self.advance_epochs() {

@@ -7,8 +7,6 @@ use std::time::Duration;
 use tallow_protocol::message::sequencer_admin::{Replica, Standing, Status};
 use tallow_protocol::{Metrics, NodeId};
 
-/// How far apart clocks may be, in seconds, before that is an alarm.
-const SKEW_MAX: u64 = 60;
 const WATCH_PERIOD: Duration = Duration::from_secs(1);
 
 /// Counters, and facts that are kept only to be reported.
@@ -20,9 +18,7 @@ pub(crate) struct Vitals {
     pub sync_time: Duration,
     /// A node that has another bank's secret or data.
     pub stranger: Option<NodeId>,
-    /// How many seconds our clock, and log time, are from the time that a quorum agrees on.
-    clock_skew: u64,
-    time_lag: u64,
+    time: time::Alarms,
     watch_at: Duration,
 }
 
@@ -30,9 +26,7 @@ impl Vitals {
     pub fn watch(&mut self, group: &Group, cx: &Context) {
         if cx.now >= self.watch_at {
             self.watch_at = cx.now + WATCH_PERIOD;
-            let agreed = time::agreed(group, cx);
-            self.clock_skew = agreed.map_or(0, |agreed| agreed.abs_diff(cx.wall_clock.as_secs()));
-            self.time_lag = agreed.map_or(0, |agreed| agreed.abs_diff(group.state().view().time));
+            self.time = time::Alarms::new(group, cx);
         }
     }
 }
@@ -65,7 +59,7 @@ impl Sequencer {
     }
 
     /// Every alarm by name, with what to tell an operator if it is raised.
-    fn alarms(&self) -> [(&'static str, Option<String>); 9] {
+    fn alarms(&self) -> [(&'static str, Option<String>); 10] {
         let (group, log, vitals) = (&self.group, self.group.log(), &self.vitals);
         let list = |nodes: &[NodeId]| nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ");
         let rejoin = match group.phase() {
@@ -81,9 +75,6 @@ impl Sequencer {
         let history = log.damaged().next().map(|file| format!("the old log file {file} is damaged"));
         let is_over_budget = log.bytes() > self.config.budget_bytes.saturating_add(2 * self.config.segment_bytes);
         let budget = is_over_budget.then(|| "the log is over its budget: some range is not saved in two zones".into());
-        let skew = |seconds: u64, what| {
-            (seconds > SKEW_MAX).then(|| format!("{what} is {seconds} s from the time that the voters agree on"))
-        };
         [
             ("rejoin", rejoin),
             ("repair", repair),
@@ -92,8 +83,9 @@ impl Sequencer {
             ("disk", group.tidying_failure().map(|error| format!("it cannot prepare or delete a log file: {error}"))),
             ("books", self.outbox.objection.map(|objection| format!("a claim was turned away because {objection}"))),
             ("stranger", vitals.stranger.map(|node| format!("node {node} has another bank's secret or data"))),
-            ("clock", skew(vitals.clock_skew, "its clock")),
-            ("log_time", skew(vitals.time_lag, "log time")),
+            ("clock", vitals.time.clock.clone()),
+            ("log_time", vitals.time.log_time.clone()),
+            ("time_in_doubt", vitals.time.time_in_doubt.clone()),
         ]
     }
 

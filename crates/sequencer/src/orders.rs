@@ -1,11 +1,12 @@
 //! The operator's orders that change the bank, and the checks on them.
 
+use crate::Context;
 use crate::group::{Group, check_zones, membership};
-use crate::leader::Leader;
+use crate::leader::{Leader, time};
 use std::collections::BTreeSet;
 use tallow_protocol::message::peer::Membership;
 use tallow_protocol::message::sequencer_admin::Outcome;
-use tallow_protocol::{Command, Member, NodeId, Peer, Placement, Position, Role, View};
+use tallow_protocol::{Command, Member, NodeId, Peer, Placement, Position, Role, Timestamp, View};
 
 /// How many entries a learner may be behind when it gets its vote.
 const LEARNER_LAG_MAX: Position = 1024;
@@ -34,10 +35,31 @@ pub(crate) fn propose(
     None
 }
 
+/// Like [`propose`], for an operator's reading of the time.
+pub(crate) fn confirm_time(
+    time: Timestamp,
+    order: (Peer, u64),
+    leader: &mut Leader,
+    group: &mut Group,
+    cx: &Context,
+) -> Option<Outcome> {
+    match time::confirm(time, group, cx) {
+        None => Some(Outcome::Pending("too few clocks have been heard".into())),
+        Some(Err(reason)) => Some(Outcome::Refused(reason)),
+        Some(Ok(command)) => {
+            tracing::warn!(time, "an operator confirmed the time");
+            leader.command(command, Some(order), group);
+            None
+        }
+    }
+}
+
 /// Checks that a command leaves a bank that works. `view` is as of the end of the log.
 fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), String> {
     match command {
-        Command::Time(_) => Err("only the voters' clocks move log time".into()),
+        Command::Time(_) | Command::Rewind(_) | Command::Timekeeping(_) => {
+            Err("only the voters' clocks move log time".into())
+        }
         Command::Freeze { epoch, .. } if view.epoch(*epoch).is_none() => Err(format!("there is no epoch {epoch}")),
         Command::Members(members) => check_members(members, view, membership),
         Command::Enrol(enrolment) => view.registry.check_enrolment(enrolment),

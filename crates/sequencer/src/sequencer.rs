@@ -183,9 +183,12 @@ impl Sequencer {
             (Action::HandOver, _) if !self.group.is_elected() => Outcome::Done,
             (Action::HandOver, _) if self.group.hand_over() => Outcome::Pending("handing over".into()),
             (Action::HandOver, _) => Outcome::Pending("no other voter is in contact".into()),
-            (Action::Propose { .. } | Action::ReplaceVoter { .. }, None) => Outcome::NotLeader,
+            (Action::Propose { .. } | Action::ReplaceVoter { .. } | Action::ConfirmTime(_), None) => Outcome::NotLeader,
             (Action::ReplaceVoter { old, new }, Some(leader)) => {
                 orders::replace_voter(old, new, leader, &mut self.group)
+            }
+            (Action::ConfirmTime(time), Some(leader)) => {
+                return orders::confirm_time(time, (from, id), leader, &mut self.group, cx);
             }
             (Action::Propose { version, command }, Some(leader)) => {
                 return orders::propose(command, version, (from, id), leader, &mut self.group);

@@ -96,6 +96,8 @@ enum Command {
     Freeze(Epoch),
     /// Allow spends of a frozen keyset again
     Unfreeze(Epoch),
+    /// Tell a bank that doubts its clocks what time it is; locks may open and keysets expire for good
+    ConfirmTime(operate::time::Options),
     /// Give your word that a waiting sequencer's disk has lost nothing; a last resort
     Vouch {
         #[command(flatten)]
@@ -163,6 +165,7 @@ impl Cli {
             Command::ImportSeeds { bank, sources } => vault::import_seeds(&bank.open()?, &sources)?,
             Command::Rotate(what) => keys::rotate(what)?,
             Command::Freeze(Epoch { bank, epoch }) => keys::freeze(bank.open()?, epoch, true)?,
+            Command::ConfirmTime(options) => operate::time::confirm(options)?,
             Command::Unfreeze(Epoch { bank, epoch }) => keys::freeze(bank.open()?, epoch, false)?,
             Command::Vouch { bank, node, .. } => operate::vouch(bank.open()?, &node)?,
         }

@@ -73,6 +73,11 @@ impl Attempt {
         self.condition.opens_at(&self.digest, &self.witness)
     }
 
+    /// Whether the time may be what opens the lock.
+    pub fn is_past_locktime(&self, time: u64) -> bool {
+        self.condition.locktime.is_some_and(|locktime| time > locktime)
+    }
+
     /// The bank's verdict, at a log time and by a signer's own clock.
     ///
     /// A lock without refund keys opens to any witness after its locktime, even to one that was meant for the payee's path

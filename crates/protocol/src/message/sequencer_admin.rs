@@ -1,6 +1,6 @@
 //! Between an operator and a sequencer. Every order is safe to send again, and each copy gets its own answer.
 
-use crate::{Command, Ledger, NodeId, Position};
+use crate::{Command, Ledger, NodeId, Position, Timestamp};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Something that an operator wants of one sequencer.
@@ -24,7 +24,7 @@ pub enum Action {
     Propose {
         /// The version of the view from which the command was worked out.
         version: Position,
-        /// Anything but [`Command::Time`].
+        /// Anything but a command about time.
         command: Command,
     },
     /// Any sequencer answers [`Outcome::Audit`] for the [`Command::Audit`] at this position, if it is a recent one.
@@ -38,6 +38,9 @@ pub enum Action {
         /// The member to take its place.
         new: NodeId,
     },
+    /// The operator's reading of the time. If the wall clocks agree with it, the leader takes them as true, and
+    /// answers [`Outcome::Committed`].
+    ConfirmTime(Timestamp),
     /// The leader hands over to the follower that is furthest along. Others answer [`Outcome::Done`].
     HandOver,
     /// The operator's word that this sequencer's disk has lost nothing that it ever synced, so it need not wait

@@ -19,7 +19,7 @@ enum Subject {
 impl Subject {
     fn of(command: &Command) -> Option<Self> {
         match command {
-            Command::Time(_) | Command::Audit => None,
+            Command::Time(_) | Command::Rewind(_) | Command::Timekeeping(_) | Command::Audit => None,
             Command::Freeze { .. } => Some(Self::Freezes),
             Command::TreasuryKeys(_) => Some(Self::TreasuryKeys),
             _ => Some(Self::Configuration),

@@ -9,6 +9,7 @@ mod conflicts;
 mod crowding;
 mod recent;
 pub(crate) mod time;
+mod timekeeper;
 mod verdicts;
 
 pub(crate) use verdicts::Outbox;
@@ -204,13 +205,17 @@ impl Leader {
             // A note that was verified under the old keys must not commit after a refusal under the new ones.
             self.read_min = position;
         }
+        if matches!(command, Command::Rewind(_)) {
+            // A lock that was found open at the later time must be checked again.
+            self.read_min = position;
+        }
         self.waiters.extend(order.map(|(from, id)| (position, Waiter::Operator(from, id))));
     }
 
     /// Moves log time on, if that is due.
     pub fn tick(&mut self, group: &mut Group, cx: &Context) {
-        if let Some(time) = self.pace.tick(self.view().time, group, cx) {
-            self.command(Command::Time(time), None, group);
+        for command in self.pace.tick(&self.ledger, group, cx) {
+            self.command(command, None, group);
         }
     }
 

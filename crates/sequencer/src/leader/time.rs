@@ -1,42 +1,161 @@
-//! Log time: it advances only as far as a quorum's clocks agree, and at a bounded rate.
+//! Moves log time, which opens locks and expires keysets, as far as the [`timekeeper`] allows.
 
+use super::timekeeper::{self, Doubt, Judgement, OUTAGE_MAX, Reading, Readings, SECOND, TOLERANCE, signed};
 use crate::Context;
 use crate::group::{Group, membership};
 use std::time::Duration;
-use tallow_protocol::Timestamp;
+use tallow_protocol::{Command, Ledger, Timekeeping, Timestamp};
 
-/// How many times faster than real time it may run, as it does to catch up after an outage. Even if two clocks
-/// are far ahead, the 30 days in which retries are answered then last three, which leaves time to answer the alarm.
-const RATE_MAX: u32 = 10;
 /// The log grows at least this often, so that every position that anyone waits for is passed in the end.
 const TICK: Duration = Duration::from_secs(1);
+/// A busy leader has far more turns than the clocks need.
+const LOOK_PERIOD: Duration = Duration::from_millis(5);
+/// Log time takes steps at least this far apart,
+const STEP_PERIOD: Duration = Duration::from_millis(100);
+/// and opens at most this many epochs in each, since every signer must derive their keys.
+const STEP_EPOCHS_MAX: u64 = 4;
+/// Log time goes back if it is this far beyond a quorum's clocks. If it is less, it waits for them.
+const LEAD_MAX: i64 = 10 * SECOND;
+/// How far the time that an operator types may be from the clocks.
+const CONFIRMED_ERROR_MAX: i64 = 120 * SECOND;
 
-/// The latest time that the clocks of a quorum have reached, if we know enough of them.
-pub(crate) fn agreed(group: &Group, cx: &Context) -> Option<Timestamp> {
+/// The latest second that the wall clocks of a quorum have shown. Adding the age of each reading would let our own
+/// clock, if it ran fast, speak for every peer.
+fn agreed(group: &Group, cx: &Context) -> Option<Timestamp> {
     let wall = |voter| group.clocks(voter, cx).map(|(clocks, _)| clocks.wall_millis / 1000);
     membership::quorum_value(&group.state().membership, wall)
+}
+
+/// The voters' clocks as of now. Anchors need that, or each would be off by the age of its reading.
+fn read<'a>(group: &'a Group, cx: &Context) -> Option<Readings<'a>> {
+    Readings::new(&group.state().membership, |voter| {
+        let (mut clocks, age) = group.clocks(voter, cx)?;
+        let age = age.as_millis() as u64;
+        clocks.uptime.millis = clocks.uptime.millis.saturating_add(age);
+        Some(Reading { wall: signed(clocks.wall_millis.saturating_add(age)), uptime: clocks.uptime })
+    })
+}
+
+fn judge(ledger: &Ledger, readings: &Readings) -> Judgement {
+    timekeeper::judge(&ledger.timekeeping, readings, millis(ledger.view.time), ledger.totals.is_empty())
+}
+
+fn millis(time: Timestamp) -> i64 {
+    signed(time.saturating_mul(1000))
+}
+
+fn seconds(millis: i64) -> Timestamp {
+    (millis / SECOND).try_into().unwrap_or(0)
 }
 
 #[derive(Debug)]
 pub(super) struct Pace {
     ticked_at: Duration,
+    look_at: Duration,
 }
 
 impl Pace {
     pub fn new(now: Duration) -> Self {
-        Self { ticked_at: now }
+        Self { ticked_at: now, look_at: now }
     }
 
-    /// The time to append now, if any, to a log whose time is `time`.
-    pub fn tick(&mut self, time: Timestamp, group: &Group, cx: &Context) -> Option<Timestamp> {
-        let waited = cx.now - self.ticked_at;
-        let allowed = (waited.min(TICK) * RATE_MAX).as_secs();
-        let next = if allowed == 0 { time } else { agreed(group, cx).unwrap_or(0).clamp(time, time + allowed) };
+    /// The commands to append now to a log that ends in this state.
+    pub fn tick(&mut self, ledger: &Ledger, group: &Group, cx: &Context) -> Vec<Command> {
+        let (mut commands, time, waited) = (Vec::new(), ledger.view.time, cx.now - self.ticked_at);
+        if cx.now >= self.look_at
+            && let Some(readings) = read(group, cx)
+        {
+            self.look_at = cx.now + LOOK_PERIOD;
+            let Judgement { timekeeping, limit, .. } = judge(ledger, &readings);
+            let step_max = ledger.view.charter.schedule.active.saturating_mul(STEP_EPOCHS_MAX);
+            let next = agreed(group, cx).unwrap_or(0).min(seconds(limit)).min(time.saturating_add(step_max));
+            // A log time that was never measured gets no benefit of the doubt.
+            let lead_max = if ledger.timekeeping.anchors.is_empty() { SECOND } else { LEAD_MAX };
+            if millis(time) > readings.wall_max() + lead_max {
+                tracing::warn!(from = time, to = seconds(readings.wall_max()), "log time is ahead of the clocks");
+                commands.push(Command::Rewind(seconds(readings.wall_max())));
+            } else if next > time && waited >= STEP_PERIOD {
+                commands.push(Command::Time(next));
+            }
+            if timekeeping != ledger.timekeeping {
+                commands.insert(0, Command::Timekeeping(Box::new(timekeeping)));
+            }
+        }
         // An idle tick is a little late, so that it does not come just before the clocks turn.
-        let is_due = next > time || waited > TICK + TICK / 4 || group.has_new_peer();
-        is_due.then(|| {
+        if commands.is_empty() && (waited > TICK + TICK / 4 || group.has_new_peer()) {
+            commands.push(Command::Time(time));
+        }
+        if !commands.is_empty() {
             self.ticked_at = cx.now;
-            next
-        })
+        }
+        commands
     }
+}
+
+/// The command that takes the wall clocks as true, if an operator's own reading of the time bears them out.
+/// It returns `None` until a quorum's clocks have been heard.
+pub(crate) fn confirm(time: Timestamp, group: &Group, cx: &Context) -> Option<Result<Command, String>> {
+    let readings = read(group, cx)?;
+    let gap = readings.wall - millis(time);
+    if gap.abs() > CONFIRMED_ERROR_MAX {
+        let side = if gap > 0 { "ahead of" } else { "behind" };
+        return Some(Err(format!(
+            "the sequencers' clocks are {} {side} that time; give the present time in UTC, or mend the clocks",
+            span(gap.abs())
+        )));
+    }
+    let timekeeping = Timekeeping { anchors: readings.anchors(readings.wall), ..Timekeeping::default() };
+    Some(Ok(Command::Timekeeping(Box::new(timekeeping))))
+}
+
+/// What an operator should know about the clocks.
+#[derive(Debug, Default)]
+pub(crate) struct Alarms {
+    /// This machine's wall clock differs from the others'.
+    pub clock: Option<String>,
+    /// Log time differs from the wall clocks, and that will mend itself.
+    pub log_time: Option<String>,
+    /// The bank cannot tell what time it is until the clocks are mended or confirmed.
+    pub time_in_doubt: Option<String>,
+}
+
+impl Alarms {
+    pub fn new(group: &Group, cx: &Context) -> Self {
+        const ADVICE: &str = "Mend the clocks, or if they are right, run `tallow confirm-time`";
+        let (Some(readings), ledger) = (read(group, cx), &group.state().ledger) else { return Self::default() };
+        let apart = |time: i64, what| {
+            let gap = (readings.wall - time).abs();
+            (gap > TOLERANCE).then(|| format!("{what} is {} from the time that the voters agree on", span(gap)))
+        };
+        let mut alarms = Self { clock: apart(millis(cx.wall_clock.as_secs()), "its clock"), ..Self::default() };
+        let doubt = match judge(ledger, &readings).doubt {
+            Some(Doubt::CatchingUp { gap, remaining }) if gap > TOLERANCE => {
+                let (gap, remaining) = (span(gap), span(remaining));
+                alarms.log_time = Some(format!(
+                    "log time is {gap} behind after an outage, and catches up by itself within {remaining}. \
+                     If the clocks are right, `tallow confirm-time` ends the wait"
+                ));
+                return alarms;
+            }
+            None | Some(Doubt::CatchingUp { .. }) => {
+                alarms.log_time = apart(millis(ledger.view.time), "log time");
+                return alarms;
+            }
+            Some(Doubt::Outage(gap)) if gap > OUTAGE_MAX => {
+                format!("the clocks say that the bank was down for {}, too long to take on trust", span(gap))
+            }
+            Some(Doubt::Outage(gap)) => format!("not every clock confirms that the bank was down for {}", span(gap)),
+            Some(Doubt::JumpedAhead(gap)) => format!("the clocks are {} ahead of the measured time", span(gap)),
+            Some(Doubt::JumpedBack(gap)) => format!("the clocks are {} behind the measured time", span(gap)),
+        };
+        alarms.time_in_doubt = Some(format!("{doubt}, so log time keeps to the earlier of the two. {ADVICE}"));
+        alarms
+    }
+}
+
+/// A length of time for people, to the nearest whole unit.
+fn span(millis: i64) -> String {
+    let units = [(86_400 * SECOND, "days"), (3600 * SECOND, "hours"), (60 * SECOND, "minutes")];
+    let (size, name) = units.into_iter().find(|(size, _)| millis >= 2 * size).unwrap_or((SECOND, "seconds"));
+    format!("{} {name}", (millis + size / 2) / size)
 }

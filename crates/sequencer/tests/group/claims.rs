@@ -126,29 +126,6 @@ fn a_deposed_leader_answers_no_barrier() {
 }
 
 #[test]
-fn log_time_follows_the_middle_clock_at_a_bounded_rate() {
-    const YEAR: i64 = 365 * 86_400;
-    let mut rig = Rig::new(9);
-    let [leader, one, two] = rig.roles();
-    let elapsed = |rig: &Rig| rig.status(leader).ledger.view.time - START;
-    (rig.node(leader).skew, rig.node(one).skew) = (YEAR, -YEAR);
-    rig.run(ms(5200) - rig.now);
-    assert_eq!(elapsed(&rig), 5);
-    assert_eq!(rig.status(leader).alarms.len(), 1);
-
-    rig.kill(two);
-    rig.run(ms(3000));
-    let (stalled, position) = (elapsed(&rig), rig.status(leader).committed);
-    rig.run(ms(3000));
-    assert_eq!(elapsed(&rig), stalled);
-    assert!(rig.status(leader).committed >= position + 2, "the log still ticks");
-
-    rig.node(one).skew = YEAR;
-    rig.run(ms(5000));
-    assert!((30..=60).contains(&(elapsed(&rig) - stalled)));
-}
-
-#[test]
 fn a_command_is_checked_and_takes_effect_once() {
     let mut rig = Rig::new(10);
     let leader = rig.leader();

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod claims;
+mod clocks;
 mod failover;
 mod feed;
 mod membership;

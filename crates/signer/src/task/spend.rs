@@ -20,6 +20,8 @@ pub(super) struct Spend {
     /// What the next claim will say of its keys.
     absent_at: Position,
     verified: Verified,
+    /// Whether a lock was checked after its locktime.
+    relies_on_time: bool,
     /// An outcome that stands unless the spend committed by this position. No later claim of it can commit.
     barred: Option<(Position, Outcome)>,
 }
@@ -39,6 +41,7 @@ impl Spend {
             claim: Claim { spend: SpendId(Hex([0; 32])), writes: Default::default(), payout: deal.payout() },
             absent_at: 0,
             verified: Verified::Nothing,
+            relies_on_time: false,
             barred: None,
         };
         let secrets = (0..deal.inputs().len()).map(|index| Raw::Secret(Arc::clone(setting.operation), index));
@@ -64,6 +67,11 @@ impl Spend {
                     self.verified = Verified::Signatures;
                     let attempts = deal.lock_attempts().map_err(stays_locked)?;
                     let (log_time, clock) = (view.time, setting.known.clock);
+                    // Log time can go back. The leader then returns any claim that is dated before it did.
+                    self.relies_on_time = attempts.iter().any(|attempt| attempt.is_past_locktime(log_time));
+                    if self.relies_on_time {
+                        self.absent_at = self.absent_at.min(setting.known.position);
+                    }
                     let check = |attempt| Check::Lock { attempt: Box::new(attempt), log_time, clock };
                     let checks: Vec<_> = attempts.into_iter().map(check).collect();
                     if !checks.is_empty() {
@@ -152,6 +160,9 @@ impl Spend {
         // makes the leader send it back if that has happened.
         if self.claim.writes.iter().any(|write| write.kind == Kind::Note) {
             self.absent_at = self.absent_at.min(setting.known.position);
+            self.verified = Verified::Nothing;
+        }
+        if self.relies_on_time {
             self.verified = Verified::Nothing;
         }
         Ok(match self.verified {

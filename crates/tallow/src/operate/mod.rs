@@ -4,6 +4,7 @@ pub mod apply;
 pub mod keys;
 mod page;
 pub mod status;
+pub mod time;
 pub mod vault;
 
 use anyhow::{Context, Result, ensure};

@@ -153,6 +153,23 @@ fn a_wrong_key_is_refused_unless_the_locktime_is_near_by_the_log_or_by_the_clock
 }
 
 #[test]
+fn a_refund_is_dated_by_the_view_and_checked_again_after_log_time_goes_back() {
+    let mut rig = Rig::new();
+    let payee = schnorr::SecretKey::new(&[5; 32]).unwrap();
+    let condition = Condition { locktime: Some(fixture::START + 2), ..Condition::to_key(Hex(payee.public())) };
+    let inputs = vec![rig.coin(&condition.to_secret(&[7; 32]).unwrap(), 8)];
+    rig.pass(3, 2);
+    let (mut task, need) = rig.start(Swap(SwapRequest { inputs, outputs: vec![rig.output("b", 8)] }));
+    let Progress::Read(reading) = rig.read(&need, &[]) else { panic!() };
+    let need = rig.give(&mut task, Progress::Read(Reading { absent_at: NOW + 9, ..reading }));
+    assert!(matches!(need, Need::Claim(NOW, _)), "{need:?}");
+
+    rig.apply(3, &Command::Rewind(fixture::START));
+    let need = rig.give(&mut task, Progress::Claimed(Claimed::ReadAgain(3)));
+    assert_eq!(rig.finish(&mut task, need), Outcome::Unknown(Doubt::NotYet(fixture::START + 3)));
+}
+
+#[test]
 fn a_secret_that_only_looks_like_an_array_is_a_plain_coin() {
     let mut rig = Rig::new();
     assert!(matches!(rig.run(Swap(rig.swap("[1, 2", "b"))), Outcome::Swapped(_)));
