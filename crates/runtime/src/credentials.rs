@@ -7,12 +7,27 @@ use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, VerifierBuilderError, WebPkiClientVerifier};
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use std::sync::{Arc, RwLock};
+use std::time::Duration;
 use tallow_protocol::{Access, Fingerprint, NodeId};
 use tokio::sync::watch;
 
 const AUTHORITIES: &str = "trusted authorities";
+
+/// Certificates are valid from 1975 to 4096. They are judged at this time in 2020, so that no wrong clock, not even one
+/// that has fallen back to 1970, cuts a node off.
+const FIXED_TIME: UnixTime = UnixTime::since_unix_epoch(Duration::from_secs(1_600_000_000));
+
+#[derive(Debug)]
+struct FixedTime;
+
+impl TimeProvider for FixedTime {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(FIXED_TIME)
+    }
+}
 
 /// Why TLS material cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -137,12 +152,12 @@ impl Tls {
         }
 
         // Sessions are never resumed, so every connection is judged by today's authorities.
-        let mut client = ClientConfig::builder_with_provider(provider.clone())
+        let mut client = ClientConfig::builder_with_details(provider.clone(), Arc::new(FixedTime))
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots)
             .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
         client.resumption = Resumption::disabled();
-        let mut server = ServerConfig::builder_with_provider(provider)
+        let mut server = ServerConfig::builder_with_details(provider, Arc::new(FixedTime))
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(vec![certificate.clone()], key)?;
@@ -172,8 +187,8 @@ fn verify(
     identity: Identity,
 ) -> Result<Fingerprint, rustls::Error> {
     verify_server_name(&ParsedCertificate::try_from(certificate)?, &identity.server_name())?;
-    let outcomes = verifiers.iter().map(|(authority, verifier)| {
-        verifier.verify_client_cert(certificate, &[], UnixTime::now()).map(|_| *authority)
-    });
+    let outcomes = verifiers
+        .iter()
+        .map(|(authority, verifier)| verifier.verify_client_cert(certificate, &[], FIXED_TIME).map(|_| *authority));
     outcomes.reduce(Result::or).unwrap_or(Err(rustls::CertificateError::UnknownIssuer.into()))
 }

@@ -43,6 +43,10 @@ pub struct Setup {
     pub fault_time_max: Duration,
     /// Whether nodes get tiny buffers and budgets.
     pub cramped: bool,
+    /// Whether the sequencers share a time server, which may set their wall clocks wrong together.
+    pub has_time_server: bool,
+    /// How many seconds the clock of the computer that creates the bank is ahead.
+    pub genesis_error: i64,
 }
 
 /// What a link does to messages.
@@ -114,6 +118,8 @@ impl Setup {
             fault_time_max: random.millis(500, 4000),
             cramped: random.percent(75),
             seed: random.u64(..),
+            has_time_server: random.percent(15),
+            genesis_error: if random.percent(5) { random.pick(&[8 * 3600, 20, -5]) } else { 0 },
         }
     }
 
@@ -123,8 +129,15 @@ impl Setup {
         let secrets = self.secrets(1);
         (charter.bank, charter.receipt_key) = (secrets.bank(), secrets.receipt_key());
         (charter.schedule, charter.fee_ppk) = (self.schedule, self.fee_ppk);
+        let time = time.saturating_add_signed(self.genesis_error);
         let treasury = Hex(self.treasury_key(0).public());
         View::genesis(charter, seed_fingerprint(&self.coin_seed(0)), treasury, members, placement, time)
+    }
+
+    /// How far log time may be ahead of the truth. Once most wall clocks can be wrong only the anchors limit it, and an
+    /// anchor is off by as long as the hello from which it was made took to arrive.
+    pub(crate) fn time_error_max(&self) -> Duration {
+        if self.has_time_server { Duration::from_secs(8) } else { SKEW_MAX }
     }
 
     /// What a signer holds once it has been given the first `seeds` seeds.

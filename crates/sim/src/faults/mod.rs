@@ -1,8 +1,10 @@
 //! Breaks things, as often and as badly as the bank claims to survive.
 //!
 //! Faults overlap freely. The only limits are those that the bank states: at one time only one sequencer has a damaged
-//! disk, only one zone has damaged stores, and only one sequencer has a wrong wall clock.
+//! disk, only one zone has damaged stores, and either only one sequencer has a wrong wall clock or none has a fast
+//! steady clock.
 
+mod clocks;
 mod custody;
 mod new_bank;
 mod operator;
@@ -75,7 +77,7 @@ impl Nemesis {
             operator: Operator::new(&mut world.random),
             custody: Default::default(),
             strikes: 0,
-            mix: Fault::mix(&mut world.random),
+            mix: Fault::mix(world.setup.has_time_server, &mut world.random),
             targets: [(Role::Sequencer, 5), (Role::Store, 4), (Role::Signer, 2), (Role::Gateway, 1)]
                 .map(|(role, weight)| (role, weight * world.random.pick(&[1, 1, 6]))),
             last_victim: None,

@@ -44,6 +44,8 @@ pub(super) enum Fault {
     Restoration,
     ClockJump,
     ClockRate,
+    /// Most or all of the sequencers' wall clocks jump together.
+    TimeServer,
     /// The operator starts a procedure, or interrupts the one that is running.
     Operate,
     /// Another operator uses a vault of any age, or copies an old bundle.
@@ -54,7 +56,7 @@ pub(super) enum Fault {
 
 impl Fault {
     /// How often each fault strikes in one run. About half are left out.
-    pub fn mix(random: &mut Rng) -> Vec<(Self, u32)> {
+    pub fn mix(has_time_server: bool, random: &mut Rng) -> Vec<(Self, u32)> {
         use Fault::*;
         let deaths = [PowerLoss, Stop, ZonePowerLoss, Blackout, CrashAtWrite];
         let links = [Pause, Isolate, Depose, CutZone, Split, BreakConnections, Storm, SlowJobs];
@@ -63,6 +65,7 @@ impl Fault {
         let mut mix: Vec<_> = faults.map(|fault| (fault, random.pick(&[0, 0, 0, 1, 2, 6]))).collect();
         mix.extend([(Kill, random.pick(&[1, 4])), (Operate, random.pick(&[0, 4, 12]))]);
         mix.extend([(Custody, random.pick(&[0, 0, 0, 4, 24])), (NewBankAgain, random.pick(&[0, 0, 1]))]);
+        mix.extend(has_time_server.then_some((TimeServer, 8)));
         mix
     }
 }
@@ -171,12 +174,14 @@ impl Nemesis {
                 self.plan(until + (until - now), Later::Mend(id));
             }
             ClockRate => {
-                let percent = world.random.pick(&[5, 30, 300, 1000]);
+                let percent =
+                    world.random.pick(if world.setup.has_time_server { &[5, 30] } else { &[5, 30, 300, 1000] });
                 world.node(id).clock.set_rate(percent, now);
                 self.plan(until, Later::Mend(id));
             }
             Custody => self.custody.act(world)?,
             NewBankAgain => self.new_bank_again(id, world),
+            TimeServer => self.mislead_clocks(until, world)?,
             Operate => {
                 self.forget_repaired(world);
                 self.operator.act(|id| self.damaged.contains_key(&id), world)?;

@@ -4,7 +4,6 @@
 //! own term is committed, the whole log up to there is known, without looking inside any sequencer.
 
 use crate::report::require;
-use crate::setup::SKEW_MAX;
 use crate::world::true_wall_clock;
 use crate::{Breach, Coverage, Violation};
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,10 +35,11 @@ pub struct Log {
     spends: BTreeMap<SpendId, Committed>,
     /// The highest position that any leader has sent.
     pub(crate) frontier: Position,
+    time_error_max: Duration,
 }
 
 impl Log {
-    pub(super) fn new(genesis: View) -> Self {
+    pub(super) fn new(genesis: View, time_error_max: Duration) -> Self {
         Self {
             sent: Map::default(),
             committed: Vec::new(),
@@ -48,6 +48,7 @@ impl Log {
             records: Map::default(),
             spends: BTreeMap::new(),
             frontier: 0,
+            time_error_max,
         }
     }
 
@@ -180,8 +181,10 @@ impl Log {
         coverage: &mut Coverage,
     ) -> Result<(), Violation> {
         tracing::debug!("entry {position} commits {command:?}");
-        if let Command::Time(time) = command {
-            let latest = (true_wall_clock(now) + SKEW_MAX).as_secs();
+        if let Command::Time(time) = command
+            && *time > self.view().time
+        {
+            let latest = (true_wall_clock(now) + self.time_error_max).as_secs();
             require!(*time <= latest, BadEntry, "entry {position} sets log time {} s ahead", time - latest);
         }
         let archived = |view: &View| view.epochs.iter().filter(|epoch| epoch.state == EpochState::Archived).count();

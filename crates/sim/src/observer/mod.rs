@@ -49,10 +49,10 @@ enum Recovery {
 }
 
 impl Observer {
-    pub fn new(genesis: View) -> Self {
+    pub fn new(genesis: View, time_error_max: Duration) -> Self {
         let (saved, leaders, promises, unjudged, follows, reads, barriers, shaken) = Default::default();
         Self {
-            log: Log::new(genesis),
+            log: Log::new(genesis, time_error_max),
             saved,
             leaders,
             promises,

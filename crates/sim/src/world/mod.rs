@@ -84,7 +84,7 @@ impl World {
             coverage: Coverage::default(),
             nodes: BTreeMap::new(),
             network: Network::new(setup.inside),
-            observer: Observer::new(genesis.clone()),
+            observer: Observer::new(genesis.clone(), setup.time_error_max()),
             seeds: 2,
             treasury: 0,
             conclusions: BTreeMap::new(),

@@ -2,7 +2,7 @@
 
 use rustix::process::Signal;
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Condvar, Mutex};
@@ -38,6 +38,7 @@ impl Drop for Turn {
 
 pub struct Bank {
     local: Option<LocalBank>,
+    program: PathBuf,
     scratch: TempDir,
     _turn: Turn,
 }
@@ -57,7 +58,12 @@ impl Bank {
     }
 
     pub fn start_in(scratch: TempDir, flags: &[&str]) -> Self {
-        let mut bank = Self { local: None, scratch, _turn: Turn::take() };
+        Self::start_with(TALLOW.into(), scratch, flags)
+    }
+
+    /// Runs the bank with `program` in place of `tallow`.
+    pub fn start_with(program: PathBuf, scratch: TempDir, flags: &[&str]) -> Self {
+        let mut bank = Self { local: None, program, scratch, _turn: Turn::take() };
         bank.restart(flags);
         bank
     }
@@ -69,7 +75,7 @@ impl Bank {
     pub fn restart(&mut self, flags: &[&str]) {
         self.stop();
         let flags = [flags, &["--signer-threads=2", "--gateway-threads=2"]].concat();
-        self.local = Some(LocalBank::start(TALLOW.as_ref(), self.dir(), &flags).unwrap());
+        self.local = Some(LocalBank::start(&self.program, self.dir(), &flags).unwrap());
     }
 
     pub fn dir(&self) -> &Path {

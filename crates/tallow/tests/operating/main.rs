@@ -3,6 +3,7 @@
 
 mod bank;
 mod changes;
+mod clocks;
 mod creation;
 mod dev;
 mod keys;

@@ -9,7 +9,6 @@ mod deposits;
 use super::Crowd;
 use super::history::{Answer, Booking, Exchange, Name, Question, Spend, Standing};
 use crate::report::require;
-use crate::setup::SKEW_MAX;
 use crate::world::true_wall_clock;
 use crate::{Breach, Committed, Violation, World};
 use std::collections::{BTreeMap, BTreeSet};
@@ -149,7 +148,11 @@ impl Judge<'_> {
         match (&exchange.question, &exchange.answer) {
             (Question::Spend { spend, outputs, .. }, Answer::Cleared(signatures)) => {
                 if let Standing::Refund(locktime) = self.spend(*spend).standing {
-                    require!(has_come(locktime + 1, exchange), WrongAnswer, "spend {spend} was refunded early");
+                    require!(
+                        has_come(self.world, locktime + 1, exchange),
+                        WrongAnswer,
+                        "spend {spend} was refunded early"
+                    );
                 }
                 self.check_signatures(outputs, signatures)?;
                 shown.push(*spend);
@@ -243,12 +246,13 @@ impl Judge<'_> {
             rivals.extend(self.funded_by_payment_of(index));
             !rivals.is_empty()
         } else if refused.is(Code::KeysetExpired) {
-            spend.inputs.iter().any(|input| has_come(self.expiry(&input.proof.id), exchange))
+            spend.inputs.iter().any(|input| has_come(self.world, self.expiry(&input.proof.id), exchange))
         } else if refused.is(Code::KeysetInactive) {
             let schedule = view.charter.schedule;
             let retires_at = |id| self.expiry(id) - schedule.spendable + schedule.overlap();
             let reseeded = view.active_epoch().seed != view.epochs[0].seed;
-            reseeded || spend.outputs.iter().any(|output| has_come(retires_at(&output.message.id), exchange))
+            reseeded
+                || spend.outputs.iter().any(|output| has_come(self.world, retires_at(&output.message.id), exchange))
         } else {
             (refused.is(Code::ProofInvalid) || refused.is(Code::SignatureInvalid))
                 && matches!(spend.standing, Standing::Note(key) if self.is_replaced(&key))
@@ -258,7 +262,8 @@ impl Judge<'_> {
     }
 
     fn check_too_old(&self, mut keysets: impl Iterator<Item = KeysetId>, exchange: &Exchange) -> Result<(), Violation> {
-        let archived = keysets.any(|id| has_come(self.expiry(&id) + self.world.setup.schedule.retry_window, exchange));
+        let archived =
+            keysets.any(|id| has_come(self.world, self.expiry(&id) + self.world.setup.schedule.retry_window, exchange));
         require!(archived, RetryDiffers, "it is too old to tell before the retry window has ended");
         Ok(())
     }
@@ -304,6 +309,6 @@ impl Judge<'_> {
 }
 
 /// Whether a healthy clock could have shown this second by the time of the answer.
-fn has_come(second: u64, exchange: &Exchange) -> bool {
-    (true_wall_clock(exchange.answered_at) + SKEW_MAX).as_secs() >= second
+fn has_come(world: &World, second: u64, exchange: &Exchange) -> bool {
+    (true_wall_clock(exchange.answered_at) + world.setup.time_error_max()).as_secs() >= second
 }

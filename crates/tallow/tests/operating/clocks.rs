@@ -1,0 +1,194 @@
+//! Real processes with wrong wall clocks: no lock opens and no keyset expires early.
+
+use crate::bank::{Bank, Paid, TALLOW, fail, until};
+use rustix::process::Signal;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::{Duration, SystemTime};
+use tallow_cashu::lock::Condition;
+use tallow_cashu::{Hex, token::Coin};
+use tallow_wallet::{Outcome, Output, Swap, random, unix_now};
+use tempfile::TempDir;
+
+const HOUR: i64 = 3600;
+const DAY: i64 = 24 * HOUR;
+const SEQUENCERS: [&str; 3] = ["a-sequencer", "b-sequencer", "c-sequencer"];
+
+/// The clocks of a bank that is started with [`Clocks::program`].
+struct Clocks(TempDir);
+
+impl Clocks {
+    fn new() -> Self {
+        let clocks = Self(TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+        let (folder, library) = (clocks.0.path(), clocks.0.path().join("wrong_clock.so"));
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operating/wrong_clock.c");
+        assert!(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status().unwrap().success());
+        let script = format!("#!/bin/sh\nWRONG_CLOCK={folder:?} LD_PRELOAD={library:?} exec {TALLOW:?} \"$@\"\n");
+        // Another test's fork could still hold a file that this process had written, which forbids running it.
+        fs::write(folder.join("script"), script).unwrap();
+        assert!(Command::new("cp").arg(folder.join("script")).arg(clocks.program()).status().unwrap().success());
+        fs::set_permissions(clocks.program(), fs::Permissions::from_mode(0o700)).unwrap();
+        clocks
+    }
+
+    fn program(&self) -> PathBuf {
+        self.0.path().join("tallow")
+    }
+
+    fn write(&self, name: &str, text: String) {
+        fs::write(self.0.path().join("next"), text).unwrap();
+        fs::rename(self.0.path().join("next"), self.0.path().join(name)).unwrap();
+    }
+
+    fn set(&self, nodes: &[impl AsRef<str>], seconds: i64) {
+        nodes.iter().for_each(|node| self.write(node.as_ref(), seconds.to_string()));
+    }
+
+    fn reboot(&self) {
+        self.write("boot_id", Hex(random()).to_string());
+    }
+
+    fn start(&self, flags: &[&str]) -> Bank {
+        Bank::start_with(self.program(), TempDir::new().unwrap(), flags)
+    }
+}
+
+/// A new coin that anyone can spend after this many seconds, and nobody before.
+fn lock(bank: &Bank, seconds: u64) -> Coin {
+    let (client, payee) = (bank.client(), Hex(tallow_curve::wallet::hash_to_curve(b"nobody")));
+    let keyset = client.active_keyset().into_result().unwrap();
+    let condition = Condition { locktime: Some(unix_now() + seconds), ..Condition::to_key(payee) };
+    let outputs = vec![Output::new(keyset.info.id, 1, condition.to_secret(&random()).unwrap(), random())];
+    let swap = Swap { inputs: bank.issue(1).iter().map(Coin::to_input).collect(), outputs };
+    client.swap(&swap, &keyset).into_result().unwrap().remove(0)
+}
+
+fn opens(bank: &Bank, coin: &Coin) -> bool {
+    let keyset = bank.client().active_keyset().into_result().unwrap();
+    let swap = Swap::exchange(std::slice::from_ref(coin), keyset.info.id, 1, random);
+    let (client, mut opened) = (bank.client().with_patience(Duration::ZERO), None);
+    until("a verdict on the lock", || {
+        opened = match client.swap(&swap, &keyset) {
+            Outcome::Cleared(_) => Some(true),
+            Outcome::Unknown(why) => why.contains("locktime").then_some(false),
+            refusal => panic!("{refusal:?}"),
+        };
+        opened.is_some()
+    });
+    opened.unwrap()
+}
+
+fn log_time(bank: &Bank) -> i64 {
+    let mut time = None;
+    until("a status", || {
+        time = bank.status()["time"].as_i64();
+        time.is_some()
+    });
+    time.unwrap()
+}
+
+fn await_alarm(bank: &Bank, text: &str) {
+    until(text, || bank.status()["alarms"].to_string().contains(text));
+}
+
+/// Checks that log time keeps up with the true time without passing it, and that what depends on it works.
+#[track_caller]
+fn keeps_time(bank: &Bank, shut: &Coin) {
+    let soon = unix_now() as i64 + 2;
+    until("log time to advance", || log_time(bank) >= soon);
+    let (time, now) = (log_time(bank), unix_now() as i64);
+    assert!(time <= now + 1, "log time is {} s ahead", time - now);
+    assert!(!opens(bank, shut));
+    bank.run(&["treasury", "payouts", "--after=0"]);
+}
+
+#[test]
+fn a_bank_that_is_created_on_a_computer_whose_clock_is_wrong_keeps_time() {
+    for error in [8 * HOUR, -HOUR] {
+        let clocks = Clocks::new();
+        clocks.set(&["dev"], error);
+        let bank = clocks.start(&[]);
+        keeps_time(&bank, &lock(&bank, 3600));
+        let brief = lock(&bank, 1);
+        until("a brief lock to open", || opens(&bank, &brief));
+        bank.await_health();
+    }
+}
+
+#[test]
+fn clocks_that_jump_ahead_open_no_lock_and_expire_no_keyset_through_restarts() {
+    let clocks = Clocks::new();
+    let flags = ["--epoch=1h", "--spendable=1h"];
+    let mut bank = clocks.start(&flags);
+    let (shut, coins) = (lock(&bank, 3000), bank.issue(3));
+    clocks.set(&SEQUENCERS[..2], DAY);
+    await_alarm(&bank, "24 hours ahead of the measured time");
+    keeps_time(&bank, &shut);
+    bank.end(bank.status()["leader"].as_str().unwrap_or(SEQUENCERS[0]), Signal::KILL);
+    keeps_time(&bank, &shut);
+
+    clocks.set(&SEQUENCERS, 0);
+    bank.await_health();
+    let nodes: Vec<_> = bank.nodes().into_iter().map(|node| node.name).collect();
+    bank.stop();
+    clocks.set(&nodes, DAY);
+    bank.restart(&flags);
+    await_alarm(&bank, "ahead of the measured time");
+    keeps_time(&bank, &shut);
+    Paid::new(&bank.client(), coins);
+    clocks.set(&nodes, 0);
+    bank.await_health();
+}
+
+#[test]
+fn a_bank_whose_clocks_all_fall_back_to_1970_still_clears_payments() {
+    let clocks = Clocks::new();
+    let mut bank = clocks.start(&[]);
+    let (shut, coins) = (lock(&bank, 3600), bank.issue(3));
+    let nodes: Vec<_> = bank.nodes().into_iter().map(|node| node.name).collect();
+    clocks.set(&nodes, DAY - unix_now() as i64);
+    bank.restart(&[]);
+    await_alarm(&bank, "behind the measured time");
+    Paid::new(&bank.client(), coins);
+    clocks.set(&nodes, 0);
+    keeps_time(&bank, &shut);
+    bank.await_health();
+}
+
+#[test]
+fn after_a_reboot_a_long_outage_is_believed_only_on_an_operators_word() {
+    let clocks = Clocks::new();
+    let mut bank = clocks.start(&[]);
+    let shut = lock(&bank, 3600);
+    for (outage, alarm) in [(12 * HOUR, "catches up by itself"), (30 * DAY, "too long to take on trust")] {
+        bank.stop();
+        clocks.reboot();
+        clocks.set(&SEQUENCERS, outage);
+        bank.restart(&[]);
+        await_alarm(&bank, alarm);
+        assert!(!opens(&bank, &shut));
+    }
+    let in_days =
+        |days: u32| humantime::format_rfc3339(SystemTime::now() + days * Duration::from_hours(24)).to_string();
+    fail(bank.dir(), &["confirm-time", &in_days(0)], "30 days ahead of that time");
+    bank.run(&["confirm-time", &in_days(30)]);
+    until("the lock to open", || opens(&bank, &shut));
+    bank.await_health();
+}
+
+#[test]
+fn a_bank_of_the_first_release_whose_log_time_is_ahead_is_set_back() {
+    let (clocks, scratch) = (Clocks::new(), TempDir::new().unwrap());
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/banks-0.1.0.tar.gz");
+    let mut unpack = Command::new("tar");
+    unpack.args(["-xzpf", archive, "--no-same-owner", "--strip-components=1", "-C"]).arg(scratch.path()).arg("live");
+    assert!(unpack.status().unwrap().success());
+    // The archive was written years after this.
+    let then = 1_600_000_000;
+    clocks.set(&SEQUENCERS, then - unix_now() as i64);
+    let bank = Bank::start_with(clocks.program(), scratch, &[]);
+    bank.await_health();
+    assert!((then..then + HOUR).contains(&log_time(&bank)));
+}
