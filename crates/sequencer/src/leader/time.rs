@@ -4,7 +4,7 @@ use super::timekeeper::{self, Doubt, Judgement, OUTAGE_MAX, Reading, Readings, S
 use crate::Context;
 use crate::group::{Group, membership};
 use std::time::Duration;
-use tallow_protocol::{Command, Ledger, Timekeeping, Timestamp};
+use tallow_protocol::{Command, Ledger, Timekeeping, Timestamp, View};
 
 /// The log grows at least this often, so that every position that anyone waits for is passed in the end.
 const TICK: Duration = Duration::from_secs(1);
@@ -67,8 +67,7 @@ impl Pace {
         {
             self.look_at = cx.now + LOOK_PERIOD;
             let Judgement { timekeeping, limit, .. } = judge(ledger, &readings);
-            let step_max = ledger.view.charter.schedule.active.saturating_mul(STEP_EPOCHS_MAX);
-            let next = agreed(group, cx).unwrap_or(0).min(seconds(limit)).min(time.saturating_add(step_max));
+            let next = agreed(group, cx).unwrap_or(0).min(seconds(limit)).min(step_end(&ledger.view));
             // A log time that was never measured gets no benefit of the doubt.
             let lead_max = if ledger.timekeeping.anchors.is_empty() { SECOND } else { LEAD_MAX };
             if millis(time) > readings.wall_max() + lead_max {
@@ -90,6 +89,11 @@ impl Pace {
         }
         commands
     }
+}
+
+/// The furthest that one step may go. It counts from the epochs, because after a rewind they are open already.
+fn step_end(view: &View) -> Timestamp {
+    view.active_epoch().ends_at.saturating_add(view.charter.schedule.active.saturating_mul(STEP_EPOCHS_MAX - 1))
 }
 
 /// The command that takes the wall clocks as true, if an operator's own reading of the time bears them out.

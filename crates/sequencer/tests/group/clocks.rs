@@ -207,7 +207,7 @@ fn an_outage_that_is_too_long_or_that_one_clock_denies_waits_for_an_operator() {
 
 #[test]
 fn log_time_goes_back_with_the_clocks_and_returns_with_them() {
-    let mut rig = used(10);
+    let mut rig = Rig::with_schedule(10, Schedule { active: 10, spendable: 100, retry_window: 100 });
     let leader = rig.leader();
     let read_at = rig.status(leader).committed;
     set_clocks(&mut rig, [-DAY; 3]);
