@@ -102,7 +102,9 @@ impl View {
                 for epoch in &mut self.epochs {
                     epoch.state = epoch.state.max(EpochState::Retired);
                 }
-                self.open_epoch(*seed, self.time);
+                // Log time may have gone back with wrong clocks, and coins dated by it would expire when they are mended.
+                self.open_epoch(*seed, self.time.max(self.active_epoch().starts_at));
+                self.open_epoch(*seed, self.epochs[self.epochs.len() - 1].ends_at);
                 self.advance_epochs();
             }
             Command::Freeze { epoch, frozen } => {
@@ -182,6 +184,18 @@ mod tests {
         view.apply(1, &Command::Time(START + 5));
         view.apply(2, &Command::Time(START));
         assert_eq!((view.version, view.time), (0, START + 5));
+    }
+
+    #[test]
+    fn a_rewind_revives_no_epoch_and_dates_none_in_the_past() {
+        let mut view = fixture::view(1);
+        view.apply(1, &Command::Time(START + 31));
+        let before = states(&view);
+        view.apply(2, &Command::Rewind(5));
+        view.apply(3, &Command::Time(6));
+        assert_eq!((view.version, view.time, states(&view)), (2, 6, before));
+        view.apply(4, &Command::Reseed(Hex([9; 16])));
+        assert_eq!((view.active_epoch().seed, view.active_epoch().starts_at), (Hex([9; 16]), START + 30));
     }
 
     #[test]
