@@ -122,6 +122,11 @@ impl<P: Procedure> Admin<P> {
         self.bank.members()
     }
 
+    /// Whether any sequencer has answered.
+    pub fn has_heard_a_sequencer(&self) -> bool {
+        self.bank.books().is_some()
+    }
+
     /// What came of it.
     pub fn finish(self) -> Result<P::Output, Error> {
         self.result.unwrap_or(Err(Error::Interrupted))

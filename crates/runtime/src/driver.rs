@@ -2,9 +2,9 @@
 
 use crate::pool::Pools;
 use crate::remote::Request;
-use crate::transport::{Arrival, Transport};
+use crate::transport::{Arrival, Transport, VersionConflict};
 use crate::{Credentials, Remote, Report, clocks};
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
@@ -91,6 +91,11 @@ impl<M: Machine> Driver<M> {
     /// For other tasks on this thread. It still reaches the machine once that has halted.
     pub fn handle(&self) -> Handle<M> {
         self.handle.clone()
+    }
+
+    /// Holds the latest conflict of versions with a peer that it dialled, for a command that keeps no log.
+    pub fn version_conflict(&self) -> Rc<Cell<Option<VersionConflict>>> {
+        self.transport.version_conflict.clone()
     }
 
     /// Gives the machine turns until it halts, then sends its last messages. It must run inside [`block_on`].

@@ -42,6 +42,9 @@ pub(super) async fn keep_link(transport: Rc<Transport>, peer: Peer, link: Rc<Lin
                 }
                 Err(error) => error,
             };
+        if let LinkError::Version(conflict) = error {
+            transport.version_conflict.set(Some(conflict));
+        }
         let complaint = error.to_string();
         if last_complaint.as_ref() != Some(&complaint) {
             tracing::warn!(peer = member.name, address, error = complaint, "cannot reach a peer");

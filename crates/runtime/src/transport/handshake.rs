@@ -1,9 +1,9 @@
 //! From a TCP connection to one whose peer is known.
 //!
-//! After TLS the dialler sends `tallow`, its protocol version, its role and its id, which must be those in its
-//! certificate. The other side answers `tallow`, its own version, and whether it admits the dialler.
+//! After TLS the dialler's [`greeting`] holds its role and its id, which must be those in its certificate. The other
+//! side's says whether it admits the dialler.
 
-use super::{LinkError, Transport};
+use super::{LinkError, Transport, greeting};
 use crate::Identity;
 use crate::credentials::Tls;
 use rustls::pki_types::CertificateDer;
@@ -11,12 +11,11 @@ use socket2::{SockRef, TcpKeepalive};
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_protocol::Fingerprint;
-use tallow_protocol::message::VERSION;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tallow_protocol::message::VERSIONS;
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-const MAGIC: [u8; 6] = *b"tallow";
 /// Only for clearing away connections on which nothing is being sent.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(30));
 
@@ -26,6 +25,8 @@ pub(super) type Stream = TlsStream<TcpStream>;
 pub(super) struct Session {
     pub stream: Stream,
     pub trust: Trust,
+    /// The version of the encoding that both sides speak.
+    pub version: u16,
 }
 
 impl Session {
@@ -69,50 +70,34 @@ pub(super) async fn dial(own: Identity, tls: Arc<Tls>, peer: Identity, address: 
     let socket = prepare(TcpStream::connect(address).await?)?;
     let connector = TlsConnector::from(tls.client.clone());
     let mut stream = Stream::from(connector.connect(peer.server_name(), socket).await?);
-    greet(&mut stream, &borsh::to_vec(&(own.role, own.id))?).await?;
-    read_version(&mut stream).await?;
+    greeting::send(&mut stream, VERSIONS, &borsh::to_vec(&(own.role, own.id))?).await?;
+    let version = greeting::receive(&mut stream, VERSIONS).await?;
     if stream.read_u8().await? != 1 {
         return Err(LinkError::Refused);
     }
-    Ok(Session { trust: Trust::new(&stream, peer, tls)?, stream })
+    Ok(Session { trust: Trust::new(&stream, peer, tls)?, stream, version })
 }
 
 pub(super) async fn answer(transport: &Transport, socket: TcpStream) -> Result<Session, LinkError> {
     let tls = transport.credentials.current();
     let mut stream = Stream::from(TlsAcceptor::from(tls.server.clone()).accept(prepare(socket)?).await?);
     let trust = async {
-        read_version(&mut stream).await?;
+        let version = greeting::receive(&mut stream, VERSIONS).await?;
         let mut claim = [0; 5];
         stream.read_exact(&mut claim).await?;
         let (role, id) = borsh::from_slice(&claim)?;
         let mut trust = Trust::new(&stream, Identity { role, id, ..transport.credentials.identity() }, tls)?;
         trust.check(transport)?;
-        Ok::<_, LinkError>(trust)
+        Ok::<_, LinkError>((trust, version))
     };
     let trust = trust.await;
-    let greeted = greet(&mut stream, &[trust.is_ok().into()]).await;
-    Ok(Session { trust: trust.and_then(|trust| greeted.map(|()| trust))?, stream })
+    let greeted = greeting::send(&mut stream, VERSIONS, &[trust.is_ok().into()]).await;
+    let (trust, version) = trust?;
+    greeted.map(|()| Session { trust, stream, version })
 }
 
 fn prepare(socket: TcpStream) -> std::io::Result<TcpStream> {
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
     Ok(socket)
-}
-
-async fn greet(stream: &mut Stream, rest: &[u8]) -> Result<(), LinkError> {
-    stream.write_all(&[&MAGIC[..], &VERSION.to_le_bytes(), rest].concat()).await?;
-    Ok(stream.flush().await?)
-}
-
-async fn read_version(stream: &mut Stream) -> Result<(), LinkError> {
-    let mut magic = [0; MAGIC.len()];
-    stream.read_exact(&mut magic).await?;
-    if magic != MAGIC {
-        return Err(LinkError::Stranger);
-    }
-    match stream.read_u16_le().await? {
-        VERSION => Ok(()),
-        other => Err(LinkError::Version(other)),
-    }
 }

@@ -7,11 +7,13 @@ mod connection;
 mod dial;
 mod directory;
 mod frame;
+mod greeting;
 mod handshake;
 mod listener;
 
 use crate::{Credentials, Settings};
 use directory::Directory;
+pub use greeting::VersionConflict;
 pub use listener::listen;
 use std::cell::{Cell, RefCell};
 use std::io;
@@ -44,8 +46,8 @@ enum LinkError {
     Silent,
     #[error("the peer is not a Tallow node")]
     Stranger,
-    #[error("the peer speaks version {0} of the protocol, and this node only {ours}", ours = message::VERSION)]
-    Version(u16),
+    #[error(transparent)]
+    Version(#[from] VersionConflict),
     #[error("the peer's certificate is not trusted: {0}")]
     Untrusted(#[from] rustls::Error),
     #[error("{} {} is not a member", .0.role.name(), .0.id)]
@@ -73,7 +75,8 @@ struct Link {
     queued: Notify,
     /// Whether the task holds frames that the kernel has not taken yet.
     writing: Cell<bool>,
-    connected: Cell<bool>,
+    /// The version of the encoding, while it is connected.
+    version: Cell<Option<u16>>,
 }
 
 #[derive(Default)]
@@ -96,6 +99,8 @@ pub(crate) struct Transport {
     wake: Rc<Notify>,
     tasks: RefCell<JoinSet<()>>,
     counts: RefCell<Counts>,
+    /// The latest that kept us from a peer that we dialled.
+    pub version_conflict: Rc<Cell<Option<VersionConflict>>>,
     started: Instant,
 }
 
@@ -109,6 +114,7 @@ impl Transport {
             wake,
             tasks: RefCell::default(),
             counts: RefCell::default(),
+            version_conflict: Rc::default(),
             started: Instant::now(),
         })
     }
@@ -181,9 +187,11 @@ impl Transport {
 
     pub fn report(&self, metrics: &mut Metrics) {
         let (counts, links) = (self.counts.borrow(), self.links.borrow());
-        let open = links.values().filter(|link| link.connected.get()).count();
+        let versions = || links.values().filter_map(|link| link.version.get());
+        let (open, oldest) = (versions().count(), versions().min().unwrap_or(*message::VERSIONS.end()));
         let queued: usize = links.values().map(|link| link.queue.borrow().len()).sum();
         metrics.gauge("peer_connections", "Open connections to other nodes.", open as f64);
+        metrics.gauge("peer_wire_version", "The oldest wire version in use on those connections.", oldest.into());
         metrics.gauge("peer_queued_bytes", "Bytes waiting to be sent to other nodes.", queued as f64);
         metrics.counter("peer_sent_bytes", "Bytes sent to other nodes.", counts.bytes_sent);
         metrics.counter("peer_received_bytes", "Bytes received from other nodes.", counts.bytes_received);

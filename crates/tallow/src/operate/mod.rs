@@ -74,7 +74,7 @@ impl Operator {
     ) -> Result<Admin<P>> {
         let admin = Admin::new(procedure, settings.members.clone()).with_patience(self.patience);
         let driver = Driver::new(admin, new_context(), settings);
-        let handle = driver.handle();
+        let (handle, version_conflict) = (driver.handle(), driver.version_conflict());
         let handle = block_on(async move {
             let watch = async {
                 loop {
@@ -89,7 +89,10 @@ impl Operator {
         if admin.is_ready() {
             crate::setup::withdraw_permits(&self.folder);
         }
-        Ok(admin)
+        match version_conflict.get() {
+            Some(conflict) if !admin.has_heard_a_sequencer() => Err(conflict.into()),
+            _ => Ok(admin),
+        }
     }
 }
 
