@@ -27,6 +27,7 @@ const ANCHOR_LIFE: i64 = 600 * SECOND;
 /// The longest outage that is made up for without an operator.
 pub(super) const OUTAGE_MAX: i64 = 7 * 86_400 * SECOND;
 /// A machine may boot with a wrong clock, so time servers get this long to mend it before an outage is believed.
+/// A shorter outage can do less harm, and waits only for its own length.
 const PROBATION: i64 = 300 * SECOND;
 /// How many seconds of an outage are made up for in each second. It leaves time to answer the alarm.
 const CATCH_UP_RATE: i64 = 9;
@@ -192,7 +193,7 @@ impl Keeper<'_> {
                 return Some((measured, Some(Doubt::Outage(gap))));
             }
             None => {
-                let wait = if gap > NOISE { PROBATION } else { 0 };
+                let wait = gap.clamp(0, PROBATION);
                 let (length_millis, trusted_from_millis) = (unsigned(gap), unsigned(measured + wait));
                 *outage.estimate.insert(OutageEstimate { length_millis, trusted_from_millis })
             }

@@ -225,6 +225,11 @@ pub fn succeed(folder: &Path, arguments: &[&str]) -> String {
     stdout
 }
 
+/// A fixture has been down since it was written, and raises an alarm until it has made up for that or is told the time.
+pub fn confirm_time(folder: &Path) {
+    succeed(folder, &["confirm-time", &humantime::format_rfc3339(std::time::SystemTime::now()).to_string()]);
+}
+
 #[track_caller]
 pub fn fail(folder: &Path, arguments: &[&str], cause: &str) {
     let Output { status, stderr, .. } = tallow(folder, arguments);

@@ -99,6 +99,7 @@ pub fn pay(bank: &Unpacked) -> Paid {
 
 pub fn is_whole(bank: &mut Unpacked) {
     bank.start_all_but(&[]);
+    crate::bank::confirm_time(bank.dir());
     bank.run(&["status", "--wait=2min"]);
     keeps_its_word(bank);
     pay(bank).still_stands(&bank.gateways);
