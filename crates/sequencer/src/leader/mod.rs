@@ -201,12 +201,9 @@ impl Leader {
         let position = self.append(encode(&Entry::Command(command.clone())), group);
         self.ledger.apply_command(position, &command);
         self.conflicts.record(position, &command);
-        if matches!(command, Command::TreasuryKeys(_)) {
-            // A note that was verified under the old keys must not commit after a refusal under the new ones.
-            self.read_min = position;
-        }
-        if matches!(command, Command::Rewind(_)) {
-            // A lock that was found open at the later time must be checked again.
+        if matches!(command, Command::TreasuryKeys(_) | Command::Rewind(_)) {
+            // A note that was verified under the old keys must not commit after a refusal under the new ones. Nor may a
+            // lock that was found open at the later time.
             self.read_min = position;
         }
         self.waiters.extend(order.map(|(from, id)| (position, Waiter::Operator(from, id))));
