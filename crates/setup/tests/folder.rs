@@ -82,9 +82,11 @@ fn a_bundle_refuses_what_is_exposed_damaged_foreign_or_from_a_later_release() {
             fs::write(path, bytes).unwrap();
         }
     };
-    let expose = |path: &Path| fs::set_permissions(path, fs::Permissions::from_mode(0o640)).unwrap();
-    assert!(complaint("keys.json", &expose).contains("chmod 600"));
-    assert!(complaint("identity.pem", &expose).contains("chmod 600"));
+    for mode in [0o644, 0o404, 0o602, 0o660] {
+        let expose = |path: &Path| fs::set_permissions(path, fs::Permissions::from_mode(mode)).unwrap();
+        assert!(complaint("keys.json", &expose).contains("chmod 600"));
+        assert!(complaint("identity.pem", &expose).contains("chmod 600"));
+    }
     assert!(complaint("identity.pem", &|path| _ = fs::copy(store.join("identity.pem"), path)).contains("does not fit"));
     assert!(complaint("keys.json", &edit("\"seeds\": [", "\"seeds\": ")).ends_with("it is damaged, near line 7"));
     assert!(complaint("genesis", &flip(50)).contains("damaged"));
