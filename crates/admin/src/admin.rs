@@ -3,7 +3,7 @@
 use crate::Survey;
 use std::fmt;
 use std::time::Duration;
-use tallow_protocol::{Context, Event, Halt, Machine, Member, Message, Metrics, NoJob, NodeId};
+use tallow_protocol::{Context, Event, Halt, Machine, Mark, Member, Message, Metrics, NoJob, NodeId};
 
 /// One thing that an operator can ask for.
 pub trait Procedure {
@@ -110,6 +110,18 @@ impl<P: Procedure> Admin<P> {
     /// Sets how long it may stand still before it gives up. The default is 30 s.
     pub fn with_patience(self, patience: Duration) -> Self {
         Self { patience, ..self }
+    }
+
+    /// Has it tell the sequencers of a commit that was seen on an earlier visit. If every machine has gone back in
+    /// time together, nobody else can.
+    pub fn with_mark(mut self, mark: Option<Mark>) -> Self {
+        self.bank.remember(mark);
+        self
+    }
+
+    /// The mark to keep for the next visit: the leader's latest commit.
+    pub fn mark(&self) -> Option<Mark> {
+        self.bank.leader().and_then(|(_, leader)| leader.mark).max(self.bank.mark())
     }
 
     /// How far it has got.

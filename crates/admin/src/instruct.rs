@@ -16,11 +16,6 @@ impl Instruct {
     pub fn hand_over(sequencer: NodeId) -> Self {
         Self { sequencer, action: Action::HandOver }
     }
-
-    /// Gives the operator's word that the sequencer's disk has lost nothing. See [`Action::Vouch`].
-    pub fn vouch(sequencer: NodeId) -> Self {
-        Self { sequencer, action: Action::Vouch }
-    }
 }
 
 impl Procedure for Instruct {

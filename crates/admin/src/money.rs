@@ -21,6 +21,10 @@ pub struct Money {
     pub paid_out: u128,
     /// Fees taken.
     pub fees: u128,
+    /// The losses that operators have accepted in recoveries.
+    pub loss_accepted: u128,
+    /// How much of that has shown, as keysets that took back more than they issued.
+    pub overdrawn: u128,
 }
 
 impl Money {
@@ -33,6 +37,8 @@ impl Money {
             payouts_owed: ledger.payouts.owed_value(),
             paid_out: ledger.payouts.total_value().saturating_sub(ledger.payouts.owed_value()),
             fees: ledger.fees,
+            loss_accepted: ledger.losses_accepted(),
+            overdrawn: ledger.overdraft(),
         }
     }
 }
@@ -46,6 +52,8 @@ impl fmt::Display for Money {
             (self.payouts_owed, "to be paid out"),
             (self.paid_out, "paid out"),
             (self.fees, "in fees"),
+            (self.loss_accepted, "accepted as lost"),
+            (self.overdrawn, "overdrawn"),
         ];
         rest.iter().filter(|(amount, _)| *amount > 0).try_for_each(|(amount, what)| write!(f, ", {amount} {what}"))
     }

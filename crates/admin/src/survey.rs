@@ -5,7 +5,10 @@ use std::time::Duration;
 use tallow_protocol::message::operation::{Ping, Pong};
 use tallow_protocol::message::sequencer_admin::{Action, Order, Outcome, Standing, Status};
 use tallow_protocol::message::store_admin::{StoreQuery, StoreStatus};
-use tallow_protocol::{Command, Context, Ledger, Member, Message, NoJob, NodeId, Position, Role, View, admits};
+use tallow_protocol::message::view::{Seen, ViewQuery};
+use tallow_protocol::{
+    Command, Context, Edition, Generation, Ledger, Mark, Member, Message, NoJob, NodeId, Position, Role, View, admits,
+};
 
 /// An answer counts for this long after its question was asked.
 pub(crate) const FRESH: Duration = Duration::from_secs(2);
@@ -18,6 +21,8 @@ pub struct Survey {
     contacts: Vec<Member>,
     /// The most advanced books heard of, and their position.
     books: Option<(Position, Ledger)>,
+    /// The furthest commit that the operator saw on earlier visits.
+    mark: Option<Mark>,
     /// The id of this round's questions and orders. Ids start at random, so answers to an earlier run miss.
     round: u64,
     /// When each round whose answers still count began.
@@ -26,7 +31,7 @@ pub struct Survey {
     stores: Answers<StoreStatus>,
     signers: Answers<Pong>,
     /// The latest term in which a leader answered, and where its log ended then.
-    log_end: (u64, Position),
+    log_end: ((Generation, u64), Position),
     outcome: Option<Outcome>,
     refusal: Option<String>,
 }
@@ -46,12 +51,13 @@ impl Survey {
             contacts: members.clone(),
             members,
             books: None,
+            mark: None,
             round: 0,
             rounds: BTreeMap::new(),
             sequencers: Answers::new(),
             stores: Answers::new(),
             signers: Answers::new(),
-            log_end: (0, 0),
+            log_end: Default::default(),
             outcome: None,
             refusal: None,
         }
@@ -73,9 +79,14 @@ impl Survey {
         let id = self.round;
         for member in self.reachable() {
             match member.role {
-                Role::Sequencer => cx.send(member.id, Order { id, action: Action::Status }),
+                Role::Sequencer => {
+                    // A sequencer that lacks the mark stops, so it must hear of it before it says how it is.
+                    let seen = Seen { marks: Vec::from_iter(self.mark), ..Seen::default() };
+                    cx.send(member.id, ViewQuery { edition: Edition::MAX, seen });
+                    cx.send(member.id, Order { id, action: Action::Status });
+                }
                 Role::Store => cx.send(member.id, StoreQuery { id }),
-                Role::Signer => cx.send(member.id, Ping { id, catalogue: Some(Position::MAX) }),
+                Role::Signer => cx.send(member.id, Ping { id, catalogue: Some(Edition::MAX) }),
                 Role::Gateway | Role::Admin => {}
             }
         }
@@ -98,10 +109,13 @@ impl Survey {
     }
 
     fn handle_status(&mut self, from: NodeId, round: u64, status: Status, cx: &mut Context<NoJob>) {
-        if status.standing == Standing::Leader && status.term > self.log_end.0 {
-            self.log_end = (status.term, status.last);
+        let generation = status.ledger.view.generation;
+        if status.standing == Standing::Leader && (generation, status.term) > self.log_end.0 {
+            self.log_end = ((generation, status.term), status.last);
         }
-        if self.books.as_ref().is_none_or(|(position, _)| *position < status.committed) {
+        let is_further =
+            |(position, books): &(_, Ledger)| (books.view.generation, *position) < (generation, status.committed);
+        if self.books.as_ref().is_none_or(is_further) {
             self.books = Some((status.committed, status.ledger.clone()));
             // A sequencer that is far behind may list none of today's, so it only adds to those that we know.
             let mut members = status.ledger.view.members.clone();
@@ -124,11 +138,37 @@ impl Survey {
     }
 
     /// The members, and any sequencer that is newer than theirs: the list may be a deposed leader's.
-    fn reachable(&self) -> impl Iterator<Item = &Member> {
+    pub(crate) fn reachable(&self) -> impl Iterator<Item = &Member> {
         let is_newer = |contact: &&Member| {
             self.members.iter().all(|member| member.id != contact.id) && admits(&self.members, contact.id, contact.role)
         };
         self.members.iter().chain(self.contacts.iter().filter(is_newer))
+    }
+
+    /// Also asks these nodes, until a leader says who the members are.
+    pub(crate) fn add_members(&mut self, members: &[Member], cx: &mut Context<NoJob>) {
+        let unlisted = members.iter().filter(|new| self.members.iter().all(|known| known.id != new.id));
+        self.set_members(self.members.iter().chain(unlisted).cloned().collect(), cx);
+    }
+
+    /// Tells the sequencers of a commit that was seen on an earlier visit.
+    pub(crate) fn remember(&mut self, mark: Option<Mark>) {
+        self.mark = mark;
+    }
+
+    /// The mark that it was told to remember.
+    pub(crate) fn mark(&self) -> Option<Mark> {
+        self.mark
+    }
+
+    /// The id of this round's questions.
+    pub(crate) fn round(&self) -> u64 {
+        self.round
+    }
+
+    /// Whether an answer to that round still counts.
+    pub(crate) fn is_fresh(&self, round: u64) -> bool {
+        self.rounds.contains_key(&round)
     }
 
     pub(crate) fn members(&self) -> &[Member] {
@@ -160,8 +200,10 @@ impl Survey {
     /// leader's term, and the leader must have committed all that its log held when it first answered.
     pub(crate) fn leader(&self) -> Option<(NodeId, &Status)> {
         let (term, end) = self.log_end;
-        let votes =
-            |status: &Status| status.term == term && matches!(status.standing, Standing::Leader | Standing::Follower);
+        let votes = |status: &Status| {
+            (status.ledger.view.generation, status.term) == term
+                && matches!(status.standing, Standing::Leader | Standing::Follower)
+        };
         let (&id, (_, leader)) =
             self.sequencers.iter().find(|(_, (_, status))| status.standing == Standing::Leader && votes(status))?;
         let voters = || leader.replicas.iter().filter(|replica| replica.voter);
@@ -224,7 +266,9 @@ mod tests {
             leader: Some(NodeId(2)),
             trimmed: 0,
             committed: 1,
+            mark: None,
             last: 1,
+            stoppage: None,
             log_bytes: 0,
             replicas: Vec::new(),
             stores: Vec::new(),

@@ -260,7 +260,7 @@ impl Machine for Gateway {
             let bytes = size_of_val(query.ys.as_slice());
             self.dispatcher.submit(Arc::new(Operation::Status(query)), bytes, None, false, cx.now)
         });
-        let due = self.dispatcher.flush(self.pages.version(), self.pages.has_waiting(), &self.screen, cx);
+        let due = self.dispatcher.flush(self.pages.edition(), self.pages.has_waiting(), &self.screen, cx);
         self.roster.flush(self.dispatcher.has_ready_signer(), cx);
         let due = watch_due.map_or(due, |watch_due| watch_due.min(due));
         if self.is_holding() {
@@ -273,7 +273,7 @@ impl Machine for Gateway {
     }
 
     fn is_ready(&self) -> bool {
-        !self.is_stopping() && self.pages.version().is_some() && self.dispatcher.has_ready_signer()
+        !self.is_stopping() && self.pages.edition().is_some() && self.dispatcher.has_ready_signer()
     }
 
     fn stoppage(&self) -> Option<Stoppage> {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_cashu::{Code, KeysetId, Point, Refusal, limits, treasury};
 use tallow_protocol::message::operation::{Catalogue, Doubt};
-use tallow_protocol::{EpochState, Position, Timestamp};
+use tallow_protocol::{Edition, EpochState, Timestamp};
 
 /// A catalogue that a signer confirmed this recently is served without asking again.
 const FRESH_FOR: Duration = Duration::from_millis(100);
@@ -49,13 +49,13 @@ pub(crate) struct Pages {
 }
 
 impl Pages {
-    pub(crate) fn version(&self) -> Option<Position> {
-        self.rendered.as_ref().map(|rendered| rendered.version)
+    pub(crate) fn edition(&self) -> Option<Edition> {
+        self.rendered.as_ref().map(|rendered| rendered.edition)
     }
 
     /// Takes in a catalogue, and says whether it is newer than the last.
     pub(crate) fn update(&mut self, catalogue: &Catalogue) -> bool {
-        let newer = self.version() < Some(catalogue.view.version);
+        let newer = self.edition() < Some(catalogue.view.edition());
         if newer {
             (self.rendered, self.time) = (Some(Rendered::new(catalogue)), self.time.max(catalogue.view.time));
         }
@@ -77,7 +77,7 @@ impl Pages {
         let found = match reader.page {
             // An old reading would make too short a lock, and is good enough for a wallet's other needs.
             Page::Time => {
-                self.version().map(|_| Some(render::json(&json!({ "time": self.time, "current": is_fresh }), 0)))
+                self.edition().map(|_| Some(render::json(&json!({ "time": self.time, "current": is_fresh }), 0)))
             }
             _ => self.rendered.as_ref().map(|rendered| rendered.find(reader).cloned()),
         };
@@ -116,7 +116,7 @@ impl Pages {
 }
 
 struct Rendered {
-    version: Position,
+    edition: Edition,
     info: Response,
     active_keys: Response,
     keysets: Response,
@@ -167,8 +167,8 @@ impl Rendered {
             keys.insert(keyset.id, page);
             listed.push(listing);
         }
-        let (version, info) = (catalogue.view.version, info(catalogue));
-        Self { version, info, active_keys, keysets: list(&listed), keysets_so_far: list(&so_far), keys }
+        let (edition, info) = (catalogue.view.edition(), info(catalogue));
+        Self { edition, info, active_keys, keysets: list(&listed), keysets_so_far: list(&so_far), keys }
     }
 
     fn find(&self, reader: &Reader) -> Option<&Response> {

@@ -5,27 +5,27 @@
 
 use std::time::Duration;
 use tallow_protocol::message::view::ViewQuery;
-use tallow_protocol::{Context, Member, NoJob, Position, Role, View};
+use tallow_protocol::{Context, Edition, Member, NoJob, Role, View};
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Roster {
     members: Vec<Member>,
-    /// The version of the view that they come from. Those from the configuration count as zero.
-    version: Position,
+    /// Of the view that they come from. Those from the configuration count as the bank's first.
+    edition: Edition,
     ask_at: Duration,
 }
 
 impl Roster {
     pub(crate) fn new(members: &[Member]) -> Self {
-        Self { members: members.to_vec(), version: 0, ask_at: ASK_EVERY }
+        Self { members: members.to_vec(), edition: Edition::default(), ask_at: ASK_EVERY }
     }
 
     /// Takes the members of a view, and says whether it is newer than the last.
     pub(crate) fn learn(&mut self, view: &View) -> bool {
-        let is_newer = view.version > self.version;
+        let is_newer = view.edition() > self.edition;
         if is_newer {
-            (self.members, self.version) = (view.members.clone(), view.version);
+            (self.members, self.edition) = (view.members.clone(), view.edition());
         }
         is_newer
     }
@@ -37,7 +37,7 @@ impl Roster {
         } else if cx.now >= self.ask_at {
             self.ask_at = cx.now + ASK_EVERY;
             for sequencer in self.members.iter().filter(|member| member.role == Role::Sequencer) {
-                cx.send(sequencer.id, ViewQuery { version: self.version });
+                cx.send(sequencer.id, ViewQuery { edition: self.edition, seen: Default::default() });
             }
         }
     }

@@ -1,8 +1,8 @@
 //! The books: how much each keyset has issued and taken back.
 
 use crate::{
-    BOOKS, Claim, Command, DEPOSIT_FEED, Entry, Epoch, EpochNumber, EpochState, Kind, PayoutStep, Payouts, Position,
-    Timekeeping, View, Write,
+    BOOKS, Claim, Command, DEPOSIT_FEED, Entry, Epoch, EpochNumber, EpochState, Kind, Loss, PayoutStep, Payouts,
+    Position, Recovery, Timekeeping, Turnover, View, Write,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
@@ -30,6 +30,20 @@ impl Totals {
             Kind::Output => &mut self.issued,
         };
         *total += u128::from(denomination.amount());
+    }
+
+    /// What was counted since `earlier`.
+    pub fn since(&self, earlier: &Self) -> Self {
+        Self {
+            issued: self.issued.saturating_sub(earlier.issued),
+            spent: self.spent.saturating_sub(earlier.spent),
+            notes: self.notes.saturating_sub(earlier.notes),
+        }
+    }
+
+    /// The value of the inputs.
+    pub fn inputs(&self) -> u128 {
+        self.spent + self.notes
     }
 }
 
@@ -79,6 +93,8 @@ pub struct Ledger {
     pub deposit_gaps: Vec<Gap>,
     /// The evidence that limits log time.
     pub timekeeping: Timekeeping,
+    /// The losses that operators have accepted, oldest first.
+    pub losses: Vec<Loss>,
 }
 
 impl Ledger {
@@ -91,6 +107,7 @@ impl Ledger {
             payouts: Payouts::default(),
             deposit_gaps: Vec::new(),
             timekeeping: Timekeeping::default(),
+            losses: Vec::new(),
         }
     }
 
@@ -99,11 +116,26 @@ impl Ledger {
         self.spendable(BOOKS)
     }
 
-    /// The most that can still be spent from an epoch.
-    fn spendable(&self, epoch: EpochNumber) -> u128 {
+    /// What an epoch has issued and not taken back. It is negative if the epoch is overdrawn.
+    fn balance(&self, epoch: EpochNumber) -> i128 {
         let totals = self.totals.get(&epoch).copied().unwrap_or_default();
         let paid_out = if epoch == BOOKS { self.payouts.total_value() } else { 0 };
-        totals.issued.saturating_sub(totals.spent + paid_out)
+        totals.issued.cast_signed() - (totals.spent + paid_out).cast_signed()
+    }
+
+    /// The most that can still be spent from an epoch without overdrawing it.
+    fn spendable(&self, epoch: EpochNumber) -> u128 {
+        self.balance(epoch).max(0).cast_unsigned()
+    }
+
+    /// The value by which epochs are overdrawn, which only an accepted loss allows.
+    pub fn overdraft(&self) -> u128 {
+        self.totals.keys().map(|&epoch| self.balance(epoch).min(0).unsigned_abs()).sum()
+    }
+
+    /// The value of every loss that an operator has accepted.
+    pub fn losses_accepted(&self) -> u128 {
+        self.losses.iter().map(|loss| loss.accepted).sum()
     }
 
     /// Whether the claim could be the next thing applied. That its keys are unwritten is checked elsewhere.
@@ -131,7 +163,10 @@ impl Ledger {
             return Err(Objection::RepeatedKey);
         }
         surplus(claim).ok_or(Objection::CreatesValue)?;
-        if let Some(&(epoch, _)) = spent.iter().find(|&&(epoch, amount)| amount > self.spendable(epoch)) {
+        let excess = |&(epoch, amount): &(EpochNumber, u128)| amount.saturating_sub(self.spendable(epoch));
+        if let Some(&(epoch, _)) = spent.iter().find(|spent| excess(spent) > 0)
+            && self.overdraft() + spent.iter().map(excess).sum::<u128>() > self.losses_accepted()
+        {
             return Err(Objection::Overdraft(epoch));
         }
         match claim.payout.as_deref() {
@@ -161,6 +196,25 @@ impl Ledger {
         self.fees += surplus(claim).expect("the leader checked the claim");
         if let Some(step) = &claim.payout {
             self.payouts.apply(step);
+        }
+    }
+
+    /// Applies claims that passed [`Ledger::check`] one after another.
+    pub fn apply_turnover(&mut self, turnover: &Turnover) {
+        for &(epoch, totals) in &turnover.totals {
+            *self.totals.entry(epoch).or_default() += totals;
+        }
+        self.fees += turnover.fees().expect("the leader checked the claims");
+        turnover.payouts.iter().for_each(|step| self.payouts.apply(step));
+    }
+
+    /// Applies the first entry of a generation, which the log holds at `position`.
+    pub fn apply_recovery(&mut self, position: Position, recovery: &Recovery) {
+        (self.view.generation, self.view.version) = (recovery.term.generation, position);
+        if let Some(loss) = &recovery.loss {
+            self.payouts.last = self.payouts.last.max(loss.last_payout);
+            self.skip_deposit_numbers(if loss.bound.is_some() { 0 } else { Loss::NUMBERS_SKIPPED });
+            self.losses.push(loss.clone());
         }
     }
 
@@ -241,6 +295,39 @@ mod tests {
         assert_eq!(ledger.check(&mint), Err(Objection::Overdraft(BOOKS)));
         ledger.apply_claim(&claim([write(Note, BOOKS, 7, 8), write(Output, BOOKS, 7, 8)]));
         assert_eq!((ledger.deposits_owed(), ledger.check(&mint)), (8, Ok(())));
+    }
+
+    #[test]
+    fn an_accepted_loss_lets_the_keysets_together_be_overdrawn_by_that_much() {
+        let (mut ledger, generation) = (funded(), Default::default());
+        let (unrecorded, uncounted_through) = (BTreeMap::new(), None);
+        let loss =
+            Loss { generation, accepted: 6, bound: None, intact: 0, unrecorded, uncounted_through, last_payout: 7 };
+        let recovery = Recovery { term: Default::default(), voters: Vec::new(), sources: None, loss: Some(loss) };
+        ledger.apply_recovery(2, &recovery);
+        let over = claim([write(Coin, 1, 3, 8), write(Coin, 1, 4, 4)]);
+        assert_eq!(ledger.check(&over), Ok(()));
+        ledger.apply_claim(&over);
+        let more = |amount| ledger.check(&claim([write(Coin, 2, 5, amount)]));
+        assert_eq!([2, 4].map(more), [Ok(()), Err(Objection::Overdraft(2))]);
+        assert_eq!((ledger.overdraft(), ledger.payouts.last()), (4, 7));
+    }
+
+    #[test]
+    fn a_turnover_does_what_its_claims_do() {
+        let quote = MeltQuote { amount: 4, nonce: Hex([0; 16]), destination: String::new() };
+        let melt = claim([write(Coin, 2, 4, 4), write(Output, BOOKS, 6, 4)]);
+        let claims = [
+            claim([write(Coin, 1, 3, 8), write(Output, 2, 4, 4), write(Output, 1, 5, 2)]),
+            Claim { payout: Some(Box::new(PayoutStep::Owe(quote))), ..melt },
+        ];
+        let (mut by_claim, mut by_turnover, mut turnover) = (funded(), funded(), Turnover::default());
+        for claim in &claims {
+            by_claim.apply_claim(claim);
+            turnover.add(claim);
+        }
+        by_turnover.apply_turnover(&turnover);
+        assert_eq!((&by_turnover, by_turnover.fees), (&by_claim, 2));
     }
 
     #[test]

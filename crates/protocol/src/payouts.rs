@@ -17,7 +17,9 @@ pub enum PayoutStep {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Payouts {
     pub(crate) acknowledged: u64,
-    pub(crate) owed: VecDeque<MeltQuote>,
+    /// The highest number given out or passed over.
+    pub(crate) last: u64,
+    pub(crate) owed: VecDeque<(u64, MeltQuote)>,
     pub(crate) total: u128,
 }
 
@@ -32,7 +34,7 @@ impl Payouts {
 
     /// The value of those that await acknowledgement.
     pub fn owed_value(&self) -> u128 {
-        self.owed.iter().map(|quote| u128::from(quote.amount)).sum()
+        self.owed.iter().map(|(_, quote)| u128::from(quote.amount)).sum()
     }
 
     /// The value of every payout so far.
@@ -40,29 +42,34 @@ impl Payouts {
         self.total
     }
 
+    /// The highest number given out or passed over.
+    pub fn last(&self) -> u64 {
+        self.last
+    }
+
     /// The next payouts after a number.
     pub fn page(&self, after: u64) -> PayoutPage {
-        let payout = |(quote, number): (&MeltQuote, u64)| Payout {
-            number,
+        let payout = |(number, quote): &(u64, MeltQuote)| Payout {
+            number: *number,
             amount: quote.amount,
             destination: quote.destination.clone(),
             quote: quote.clone(),
         };
-        let later = self.owed.iter().zip(self.acknowledged + 1..).filter(|(_, number)| *number > after);
-        let last = self.acknowledged + self.owed.len() as u64;
-        PayoutPage { payouts: later.take(PAGE_ITEMS_MAX).map(payout).collect(), acknowledged: self.acknowledged, last }
+        let later = self.owed.iter().filter(|(number, _)| *number > after);
+        let payouts = later.take(PAGE_ITEMS_MAX).map(payout).collect();
+        PayoutPage { payouts, acknowledged: self.acknowledged, last: self.last }
     }
 
     pub(crate) fn apply(&mut self, step: &PayoutStep) {
         match step {
             PayoutStep::Owe(quote) => {
                 self.total += u128::from(quote.amount);
-                self.owed.push_back(quote.clone());
+                self.last += 1;
+                self.owed.push_back((self.last, quote.clone()));
             }
             PayoutStep::Acknowledge(through) => {
-                while self.acknowledged < *through && self.owed.pop_front().is_some() {
-                    self.acknowledged += 1;
-                }
+                self.acknowledged = self.acknowledged.max(self.last.min(*through));
+                while self.owed.pop_front_if(|(number, _)| *number <= *through).is_some() {}
             }
         }
     }

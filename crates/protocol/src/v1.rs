@@ -22,7 +22,17 @@ pub struct View {
 
 impl From<View> for crate::View {
     fn from(View { version, time, charter, treasury_keys, epochs, members, placement }: View) -> Self {
-        Self { version, time, charter, treasury_keys, epochs, members, placement, registry: Default::default() }
+        Self {
+            generation: Default::default(),
+            version,
+            time,
+            charter,
+            treasury_keys,
+            epochs,
+            members,
+            placement,
+            registry: Default::default(),
+        }
     }
 }
 
@@ -50,6 +60,7 @@ struct Payouts {
 
 impl From<Payouts> for crate::Payouts {
     fn from(Payouts { acknowledged, owed, total }: Payouts) -> Self {
-        Self { acknowledged, owed, total }
+        let last = acknowledged.saturating_add(owed.len() as u64);
+        Self { acknowledged, last, owed: (acknowledged..last).map(|before| before + 1).zip(owed).collect(), total }
     }
 }

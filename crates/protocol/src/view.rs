@@ -1,7 +1,8 @@
 //! The part of the bank's state that every node follows: epochs, members and placement.
 
 use crate::{
-    Command, Epoch, EpochNumber, EpochState, Member, NodeId, Placement, Position, Registry, Role, Schedule, Timestamp,
+    Command, Epoch, EpochNumber, EpochState, Generation, Member, NodeId, Placement, Position, Registry, Role, Schedule,
+    Timestamp,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_cashu::{Hex, Point};
@@ -28,9 +29,25 @@ pub struct Charter {
     pub receipt_key: Point,
 }
 
+/// Orders views. A version alone does not, because a recovery can give up positions and use them again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Edition {
+    /// The view's generation.
+    pub generation: Generation,
+    /// The view's version.
+    pub version: Position,
+}
+
+impl Edition {
+    /// Above every real one.
+    pub const MAX: Self = Self { generation: Generation { number: u32::MAX, nonce: u32::MAX }, version: Position::MAX };
+}
+
 /// The result of applying every [`Command`] up to some position.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct View {
+    /// The generation of the log.
+    pub generation: Generation,
     /// The position of the last change other than an advance of `time`.
     pub version: Position,
     /// Log time.
@@ -60,11 +77,25 @@ impl View {
         time: Timestamp,
     ) -> Self {
         let (treasury_keys, registry) = (vec![treasury_key], Registry::new(&members));
-        let mut view =
-            Self { version: 0, time, charter, treasury_keys, epochs: Vec::new(), members, placement, registry };
+        let mut view = Self {
+            generation: Generation::default(),
+            version: 0,
+            time,
+            charter,
+            treasury_keys,
+            epochs: Vec::new(),
+            members,
+            placement,
+            registry,
+        };
         view.open_epoch(seed, time);
         view.advance_epochs();
         view
+    }
+
+    /// Its place among views.
+    pub fn edition(&self) -> Edition {
+        Edition { generation: self.generation, version: self.version }
     }
 
     /// The epoch with this number, if it has been opened.

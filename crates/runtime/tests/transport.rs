@@ -25,6 +25,10 @@ const SIGNER: NodeId = NodeId(4);
 const GATEWAY: NodeId = NodeId(7);
 const STORE: NodeId = NodeId(10);
 
+fn barrier(id: u64) -> Barrier {
+    Barrier { id, marks: Vec::new() }
+}
+
 /// Notes all that happens to it, and answers barriers.
 #[derive(Default)]
 struct Recorder {
@@ -53,8 +57,8 @@ impl Machine for Recorder {
     fn handle(&mut self, event: Event<Pool>, cx: &mut Context<Errand>) {
         match event {
             Event::Message(from, message) => {
-                if let Message::Barrier(Barrier { id }) = message {
-                    cx.reply(from, BarrierReply { id, position: 0, time: 0, version: 0 });
+                if let Message::Barrier(Barrier { id, .. }) = message {
+                    cx.reply(from, BarrierReply { id, stamp: Default::default(), time: 0, version: 0 });
                 }
                 self.messages.push((from, message));
             }
@@ -156,14 +160,14 @@ impl Node {
     async fn reach_sequencer(&self, id: u64) {
         let is_answer = |message: &Message| matches!(message, Message::BarrierReply(reply) if reply.id == id);
         while !self.messages().iter().any(is_answer) {
-            self.send(SEQUENCER, Barrier { id });
+            self.send(SEQUENCER, barrier(id));
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     }
 
     async fn is_turned_away_by(&self, sequencer: &Node) {
         let (heard, failures) = (sequencer.messages().len(), self.handle.peek(|recorder| recorder.unreachable));
-        self.send(SEQUENCER, ViewQuery { version: 0 });
+        self.send(SEQUENCER, ViewQuery::default());
         self.until(|recorder| recorder.unreachable > failures).await;
         assert_eq!(sequencer.messages().len(), heard);
     }
@@ -186,11 +190,12 @@ fn messages_arrive_in_order_and_replies_take_the_same_link() {
         let signers = [bank.start(SIGNER), bank.start(SIGNER)];
         let ids = [0..5000, 5000..10_000];
         for (signer, ids) in signers.iter().zip(ids.clone()) {
-            ids.for_each(|id| signer.send(SEQUENCER, Barrier { id }));
+            ids.for_each(|id| signer.send(SEQUENCER, barrier(id)));
         }
         for (signer, ids) in signers.iter().zip(ids) {
             signer.until(|recorder| recorder.messages.len() == 5000).await;
-            let expected = ids.map(|id| Message::from(BarrierReply { id, position: 0, time: 0, version: 0 }));
+            let expected =
+                ids.map(|id| Message::from(BarrierReply { id, stamp: Default::default(), time: 0, version: 0 }));
             assert!(signer.messages().into_iter().eq(expected));
         }
         assert!(sequencer.handle.peek(|recorder| recorder.messages.iter().all(|(from, _)| from.node == SIGNER)));
@@ -214,8 +219,12 @@ fn no_role_can_make_a_call_that_is_meant_for_another() {
     run(async |mut bank| {
         let id = fixture::view(1).charter.bank;
         let calls: [(NodeId, Message, &[Role]); 6] = [
-            (SEQUENCER, Claims { bank: id, first_tag: 0, claims: Default::default() }.into(), &[Role::Signer]),
-            (SEQUENCER, Order { id: 0, action: Action::Vouch }.into(), &[Role::Admin]),
+            (
+                SEQUENCER,
+                Claims { bank: id, marks: Vec::new(), first_tag: 0, claims: Default::default() }.into(),
+                &[Role::Signer],
+            ),
+            (SEQUENCER, Order { id: 0, action: Action::HandOver }.into(), &[Role::Admin]),
             (STORE, Read { id: 0, bank: id, position_min: 0, lookups: Vec::new() }.into(), &[Role::Signer]),
             (SIGNER, Requests::default().into(), &[Role::Gateway]),
             (SIGNER, Ping { id: 0, catalogue: None }.into(), &[Role::Gateway, Role::Admin]),
@@ -351,13 +360,15 @@ fn a_silent_path_is_given_up_and_old_messages_with_it() {
             let failures = signer.handle.peek(|recorder| recorder.unreachable);
             // A reply that was already on its way counts as a sign of life, so it can take a second message.
             while signer.handle.peek(|recorder| recorder.unreachable) == failures {
-                signer.send(SEQUENCER, Barrier { id });
+                signer.send(SEQUENCER, barrier(id));
                 _ = tokio::time::timeout(Duration::from_secs(5), signer.until(|it| it.unreachable > failures)).await;
             }
         }
         is_cut.set(false);
         signer.reach_sequencer(4).await;
-        assert!(sequencer.messages().iter().all(|message| matches!(message, Message::Barrier(Barrier { id: 1 | 4 }))));
+        assert!(
+            sequencer.messages().iter().all(|message| matches!(message, Message::Barrier(Barrier { id: 1 | 4, .. })))
+        );
     });
 }
 
@@ -383,10 +394,10 @@ fn jobs_of_every_pool_come_back_and_a_halting_machine_has_its_last_word() {
 
         signer.reach_sequencer(1).await;
         signer.handle.with(|_, cx| {
-            cx.send(SEQUENCER, Barrier { id: 2 });
+            cx.send(SEQUENCER, barrier(2));
             cx.halt(Halt::Finished);
         });
-        sequencer.until(|recorder| recorder.messages.iter().any(|(_, it)| *it == Barrier { id: 2 }.into())).await;
+        sequencer.until(|recorder| recorder.messages.iter().any(|(_, it)| *it == barrier(2).into())).await;
         sequencer.settings.remote.stop().await;
         assert!(sequencer.settings.remote.reports().await.is_none());
     });

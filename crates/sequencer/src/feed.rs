@@ -6,12 +6,14 @@
 use crate::group::Group;
 use crate::log::{self, Missing};
 use crate::packed::unpack;
+use crate::state::Restart;
 use crate::{Context, Error};
 use std::collections::VecDeque;
 use std::time::Duration;
 use tallow_protocol::message::feed::{Follow, Item, KEEP_ALIVE, STREAMS_MAX, Span, Trimmed, WINDOW_BYTES};
-use tallow_protocol::message::peer::Payload;
-use tallow_protocol::{Peer, Position, Records, SlotSet};
+use tallow_protocol::message::peer::{LogEntry, Payload};
+use tallow_protocol::message::view::Stamp;
+use tallow_protocol::{ChainHash, Mark, Peer, Position, Records, SlotSet, Source, Summary, Turnover};
 
 const SILENCE_MAX: Duration = KEEP_ALIVE.saturating_mul(20);
 /// How much log one pass reads, which bounds a span.
@@ -39,12 +41,17 @@ struct Stream {
     slots: SlotSet,
     heard_at: Duration,
     owes_answer: bool,
-    sent: Position,
+    sent: Mark,
+    /// The furthest commit that the store had met when it opened the stream.
+    seen: Mark,
+    /// Whether our log holds both of those. Until it does, the stream is sent nothing.
+    is_admitted: bool,
+    wants_books: bool,
     /// The end and weight of each unacknowledged span, and the sum of those weights.
     unacknowledged: VecDeque<(Position, usize)>,
     unacknowledged_weight: usize,
     /// The span being gathered, if the stream is in the pass under way.
-    items: Option<Vec<(Position, Item)>>,
+    items: Option<Vec<(ChainHash, Item)>>,
     /// Its share of the entry being dealt.
     records: Records,
     /// Whether its next entry has proved to be missing in this turn.
@@ -57,15 +64,21 @@ impl Feed {
         self.streams.len()
     }
 
+    /// Forgets every stream, because the log may no longer be the one that they were following.
+    pub fn close_all(&mut self) {
+        *self = Self { records_sent: self.records_sent, ..Self::default() };
+    }
+
     pub fn handle_follow(&mut self, store: Peer, follow: Follow, now: Duration) {
-        let Follow { stream: number, attempt, slots, after, .. } = follow;
+        let Follow { stream: number, attempt, slots, after, seen, wants_books, .. } = follow;
         let index = self.streams.iter().position(|stream| (stream.store.node, stream.number) == (store.node, number));
         if let Some(stream) = index.map(|index| &mut self.streams[index]).filter(|stream| stream.attempt == attempt) {
-            while let Some((_, weight)) = stream.unacknowledged.pop_front_if(|(through, _)| *through <= after) {
+            while let Some((_, weight)) = stream.unacknowledged.pop_front_if(|(through, _)| *through <= after.position)
+            {
                 stream.unacknowledged_weight -= weight;
             }
             (stream.store, stream.heard_at, stream.owes_answer) = (store, now, true);
-            stream.sent = stream.sent.max(after);
+            (stream.sent, stream.wants_books) = (stream.sent.max(after), wants_books);
         } else if number < STREAMS_MAX {
             index.map(|index| self.streams.swap_remove(index));
             self.routes.clear();
@@ -77,6 +90,9 @@ impl Feed {
                 heard_at: now,
                 owes_answer: true,
                 sent: after,
+                seen,
+                is_admitted: false,
+                wants_books,
                 unacknowledged: VecDeque::new(),
                 unacknowledged_weight: 0,
                 items: None,
@@ -98,13 +114,14 @@ impl Feed {
             std::mem::replace(&mut self.applied, (group.state().position(), group.applied_bytes()));
         let fresh_bytes = group.applied_bytes() - bytes_before;
         let mut passes = CATCH_UP_PASSES + fresh_bytes.div_ceil(PASS_BYTES as u64);
+        self.streams.iter_mut().for_each(|stream| stream.admit(group, cx));
         // Those nearest the end go first: payments are waiting for them.
-        self.streams.iter_mut().for_each(|stream| stream.is_blocked = false);
         let has_more = loop {
-            let wanting = self.streams.iter().filter(|stream| {
-                stream.has_room() && !stream.is_blocked && !stream.is_closed && stream.sent < self.applied.0
-            });
-            let starts = wanting.map(|stream| stream.sent);
+            let wanting = self
+                .streams
+                .iter()
+                .filter(|stream| stream.may_send() && !stream.is_blocked && stream.sent.position < self.applied.0);
+            let starts = wanting.map(|stream| stream.sent.position);
             let Some(front) = starts.clone().max() else { break false };
             let reach = if front >= edge { 0 } else { GATHER_ENTRIES };
             let start = starts.filter(|start| front - start <= reach).fold(front, Position::min);
@@ -115,11 +132,11 @@ impl Feed {
                 passes -= 1;
             } else {
                 // The entry is not at hand, so this stream must not hold up those in front of it.
-                self.streams.iter_mut().for_each(|stream| stream.is_blocked |= stream.sent == start);
+                self.streams.iter_mut().for_each(|stream| stream.is_blocked |= stream.sent.position == start);
             }
         };
-        for stream in self.streams.iter_mut().filter(|stream| stream.owes_answer && !stream.is_closed) {
-            stream.send(stream.sent, group, cx);
+        for stream in self.streams.iter_mut().filter(|stream| stream.owes_answer && stream.is_open()) {
+            stream.send(group, cx);
         }
         Ok(has_more)
     }
@@ -141,22 +158,22 @@ impl Feed {
     fn pass(&mut self, start: Position, group: &Group, cx: &mut Context) -> Result<Position, Error> {
         let (mut through, mut bytes, mut missing) = (start, 0, None);
         while through < group.state().position() && bytes < PASS_BYTES && missing.is_none() {
-            let is_met = |stream: &&mut Stream| stream.sent == through && stream.has_room() && !stream.is_closed;
+            let is_met = |stream: &&mut Stream| stream.sent.position == through && stream.may_send();
             self.streams.iter_mut().filter(is_met).for_each(|stream| stream.items = Some(Vec::new()));
             match group.log().read(through + 1) {
                 Ok(entry) => {
                     (through, bytes) = (through + 1, bytes + log::weight(entry));
-                    if let Payload::Entry(bytes) = &entry.payload {
-                        self.deal(through, bytes)?;
-                    }
+                    self.deal(through, entry)?;
                 }
                 Err(why) => missing = Some(why),
             }
         }
         for stream in self.streams.iter_mut().filter(|stream| stream.items.is_some()) {
             match missing {
-                _ if through > stream.sent => stream.send(through, group, cx),
-                Some(Missing::Gone(after_min)) => stream.close(after_min, group, cx),
+                _ if through > stream.sent.position => stream.send(group, cx),
+                Some(Missing::Gone(after_min)) => {
+                    stream.close(after_min, group.state().summary(), SlotSet::default(), group, cx);
+                }
                 _ => {}
             }
             stream.items = None;
@@ -165,58 +182,96 @@ impl Feed {
     }
 
     /// Adds an entry to the spans being gathered.
-    fn deal(&mut self, position: Position, entry: &[u8]) -> Result<(), Error> {
-        let command = unpack(position, entry, |claim| {
-            for write in &claim.writes {
-                for &index in &self.routes[usize::from(write.key.0[0])] {
-                    let stream = &mut self.streams[index];
-                    if stream.items.is_some() && stream.slots.contains(&write.key) {
-                        stream.records.push(write, &claim.spend);
+    fn deal(&mut self, position: Position, entry: &LogEntry) -> Result<(), Error> {
+        let mut turnover = Turnover::default();
+        let item = match &entry.payload {
+            Payload::Empty | Payload::Membership(_) => Some(Item::Nothing),
+            Payload::Opening(term) => Some(Item::Opening(*term)),
+            Payload::Recovery(recovery) => Some(Item::Recovery(recovery.clone())),
+            Payload::Entry(bytes) => unpack(position, bytes, |claim| {
+                turnover.add(claim);
+                for write in &claim.writes {
+                    for &index in &self.routes[usize::from(write.key.0[0])] {
+                        let stream = &mut self.streams[index];
+                        if stream.items.is_some() && stream.slots.contains(&write.key) {
+                            stream.records.push(write, &claim.spend);
+                        }
                     }
                 }
-            }
-        })?;
+            })?
+            .map(Item::Command),
+        };
         for Stream { items, records, .. } in &mut self.streams {
             let Some(items) = items else { continue };
-            items.extend(command.clone().map(|command| (position, Item::Command(command))));
-            if records.count() > 0 {
+            let claims = || {
                 self.records_sent += records.count() as u64;
                 let room = Records::with_capacity(records.bytes() + records.bytes() / 4);
-                items.push((position, Item::Records(std::mem::replace(records, room))));
-            }
+                Item::Claims(std::mem::replace(records, room), turnover.clone())
+            };
+            items.push((entry.hash, item.clone().unwrap_or_else(claims)));
         }
         Ok(())
     }
 }
 
 impl Stream {
-    fn has_room(&self) -> bool {
-        self.unacknowledged_weight < WINDOW_BYTES
+    fn is_open(&self) -> bool {
+        self.is_admitted && !self.is_closed
     }
 
-    fn send(&mut self, through: Position, group: &Group, cx: &mut Context) {
+    fn may_send(&self) -> bool {
+        self.is_open() && self.unacknowledged_weight < WINDOW_BYTES
+    }
+
+    /// Decides whether our log leads on from the store's. If a recovery has seen to it that it never will, says so.
+    fn admit(&mut self, group: &Group, cx: &mut Context) {
+        let (state, after_min) = (group.state(), group.log().trimmed());
+        // Under a fence nothing more commits, and the recovery wants each store as far as it can get.
+        let is_waived = group.has_overruled(&self.seen) || group.is_fenced();
+        self.is_admitted = group.is_serving() && group.holds(&self.sent) && (is_waived || group.holds(&self.seen));
+        self.is_blocked = false;
+        if !group.is_serving() || !group.has_overruled(&self.sent) {
+            return;
+        }
+        if let Some(Restart { summary, sources }) = state.restart.as_deref()
+            && let head = summary.history.head()
+            && (self.sent.generation() < head.generation() && after_min <= head.position)
+            && let keep = Source::slots_of(sources, self.store.node, &self.sent, &summary.history)
+            && !keep.is_empty()
+        {
+            self.close(after_min, summary.clone(), keep, group, cx);
+        } else if !self.is_admitted || !state.history.descends_from(&self.sent, &state.ledger.losses) {
+            self.close(Position::MAX, state.summary(), SlotSet::default(), group, cx);
+        }
+    }
+
+    fn send(&mut self, group: &Group, cx: &mut Context) {
+        let (after, items) = (self.sent.position, self.items.take().unwrap_or_default());
+        self.sent = items.iter().fold(self.sent, |mark, (hash, item)| mark.next(item.opens(), *hash));
+        let state = group.state();
         let span = Span {
             stream: self.number,
             attempt: self.attempt,
-            after: self.sent,
-            through,
-            committed: group.state().position(),
-
+            after,
+            stamp: Stamp { mark: self.sent, ..group.stamp() },
+            committed: state.position(),
             has_leader: group.has_leader(),
-            items: self.items.take().unwrap_or_default(),
+            items,
+            books: (self.wants_books && self.sent == state.mark()).then(|| Box::new(state.ledger.clone())),
         };
-        if through > self.sent {
+        if !span.items.is_empty() {
             let weight = span.weight();
-            self.unacknowledged.push_back((through, weight));
+            self.unacknowledged.push_back((self.sent.position, weight));
             self.unacknowledged_weight += weight;
         }
-        (self.sent, self.owes_answer) = (through, false);
+        self.wants_books &= span.books.is_none();
+        self.owes_answer = false;
         cx.reply(self.store, span);
     }
 
-    fn close(&mut self, after_min: Position, group: &Group, cx: &mut Context) {
-        let (position, view) = (group.state().position(), Box::new(group.state().view().clone()));
-        cx.reply(self.store, Trimmed { stream: self.number, attempt: self.attempt, after_min, position, view });
+    fn close(&mut self, after_min: Position, summary: Summary, keep: SlotSet, group: &Group, cx: &mut Context) {
+        let (stream, attempt, incarnation) = (self.number, self.attempt, group.stamp().incarnation);
+        cx.reply(self.store, Trimmed { stream, attempt, incarnation, after_min, summary: Box::new(summary), keep });
         self.is_closed = true;
     }
 }

@@ -5,7 +5,7 @@ use crate::leader::time;
 use crate::{Context, Sequencer};
 use std::time::Duration;
 use tallow_protocol::message::sequencer_admin::{Replica, Standing, Status};
-use tallow_protocol::{Metrics, NodeId};
+use tallow_protocol::{Mark, Metrics, NodeId};
 
 const WATCH_PERIOD: Duration = Duration::from_secs(1);
 
@@ -38,8 +38,12 @@ impl Sequencer {
         let voters = membership::voters(&state.membership);
         let standing = match group.phase() {
             Phase::Waiting(Obstacle::Silent(nodes) | Obstacle::Damaged(nodes)) => Standing::Rejoining(nodes.clone()),
+            Phase::Waiting(Obstacle::HistoryLost(_) | Obstacle::Superseded) => Standing::Rejoining(Vec::new()),
+            _ if group.is_fenced() => Standing::Rejoining(Vec::new()),
             Phase::Whole if group.is_elected() => Standing::Leader,
-            Phase::Whole if voters.contains(&group.id()) => Standing::Follower,
+            Phase::Whole if voters.contains(&group.id()) && group.is_serving() && group.forked_from().is_none() => {
+                Standing::Follower
+            }
             Phase::Whole | Phase::Below(_) => Standing::CatchingUp,
         };
         let replica = |node| Replica { node, voter: voters.contains(&node), matched: group.matched(node) };
@@ -49,7 +53,9 @@ impl Sequencer {
             leader: group.leader().filter(|_| group.has_leader()),
             trimmed: group.log().trimmed(),
             committed: state.position(),
+            mark: group.is_serving().then(|| state.mark()),
             last: group.last().position,
+            stoppage: self.stoppage(),
             log_bytes: group.log().bytes(),
             replicas: membership::replicas(&state.membership).into_iter().map(replica).collect(),
             stores: self.trimmer.stores(now),
@@ -58,25 +64,46 @@ impl Sequencer {
         }
     }
 
-    /// Every alarm by name, with what to tell an operator if it is raised.
-    fn alarms(&self) -> [(&'static str, Option<String>); 10] {
-        let (group, log, vitals) = (&self.group, self.group.log(), &self.vitals);
-        let list = |nodes: &[NodeId]| nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ");
-        let rejoin = match group.phase() {
-            Phase::Waiting(Obstacle::Silent(nodes)) => {
-                Some(format!("its disk may be old, so it is waiting to hear from sequencers {}", list(nodes)))
-            }
-            Phase::Waiting(Obstacle::Damaged(nodes)) => {
-                Some(format!("sequencers {} have all lost entries, so spends may be missing", list(nodes)))
-            }
-            Phase::Below(_) | Phase::Whole => None,
+    /// Why it takes no part in the bank, if it may take a recovery to change that.
+    fn stoppage(&self) -> Option<String> {
+        let group = &self.group;
+        let lost = |mark: Mark| {
+            format!("history lost: position {} was committed, and no log in reach holds it", mark.position)
         };
+        match group.phase() {
+            _ if group.is_fenced() => Some("a recovery has begun and is not finished".into()),
+            Phase::Waiting(Obstacle::HistoryLost(mark)) => Some(lost(*mark)),
+            Phase::Waiting(Obstacle::Damaged(nodes)) => {
+                Some(format!("history lost: {} have all lost entries, so spends may be missing", self.names(nodes)))
+            }
+            phase => group.lost_mark().map(lost).or_else(|| match (phase, group.forked_from()) {
+                (Phase::Waiting(Obstacle::Silent(nodes)), _) => {
+                    Some(format!("its disk may be old, so it is waiting to hear from {}", self.names(nodes)))
+                }
+                (_, Some(leader)) => Some(format!("its log has forked from that of {}", self.names(&[leader]))),
+                _ => None,
+            }),
+        }
+    }
+
+    fn names(&self, nodes: &[NodeId]) -> String {
+        let member = |&node| self.group.directory().member(node).ok_or(node);
+        let name = |node| member(node).map_or_else(|node| format!("node {node}"), |member| member.name.clone());
+        nodes.iter().map(name).collect::<Vec<_>>().join(", ")
+    }
+
+    /// Every alarm by name, with what to tell an operator if it is raised.
+    fn alarms(&self) -> [(&'static str, Option<String>); 11] {
+        let (group, log, vitals) = (&self.group, self.group.log(), &self.vitals);
+        let is_superseded = *group.phase() == Phase::Waiting(Obstacle::Superseded);
+        let copy = is_superseded.then(|| "another process has started as this node; stop one of them".into());
         let repair = group.is_damaged().then(|| "its log is empty, old or damaged, and is not repaired yet".into());
         let history = log.damaged().next().map(|file| format!("the old log file {file} is damaged"));
         let is_over_budget = log.bytes() > self.config.budget_bytes.saturating_add(2 * self.config.segment_bytes);
         let budget = is_over_budget.then(|| "the log is over its budget: some range is not saved in two zones".into());
         [
-            ("rejoin", rejoin),
+            ("rejoin", self.stoppage()),
+            ("copy", copy),
             ("repair", repair),
             ("history", history),
             ("budget", budget),
@@ -94,6 +121,7 @@ impl Sequencer {
         let gauges = [
             ("sequencer_leads", "Whether this sequencer leads.", group.leads().into()),
             ("sequencer_has_leader", "Whether it leads or hears from a leader.", group.has_leader().into()),
+            ("sequencer_generation", "The generation that it has entered.", group.generation().number.into()),
             ("sequencer_term", "Its Raft term.", group.term()),
             ("sequencer_committed_position", "The committed position that it has applied.", state.position()),
             ("sequencer_last_position", "The end of its log.", group.last().position),

@@ -6,7 +6,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `log` | The entries, in memory and in checksummed files; recovery; the marker |
-//! | `group` | Raft around that log: elections, sessions, and the rules for a disk that may be old |
+//! | `group` | Raft around that log: elections, incarnations, the rules for a disk that may be old, and generations |
 //! | `state` | What the committed entries add up to |
 //! | `leader` | Claims, read barriers and log time |
 //! | `feed` | The committed log, pushed to stores |
@@ -35,6 +35,6 @@ pub use sequencer::Sequencer;
 
 type Context = tallow_protocol::Context<Job>;
 
-fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {
+fn encode<T: borsh::BorshSerialize>(value: &T) -> Vec<u8> {
     borsh::to_vec(value).expect("our own values can be encoded")
 }

@@ -9,11 +9,12 @@ use crate::{Config, Context, Error, log, orders};
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_disk::Disk;
-use tallow_protocol::message::claim::{Barrier, Claims, Verdict, VerdictRun};
+use tallow_protocol::message::claim::{Barrier, Claims};
 use tallow_protocol::message::payouts::{PayoutsQuery, PayoutsReply};
+use tallow_protocol::message::recover::Inspect;
 use tallow_protocol::message::sequencer_admin::{Action, Order, OrderReply, Outcome};
 use tallow_protocol::message::view::{ViewQuery, ViewReply};
-use tallow_protocol::{Event, Fingerprint, Halt, Machine, Message, Metrics, NodeId, Peer, Position};
+use tallow_protocol::{Edition, Event, Fingerprint, Halt, Machine, Mark, Message, Metrics, NodeId, Peer, Role};
 
 /// How long a stopping leader waits for its heir.
 const STOP_WAIT: Duration = Duration::from_secs(1);
@@ -33,9 +34,11 @@ pub struct Sequencer {
     claims: Vec<(Peer, Claims)>,
     barriers: Vec<(Peer, Barrier)>,
     orders: Vec<(Peer, Order)>,
-    view_queries: Vec<(Peer, ViewQuery)>,
-    /// The versions of the view and of the directory that the driver last got its addresses from.
-    announced: Option<(Position, Position)>,
+    inspections: Vec<(Peer, Inspect)>,
+    /// Each with the view that its sender has, and whether our log holds all that its sender has seen.
+    view_queries: Vec<(Peer, Edition, bool)>,
+    /// The editions of the view and of the directory that the driver last got its addresses from.
+    announced: Option<(Edition, Edition)>,
     stop_at: Option<Duration>,
 }
 
@@ -48,13 +51,9 @@ impl Sequencer {
     /// tmpfs. It lets a restarted process rejoin while another voter is down.
     pub fn open(config: Config, disk: Arc<dyn Disk>, memory: Arc<dyn Disk>, cx: &mut Context) -> Result<Self, Error> {
         let recovered = log::recover(&config, disk, &*memory, &mut cx.random)?;
-        tracing::info!(
-            last = recovered.log.last().position,
-            by_marker = recovered.descent.is_resumed,
-            "opened the log"
-        );
+        tracing::info!(last = recovered.log.last().position, by_marker = recovered.has_marker, "opened the log");
         let mut sequencer = Self {
-            group: Group::new(config.id, recovered, cx),
+            group: Group::new(&config, recovered, cx),
             config,
             leader: None,
             outbox: Outbox::default(),
@@ -64,6 +63,7 @@ impl Sequencer {
             claims: Vec::new(),
             barriers: Vec::new(),
             orders: Vec::new(),
+            inspections: Vec::new(),
             view_queries: Vec::new(),
             announced: None,
             stop_at: None,
@@ -76,14 +76,29 @@ impl Sequencer {
         match message {
             Message::Raft(raft) => self.group.handle_raft(from.node, raft, cx),
             Message::Hello(hello) => self.group.handle_hello(from, *hello, cx),
-            Message::Claims(claims) if self.is_ours(claims.bank, from.node) => self.claims.push((from, claims)),
+            Message::Claims(claims) if self.is_ours(claims.bank, from.node) => {
+                if self.is_on_our_log(&claims.marks) {
+                    self.claims.push((from, claims));
+                } else {
+                    self.outbox.turn_away(from, &claims);
+                }
+            }
             Message::Follow(follow) if self.is_ours(follow.bank, from.node) => {
+                self.group.note_mark(&follow.seen);
                 self.feed.handle_follow(from, follow, cx.now);
             }
-            Message::Barrier(barrier) => self.barriers.push((from, barrier)),
+            Message::Barrier(barrier) if self.is_on_our_log(&barrier.marks) => self.barriers.push((from, barrier)),
             Message::Progress(progress) => self.trimmer.handle_progress(from.node, progress, cx.now),
-            Message::ViewQuery(query) => self.view_queries.push((from, query)),
-            Message::PayoutsQuery(PayoutsQuery { id, after }) => {
+            Message::ViewQuery(ViewQuery { edition, seen }) => {
+                // A gateway faces the public and holds no secret, so it must not be able to stop the bank.
+                let views = [self.group.state().view(), self.group.directory()];
+                let is_gateway =
+                    views.iter().any(|view| view.member(from.node).is_some_and(|it| it.role == Role::Gateway));
+                let holds = is_gateway || self.group.handle_seen(from.node, &seen, cx);
+                self.view_queries.push((from, edition, holds));
+            }
+            Message::Inspect(inspect) => self.inspections.push((from, inspect)),
+            Message::PayoutsQuery(PayoutsQuery { id, after }) if self.group.leads() => {
                 let state = self.group.state();
                 let (page, deposits) = (state.ledger.payouts.page(after), (&state.ledger).into());
                 cx.reply(from, PayoutsReply { id, position: state.position(), page, deposits });
@@ -91,6 +106,11 @@ impl Sequencer {
             Message::Order(order) => self.orders.push((from, order)),
             _ => {}
         }
+    }
+
+    /// Whether a signer has seen only entries of our log, in our generation. Positions mean nothing otherwise.
+    fn is_on_our_log(&mut self, marks: &[Mark]) -> bool {
+        marks.iter().fold(true, |is_on, mark| self.group.note_mark(mark) & !self.group.has_overruled(mark) & is_on)
     }
 
     fn is_ours(&mut self, bank: Fingerprint, from: NodeId) -> bool {
@@ -102,7 +122,15 @@ impl Sequencer {
     }
 
     fn turn(&mut self, cx: &mut Context) -> Result<Duration, Error> {
+        let generation = self.group.generation();
         self.group.tick(cx)?;
+        if self.group.generation() != generation {
+            self.feed.close_all();
+            self.trimmer.reset();
+        }
+        for (from, inspect) in std::mem::take(&mut self.inspections) {
+            cx.reply(from, self.group.inspect(inspect)?);
+        }
         self.follow_leadership(cx);
         if let Some(leader) = &mut self.leader {
             self.vitals.barriers += leader.answer(&self.group, &mut self.outbox, cx);
@@ -121,7 +149,7 @@ impl Sequencer {
 
         // Stores come before signers, so that a signer's next read finds its own spend.
         let has_more = self.feed.push(&self.group, cx)?;
-        self.outbox.send(cx);
+        self.outbox.send(self.group.is_serving().then(|| self.group.stamp()), cx);
         self.answer_view_queries(cx);
         self.group.start_loads(cx);
         self.trimmer.run(&self.config, &mut self.group, cx);
@@ -153,16 +181,13 @@ impl Sequencer {
                 orders::settle_membership(leader, &mut self.group);
             }
             _ => {
-                for (from, Claims { first_tag, claims, .. }) in claims {
-                    let count = claims.count();
-                    self.outbox.push(from, VerdictRun { first_tag, count, verdict: Verdict::NotLeader });
-                }
+                claims.for_each(|(from, claims)| self.outbox.turn_away(from, &claims));
             }
         }
     }
 
     /// Returns the outcome, unless it comes later.
-    fn obey(&mut self, from: Peer, id: u64, action: Action, cx: &mut Context) -> Option<Outcome> {
+    fn obey(&mut self, from: Peer, id: u64, action: Action, cx: &Context) -> Option<Outcome> {
         let committed = self.group.state().position();
         Some(match (action, self.leader.as_mut().filter(|_| self.group.may_append())) {
             (Action::Status, _) => Outcome::Status(Box::new(self.status(cx.now))),
@@ -171,15 +196,7 @@ impl Sequencer {
                 None if position > committed => Outcome::Pending(format!("it is only at position {committed}")),
                 None => Outcome::Refused(format!("position {position} is not a recent audit")),
             },
-            (Action::Vouch, _) => {
-                self.group.vouch(cx);
-                match self.group.phase() {
-                    Phase::Waiting(_) => {
-                        Outcome::Pending("its disk lost entries; it needs a peer that has some".into())
-                    }
-                    _ => Outcome::Done,
-                }
-            }
+            (Action::Recover(install), _) => self.group.install(install),
             (Action::HandOver, _) if !self.group.is_elected() => Outcome::Done,
             (Action::HandOver, _) if self.group.hand_over() => Outcome::Pending("handing over".into()),
             (Action::HandOver, _) => Outcome::Pending("no other voter is in contact".into()),
@@ -198,22 +215,27 @@ impl Sequencer {
 
     fn answer_view_queries(&mut self, cx: &mut Context) {
         let (term, leads, state) = (self.group.term(), self.group.may_append(), self.group.state());
-        let (position, time, version) = (state.position(), state.view().time, state.view().version);
+        let (stamp, time, version) = (self.group.stamp(), state.view().time, state.view().version);
         let is_crowded = self.leader.as_ref().is_some_and(Leader::is_crowded);
-        for (from, query) in self.view_queries.drain(..) {
-            let view = (version > query.version).then(|| Box::new(state.view().clone()));
-            cx.reply(from, ViewReply { term, leads, is_crowded, position, time, version, view });
+        for (from, edition, holds) in self.view_queries.drain(..) {
+            let (is_reliable, incarnations) = (holds && self.group.is_serving(), self.group.incarnations().clone());
+            let view = (state.view().edition() > edition).then(|| Box::new(state.view().clone()));
+            cx.reply(
+                from,
+                ViewReply { term, leads, is_crowded, stamp, incarnations, is_reliable, time, version, view },
+            );
         }
     }
 
-    /// Gives the driver the members of our view, with the sequencers of a newer one if a peer has that.
+    /// Gives the driver the members of our view, and those of a newer one if a peer has that.
     fn announce_members(&mut self, cx: &mut Context) {
-        let (view, (version, sequencers)) = (self.group.state().view(), self.group.directory());
-        if self.announced.replace((view.version, *version)) != Some((view.version, *version)) {
-            let newer = if *version > view.version { &sequencers[..] } else { &[] };
+        let (view, directory) = (self.group.state().view(), self.group.directory());
+        if self.announced.replace((view.edition(), directory.edition())) != Some((view.edition(), directory.edition()))
+        {
+            let newer = if directory.edition() > view.edition() { &directory.members[..] } else { &[] };
             let ours = view.members.iter().filter(|member| newer.iter().all(|other| other.id != member.id));
             cx.members = Some(ours.chain(newer).cloned().collect());
-            cx.access = Some(view.registry.access.clone());
+            cx.access = Some(if newer.is_empty() { view } else { directory }.registry.access.clone());
         }
     }
 
@@ -258,7 +280,10 @@ impl Machine for Sequencer {
     }
 
     fn is_ready(&self) -> bool {
-        *self.group.phase() == Phase::Whole && self.group.has_leader() && self.stop_at.is_none()
+        *self.group.phase() == Phase::Whole
+            && self.group.forked_from().is_none()
+            && self.group.has_leader()
+            && self.stop_at.is_none()
     }
 
     fn report(&self, metrics: &mut Metrics) {

@@ -5,48 +5,68 @@ use crate::packed::unpack;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::VecDeque;
 use tallow_protocol::message::peer::{LogEntry, LogId, Membership, Payload};
-use tallow_protocol::{Command, Ledger, Position, Role, View};
+use tallow_protocol::{Command, History, Ledger, Mark, NodeId, Position, Role, Source, Summary, View};
 
 /// How many audits' books are remembered.
 const AUDITS_MAX: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct State {
-    /// The last entry applied.
+    /// Raft's name for the last entry applied.
     pub id: LogId,
+    pub history: History,
     pub ledger: Ledger,
     pub membership: Membership,
     /// The position of the entry that set `membership`.
     pub membership_since: Position,
     /// The books as of the latest audit entries, oldest first.
     pub audits: VecDeque<(Position, Ledger)>,
+    pub restart: Option<Box<Restart>>,
+}
+
+/// The latest recovery that had to begin the log afresh.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Restart {
+    /// As of its entry.
+    pub summary: Summary,
+    /// The stores that go straight there.
+    pub sources: Vec<Source>,
 }
 
 impl State {
     pub fn genesis(view: &View) -> Self {
         let voters = view.members_with(Role::Sequencer).map(|member| member.id).collect();
-        Self {
-            id: LogId::default(),
-            ledger: Ledger::new(view.clone()),
-            membership: Membership { voters, outgoing: Vec::new(), learner: None },
-            membership_since: 0,
-            audits: VecDeque::new(),
-        }
+        Self::new(LogId::default(), Summary { history: History::default(), ledger: Ledger::new(view.clone()) }, voters)
+    }
+
+    /// The state from which a log starts.
+    pub fn new(id: LogId, Summary { history, ledger }: Summary, voters: Vec<NodeId>) -> Self {
+        let membership = Membership { voters, outgoing: Vec::new(), learner: None };
+        Self { id, history, ledger, membership, membership_since: id.position, audits: VecDeque::new(), restart: None }
     }
 
     pub fn position(&self) -> Position {
         self.id.position
     }
 
+    pub fn mark(&self) -> Mark {
+        self.history.head()
+    }
+
     pub fn view(&self) -> &View {
         &self.ledger.view
+    }
+
+    pub fn summary(&self) -> Summary {
+        Summary { history: self.history.clone(), ledger: self.ledger.clone() }
     }
 
     /// Applies the next entry.
     pub fn apply(&mut self, entry: &LogEntry) -> Result<(), Error> {
         let position = self.position() + 1;
+        self.history.push(entry.opens(), entry.hash);
         match &entry.payload {
-            Payload::Empty => {}
+            Payload::Empty | Payload::Opening(_) => {}
             Payload::Entry(bytes) => {
                 let command = unpack(position, bytes, |claim| self.ledger.apply_claim(claim))?;
                 command.iter().for_each(|command| self.ledger.apply_command(position, command));
@@ -60,6 +80,14 @@ impl State {
             Payload::Membership(membership) => {
                 self.membership.clone_from(membership);
                 self.membership_since = position;
+            }
+            Payload::Recovery(recovery) => {
+                self.ledger.apply_recovery(position, recovery);
+                self.membership = Membership { voters: recovery.voters.clone(), outgoing: Vec::new(), learner: None };
+                self.membership_since = position;
+                if let Some(sources) = recovery.sources.clone() {
+                    self.restart = Some(Box::new(Restart { summary: self.summary(), sources }));
+                }
             }
         }
         self.id = LogId { term: entry.term, position };

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_protocol::message::feed::Progress;
 use tallow_protocol::message::sequencer_admin::StoreProgress;
-use tallow_protocol::{NodeId, Placement, Position, Range};
+use tallow_protocol::{Generation, NodeId, Placement, Position, Range};
 
 /// How often the horizon is worked out. It walks the whole placement.
 const PERIOD: Duration = Duration::from_millis(100);
@@ -45,13 +45,18 @@ impl Trimmer {
         self.stores.iter().map(entry).collect()
     }
 
+    /// Has the horizon worked out again before anything more is trimmed.
+    pub fn reset(&mut self) {
+        self.horizon_due = Duration::ZERO;
+    }
+
     /// Starts the next piece of housekeeping, if there is one.
     pub fn run(&mut self, config: &Config, group: &mut Group, cx: &mut Context) {
         if cx.now >= self.horizon_due {
             self.horizon_due = cx.now + PERIOD;
             let view = group.state().view();
             self.stores.retain(|&store, _| view.member(store).is_some());
-            self.horizon = self.horizon(&view.placement);
+            self.horizon = self.horizon(&view.placement, group.generation());
             // A follower that is catching up would otherwise be thrown back to a snapshot again and again.
             let followers = membership::replicas(&group.state().membership).into_iter();
             let matched = followers.filter(|&node| group.is_in_contact(node)).filter_map(|node| group.matched(node));
@@ -73,8 +78,10 @@ impl Trimmer {
         }
     }
 
-    fn horizon(&self, placement: &Placement) -> Horizon {
-        let progress = |store: NodeId| self.stores.get(&store).map(|(progress, _)| progress);
+    fn horizon(&self, placement: &Placement, generation: Generation) -> Horizon {
+        // A position of an earlier generation may be on a branch that was given up.
+        let is_ours = |progress: &&Progress| progress.generation == generation;
+        let progress = |store: NodeId| self.stores.get(&store).map(|(progress, _)| progress).filter(is_ours);
         let saved = |range: &Range| {
             let copies = range.replicas.iter().filter_map(|&store| progress(store));
             let whole = copies.filter(|progress| progress.complete.covers(range.slots));

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tallow_admin::Permit;
 use tallow_cashu::{Hex, Point};
 use tallow_curve::schnorr;
-use tallow_protocol::{Charter, Member, NodeId, Placement, Role, Timestamp, View};
+use tallow_protocol::{Charter, Mark, Member, NodeId, Placement, Role, Timestamp, View};
 use tallow_runtime::{Credentials, Identity, Remote, Settings};
 
 const MACHINES: &str = "machines";
@@ -213,6 +213,16 @@ impl BankFolder {
         let identity = Identity::admin(bundle::read_genesis(&path)?.charter.bank);
         let members = Roster::read(&path)?.members().to_vec();
         Ok(admin_settings(plan, bundle::read_credentials(&path, identity)?, members))
+    }
+
+    /// The furthest commit that commands run from this folder have seen.
+    pub fn last_seen(&self) -> Result<Option<Mark>, Error> {
+        crate::last_seen::read(&self.admin_path())
+    }
+
+    /// Keeps a later one.
+    pub fn save_last_seen(&self, mark: Mark) -> Result<(), Error> {
+        crate::last_seen::write(&self.admin_path(), mark)
     }
 
     /// The key that issues money.

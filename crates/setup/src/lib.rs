@@ -17,6 +17,7 @@ mod evidence;
 mod files;
 mod folder;
 mod keys;
+mod last_seen;
 mod permit;
 mod plan;
 mod roster;

@@ -10,7 +10,11 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallow_curve::{Backend, Fault};
 use tallow_protocol::message::operation::{Catalogue, Doubt, Operation, Outcome, Ping, Pong, RequestId, Requests};
-use tallow_protocol::{Event, Halt, Job as _, Machine, Map, Message, Metrics, NodeId, Peer, Stoppage, View};
+use tallow_protocol::message::recover::{Holdings, Inspect, Inspected};
+use tallow_protocol::message::view::ViewReply;
+use tallow_protocol::{
+    Event, Generation, Halt, Job as _, Machine, Map, Message, Metrics, NodeId, Peer, Stoppage, View,
+};
 
 /// The most inputs, outputs and serials under way. Gateways admit far fewer; this bounds memory if they do not.
 const ITEMS_MAX: usize = 500_000;
@@ -48,6 +52,7 @@ pub struct Signer {
     boot: u64,
     threads: usize,
     tools: Tools,
+    keyring_generation: Generation,
     catalogue: Option<Arc<Catalogue>>,
     tasks: Map<TaskId, Running>,
     next_task: TaskId,
@@ -88,6 +93,7 @@ impl Signer {
             boot: cx.random.u64(..),
             threads: config.threads.max(1),
             tools: Tools { backend: config.backend, secrets: Arc::new(secrets), keyring: Arc::default() },
+            keyring_generation: Generation::default(),
             catalogue: None,
             tasks: Map::default(),
             next_task: 0,
@@ -111,12 +117,17 @@ impl Signer {
 
     fn follow_view(&mut self) {
         let view = &self.follower.view;
+        if self.keyring_generation != view.generation {
+            // The history that was given up may have opened other epochs.
+            (self.tools.keyring, self.keyring_generation) = (Arc::default(), view.generation);
+        }
         Arc::make_mut(&mut self.tools.keyring).extend(view, &self.tools.secrets);
         self.catalogue = self.tools.keyring.catalogue(view).map(Arc::new);
         self.reads.follow(view, self.id);
     }
 
     fn handle_message(&mut self, from: Peer, message: Message, cx: &mut Context) {
+        let generation = self.follower.marks.generation();
         match message {
             Message::Requests(Requests { start, cancel }) => {
                 start.into_iter().for_each(|(request, operation)| self.start(from, request, operation, cx));
@@ -127,30 +138,49 @@ impl Signer {
                 }
             }
             Message::Ping(ping) => self.pong(from, &ping, cx),
-            Message::ReadReply(reply) => self.reads.handle(from.node, reply, cx.now, &mut self.ready),
+            Message::ReadReply(mut reply) => {
+                if !self.follower.marks.accept(from.node, reply.mark) {
+                    reply.answers.clear();
+                }
+                self.reads.handle(from.node, reply, cx.now, &mut self.ready);
+            }
             Message::StoreStatus(status) => self.coverage.handle(from.node, status, &self.follower.view),
             Message::Verdicts(verdicts) => {
                 self.claims.handle(from.node, verdicts, &mut self.follower, cx.now, &mut self.ready);
             }
-            Message::BarrierReply(reply) => self.barriers.handle(reply),
+            Message::BarrierReply(reply) if self.follower.marks.accept_stamp(from.node, reply.stamp) => {
+                self.barriers.handle(reply);
+            }
             Message::PayoutsReply(reply) => self.payouts.handle(reply, &mut self.ready),
-            Message::ViewReply(reply) => {
-                let version = self.follower.view.version;
-                self.follower.handle(from.node, reply, cx.now);
-                if self.follower.view.version != version {
-                    self.follow_view();
-                    cx.members = Some(self.follower.view.members.clone());
-                    cx.access = Some(self.follower.view.registry.access.clone());
-                }
+            Message::ViewReply(reply) => self.handle_view(from.node, reply, cx),
+            Message::Inspect(Inspect { id, fence }) => {
+                fence.iter().for_each(|fence| _ = self.follower.marks.incarnations.merge(&fence.incarnations));
+                cx.reply(
+                    from,
+                    Inspected { id, seen: self.follower.marks.seen(), is_synced: true, holdings: Holdings::Nothing },
+                );
             }
             _ => {}
+        }
+        if self.follower.marks.generation() != generation {
+            // What the tasks have read so far may be from a history that was given up.
+            self.give_up(cx, |_| true);
+            self.follower.prompt();
+        }
+    }
+
+    fn handle_view(&mut self, from: NodeId, reply: ViewReply, cx: &mut Context) {
+        if self.follower.handle(from, reply, cx.now) {
+            self.follow_view();
+            cx.members = Some(self.follower.view.members.clone());
+            cx.access = Some(self.follower.view.registry.access.clone());
         }
     }
 
     fn pong(&mut self, to: Peer, ping: &Ping, cx: &mut Context) {
         self.gateways.hear(to, cx.now);
         let is_news =
-            |catalogue: &&Arc<Catalogue>| self.follower.synced && Some(catalogue.view.version) > ping.catalogue;
+            |catalogue: &&Arc<Catalogue>| self.follower.synced && Some(catalogue.view.edition()) > ping.catalogue;
         let pong = Pong {
             id: ping.id,
             boot: self.boot,
@@ -173,6 +203,9 @@ impl Signer {
         let items = task::size(&operation).max(1);
         if self.items + items > ITEMS_MAX {
             return self.reply(gateway, request, 0, Outcome::Unknown(Doubt::Busy), cx);
+        }
+        if !self.follower.is_in_generation() {
+            return self.reply(gateway, request, 0, Outcome::Unknown(Doubt::Unavailable), cx);
         }
         let id = self.next_task;
         self.next_task += 1;
@@ -317,7 +350,7 @@ impl Machine for Signer {
     }
 
     fn is_ready(&self) -> bool {
-        self.follower.hears_leader(self.now) && self.catalogue.is_some()
+        self.follower.hears_leader(self.now) && self.follower.is_in_generation() && self.catalogue.is_some()
     }
 
     fn stoppage(&self) -> Option<Stoppage> {

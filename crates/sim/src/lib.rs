@@ -30,6 +30,7 @@ mod world;
 
 pub use crowd::Crowd;
 pub use dice::Dice;
+pub use faults::Disaster;
 pub use market::Market;
 pub use observer::{Committed, Log};
 pub use report::{Breach, Coverage, Report, Violation};

@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
-use tallow_sim::{Crowd, Market, Report, run, run_with};
+use tallow_sim::{Crowd, Disaster, Market, Report, Setup, run_with};
 use tracing::Level;
 
 /// Runs the bank's real logic under simulated faults. Exits with 0 only if every seed passes.
@@ -20,6 +20,9 @@ struct Options {
     /// Runs real wallets that make 250 payments to each other, in place of the standard clients.
     #[arg(long)]
     market: bool,
+    /// Gives every seed this disaster, in place of the one that it would draw.
+    #[arg(long, conflicts_with = "market")]
+    disaster: Option<Disaster>,
     /// How many seeds to run at once [default: one for each core].
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -92,7 +95,13 @@ fn main() -> ExitCode {
         let advance = |seed| (seed < options.seeds.end && !stop.load(Ordering::Relaxed)).then(|| seed + 1);
         next.fetch_update(Ordering::Relaxed, Ordering::Relaxed, advance).ok()
     };
-    let play = |seed| if options.market { run_with(Market::setup(seed), Market::new) } else { run(seed, Crowd::new) };
+    let play = |seed| {
+        if options.market {
+            return run_with(Market::setup(seed), Market::new);
+        }
+        let setup = Setup::new(seed);
+        run_with(Setup { disaster: options.disaster.or(setup.disaster), ..setup }, Crowd::new)
+    };
     std::thread::scope(|scope| {
         let (sender, reports) = mpsc::sync_channel(threads);
         for sender in std::iter::repeat_n(sender, threads) {

@@ -65,7 +65,7 @@ pub fn run_with<S: Scenario>(setup: Setup, clients: impl FnOnce(&mut World) -> S
         Result::err,
     );
     let Run { mut world, nemesis, .. } = run;
-    world.coverage.add("log: entry lost with its leader", world.log().entries_lost() as u64);
+    world.coverage.add("log: entry lost with its leader", world.observer.tree.entries_lost() as u64);
     Report {
         violation,
         fingerprint: world.fingerprint,
@@ -86,7 +86,7 @@ impl<S: Scenario> Run<S> {
     fn play(&mut self) -> Result<(), Violation> {
         self.until(Duration::MAX, |run| {
             let early = run.world.now() < run.world.setup.faults_for || run.nemesis.strikes < FAULTS_MIN;
-            early.then(String::new).or_else(|| run.scenario.unfinished(&run.world))
+            (early || run.nemesis.is_disaster_due).then(String::new).or_else(|| run.scenario.unfinished(&run.world))
         })?;
 
         // If the other zones can do without the outcast already, it is gone before the heal reaches it.
@@ -108,7 +108,8 @@ impl<S: Scenario> Run<S> {
         self.until(PATIENCE, |run| run.scenario.unfinished(&run.world).or_else(|| run.nemesis.operator.unfinished()))?;
         self.until(PATIENCE, |run| {
             let unready = run.world.ids(|member| !run.world.is_ready(member.id));
-            (!unready.is_empty()).then(|| format!("nodes {unready:?} are not ready"))
+            let unready = (!unready.is_empty()).then(|| format!("nodes {unready:?} are not ready"));
+            unready.or_else(|| run.nemesis.rescuer.unfinished())
         })?;
         self.nemesis.operator.order_last_audit();
         self.until(PATIENCE, |run| run.nemesis.operator.unfinished())?;
@@ -118,11 +119,13 @@ impl<S: Scenario> Run<S> {
 
     /// Runs the world until nothing is `lacking`.
     fn until(&mut self, patience: Duration, lacking: impl Fn(&mut Self) -> Option<String>) -> Result<(), Violation> {
-        let deadline = self.world.now().saturating_add(patience);
+        let began_at = self.world.now();
         while let Some(lack) = lacking(self) {
-            if self.world.now() >= deadline {
+            // The time that it took to recover the bank does not count.
+            if self.world.now() >= began_at.max(self.nemesis.rescuer.recovered_at).saturating_add(patience) {
                 return Err(Breach::Stuck.because(format!("after {patience:?}, {lack}")));
             }
+            self.world.note_absences();
             let check_at = self.world.now() + CHECK_EVERY;
             while self.world.now() < check_at {
                 if let Some(event) = self.world.step() {

@@ -3,7 +3,7 @@
 //! Each seed draws its own sizes, speeds and mix of faults ("swarm testing"). A fault that is always on hides the
 //! bugs that need a quiet stretch, and buffers of production size never fill in a run this short.
 
-use crate::Dice;
+use crate::{Dice, Disaster};
 use fastrand::Rng;
 use std::time::Duration;
 use tallow_cashu::Hex;
@@ -47,10 +47,12 @@ pub struct Setup {
     pub has_time_server: bool,
     /// How many seconds the clock of the computer that creates the bank is ahead.
     pub genesis_error: i64,
+    /// The one fault of the run that is worse than Raft survives. It may lose spends, so the scenario must allow for that.
+    pub disaster: Option<Disaster>,
 }
 
 /// What a link does to messages.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Weather {
     /// How many are lost.
     pub loss_percent: u8,
@@ -117,6 +119,7 @@ impl Setup {
             fault_gap_max: random.millis(200, 2500),
             fault_time_max: random.millis(500, 4000),
             cramped: random.percent(75),
+            disaster: None,
             seed: random.u64(..),
             has_time_server: random.percent(15),
             genesis_error: if random.percent(5) { random.pick(&[8 * 3600, 20, -5]) } else { 0 },

@@ -29,7 +29,7 @@ impl Directory {
     }
 
     pub(crate) fn learn(&mut self, view: &View, cx: &mut Context) {
-        if view.version > self.view.version && view.charter.bank == self.view.charter.bank {
+        if view.edition() > self.view.edition() && view.charter.bank == self.view.charter.bank {
             let moved = view.members != self.view.members || view.registry != self.view.registry;
             self.view.clone_from(view);
             if moved {

@@ -47,6 +47,7 @@ pub(crate) enum Work {
         position: Position,
         scan: Scan,
     },
+    Seen(crate::seen::Write),
     /// Deletes the files of a copy that is no longer wanted.
     Abandon(Box<Import>),
     /// Deletes the files that were set aside after their manifest was damaged.
@@ -59,6 +60,7 @@ pub(crate) enum Outcome {
     Exported { to: Peer, id: u64, chunk: Result<(Position, Bytes), Damage> },
     Imported { id: u64, import: Box<Import>, result: Result<(), Error> },
     Counted { position: Position, slots: Slots, result: Result<(Tally, Option<Cursor>), Damage> },
+    Seen(Result<(), Error>),
     Deleted(Result<(), Error>),
 }
 
@@ -74,7 +76,7 @@ impl tallow_protocol::Job for Job {
     fn pool(&self) -> Pool {
         match &self.0 {
             Work::Engine(task) => task.pool(),
-            Work::Cold { .. } => Pool::Disk,
+            Work::Cold { .. } | Work::Seen(_) => Pool::Disk,
             _ => Pool::Background,
         }
     }
@@ -96,6 +98,7 @@ impl tallow_protocol::Job for Job {
             Work::Count { position, scan: Scan { snapshot, slots, cursor, bytes_max } } => {
                 Outcome::Counted { position, slots, result: snapshot.count(slots, cursor, bytes_max) }
             }
+            Work::Seen(write) => Outcome::Seen(write.run().map_err(Error::from)),
             Work::Abandon(import) => {
                 drop(import);
                 Outcome::Deleted(Ok(()))

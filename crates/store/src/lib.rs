@@ -21,6 +21,7 @@ mod note;
 mod reads;
 mod recount;
 mod replica;
+mod seen;
 mod store;
 
 pub use config::Config;

@@ -2,7 +2,8 @@
 
 use crate::Config;
 use borsh::{BorshDeserialize, BorshSerialize};
-use tallow_protocol::{Fingerprint, NodeId, Position, SlotSet, View, v1};
+use tallow_protocol::message::feed::Progress;
+use tallow_protocol::{Fingerprint, History, Ledger, NodeId, Position, SlotSet, v1};
 
 const VERSION: u16 = 2;
 
@@ -29,10 +30,13 @@ pub enum OpenError {
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Note {
     pub(crate) store: NodeId,
-    pub(crate) position: Position,
-    /// As of `position`.
-    pub(crate) view: View,
-    /// The slots of which every record up to `position` was stored. Some may have been damaged since.
+    /// It ends at the last entry applied.
+    pub(crate) history: History,
+    /// As of that entry, so that a recovery can start a log from the stores alone.
+    pub(crate) ledger: Ledger,
+    /// Whether the ledger has more than the view. In format version 1 it had not, so a sequencer must send the rest.
+    pub(crate) has_books: bool,
+    /// The slots of which every record up to that entry was stored. Some may have been damaged since.
     pub(crate) held: SlotSet,
 }
 
@@ -40,11 +44,23 @@ impl Note {
     /// An empty disk. At position zero there are no records, so it holds them all.
     pub(crate) fn genesis(config: &Config) -> Self {
         let held = config.genesis.placement.followed_by(config.id);
-        Self { store: config.id, position: 0, view: config.genesis.clone(), held }
+        let ledger = Ledger::new(config.genesis.clone());
+        Self { store: config.id, history: History::default(), ledger, has_books: true, held }
     }
 
     fn from_v1((store, position, view, held): (NodeId, Position, v1::View, SlotSet)) -> Self {
-        Self { store, position, view: view.into(), held }
+        Self {
+            store,
+            history: History::before_chain(position),
+            ledger: Ledger::new(view.into()),
+            has_books: false,
+            held,
+        }
+    }
+
+    pub(crate) fn progress(&self) -> Progress {
+        let head = self.history.head();
+        Progress { generation: head.generation(), durable: head.position, complete: self.held.clone() }
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
@@ -59,7 +75,7 @@ impl Note {
             _ => None,
         };
         let note = note.ok_or(OpenError::Format)?;
-        let (store, bank) = (note.store, note.view.charter.bank);
+        let (store, bank) = (note.store, note.ledger.view.charter.bank);
         if (store, bank) != (config.id, config.genesis.charter.bank) {
             return Err(OpenError::Foreign { store, bank });
         }

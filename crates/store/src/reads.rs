@@ -73,7 +73,7 @@ impl Reads {
     }
 
     fn answer(&mut self, to: Peer, read: &Read, replica: &mut Replica, cx: &mut Context) {
-        let position = replica.position();
+        let mark = replica.head();
         let mut answers = vec![Answer::Unavailable; read.lookups.len()];
         let mut cold = Vec::new();
         // Keys hashed under another secret would all be absent.
@@ -85,7 +85,7 @@ impl Reads {
                 }
             }
         }
-        let reply = ReadReply { id: read.id, position, position_after: position, answers };
+        let reply = ReadReply { id: read.id, mark, position_after: mark.position, answers };
         if cold.is_empty() {
             self.send(to, reply, replica, cx);
         } else {

@@ -6,9 +6,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_disk::Disk;
-use tallow_protocol::message::feed::Progress;
+use tallow_protocol::message::feed::{Item, Progress};
 use tallow_protocol::message::read::{Answer, Lookup};
-use tallow_protocol::{Command, NodeId, Position, Record, SlotSet, Slots, View};
+use tallow_protocol::message::recover::RecordHoldings;
+use tallow_protocol::{ChainHash, Generation, Ledger, Mark, NodeId, Position, SlotSet, Slots, Summary, View};
 use tallow_runs::{Engine, Import, Probe, Snapshot};
 
 /// The records as they were at one position.
@@ -37,7 +38,8 @@ pub(crate) struct Replica {
     saving: VecDeque<(u64, Progress)>,
     /// When the oldest unsaved change must be saved.
     save_at: Option<Duration>,
-    saved_position: Position,
+    /// The entry at which the latest checkpoint was begun.
+    saved_head: Mark,
 }
 
 impl Replica {
@@ -53,8 +55,8 @@ impl Replica {
         let note = engine.note().map_or_else(|| Ok(Note::genesis(config)), |bytes| Note::decode(bytes, config))?;
         let mut replica = Self {
             engine,
-            durable: Progress { durable: note.position, complete: note.held.clone() },
-            saved_position: note.position,
+            durable: note.progress(),
+            saved_head: note.history.head(),
             note,
             followed: SlotSet::default(),
             damaged: SlotSet::default(),
@@ -75,11 +77,29 @@ impl Replica {
     }
 
     pub(crate) fn position(&self) -> Position {
-        self.note.position
+        self.head().position
+    }
+
+    /// The last entry applied.
+    pub(crate) fn head(&self) -> Mark {
+        self.note.history.head()
+    }
+
+    pub(crate) fn generation(&self) -> Generation {
+        self.head().generation()
+    }
+
+    pub(crate) fn has_books(&self) -> bool {
+        self.note.has_books
+    }
+
+    pub(crate) fn holdings(&self) -> RecordHoldings {
+        let summary = Summary { history: self.note.history.clone(), ledger: self.note.ledger.clone() };
+        RecordHoldings { summary, has_books: self.has_books(), complete: self.complete.clone() }
     }
 
     pub(crate) fn view(&self) -> &View {
-        &self.note.view
+        &self.note.ledger.view
     }
 
     /// The slots whose records it takes from the log.
@@ -122,32 +142,52 @@ impl Replica {
         Frozen { position: self.position(), complete: self.complete.clone(), snapshot: self.engine.snapshot() }
     }
 
-    /// Applies all that the entry at `position` holds for the followed slots.
-    pub(crate) fn apply_records(&mut self, position: Position, records: impl IntoIterator<Item = Record>) {
-        self.advance(position);
-        records.into_iter().for_each(|record| self.engine.insert(record));
-    }
-
-    pub(crate) fn apply_command(&mut self, position: Position, command: &Command) {
-        self.advance(position);
-        self.note.view.apply(position, command);
-        if self.note.view.version == position {
-            self.follow_view();
+    /// Applies all that the next entry holds for the followed slots.
+    pub(crate) fn apply(&mut self, hash: ChainHash, item: &Item) {
+        self.note.history.push(item.opens(), hash);
+        let position = self.position();
+        match item {
+            Item::Claims(records, turnover) => {
+                records.iter().for_each(|record| self.engine.insert(record));
+                self.note.ledger.apply_turnover(turnover);
+            }
+            Item::Command(command) => {
+                self.note.ledger.apply_command(position, command);
+                if self.view().version == position {
+                    self.follow_view();
+                }
+            }
+            Item::Recovery(recovery) => {
+                self.note.ledger.apply_recovery(position, recovery);
+                self.save_soon();
+            }
+            Item::Opening(_) | Item::Nothing => {}
         }
     }
 
-    /// Passes entries that hold nothing for this store.
-    pub(crate) fn advance(&mut self, position: Position) {
-        assert!(position >= self.note.position, "a store never goes back");
-        self.note.position = position;
+    /// Takes the ledger as of its last entry from a sequencer.
+    pub(crate) fn adopt_books(&mut self, ledger: Ledger) {
+        (self.note.ledger, self.note.has_books) = (ledger, true);
+        self.save_soon();
     }
 
-    /// Passes entries that can no longer be had. Its records stay true, but no slot is complete any more.
-    pub(crate) fn skip_to(&mut self, position: Position, view: View) {
-        self.advance(position);
-        (self.note.view, self.note.held) = (view, SlotSet::default());
+    /// Whether a recovery has left it behind with records that the bank has given up.
+    pub(crate) fn has_strayed_from(&self, Summary { history, ledger }: &Summary) -> bool {
+        self.generation() < history.head().generation() && !history.descends_from(&self.head(), &ledger.losses)
+    }
+
+    /// Passes entries that can no longer be had. Only the slots in `keep` stay complete.
+    ///
+    /// Its records stay true unless it has strayed. Then those outside `keep` go with the next checkpoint.
+    pub(crate) fn skip_to(&mut self, summary: Summary, keep: &SlotSet) {
+        assert!(summary.history.head() > self.head(), "a store never goes back within a generation");
+        if self.has_strayed_from(&summary) {
+            let strayed = SlotSet::from(Slots::ALL).without(keep);
+            strayed.stretches().iter().for_each(|slots| self.engine.discard(*slots));
+        }
+        (self.note.history, self.note.held) = (summary.history, self.note.held.intersection(keep));
+        self.adopt_books(summary.ledger);
         self.follow_view();
-        self.save_soon();
     }
 
     /// Completes some slots with a copy that was read between the import's start and the present position.
@@ -186,9 +226,9 @@ impl Replica {
     }
 
     fn follow_view(&mut self) {
-        self.followed = self.note.view.placement.followed_by(self.id());
+        self.followed = self.note.ledger.view.placement.followed_by(self.id());
         self.note.held = self.note.held.intersection(&self.followed);
-        self.engine.set_epochs(&self.note.view.epochs);
+        self.engine.set_epochs(&self.note.ledger.view.epochs);
         self.engine.retain(self.followed.stretches());
         self.derive();
     }
@@ -196,7 +236,7 @@ impl Replica {
     fn derive(&mut self) {
         self.complete = self.note.held.without(&self.damaged);
         self.gaps = self.followed.without(&self.complete);
-        let owned = self.note.view.placement.owned_by(self.id());
+        let owned = self.note.ledger.view.placement.owned_by(self.id());
         self.answerable = self.complete.intersection(&owned);
         self.is_whole = self.answerable == owned;
     }
@@ -212,15 +252,24 @@ impl Replica {
         while let Some((_, progress)) = self.saving.pop_front_if(|(number, _)| *number <= saved) {
             self.durable = progress;
         }
-        if self.position() > self.saved_position {
+        if self.head() != self.saved_head {
             self.save_at.get_or_insert(now + interval);
         }
         let is_due = self.saving.is_empty() && self.save_at.is_some_and(|at| now >= at);
         if (is_due || self.engine.wants_checkpoint()) && !self.engine.is_backlogged() {
-            let progress = Progress { durable: self.position(), complete: self.note.held.clone() };
-            self.saving.push_back((self.engine.checkpoint(self.note.encode()), progress));
-            (self.save_at, self.saved_position) = (None, self.position());
+            self.saving.push_back((self.engine.checkpoint(self.note.encode()), self.note.progress()));
+            (self.save_at, self.saved_head) = (None, self.head());
         }
+    }
+
+    /// Whether a power loss would cost it nothing.
+    pub(crate) fn is_saved(&self) -> bool {
+        self.saving.is_empty() && self.save_at.is_none() && self.head() == self.saved_head
+    }
+
+    /// Whether it would start from this entry or a later one after a power loss.
+    pub(crate) fn has_saved(&self, mark: Mark) -> bool {
+        (self.durable.generation, self.durable.durable) >= (mark.generation(), mark.position)
     }
 
     /// The position that would survive a power loss.
@@ -230,6 +279,6 @@ impl Replica {
 
     /// All that would survive a power loss.
     pub(crate) fn progress(&self) -> Progress {
-        Progress { durable: self.durable(), complete: self.durable.complete.intersection(&self.complete) }
+        Progress { complete: self.durable.complete.intersection(&self.complete), ..self.durable }
     }
 }

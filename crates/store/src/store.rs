@@ -7,13 +7,17 @@ use crate::job::{Outcome, Work};
 use crate::reads::Reads;
 use crate::recount::{Finding, Recounts};
 use crate::replica::Replica;
+use crate::seen::SeenFile;
 use crate::{Config, Context, Done, Job, OpenError};
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_disk::Disk;
-use tallow_protocol::message::feed::{Item, Progress};
+use tallow_protocol::message::feed::{Item, Progress, Trimmed};
+use tallow_protocol::message::recover::{Holdings, Inspect, Inspected};
 use tallow_protocol::message::store_admin::StoreStatus;
-use tallow_protocol::{Command, Event, Halt, Machine, Message, Metrics, Peer, Position, SlotSet, Slots};
+use tallow_protocol::{
+    ChainHash, Command, Event, Halt, Machine, Mark, Message, Metrics, Peer, Position, SlotSet, Slots,
+};
 
 /// How often sequencers are told what is durable.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
@@ -22,6 +26,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Store {
     config: Config,
     replica: Replica,
+    seen: SeenFile,
     directory: Directory,
     feed: Feed,
     reads: Reads,
@@ -35,8 +40,10 @@ pub struct Store {
     reported: (Position, Duration),
     scrub_at: Duration,
     ready: bool,
-    /// Once it is asked to stop, the position to save first, which spares the next start a replay.
-    stop_at: Option<Position>,
+    /// Once it is asked to stop, the entry to save first, which spares the next start a replay.
+    stop_at: Option<Mark>,
+    /// Where it stood on a branch that a recovery gave up, until it has been refilled.
+    strayed_at: Option<Position>,
     applied: u64,
     skips: u64,
 }
@@ -47,6 +54,8 @@ impl Store {
         let replica = Replica::open(&config, &disk)?;
         tracing::info!(position = replica.position(), complete = %replica.complete(), "opened the store");
         Ok(Self {
+            seen: SeenFile::open(&*disk, config.genesis.charter.bank, replica.head())
+                .map_err(tallow_runs::Error::from)?,
             directory: Directory::new(&config, replica.view(), cx),
             scrub_at: cx.now + config.scrub_interval,
             config,
@@ -61,6 +70,7 @@ impl Store {
             reported: (0, Duration::ZERO),
             ready: false,
             stop_at: None,
+            strayed_at: None,
             applied: 0,
             skips: 0,
         })
@@ -73,15 +83,19 @@ impl Store {
 
     /// What it tells an operator.
     pub fn status(&self) -> StoreStatus {
-        let Progress { durable, complete } = self.replica.progress();
+        let Progress { durable, complete, .. } = self.replica.progress();
         let usage = self.replica.engine.usage();
         let alarm = |slots: &SlotSet, what| (!slots.is_empty()).then(|| format!("the slots {slots} {what}"));
         let alarms = [
             alarm(self.replica.damaged(), "failed a checksum and are not repaired yet"),
             alarm(self.recounts.differing(), "differed between replicas when last compared"),
+            self.strayed_at.map(|at| {
+                format!("it had reached position {at} of a history that a recovery gave up, and is being refilled")
+            }),
         ];
         StoreStatus {
             id: 0,
+            generation: self.replica.generation(),
             position: self.position(),
             durable,
             complete,
@@ -92,15 +106,24 @@ impl Store {
     }
 
     fn handle_message(&mut self, from: Peer, message: Message, cx: &mut Context) {
-        let Self { replica, feed, directory, .. } = self;
+        let Self { replica, feed, directory, seen, .. } = self;
         match message {
             Message::Read(read) => self.reads.handle(from, read, replica, cx),
-            Message::Span(span) => feed.handle_span(from.node, span, cx),
-            Message::Trimmed(trimmed) => {
-                directory.learn(&trimmed.view, cx);
+            Message::Span(span) if seen.current.incarnations.admit(from.node, span.stamp.incarnation) => {
+                feed.handle_span(from.node, span, seen, cx);
+            }
+            Message::Trimmed(trimmed) if seen.current.incarnations.admit(from.node, trimmed.incarnation) => {
+                directory.learn(&trimmed.summary.ledger.view, cx);
                 feed.handle_trimmed(from.node, trimmed, cx.now);
             }
             Message::ViewReply(reply) => {
+                // A sequencer that has started may be calling the roll.
+                if seen.current.incarnations.merge(&reply.incarnations) {
+                    feed.prompt();
+                }
+                if !seen.current.incarnations.admit(from.node, reply.stamp.incarnation) {
+                    return;
+                }
                 reply.view.iter().for_each(|view| directory.learn(view, cx));
                 if reply.leads && reply.version == directory.view().version {
                     directory.confirm(cx);
@@ -110,10 +133,27 @@ impl Store {
             Message::Fetch(fetch) => self.server.handle(from, &fetch, self.config.chunk_bytes, replica, cx),
             Message::FetchReply(reply) => self.fetcher.handle(from.node, reply, &mut self.peers, cx),
             Message::StoreQuery(query) => cx.reply(from, StoreStatus { id: query.id, ..self.status() }),
+            Message::Inspect(inspect) => cx.reply(from, self.inspect(inspect)),
             Message::StoreStatus(status) => self.peers.handle(from.node, status, cx.now),
             Message::Recount(recount) => self.recounts.handle_query(from, recount.position, replica, cx),
             Message::RecountReply(reply) => self.recounts.handle_reply(from.node, reply, cx.now),
             _ => {}
+        }
+    }
+
+    fn inspect(&mut self, Inspect { id, fence }: Inspect) -> Inspected {
+        if let Some(fence) = fence {
+            self.seen.current.incarnations.merge(&fence.incarnations);
+            if !self.replica.has_saved(self.replica.head()) {
+                self.replica.save_soon();
+            }
+        }
+        let is_synced = self.replica.is_saved() && self.seen.is_synced() && self.feed.is_drained();
+        Inspected {
+            id,
+            seen: self.seen.seen(),
+            is_synced,
+            holdings: Holdings::Records(Box::new(self.replica.holdings())),
         }
     }
 
@@ -125,6 +165,7 @@ impl Store {
             Outcome::Exported { to, id, chunk } => self.server.finish(to, id, chunk, replica, cx),
             Outcome::Imported { id, import, result } => self.fetcher.finish(id, import, result, &mut self.peers, cx)?,
             Outcome::Counted { position, slots, result } => self.recounts.finish(position, slots, result, replica),
+            Outcome::Seen(result) => result.map(|()| self.seen.finish())?,
             Outcome::Deleted(result) => result?,
         }
         replica.notice_damage();
@@ -133,48 +174,68 @@ impl Store {
 
     fn apply_log(&mut self, cx: &mut Context) {
         while !self.replica.engine.is_backlogged() {
-            match self.feed.next(&mut self.replica, cx.now) {
-                Some((position, Item::Records(records))) => {
-                    self.applied += records.count() as u64;
-                    self.replica.apply_records(position, records.iter());
-                    self.replica.save(cx.now, self.config.checkpoint_interval);
-                }
-                Some((position, Item::Command(command))) => self.apply_command(position, &command, cx),
-                None => break,
-            }
+            let Some((hash, item)) = self.feed.next(&mut self.replica, cx.now) else { break };
+            self.apply(hash, &item, cx);
         }
     }
 
-    fn apply_command(&mut self, position: Position, command: &Command, cx: &mut Context) {
+    fn apply(&mut self, hash: ChainHash, item: &Item, cx: &mut Context) {
         let period = |replica: &Replica| replica.view().time.checked_div(self.config.compare_seconds);
         let period_before = period(&self.replica);
-        self.replica.apply_command(position, command);
-        self.directory.learn(self.replica.view(), cx);
-        self.fetcher.keep_within(self.replica.followed(), cx);
-        if *command == Command::Audit {
-            self.recounts.mark_audit(&self.replica, cx.now);
-        } else if period(&self.replica) != period_before {
-            self.recounts.mark_comparison(&self.replica);
+        self.replica.apply(hash, item);
+        match item {
+            Item::Claims(records, _) => {
+                self.applied += records.count() as u64;
+                self.replica.save(cx.now, self.config.checkpoint_interval);
+            }
+            Item::Command(command) => {
+                self.directory.learn(self.replica.view(), cx);
+                self.fetcher.keep_within(self.replica.followed(), cx);
+                if *command == Command::Audit {
+                    self.recounts.mark_audit(&self.replica, cx.now);
+                } else if period(&self.replica) != period_before {
+                    self.recounts.mark_comparison(&self.replica);
+                }
+            }
+            Item::Recovery(_) => self.drop_copies(cx),
+            Item::Opening(_) | Item::Nothing => {}
         }
     }
 
-    /// Skips ahead if the log no longer reaches back to the store. Returns the slots that it would need copies of.
+    /// Abandons the copies under way, in both directions, which no longer fit the entries that follow.
+    fn drop_copies(&mut self, cx: &mut Context) {
+        self.fetcher.keep_within(&SlotSet::default(), cx);
+        self.server.forget_snapshot();
+        self.directory.learn(self.replica.view(), cx);
+    }
+
+    /// Skips ahead if the log no longer leads on from the store. Returns the slots that it would need copies of.
     ///
-    /// Skipping gives up every slot's completeness. So while a sequencer that is down may still have the entries,
-    /// the store skips only once it has seen that peers can make up for them.
+    /// Skipping gives up the slots' completeness. So the store skips only once it has seen that peers can make up for
+    /// them, or a recovery has named it as a source. Until then its old copy may be the best that there is.
     fn skip_if_stranded(&mut self, cx: &mut Context) -> SlotSet {
-        let Some((trimmed, certain)) = self.feed.stranded(self.position(), cx.now) else { return SlotSet::default() };
-        let needed = self.replica.complete().intersection(&trimmed.view.placement.followed_by(self.config.id));
-        if !certain && !needed.without(&self.peers.held_at(trimmed.after_min)).is_empty() {
+        let Some(trimmed) = self.feed.stranded(&self.replica, cx.now) else { return SlotSet::default() };
+        let (Trimmed { summary, keep, .. }, to) = (trimmed, trimmed.summary.history.head());
+        let needed = self.replica.complete().intersection(&summary.ledger.view.placement.followed_by(self.config.id));
+        let is_same_generation = to.generation() == self.replica.generation();
+        let held = self.peers.held_at(to.generation(), if is_same_generation { trimmed.after_min } else { 0 });
+        let has_records = !is_same_generation || self.position() > 0;
+        if has_records && keep.is_empty() && !needed.without(&held).is_empty() {
             return needed;
         }
-        tracing::warn!(
-            from = self.position(),
-            to = trimmed.position,
-            "the log has been trimmed; rebuilding from peers"
-        );
-        self.replica.skip_to(trimmed.position, (*trimmed.view).clone());
-        self.fetcher.keep_within(&SlotSet::default(), cx);
+        let from = self.position();
+        if self.replica.has_strayed_from(summary) && !needed.without(keep).is_empty() {
+            tracing::error!(from, "a recovery gave up the history that this store is on; refilling from peers");
+            self.strayed_at = Some(from);
+        } else {
+            tracing::warn!(from, to = to.position, %keep, "the log does not reach back; copying the rest from peers");
+        }
+        self.replica.skip_to((**summary).clone(), keep);
+        self.seen.raise(to);
+        self.drop_copies(cx);
+        if !is_same_generation {
+            self.recounts.forget();
+        }
         self.feed.restart();
         self.skips += 1;
         SlotSet::default()
@@ -222,7 +283,7 @@ impl Machine for Store {
                 }
             }
             Event::Stop => {
-                self.stop_at.get_or_insert(self.replica.position());
+                self.stop_at.get_or_insert(self.replica.head());
                 self.replica.save_soon();
             }
         }
@@ -249,10 +310,12 @@ impl Machine for Store {
         self.tend_disk(cx);
 
         self.ready = self.feed.is_current(cx.now) && self.replica.is_whole() && self.stop_at.is_none();
-        if self.stop_at.is_some_and(|position| self.replica.durable() >= position) {
+        if self.stop_at.is_some_and(|mark| self.replica.has_saved(mark)) {
             cx.halt(Halt::Finished);
         }
-        reads_at.min(self.feed.flush(&self.replica, &self.directory, cx))
+        self.strayed_at.take_if(|_| self.replica.gaps().is_empty());
+        let seen_at = self.seen.flush(self.directory.view(), cx);
+        reads_at.min(seen_at).min(self.feed.flush(&self.replica, &self.seen, &self.directory, cx))
     }
 
     fn is_ready(&self) -> bool {

@@ -98,16 +98,8 @@ enum Command {
     Unfreeze(Epoch),
     /// Tell a bank that doubts its clocks what time it is; locks may open and keysets expire for good
     ConfirmTime(operate::time::Options),
-    /// Give your word that a waiting sequencer's disk has lost nothing; a last resort
-    Vouch {
-        #[command(flatten)]
-        bank: Folder,
-        /// The sequencer's name
-        node: String,
-        /// Confirm it. If the disk was restored, rolled back or replaced, coins can be spent twice
-        #[arg(long, required = true)]
-        disk_is_intact: bool,
-    },
+    /// Bring a stopped bank back from what its running nodes hold
+    Recover(operate::recover::Options),
 }
 
 #[derive(Debug, Args)]
@@ -167,7 +159,7 @@ impl Cli {
             Command::Freeze(Epoch { bank, epoch }) => keys::freeze(bank.open()?, epoch, true)?,
             Command::ConfirmTime(options) => operate::time::confirm(options)?,
             Command::Unfreeze(Epoch { bank, epoch }) => keys::freeze(bank.open()?, epoch, false)?,
-            Command::Vouch { bank, node, .. } => operate::vouch(bank.open()?, &node)?,
+            Command::Recover(options) => return operate::recover::run(options),
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -131,11 +131,11 @@ impl AuditReport {
             let recount = recounted.as_mut().filter(|_| epoch.is_none_or(|epoch| epoch.state != EpochState::Archived));
             let recount = recount.map(|sums| sums.remove(&number).unwrap_or_default());
             all += books;
-            if let Some(recount) = recount.filter(|recount| *recount != books) {
+            if let Some(recount) = recount.filter(|recount| !is_explained(number, *recount, ledger)) {
                 let (books, recount) = (describe(books), describe(recount));
                 self.failures.push(format!("in epoch {number} the books have {books}, but the stores have {recount}"));
             }
-            if books.spent > books.issued {
+            if books.spent > books.issued && ledger.overdraft() > ledger.losses_accepted() {
                 self.failures.push(format!("more of epoch {number} was spent than was issued"));
             }
             let used = books != Totals::default() || recount.is_some_and(|recount| recount != books);
@@ -154,6 +154,18 @@ impl AuditReport {
     }
 }
 
+/// Whether the records of an epoch add up to its books, but for the losses that operators have accepted.
+fn is_explained(epoch: EpochNumber, recount: Totals, ledger: &Ledger) -> bool {
+    let books = ledger.totals.get(&epoch).copied().unwrap_or_default();
+    let mut recount_max = recount;
+    ledger.losses.iter().filter_map(|loss| loss.unrecorded.get(&epoch)).for_each(|lost| recount_max += *lost);
+    let may_exceed = ledger
+        .losses
+        .iter()
+        .any(|loss| loss.uncounted_through.is_some_and(|last| epoch <= last || epoch == DEPOSIT_FEED));
+    books.since(&recount_max) == Totals::default() && (may_exceed || recount.since(&books) == Totals::default())
+}
+
 fn describe(Totals { issued, spent, notes }: Totals) -> String {
     format!("{issued} issued, {spent} spent and {notes} in notes")
 }
@@ -166,6 +178,7 @@ impl fmt::Display for AuditReport {
             let row = |EpochAudit { books, recount }: &EpochAudit| {
                 let recount = match recount {
                     Some(recount) if recount == books => "agrees",
+                    Some(_) if self.failures.is_empty() => "within the loss",
                     Some(_) => "DIFFERS",
                     None if books.archived => "books only",
                     None => "unknown",

@@ -8,7 +8,16 @@ impl Look<'_> {
     /// Every reason why no payment could clear now.
     pub(super) fn stoppages(&self, ledger: &Ledger) -> Vec<String> {
         let no_leader = self.bank.leader().is_none().then(|| "no leader that a majority of sequencers follow".into());
-        no_leader.into_iter().chain(self.lacking(None)).chain(freeze(ledger)).collect()
+        let reasons = no_leader.into_iter().flat_map(|no_leader| [no_leader].into_iter().chain(self.remedy()));
+        reasons.chain(self.lacking(None)).chain(freeze(ledger)).collect()
+    }
+
+    /// Why the sequencers elect nobody, if one of them says, and what to do about it.
+    fn remedy(&self) -> Option<String> {
+        let statuses = self.view.members_with(Role::Sequencer).filter_map(|member| self.bank.sequencer(member.id));
+        let is_lost = statuses.filter_map(|it| it.stoppage.as_ref()).map(|it| it.starts_with("history lost")).max()?;
+        let reason = if is_lost { "history lost" } else { "sequencers are staying out" };
+        Some(format!("{reason} (start any node that is down, or run `tallow recover`)"))
     }
 
     pub(super) fn zone(&self, lost: &str) -> ZoneStatus {
@@ -26,8 +35,13 @@ impl Look<'_> {
     fn lacking(&self, lost: Option<&str>) -> Vec<String> {
         let (mut lacking, ranges) = (Vec::new(), &self.view.placement.ranges);
         let stores = self.outside(Role::Store, lost).filter_map(|it| Some((it.id, self.bank.store(it.id)?)));
-        let current: Vec<_> =
-            stores.filter(|(id, status)| status.position >= self.position_min && self.lead_of(*id).is_none()).collect();
+        let current: Vec<_> = stores
+            .filter(|(id, status)| {
+                status.generation == self.view.generation
+                    && status.position >= self.position_min
+                    && self.lead_of(*id).is_none()
+            })
+            .collect();
         let unserved = ranges.iter().filter(|range| {
             !current.iter().any(|(id, status)| range.replicas.contains(id) && status.complete.covers(range.slots))
         });

@@ -129,6 +129,7 @@ impl Look<'_> {
                     Standing::Leader => (true, "leader".into()),
                     Standing::Follower => (true, "follower".into()),
                     Standing::CatchingUp => (false, "catching up".into()),
+                    Standing::Rejoining(peers) if peers.is_empty() => (false, "stopped".into()),
                     Standing::Rejoining(peers) => {
                         let names: Vec<_> = peers.iter().map(|peer| self.bank.name(*peer)).collect();
                         (false, format!("rejoining, waits for {}", names.join(" and ")))
@@ -154,7 +155,8 @@ impl Look<'_> {
                 (owned.without(held).is_empty() && lead.is_none(), Some(status.position), detail)
             }
         };
-        let current = position.is_none_or(|position| position >= self.position_min);
+        let is_of_generation = self.bank.store(member.id).is_none_or(|it| it.generation == self.view.generation);
+        let current = is_of_generation && position.is_none_or(|position| position >= self.position_min);
         Some((if works && current { Health::Up } else { Health::Degraded }, position, detail))
     }
 

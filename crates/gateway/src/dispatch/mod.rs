@@ -28,7 +28,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome, Pong, RequestId};
-use tallow_protocol::{Context, Map, Member, Metrics, NoJob, NodeId, Position, Role, Stoppage};
+use tallow_protocol::{Context, Edition, Map, Member, Metrics, NoJob, NodeId, Role, Stoppage};
 
 /// How often rates are measured and overdue operations looked for.
 const TICK: Duration = Duration::from_millis(100);
@@ -165,7 +165,7 @@ impl Dispatcher {
     /// Sends all that can be sent, and returns when it next needs to be called.
     pub(crate) fn flush(
         &mut self,
-        catalogue: Option<Position>,
+        catalogue: Option<Edition>,
         wants_news: bool,
         screen: &Screen,
         cx: &mut Context<NoJob>,

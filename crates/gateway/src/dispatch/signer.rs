@@ -4,7 +4,7 @@ use super::lane::Lane;
 use super::window::Window;
 use std::time::Duration;
 use tallow_protocol::message::operation::{Ping, Pong, Requests};
-use tallow_protocol::{Context, Member, NoJob, NodeId, Position, Stoppage};
+use tallow_protocol::{Context, Edition, Member, NoJob, NodeId, Stoppage};
 
 /// The time between pings while the signer has work of ours, or we are waiting for one that can take it.
 const PING_INTERVAL_BUSY: Duration = Duration::from_millis(25);
@@ -122,7 +122,7 @@ impl Signer {
     pub(super) fn ping(
         &mut self,
         need: Need,
-        catalogue: Option<Position>,
+        catalogue: Option<Edition>,
         id_base: u64,
         cx: &mut Context<NoJob>,
     ) -> Duration {

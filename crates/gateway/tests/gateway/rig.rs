@@ -195,7 +195,7 @@ impl Rig {
         if matches!(message, Message::ViewQuery(_)) {
             let View { version, time, .. } = self.view;
             let view = Some(Box::new(self.view.clone()));
-            let reply = ViewReply { term: 1, leads: true, is_crowded: false, position: version, time, version, view };
+            let reply = ViewReply { term: 1, leads: true, time, version, view, ..ViewReply::default() };
             return self.inbox.push((to, reply.into()));
         }
         let signer = &mut self.signers[to.0 as usize - 4];
@@ -224,7 +224,7 @@ impl Rig {
                     threads: 1,
                     queue_delay_micros: (1000 * waiting).checked_div(signer.items_per_step).unwrap_or(0) as u32,
                     seeds: Vec::new(),
-                    catalogue: (ping.catalogue < Some(self.view.version))
+                    catalogue: (ping.catalogue < Some(self.view.edition()))
                         .then(|| Arc::new(Catalogue { view: self.view.clone(), keysets: keysets.collect() })),
                 };
                 self.inbox.push((to, pong.into()));

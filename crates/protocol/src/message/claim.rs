@@ -1,6 +1,7 @@
 //! Between a signer and the leader: claims and read barriers.
 
-use crate::{Claim, Fingerprint, Objection, Position, Timestamp};
+use super::view::Stamp;
+use crate::{Claim, Fingerprint, Mark, Objection, Position, Timestamp};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
 use tallow_cashu::SpendId;
@@ -10,6 +11,8 @@ use tallow_cashu::SpendId;
 pub struct Claims {
     /// The fingerprint of the secret under which the keys were hashed.
     pub bank: Fingerprint,
+    /// Committed entries that cover every read behind these claims. A leader whose log lacks one steps down.
+    pub marks: Vec<Mark>,
     /// The claims are tagged with consecutive numbers from this one. A signer never reuses a tag.
     pub first_tag: u64,
     /// Each claim, after the lowest position at which one of its keys was found absent.
@@ -53,7 +56,12 @@ impl BorshDeserialize for ClaimList {
 
 /// What became of some claims. A claim may get no verdict at all.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct Verdicts(pub Vec<VerdictRun>);
+pub struct Verdicts {
+    /// It covers every claim that is said to be committed. A sequencer that does not serve has none.
+    pub stamp: Option<Stamp>,
+    /// The verdicts.
+    pub runs: Vec<VerdictRun>,
+}
 
 /// One verdict on claims with consecutive tags.
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -82,10 +90,12 @@ pub enum Verdict {
 }
 
 /// Asks the leader for a position at which "absent" is an answer. Any other sequencer ignores it.
-#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Barrier {
     /// Comes back in the answer.
     pub id: u64,
+    /// As in [`Claims::marks`].
+    pub marks: Vec<Mark>,
 }
 
 /// A committed position that covers all that the leader had appended when the barrier arrived.
@@ -95,10 +105,10 @@ pub struct Barrier {
 pub struct BarrierReply {
     /// From the barrier.
     pub id: u64,
-    /// The position.
-    pub position: Position,
-    /// Log time as of `position`.
+    /// Its mark has the position.
+    pub stamp: Stamp,
+    /// Log time as of that position.
     pub time: Timestamp,
-    /// The version of the view as of `position`.
+    /// The version of the view as of that position.
     pub version: Position,
 }

@@ -3,7 +3,7 @@
 //! The store that copies already follows the log for those slots. So any chunk read at or after the position at
 //! which it began will do, and each may come from a different peer. The peer keeps no state for the copy.
 
-use crate::{Position, Slots};
+use crate::{Generation, Position, Slots};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
@@ -14,6 +14,8 @@ pub struct Fetch {
     pub id: u64,
     /// The keys being copied. The peer must hold them completely.
     pub slots: Slots,
+    /// The chunk must be read in this generation.
+    pub generation: Generation,
     /// The chunk must be read at or after this position.
     pub position_min: Position,
     /// Where the chunk starts, in the storage engine's encoding.

@@ -5,7 +5,9 @@
 //! every [`KEEP_ALIVE`]. An idle stream answers each `Follow` with an empty span, so a lost span always shows up
 //! as a gap. To mend a gap, or to change its slots, the store sends a `Follow` with a new `attempt`.
 
-use crate::{Command, Fingerprint, Position, Records, SlotSet, View};
+use super::view::Stamp;
+use crate::{ChainHash, Command, Fingerprint, Generation, Incarnation, Ledger, Mark, Position, Records, Recovery};
+use crate::{SlotSet, Summary, Term, Turnover};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::time::Duration;
 
@@ -32,11 +34,15 @@ pub struct Follow {
     pub attempt: u64,
     /// The keys wanted. With none, the stream carries only commands.
     pub slots: SlotSet,
-    /// The store has taken in everything up to this position.
-    pub after: Position,
+    /// The store has applied everything up to this entry.
+    pub after: Mark,
+    /// The furthest commit that the store has ever met. A sequencer sends nothing until its log holds both marks.
+    pub seen: Mark,
+    /// Whether the store has only the view and needs the rest of the ledger, as one of format version 1 does.
+    pub wants_books: bool,
 }
 
-/// Everything wanted from the committed entries in `after + 1..=through`.
+/// Everything wanted from the committed entries that follow a position.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Span {
     /// From the [`Follow`].
@@ -45,14 +51,16 @@ pub struct Span {
     pub attempt: u64,
     /// Where the previous span ended.
     pub after: Position,
-    /// Where this one ends. It equals `after` in a span that only shows that the stream is alive.
-    pub through: Position,
+    /// Its mark is where this one ends.
+    pub stamp: Stamp,
     /// The last position that this sequencer knows to be committed. It may be behind the store's.
     pub committed: Position,
     /// Whether this sequencer leads or hears from a leader. If not, another may know of later entries.
     pub has_leader: bool,
-    /// In order of position. Entries with nothing for this stream are left out.
-    pub items: Vec<(Position, Item)>,
+    /// One for each entry, with its hash. There are none in a span that only shows that the stream is alive.
+    pub items: Vec<(ChainHash, Item)>,
+    /// The ledger as of the span's end, if the store wants it and the span reaches `committed`.
+    pub books: Option<Box<Ledger>>,
 }
 
 impl Span {
@@ -65,42 +73,63 @@ impl Span {
 /// What one entry holds for a stream.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Item {
-    /// Its records in the slots asked for.
-    Records(Records),
+    /// Its records in the slots asked for, and what all of its claims do to the books.
+    Claims(Records, Turnover),
     /// Its command.
     Command(Command),
+    /// It opens this term.
+    Opening(Term),
+    /// It begins a generation.
+    Recovery(Box<Recovery>),
+    /// It concerns only the sequencers.
+    Nothing,
 }
 
 impl Item {
     /// Its share of [`Span::weight`].
     pub fn weight(&self) -> usize {
+        size_of::<(ChainHash, Self)>()
+            + match self {
+                Self::Claims(records, turnover) => records.bytes() + turnover.bytes(),
+                other => borsh::object_length(other).unwrap_or(0),
+            }
+    }
+
+    /// The term that it is the first entry of, if any.
+    pub fn opens(&self) -> Option<Term> {
         match self {
-            Self::Records(records) => 80 + records.bytes(),
-            Self::Command(command) => 80 + borsh::object_length(command).unwrap_or(0),
+            Self::Opening(term) => Some(*term),
+            Self::Recovery(recovery) => Some(recovery.term),
+            Self::Claims(..) | Self::Command(_) | Self::Nothing => None,
         }
     }
 }
 
-/// This sequencer no longer has the entry that a stream needs, and has closed the stream.
+/// This sequencer's log does not lead on from where a stream stands, and it has closed the stream.
 ///
-/// Another sequencer may still have it. If none has, the store copies files from a peer.
+/// Either it no longer has the next entry, which another sequencer may still have, or a recovery has left the store's
+/// history behind. In the end the store skips to `summary`, and copies from its peers all that it cannot keep.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Trimmed {
     /// From the [`Follow`].
     pub stream: u8,
     /// From the [`Follow`].
     pub attempt: u64,
+    /// The sequencer's incarnation.
+    pub incarnation: Incarnation,
     /// The lowest `after` that it can serve.
     pub after_min: Position,
-    /// The committed position that it has applied, from which a store can follow while it copies.
-    pub position: Position,
-    /// The view as of `position`.
-    pub view: Box<View>,
+    /// A committed state from which the store can follow while it copies.
+    pub summary: Box<Summary>,
+    /// The slots for which a recovery has named this store as a [source](crate::Source).
+    pub keep: SlotSet,
 }
 
 /// Lets the log be trimmed. A store sends it to every sequencer, about once a second.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Progress {
+    /// The generation of the entry at `durable`.
+    pub generation: Generation,
     /// After a power loss the store would need only later entries, for all that it holds or is copying.
     pub durable: Position,
     /// The keys for which it durably holds every record up to that position.

@@ -7,6 +7,7 @@ pub mod operation;
 pub mod payouts;
 pub mod peer;
 pub mod read;
+pub mod recover;
 pub mod sequencer_admin;
 pub mod store_admin;
 pub mod view;
@@ -84,4 +85,7 @@ messages! {
     41 StoreStatus(store_admin::StoreStatus): Store => Signer | Store | Admin;
     42 Recount(store_admin::Recount): Store | Admin => Store;
     43 RecountReply(store_admin::RecountReply): Store => Store | Admin;
+
+    50 Inspect(recover::Inspect): Admin => Sequencer | Store | Signer;
+    51 Inspected(recover::Inspected): Sequencer | Store | Signer => Admin;
 }

@@ -1,6 +1,6 @@
 //! Between a gateway and a signer: whole operations, and the signer's health.
 
-use crate::{Epoch, EpochNumber, Fingerprint, Position, Stoppage, Timestamp, View};
+use crate::{Edition, Epoch, EpochNumber, Fingerprint, Stoppage, Timestamp, View};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 use tallow_cashu::{KeysetId, Point, Reason, Refusal, RestoreRequest, RestoreResponse, Spent, StatusRequest};
@@ -105,7 +105,7 @@ pub struct Ping {
     /// Comes back in the answer.
     pub id: u64,
     /// The version of the catalogue that the sender has.
-    pub catalogue: Option<Position>,
+    pub catalogue: Option<Edition>,
 }
 
 /// A signer's health.

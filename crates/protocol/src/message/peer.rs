@@ -1,13 +1,11 @@
-//! Between sequencers: the handshake that fences a peer's earlier lives, and Raft.
+//! Between sequencers: their reports on themselves, and Raft.
 //!
 //! Raft's messages have an encoding of our own, so that no protobuf parser sees bytes from the network.
 
-use crate::{Clocks, Fingerprint, Member, NodeId, Position};
+use crate::{ChainHash, Clocks, Edition, Fingerprint, Generation, History, Incarnation, Incarnations, Mark, NodeId};
+use crate::{Position, Recovery, Term, View};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-
-/// A random number that names one life of a process.
-pub type Boot = u64;
 
 /// Names an entry. Raft compares logs by the ids of their last entries, in this order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -23,51 +21,50 @@ impl LogId {
     pub const MAX: Self = Self { term: u64::MAX, position: u64::MAX };
 }
 
-/// Opens a session and says how the sender is. Sequencers send it to each other a few times a second.
+/// Says how the sender is. Sequencers send it to each other a few times a second.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Hello {
     /// The sender's bank.
     pub bank: Fingerprint,
-    /// The sender's life.
-    pub boot: Boot,
-    /// Where that life got its disk from.
-    pub descent: Descent,
-    /// What the receiver must echo to be accepted.
-    pub challenge: u64,
-    /// The challenge of the hello that this one answers.
-    pub echo: Option<u64>,
-    /// The life of the receiver that the sender has accepted. It has fenced all earlier ones.
-    pub accepted: Option<Boot>,
-    /// A life of the receiver that the sender will not accept as resumed, having met a later lineage.
-    pub disputed: Option<Boot>,
+    /// The sender's incarnation, which may have been superseded.
+    pub incarnation: Incarnation,
+    /// The highest that it knows of. It has fenced all earlier ones.
+    pub incarnations: Incarnations,
+    /// Whether its disk records those, so that no restart brings an earlier one back.
+    pub is_synced: bool,
+    /// Whether it has lately heard from the highest incarnation of the receiver.
+    pub is_in_contact: bool,
     /// Whether the receiver should answer.
     pub wants_answer: bool,
     /// What the sender's clocks show.
     pub clocks: Clocks,
     /// What the sender holds.
     pub report: Report,
-    /// The version of the sender's view.
-    pub version: Position,
-    /// The sequencers in that view, for a receiver whose own view is too old to know their addresses.
-    pub sequencers: Vec<Member>,
-}
-
-/// Exposes a marker that is true but out of date, because the node has since run on another machine.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Descent {
-    /// A random number that lasts for as long as each life proves by the marker that it continues the last.
-    pub lineage: u64,
-    /// Whether this life relies on that proof, instead of waiting for every peer's report.
-    pub is_resumed: bool,
+    /// Of the newest view that it knows of.
+    pub edition: Edition,
+    /// That view, for a receiver whose own is too old to know who the bank's nodes are.
+    pub view: Option<Box<View>>,
 }
 
 /// What a sequencer holds, synced or not.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
+    /// The generation that it has entered.
+    pub generation: Generation,
+    /// It takes no part in any generation before this one.
+    pub fence: Generation,
     /// Its term.
     pub term: u64,
+    /// Whether it has shown that its log holds all that it ever helped to commit.
+    pub is_proven: bool,
     /// The end of its log. One that does not vote counts only what it knows to be committed.
     pub last: LogId,
+    /// The outline of its log, up to `last`.
+    pub history: History,
+    /// The last entry that it knows to be committed, unless that rests on a recovery that may be unfinished.
+    pub committed: Option<Mark>,
+    /// Entries that it knows to be committed and that its log lacks.
+    pub missing: Vec<Mark>,
     /// Present while it knows that its disk lost entries: how far its log may once have reached.
     pub lost: Option<LogId>,
     /// The position of the last change of voters that it knows to be committed.
@@ -76,17 +73,19 @@ pub struct Report {
     pub voters: Vec<NodeId>,
 }
 
-/// A Raft message within a session.
+/// A Raft message.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Raft {
-    /// The sender's life.
-    pub from: Boot,
-    /// The life of the receiver for which it is meant.
-    pub to: Boot,
+    /// The highest that the sender knows of, which include those of both ends.
+    pub incarnations: Incarnations,
+    /// The sender's generation.
+    pub generation: Generation,
     /// The sender's term, or the term of a trial election.
     pub term: u64,
     /// What it says.
     pub step: Step,
+    /// The hash of the step's [subject](Step::subject), if the sender has it in memory.
+    pub hash: Option<ChainHash>,
 }
 
 /// The messages of Raft.
@@ -145,6 +144,20 @@ pub enum Step {
     TakeOver,
 }
 
+impl Step {
+    /// The position of an entry that the step takes both ends to have in common.
+    pub fn subject(&self) -> Option<Position> {
+        match *self {
+            Self::Append { after: LogId { position, .. }, .. }
+            | Self::Appended(position)
+            | Self::Heartbeat { committed: position, .. }
+            | Self::Canvass { committed: LogId { position, .. }, .. }
+            | Self::Vote { committed: LogId { position, .. }, .. } => Some(position),
+            Self::Mismatch { .. } | Self::HeartbeatReply(_) | Self::Snapshot(_) | Self::TakeOver => None,
+        }
+    }
+}
+
 /// One entry as sequencers send and store it. Its position follows from its place.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LogEntry {
@@ -152,17 +165,60 @@ pub struct LogEntry {
     pub term: u64,
     /// What it holds.
     pub payload: Payload,
+    /// See [`LogEntry::after`].
+    pub hash: ChainHash,
+}
+
+impl LogEntry {
+    /// The entry that follows one with the hash `before`. Its own is BLAKE3 of that, its term and its payload.
+    ///
+    /// The chain starts at the first entry that opens a term, so the entries of format version 1 all have zero.
+    pub fn after(before: ChainHash, term: u64, payload: Payload) -> Self {
+        let mut entry = Self { term, payload, hash: ChainHash::default() };
+        entry.hash = entry.hash_after(before);
+        entry
+    }
+
+    /// The hash that it must have if it follows one with the hash `before`.
+    pub fn hash_after(&self, before: ChainHash) -> ChainHash {
+        if before == ChainHash::default() && self.opens().is_none() {
+            return before;
+        }
+        let mut hasher = blake3::Hasher::new();
+        if let Payload::Entry(bytes) = &self.payload {
+            // BLAKE3 is several times faster on bytes that start on a chunk's boundary, so the large part goes first.
+            hasher.update(bytes).update(&[0]);
+        } else {
+            self.payload.serialize(&mut hasher).expect("a hasher takes any bytes");
+            hasher.update(&[1]);
+        }
+        let hash = hasher.update(&self.term.to_le_bytes()).update(&before).finalize();
+        *hash.as_bytes().first_chunk().expect("BLAKE3 gives 32 bytes")
+    }
+
+    /// The term that it is the first entry of, if any.
+    pub fn opens(&self) -> Option<Term> {
+        match &self.payload {
+            Payload::Opening(term) => Some(*term),
+            Payload::Recovery(recovery) => Some(recovery.term),
+            Payload::Empty | Payload::Entry(_) | Payload::Membership(_) => None,
+        }
+    }
 }
 
 /// What an entry holds.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Payload {
-    /// Nothing. A leader begins its term with one.
+    /// Nothing. In format version 1 a leader began its term with one.
     Empty,
     /// An encoded [`Entry`](crate::Entry).
     Entry(Bytes),
     /// Who holds the log from here on.
     Membership(Box<Membership>),
+    /// A leader begins its term.
+    Opening(Term),
+    /// An operator begins a generation.
+    Recovery(Box<Recovery>),
 }
 
 /// Who holds the log.

@@ -1,6 +1,6 @@
 //! Between a signer and a store: look-ups.
 
-use crate::{Fingerprint, Key, Position, Record, Shelf};
+use crate::{Fingerprint, Key, Mark, Position, Record, Shelf};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The most look-ups in one read.
@@ -42,8 +42,8 @@ pub enum Scope {
 pub struct ReadReply {
     /// From the read.
     pub id: u64,
-    /// A committed position, taken before the look-ups: a key that is absent was unwritten as of it.
-    pub position: Position,
+    /// The store's last entry before the look-ups: a key that is absent was unwritten as of it.
+    pub mark: Mark,
     /// A committed position, taken after the look-ups: every record found was written at or before it.
     pub position_after: Position,
     /// One for each look-up, in order.

@@ -1,6 +1,7 @@
 //! Between an operator and a sequencer. Every order is safe to send again, and each copy gets its own answer.
 
-use crate::{Command, Ledger, NodeId, Position, Timestamp};
+use super::peer::LogId;
+use crate::{Command, Incarnation, Ledger, Mark, NodeId, Position, Recovery, Summary, Timestamp};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Something that an operator wants of one sequencer.
@@ -43,9 +44,22 @@ pub enum Action {
     ConfirmTime(Timestamp),
     /// The leader hands over to the follower that is furthest along. Others answer [`Outcome::Done`].
     HandOver,
-    /// The operator's word that this sequencer's disk has lost nothing that it ever synced, so it need not wait
-    /// for a report from every peer. If that is untrue, committed spends can be lost. It holds for one start.
-    Vouch,
+    /// A sequencer that is fenced for the recovery's generation enters it. Repeat it until the answer is
+    /// [`Outcome::Done`].
+    Recover(Box<Install>),
+}
+
+/// The start of a generation.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Install {
+    /// The incarnation that was inspected. A later one may have forgotten what it did in this very generation.
+    pub incarnation: Incarnation,
+    /// Raft's name for the last entry before the recovery.
+    pub parent_id: LogId,
+    /// The state as of that entry.
+    pub parent: Summary,
+    /// The first entry of the generation.
+    pub recovery: Recovery,
 }
 
 /// The answer to an [`Order`].
@@ -91,8 +105,12 @@ pub struct Status {
     pub trimmed: Position,
     /// The committed position that it has applied.
     pub committed: Position,
+    /// The mark of that entry, unless it rests on a recovery that may be unfinished.
+    pub mark: Option<Mark>,
     /// The end of its log.
     pub last: Position,
+    /// Why it takes no part in the bank, if it may take `tallow recover` to change that.
+    pub stoppage: Option<String>,
     /// The size of its log files.
     pub log_bytes: u64,
     /// The voters, and any sequencer that is catching up to become one.
@@ -108,7 +126,7 @@ pub struct Status {
 /// A sequencer's part in the group.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Standing {
-    /// Its disk may be old, so it stays out until these peers have reported.
+    /// Its disk may be old, so it stays out. These nodes have not reported.
     Rejoining(Vec<NodeId>),
     /// It lacks entries that it may once have held, or is not a voter yet.
     CatchingUp,

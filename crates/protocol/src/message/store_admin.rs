@@ -1,6 +1,6 @@
 //! Questions about a store as a whole, which operators and other nodes ask. All are safe to send again.
 
-use crate::{EpochNumber, Position, SlotSet, Slots, Totals};
+use crate::{EpochNumber, Generation, Position, SlotSet, Slots, Totals};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 
@@ -16,6 +16,8 @@ pub struct StoreQuery {
 pub struct StoreStatus {
     /// From the query.
     pub id: u64,
+    /// The generation of the last entry that it has applied.
+    pub generation: Generation,
     /// The committed position that it has applied.
     pub position: Position,
     /// The position from which it would start after a power loss.

@@ -1,17 +1,41 @@
-//! How any node learns the view and finds the leader.
+//! How any node learns the view and finds the leader, and how sequencers learn what the bank has seen.
+//!
+//! Stores and signers remember the furthest commits that they have met, and send them with every query. A sequencer
+//! whose log lacks one neither leads nor stands. The same exchange is the roll call of a starting sequencer: a query
+//! that names its incarnation was sent after the sender had shut out every earlier one.
 
-use crate::{Position, Timestamp, View};
+use crate::{Edition, Incarnation, Incarnations, Mark, Position, Timestamp, View};
 use borsh::{BorshDeserialize, BorshSerialize};
 
+/// What a node knows for certain of the log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seen {
+    /// It takes nothing more from any lower incarnation.
+    pub incarnations: Incarnations,
+    /// Entries that are committed.
+    pub marks: Vec<Mark>,
+}
+
+/// Says on whose word, and on which history, a sequencer's answer rests.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Stamp {
+    /// The sequencer's incarnation.
+    pub incarnation: Incarnation,
+    /// The committed entry as of which the answer holds.
+    pub mark: Mark,
+}
+
 /// Asks a sequencer what it knows. It answers at once, even while it is rejoining.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct ViewQuery {
-    /// The version of the view that the sender has.
-    pub version: Position,
+    /// Of the view that the sender has.
+    pub edition: Edition,
+    /// What the sender has seen. A gateway is not believed.
+    pub seen: Seen,
 }
 
 /// A sequencer's committed state, which may be behind the bank's.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct ViewReply {
     /// Its Raft term.
     pub term: u64,
@@ -19,12 +43,16 @@ pub struct ViewReply {
     pub leads: bool,
     /// Whether it leads under such a load that even the stores of its own zone should follow another sequencer.
     pub is_crowded: bool,
-    /// The committed position that it has applied.
-    pub position: Position,
-    /// Log time as of `position`.
+    /// Its mark is the last committed entry that the sequencer has applied.
+    pub stamp: Stamp,
+    /// The incarnations that it knows of.
+    pub incarnations: Incarnations,
+    /// Whether its log holds every mark in the query. If not, its state is only a hint of whom to ask.
+    pub is_reliable: bool,
+    /// Log time as of the stamp.
     pub time: Timestamp,
-    /// The version of the view as of `position`.
+    /// The version of the view as of the stamp.
     pub version: Position,
-    /// The view as of `position`, if it is newer than the sender's.
+    /// The view as of the stamp, if it is newer than the sender's.
     pub view: Option<Box<View>>,
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_protocol::message::claim::{ClaimList, Claims, Verdict, VerdictRun};
 use tallow_protocol::message::view::ViewQuery;
-use tallow_protocol::{Claim, Context, Event, Fingerprint, Halt, Kind, Machine, Message, Metrics, NoJob};
+use tallow_protocol::{Claim, Context, Edition, Event, Fingerprint, Halt, Kind, Machine, Message, Metrics, NoJob};
 use tallow_protocol::{NodeId, Position, Role, View, fixture};
 
 const BATCH_PERIOD: Duration = Duration::from_millis(1);
@@ -94,7 +94,7 @@ impl Signer {
             }
             claims.push(position, &claim);
         }
-        cx.send(leader, Claims { bank: self.bank, first_tag: self.next_tag, claims });
+        cx.send(leader, Claims { bank: self.bank, marks: Vec::new(), first_tag: self.next_tag, claims });
         self.open.insert(self.next_tag, Batch { due, verdicts_awaited: size + 1, winners: 0 });
         self.next_tag += size + 1;
     }
@@ -182,16 +182,16 @@ impl Machine for Signer {
     fn handle(&mut self, event: Event<NoJob>, cx: &mut Context<NoJob>) {
         match event {
             Event::Message(from, Message::ViewReply(reply)) if reply.leads => {
-                self.leader = Some((from.node, reply.position));
+                self.leader = Some((from.node, reply.stamp.mark.position));
                 if self.started_at.is_none() && !std::mem::replace(&mut self.is_funding, true) {
                     let (mut claims, mut funds) = (ClaimList::default(), claim(&[Kind::Note, Kind::Output], 1 << 20));
                     renew(&mut funds, &mut cx.random);
-                    claims.push(reply.position, &funds);
-                    cx.send(from.node, Claims { bank: self.bank, first_tag: 0, claims });
+                    claims.push(reply.stamp.mark.position, &funds);
+                    cx.send(from.node, Claims { bank: self.bank, marks: Vec::new(), first_tag: 0, claims });
                 }
             }
             Event::Message(_, Message::Verdicts(verdicts)) => {
-                verdicts.0.into_iter().for_each(|run| self.handle_run(run, cx))
+                verdicts.runs.into_iter().for_each(|run| self.handle_run(run, cx))
             }
             _ => {}
         }
@@ -200,7 +200,9 @@ impl Machine for Signer {
     fn flush(&mut self, cx: &mut Context<NoJob>) -> Duration {
         if cx.now >= self.query_at {
             self.query_at = cx.now + QUERY_PERIOD;
-            self.sequencers.iter().for_each(|&sequencer| cx.send(sequencer, ViewQuery { version: Position::MAX }));
+            self.sequencers
+                .iter()
+                .for_each(|&sequencer| cx.send(sequencer, ViewQuery { edition: Edition::MAX, ..Default::default() }));
         }
         let (Some(leader), Some(started_at)) = (self.leader, self.started_at) else { return self.query_at };
         let due = started_at + BATCH_PERIOD * self.batches_sent;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 use tallow_protocol::message::feed::{ACKNOWLEDGE_BYTES, Follow, Item, KEEP_ALIVE, Progress};
-use tallow_protocol::message::view::ViewQuery;
-use tallow_protocol::{Context, Event, Halt, Machine, Message, Metrics, NoJob, NodeId, Position, Role, View};
+use tallow_protocol::message::view::{Seen, ViewQuery};
+use tallow_protocol::{Context, Edition, Event, Halt, Machine, Mark, Message, Metrics, NoJob, NodeId, Role, View};
 
 pub struct Store {
     sequencers: Vec<NodeId>,
@@ -12,6 +12,8 @@ pub struct Store {
     /// Where it goes while its own zone's sequencer is crowded, as a real store would.
     refuge: NodeId,
     follow: Follow,
+    /// Its answer to the sequencers' roll call.
+    seen: Seen,
     attempt_sent: u64,
     unacknowledged: usize,
     report_at: Duration,
@@ -32,8 +34,11 @@ impl Store {
                 stream: 0,
                 attempt: 0,
                 slots: view.placement.owned_by(id),
-                after: 0,
+                after: Mark::default(),
+                seen: Mark::default(),
+                wants_books: false,
             },
+            seen: Seen::default(),
             home,
             refuge,
             attempt_sent: 0,
@@ -51,20 +56,24 @@ impl Machine for Store {
     fn handle(&mut self, event: Event<NoJob>, cx: &mut Context<NoJob>) {
         match event {
             Event::Message(_, Message::Span(span)) if span.attempt == self.follow.attempt => {
-                if span.after != self.follow.after {
+                if span.after != self.follow.after.position {
                     self.follow.attempt += 1;
                     return;
                 }
-                self.follow.after = span.through;
+                self.follow.after = span.stamp.mark;
                 self.unacknowledged += span.weight();
                 for (_, item) in &span.items {
-                    if let Item::Records(records) = item {
+                    if let Item::Claims(records, _) = item {
                         assert!(records.iter().all(|record| self.follow.slots.contains(&record.key)));
                         self.records += records.count() as u64;
                     }
                 }
             }
-            Event::Message(_, Message::ViewReply(reply)) => {
+            Event::Message(from, Message::ViewReply(reply)) => {
+                self.seen.incarnations.merge(&reply.incarnations);
+                if from.node != self.home {
+                    return;
+                }
                 let best = if reply.is_crowded { self.refuge } else { self.home };
                 self.follow.attempt += u64::from(std::mem::replace(&mut self.source, best) != best);
             }
@@ -83,9 +92,10 @@ impl Machine for Store {
         }
         if cx.now >= self.report_at {
             self.report_at = cx.now + KEEP_ALIVE;
-            cx.send(self.home, ViewQuery { version: Position::MAX });
             for &sequencer in &self.sequencers {
-                cx.send(sequencer, Progress { durable: self.follow.after, complete: self.follow.slots.clone() });
+                let (durable, complete) = (self.follow.after.position, self.follow.slots.clone());
+                cx.send(sequencer, Progress { durable, complete, ..Progress::default() });
+                cx.send(sequencer, ViewQuery { edition: Edition::MAX, seen: self.seen.clone() });
             }
             if std::mem::replace(&mut self.records_printed, self.records) != self.records {
                 println!("{}", self.records);

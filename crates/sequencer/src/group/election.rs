@@ -78,6 +78,16 @@ impl Timers {
         self.turn_at = now;
     }
 
+    pub fn awake(&self) -> Duration {
+        self.awake
+    }
+
+    /// Has it stand soon. If there is a leader, the others are loyal to it.
+    pub fn look_for_leader(&mut self, cx: &mut Context) {
+        self.wait_for_leader(cx);
+        self.stand_at = self.awake + draw(RETRY, cx);
+    }
+
     /// Starts the wait for a leader afresh.
     pub fn wait_for_leader(&mut self, cx: &mut Context) {
         self.stand_at = self.awake + draw(SILENCE, cx);
@@ -144,6 +154,7 @@ impl Group {
                 true
             }
             Step::Canvass { last, .. } if matches!(self.phase, Phase::Below(floor) if last < floor) => false,
+            Step::Canvass { last, .. } if !self.missing.allows(last) => false,
             Step::Canvass { invited: false, .. } if self.has_leader() => false,
             Step::Canvass { trial: true, last, .. } => self.yields_to(from, last, cx),
             Step::TakeOver => self.may_stand(),
@@ -175,7 +186,8 @@ impl Group {
     fn may_stand(&self) -> bool {
         // The library reads the entries that it has not seen applied, and would panic on those under a snapshot.
         let log = &self.node.raft.raft_log;
-        self.phase == Phase::Whole && self.node.raft.promotable() && log.applied + 1 >= log.first_index()
+        let is_fit = self.phase == Phase::Whole && self.missing.is_empty() && !self.is_fenced();
+        is_fit && self.has_reached_generation() && self.node.raft.promotable() && log.applied + 1 >= log.first_index()
     }
 
     pub(super) fn step_down(&mut self) {

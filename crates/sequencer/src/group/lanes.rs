@@ -6,7 +6,7 @@
 use crate::log;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tallow_protocol::message::peer::{LogId, Step};
+use tallow_protocol::message::peer::{LogId, Raft, Step};
 use tallow_protocol::{NodeId, Peer, Position};
 
 /// What we take one connection to carry: 50 MB/s, which is on the safe side.
@@ -41,8 +41,8 @@ impl Lanes {
 /// The follower's half: appends that have overtaken others.
 #[derive(Debug, Default)]
 pub(super) struct Early {
-    /// By the position that they follow, and whether they have entries. Each has its sender and term.
-    appends: BTreeMap<(Position, bool), (NodeId, u64, Step)>,
+    /// By the position that they follow, and whether they have entries. Each has its sender.
+    appends: BTreeMap<(Position, bool), (NodeId, Raft)>,
     /// The end of the log, and since when we have been waiting there.
     stuck: (LogId, Duration),
     /// How many gaps we have reported since there last was none.
@@ -58,26 +58,27 @@ impl Early {
     }
 
     /// Keeps an append that leaves a gap after what the same leader has sent us. Gives anything else back.
-    pub fn hold(&mut self, from: NodeId, term: u64, step: Step, last: LogId, now: Duration) -> Option<Step> {
-        match &step {
+    pub fn hold(&mut self, from: NodeId, message: Raft, last: LogId, now: Duration) -> Option<Raft> {
+        let term = message.term;
+        match &message.step {
             Step::Append { after, entries, .. } if [last.term, self.fed_in].contains(&term) && *after > last => {
                 if self.appends.is_empty() {
                     (self.stuck, self.reports) = ((last, now), 0);
                 }
-                self.appends.insert((after.position, !entries.is_empty()), (from, term, step));
+                self.appends.insert((after.position, !entries.is_empty()), (from, message));
                 if self.appends.len() > EARLY_MAX {
                     self.appends.pop_first();
                 }
                 None
             }
-            _ => Some(step),
+            _ => Some(message),
         }
     }
 
     /// The next append whose gap is filled. After long enough it gives up the last, whose refusal tells the leader.
-    pub fn pop(&mut self, last: LogId, now: Duration) -> Option<(NodeId, u64, Step)> {
+    pub fn pop(&mut self, last: LogId, now: Duration) -> Option<(NodeId, Raft)> {
         if last.term != self.stuck.0.term {
-            self.appends.retain(|_, (_, term, _)| *term >= last.term);
+            self.appends.retain(|_, (_, message)| message.term >= last.term);
         }
         if last != self.stuck.0 {
             self.stuck = (last, now);
@@ -109,9 +110,10 @@ mod tests {
         LogId { term: 1, position }
     }
 
-    fn append(after: Position, bytes: usize) -> Step {
-        let entries = vec![LogEntry { term: 1, payload: Payload::Entry(vec![0; bytes].into()) }];
-        Step::Append { after: id(after), committed: 0, entries }
+    fn append(term: u64, after: Position, bytes: usize) -> Raft {
+        let entries = vec![LogEntry::after([0; 16], 1, Payload::Entry(vec![0; bytes].into()))];
+        let step = Step::Append { after: id(after), committed: 0, entries };
+        Raft { incarnations: Default::default(), generation: Default::default(), term, step, hash: None }
     }
 
     #[test]
@@ -119,7 +121,7 @@ mod tests {
         let counts = |bytes_a_millisecond| {
             let (mut lanes, mut counts) = (Lanes::default(), BTreeMap::<Peer, u32>::new());
             for now in (0..100).map(Duration::from_millis) {
-                *counts.entry(lanes.choose(NODE, &append(0, bytes_a_millisecond), now)).or_default() += 1;
+                *counts.entry(lanes.choose(NODE, &append(1, 0, bytes_a_millisecond).step, now)).or_default() += 1;
             }
             counts.into_values().collect::<Vec<_>>()
         };
@@ -129,23 +131,23 @@ mod tests {
     #[test]
     fn a_follower_that_catches_up_through_earlier_terms_also_restores_the_order() {
         let (mut early, now) = (Early::default(), Duration::ZERO);
-        assert!(early.hold(NODE, 3, append(9, 1), id(5), now).is_some(), "a probe is answered at once");
+        assert!(early.hold(NODE, append(3, 9, 1), id(5), now).is_some(), "a probe is answered at once");
         early.note_fed(3);
-        assert!(early.hold(NODE, 3, append(9, 1), id(5), now).is_none());
+        assert!(early.hold(NODE, append(3, 9, 1), id(5), now).is_none());
         assert_eq!(early.pop(LogId { term: 2, position: 7 }, now), None);
-        assert_eq!(early.pop(LogId { term: 2, position: 9 }, now), Some((NODE, 3, append(9, 1))));
+        assert_eq!(early.pop(LogId { term: 2, position: 9 }, now), Some((NODE, append(3, 9, 1))));
     }
 
     #[test]
     fn an_append_waits_for_its_gap_but_not_for_ever() {
         let (mut early, now) = (Early::default(), Duration::ZERO);
-        assert!(early.hold(NODE, 1, append(5, 1), id(5), now).is_some());
-        assert!([9, 6, 8].iter().all(|&after| early.hold(NODE, 1, append(after, 1), id(5), now).is_none()));
+        assert!(early.hold(NODE, append(1, 5, 1), id(5), now).is_some());
+        assert!([9, 6, 8].iter().all(|&after| early.hold(NODE, append(1, after, 1), id(5), now).is_none()));
         assert_eq!(early.pop(id(5), now), None);
-        assert_eq!(early.pop(id(6), now), Some((NODE, 1, append(6, 1))));
+        assert_eq!(early.pop(id(6), now), Some((NODE, append(1, 6, 1))));
         assert_eq!(early.pop(id(7), now), None);
-        assert_eq!(early.pop(id(7), now + GAP_WAIT), Some((NODE, 1, append(9, 1))));
+        assert_eq!(early.pop(id(7), now + GAP_WAIT), Some((NODE, append(1, 9, 1))));
         assert_eq!(early.pop(id(7), now + 2 * GAP_WAIT), None);
-        assert_eq!(early.pop(id(7), now + 3 * GAP_WAIT), Some((NODE, 1, append(8, 1))));
+        assert_eq!(early.pop(id(7), now + 3 * GAP_WAIT), Some((NODE, append(1, 8, 1))));
     }
 }

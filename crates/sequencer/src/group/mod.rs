@@ -1,10 +1,15 @@
 //! This node's part in the Raft group: a log that grows at the leader, and a [`State`] that follows its commits.
 
 mod election;
+mod forks;
+mod generation;
+mod join;
 mod lanes;
 pub(crate) mod membership;
+mod missing;
 mod output;
 mod rejoin;
+mod roll;
 mod sessions;
 mod storage;
 mod wire;
@@ -14,17 +19,22 @@ pub(crate) use rejoin::{Obstacle, Phase};
 
 use crate::log::{Loaded, Log, Recovered, Writer};
 use crate::state::State;
-use crate::{Context, encode};
+use crate::{Config, Context};
 use election::Timers;
+use forks::Finding;
+use generation::Entering;
 use lanes::{Early, Lanes};
+use missing::Missing;
 use output::Output;
 use raft::eraftpb::HardState;
 use raft::{RaftState, RawNode, StateRole};
+use roll::RollCall;
 use sessions::Sessions;
 use std::time::Duration;
 use storage::Storage;
-use tallow_protocol::message::peer::{self, Hello, LogId, Membership, Payload, Report, Step};
-use tallow_protocol::{Clocks, Member, NodeId, Peer, Position};
+use tallow_protocol::message::peer::{self, LogId, Membership, Step};
+use tallow_protocol::message::view::Stamp;
+use tallow_protocol::{Clocks, Generation, Incarnations, NodeId, Position, View};
 
 /// The most that one append carries, unless its only entry is larger. Heartbeats queue behind appends.
 const APPEND_BYTES_MAX: u64 = 256 << 10;
@@ -35,6 +45,7 @@ const UNWRITTEN_BYTES_MAX: usize = 64 << 20;
 
 pub(crate) struct Group {
     id: NodeId,
+    genesis: View,
     node: RawNode<Storage>,
     state: State,
     writer: Writer,
@@ -44,48 +55,71 @@ pub(crate) struct Group {
     sessions: Sessions,
     timers: Timers,
     phase: Phase,
-    /// See [`Report::lost`].
+    /// Whether the marker proved at the start that the disk had lost nothing, and nothing has disproved it since.
+    has_marker: bool,
+    /// See [`peer::Report::lost`].
     lost: Option<LogId>,
-    is_vouched_for: bool,
-    /// Whether a peer has begun a new life since the leader last appended.
+    roll: RollCall,
+    missing: Missing,
+    /// While another process runs as this node, when to take the seat back unless it is heard of again.
+    retake_at: Option<Duration>,
+    generation: Generation,
+    /// It takes no part in any generation before this one.
+    fence: Generation,
+    entering: Option<Entering>,
+    /// A leader whose appends contradict our log.
+    forked_from: Option<NodeId>,
+    /// For the first entry of the next term that it leads.
+    term_nonce: u64,
+    /// Whether a peer has begun a new incarnation since the leader last appended.
     has_new_peer: bool,
 }
 
+/// Starts the library on a log that is all on the disk, or will be before the library is sent anything.
+fn raft_node(id: NodeId, log: Log, state: &State, term: u64, vote: u64) -> RawNode<Storage> {
+    let hard_state = HardState { term, vote, commit: state.position(), ..Default::default() };
+    let initial = RaftState { hard_state, conf_state: membership::conf_state(&state.membership) };
+    let config = raft::Config {
+        id: id.0.into(),
+        applied: state.position(),
+        pre_vote: true,
+        max_size_per_msg: APPEND_BYTES_MAX,
+        max_inflight_msgs: APPENDS_IN_FLIGHT_MAX,
+        // With this on, the library can join entries to an append that they do not follow, and lose commits.
+        batch_append: false,
+        ..Default::default()
+    };
+    let logger = slog::Logger::root(slog::Discard, slog::o!());
+    RawNode::new(&config, Storage { log, initial }, &logger).expect("the configuration is valid")
+}
+
 impl Group {
-    pub fn new(id: NodeId, recovered: Recovered, cx: &mut Context) -> Self {
-        let Recovered { log, writer, state, promises, descent } = recovered;
-        let hard_state =
-            HardState { term: promises.term, vote: promises.vote, commit: state.position(), ..Default::default() };
-        let initial = RaftState { hard_state, conf_state: membership::conf_state(&state.membership) };
-        let config = raft::Config {
-            id: id.0.into(),
-            applied: state.position(),
-            pre_vote: true,
-            max_size_per_msg: APPEND_BYTES_MAX,
-            max_inflight_msgs: APPENDS_IN_FLIGHT_MAX,
-            // With this on, the library can join entries to an append that they do not follow, and lose commits.
-            batch_append: false,
-            ..Default::default()
-        };
-        let logger = slog::Logger::root(slog::Discard, slog::o!());
-        let node = RawNode::new(&config, Storage { log, initial }, &logger).expect("the configuration is valid");
-        let mut group = Self {
+    pub fn new(config: &Config, recovered: Recovered, cx: &mut Context) -> Self {
+        let (id, Recovered { log, writer, state, promises, has_marker }) = (config.id, recovered);
+        Self {
             id,
-            node,
-            sessions: Sessions::new(id, descent, state.view(), cx),
-            output: Output::new(state.position()),
-            state,
-            writer,
+            genesis: config.genesis.clone(),
+            node: raft_node(id, log, &state, promises.term, promises.vote),
+            sessions: Sessions::new(id, promises.incarnations.clone(), state.view()),
             lanes: Lanes::default(),
             early: Early::default(),
             timers: Timers::new(cx),
-            phase: if descent.is_resumed { Phase::Whole } else { Phase::Waiting(Obstacle::Silent(Vec::new())) },
+            phase: Phase::Waiting(Obstacle::Silent(Vec::new())),
+            has_marker,
             lost: promises.lost,
-            is_vouched_for: false,
+            roll: RollCall::default(),
+            missing: Missing::new(promises.missing.clone()),
+            retake_at: None,
+            generation: promises.generation,
+            fence: promises.fence,
+            entering: None,
+            forked_from: None,
+            term_nonce: 0,
             has_new_peer: false,
-        };
-        group.try_to_join(cx);
-        group
+            output: Output::new(state.position(), promises),
+            state,
+            writer,
+        }
     }
 
     pub fn id(&self) -> NodeId {
@@ -153,9 +187,27 @@ impl Group {
         if node == self.id { Some(own) } else { self.sessions.clocks(node, cx.now) }
     }
 
-    /// The sequencers in the newest view that we or a peer have, and its version.
-    pub fn directory(&self) -> &(Position, Vec<Member>) {
+    /// The newest view that we or a peer have.
+    pub fn directory(&self) -> &View {
         &self.sessions.directory
+    }
+
+    pub fn generation(&self) -> Generation {
+        self.generation
+    }
+
+    pub fn incarnations(&self) -> &Incarnations {
+        &self.sessions.known
+    }
+
+    /// Our incarnation, and the last entry known to be committed.
+    pub fn stamp(&self) -> Stamp {
+        Stamp { incarnation: self.sessions.own, mark: self.state.mark() }
+    }
+
+    /// A leader whose appends contradict our log.
+    pub fn forked_from(&self) -> Option<NodeId> {
+        self.forked_from
     }
 
     /// Appends an encoded entry, and returns its position. The caller has checked [`Group::may_append`].
@@ -179,7 +231,7 @@ impl Group {
     pub fn change_membership(&mut self, next: &Membership) {
         tracing::info!(?next, "changing the membership");
         if let Some(change) = membership::change(&self.node.raft.prs().conf().to_conf_state(), next) {
-            self.node.propose_conf_change(encode(next), change).expect("the leader may append");
+            self.node.propose_conf_change(wire::proposal(next), change).expect("the leader may append");
         }
     }
 
@@ -191,60 +243,67 @@ impl Group {
         self.output.round_started
     }
 
-    /// Takes the operator's word for the disk.
-    pub fn vouch(&mut self, cx: &mut Context) {
-        tracing::warn!(phase = ?self.phase, "an operator vouched for this disk");
-        self.is_vouched_for = true;
-        if self.lost.is_none() {
-            self.phase = Phase::Whole;
-        }
-        self.try_to_join(cx);
-    }
-
-    pub fn handle_hello(&mut self, from: Peer, hello: Hello, cx: &mut Context) {
-        self.timers.advance(cx.now);
-        if hello.disputed == Some(self.sessions.boot) && std::mem::take(&mut self.sessions.descent.is_resumed) {
-            tracing::warn!(peer = %from.node, "this node has run elsewhere since it last ran here, so its disk may be old");
-            self.phase = Phase::Waiting(Obstacle::Silent(Vec::new()));
-            self.step_down();
-        }
-        if self.sessions.handle_hello(from, hello, cx) {
-            self.fence(from.node, cx);
-        }
-        self.try_to_join(cx);
-    }
-
     pub fn handle_raft(&mut self, from: NodeId, message: peer::Raft, cx: &mut Context) {
         self.timers.advance(cx.now);
-        let peer::Raft { term, step, .. } = message;
-        let is_current = self.sessions.boot_of(from) == Some(message.from) && message.to == self.sessions.boot;
-        if !is_current || matches!(self.phase, Phase::Waiting(_)) || !self.admits(from, term, &step, cx) {
+        self.note_incarnations(&message.incarnations, cx);
+        let ends = [(from, self.sessions.known.of(from)), (self.id, self.sessions.own)];
+        let is_current = ends.iter().all(|&(node, incarnation)| message.incarnations.of(node) == incarnation);
+        let takes_part = message.generation == self.generation && !self.is_out();
+        if !is_current || !takes_part || !self.admits(from, message.term, &message.step, cx) {
             return;
         }
-        if matches!(step, Step::Append { .. }) && self.is_disk_behind() {
+        if matches!(message.step, Step::Append { .. }) && self.is_disk_behind() {
             return;
         }
-        if let Some(step) = self.early.hold(from, term, step, self.last(), cx.now) {
-            self.step(from, term, step, cx);
+        if let Some(message) = self.early.hold(from, message, self.last(), cx.now) {
+            self.step(from, message, cx);
             self.step_early(cx);
         }
     }
 
+    /// Whether it takes no part in Raft.
+    fn is_out(&self) -> bool {
+        matches!(self.phase, Phase::Waiting(_)) || self.is_fenced()
+    }
+
     fn step_early(&mut self, cx: &mut Context) {
-        while let Some((from, term, step)) = self.early.pop(self.last(), cx.now) {
-            self.step(from, term, step, cx);
+        while let Some((from, message)) = self.early.pop(self.last(), cx.now) {
+            self.step(from, message, cx);
         }
     }
 
-    fn step(&mut self, from: NodeId, term: u64, step: Step, cx: &mut Context) {
+    fn step(&mut self, from: NodeId, peer::Raft { term, mut step, hash, .. }: peer::Raft, cx: &mut Context) {
         let (promised, last) = ((self.term(), self.node.raft.vote), self.last());
         let feeds = matches!(step, Step::Append { .. } | Step::Snapshot(_));
+        // The check reads the log, and what is waiting to be sent gets its hashes before the log can change.
+        if (feeds || last != self.log().last()) && self.node.has_ready() {
+            self.take_batch();
+        }
+        match self.check_chain(&mut step, hash) {
+            Finding::Sound => {}
+            _ if term < self.term() => return,
+            Finding::Ahead => return,
+            Finding::Amnesia => {
+                tracing::error!(leader = %from, "this log has lost entries that this process acknowledged");
+                return self.start_over(cx);
+            }
+            Finding::Fork => {
+                if feeds && self.forked_from.replace(from).is_none() {
+                    tracing::error!(leader = %from, "refusing a leader whose log has forked from this one");
+                }
+                return;
+            }
+        }
+        if matches!(step, Step::Vote { .. }) {
+            self.term_nonce = cx.random.u64(..);
+        }
         if let Some(message) = wire::step_to_raft(from, self.id, term, step) {
             // The only error is for an answer from a node that is no longer a replica.
             self.node.step(message).ok();
         }
         if feeds && self.last() != last {
             self.early.note_fed(term);
+            self.forked_from = None;
         }
         if promised != (self.term(), self.node.raft.vote) && self.leader().is_none() {
             self.timers.wait_for_election(cx);
@@ -263,57 +322,4 @@ impl Group {
             self.node.raft.bcast_append();
         }
     }
-
-    /// Forgets all that the peer's earlier lives told us, and all that we were about to tell them.
-    fn fence(&mut self, node: NodeId, cx: &mut Context) {
-        let (id, next) = (u64::from(node.0), self.last().position + 1);
-        if let Some(progress) = self.node.raft.mut_prs().get_mut(id) {
-            progress.matched = 0;
-            progress.become_probe();
-            progress.next_idx = next;
-        }
-        self.node.raft.msgs.retain(|message| message.to != id);
-        self.output.forget(id);
-        self.early.forget(node);
-        self.has_new_peer = true;
-        self.suspect(node, cx);
-    }
-
-    /// Applies the rules in [`rejoin`]. Later reports may lower the floor, since what was first reported may
-    /// have been an unsynced entry that no longer exists anywhere.
-    fn try_to_join(&mut self, cx: &mut Context) {
-        if self.phase == Phase::Whole {
-            return;
-        }
-        let mut reports = self.sessions.reports();
-        reports.insert(self.id, report(&self.node, &self.state, self.lost));
-        match (rejoin::assess(self.id, &reports, self.is_vouched_for), &mut self.phase) {
-            (Err(obstacle), Phase::Waiting(old)) => *old = obstacle,
-            (Ok(admission), Phase::Waiting(_)) => {
-                tracing::info!(term = admission.term, floor = admission.floor.position, "joining");
-                self.node.raft.become_follower(admission.term, raft::INVALID_ID);
-                self.node.raft.vote = self.id.0.into();
-                self.phase = Phase::Below(admission.floor);
-                self.timers.wait_for_leader(cx);
-            }
-            (Ok(admission), Phase::Below(floor)) => *floor = admission.floor.min(*floor),
-            _ => {}
-        }
-    }
-}
-
-/// What we hold. Outside [`Group::advance`] this is exact only while we are not taking part in Raft.
-fn report(node: &RawNode<Storage>, state: &State, lost: Option<LogId>) -> Report {
-    let log = &node.store().log;
-    let mut voters = membership::voters(&state.membership);
-    // A node that cannot stand must not set a floor that only it has reached, or nobody could be elected. Until it
-    // knows that it votes, all that is committed is on two of the old voters, so they need not count its tail.
-    let last = if voters.contains(&wire::node(node.raft.id)) { log.last() } else { state.id };
-    for entry in log.entries_after(state.position()) {
-        if let Payload::Membership(later) = &entry.payload {
-            voters.extend(membership::voters(later));
-        }
-    }
-    let voters = voters.into_iter().collect();
-    Report { term: node.raft.term, last, lost, voters_since: state.membership_since, voters }
 }

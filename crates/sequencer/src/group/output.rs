@@ -1,30 +1,41 @@
 //! Carries out what Raft has decided: entries to the log and the disk, commits to the state, messages to peers.
 
 use super::rejoin::Phase;
-use super::{Group, membership, report, wire};
+use super::{Group, membership, wire};
 use crate::job::{Job, Work};
 use crate::log::{self, Log, Promises, Spares, Tail};
 use crate::{Context, Error};
-use raft::eraftpb::{Message, MessageType};
+use raft::eraftpb::{Entry, Message};
 use std::collections::VecDeque;
 use std::time::Duration;
-use tallow_protocol::Position;
-use tallow_protocol::message::peer::{self, LogId, Payload};
+use tallow_protocol::message::peer::{self, LogEntry, LogId, Membership, Payload, Step};
+use tallow_protocol::{ChainHash, NodeId, Position, Term};
 
 #[derive(Debug, Default)]
 pub(super) struct Output {
     /// The number of the latest batch that Raft has handed over.
     batch: u64,
     /// Messages that make a promise, each waiting for its batch to be synced.
-    held: VecDeque<(u64, Message)>,
+    held: VecDeque<(u64, Outgoing)>,
     /// Messages that can leave at the end of this turn.
-    free: Vec<Message>,
+    free: Vec<Outgoing>,
     writing: Option<Writing>,
     /// The committed position that the disk records.
     committed_synced: Position,
+    /// The promises that the disk records.
+    pub synced: Promises,
     applied_bytes: u64,
     pub round_started: u64,
     round_confirmed: u64,
+}
+
+/// A message that is waiting to leave.
+#[derive(Debug)]
+struct Outgoing {
+    to: NodeId,
+    term: u64,
+    step: Step,
+    hash: Option<ChainHash>,
 }
 
 /// What the write under way will make durable.
@@ -32,19 +43,21 @@ pub(super) struct Output {
 struct Writing {
     batch: u64,
     committed: LogId,
+    promises: Promises,
     since: Duration,
     /// When entries were first committed without it.
     outrun_at: Option<Duration>,
 }
 
 impl Output {
-    pub fn new(committed_synced: Position) -> Self {
-        Self { committed_synced, ..Self::default() }
+    pub fn new(committed_synced: Position, synced: Promises) -> Self {
+        Self { committed_synced, synced, ..Self::default() }
     }
 
-    pub fn forget(&mut self, peer: u64) {
-        self.held.retain(|(_, message)| message.to != peer);
-        self.free.retain(|message| message.to != peer);
+    /// Drops all that is waiting for the chosen peers.
+    pub fn forget(&mut self, is_chosen: impl Fn(NodeId) -> bool) {
+        self.held.retain(|(_, message)| !is_chosen(message.to));
+        self.free.retain(|message| !is_chosen(message.to));
     }
 }
 
@@ -54,6 +67,11 @@ impl Group {
         self.timers.advance(cx.now);
         self.step_early(cx);
         self.advance()?;
+        self.enter_generation(cx)?;
+        if matches!(self.phase, Phase::Waiting(_)) {
+            self.try_to_join(cx);
+        }
+        self.review_missing();
         let is_outrun = self.state.position() > self.durable();
         if let Some(writing) = self.output.writing.as_mut().filter(|_| is_outrun) {
             writing.outrun_at.get_or_insert(cx.now);
@@ -66,23 +84,25 @@ impl Group {
     pub fn flush(&mut self, cx: &mut Context) -> Result<(), Error> {
         self.advance()?;
         if !self.writer.is_busy() && self.is_unwritten() {
-            let promised = self.promised();
+            let (promised, batch, committed) = (self.promised(), self.output.batch, self.state.id);
+            let promises = promised.0.clone();
             let write = self.writer.start(&mut self.node.mut_store().log, &self.state, promised, &mut cx.random);
-            self.output.writing =
-                Some(Writing { batch: self.output.batch, committed: self.state.id, since: cx.now, outrun_at: None });
+            self.output.writing = Some(Writing { batch, committed, promises, since: cx.now, outrun_at: None });
             cx.spawn(Job(Work::Write(Box::new(write))));
         }
         self.send(cx);
         self.sessions.follow_view(self.state.view());
         let is_waiting = matches!(self.phase, Phase::Waiting(_));
-        self.sessions.greet(is_waiting, || report(&self.node, &self.state, self.lost), cx);
+        let is_synced = self.output.synced.incarnations == self.sessions.known;
+        let due = self.sessions.take_due(is_waiting, is_synced, cx);
+        due.into_iter().for_each(|to| self.sessions.greet(to, is_synced, self.report(), cx));
         Ok(())
     }
 
     pub fn handle_written(&mut self, tail: Tail) {
         self.writer.handle_written(tail, &mut self.node.mut_store().log);
-        let Writing { batch, committed, .. } = self.output.writing.take().expect("a write was under way");
-        self.output.committed_synced = committed.position;
+        let Writing { batch, committed, promises, .. } = self.output.writing.take().expect("a write was under way");
+        (self.output.committed_synced, self.output.synced) = (committed.position, promises);
         self.release(batch);
         // If the end of that batch has since been overwritten, the library counts none of it as synced, and would
         // later look for committed entries that have left memory.
@@ -142,13 +162,21 @@ impl Group {
 
     /// What the next frame should say, and whether the marker may vouch for it.
     fn promised(&self) -> (Promises, bool) {
-        (Promises { term: self.term(), vote: self.node.raft.vote, lost: self.lost }, self.phase == Phase::Whole)
+        let promises = Promises {
+            term: self.term(),
+            vote: self.node.raft.vote,
+            lost: self.lost,
+            incarnations: self.sessions.known.clone(),
+            missing: self.missing.lasting(),
+            generation: self.generation,
+            fence: self.fence,
+        };
+        (promises, self.phase == Phase::Whole || self.has_marker)
     }
 
     fn is_unwritten(&self) -> bool {
-        let (promises, trusted) = self.promised();
         let committed = self.output.writing.as_ref().map_or(self.output.committed_synced, |it| it.committed.position);
-        self.writer.is_behind(self.log(), promises, trusted) || committed < self.state.membership_since
+        self.writer.is_behind(self.log(), &self.promised()) || committed < self.state.membership_since
     }
 
     /// Takes all that Raft has ready.
@@ -172,34 +200,48 @@ impl Group {
         }
     }
 
-    fn take_batch(&mut self) {
+    pub(super) fn take_batch(&mut self) {
         let mut ready = self.node.ready();
         self.output.batch = ready.number();
-        let log = &mut self.node.mut_store().log;
         if !ready.snapshot().is_empty() {
             let encoded = ready.snapshot().data.clone();
             self.state = borsh::from_slice(&encoded).expect("the snapshot was decoded when it arrived");
             tracing::info!(position = self.state.position(), "replacing the log with the leader's snapshot");
-            log.replace(self.state.id, encoded);
+            self.node.mut_store().log.replace(&self.state, encoded);
         }
-        let entries = ready.take_entries();
-        if let Some(after) = entries.first().map(|first| first.index - 1) {
-            log.append(after, entries.into_iter().map(wire::entry_from_raft));
-        }
+        ready.take_entries().into_iter().for_each(|entry| self.take_entry(entry));
         if let Some(read) = ready.take_read_states().pop() {
             let round = read.request_ctx.try_into().expect("we numbered the round");
             self.output.round_confirmed = u64::from_le_bytes(round);
         }
-        self.output.free.extend(ready.take_messages());
+        for message in ready.take_messages() {
+            self.output.free.push(Outgoing::new(message, self.log()));
+        }
         for message in ready.take_persisted_messages() {
-            // These promise nothing, so a slow disk need not make us look dead or hold up read barriers.
-            use MessageType::{MsgHeartbeatResponse, MsgRequestPreVote, MsgRequestPreVoteResponse};
-            match message.msg_type {
-                MsgHeartbeatResponse | MsgRequestPreVote | MsgRequestPreVoteResponse => self.output.free.push(message),
+            let message = Outgoing::new(message, self.log());
+            match message.step {
+                // These promise nothing, so a slow disk need not make us look dead or hold up read barriers.
+                Step::HeartbeatReply(_) | Step::Canvass { trial: true, .. } | Step::Vote { trial: true, .. } => {
+                    self.output.free.push(message);
+                }
                 _ => self.output.held.push_back((ready.number(), message)),
             }
         }
         self.node.advance_append_async(ready);
+    }
+
+    /// Puts an entry in the log. One that we have appended as the leader is hashed onto the chain here.
+    fn take_entry(&mut self, entry: Entry) {
+        let (term, after, log) = (entry.term, entry.index - 1, &mut self.node.mut_store().log);
+        let entry = match wire::entry_from_raft(entry) {
+            (payload, Some(hash)) => LogEntry { term, payload, hash },
+            (payload, None) => {
+                let opening = Term { generation: self.generation, number: term, nonce: self.term_nonce };
+                let payload = if payload == Payload::Empty { Payload::Opening(opening) } else { payload };
+                LogEntry::after(log.hash(after).expect("the end of the log is in memory"), term, payload)
+            }
+        };
+        log.append(after, [entry]);
     }
 
     /// Applies every committed entry. The library would wait for our own disk, but a quorum already has them.
@@ -208,13 +250,32 @@ impl Group {
             let entry = self.node.store().log.entries_after(self.state.position()).next().expect("it is in the log");
             self.state.apply(entry)?;
             self.output.applied_bytes += log::weight(entry) as u64;
-            if let Payload::Membership(next) = &entry.payload
-                && let Some(change) = membership::change(&self.node.raft.prs().conf().to_conf_state(), next)
-            {
-                self.node.apply_conf_change(&change).expect("the leader checked the change");
+            match entry.payload {
+                Payload::Membership(_) => self.configure(&self.state.membership.clone()),
+                Payload::Recovery(_) => self.jump_to_voters(),
+                _ => {}
             }
         }
         Ok(())
+    }
+
+    /// Takes the library one step on, to this membership.
+    fn configure(&mut self, next: &Membership) {
+        if let Some(change) = membership::change(&self.node.raft.prs().conf().to_conf_state(), next) {
+            self.node.apply_conf_change(&change).expect("the change has been checked");
+        }
+    }
+
+    /// Takes the library from any membership to a recovery's, which it can reach only by way of a joint one.
+    fn jump_to_voters(&mut self) {
+        let next = self.state.membership.clone();
+        let joint = Membership { outgoing: next.voters.clone(), ..next.clone() };
+        let is_joint = |group: &Self| !group.node.raft.prs().conf().to_conf_state().voters_outgoing.is_empty();
+        if is_joint(self) {
+            self.configure(&next);
+        }
+        self.configure(&joint);
+        self.configure(&next);
     }
 
     /// Notes that every batch up to this one is on the disk.
@@ -227,30 +288,36 @@ impl Group {
 
     fn send(&mut self, cx: &mut Context) {
         drop_superseded(&mut self.output.free);
-        for message in self.output.free.drain(..) {
-            let node = wire::node(message.to);
-            if let Some(to) = self.sessions.boot_of(node) {
-                let (from, term, step) = (self.sessions.boot, message.term, wire::step_from_raft(message));
-                cx.reply(self.lanes.choose(node, &step, cx.now), peer::Raft { from, to, term, step });
-            }
+        for Outgoing { to, term, step, hash } in self.output.free.drain(..) {
+            let (incarnations, generation) = (self.sessions.known.clone(), self.generation);
+            cx.reply(self.lanes.choose(to, &step, cx.now), peer::Raft { incarnations, generation, term, step, hash });
         }
     }
 }
 
+impl Outgoing {
+    fn new(message: Message, log: &Log) -> Self {
+        let (to, term, step) = (wire::node(message.to), message.term, wire::step_from_raft(message, log));
+        Self { to, term, hash: step.subject().and_then(|position| log.hash(position)), step }
+    }
+}
+
 /// Drops each empty append and each acknowledgement for which a later one goes to the same peer in the same turn.
-fn drop_superseded(messages: &mut Vec<Message>) {
+fn drop_superseded(messages: &mut Vec<Outgoing>) {
     let mut later = Vec::new();
     messages.reverse();
     messages.retain(|message| {
-        if message.reject || !matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgAppendResponse) {
-            return true;
-        }
-        let kind = (message.to, message.msg_type, message.term);
-        let Some((_, index)) = later.iter().find(|(other, _)| *other == kind) else {
-            later.push((kind, message.index));
+        let (position, is_empty) = match &message.step {
+            Step::Append { after, entries, .. } => (after.position, entries.is_empty()),
+            Step::Appended(position) => (*position, true),
+            _ => return true,
+        };
+        let kind = (message.to, std::mem::discriminant(&message.step), message.term);
+        let Some((_, later_position)) = later.iter().find(|(other, _)| *other == kind) else {
+            later.push((kind, position));
             return true;
         };
-        !message.entries.is_empty() || message.index > *index
+        !is_empty || position > *later_position
     });
     messages.reverse();
 }

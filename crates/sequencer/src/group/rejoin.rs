@@ -1,18 +1,20 @@
-//! The rules for starting on a disk that may be old. They are pure functions of what the peers report.
+//! The rules for starting on a disk that may be old. They are pure functions of what other nodes report.
 //!
-//! An old disk has valid checksums, and Raft would let it vote as if it had never promised anything. So unless the
-//! marker or an operator vouches for the disk, a starting sequencer:
+//! An old disk has valid checksums, and Raft would let it vote as if it had never promised anything. So a starting
+//! sequencer stays out of Raft until one of these holds:
 //!
-//! 1. stays out of Raft until every other voter has fenced its earlier lives and reported;
-//! 2. takes the highest term reported, and counts its vote in that term as spent;
-//! 3. takes the furthest log reported as its *floor*. Until its own log reaches the floor it does not stand for
-//!    election, and votes only for candidates that have reached it.
+//! - **Every other voter is proven.** Whatever it helped to commit is then on one of them.
+//! - **Every other voter has reported,** at most one knows that it lost entries, and the furthest log holds every
+//!   commit that the [roll call](super::roll) turns up.
+//! - **Its marker vouches for its disk,** and some log holds every commit that the roll call turns up.
 //!
-//! Whatever it helped to commit is also on a peer, so the floor covers it, as long as only one disk is old at a time.
+//! Without the marker it takes the highest term reported, and counts its vote in that term as spent. It also takes
+//! the furthest log reported as its *floor*. Until its own log reaches the floor it does not stand for election, and
+//! votes only for candidates that have reached it.
 
 use std::collections::BTreeMap;
-use tallow_protocol::NodeId;
 use tallow_protocol::message::peer::{LogId, Report};
+use tallow_protocol::{Generation, Mark, NodeId};
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Phase {
@@ -26,21 +28,37 @@ pub(crate) enum Phase {
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Obstacle {
-    /// These voters have not reported.
+    /// These voters have not reported, or these stores and signers have not answered the roll call.
     Silent(Vec<NodeId>),
     /// These voters all know that they lost entries, and no log reaches as far as two of them did.
     Damaged(Vec<NodeId>),
+    /// This entry is committed, and the logs that have been reported lack it.
+    HistoryLost(Mark),
+    /// Another process has started as this node.
+    Superseded,
 }
 
-/// The terms on which a sequencer may join.
+/// What a starting sequencer has heard.
+#[derive(Debug)]
+pub(super) struct Evidence<'a> {
+    pub id: NodeId,
+    pub has_marker: bool,
+    /// Of its own generation, its own among them.
+    pub reports: BTreeMap<NodeId, &'a Report>,
+    /// The outcome of the roll call.
+    pub roll: Result<Vec<Mark>, Vec<NodeId>>,
+}
+
+/// The terms on which a sequencer without a marker may join.
 #[derive(Debug, PartialEq)]
 pub(super) struct Admission {
     pub term: u64,
     pub floor: LogId,
+    /// An old disk may also have forgotten that a recovery fenced it.
+    pub fence: Generation,
 }
 
-/// Judges the reports, which include this node's own. With `vouched`, those at hand are made to do.
-pub(super) fn assess(id: NodeId, reports: &BTreeMap<NodeId, Report>, vouched: bool) -> Result<Admission, Obstacle> {
+pub(super) fn assess(Evidence { id, has_marker, reports, roll }: Evidence) -> Result<Admission, Obstacle> {
     // A change of voters that had committed would be in the log of one of those that it replaced, so asking the
     // newest voters that anyone knows of either settles the question or turns up newer ones.
     let since = reports.values().map(|report| report.voters_since).max();
@@ -49,74 +67,110 @@ pub(super) fn assess(id: NodeId, reports: &BTreeMap<NodeId, Report>, vouched: bo
     voters.sort_unstable();
     voters.dedup();
 
-    let heard = || voters.iter().filter_map(|voter| Some((*voter, reports.get(voter)?)));
+    let heard = || voters.iter().filter_map(|voter| Some((*voter, *reports.get(voter)?)));
     let floor = heard().map(|(_, report)| report.last).max().unwrap_or_default();
-    let silent: Vec<NodeId> = voters.iter().copied().filter(|voter| !reports.contains_key(voter)).collect();
-    // A node that has never voted has promised nothing. A majority is enough to show that it has not.
-    let whole_count = heard().filter(|(_, report)| report.lost.is_none()).count();
-    let is_newcomer = !voters.contains(&id) && 2 * whole_count > voters.len();
-    let is_blank = |report: &Report| report.last == LogId::default() && report.lost.is_some();
-    let is_forced = vouched && reports.len() > 1 && !heard().all(|(_, report)| is_blank(report));
-    if !silent.is_empty() && !is_newcomer && !is_forced {
-        return Err(Obstacle::Silent(silent));
+    let term = reports.values().map(|report| report.term).max().unwrap_or_default();
+    let fence = reports.values().map(|report| report.fence).max().unwrap_or_default();
+    let admission = Admission { term, floor, fence };
+
+    // Every quorum has two voters, so it has a proven one if all but one are.
+    if heard().filter(|(voter, report)| *voter != id && report.is_proven).count() + 1 >= voters.len() {
+        return Ok(admission);
     }
-    // A committed entry was on two voters, so it is in danger only if two have lost it.
-    let lost_beyond = heard().filter(|(_, report)| report.lost.is_some_and(|lost| lost > floor));
-    let damaged: Vec<NodeId> = lost_beyond.map(|(voter, _)| voter).collect();
-    if damaged.len() > 1 && !is_forced {
-        return Err(Obstacle::Damaged(damaged));
+    if !has_marker {
+        let silent: Vec<NodeId> = voters.iter().copied().filter(|voter| !reports.contains_key(voter)).collect();
+        if !silent.is_empty() {
+            return Err(Obstacle::Silent(silent));
+        }
+        // A committed entry was on two voters, so it is in danger only if two have lost it.
+        let lost_beyond = heard().filter(|(_, report)| report.lost.is_some_and(|lost| lost > floor));
+        let damaged: Vec<NodeId> = lost_beyond.map(|(voter, _)| voter).collect();
+        if damaged.len() > 1 {
+            return Err(Obstacle::Damaged(damaged));
+        }
     }
-    Ok(Admission { term: reports.values().map(|report| report.term).max().unwrap_or_default(), floor })
+    let logs = || reports.values().filter(|report| has_marker || report.last >= floor);
+    let is_lost =
+        |mark: &Mark| mark.generation() >= reports[&id].generation && !logs().any(|report| report.history.covers(mark));
+    let lost = roll.map_err(Obstacle::Silent)?.into_iter().filter(is_lost).max();
+    lost.map_or(Ok(admission), |mark| Err(Obstacle::HistoryLost(mark)))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use tallow_protocol::History;
 
     fn id(position: u64) -> LogId {
         LogId { term: position.min(1), position }
     }
 
+    fn mark(position: u64) -> Mark {
+        History::before_chain(position).head()
+    }
+
     fn report(last: u64, lost: Option<LogId>) -> Report {
-        Report { term: last, last: id(last), lost, voters_since: 0, voters: nodes(&[1, 2, 3]) }
+        let (history, voters) = (History::before_chain(last), nodes(&[1, 2, 3]));
+        Report { term: last, last: id(last), history, lost, voters, ..Report::default() }
+    }
+
+    fn proven(last: u64) -> Report {
+        Report { is_proven: true, ..report(last, None) }
     }
 
     fn nodes(ids: &[u32]) -> Vec<NodeId> {
         ids.iter().copied().map(NodeId).collect()
     }
 
-    fn floor(own: u32, reports: &[(u32, Report)], vouched: bool) -> Result<u64, Obstacle> {
-        let reports = reports.iter().map(|(node, report)| (NodeId(*node), report.clone())).collect();
-        assess(NodeId(own), &reports, vouched).map(|admission| admission.floor.position)
+    /// Node 10 is silent unless it has `seen` a position.
+    fn judge(own: u32, has_marker: bool, reports: &[(u32, Report)], seen: Option<u64>) -> Result<u64, Obstacle> {
+        let reports = reports.iter().map(|(node, report)| (NodeId(*node), report)).collect();
+        let roll = seen.map(|position| vec![mark(position)]).ok_or(nodes(&[10]));
+        assess(Evidence { id: NodeId(own), has_marker, reports, roll }).map(|admission| admission.floor.position)
     }
 
     #[test]
-    fn a_voter_needs_every_report_and_a_newcomer_a_majority() {
-        let (blank, two) = (report(0, Some(LogId::MAX)), [(1, report(5, None)), (2, report(9, None))]);
-        assert_eq!(floor(1, &two, false), Err(Obstacle::Silent(nodes(&[3]))));
-        assert_eq!(floor(1, &[&two[..], &[(3, report(7, None))]].concat(), false), Ok(9));
-        assert_eq!(floor(4, &[&two[..], &[(4, blank.clone())]].concat(), false), Ok(9));
-        assert_eq!(floor(4, &[two[0].clone(), (4, blank)], false), Err(Obstacle::Silent(nodes(&[2, 3]))));
+    fn proven_voters_spare_the_roll_call() {
+        let (blank, two) = (report(0, Some(LogId::MAX)), [(1, proven(5)), (2, proven(9))]);
+        assert_eq!(judge(3, false, &[&two[..], &[(3, blank.clone())]].concat(), None), Ok(9));
+        assert_eq!(judge(4, false, &[&two[..], &[(4, blank.clone())]].concat(), None), Ok(9));
+        assert_eq!(judge(3, false, &[two[0].clone(), (3, blank.clone())], Some(0)), Err(Obstacle::Silent(nodes(&[2]))));
+        assert_eq!(judge(4, false, &[two[0].clone(), (4, blank)], Some(0)), Err(Obstacle::Silent(nodes(&[2, 3]))));
+    }
+
+    #[test]
+    fn without_proof_the_furthest_log_must_hold_what_the_roll_call_turns_up() {
+        let reports = [(1, report(5, None)), (2, report(9, None)), (3, proven(7))];
+        assert_eq!(judge(1, false, &reports, None), Err(Obstacle::Silent(nodes(&[10]))));
+        assert_eq!(judge(1, false, &reports, Some(9)), Ok(9));
+        assert_eq!(judge(1, false, &reports, Some(10)), Err(Obstacle::HistoryLost(mark(10))));
+    }
+
+    #[test]
+    fn a_marker_spares_the_silent_voter_but_not_the_roll_call() {
+        let reports = [(1, report(5, None)), (2, proven(9))];
+        assert_eq!(judge(1, true, &reports, None), Err(Obstacle::Silent(nodes(&[10]))));
+        assert_eq!(judge(1, true, &reports, Some(9)), Ok(9));
+        assert_eq!(judge(1, true, &reports, Some(10)), Err(Obstacle::HistoryLost(mark(10))));
     }
 
     #[test]
     fn a_newer_list_of_voters_decides_whom_to_ask() {
-        let newer = Report { voters_since: 8, voters: nodes(&[1, 2, 4]), ..report(9, None) };
-        let reports = [(1, report(5, None)), (2, newer), (3, report(6, None))];
-        assert_eq!(floor(1, &reports, false), Err(Obstacle::Silent(nodes(&[4]))));
+        let newer = Report { voters_since: 8, voters: nodes(&[1, 2, 4]), ..proven(9) };
+        let reports = [(1, report(5, None)), (2, newer), (3, proven(6))];
+        assert_eq!(judge(1, false, &reports, Some(0)), Err(Obstacle::Silent(nodes(&[4]))));
     }
 
     #[test]
     fn two_damaged_disks_are_repaired_only_if_the_third_reaches_as_far() {
-        let with = |third| [(1, report(2, Some(id(9)))), (2, report(0, Some(LogId::MAX))), (3, report(third, None))];
-        assert_eq!(floor(1, &with(9), false), Ok(9));
-        assert_eq!(floor(1, &with(8), false), Err(Obstacle::Damaged(nodes(&[1, 2]))));
-        assert_eq!(floor(1, &with(8), true), Ok(8));
+        let with = |third| [(1, report(2, Some(id(9)))), (2, report(0, Some(LogId::MAX))), (3, proven(third))];
+        assert_eq!(judge(1, false, &with(9), Some(0)), Ok(9));
+        assert_eq!(judge(1, false, &with(8), Some(0)), Err(Obstacle::Damaged(nodes(&[1, 2]))));
     }
 
     #[test]
-    fn nobody_can_vouch_three_empty_disks_into_a_bank() {
+    fn three_empty_disks_are_not_a_bank() {
         let blank = [1, 2, 3].map(|node| (node, report(0, Some(LogId::MAX))));
-        assert_eq!(floor(1, &blank, true), Err(Obstacle::Damaged(nodes(&[1, 2, 3]))));
+        assert_eq!(judge(1, false, &blank, Some(0)), Err(Obstacle::Damaged(nodes(&[1, 2, 3]))));
     }
 }

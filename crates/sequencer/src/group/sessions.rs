@@ -1,153 +1,132 @@
-//! Which life of each peer we are talking to.
+//! Which incarnation of each peer we are talking to, and what each has told us of itself.
 //!
-//! A promise can outlive the disk that backed it, in a message that is still in flight. So each Raft message names
-//! the lives of both ends, and only the current ones count. A life is accepted when it echoes our challenge, and
-//! the challenge then changes, so a delayed hello cannot bring back a life that has ended. No clock is involved.
+//! A report counts only if it names our own incarnation and the peer has synced it. The peer has then shut out all
+//! that we were before, for good, so the report covers everything that it ever did together with them.
 
 use crate::Context;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tallow_protocol::message::peer::{Boot, Descent, Hello, LogId, Report};
-use tallow_protocol::{Clocks, Fingerprint, Member, NodeId, Peer, Position, Role, View};
+use tallow_protocol::message::peer::{Hello, Report};
+use tallow_protocol::{Clocks, Edition, Incarnation, Incarnations, NodeId, Peer, Role, View};
 
 const GREETING_PERIOD: Duration = Duration::from_millis(250);
 /// The period while this node is waiting to rejoin.
 const GREETING_PERIOD_EAGER: Duration = Duration::from_millis(50);
-/// How long a reading of a peer's clock is used.
-const CLOCK_LIFE: Duration = Duration::from_secs(2);
+/// How long a peer counts as being in contact, and its clocks are used, after its last hello.
+pub(super) const CONTACT_LIFE: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(super) struct Sessions {
     id: NodeId,
-    bank: Fingerprint,
-    pub boot: Boot,
-    pub descent: Descent,
+    /// This process. It is superseded if `known` has a higher one for this node.
+    pub own: Incarnation,
+    pub known: Incarnations,
     peers: BTreeMap<NodeId, Session>,
-    /// Hellos to answer: to whom, the challenge to echo, and whether we want an answer in turn.
-    answers: Vec<(Peer, u64, bool)>,
+    /// Whose hellos to answer once the disk records `known`.
+    answers: BTreeSet<Peer>,
     /// When we last greeted, and in which second of the wall clock.
     greeted_at: Option<(Duration, u64)>,
-    /// The sequencers in the newest view that we or a peer have, and its version.
-    pub directory: (Position, Vec<Member>),
+    /// The newest view that we or a peer have.
+    pub directory: View,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Session {
-    boot: Option<Boot>,
-    /// That life's lineage, and the furthest term and entry that it has reported.
-    lineage: Option<(u64, (u64, LogId))>,
-    /// A later life that claims to continue some other.
-    disputed: Option<Boot>,
-    challenge: u64,
-    /// Its latest report since it fenced our earlier lives.
     report: Option<Report>,
-    /// What its clocks showed, and when we heard.
-    clock: Option<(Clocks, Duration)>,
+    /// What its clocks showed in its last hello, and when we heard.
+    heard: Option<(Clocks, Duration)>,
+    /// Of the newest view that it knows of.
+    edition: Option<Edition>,
 }
 
 impl Sessions {
-    pub fn new(id: NodeId, descent: Descent, view: &View, cx: &mut Context) -> Self {
-        let (bank, boot, directory) = (view.charter.bank, cx.random.u64(..), (view.version, sequencers(view)));
-        Self { id, bank, boot, descent, peers: BTreeMap::new(), answers: Vec::new(), greeted_at: None, directory }
+    pub fn new(id: NodeId, known: Incarnations, view: &View) -> Self {
+        let (peers, answers) = Default::default();
+        Self { id, own: known.of(id), known, peers, answers, greeted_at: None, directory: view.clone() }
     }
 
-    pub fn boot_of(&self, node: NodeId) -> Option<Boot> {
-        self.peers.get(&node)?.boot
+    pub fn is_superseded(&self) -> bool {
+        self.known.of(self.id) != self.own
     }
 
-    pub fn reports(&self) -> BTreeMap<NodeId, Report> {
-        self.peers.iter().filter_map(|(node, session)| Some((*node, session.report.clone()?))).collect()
+    /// Takes an incarnation above all that are known of this node. The peers must report again.
+    pub fn supersede(&mut self, cx: &mut Context) {
+        self.own = self.known.of(self.id).superseding(&mut cx.random);
+        self.known.raise(self.id, self.own);
+        self.peers.values_mut().for_each(|session| session.report = None);
+        self.greeted_at = None;
+    }
+
+    /// Takes note of an incarnation, and says whether it is higher than any before.
+    pub fn raise(&mut self, node: NodeId, incarnation: Incarnation) -> bool {
+        let is_higher = self.known.raise(node, incarnation);
+        if is_higher {
+            self.peers.remove(&node);
+        }
+        is_higher
+    }
+
+    /// The latest report of each peer's present incarnation.
+    pub fn reports(&self) -> impl Iterator<Item = (NodeId, &Report)> {
+        self.peers.iter().filter_map(|(node, session)| Some((*node, session.report.as_ref()?)))
     }
 
     /// What the peer's clocks last showed and how long ago, if we heard lately.
     pub fn clocks(&self, node: NodeId, now: Duration) -> Option<(Clocks, Duration)> {
-        let (clocks, at) = self.peers.get(&node)?.clock?;
-        (now < at + CLOCK_LIFE).then(|| (clocks, now - at))
+        let (clocks, at) = self.peers.get(&node)?.heard?;
+        (now < at + CONTACT_LIFE).then(|| (clocks, now - at))
     }
 
     pub fn follow_view(&mut self, view: &View) {
-        if view.version > self.directory.0 {
-            self.directory = (view.version, sequencers(view));
+        if view.edition() > self.directory.edition() {
+            self.directory.clone_from(view);
         }
     }
 
-    /// Returns whether this began a new life of the peer. If so, the caller fences the earlier ones at once.
-    pub fn handle_hello(&mut self, from: Peer, hello: Hello, cx: &mut Context) -> bool {
-        if hello.bank != self.bank || from.node == self.id {
-            return false;
+    /// Takes in a hello whose incarnations have been [noted](Self::raise).
+    pub fn handle_hello(&mut self, from: Peer, hello: Hello, now: Duration) {
+        if hello.wants_answer {
+            self.answers.insert(from);
         }
-        let session = self.peers.entry(from.node).or_insert_with(|| Session::new(cx));
-        let (Descent { lineage, is_resumed }, reach) = (hello.descent, (hello.report.term, hello.report.last));
-        // A lineage that has gone further than the one we know is a later one, whose start we missed.
-        let is_superseded =
-            session.lineage.is_some_and(|(known, known_reach)| known != lineage && known_reach >= reach);
-        let is_disputed = is_resumed && session.boot != Some(hello.boot) && is_superseded;
-        if is_disputed {
-            session.disputed = Some(hello.boot);
+        if hello.incarnation == self.known.of(from.node) {
+            let session = self.peers.entry(from.node).or_default();
+            (session.heard, session.edition) = (Some((hello.clocks, now)), Some(hello.edition));
+            if hello.is_synced && hello.incarnations.of(self.id) == self.own {
+                session.report = Some(hello.report);
+            }
         }
-        let is_new = session.boot != Some(hello.boot) && hello.echo == Some(session.challenge) && !is_disputed;
-        if is_new {
-            *session = Session { boot: Some(hello.boot), lineage: Some((lineage, reach)), ..Session::new(cx) };
-        }
-        let is_settled = session.boot == Some(hello.boot) && hello.accepted == Some(self.boot);
-        if is_settled {
-            session.lineage = session.lineage.max(Some((lineage, reach)));
-            session.report = Some(hello.report);
-            session.clock = Some((hello.clocks, cx.now));
-        }
-        if hello.version > self.directory.0 {
-            self.directory = (hello.version, hello.sequencers);
-        }
-        if hello.wants_answer || !is_settled {
-            self.answers.push((from, hello.challenge, !is_settled));
-        }
-        is_new
     }
 
-    /// Answers hellos, and greets every peer if that is due.
-    pub fn greet(&mut self, is_eager: bool, report: impl Fn() -> Report, cx: &mut Context) {
-        for (to, echo, wants_answer) in std::mem::take(&mut self.answers) {
-            self.send(to, Some(echo), wants_answer, report(), cx);
-        }
+    /// Who is due a hello, and whether it should answer. `is_synced` is whether the disk records `known`.
+    pub fn take_due(&mut self, is_eager: bool, is_synced: bool, cx: &Context) -> Vec<(Peer, bool)> {
+        let mut due: Vec<_> = self.answers.extract_if(.., |_| is_synced).map(|to| (to, false)).collect();
         let period = if is_eager { GREETING_PERIOD_EAGER } else { GREETING_PERIOD };
         // Log time counts whole seconds, so the leader should hear at once when ours turns.
         let second = cx.wall_clock.as_secs();
         if self.greeted_at.is_none_or(|(at, then)| cx.now >= at + period || then != second) {
             self.greeted_at = Some((cx.now, second));
-            let peers: Vec<NodeId> = self.directory.1.iter().map(|peer| peer.id).filter(|&id| id != self.id).collect();
-            for node in peers {
-                let wants_answer = self.peers.get(&node).is_none_or(|session| session.report.is_none());
-                self.send(Peer::dialled(node), None, wants_answer, report(), cx);
-            }
+            let lacks_report = |node| self.peers.get(&node).is_none_or(|session| session.report.is_none());
+            let peers = self.directory.members_with(Role::Sequencer).filter(|peer| peer.id != self.id);
+            due.extend(peers.map(|peer| (Peer::dialled(peer.id), is_eager || lacks_report(peer.id))));
         }
+        due
     }
 
-    fn send(&mut self, to: Peer, echo: Option<u64>, wants_answer: bool, report: Report, cx: &mut Context) {
-        let session = self.peers.entry(to.node).or_insert_with(|| Session::new(cx));
+    pub fn greet(&self, (to, wants_answer): (Peer, bool), is_synced: bool, report: Report, cx: &mut Context) {
+        let edition = self.directory.edition();
+        let is_behind = self.peers.get(&to.node).and_then(|session| session.edition).is_some_and(|it| it < edition);
         let hello = Hello {
-            bank: self.bank,
-            boot: self.boot,
-            descent: self.descent,
-            disputed: session.disputed,
-            challenge: session.challenge,
-            echo,
-            accepted: session.boot,
+            bank: self.directory.charter.bank,
+            incarnation: self.own,
+            incarnations: self.known.clone(),
+            is_synced,
+            is_in_contact: self.clocks(to.node, cx.now).is_some(),
             wants_answer,
             clocks: Clocks::new(cx.wall_clock, cx.uptime),
             report,
-            version: self.directory.0,
-            sequencers: self.directory.1.clone(),
+            edition,
+            view: is_behind.then(|| Box::new(self.directory.clone())),
         };
         cx.reply(to, Box::new(hello));
     }
-}
-
-impl Session {
-    fn new(cx: &mut Context) -> Self {
-        Self { boot: None, lineage: None, disputed: None, challenge: cx.random.u64(..), report: None, clock: None }
-    }
-}
-
-fn sequencers(view: &View) -> Vec<Member> {
-    view.members_with(Role::Sequencer).cloned().collect()
 }

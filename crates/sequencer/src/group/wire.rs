@@ -2,35 +2,44 @@
 
 use super::membership;
 use crate::encode;
+use crate::log::Log;
 use crate::state::State;
 use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType as Type, Snapshot};
-use tallow_protocol::message::peer::{LogEntry, LogId, Payload, Step};
-use tallow_protocol::{NodeId, Position};
+use tallow_protocol::message::peer::{LogEntry, LogId, Membership, Payload, Step};
+use tallow_protocol::{ChainHash, NodeId, Position};
 
 /// The library's name for one of our nodes, back in our type.
 pub(super) fn node(id: u64) -> NodeId {
     NodeId(id.try_into().expect("Raft knows only the ids that we gave it"))
 }
 
-pub(super) fn entry_to_raft(index: Position, LogEntry { term, payload }: LogEntry) -> Entry {
-    let entry = Entry { index, term, ..Entry::default() };
-    match payload {
-        Payload::Empty => entry,
-        Payload::Entry(data) => Entry { data, ..entry },
-        Payload::Membership(membership) => {
-            Entry { entry_type: EntryType::EntryConfChangeV2, context: encode(&membership).into(), ..entry }
-        }
-    }
+/// What the library carries for us beside an entry's data: its hash once it has one, and any payload but data.
+type Extra = (Option<ChainHash>, Option<Payload>);
+
+/// What to hand the library with a change of membership.
+pub(super) fn proposal(membership: &Membership) -> Vec<u8> {
+    encode::<Extra>(&(None, Some(Payload::Membership(Box::new(membership.clone())))))
 }
 
-pub(super) fn entry_from_raft(entry: Entry) -> LogEntry {
-    let payload = match entry.entry_type {
-        EntryType::EntryNormal if entry.data.is_empty() => Payload::Empty,
-        EntryType::EntryNormal => Payload::Entry(entry.data),
-        _ => Payload::Membership(borsh::from_slice(&entry.context).expect("we encoded the membership")),
+pub(super) fn entry_to_raft(index: Position, LogEntry { term, payload, hash }: LogEntry) -> Entry {
+    let (entry_type, data, payload) = match payload {
+        Payload::Entry(data) => (EntryType::EntryNormal, data, None),
+        Payload::Membership(_) => (EntryType::EntryConfChangeV2, Bytes::new(), Some(payload)),
+        _ => (EntryType::EntryNormal, Bytes::new(), Some(payload)),
     };
-    LogEntry { term: entry.term, payload }
+    let context = encode::<Extra>(&(Some(hash), payload)).into();
+    Entry { index, term, entry_type, data, context, ..Entry::default() }
+}
+
+/// An entry's payload, and its hash unless this leader has only just appended it.
+///
+/// The entry with which the library begins a term comes back as [`Payload::Empty`].
+pub(super) fn entry_from_raft(entry: Entry) -> (Payload, Option<ChainHash>) {
+    let decode = |extra| borsh::from_slice::<Extra>(extra).expect("we encoded it");
+    let (hash, payload) = if entry.context.is_empty() { (None, None) } else { decode(&entry.context) };
+    let data = || if entry.data.is_empty() { Payload::Empty } else { Payload::Entry(entry.data) };
+    (payload.unwrap_or_else(data), hash)
 }
 
 /// The snapshot of an encoded state, for the node `to`.
@@ -50,14 +59,19 @@ pub(super) fn snapshot(data: Bytes, to: u64) -> Option<Snapshot> {
     Some(snapshot)
 }
 
-pub(super) fn step_from_raft(mut message: Message) -> Step {
+/// The log must hold every entry that the message does.
+pub(super) fn step_from_raft(mut message: Message, log: &Log) -> Step {
     let id = LogId { term: message.log_term, position: message.index };
     let committed = LogId { term: message.commit_term, position: message.commit };
     let round = message.context[..].try_into().ok().map(u64::from_le_bytes);
     let trial = matches!(message.msg_type, Type::MsgRequestPreVote | Type::MsgRequestPreVoteResponse);
     match message.msg_type {
         Type::MsgAppend => {
-            let entries = message.entries.into_iter().map(entry_from_raft).collect();
+            let convert = |entry: Entry| match (entry.term, entry.index, entry_from_raft(entry)) {
+                (term, _, (payload, Some(hash))) => LogEntry { term, payload, hash },
+                (_, position, _) => log.read(position).expect("a new entry is in memory").clone(),
+            };
+            let entries = message.entries.into_iter().map(convert).collect();
             Step::Append { after: id, committed: committed.position, entries }
         }
         Type::MsgAppendResponse if message.reject => {

@@ -29,7 +29,7 @@ impl Barriers {
         let room = WAITING_MAX - self.waiting.len();
         if arrived.len() > 0 && room > 0 {
             let (round, last) = (group.start_round(), group.last().position);
-            self.waiting.extend(arrived.take(room).map(|(from, Barrier { id })| Waiting { from, id, round, last }));
+            self.waiting.extend(arrived.take(room).map(|(from, Barrier { id, .. })| Waiting { from, id, round, last }));
         }
     }
 
@@ -39,7 +39,7 @@ impl Barriers {
         let is_met = |waiting: &mut Waiting| waiting.round <= group.round_confirmed() && waiting.last <= position;
         let mut count = 0;
         while let Some(Waiting { from, id, .. }) = self.waiting.pop_front_if(is_met) {
-            cx.reply(from, BarrierReply { id, position, time: view.time, version: view.version });
+            cx.reply(from, BarrierReply { id, stamp: group.stamp(), time: view.time, version: view.version });
             count += 1;
         }
         count

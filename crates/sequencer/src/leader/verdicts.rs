@@ -2,7 +2,8 @@
 
 use crate::Context;
 use std::collections::BTreeMap;
-use tallow_protocol::message::claim::{Verdict, VerdictRun, Verdicts};
+use tallow_protocol::message::claim::{Claims, Verdict, VerdictRun, Verdicts};
+use tallow_protocol::message::view::Stamp;
 use tallow_protocol::{Objection, Peer};
 
 #[derive(Debug, Default)]
@@ -35,9 +36,14 @@ impl Outbox {
         }
     }
 
-    pub fn send(&mut self, cx: &mut Context) {
+    /// Tells a signer to look for the leader elsewhere.
+    pub fn turn_away(&mut self, to: Peer, Claims { first_tag, claims, .. }: &Claims) {
+        self.push(to, VerdictRun { first_tag: *first_tag, count: claims.count(), verdict: Verdict::NotLeader });
+    }
+
+    pub fn send(&mut self, stamp: Option<Stamp>, cx: &mut Context) {
         for (to, runs) in std::mem::take(&mut self.runs) {
-            cx.reply(to, Verdicts(runs));
+            cx.reply(to, Verdicts { stamp, runs });
         }
     }
 }

@@ -9,7 +9,7 @@ use crate::Error;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tallow_protocol::message::peer::{LogEntry, LogId};
-use tallow_protocol::{NodeId, Position};
+use tallow_protocol::{Generation, Incarnations, Mark, NodeId, Position};
 
 const MAGIC: [u8; 8] = *b"TALLOWLG";
 const VERSION: u32 = 2;
@@ -39,21 +39,29 @@ impl Segment {
     }
 }
 
-/// The end of a frame. Each start of the process begins a segment with a new salt, so no mark is reached twice.
+/// The end of a frame. Each start of the process begins a segment with a new salt, so none is reached twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Mark {
+pub(super) struct FrameEnd {
     pub salt: u64,
     pub offset: u64,
 }
 
 /// What a voter must remember besides its entries.
-#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Promises {
     pub term: u64,
     /// Whom it voted for in that term, or zero.
     pub vote: u64,
     /// Present from when it finds that its disk lost entries until it has caught up: how far they may have reached.
     pub lost: Option<LogId>,
+    /// It takes nothing more from any lower one.
+    pub incarnations: Incarnations,
+    /// Committed entries that its log lacks, and that no leader was about to supply.
+    pub missing: Vec<Mark>,
+    /// The generation that it has entered.
+    pub generation: Generation,
+    /// It takes no part in any generation before this one.
+    pub fence: Generation,
 }
 
 /// Makes a segment stand alone: a restart reads only the newest, and trimming is deleting the oldest.
@@ -61,7 +69,7 @@ pub(crate) struct Promises {
 pub(super) struct Checkpoint {
     pub node: NodeId,
     /// The end of the segment before.
-    pub predecessor: Mark,
+    pub predecessor: FrameEnd,
     /// The encoded [`State`](crate::state::State).
     pub state: Bytes,
     /// The first entry of each term that the log still holds.
@@ -97,7 +105,7 @@ struct Header {
 
 impl Frame {
     /// Replaces the contents of `buffer` with the blocks to write at `at`.
-    pub fn encode(&self, sequence: u64, at: Mark, reach: LogId, buffer: &mut Vec<u8>) {
+    pub fn encode(&self, sequence: u64, at: FrameEnd, reach: LogId, buffer: &mut Vec<u8>) {
         buffer.clear();
         buffer.resize(HEADER_BYTES, 0);
         self.serialize(buffer).expect("a frame can be encoded");
@@ -134,7 +142,7 @@ pub(super) fn unseal<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
 #[derive(Debug, Default)]
 pub(super) struct Scan {
     /// The whole frames, each with its end.
-    pub frames: Vec<(Frame, Mark)>,
+    pub frames: Vec<(Frame, FrameEnd)>,
     /// How many of them come before the first bad one.
     pub intact: usize,
     /// Whether a bad frame has another after it, and so is not merely torn.
@@ -169,7 +177,7 @@ pub(super) fn scan(bytes: &[u8], sequence: u64, mut salt: Option<u64>) -> Result
         let body = bytes.get(body).filter(|body| crc32fast::hash(body) == header.body_checksum);
         let decode = |body| if header.version == v1::VERSION { v1::decode(body) } else { borsh::from_slice(body).ok() };
         if let Some(frame) = body.and_then(decode) {
-            scan.frames.push((frame, Mark { salt: header.salt, offset: offset as u64 }));
+            scan.frames.push((frame, FrameEnd { salt: header.salt, offset: offset as u64 }));
             if !scan.corrupt {
                 (scan.intact, intact_bytes) = (scan.frames.len(), offset);
             }
@@ -185,7 +193,7 @@ mod tests {
     use tallow_protocol::message::peer::Payload;
 
     fn frame(after: Position, bytes: usize) -> Frame {
-        let entries = vec![LogEntry { term: 1, payload: Payload::Entry(vec![7; bytes].into()) }];
+        let entries = vec![LogEntry::after([1; 16], 1, Payload::Entry(vec![7; bytes].into()))];
         Frame { checkpoint: None, promises: Promises::default(), committed: 0, after, entries }
     }
 
@@ -193,7 +201,7 @@ mod tests {
     fn file(sequence: u64, salt: u64, sizes: &[usize]) -> (Vec<u8>, Vec<std::ops::Range<usize>>) {
         let (mut file, mut used, mut buffer) = (Vec::new(), Vec::new(), Vec::new());
         for (&size, after) in sizes.iter().zip(0..) {
-            let (frame, at) = (frame(after, size), Mark { salt, offset: file.len() as u64 });
+            let (frame, at) = (frame(after, size), FrameEnd { salt, offset: file.len() as u64 });
             frame.encode(sequence, at, LogId { term: 1, position: after + 1 }, &mut buffer);
             used.push(file.len()..file.len() + HEADER_BYTES + crate::encode(&frame).len());
             file.extend(&buffer);

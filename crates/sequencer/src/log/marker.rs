@@ -4,7 +4,7 @@
 //! sync is sent. It dies with the machine, so no backup or disk image holds a copy. A disk that ends at the
 //! marker's frame (or at the next, if the process died between the sync and the note) has lost nothing.
 
-use super::frame::{Mark, seal, unseal};
+use super::frame::{FrameEnd, seal, unseal};
 use crate::Error;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io::ErrorKind;
@@ -14,17 +14,15 @@ use tallow_protocol::message::peer::LogId;
 use tallow_protocol::{Fingerprint, NodeId};
 
 const NAME: &str = "marker";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct Note {
-    pub synced: Mark,
+    pub synced: FrameEnd,
     /// How far the log reached.
     pub reach: LogId,
     /// Whether the process had finished rejoining. If not, a second restart must not make an old disk look good.
     pub trusted: bool,
-    /// See [`Descent`](tallow_protocol::message::peer::Descent).
-    pub lineage: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -34,7 +32,7 @@ pub(super) struct Marker {
 }
 
 impl Marker {
-    /// Also returns the note that this node's last life on this machine left. Any other vouches for nothing.
+    /// Also returns the note that this node's last process on this machine left. Any other vouches for nothing.
     pub fn open(memory: &dyn Disk, bank: Fingerprint, node: NodeId) -> Result<(Self, Option<Note>), Error> {
         let file = match memory.open(NAME) {
             Err(error) if error.kind() == ErrorKind::NotFound => memory.create(NAME),

@@ -21,13 +21,14 @@ pub(crate) use spare::{Spares, Tidied, Tidy};
 pub(crate) use writer::{Tail, Write, Writer};
 
 use crate::Context;
+use crate::state::State;
 use bytes::Bytes;
 use history::History;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use tallow_disk::Disk;
-use tallow_protocol::Position;
 use tallow_protocol::message::peer::{LogEntry, LogId, Payload};
+use tallow_protocol::{ChainHash, Position};
 use terms::Terms;
 
 #[derive(Debug)]
@@ -42,6 +43,7 @@ pub(crate) struct Log {
     /// The entries after `hot_after`.
     hot: VecDeque<LogEntry>,
     hot_after: Position,
+    hot_after_hash: ChainHash,
     history: History,
     /// The files agree with memory up to this position, or will once the write under way ends.
     written: Position,
@@ -75,9 +77,33 @@ impl Log {
         LogId { term: self.terms.at(position).expect("the last term is never forgotten"), position }
     }
 
-    /// The term of an entry from [`Log::trimmed`] on.
+    /// The term of an entry from [`Log::trimmed`] to the last.
     pub fn term(&self, position: Position) -> Option<u64> {
-        self.terms.at(position).filter(|_| position >= self.trimmed())
+        self.terms.at(position).filter(|_| (self.trimmed()..=self.last().position).contains(&position))
+    }
+
+    /// The hash of an entry that is in memory, as all are from the last commit on.
+    pub fn hash(&self, position: Position) -> Option<ChainHash> {
+        match position.checked_sub(self.hot_after)? {
+            0 => Some(self.hot_after_hash),
+            count => self.hot.get(count as usize - 1).map(|entry| entry.hash),
+        }
+    }
+
+    /// As far as is known, every entry after this position can be read.
+    pub fn unbroken_after(&self) -> Position {
+        if self.replaced { self.hot_after } else { self.segments[self.first_unbroken()].after }
+    }
+
+    /// The index of the first segment after the last one that is known to be damaged.
+    fn first_unbroken(&self) -> usize {
+        let damaged = self.segments.iter().rposition(|segment| self.history.is_damaged(segment.sequence));
+        damaged.map_or(0, |index| index + 1)
+    }
+
+    /// Moves the log out, and leaves one that holds only `state`.
+    pub fn take(&mut self, state: &State) -> Self {
+        std::mem::replace(self, Self::starting_at(state, vec![state.id], Vec::new()))
     }
 
     /// Replaces everything after a position.
@@ -92,11 +118,13 @@ impl Log {
         }
     }
 
-    /// Replaces the whole log with a snapshot: the encoded state as of `id`.
-    pub fn replace(&mut self, id: LogId, state: Bytes) {
+    /// Replaces the whole log with a snapshot: a state, and its encoding.
+    pub fn replace(&mut self, state: &State, encoded: Bytes) {
+        let id = state.id;
         self.hot.clear();
+        self.hot_after_hash = state.mark().hash;
         (self.hot_after, self.written, self.unwritten_bytes) = (id.position, id.position, 0);
-        (self.terms, self.checkpoint, self.replaced) = (Terms(vec![id]), state, true);
+        (self.terms, self.checkpoint, self.replaced) = (Terms(vec![id]), encoded, true);
     }
 
     /// The entries after a position that is no older than the last checkpoint.
@@ -121,8 +149,7 @@ impl Log {
     ///
     /// A follower that starts from it gets all that the stores may still need, which the newest would not give it.
     pub fn snapshot(&self) -> Option<Bytes> {
-        let damaged = self.segments.iter().rposition(|segment| self.history.is_damaged(segment.sequence));
-        let index = damaged.map_or(0, |index| index + 1);
+        let index = self.first_unbroken();
         if self.replaced || index + 1 == self.segments.len() {
             return Some(self.checkpoint.clone());
         }
@@ -176,7 +203,8 @@ impl Log {
     }
 
     fn evict_through(&mut self, position: Position) {
-        self.hot.drain(..position.saturating_sub(self.hot_after) as usize);
+        let evicted = self.hot.drain(..position.saturating_sub(self.hot_after) as usize).next_back();
+        self.hot_after_hash = evicted.map_or(self.hot_after_hash, |entry| entry.hash);
         self.hot_after = self.hot_after.max(position);
     }
 }

@@ -4,7 +4,7 @@
 //! The rules for rejoining make that safe. Nothing is overwritten or deleted here: the log goes on in a new segment.
 
 use super::Log;
-use super::frame::{self, Checkpoint, Frame, Mark, Promises, Segment};
+use super::frame::{self, Checkpoint, Frame, FrameEnd, Promises, Segment};
 use super::history::History;
 use super::marker::{Marker, Note};
 use super::spare::{SPARE, SPARE_UNFINISHED, Spare, Spares, remove_if_present};
@@ -15,8 +15,8 @@ use crate::state::State;
 use crate::{Config, Error, encode};
 use std::sync::Arc;
 use tallow_disk::Disk;
-use tallow_protocol::message::peer::{Descent, LogId};
-use tallow_protocol::{NodeId, View};
+use tallow_protocol::message::peer::LogId;
+use tallow_protocol::{NodeId, Role, View, admits};
 
 /// Writes the log of one of a new bank's first sequencers.
 ///
@@ -34,7 +34,7 @@ pub fn create(disk: &dyn Disk, id: NodeId, genesis: &View) -> Result<(), Error> 
     let segment = Segment { sequence: 1, salt: 0, after: 0, bytes: frame::BLOCK_BYTES as u64 };
     let checkpoint = Checkpoint {
         node: id,
-        predecessor: Mark::default(),
+        predecessor: FrameEnd::default(),
         state: encode(&state).into(),
         terms: vec![state.id],
         segments: vec![segment],
@@ -51,8 +51,8 @@ pub(crate) struct Recovered {
     pub writer: Writer,
     pub state: State,
     pub promises: Promises,
-    /// It is resumed if the marker proves that the disk has lost nothing.
-    pub descent: Descent,
+    /// Whether the marker proves that the disk has lost nothing.
+    pub has_marker: bool,
 }
 
 /// What one segment says.
@@ -61,7 +61,7 @@ struct Replay {
     state: State,
     promises: Promises,
     /// The ends of the last frame but one, and of the last.
-    ends: [Mark; 2],
+    ends: [FrameEnd; 2],
 }
 
 pub(crate) fn recover(
@@ -82,8 +82,10 @@ pub(crate) fn recover(
     let is_current = lost.is_none() && note.is_some_and(|note| note.trusted && ends.contains(&note.synced));
     promises.lost = promises.lost.max(lost);
     let reach = log.last().max(promises.lost.unwrap_or_default());
-    let lineage = note.filter(|_| is_current).map_or_else(|| random.u64(..), |note| note.lineage);
-    let note = Note { synced: ends[1], reach, trusted: is_current, lineage };
+    let last = promises.incarnations.of(config.id);
+    promises.incarnations.raise(config.id, if is_current { last.restarted(random) } else { last.superseding(random) });
+    promises.incarnations.retain(|node| node == config.id || admits(&state.view().members, node, Role::Sequencer));
+    let note = Note { synced: ends[1], reach, trusted: is_current };
     marker.write(note)?;
 
     remove_if_present(&*disk, SPARE_UNFINISHED)?;
@@ -92,15 +94,15 @@ pub(crate) fn recover(
     let strays = sequences.iter().copied().filter(is_stray).collect();
     let spare = if has_spare { Spare::Ready } else { Spare::None };
     let spares = Spares::new(disk.clone(), config.segment_bytes, spare, strays);
-    let (node, segment_bytes, written) = (config.id, config.segment_bytes, (promises, is_current));
-    let mut writer = Writer { disk, spares, node, segment_bytes, marker, lineage, tail: None, written };
+    let (node, segment_bytes, written) = (config.id, config.segment_bytes, (promises.clone(), is_current));
+    let mut writer = Writer { disk, spares, node, segment_bytes, marker, tail: None, written };
 
     let sequence = sequences.last().map_or(1, |last| last + 1);
-    let tail = writer.roll(&mut log, &state, promises, sequence, random).run(ends[1], reach)?;
+    let tail = writer.roll(&mut log, &state, promises.clone(), sequence, random).run(ends[1], reach)?;
     writer.marker.write(Note { synced: tail.end(), ..note })?;
     writer.handle_written(tail, &mut log);
     (log.written, log.unwritten_bytes) = (log.last().position, 0);
-    Ok(Recovered { log, writer, state, promises, descent: Descent { lineage, is_resumed: is_current } })
+    Ok(Recovered { log, writer, state, promises, has_marker: is_current })
 }
 
 fn sequences(disk: &dyn Disk) -> Result<Vec<u64>, Error> {
@@ -131,7 +133,7 @@ fn replay_newest(config: &Config, disk: &dyn Disk, sequences: &[u64]) -> Result<
     Ok((Replay { log, state, promises: Promises::default(), ends: Default::default() }, lost.or(Some(LogId::MAX))))
 }
 
-fn replay(config: &Config, checkpoint: Checkpoint, frames: Vec<(Frame, Mark)>) -> Result<Replay, Error> {
+fn replay(config: &Config, checkpoint: Checkpoint, frames: Vec<(Frame, FrameEnd)>) -> Result<Replay, Error> {
     let mut state: State = borsh::from_slice(&checkpoint.state)?;
     if state.view().charter.bank != config.genesis.charter.bank {
         return Err(Error::OtherBank);
@@ -162,6 +164,7 @@ impl Checkpoint {
     fn agrees_with(&self, state: &State) -> bool {
         let position = state.position();
         position < u64::MAX / 2
+            && state.mark().position == position
             && membership::is_well_formed(&state.membership)
             && self.terms.first().is_some_and(|first| first.position <= position)
             && self.terms.is_sorted_by_key(|first| first.position)
@@ -170,7 +173,7 @@ impl Checkpoint {
 }
 
 impl Log {
-    fn starting_at(state: &State, terms: Vec<LogId>, segments: Vec<Segment>) -> Self {
+    pub(super) fn starting_at(state: &State, terms: Vec<LogId>, segments: Vec<Segment>) -> Self {
         Self {
             segments: segments.into(),
             sequence_durable: 0,
@@ -178,6 +181,7 @@ impl Log {
             terms: Terms(terms),
             hot: Default::default(),
             hot_after: state.position(),
+            hot_after_hash: state.mark().hash,
             history: History::default(),
             written: state.position(),
             unwritten_bytes: 0,

@@ -1,28 +1,30 @@
 //! Log files as release 0.1.0 wrote them. They are converted as they are read, and leave the disk as the log is trimmed.
 
-use super::frame::{self, Mark, Segment};
+use super::frame::{self, FrameEnd, Segment};
 use crate::encode;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use std::collections::VecDeque;
-use tallow_protocol::message::peer::{LogEntry, LogId, Membership};
-use tallow_protocol::{NodeId, Position, v1};
+use tallow_protocol::message::peer::{LogEntry, LogId, Membership, Payload};
+use tallow_protocol::{ChainHash, History, NodeId, Position, v1};
 
 pub(super) const VERSION: u32 = 1;
 
 #[derive(BorshDeserialize)]
 struct Frame {
     checkpoint: Option<Checkpoint>,
-    promises: frame::Promises,
+    /// The term, the vote, and how far lost entries reached.
+    promises: (u64, u64, Option<LogId>),
     committed: Position,
     after: Position,
-    entries: Vec<LogEntry>,
+    /// Each is a term and a payload.
+    entries: Vec<(u64, Payload)>,
 }
 
 #[derive(BorshDeserialize)]
 struct Checkpoint {
     node: NodeId,
-    predecessor: Mark,
+    predecessor: FrameEnd,
     state: Bytes,
     terms: Vec<LogId>,
     segments: Vec<Segment>,
@@ -39,12 +41,14 @@ struct State {
 
 /// Decodes the body of a frame.
 pub(super) fn decode(body: &[u8]) -> Option<frame::Frame> {
-    let Frame { checkpoint, promises, committed, after, entries } = borsh::from_slice(body).ok()?;
+    let Frame { checkpoint, promises: (term, vote, lost), committed, after, entries } = borsh::from_slice(body).ok()?;
     let checkpoint = match checkpoint {
         Some(checkpoint) => Some(checkpoint.convert()?),
         None => None,
     };
-    Some(frame::Frame { checkpoint, promises, committed, after, entries })
+    let promises = frame::Promises { term, vote, lost, ..Default::default() };
+    let entries = entries.into_iter().map(|(term, payload)| LogEntry { term, payload, hash: ChainHash::default() });
+    Some(frame::Frame { checkpoint, promises, committed, after, entries: entries.collect() })
 }
 
 impl Checkpoint {
@@ -52,7 +56,8 @@ impl Checkpoint {
         let Self { node, predecessor, state, terms, segments } = self;
         let State { id, ledger, membership, membership_since, audits } = borsh::from_slice(&state).ok()?;
         let audits = audits.into_iter().map(|(position, ledger)| (position, ledger.into())).collect();
-        let state = crate::state::State { id, ledger: ledger.into(), membership, membership_since, audits };
+        let (history, ledger) = (History::before_chain(id.position), ledger.into());
+        let state = crate::state::State { id, history, ledger, membership, membership_since, audits, restart: None };
         Some(frame::Checkpoint { node, predecessor, state: encode(&state).into(), terms, segments })
     }
 }

@@ -4,7 +4,7 @@
 //! the next frame, so batches grow with the load and nothing ever waits for one to fill.
 
 use super::Log;
-use super::frame::{Checkpoint, Frame, Mark, Promises, Segment};
+use super::frame::{Checkpoint, Frame, FrameEnd, Promises, Segment};
 use super::marker::{Marker, Note};
 use super::spare::{SPARE, Spare, Spares};
 use crate::state::State;
@@ -24,7 +24,6 @@ pub(crate) struct Writer {
     pub(super) node: NodeId,
     pub(super) segment_bytes: u64,
     pub(super) marker: Marker,
-    pub(super) lineage: u64,
     /// `None` while a job has it.
     pub(super) tail: Option<Tail>,
     /// What the files and the marker say, or will once the write under way ends.
@@ -36,7 +35,7 @@ pub(crate) struct Writer {
 pub(crate) struct Tail {
     file: Arc<dyn File>,
     sequence: u64,
-    end: Mark,
+    end: FrameEnd,
     /// Where the first frame ends.
     checkpoint_bytes: u64,
     was_spare: bool,
@@ -49,8 +48,8 @@ impl Writer {
     }
 
     /// Whether there is something that no write has taken on yet.
-    pub fn is_behind(&self, log: &Log, promises: Promises, trusted: bool) -> bool {
-        log.replaced || log.written < log.last().position || self.written != (promises, trusted)
+    pub fn is_behind(&self, log: &Log, promised: &(Promises, bool)) -> bool {
+        log.replaced || log.written < log.last().position || self.written != *promised
     }
 
     /// Whether the segments that a snapshot replaced are no longer needed for a restart.
@@ -69,17 +68,17 @@ impl Writer {
         random: &mut fastrand::Rng,
     ) -> Write {
         let tail = self.tail.take().expect("one write at a time");
-        let frame = (!log.replaced).then(|| log.frame(log.written, promises, state.position()));
+        let frame = (!log.replaced).then(|| log.frame(log.written, promises.clone(), state.position()));
         let size = tail.end.offset + log.unwritten_bytes as u64;
         let is_full = size >= self.segment_bytes.max(2 * tail.checkpoint_bytes);
         let rolls = log.replaced || is_full || (!tail.was_spare && self.spares.spare == Spare::Ready);
         if let Some(current) = log.segments.back_mut() {
             current.bytes = current.bytes.max(size);
         }
-        let roll = rolls.then(|| self.roll(log, state, promises, tail.sequence + 1, random));
-        (log.written, log.unwritten_bytes, self.written) = (log.last().position, 0, (promises, trusted));
+        let roll = rolls.then(|| self.roll(log, state, promises.clone(), tail.sequence + 1, random));
         let reach = log.last().max(promises.lost.unwrap_or_default());
-        let note = Note { synced: tail.end, reach, trusted, lineage: self.lineage };
+        (log.written, log.unwritten_bytes, self.written) = (log.last().position, 0, (promises, trusted));
+        let note = Note { synced: tail.end, reach, trusted };
         Write { marker: self.marker.clone(), tail, frame, roll, note }
     }
 
@@ -109,7 +108,7 @@ impl Writer {
         log.segments.push_back(segment);
         let checkpoint = Checkpoint {
             node: self.node,
-            predecessor: Mark::default(),
+            predecessor: FrameEnd::default(),
             state: log.checkpoint.clone(),
             terms: log.terms.0.clone(),
             segments: log.segments.iter().copied().collect(),
@@ -171,7 +170,7 @@ pub(super) struct Roll {
 }
 
 impl Roll {
-    pub fn run(mut self, predecessor: Mark, reach: LogId) -> Result<Tail, Error> {
+    pub fn run(mut self, predecessor: FrameEnd, reach: LogId) -> Result<Tail, Error> {
         self.frame.checkpoint.iter_mut().for_each(|checkpoint| checkpoint.predecessor = predecessor);
         Tail::begin(&*self.disk, self.segment, self.takes_spare, &self.frame, reach)
     }
@@ -187,7 +186,7 @@ impl Tail {
         reach: LogId,
     ) -> Result<Self, Error> {
         let (name, file) = if was_spare { (SPARE, disk.open(SPARE)?) } else { (UNNAMED, disk.create(UNNAMED)?) };
-        let end = Mark { salt, offset: 0 };
+        let end = FrameEnd { salt, offset: 0 };
         let mut tail = Self { file, sequence, end, checkpoint_bytes: 0, was_spare, buffer: Vec::new() };
         tail.append(first, reach)?;
         tail.checkpoint_bytes = tail.end.offset;
@@ -196,7 +195,7 @@ impl Tail {
         Ok(tail)
     }
 
-    pub(super) fn end(&self) -> Mark {
+    pub(super) fn end(&self) -> FrameEnd {
         self.end
     }
 

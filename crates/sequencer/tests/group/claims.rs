@@ -106,9 +106,9 @@ fn a_barrier_covers_what_was_appended_before_it() {
     rig.send_claim(leader, rig.status(leader).committed, deposit(1, 0));
     rig.run(ms(2));
     let appended = rig.status(leader).last;
-    rig.post(CLIENT, leader, Barrier { id: 7 });
+    rig.post(CLIENT, leader, Barrier { id: 7, marks: Vec::new() });
     assert_eq!(barrier_reply(&mut rig, 40), None);
-    assert_eq!(barrier_reply(&mut rig, 200).map(|reply| (reply.id, reply.position)), Some((7, appended)));
+    assert_eq!(barrier_reply(&mut rig, 200).map(|reply| (reply.id, reply.stamp.mark.position)), Some((7, appended)));
 }
 
 #[test]
@@ -119,7 +119,7 @@ fn a_deposed_leader_answers_no_barrier() {
     rig.isolate(old);
     rig.commit(0..1);
     rig.node(old).is_paused = false;
-    rig.post(CLIENT, old, Barrier { id: 1 });
+    rig.post(CLIENT, old, Barrier { id: 1, marks: Vec::new() });
     rig.run(ms(100));
     rig.cuts.clear();
     assert_eq!(barrier_reply(&mut rig, 2000), None);

@@ -33,11 +33,11 @@ fn a_store_gets_its_own_keys_and_every_command_from_memory_and_disk() {
 fn streams_that_lag_by_different_amounts_each_get_their_own_part() {
     let mut rig = Rig::new(8);
     rig.commit(0..100);
-    let (leader, bank) = (rig.leader(), rig.genesis.charter.bank);
+    let leader = rig.leader();
     let all = rig.follow(leader, Slots::ALL.into(), 0).unwrap();
     let starts = [0, 7, 7, 60, 95];
     for (after, stream) in starts.into_iter().zip(1..) {
-        rig.post(CLIENT, leader, Follow { bank, stream, attempt: 0, slots: Slots::ALL.into(), after });
+        rig.post(CLIENT, leader, Follow { stream, ..rig.new_follow(Slots::ALL.into(), after) });
     }
     rig.run(ms(400));
     for (mut after, stream) in starts.into_iter().zip(1..) {
@@ -47,8 +47,8 @@ fn streams_that_lag_by_different_amounts_each_get_their_own_part() {
             if let Message::Span(span) = message
                 && span.stream == stream
             {
-                assert_eq!(std::mem::replace(&mut after, span.through), span.after);
-                items.extend(span.items.clone());
+                assert_eq!(std::mem::replace(&mut after, span.stamp.mark.position), span.after);
+                items.extend(items_of(span));
             }
         }
         assert_eq!(keys_in(items), wanted);
@@ -61,7 +61,7 @@ fn commits_are_pushed_and_nothing_else_is() {
     let [leader, one, two] = rig.roles();
     rig.follow(leader, Slots::ALL.into(), 0).unwrap();
     let records = |message: &Message| match message {
-        Message::Span(span) => Some(keys_in(span.items.clone())).filter(|keys| !keys.is_empty()),
+        Message::Span(span) => Some(keys_in(items_of(span))).filter(|keys| !keys.is_empty()),
         _ => None,
     };
     rig.commit(0..1);
@@ -80,7 +80,7 @@ fn a_store_that_does_not_acknowledge_is_sent_one_window() {
         let locked = Write { witness: Some(vec![0; 300_000].into()), ..write(Kind::Coin, 1, 1000 + n, 8) };
         assert_eq!(rig.claim(leader, rig.status(leader).committed, claim([locked])), Verdict::Committed);
     }
-    let follow = Follow { bank: rig.genesis.charter.bank, stream: 1, attempt: 0, slots: Slots::ALL.into(), after: 0 };
+    let follow = Follow { stream: 1, ..rig.new_follow(Slots::ALL.into(), 0) };
     rig.post(CLIENT, leader, follow);
     rig.run(ms(1900));
     let weight = |(_, message): &(u32, Message)| if let Message::Span(span) = message { span.weight() } else { 0 };
@@ -113,7 +113,7 @@ fn past_its_budget_it_is_trimmed_behind_two_complete_zones_but_never_one() {
     VOTERS.into_iter().for_each(|id| rig.start(id));
     rig.commit(0..200);
     rig.report_progress(STORES[0], 200);
-    VOTERS.into_iter().for_each(|id| rig.post(STORES[1], id, Progress { durable: 200, complete: SlotSet::default() }));
+    VOTERS.into_iter().for_each(|id| rig.post(STORES[1], id, Progress { durable: 200, ..Progress::default() }));
     assert_eq!(trimmed(&mut rig), [0; 3]);
     assert!(rig.status(1).alarms[0].contains("budget"));
     rig.report_progress(STORES[1], 200);

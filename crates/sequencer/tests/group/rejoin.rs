@@ -1,8 +1,8 @@
-//! Disks that are old, empty or damaged, and the two ways to vouch for one that is not.
+//! Disks that are old, empty or damaged, copies of a node, and the marker that vouches for a disk that is none of these.
 
 use crate::rig::*;
 use tallow_disk::SimDisk;
-use tallow_protocol::message::sequencer_admin::{Action, Outcome, Standing};
+use tallow_protocol::message::sequencer_admin::Standing;
 use tallow_protocol::{Message, NodeId};
 use tallow_sequencer::Error;
 
@@ -77,7 +77,7 @@ fn below_its_floor_a_voter_elects_nobody_who_lacks_the_spend() {
 }
 
 #[test]
-fn messages_from_an_earlier_life_count_for_nothing() {
+fn messages_from_an_earlier_incarnation_count_for_nothing() {
     let mut rig = Rig::created(3);
     rig.tape = Some(Vec::new());
     VOTERS.into_iter().for_each(|id| rig.start(id));
@@ -144,31 +144,90 @@ fn the_marker_does_not_vouch_for_a_machine_that_the_node_moved_away_from() {
 }
 
 #[test]
-fn a_peer_that_missed_a_reboot_does_not_dispute_the_marker_after_it() {
+fn a_peer_that_missed_a_restart_does_not_dispute_the_marker_after_it() {
     let mut rig = Rig::new(11);
-    let [leader, rebooted, absent] = rig.roles();
+    let [leader, restarted, absent] = rig.roles();
     rig.isolate(absent);
-    rig.cut_power(rebooted);
-    rig.start(rebooted);
-    assert_eq!(rig.order(rebooted, Action::Vouch), Outcome::Done);
+    rig.kill(restarted);
+    rig.start(restarted);
     rig.commit(0..1);
     rig.cut_power(leader);
-    rig.kill(rebooted);
+    rig.kill(restarted);
     rig.cuts.clear();
-    rig.start(rebooted);
+    rig.start(restarted);
     assert_all_hold(&mut rig, 0..1);
 }
 
 #[test]
-fn after_a_reboot_with_a_zone_down_it_takes_an_operator() {
-    let (mut rig, [leader, holder, _], _) = committed_on_two(5);
-    rig.cut_power(leader);
-    rig.cut_power(holder);
-    rig.cuts.clear();
-    rig.start(holder);
+fn two_old_disks_stop_the_bank_if_anyone_has_seen_more_even_after_that_node_has_gone() {
+    for observer in [4, 11] {
+        let mut rig = Rig::new(5);
+        rig.settle();
+        let [leader, holder, laggard] = rig.roles();
+        let backups = [leader, holder].map(|id| (id, rig.node(id).disk.copy()));
+        rig.cut_power(laggard);
+        rig.commit(0..1);
+        rig.show(observer, leader);
+        for (id, backup) in backups {
+            rig.cut_power(id);
+            rig.node(id).disk = backup;
+        }
+        for _ in 0..2 {
+            VOTERS.into_iter().for_each(|id| rig.start(id));
+            assert_no_leader(&mut rig);
+            assert!(VOTERS.iter().all(|&id| rig.status(id).stoppage.unwrap().starts_with("history lost")));
+            rig.observers.insert(observer, Default::default());
+            VOTERS.into_iter().for_each(|id| rig.cut_power(id));
+        }
+    }
+}
+
+#[test]
+fn a_marker_that_was_copied_with_its_disk_is_exposed_by_the_roll_call() {
+    let mut rig = Rig::new(12);
+    rig.settle();
+    rig.run(ms(100));
+    let [leader, holder, laggard] = rig.roles();
+    let copy = (rig.node(holder).disk.copy(), rig.node(holder).memory.copy());
+    rig.kill(laggard);
+    rig.commit(0..1);
+    rig.show(11, leader);
+    [leader, holder].into_iter().for_each(|id| rig.kill(id));
+    let node = rig.node(holder);
+    (node.disk, node.memory) = copy;
+    // The only store that knows is slow to start, and its third replica is down.
+    let [slow, _] = [11, 10].map(|id| rig.observers.remove(&id).unwrap());
+    [holder, laggard].into_iter().for_each(|id| rig.start(id));
     assert_no_leader(&mut rig);
-    assert_eq!(rig.order(holder, Action::Vouch), Outcome::Done);
-    assert_all_hold(&mut rig, 0..2);
+    rig.observers.insert(11, slow);
+    assert_no_leader(&mut rig);
+    rig.start(leader);
+    assert_all_hold(&mut rig, 0..1);
+}
+
+#[test]
+fn a_leader_that_hears_of_another_history_stops_however_far_it_has_got() {
+    let mut rig = Rig::new(13);
+    rig.settle();
+    let backups = VOTERS.map(|id| (id, rig.node(id).disk.copy()));
+    let restore = |rig: &mut Rig| {
+        for (id, backup) in &backups {
+            rig.cut_power(*id);
+            rig.node(*id).disk = backup.copy();
+        }
+        VOTERS.into_iter().for_each(|id| rig.start(id));
+    };
+    // Both histories reach the same terms and positions.
+    restore(&mut rig);
+    rig.commit(0..1);
+    rig.settle();
+    rig.show(12, 1);
+    let absent = rig.observers.remove(&12).unwrap();
+    restore(&mut rig);
+    rig.commit(1..300);
+    rig.observers.insert(12, absent);
+    rig.run(ms(100));
+    assert_no_leader(&mut rig);
 }
 
 #[test]
@@ -191,7 +250,7 @@ fn empty_disks_are_not_a_new_bank() {
     }
     [leader, holder].into_iter().for_each(|id| rig.start(id));
     assert_no_leader(&mut rig);
-    assert!(rig.status(holder).alarms[0].contains("spends may be missing"));
+    assert!(rig.status(holder).stoppage.unwrap().contains("spends may be missing"));
 }
 
 #[test]

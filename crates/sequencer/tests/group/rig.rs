@@ -6,15 +6,20 @@ use std::time::Duration;
 use tallow_disk::SimDisk;
 use tallow_protocol::fixture::{self, START, claim, write};
 use tallow_protocol::message::claim::{ClaimList, Claims, Verdict};
-use tallow_protocol::message::feed::{Follow, Item, Progress, Trimmed};
+use tallow_protocol::message::feed::{Follow, Item, Progress, Span, Trimmed};
+use tallow_protocol::message::peer::{Raft, Step};
 use tallow_protocol::message::sequencer_admin::{Action, Order, Outcome, Standing, Status};
+use tallow_protocol::message::view::{Seen, ViewQuery};
 use tallow_protocol::{Claim, Command, Context, Event, Halt, Job as _, Key, Kind, Machine, Message, NodeId, Peer};
+use tallow_protocol::{Edition, Mark};
 use tallow_protocol::{Position, Schedule, SlotSet, Slots, Uptime, View};
 use tallow_sequencer::{Config, Job, Sequencer};
 
 /// The node that the test speaks as.
 pub const CLIENT: u32 = 10;
 pub const VOTERS: [u32; 3] = [1, 2, 3];
+/// How often the stores and signers say what they have seen.
+const QUERY_PERIOD: Duration = Duration::from_millis(20);
 
 pub fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -61,6 +66,11 @@ pub struct Rig {
     pub inbox: Vec<(u32, Message)>,
     /// If present, a copy of every message between sequencers.
     pub tape: Option<Vec<(u32, u32, Message)>>,
+    /// The stores and signers that are up, with what each has seen.
+    pub observers: BTreeMap<u32, Seen>,
+    query_at: Duration,
+    /// The entry that was last sent for each position.
+    marks: BTreeMap<Position, Mark>,
     wire: BTreeMap<(Duration, u64), (u32, u32, Message)>,
     counter: u64,
 }
@@ -86,6 +96,9 @@ impl Rig {
             budget_bytes: u64::MAX,
             inbox: Vec::new(),
             tape: None,
+            observers: [4, 5, 6, 10, 11, 12].map(|id| (id, Seen::default())).into(),
+            query_at: Duration::ZERO,
+            marks: [(0, Mark::default())].into(),
             wire: BTreeMap::new(),
             counter: 0,
         };
@@ -225,10 +238,18 @@ impl Rig {
             let turn = if process.events.is_empty() { process.deadline } else { self.now };
             process.jobs.iter().map(|(at, _)| *at).chain([turn])
         });
-        self.now = due.chain(self.wire.keys().next().map(|(at, _)| *at)).fold(end, Duration::min).max(self.now);
+        self.now = due
+            .chain(self.wire.keys().next().map(|(at, _)| *at))
+            .fold(end.min(self.query_at), Duration::min)
+            .max(self.now);
+        if self.now >= self.query_at {
+            self.query_all();
+        }
         while let Some(entry) = self.wire.first_entry().filter(|entry| entry.key().0 <= self.now) {
             let (from, to, message) = entry.remove();
-            if to == CLIENT {
+            if let (Message::ViewReply(reply), Some(seen)) = (&message, self.observers.get_mut(&to)) {
+                seen.incarnations.merge(&reply.incarnations);
+            } else if to == CLIENT {
                 self.inbox.push((from, message));
             } else if let Some(process) = self.nodes.get_mut(&to).and_then(|node| node.process.as_mut()) {
                 process.events.push(Event::Message(Peer::dialled(NodeId(from)), message));
@@ -239,6 +260,21 @@ impl Rig {
                 self.route(id, to.node.0, message);
             }
         }
+    }
+
+    fn query_all(&mut self) {
+        self.query_at = self.now + QUERY_PERIOD;
+        for (from, seen) in self.observers.clone() {
+            for to in self.nodes.keys().copied().collect::<Vec<_>>() {
+                self.post(from, to, ViewQuery { edition: Edition::MAX, seen: seen.clone() });
+            }
+        }
+    }
+
+    /// Has an observer remember the last entry that a sequencer has committed.
+    pub fn show(&mut self, observer: u32, sequencer: u32) {
+        let mark = self.status(sequencer).mark.unwrap();
+        self.observers.get_mut(&observer).unwrap().marks = vec![mark];
     }
 
     fn turn(&mut self, id: u32) -> Vec<(Peer, Message)> {
@@ -266,8 +302,15 @@ impl Rig {
     }
 
     fn route(&mut self, from: u32, to: u32, message: Message) {
-        let noise = if to == CLIENT { 0 } else { self.noise_percent };
-        self.tape.iter_mut().filter(|_| to != CLIENT).for_each(|tape| tape.push((from, to, message.clone())));
+        if let Message::Raft(Raft { step: Step::Append { after, entries, .. }, .. }) = &message {
+            for (entry, position) in entries.iter().zip(after.position..) {
+                let mark = self.marks.get(&position).map(|mark| mark.next(entry.opens(), entry.hash));
+                self.marks.extend(mark.map(|mark| (mark.position, mark)));
+            }
+        }
+        let is_peer = self.nodes.contains_key(&to);
+        let noise = if is_peer { self.noise_percent } else { 0 };
+        self.tape.iter_mut().filter(|_| is_peer).for_each(|tape| tape.push((from, to, message.clone())));
         if self.cuts.contains(&(from, to)) || self.random.u8(..100) < noise {
             return;
         }
@@ -310,14 +353,16 @@ impl Rig {
         let (bank, first_tag) = (self.genesis.charter.bank, self.next_id());
         let mut claims = ClaimList::default();
         claims.push(read_at, &claim);
-        self.post(CLIENT, to, Claims { bank, first_tag, claims });
+        self.post(CLIENT, to, Claims { bank, marks: Vec::new(), first_tag, claims });
         first_tag
     }
 
     pub fn verdict(&mut self, tag: u64, limit: Duration) -> Option<Verdict> {
         self.until(limit, |rig| {
-            let runs =
-                rig.inbox.iter().filter_map(|(_, it)| if let Message::Verdicts(it) = it { Some(&it.0) } else { None });
+            let runs = rig
+                .inbox
+                .iter()
+                .filter_map(|(_, it)| if let Message::Verdicts(it) = it { Some(&it.runs) } else { None });
             let mut runs = runs.rev().flatten();
             runs.find(|run| (run.first_tag..run.first_tag + u64::from(run.count)).contains(&tag)).map(|run| run.verdict)
         })
@@ -357,16 +402,22 @@ impl Rig {
     /// Tells every sequencer that a store has saved every key up to a position.
     pub fn report_progress(&mut self, store: u32, durable: Position) {
         for id in self.nodes.keys().copied().collect::<Vec<_>>() {
-            self.post(store, id, Progress { durable, complete: Slots::ALL.into() });
+            self.post(store, id, Progress { durable, complete: Slots::ALL.into(), ..Progress::default() });
         }
+    }
+
+    /// Opens a stream after the entry that a leader last sent for this position.
+    pub fn new_follow(&self, slots: SlotSet, after: Position) -> Follow {
+        let (bank, after) = (self.genesis.charter.bank, self.marks[&after]);
+        Follow { bank, stream: 0, attempt: 0, slots, after, seen: after, wants_books: false }
     }
 
     /// Follows a sequencer to the end of what it has committed.
     pub fn follow(&mut self, from: u32, slots: SlotSet, mut after: Position) -> Result<Vec<(Position, Item)>, Trimmed> {
-        let (bank, attempt, end) = (self.genesis.charter.bank, self.next_id(), self.status(from).committed);
+        let (attempt, end) = (self.next_id(), self.status(from).committed);
         let mut items = Vec::new();
         while after < end {
-            self.post(CLIENT, from, Follow { bank, stream: 0, attempt, slots: slots.clone(), after });
+            self.post(CLIENT, from, Follow { attempt, ..self.new_follow(slots.clone(), after) });
             let span = self.receive(ms(1000), |message| match message {
                 Message::Span(span) if span.attempt == attempt => Some(Ok(span.clone())),
                 Message::Trimmed(trimmed) if trimmed.attempt == attempt => Some(Err(trimmed.clone())),
@@ -374,8 +425,8 @@ impl Rig {
             });
             let span = span.expect("an answer")?;
             assert_eq!(span.after, after);
-            items.extend(span.items);
-            after = span.through;
+            items.extend(items_of(&span));
+            after = span.stamp.mark.position;
         }
         Ok(items)
     }
@@ -397,8 +448,14 @@ impl Rig {
     }
 }
 
+/// Each entry of a span, with its position.
+pub fn items_of(span: &Span) -> Vec<(Position, Item)> {
+    (span.after + 1..).zip(span.items.iter().map(|(_, item)| item.clone())).collect()
+}
+
 pub fn keys_in(items: Vec<(Position, Item)>) -> Vec<Key> {
-    let records = items.into_iter().filter_map(|(_, item)| if let Item::Records(it) = item { Some(it) } else { None });
+    let records =
+        items.into_iter().filter_map(|(_, item)| if let Item::Claims(it, _) = item { Some(it) } else { None });
     records.flat_map(|records| records.iter().map(|record| record.key).collect::<Vec<_>>()).collect()
 }
 

@@ -55,7 +55,7 @@ impl Barriers {
     pub fn release(&mut self, follower: &mut Follower, ready: &mut Vec<(TaskId, Progress)>) {
         let Some(reply) = self.reply.take_if(|reply| follower.reach(reply)) else { return };
         while let Some(waiting) = self.waiting.pop_front_if(|waiting| waiting.id_min <= reply.id) {
-            ready.push((waiting.task, Progress::Refreshed(reply.position)));
+            ready.push((waiting.task, Progress::Refreshed(reply.stamp.mark.position)));
         }
     }
 
@@ -65,7 +65,7 @@ impl Barriers {
             return;
         };
         if self.sent.is_none_or(|(at, to)| to != leader || cx.now - at >= RESEND_AFTER) {
-            cx.send(leader.0, Barrier { id: self.next_id });
+            cx.send(leader.0, Barrier { id: self.next_id, marks: follower.marks.list() });
             self.next_id += 1;
             self.sent = Some((cx.now, leader));
         }

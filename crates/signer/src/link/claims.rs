@@ -52,18 +52,19 @@ impl Claims {
     pub fn handle(
         &mut self,
         from: NodeId,
-        Verdicts(runs): Verdicts,
+        Verdicts { stamp, runs }: Verdicts,
         follower: &mut Follower,
         now: Duration,
         ready: &mut Vec<(TaskId, Progress)>,
     ) {
+        let is_reliable = stamp.is_some_and(|stamp| follower.marks.accept_stamp(from, stamp));
         for run in runs {
             let index = |tag: u64| tag.saturating_sub(self.first_tag).min(self.sent.len() as u64) as usize;
             let indexes = index(run.first_tag)..index(run.first_tag.saturating_add(run.count.into()));
             if indexes.is_empty() {
                 continue;
             }
-            let claimed = match run.verdict {
+            let claimed = match if is_reliable { run.verdict } else { Verdict::NotLeader } {
                 Verdict::Committed => Claimed::Committed,
                 Verdict::Alarm(_) => Claimed::Alarm,
                 Verdict::ReadAgain(position) => {
@@ -113,7 +114,8 @@ impl Claims {
                 }
             }
             if claims.count() > 0 {
-                cx.send(leader.0, claim::Claims { bank: follower.view.charter.bank, first_tag, claims });
+                let (bank, marks) = (follower.view.charter.bank, follower.marks.list());
+                cx.send(leader.0, claim::Claims { bank, marks, first_tag, claims });
             }
         }
     }

@@ -34,7 +34,7 @@ impl Coverage {
     }
 
     pub fn handle(&mut self, from: NodeId, status: StoreStatus, view: &View) {
-        if !self.polls.contains_key(&status.id) {
+        if !self.polls.contains_key(&status.id) || status.generation != view.generation {
             return;
         }
         let mut polls = self.polls.range(..=status.id).rev().map(|(_, poll)| poll);

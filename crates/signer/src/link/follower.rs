@@ -1,5 +1,6 @@
 //! Follows the view, and finds the leader, by polling the sequencers.
 
+use super::Marks;
 use crate::Context;
 use std::time::Duration;
 use tallow_protocol::message::claim::BarrierReply;
@@ -18,8 +19,9 @@ pub(crate) struct Follower {
     pub view: View,
     /// The committed position as of which we have the view.
     pub position: Position,
-    /// Whether any sequencer has answered in this life. Until then the view is that of a new bank.
+    /// Whether any sequencer has answered since the start. Until then the view is that of a new bank.
     pub synced: bool,
+    pub marks: Marks,
     leader: Option<NodeId>,
     term: u64,
     /// When we sent the first poll that the leader has not answered.
@@ -34,6 +36,7 @@ impl Follower {
             view,
             position: 0,
             synced: false,
+            marks: Marks::default(),
             leader: None,
             term: 0,
             unanswered_since: None,
@@ -44,7 +47,7 @@ impl Follower {
 
     /// The leader and its term. This is a guess: a wrong one costs time only.
     pub fn leader(&self) -> Option<(NodeId, u64)> {
-        Some((self.leader?, self.term))
+        Some((self.leader.filter(|_| self.is_in_generation())?, self.term))
     }
 
     pub fn hears_leader(&self, now: Duration) -> bool {
@@ -63,30 +66,51 @@ impl Follower {
         }
     }
 
-    pub fn handle(&mut self, from: NodeId, reply: ViewReply, now: Duration) {
-        // An operator who vouches for an old disk can make terms go back, so any leader beats none.
+    /// Whether the view is of the latest generation that we know of.
+    pub fn is_in_generation(&self) -> bool {
+        self.view.generation == self.marks.generation()
+    }
+
+    /// Returns whether the view has been replaced.
+    pub fn handle(&mut self, from: NodeId, reply: ViewReply, now: Duration) -> bool {
+        // A sequencer that has started may be calling the roll.
+        self.prompted |= self.marks.incarnations.merge(&reply.incarnations);
+        if !reply.is_reliable || !self.marks.accept_stamp(from, reply.stamp) {
+            if reply.term >= self.term {
+                self.lose(from);
+            }
+            return false;
+        }
+        // Terms can go back with the sequencers' disks, so any leader beats none.
         if reply.leads && (reply.term >= self.term || !self.hears_leader(now)) {
             (self.leader, self.term, self.unanswered_since) = (Some(from), reply.term, None);
         } else if !reply.leads && reply.term >= self.term {
             self.lose(from);
         }
         self.synced = true;
-        let newer = reply.view.filter(|view| view.version > self.view.version && view.charter == self.view.charter);
+        let newer = reply.view.filter(|view| view.edition() > self.view.edition() && view.charter == self.view.charter);
+        let is_replaced = newer.is_some();
         if let Some(view) = newer {
+            if !self.is_in_generation() {
+                self.position = 0;
+            }
             self.view = *view;
+            self.marks.follow(&self.view, from);
         }
-        self.advance(reply.version, reply.position, reply.time);
+        self.prompted |= !self.is_in_generation();
+        self.advance(reply.version, reply.stamp.mark.position, reply.time);
+        is_replaced
     }
 
     /// Returns whether our view is as new as the barrier's.
     pub fn reach(&mut self, barrier: &BarrierReply) -> bool {
-        self.advance(barrier.version, barrier.position, barrier.time);
+        self.advance(barrier.version, barrier.stamp.mark.position, barrier.time);
         self.prompted |= self.view.version < barrier.version;
         self.view.version >= barrier.version
     }
 
     fn advance(&mut self, version: Position, position: Position, time: u64) {
-        if version == self.view.version {
+        if version == self.view.version && self.is_in_generation() {
             self.position = self.position.max(position);
             self.view.time = self.view.time.max(time);
         }
@@ -106,7 +130,7 @@ impl Follower {
         };
         if cx.now >= due(self) {
             for sequencer in self.view.members_with(Role::Sequencer) {
-                cx.send(sequencer.id, ViewQuery { version: self.view.version });
+                cx.send(sequencer.id, ViewQuery { edition: self.view.edition(), seen: self.marks.seen() });
             }
             self.unanswered_since.get_or_insert(cx.now);
             (self.polled_at, self.prompted) = (Some(cx.now), false);

@@ -5,6 +5,7 @@ mod barriers;
 mod claims;
 mod coverage;
 mod follower;
+mod marks;
 mod payouts;
 mod reads;
 mod replicas;
@@ -13,10 +14,11 @@ pub(crate) use barriers::Barriers;
 pub(crate) use claims::Claims;
 pub(crate) use coverage::Coverage;
 pub(crate) use follower::Follower;
+pub(crate) use marks::Marks;
 pub(crate) use payouts::Payouts;
 pub(crate) use reads::Reads;
 
-/// Where a run of ids starts. An answer meant for an earlier life of the signer then matches nothing.
+/// Where a run of ids starts. An answer meant for an earlier process of the signer then matches nothing.
 fn first_id(random: &mut fastrand::Rng) -> u64 {
     random.u64(..1 << 62)
 }

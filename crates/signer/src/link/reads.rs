@@ -94,7 +94,7 @@ impl Reads {
         let late = !self.sent.contains_key(&reply.id);
         let Some(sent) = if late { &mut self.late } else { &mut self.sent }.remove(&reply.id) else { return };
         self.heard_at.insert(from, now);
-        let mut sound = reply.position >= sent.position_min;
+        let mut sound = reply.mark.position >= sent.position_min;
         let mut answers = reply.answers.into_iter();
         for slot in sent.slots {
             match answers.next() {
@@ -102,7 +102,7 @@ impl Reads {
                     sound = false;
                     self.unsent.extend((!late).then_some(slot));
                 }
-                Some(answer) => ready.extend(self.fill(slot, answer, reply.position, reply.position_after)),
+                Some(answer) => ready.extend(self.fill(slot, answer, reply.mark.position, reply.position_after)),
             }
         }
         if !sound {

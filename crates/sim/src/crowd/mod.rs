@@ -60,6 +60,8 @@ pub struct Crowd {
     payouts_read: u64,
     /// Whether it has read the feed since every spend was settled.
     has_all_payouts: bool,
+    /// How many of the bank's setbacks the thieves have answered.
+    setbacks: u32,
 }
 
 struct Open {
@@ -92,6 +94,7 @@ impl Crowd {
             exchanges: Vec::new(),
             payouts_read: 0,
             has_all_payouts: false,
+            setbacks: 0,
         }
     }
 
@@ -132,7 +135,7 @@ impl Crowd {
             Answer::TooOld => world.coverage.hit("answer: too old to tell"),
             Answer::Payouts(page) => self.take_payouts(world, page, open.insist),
             // The last page of deposits is asked for only once the last page of payouts has come.
-            Answer::Deposits(_) => self.has_all_payouts |= open.insist,
+            Answer::Deposits(page) if open.insist => self.take_deposits(world, page),
             _ => {}
         }
         if let Question::Spend { spend, spoiled, outputs } = &open.question {
@@ -200,6 +203,9 @@ impl Scenario for Crowd {
             ClientEvent::Reply(id, response) => self.receive(world, id, response)?,
             ClientEvent::Wake(MAKE_MOVES | LIST_KEYSETS | POLL) if self.phase == Phase::Healed => {}
             ClientEvent::Wake(MAKE_MOVES) => {
+                if std::mem::replace(&mut self.setbacks, world.setbacks) < world.setbacks {
+                    self.spend_again(world);
+                }
                 let moves = world.random.u32(1..=self.burst_max);
                 // Faults may go on for long after the quota is met, and more spends would only cost time.
                 let pace = if world.log().spends().len() < SPENDS_MIN { 60 } else { 180 };

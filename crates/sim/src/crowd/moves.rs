@@ -93,6 +93,12 @@ impl Crowd {
         }
     }
 
+    /// Tries once more the coins of the latest spends, which are the first that a bank would forget.
+    pub(super) fn spend_again(&mut self, world: &mut World) {
+        let cleared = (0..self.spends.len()).rev().filter(|spend| self.spends[*spend].collected);
+        cleared.take(8).collect::<Vec<_>>().into_iter().for_each(|spend| _ = self.overlap(world, spend));
+    }
+
     /// Keeps the coins of a refused spend, for another try.
     pub(super) fn take_back(&mut self, spend: usize) {
         let spend = &self.spends[spend];

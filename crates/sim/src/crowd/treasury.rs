@@ -4,7 +4,7 @@ use super::Crowd;
 use super::history::{Form, Output, Question, Spend, Standing};
 use super::moves::new_secret;
 use crate::{Call, Dice, World};
-use tallow_cashu::treasury::{Acknowledgement, Deposit, DepositQuery, MeltQuote, MintQuote};
+use tallow_cashu::treasury::{Acknowledgement, Deposit, DepositPage, DepositQuery, MeltQuote, MintQuote};
 use tallow_cashu::treasury::{PayoutPage, PayoutQuery, QuoteVersion};
 use tallow_cashu::{Denomination, Digest, Hex, Point, Signature};
 
@@ -73,6 +73,15 @@ impl Crowd {
         let (key, count) = (Hex(world.treasury_key().public()), world.log().ledger().last_deposit());
         let after = if insist { 0 } else { world.random.u64(count.saturating_sub(8)..=count + 1) };
         self.ask(world, Question::Deposits { after, key }, insist);
+    }
+
+    /// Reads on to the end of the feed. A page can stop short of it at numbers that a recovery passed over.
+    pub(super) fn take_deposits(&mut self, world: &mut World, page: &DepositPage) {
+        let numbers = page.deposits.iter().map(|it| it.number).chain(page.missing.iter().map(|gap| gap.last));
+        match numbers.max().filter(|reached| *reached < page.last) {
+            Some(after) => self.ask(world, Question::Deposits { after, key: Hex(world.treasury_key().public()) }, true),
+            None => self.has_all_payouts = true,
+        }
     }
 
     /// The core system reconciles its deposits after each page of payouts.

@@ -1,23 +1,27 @@
 //! Breaks things, as often and as badly as the bank claims to survive.
 //!
-//! Faults overlap freely. The only limits are those that the bank states: at one time only one sequencer has a damaged
-//! disk, only one zone has damaged stores, and either only one sequencer has a wrong wall clock or none has a fast
-//! steady clock.
+//! Ordinary faults overlap freely, within the limits under which the bank needs no help: at one time only one sequencer
+//! has a damaged disk, only one zone has damaged stores, and either only one sequencer has a wrong wall clock or
+//! none has a fast steady clock. A [`Disaster`] goes beyond the limits on disks.
 
 mod clocks;
 mod custody;
+mod disaster;
 mod new_bank;
 mod operator;
+mod rescuer;
 mod strike;
 
+pub use disaster::Disaster;
 pub(crate) use operator::Operator;
 
 use crate::world::{Cut, Death};
 use crate::{Dice, World};
+use disaster::{Act, Course};
+use rescuer::Rescuer;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use strike::Fault;
-use tallow_admin::Instruct;
 use tallow_disk::SimDisk;
 use tallow_protocol::{NodeId, Role};
 
@@ -27,6 +31,12 @@ const INDEFINITELY: Duration = Duration::from_secs(1 << 20);
 pub(crate) struct Nemesis {
     pub operator: Operator,
     custody: custody::Custody,
+    pub rescuer: Rescuer,
+    /// Whether the run's disaster is still to come, or under way.
+    pub is_disaster_due: bool,
+    disaster: Option<Course>,
+    /// The zone that is lost while the other two are healthy.
+    outcast: Option<String>,
     /// How many faults have struck.
     pub strikes: usize,
     mix: Vec<(Fault, u32)>,
@@ -61,6 +71,7 @@ enum Later {
     Cut(Cut),
     /// Puts this disk in place of the node's.
     SwapDisk(NodeId, SimDisk),
+    Disaster(Act),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -73,9 +84,13 @@ enum Damage {
 
 impl Nemesis {
     pub fn new(world: &mut World) -> Self {
-        Self {
+        let mut nemesis = Self {
             operator: Operator::new(&mut world.random),
             custody: Default::default(),
+            rescuer: Rescuer::new(world),
+            is_disaster_due: world.setup.disaster.is_some(),
+            disaster: None,
+            outcast: None,
             strikes: 0,
             mix: Fault::mix(world.setup.has_time_server, &mut world.random),
             targets: [(Role::Sequencer, 5), (Role::Store, 4), (Role::Signer, 2), (Role::Gateway, 1)]
@@ -86,7 +101,12 @@ impl Nemesis {
             planned: 0,
             damaged: BTreeMap::new(),
             clock_zone: any_zone(world),
+        };
+        if let Some(kind) = world.setup.disaster {
+            let at = Duration::from_millis(world.random.u64(500..5000));
+            nemesis.plan(at, Later::Disaster(Act::Begin(kind)));
         }
+        nemesis
     }
 
     /// Does whatever is due.
@@ -94,11 +114,13 @@ impl Nemesis {
         let now = world.now();
         self.operator.poll(world);
         self.custody.poll(world);
+        self.rescuer.poll(matches!(self.next, Next::Never), self.outcast.as_deref(), world);
         while let Some(due) = self.later.first_entry().filter(|due| due.key().0 <= now) {
             let later = due.remove();
             self.resume(later, world);
         }
         match self.next {
+            _ if self.disaster.as_ref().is_some_and(|course| course.is_alone) => {}
             Next::At(at) if at <= now => {
                 let fault = world.random.weighted(&self.mix);
                 if self.strike(fault, world).is_some() {
@@ -139,16 +161,10 @@ impl Nemesis {
             Later::Cut(cut) => world.network.cuts.push(cut),
             Later::SwapDisk(id, disk) => {
                 if self.damage(id, Damage::Loss, world).is_some() {
-                    tracing::info!("node {id} gets another disk at {:?}", world.now());
-                    // A volume can be swapped under a machine that stays up, and keeps its memory.
-                    let death = world.random.pick(&[Death::Kill, Death::PowerLoss]);
-                    world.end(id, death);
-                    world.observer.lost_power(id);
-                    world.observer.saved.swap_disk(id);
-                    world.node(id).disk = disk;
-                    world.coverage.hit("world: disk swapped");
+                    world.swap_disk(id, disk);
                 }
             }
+            Later::Disaster(act) => self.act(act, world),
         }
     }
 
@@ -161,7 +177,7 @@ impl Nemesis {
             other.role == member.role
                 && if member.role == Role::Store { other.zone != member.zone } else { other.id != id }
         };
-        if self.damaged.keys().any(clashes) || self.operator.vouches_for(id) {
+        if self.damaged.keys().any(clashes) || self.disaster.is_some() {
             return None;
         }
         let known = self.damaged.entry(id).or_insert(damage);
@@ -179,9 +195,10 @@ impl Nemesis {
     /// Ends every fault and starts no more.
     pub fn heal(&mut self, world: &mut World) {
         tracing::info!("all faults end at {:?}", world.now());
-        self.next = Next::Never;
+        (self.next, self.outcast) = (Next::Never, None);
         self.later.clear();
         world.network.cuts.clear();
+        world.network.isolated.clear();
         world.network.weather = world.setup.inside.calm();
         world.outside = world.setup.outside.calm();
         for id in world.ids(|_| true) {
@@ -217,11 +234,11 @@ impl Nemesis {
     /// Takes a zone away until the next [`Nemesis::heal`], and kills a process elsewhere for good measure.
     pub fn cast_out(&mut self, zone: &str, world: &mut World) {
         tracing::info!("{zone} is lost at {:?}", world.now());
+        self.outcast = Some(zone.to_owned());
         let (inside, until) = (world.ids(|member| member.zone == zone), world.now() + INDEFINITELY);
         let rest = world.ids(|member| member.zone != zone);
         if world.random.bool() {
-            world.network.cuts.push(Cut { from: inside.clone(), to: rest.clone(), until, holds: false });
-            world.network.cuts.push(Cut { from: rest.clone(), to: inside, until, holds: false });
+            world.network.isolated.extend(inside);
         } else {
             for id in inside {
                 world.end(id, Death::PowerLoss);
@@ -232,10 +249,9 @@ impl Nemesis {
         let victims = if world.random.bool() { sequencers } else { rest };
         let victim = world.random.pick(&victims);
         if world.nodes[&victim].member.role == Role::Sequencer && world.random.percent(30) {
-            // It can hear from only one peer, so the bank stays down until an operator vouches for its disk.
+            // It can hear from only one peer, so the bank stays down until an operator recovers it.
             world.end(victim, Death::PowerLoss);
-            world.administer(Instruct::vouch(victim));
-            world.coverage.hit("run: vouched while a zone was lost");
+            world.coverage.hit("run: a reboot while a zone was lost");
         } else {
             world.end(victim, Death::Kill);
         }

@@ -34,14 +34,12 @@ enum Wish {
     Reseed,
     Freeze,
     ChangeTreasuryKey,
-    Vouch,
     Audit,
 }
 
 #[derive(Clone, Debug)]
 enum Task {
     HandOver(NodeId),
-    Vouch(NodeId),
     /// Takes an id for a new node, which may then replace another.
     Enrol(Applicant, Option<NodeId>),
     /// Adds a node, removes one, or both. They have this role.
@@ -59,7 +57,7 @@ impl Operator {
     pub fn new(random: &mut Rng) -> Self {
         use Wish::*;
         let staffing = [ReplaceSequencer, AddStore, RemoveStore, ReplaceStore, ReplaceSigner];
-        let wishes = staffing.into_iter().chain([Reseed, Freeze, ChangeTreasuryKey, Vouch, Audit]);
+        let wishes = staffing.into_iter().chain([Reseed, Freeze, ChangeTreasuryKey, Audit]);
         let mix = wishes.map(|wish| (wish, random.pick(&[0, 1, 4]))).chain([(HandOver, 1)]).collect();
         Self { mix, tasks: VecDeque::new(), admin: None, rests_until: Duration::ZERO, reseeds: 0 }
     }
@@ -69,17 +67,12 @@ impl Operator {
         self.tasks.front().map(|task| format!("the operator is still at {task:?}"))
     }
 
-    /// Whether the operator is giving its word for this node's disk. That word must be true.
-    pub fn vouches_for(&self, id: NodeId) -> bool {
-        matches!(self.tasks.front(), Some(Task::Vouch(vouched)) if *vouched == id)
-    }
-
     pub fn order_last_audit(&mut self) {
         self.tasks.push_back(Task::Audit { last: true });
     }
 
     /// Takes on something new, or if busy may interrupt its command.
-    pub fn act(&mut self, is_damaged: impl Fn(NodeId) -> bool, world: &mut World) -> Option<()> {
+    pub fn act(&mut self, world: &mut World) -> Option<()> {
         if !self.tasks.is_empty() {
             world.end(self.admin?, Death::Kill);
             return Some(());
@@ -94,7 +87,6 @@ impl Operator {
         let old = world.nodes[&world.random.pick(&candidates)].member.clone();
         let task = match wish {
             Wish::HandOver => Task::HandOver(world.observer.leader().filter(|leader| candidates.contains(leader))?),
-            Wish::Vouch => Task::Vouch(Some(old.id).filter(|id| !is_damaged(*id))?),
             Wish::AddStore => Task::Enrol(applicant_like(&old, world), None),
             Wish::RemoveStore => {
                 let others = world.ids(|member| member.role == role && member.zone == old.zone && member.id != old.id);
@@ -129,7 +121,40 @@ impl Operator {
         Some(())
     }
 
+    /// A change that the operator has made and the bank has since lost with its history, as `tallow apply` would find.
+    fn find_lost_change(&self, world: &World) -> Option<Task> {
+        let view = world.log().view();
+        let is_ordered = |wanted: &dyn Fn(&Task) -> bool| self.tasks.iter().any(wanted);
+        let has_key = view.treasury_keys.contains(&Hex(world.treasury_key().public()));
+        if !has_key && !is_ordered(&|task| matches!(task, Task::TreasuryKey(_))) {
+            return Some(Task::TreasuryKey(world.treasury));
+        }
+        if let Some(epoch) = view.epochs.iter().find(|epoch| epoch.frozen).map(|epoch| epoch.number)
+            && !is_ordered(&|task| matches!(task, Task::Freeze(ordered, false) if *ordered == epoch))
+        {
+            return Some(Task::Freeze(epoch, false));
+        }
+        let is_in_hand = |id: NodeId| {
+            is_ordered(&|task| matches!(task, Task::Staff(_, new, _) if new.as_ref().is_some_and(|new| new.id == id)))
+        };
+        let unlisted = world.ids(|member| view.member(member.id).is_none() && !is_in_hand(member.id));
+        let new = unlisted.first().map(|id| world.nodes[id].member.clone());
+        let is_like = |old: &&Member| new.as_ref().is_none_or(|new| (new.role, &new.zone) == (old.role, &old.zone));
+        let old = view.members.iter().filter(is_like).find(|old| world.nodes[&old.id].retired);
+        let is_repeated =
+            is_ordered(&|task| matches!(task, Task::Staff(_, _, Some(id)) if Some(*id) == old.map(|it| it.id)));
+        let role = new.as_ref().or(old).filter(|_| !is_repeated)?.role;
+        Some(Task::Staff(role, new, old.map(|old| old.id)))
+    }
+
     pub fn poll(&mut self, world: &mut World) {
+        if self.admin.is_none() && world.observer.tree.branches.len() > 1 && world.now() >= self.rests_until {
+            self.rests_until = world.now() + Duration::from_millis(100);
+            self.find_lost_change(world).into_iter().for_each(|task| self.tasks.push_front(task));
+            if !self.tasks.is_empty() {
+                self.rests_until = world.now();
+            }
+        }
         let Some(task) = self.tasks.front().filter(|_| world.now() >= self.rests_until) else { return };
         let Some(admin) = self.admin else {
             tracing::info!("the operator runs {task:?} at {:?}", world.now());
@@ -143,8 +168,6 @@ impl Operator {
             (Err(Error::Refused(reason)), _) => {
                 return world.fail(Breach::WrongAnswer.because(format!("{task:?} was refused: {reason}")));
             }
-            // A vouch is for one start, so it is not repeated.
-            (Err(_), Task::Vouch(_)) => {}
             (Err(_), _) => return world.coverage.hit("operator: ran a procedure again"),
             (Ok(output), Task::Audit { last }) => {
                 let report: Box<AuditReport> = output.downcast().expect("an audit gives a report");
@@ -174,7 +197,6 @@ impl Task {
     fn begin(&self, world: &mut World) -> NodeId {
         match self.clone() {
             Self::HandOver(id) => world.administer(Instruct::hand_over(id)),
-            Self::Vouch(id) => world.administer(Instruct::vouch(id)),
             Self::Enrol(new, _) => {
                 world.administer(Enrol { applicants: vec![new], call_off: Vec::new(), last_id_on_file: NodeId(0) })
             }

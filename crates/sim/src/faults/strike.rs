@@ -52,6 +52,8 @@ pub(super) enum Fault {
     Custody,
     /// A start script says `--new-bank` on empty disks.
     NewBankAgain,
+    /// The operator runs `tallow recover`, although the bank may be healthy.
+    Recover,
 }
 
 impl Fault {
@@ -66,6 +68,7 @@ impl Fault {
         mix.extend([(Kill, random.pick(&[1, 4])), (Operate, random.pick(&[0, 4, 12]))]);
         mix.extend([(Custody, random.pick(&[0, 0, 0, 4, 24])), (NewBankAgain, random.pick(&[0, 0, 1]))]);
         mix.extend(has_time_server.then_some((TimeServer, 8)));
+        mix.push((Recover, random.pick(&[0, 0, 0, 2])));
         mix
     }
 }
@@ -182,10 +185,8 @@ impl Nemesis {
             Custody => self.custody.act(world)?,
             NewBankAgain => self.new_bank_again(id, world),
             TimeServer => self.mislead_clocks(until, world)?,
-            Operate => {
-                self.forget_repaired(world);
-                self.operator.act(|id| self.damaged.contains_key(&id), world)?;
-            }
+            Operate => self.operator.act(world)?,
+            Recover => self.rescuer.act_on_a_whim(world),
         }
         Some(())
     }
@@ -217,7 +218,7 @@ impl Nemesis {
         let turning_point = now + world.random.millis(400, 800);
         let until = turning_point + (until - now).max(Duration::from_millis(500));
         for (follower, until) in [(rebel, until), (forgetful, turning_point)] {
-            world.network.cuts.extend([cut(leader, follower, until), cut(follower, leader, until)]);
+            cut_both_ways(vec![leader], vec![follower], until, world);
         }
         // With a slow clock it still takes itself for the leader.
         world.node(leader).clock.set_rate(30, now);
@@ -228,8 +229,8 @@ impl Nemesis {
 }
 
 /// The leader, and then two followers in any order.
-fn cast(world: &mut World) -> Option<[NodeId; 3]> {
-    let leader = world.observer.leader()?;
+pub(super) fn cast(world: &mut World) -> Option<[NodeId; 3]> {
+    let leader = world.nodes[&world.observer.leader()?].member.id;
     let mut followers = world.ids(|member| member.role == Role::Sequencer && member.id != leader);
     world.random.shuffle(&mut followers);
     Some([leader, followers.pop()?, followers.pop()?])
@@ -237,6 +238,11 @@ fn cast(world: &mut World) -> Option<[NodeId; 3]> {
 
 fn cut(from: NodeId, to: NodeId, until: Duration) -> Cut {
     Cut { from: vec![from], to: vec![to], until, holds: false }
+}
+
+pub(super) fn cut_both_ways(side: Vec<NodeId>, rest: Vec<NodeId>, until: Duration, world: &mut World) {
+    world.network.cuts.push(Cut { from: side.clone(), to: rest.clone(), until, holds: false });
+    world.network.cuts.push(Cut { from: rest, to: side, until, holds: false });
 }
 
 fn in_any_zone(world: &mut World) -> Vec<NodeId> {

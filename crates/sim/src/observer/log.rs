@@ -1,7 +1,4 @@
-//! The one true log, rebuilt from what leaders send.
-//!
-//! Every committed entry crosses the wire, and names the entry before it. So when a leader says that an entry of its
-//! own term is committed, the whole log up to there is known, without looking inside any sequencer.
+//! One committed history, and all that follows from it.
 
 use crate::report::require;
 use crate::world::true_wall_clock;
@@ -9,8 +6,8 @@ use crate::{Breach, Coverage, Violation};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_cashu::SpendId;
-use tallow_protocol::message::peer::{LogEntry, LogId, Payload};
-use tallow_protocol::{Claim, Command, Entry, EpochState, Key, Ledger, Map, Position, Record, View};
+use tallow_protocol::message::peer::Payload;
+use tallow_protocol::{Claim, Command, Entry, EpochState, Key, Ledger, Map, Mark, Position, Record, Recovery, View};
 
 /// Where a spend is in the log, and when a leader first said that it was committed.
 #[derive(Clone, Copy, Debug)]
@@ -23,38 +20,58 @@ pub struct Committed {
 
 /// The committed log, and what follows from it.
 pub struct Log {
-    /// Every entry that was ever sent, by term and position, with the term of the one before.
-    sent: Map<(u64, Position), (u64, Payload)>,
-    /// The term and contents of each committed entry.
-    committed: Vec<(u64, Option<Entry>)>,
+    entries: Vec<Logged>,
     ledger: Ledger,
     /// Each version of the view.
     views: BTreeMap<Position, View>,
-    /// Every record with this key, in any epoch, and where it was written.
-    records: Map<Key, Vec<(Position, Record)>>,
+    /// Every record with this key, in any epoch.
+    records: Map<Key, Vec<Written>>,
     spends: BTreeMap<SpendId, Committed>,
-    /// The highest position that any leader has sent.
-    pub(crate) frontier: Position,
+    /// The spends that the books count, although a recovery found no copy of some of their records.
+    pub(super) unrecorded: BTreeSet<SpendId>,
     time_error_max: Duration,
+}
+
+pub(super) struct Logged {
+    pub mark: Mark,
+    pub payload: Payload,
+    /// The payload, if it is an encoded entry.
+    pub entry: Option<Entry>,
+    at: Duration,
+}
+
+#[derive(Debug)]
+pub(super) struct Written {
+    pub position: Position,
+    pub record: Record,
+    spend: SpendId,
+    /// The position of the recovery that found no copy of it. From there on its key can be written again.
+    lost_at: Option<Position>,
+}
+
+impl Written {
+    /// Whether every store must hold it as of a position.
+    pub fn stands_at(&self, position: Position) -> bool {
+        self.position <= position && self.lost_at.is_none_or(|lost_at| position < lost_at)
+    }
+}
+
+impl Logged {
+    pub fn claims(&self) -> &[Claim] {
+        if let Some(Entry::Claims(claims)) = &self.entry { claims } else { &[] }
+    }
 }
 
 impl Log {
     pub(super) fn new(genesis: View, time_error_max: Duration) -> Self {
-        Self {
-            sent: Map::default(),
-            committed: Vec::new(),
-            views: BTreeMap::from([(0, genesis.clone())]),
-            ledger: Ledger::new(genesis),
-            records: Map::default(),
-            spends: BTreeMap::new(),
-            frontier: 0,
-            time_error_max,
-        }
+        let (entries, records, spends, unrecorded) = Default::default();
+        let views = BTreeMap::from([(0, genesis.clone())]);
+        Self { entries, views, ledger: Ledger::new(genesis), records, spends, unrecorded, time_error_max }
     }
 
     /// How many entries are committed.
     pub fn position(&self) -> Position {
-        self.committed.len() as Position
+        self.entries.len() as Position
     }
 
     /// The books at the end of the log.
@@ -77,74 +94,61 @@ impl Log {
         self.views.range(..=position).next_back().expect("the genesis is at zero").1
     }
 
-    pub(super) fn entry(&self, position: Position) -> Option<&Entry> {
-        self.committed[position as usize - 1].1.as_ref()
+    /// Whether the books count a spend of which some record is lost.
+    pub(crate) fn has_unrecorded_spends(&self) -> bool {
+        !self.unrecorded.is_empty()
     }
 
-    pub(super) fn records(&self, key: &Key) -> &[(Position, Record)] {
+    pub(crate) fn head(&self) -> Mark {
+        self.entries.last().map_or_else(Mark::default, |last| last.mark)
+    }
+
+    pub(crate) fn mark_at(&self, position: Position) -> Option<Mark> {
+        let Some(index) = position.checked_sub(1) else { return Some(Mark::default()) };
+        Some(self.entries.get(index as usize)?.mark)
+    }
+
+    pub(crate) fn holds(&self, mark: Mark) -> bool {
+        self.mark_at(mark.position) == Some(mark)
+    }
+
+    /// The entries in `after + 1..=through`.
+    pub(super) fn entries(&self, after: Position, through: Position) -> &[Logged] {
+        &self.entries[after as usize..through as usize]
+    }
+
+    pub(super) fn records(&self, key: &Key) -> &[Written] {
         self.records.get(key).map_or(&[], Vec::as_slice)
     }
 
-    /// Notes entries that a leader sends.
-    pub(super) fn offer(&mut self, mut after: LogId, entries: &[LogEntry]) -> Result<(), Violation> {
-        for entry in entries {
-            let id = LogId { term: entry.term, position: after.position + 1 };
-            let known = self.sent.entry((id.term, id.position)).or_insert_with(|| (after.term, entry.payload.clone()));
-            require!(known.0 == after.term && known.1 == entry.payload, LogsDisagree, "two entries are both {id:?}");
-            self.frontier = self.frontier.max(id.position);
-            after = id;
+    /// The log as it was at an earlier position.
+    pub(super) fn up_to(&self, position: Position) -> Self {
+        let mut log = Self::new(self.view_at(0).clone(), self.time_error_max);
+        for Logged { mark, payload, at, .. } in self.entries(0, position) {
+            log.append(*mark, payload.clone(), *at, &mut Coverage::default()).expect("it was appended before");
         }
-        Ok(())
+        log
     }
 
-    /// Notes that the leader of `term` holds `position` to be committed.
-    pub(super) fn commit(
+    pub(super) fn append(
         &mut self,
-        mut term: u64,
-        mut position: Position,
+        mark: Mark,
+        payload: Payload,
         now: Duration,
         coverage: &mut Coverage,
     ) -> Result<(), Violation> {
-        if !self.sent.contains_key(&(term, position)) {
-            return Ok(());
-        }
-        let mut fresh = Vec::new();
-        while position > self.position() {
-            let Some((before, payload)) = self.sent.get(&(term, position)) else {
-                return Err(Breach::LogsDisagree.because(format!("entry {position} committed without being sent")));
-            };
-            fresh.push((term, payload.clone()));
-            (term, position) = (*before, position - 1);
-        }
-        if let Some((known, _)) = position.checked_sub(1).map(|index| &self.committed[index as usize]) {
-            require!(*known == term, LogsDisagree, "position {position} committed in term {known}, then in {term}");
-        }
-        fresh.into_iter().rev().try_for_each(|(term, payload)| self.append(term, payload, now, coverage))
-    }
-
-    /// How many entries were sent and then replaced by others.
-    pub(crate) fn entries_lost(&self) -> usize {
-        let is_lost = |(term, position): &&(u64, Position)| {
-            self.committed.get(*position as usize - 1).is_some_and(|(committed, _)| committed != term)
-        };
-        self.sent.keys().filter(is_lost).count()
-    }
-
-    fn append(&mut self, term: u64, payload: Payload, now: Duration, coverage: &mut Coverage) -> Result<(), Violation> {
-        let position = self.position() + 1;
-        let entry = match payload {
-            Payload::Empty => None,
-            Payload::Entry(bytes) => Some(borsh::from_slice(&bytes).expect("a leader sends only what it encoded")),
+        let position = mark.position;
+        let mut entry = None;
+        match &payload {
+            Payload::Empty | Payload::Opening(_) => {}
+            Payload::Entry(bytes) => entry = Some(borsh::from_slice(bytes).expect("a leader sends what it encoded")),
             Payload::Membership(membership) => {
                 coverage.hit("log: change of voters");
-                for voters in [&membership.voters, &membership.outgoing] {
-                    let zones: BTreeSet<_> =
-                        voters.iter().filter_map(|id| Some(&self.view().member(*id)?.zone)).collect();
-                    require!(zones.len() == voters.len(), BadEntry, "voters {voters:?} are not one to a zone");
-                }
-                None
+                self.check_zones(&membership.voters)?;
+                self.check_zones(&membership.outgoing)?;
             }
-        };
+            Payload::Recovery(recovery) => self.apply_recovery(position, recovery)?,
+        }
         match &entry {
             Some(Entry::Claims(claims)) => {
                 claims.iter().try_for_each(|claim| self.apply_claim(position, claim, now))?
@@ -152,7 +156,32 @@ impl Log {
             Some(Entry::Command(command)) => self.apply_command(position, command, now, coverage)?,
             None => {}
         }
-        self.committed.push((term, entry));
+        if self.view().version == position {
+            self.views.insert(position, self.view().clone());
+        }
+        self.entries.push(Logged { mark, payload, entry, at: now });
+        Ok(())
+    }
+
+    fn check_zones(&self, voters: &[tallow_protocol::NodeId]) -> Result<(), Violation> {
+        let zones: BTreeSet<_> = voters.iter().filter_map(|id| Some(&self.view().member(*id)?.zone)).collect();
+        require!(zones.len() == voters.len(), BadEntry, "voters {voters:?} are not one to a zone");
+        Ok(())
+    }
+
+    /// If the log restarts from the stores, a record survives only where one of the sources had reached it.
+    fn apply_recovery(&mut self, position: Position, recovery: &Recovery) -> Result<(), Violation> {
+        self.ledger.apply_recovery(position, recovery);
+        self.check_zones(&recovery.voters)?;
+        let Some(sources) = &recovery.sources else { return Ok(()) };
+        let entries = &self.entries;
+        for written in self.records.values_mut().flatten().filter(|written| written.lost_at.is_none()) {
+            let mut copies = sources.iter().filter(|source| source.slots.contains(&written.record.key));
+            if !copies.any(|source| source.head >= entries[written.position as usize - 1].mark) {
+                written.lost_at = Some(position);
+                self.unrecorded.insert(written.spend);
+            }
+        }
         Ok(())
     }
 
@@ -163,10 +192,11 @@ impl Log {
         }
         for record in claim.clone().into_records() {
             let same_key = self.records.entry(record.key).or_default();
-            if let Some((earlier, _)) = same_key.iter().find(|(_, other)| other.shelf() == record.shelf()) {
+            let clashes = |other: &&Written| other.record.shelf() == record.shelf() && other.stands_at(position);
+            if let Some(Written { position: earlier, .. }) = same_key.iter().find(clashes) {
                 return Err(Breach::BadEntry.because(format!("entries {earlier} and {position} both write {record:?}")));
             }
-            same_key.push((position, record));
+            same_key.push(Written { position, record, spend: claim.spend, lost_at: None });
         }
         self.ledger.apply_claim(claim);
         self.spends.insert(claim.spend, Committed { position, at: now });
@@ -191,9 +221,6 @@ impl Log {
         let archived_before = archived(self.view());
         self.ledger.apply_command(position, command);
         coverage.add("log: epoch archived", (archived(self.view()) - archived_before) as u64);
-        if self.view().version == position {
-            self.views.insert(position, self.view().clone());
-        }
         Ok(())
     }
 }

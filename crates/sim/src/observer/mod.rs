@@ -3,39 +3,59 @@
 //! A wrong "absent" or a lost entry harms a client only if a second spend of that very coin comes along. These checks
 //! catch the cause at once, which takes far fewer seeds.
 
+mod excuses;
 mod log;
+mod memory;
 mod saved;
 mod statement;
+mod tree;
+mod voters;
 
 pub use log::{Committed, Log};
+pub(crate) use voters::Voters;
 
 use crate::report::require;
 use crate::{Coverage, Violation};
+use excuses::Excuses;
+use memory::Memories;
 use saved::Saved;
 use statement::Statement;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
+use tallow_cashu::{SpendId, side_digest};
 use tallow_protocol::message::claim::Verdict;
-use tallow_protocol::message::peer::{Boot, Raft, Step};
+use tallow_protocol::message::feed::Follow;
+use tallow_protocol::message::operation::{Operation, Outcome};
+use tallow_protocol::message::peer::{LogEntry, LogId, Payload, Raft, Step};
 use tallow_protocol::message::read::{Answer, Lookup};
-use tallow_protocol::{Map, Message, NodeId, Position, SlotSet, View};
+use tallow_protocol::message::recover::Holdings;
+use tallow_protocol::message::sequencer_admin::{Action, Order};
+use tallow_protocol::{Map, Mark, Message, NodeId, Position, Role, View};
+use tree::Tree;
 
 pub(crate) struct Observer {
-    pub log: Log,
+    pub tree: Tree,
     pub saved: Saved,
-    /// Who led each term, and in which life.
-    leaders: BTreeMap<u64, (NodeId, Boot)>,
-    /// The latest term in which each sequencer has voted for a peer or followed one, in any life.
-    promises: BTreeMap<NodeId, u64>,
-    /// Statements that are ahead of the known log, by their horizon.
-    unjudged: BTreeMap<Position, Vec<(NodeId, Statement)>>,
+    pub memories: Memories,
+    pub excuses: Excuses,
+    pub voters: Voters,
+    /// Statements that are ahead of the known log.
+    unjudged: Vec<(NodeId, Statement)>,
     /// What was asked, by the asker and its id for the question.
-    follows: Map<(NodeId, u64), SlotSet>,
+    follows: Map<(NodeId, u64), Follow>,
     reads: Map<(NodeId, u64), Vec<Lookup>>,
-    /// How much was committed when each barrier was sent.
-    barriers: Map<(NodeId, u64), Position>,
+    operations: Map<(NodeId, u64), Arc<Operation>>,
+    /// What was committed when each barrier was sent.
+    barriers: Map<(NodeId, u64), Mark>,
     /// Nodes that have lost power or data, and have not yet shown that they are whole again.
     shaken: BTreeMap<NodeId, Recovery>,
+    /// Nodes whose disks have been harmed, until they are whole again.
+    harmed: BTreeMap<NodeId, Role>,
+    /// The last entry that each running store has said it has applied.
+    pub applied: BTreeMap<NodeId, Mark>,
+    /// How many requests of `tallow recover` have carried a fence.
+    pub fences_sent: u64,
     /// How many batches of claims have been sent.
     pub claims_sent: u64,
 }
@@ -50,32 +70,74 @@ enum Recovery {
 
 impl Observer {
     pub fn new(genesis: View, time_error_max: Duration) -> Self {
-        let (saved, leaders, promises, unjudged, follows, reads, barriers, shaken) = Default::default();
+        let (saved, memories, excuses, voters, unjudged, shaken, harmed, applied) = Default::default();
+        let (tree, (follows, reads, operations, barriers)) = (Tree::new(genesis, time_error_max), Default::default());
         Self {
-            log: Log::new(genesis, time_error_max),
+            tree,
             saved,
-            leaders,
-            promises,
+            memories,
+            excuses,
+            voters,
             unjudged,
             follows,
             reads,
+            operations,
             barriers,
             shaken,
+            harmed,
+            applied,
+            fences_sent: 0,
             claims_sent: 0,
         }
     }
 
     /// The leader of the latest term.
     pub fn leader(&self) -> Option<NodeId> {
-        self.leaders.last_key_value().map(|(_, (node, _))| *node)
+        self.voters.leader()
     }
 
     pub fn lost_power(&mut self, node: NodeId) {
         self.shaken.insert(node, Recovery::Down);
     }
 
-    pub fn started(&mut self, node: NodeId) {
+    pub fn swap_disk(&mut self, node: NodeId, role: Role, now: Duration) {
+        self.lost_power(node);
+        self.saved.swap_disk(node);
+        self.harm(node, role, now);
+    }
+
+    /// The node's disk, or a copy of it, no longer holds all that the node has promised.
+    pub fn harm(&mut self, node: NodeId, role: Role, now: Duration) {
+        self.harmed.insert(node, role);
+        if role != Role::Sequencer {
+            return self.memories.wipe(node);
+        }
+        self.excuses.harm(node, &self.memories, now);
+        if self.harmed.values().filter(|role| **role == Role::Sequencer).count() > 1 {
+            self.voters.forget_terms();
+        }
+    }
+
+    pub fn resume_image(&mut self) {
+        self.excuses.resume_image(&self.memories);
+    }
+
+    pub fn started(&mut self, node: NodeId, role: Role, now: Duration) {
+        // A flipped bit does its harm when the disk is next read.
+        if self.saved.is_rotten(node) {
+            self.harm(node, role, now);
+        }
+        self.excuses.started(node, now);
         self.shaken.entry(node).and_modify(|recovery| *recovery = Recovery::Started);
+    }
+
+    pub fn ended(&mut self, node: NodeId, role: Role, now: Duration) {
+        self.applied.remove(&node);
+        match role {
+            Role::Signer => self.memories.wipe(node),
+            Role::Store => self.memories.keep_synced(node, now),
+            _ => self.voters.end(node),
+        }
     }
 
     /// Whether a sequencer or store has recovered from its last power loss, and from any damage that came with it.
@@ -83,9 +145,27 @@ impl Observer {
         !self.shaken.contains_key(&node)
     }
 
+    pub fn is_harmed(&self, node: NodeId) -> bool {
+        self.harmed.contains_key(&node) || self.saved.is_rotten(node)
+    }
+
+    /// Whether the simulator has harmed this sequencer's disk, and the sequencer knows that it lost entries.
+    pub fn shows_loss(&self, node: NodeId) -> bool {
+        self.is_harmed(node) && self.voters.report(node).is_some_and(|report| report.lost.is_some())
+    }
+
+    pub fn lost_spends(&self) -> BTreeSet<SpendId> {
+        excuses::lost_spends(&self.tree, &self.memories)
+    }
+
+    /// Whether the bank may have lost more than any operator accepted.
+    pub fn has_unnoticed_loss(&self) -> bool {
+        self.excuses.has_unnoticed_loss(&self.tree, &self.memories)
+    }
+
     pub fn sent(
         &mut self,
-        from: NodeId,
+        (from, role): (NodeId, Role),
         to: NodeId,
         message: &Message,
         now: Duration,
@@ -94,69 +174,139 @@ impl Observer {
         count(message, coverage);
         match message {
             Message::Raft(raft) => self.raft(from, raft, now, coverage)?,
-            Message::Claims(_) => self.claims_sent += 1,
+            Message::Hello(hello) => self.voters.note_report(from, &hello.report),
+            Message::Order(Order { action: Action::Recover(install), .. }) => {
+                let (parent, recovery) = (install.parent.history.head(), &install.recovery);
+                let payload = Payload::Recovery(Box::new(recovery.clone()));
+                self.tree.note(parent, &LogEntry::after(parent.hash, recovery.term.number, payload), now);
+                self.excuses.plan(from, recovery, &self.tree, &self.memories);
+                self.saved.enter(recovery.term.generation);
+            }
+            Message::Inspect(inspect) => self.fences_sent += u64::from(inspect.fence.is_some()),
+            Message::Inspected(inspected) if role != Role::Sequencer => {
+                self.tell(from, &inspected.seen.marks, now)?;
+                if let Holdings::Records(records) = &inspected.holdings {
+                    let (mark, books) = (records.summary.history.head(), records.summary.ledger.clone());
+                    self.hear(from, Statement::Books(mark, Box::new(books)))?;
+                }
+            }
+            Message::ViewQuery(query) if matches!(role, Role::Store | Role::Signer) => {
+                self.tell(from, &query.seen.marks, now)?
+            }
+            Message::Claims(claims) => {
+                self.claims_sent += 1;
+                claims.marks.iter().try_for_each(|mark| self.show(from, *mark, now))?;
+            }
             Message::Verdicts(verdicts) => {
-                let alarm = verdicts.0.iter().find(|run| matches!(run.verdict, Verdict::Alarm(_)));
-                require!(alarm.is_none(), BadEntry, "node {to} made a claim that raised {alarm:?}");
+                let alarm = verdicts.runs.iter().find(|run| matches!(run.verdict, Verdict::Alarm(_)));
+                require!(
+                    alarm.is_none() || self.has_unnoticed_loss(),
+                    BadEntry,
+                    "node {to} made a claim that raised {alarm:?}"
+                );
+            }
+            Message::Requests(requests) => {
+                let swaps = requests.start.iter().filter(|(_, operation)| matches!(**operation, Operation::Swap(_)));
+                self.operations.extend(swaps.map(|(id, operation)| ((from, *id), operation.clone())));
+            }
+            Message::Replies(replies) => {
+                for (id, _) in replies.0.iter().filter(|(_, outcome)| matches!(outcome, Outcome::Swapped(_))) {
+                    self.entry_of((to, *id)).map_or(Ok(()), |mark| self.show(from, mark, now))?;
+                }
             }
             Message::Follow(follow) => {
-                self.follows.entry((from, follow.attempt)).or_insert_with(|| follow.slots.clone());
+                self.follows.entry((from, follow.attempt)).or_insert_with(|| follow.clone());
+                self.applied.insert(from, follow.after);
+                self.tell(from, &[follow.after, follow.seen], now)?;
             }
-            Message::Span(span) if span.through > span.after => {
-                self.hear(from, Statement::Span(self.follows[&(to, span.attempt)].clone(), span.clone()));
+            Message::Span(span) if !span.items.is_empty() => {
+                let follow = &self.follows[&(to, span.attempt)];
+                self.hear(from, Statement::Span(follow.slots.clone(), follow.after, span.clone()))?;
             }
             Message::Progress(progress) => {
-                self.saved.report(from, progress.durable);
-                let owned = self.log.view().placement.owned_by(from);
-                self.recover(from, owned.without(&progress.complete).is_empty().then_some(progress.durable));
+                self.saved.report(from, progress.generation, progress.durable);
+                let (log, owned) = (self.tree.log(), self.tree.log().view().placement.owned_by(from));
+                let is_whole =
+                    owned.without(&progress.complete).is_empty() && progress.generation == log.head().generation();
+                self.recover(from, is_whole.then_some(progress.durable));
             }
             Message::Read(read) => _ = self.reads.insert((from, read.id), read.lookups.clone()),
             Message::ReadReply(reply) => {
-                self.hear(from, Statement::Read(self.reads[&(to, reply.id)].clone(), reply.clone()));
+                self.show(from, reply.mark, now)?;
+                self.hear(from, Statement::Read(self.reads[&(to, reply.id)].clone(), reply.clone()))?;
             }
-            Message::Barrier(barrier) => _ = self.barriers.insert((from, barrier.id), self.log.position()),
+            Message::Barrier(barrier) => _ = self.barriers.insert((from, barrier.id), self.tree.log().head()),
             Message::BarrierReply(reply) => {
-                let (given, known) = (reply.position, self.barriers[&(to, reply.id)]);
-                require!(given >= known, FalseReport, "node {from} confirmed {given} after {known} was committed");
-                self.hear(from, Statement::Version { position: reply.position, version: reply.version });
+                let (given, known) = (reply.stamp.mark, self.barriers[&(to, reply.id)]);
+                let is_current = given >= known || self.tree.are_rivals(given, known) || self.excuses.has_image();
+                require!(is_current, FalseReport, "node {from} confirmed {given:?} after {known:?} was committed");
+                self.hear(from, Statement::Version { mark: given, version: reply.version })?;
             }
-            Message::ViewReply(reply) => {
+            Message::ViewReply(reply) if reply.is_reliable => {
                 if reply.leads {
-                    self.log.commit(reply.term, reply.position, now, coverage)?;
+                    self.commit(from, reply.stamp.mark, now, coverage)?;
                 }
-                self.hear(from, Statement::Version { position: reply.position, version: reply.version });
-                reply.view.iter().for_each(|view| self.hear(from, Statement::View(view.clone())));
+                self.hear(from, Statement::Version { mark: reply.stamp.mark, version: reply.version })?;
+                reply
+                    .view
+                    .iter()
+                    .try_for_each(|view| self.hear(from, Statement::View(reply.stamp.mark, view.clone())))?;
             }
             Message::Pong(pong) => {
-                pong.catalogue
-                    .iter()
-                    .for_each(|catalogue| self.hear(from, Statement::View(catalogue.view.clone().into())));
+                let views = pong.catalogue.iter().map(|catalogue| Box::new(catalogue.view.clone()));
+                views.into_iter().try_for_each(|view| self.hear(from, Statement::View(Mark::default(), view)))?;
             }
             _ => {}
-        }
-        while let Some(due) = self.unjudged.first_entry().filter(|due| *due.key() <= self.log.position()) {
-            due.remove().iter().try_for_each(|(from, statement)| statement.check(*from, &self.log))?;
         }
         Ok(())
     }
 
-    fn hear(&mut self, from: NodeId, statement: Statement) {
-        self.unjudged.entry(statement.horizon()).or_default().push((from, statement));
+    /// The entry that committed the swap that a gateway asked for, unless more than one history has committed it.
+    fn entry_of(&self, request: (NodeId, u64)) -> Option<Mark> {
+        let Operation::Swap(swap) = &**self.operations.get(&request)? else { return None };
+        let inputs = swap.inputs.iter().map(|input| (input.id, input.amount, tallow_wallet::serial(&input.secret)));
+        let outputs = swap.outputs.iter().map(|output| (output.id, output.amount, output.b));
+        let spend = SpendId::new(&side_digest(inputs), &side_digest(outputs));
+        let branches = self.tree.branches.iter().filter(|branch| !branch.unrecorded.contains(&spend));
+        let marks: BTreeSet<_> =
+            branches.filter_map(|branch| branch.mark_at(branch.spends().get(&spend)?.position)).collect();
+        marks.first().copied().filter(|_| marks.len() == 1)
+    }
+
+    /// A store or signer says what it has seen.
+    fn tell(&mut self, from: NodeId, marks: &[Mark], now: Duration) -> Result<(), Violation> {
+        self.memories.check_told(from, marks, &self.tree)?;
+        marks.iter().try_for_each(|mark| self.show(from, *mark, now))
+    }
+
+    fn show(&mut self, from: NodeId, mark: Mark, now: Duration) -> Result<(), Violation> {
+        let witness = self.memories.show(from, mark, now);
+        self.excuses.check(witness, mark, &self.tree)
+    }
+
+    fn hear(&mut self, from: NodeId, statement: Statement) -> Result<(), Violation> {
+        if !statement.check(from, &self.tree)? {
+            self.unjudged.push((from, statement));
+        }
+        Ok(())
     }
 
     fn raft(&mut self, from: NodeId, raft: &Raft, now: Duration, coverage: &mut Coverage) -> Result<(), Violation> {
-        let term = raft.term;
+        let term = (raft.generation, raft.term);
+        // A memory image is a voter that lies, so no rule about terms holds once there has been one.
+        if self.excuses.has_image() {
+            self.voters.forget_terms();
+        }
         let committed = match &raft.step {
             Step::Append { after, committed, entries } => {
-                self.log.offer(*after, entries)?;
+                self.tree.offer(from, after.position, entries, now);
                 *committed
             }
             Step::Heartbeat { committed, .. } => *committed,
             step => {
                 // `Appended(0)` promises nothing. It is how a candidate tells an old leader of its own later term.
                 if matches!(step, Step::Appended(1..) | Step::Vote { trial: false, granted: true, .. }) {
-                    let promised = self.promises.insert(from, term).unwrap_or(0);
-                    require!(term >= promised, LogsDisagree, "node {from} went back from term {promised} to {term}");
+                    self.voters.promise(from, term)?;
                 }
                 if let Step::Appended(position @ 1..) = step {
                     self.saved.acknowledge(from, term, *position);
@@ -165,24 +315,49 @@ impl Observer {
                 return Ok(());
             }
         };
-        let leader = *self.leaders.entry(term).or_insert_with(|| {
-            tracing::info!("node {from} leads term {term}");
-            coverage.hit("log: new leader");
-            (from, raft.from)
-        });
-        require!(leader == (from, raft.from), LogsDisagree, "nodes {} and {from} both led term {term}", leader.0);
+        self.voters.lead(from, term, coverage)?;
         self.recover(from, Some(committed));
         self.saved.commit(term, committed);
-        self.log.commit(term, committed, now, coverage)
+        let mark = self.tree.offered(from, LogId { term: raft.term, position: committed });
+        mark.filter(|mark| mark.generation() == raft.generation)
+            .map_or(Ok(()), |mark| self.commit(from, mark, now, coverage))
+    }
+
+    fn commit(&mut self, leader: NodeId, mark: Mark, now: Duration, coverage: &mut Coverage) -> Result<(), Violation> {
+        let Some(growth) = self.tree.commit(mark, now, coverage)? else { return Ok(()) };
+        if let Some(rival) = growth.rival {
+            self.excuses.fork(rival, &self.tree, &self.memories, coverage)?;
+        }
+        self.voters.check_met(leader, mark, &self.tree)?;
+        for logged in self.tree.branches[growth.branch].entries(growth.first - 1, mark.position) {
+            if let Payload::Recovery(recovery) = &logged.payload {
+                tracing::info!(
+                    "generation {:?} begins at {}: {recovery:?}",
+                    recovery.term.generation,
+                    logged.mark.position
+                );
+                self.excuses.recover((growth.branch, logged.mark.position), recovery, &self.tree, &self.memories)?;
+                coverage.hit(match (&recovery.loss, &recovery.sources) {
+                    (None, None) => "recovery: no loss, from a log",
+                    (None, Some(_)) => "recovery: no loss, from the stores",
+                    (Some(loss), _) if loss.bound.is_some() => "recovery: a loss of a stated amount",
+                    (Some(_), _) => "recovery: a loss of an unknown amount",
+                });
+            }
+        }
+        std::mem::take(&mut self.unjudged).into_iter().try_for_each(|(from, statement)| self.hear(from, statement))
     }
 
     /// Notes that a node is taking part, and how far it has synced the log if it says.
     fn recover(&mut self, node: NodeId, synced: Option<Position>) {
         match self.shaken.get(&node) {
-            Some(Recovery::Started) => _ = self.shaken.insert(node, Recovery::Syncing(self.log.frontier + 1)),
+            Some(Recovery::Started) => _ = self.shaken.insert(node, Recovery::Syncing(self.tree.frontier() + 1)),
             Some(Recovery::Syncing(needed)) if synced >= Some(*needed) => {
                 tracing::info!("node {node} is whole again");
                 self.shaken.remove(&node);
+                if !self.saved.is_rotten(node) {
+                    self.harmed.remove(&node);
+                }
             }
             _ => {}
         }
@@ -197,7 +372,7 @@ fn count(message: &Message, coverage: &mut Coverage) {
         Message::Raft(Raft { step: Step::Snapshot(_), .. }) => coverage.hit("wire: snapshot"),
         Message::Raft(Raft { step: Step::Mismatch { .. }, .. }) => coverage.hit("wire: log mismatch"),
         Message::Raft(Raft { step: Step::TakeOver, .. }) => coverage.hit("wire: hand-over"),
-        Message::Verdicts(verdicts) => verdicts.0.iter().for_each(|run| {
+        Message::Verdicts(verdicts) => verdicts.runs.iter().for_each(|run| {
             coverage.hit(match run.verdict {
                 Verdict::Committed => "wire: verdict committed",
                 Verdict::ReadAgain(_) => "wire: verdict read again",

@@ -1,55 +1,88 @@
 //! Things that one node tells another about the log, and whether they are true.
 
-use super::Log;
-use crate::Violation;
+use super::log::{Logged, Written};
+use super::{Log, Tree};
 use crate::report::require;
+use crate::{Breach, Violation};
 use tallow_protocol::message::feed::{Item, Span};
+use tallow_protocol::message::peer::Payload;
 use tallow_protocol::message::read::{Answer, Lookup, ReadReply, Scope};
-use tallow_protocol::{Claim, Entry, EpochState, NodeId, Position, Record, SlotSet, Table, View};
+use tallow_protocol::{
+    Claim, Entry, EpochState, Ledger, Mark, NodeId, Position, Record, SlotSet, Table, Turnover, View,
+};
 
 pub(super) enum Statement {
-    /// A piece of the log, for a store that asked for these slots.
-    Span(SlotSet, Span),
+    /// A piece of the log, for a store that asked for these slots and stood at this entry.
+    Span(SlotSet, Mark, Span),
     /// A store's answers.
     Read(Vec<Lookup>, ReadReply),
-    /// A view that is passed on or published.
-    View(Box<View>),
-    /// The version of the view as of a position.
-    Version { position: Position, version: Position },
+    /// A view that is passed on or published, with the entry as of which it holds if that is named.
+    View(Mark, Box<View>),
+    /// The version of the view as of an entry.
+    Version { mark: Mark, version: Position },
+    /// The books that a store or a sequencer has kept up to an entry.
+    Books(Mark, Box<Ledger>),
 }
 
 impl Statement {
     /// How much of the log must be known to judge it.
     pub fn horizon(&self) -> Position {
         match self {
-            Self::Span(_, span) => span.through,
-            Self::Read(_, reply) => reply.position_after.max(reply.position),
-            Self::View(view) => view.version,
-            Self::Version { position, .. } => *position,
+            Self::Read(_, reply) => reply.position_after.max(reply.mark.position),
+            Self::View(mark, view) => view.version.max(mark.position),
+            _ => self.mark().position,
         }
     }
 
-    pub fn check(&self, from: NodeId, log: &Log) -> Result<(), Violation> {
+    /// The entry that it takes to be committed.
+    pub fn mark(&self) -> Mark {
         match self {
-            Self::Span(slots, span) => {
-                let items = (span.after + 1..=span.through).filter_map(|at| Some((at, item(log.entry(at)?, slots)?)));
-                let items: Vec<_> = items.collect();
+            Self::Span(.., span) => span.stamp.mark,
+            Self::Read(_, reply) => reply.mark,
+            Self::Version { mark, .. } | Self::View(mark, _) | Self::Books(mark, _) => *mark,
+        }
+    }
+
+    /// Judges it, and says whether that was possible yet. It must be true of some branch that holds its mark.
+    pub fn check(&self, from: NodeId, tree: &Tree) -> Result<bool, Violation> {
+        let (mark, log) = (self.mark(), tree.log());
+        let mut verdict = Ok(false);
+        for branch in tree.holding(mark).filter(|branch| branch.position() >= self.horizon()) {
+            match self.check_against(from, branch, tree) {
+                Ok(()) => return Ok(true),
+                Err(violation) => verdict = Err(violation),
+            }
+        }
+        // The branch of which it is true may be one that has yet to grow.
+        if log.position() < self.horizon() || log.head().generation() < mark.generation() {
+            return Ok(false);
+        }
+        require!(tree.holding(mark).next().is_some(), LogsDisagree, "node {from} took {mark:?} to be committed");
+        verdict
+    }
+
+    fn check_against(&self, from: NodeId, log: &Log, tree: &Tree) -> Result<(), Violation> {
+        match self {
+            Self::Span(slots, start, span) => {
+                require!(log.holds(*start), LogsDisagree, "node {from} fed a store that stands at {start:?} on a fork");
+                let entries = log.entries(span.after, span.stamp.mark.position);
+                let items: Vec<_> = entries.iter().map(|logged| (logged.mark.hash, item(logged, slots))).collect();
                 require!(items == span.items, LogsDisagree, "node {from} sent {span:?}, but the log has {items:?}");
             }
             Self::Read(lookups, reply) => {
                 require!(lookups.len() == reply.answers.len(), FalseReport, "node {from} left out answers");
                 for (lookup, answer) in lookups.iter().zip(&reply.answers) {
                     require!(
-                        is_true(lookup, answer, reply, log),
+                        is_true(lookup, answer, reply, log, tree),
                         FalseReport,
-                        "node {from} at {}..={} answered {answer:?} to {lookup:?}, but the log has {:?}",
-                        reply.position,
+                        "node {from} at {:?}..={} answered {answer:?} to {lookup:?}, but the log has {:?}",
+                        reply.mark,
                         reply.position_after,
                         log.records(&lookup.key)
                     );
                 }
             }
-            Self::View(view) => {
+            Self::View(_, view) => {
                 let mut truth = View { time: view.time, ..log.view_at(view.version).clone() };
                 // A signer begins from the bank's first view, but with the members that its configuration lists.
                 if view.version == 0 {
@@ -57,7 +90,7 @@ impl Statement {
                 }
                 require!(**view == truth, FalseReport, "node {from} has a false view of version {}", view.version);
             }
-            Self::Version { position, version } => {
+            Self::Version { mark: Mark { position, .. }, version } => {
                 let truth = log.view_at(*position).version;
                 require!(
                     *version == truth,
@@ -65,44 +98,52 @@ impl Statement {
                     "node {from} has version {version} at {position}, not {truth}"
                 );
             }
+            Self::Books(mark, books) if **books != *log.up_to(mark.position).ledger() => {
+                return Err(Breach::FalseReport.because(format!("node {from} has false books at {mark:?}: {books:?}")));
+            }
+            Self::Books(..) => {}
         }
         Ok(())
     }
 }
 
-fn item(entry: &Entry, slots: &SlotSet) -> Option<Item> {
-    match entry {
-        Entry::Command(command) => Some(Item::Command(command.clone())),
-        Entry::Claims(claims) => {
+fn item(logged: &Logged, slots: &SlotSet) -> Item {
+    match (&logged.entry, &logged.payload) {
+        (Some(Entry::Command(command)), _) => Item::Command(command.clone()),
+        (Some(Entry::Claims(claims)), _) => {
+            let mut turnover = Turnover::default();
+            claims.iter().for_each(|claim| turnover.add(claim));
             let records = claims.iter().cloned().flat_map(Claim::into_records);
-            let records: Vec<_> = records.filter(|record| slots.contains(&record.key)).collect();
-            (!records.is_empty()).then(|| Item::Records(records.into_iter().collect()))
+            Item::Claims(records.filter(|record| slots.contains(&record.key)).collect(), turnover)
         }
+        (None, Payload::Opening(term)) => Item::Opening(*term),
+        (None, Payload::Recovery(recovery)) => Item::Recovery(recovery.clone()),
+        (None, _) => Item::Nothing,
     }
 }
 
-fn is_true(lookup: &Lookup, answer: &Answer, reply: &ReadReply, log: &Log) -> bool {
+fn is_true(lookup: &Lookup, answer: &Answer, reply: &ReadReply, log: &Log, tree: &Tree) -> bool {
     let in_scope = |record: &Record| match lookup.scope {
         Scope::Shelf(shelf) => record.shelf() == shelf,
         Scope::AllSerials => record.kind.table() == Table::Serials,
     };
-    let written_by = |position: Position| {
-        let records = log.records(&lookup.key).iter().filter(move |(at, _)| *at <= position);
-        records.map(|(_, record)| record).filter(|record| in_scope(record))
-    };
+    let own = log.records(&lookup.key);
+    let is_unwritten = !own.iter().any(|written| written.stands_at(reply.mark.position) && in_scope(&written.record));
+    // After a loss whose size is unknown, a range may have been refilled from a store that had followed a fork.
+    let is_mixed = |loss: &tallow_protocol::Loss| loss.bound.is_none() && loss.generation <= reply.mark.generation();
+    let foreign = tree.branches.iter().filter(|_| log.ledger().losses.iter().any(is_mixed));
+    let written = own.iter().filter(|written| written.position <= reply.position_after);
+    let mut written =
+        written.chain(foreign.flat_map(|branch| branch.records(&lookup.key))).map(|Written { record, .. }| record);
     let view = log.view_at(reply.position_after);
     let is_archived = |epoch| view.epoch(epoch).is_some_and(|epoch| epoch.state == EpochState::Archived);
-    let is_unwritten = written_by(reply.position).next().is_none();
     match (answer, lookup.scope) {
         (Answer::Unavailable, _) => true,
         (Answer::Absent, _) => is_unwritten,
-        (Answer::Found(found), _) => written_by(reply.position_after).any(|record| record == found),
+        (Answer::Found(found), _) => written.any(|record| record == found && in_scope(record)),
         // A tombstone does not name its epoch, so all archived epochs share theirs.
         (Answer::Tombstone, scope) => {
-            let is_source = |(at, record): &(Position, Record)| {
-                *at <= reply.position_after && record.kind.table() == Table::Serials && is_archived(record.epoch)
-            };
-            log.records(&lookup.key).iter().any(is_source)
+            written.any(|record| record.kind.table() == Table::Serials && is_archived(record.epoch))
                 && !matches!(scope, Scope::Shelf(shelf) if !is_archived(shelf.epoch))
         }
         (Answer::Archived, Scope::Shelf(shelf)) => {

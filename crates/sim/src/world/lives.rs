@@ -6,7 +6,7 @@ use super::{Action, World};
 use crate::setup::SKEW_MAX;
 use crate::{Breach, Dice};
 use std::time::Duration;
-use tallow_admin::{Admin, Procedure};
+use tallow_admin::{Admin, Procedure, Recover};
 use tallow_disk::SimDisk;
 use tallow_protocol::{Member, Metrics, NodeId, Role, SampleKind};
 
@@ -16,7 +16,10 @@ const ADMIN_ID_FIRST: u32 = 1000;
 impl World {
     /// Racks a machine with an empty disk, and starts its process soon.
     pub(crate) fn add_node(&mut self, member: Member, contacts: Vec<Member>) {
-        let id = member.id;
+        self.add_machine(member.id, member, contacts);
+    }
+
+    pub(super) fn add_machine(&mut self, id: NodeId, member: Member, contacts: Vec<Member>) {
         let node = Node {
             member,
             disk: self.empty_disk(),
@@ -51,13 +54,28 @@ impl World {
 
     /// Runs an operator's command on a machine of its own. Its result appears in `conclusions`.
     pub(crate) fn administer<P: Procedure<Output: 'static> + 'static>(&mut self, procedure: P) -> NodeId {
-        let id = NodeId(ADMIN_ID_FIRST + self.nodes.len() as u32);
         let members = self.log().view().members.clone();
+        self.run_command(Admin::new(procedure, members.clone()).with_patience(Duration::from_secs(10)), members)
+    }
+
+    /// Runs `tallow recover`, which cannot count on the log, and so goes by the operator's own list of members.
+    pub(crate) fn administer_recovery(&mut self, recover: Recover) -> NodeId {
+        let members: Vec<_> = self.ids(|_| true).iter().map(|id| self.nodes[id].member.clone()).collect();
+        self.run_command(Admin::new(recover, members.clone()), members)
+    }
+
+    fn run_command<P: Procedure<Output: 'static> + 'static>(
+        &mut self,
+        admin: Admin<P>,
+        members: Vec<Member>,
+    ) -> NodeId {
+        let id = NodeId(ADMIN_ID_FIRST + self.nodes.len() as u32);
         let (name, zone, address) = (format!("admin-{id}"), String::new(), String::new());
-        self.add_node(Member { id, name, role: Role::Admin, zone, address }, members.clone());
+        self.add_node(Member { id, name, role: Role::Admin, zone, address }, members);
         self.node(id).retired = true;
+        self.observer.excuses.begin_command(id, self.now);
         let cx = self.context(id);
-        self.install(id, Runner::boxed(Admin::new(procedure, members).with_patience(Duration::from_secs(10)), cx));
+        self.install(id, Runner::boxed(admin, cx));
         id
     }
 
@@ -71,7 +89,7 @@ impl World {
         }
         let _span = tracing::info_span!("node", id = id.0).entered();
         tracing::info!("{} starts", node.member.name);
-        self.observer.started(id);
+        self.observer.started(id, node.member.role, self.now);
         self.node(id).was_full = self.nodes[&id].is_full;
         let launched = self.launch(id);
         if !self.meets_doom(id) {
@@ -126,6 +144,7 @@ impl World {
     pub(crate) fn end(&mut self, id: NodeId, death: Death) {
         tracing::info!("{} ends: {death:?}", self.nodes[&id].member.name);
         self.collect_counters(id);
+        self.observer.ended(id, self.nodes[&id].member.role, self.now);
         let (fresh_memory, now) = (self.empty_disk(), self.now);
         let node = self.node(id);
         let conclusion = node.running.take().and_then(|running| running.process.conclude());

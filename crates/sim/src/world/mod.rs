@@ -1,10 +1,12 @@
 //! The nodes of a bank and all that lies between them, advanced one event at a time.
 
+mod disks;
 mod lives;
 mod network;
 mod node;
 mod process;
 mod public;
+mod reach;
 mod roles;
 
 pub(crate) use network::Cut;
@@ -12,7 +14,7 @@ pub(crate) use node::{Death, true_wall_clock};
 pub(crate) use process::{Conclusion, Input};
 pub use public::{Call, CallId, ClientEvent};
 
-use crate::observer::Observer;
+use crate::observer::{Observer, Voters};
 use crate::{Breach, Coverage, Dice, Setup, Violation, Weather};
 use fastrand::Rng;
 use network::{Network, Packet};
@@ -38,6 +40,8 @@ pub struct World {
     pub outside: Weather,
     /// The paths taken so far.
     pub coverage: Coverage,
+    /// How many disasters and recoveries there have been. After each, a thief would try its spent coins again.
+    pub setbacks: u32,
     pub(crate) genesis: View,
     pub(crate) nodes: BTreeMap<NodeId, Node>,
     pub(crate) network: Network,
@@ -82,6 +86,7 @@ impl World {
             random: Rng::with_seed(setup.seed),
             outside: setup.outside,
             coverage: Coverage::default(),
+            setbacks: 0,
             nodes: BTreeMap::new(),
             network: Network::new(setup.inside),
             observer: Observer::new(genesis.clone(), setup.time_error_max()),
@@ -111,9 +116,10 @@ impl World {
         self.violation.get_or_insert(violation);
     }
 
-    /// The nodes in service that match.
+    /// The nodes in service that match. A twin is not in service.
     pub(crate) fn ids(&self, wanted: impl Fn(&Member) -> bool) -> Vec<NodeId> {
-        self.nodes.values().filter(|node| !node.retired && wanted(&node.member)).map(|node| node.member.id).collect()
+        let serving = self.nodes.iter().filter(|(id, node)| **id == node.member.id && !node.retired);
+        serving.filter(|(_, node)| wanted(&node.member)).map(|(id, _)| *id).collect()
     }
 
     pub(crate) fn node(&mut self, id: NodeId) -> &mut Node {
@@ -211,6 +217,12 @@ impl World {
         let Node { running: Some(running), clock, .. } = self.node(id) else { return };
         let own_time = clock.steady(now) - running.started_at;
         running.turn_at = Duration::MAX;
+        let mut met = Vec::new();
+        for input in &running.inbox {
+            if let Input::Message(from, message) = input {
+                met.extend(Voters::marks_in(message).into_iter().map(|mark| (from.node, mark)));
+            }
+        }
         let turn =
             running.process.turn(own_time, clock.wall(now), clock.uptime(now), std::mem::take(&mut running.inbox));
         let sleep = clock.true_span(turn.due.saturating_sub(own_time).clamp(TURN_TIME, SLEEP_MAX));
@@ -226,6 +238,7 @@ impl World {
         }
         turn.jobs.iter().for_each(|&(_, pool)| self.start_jobs(id, pool));
         turn.messages.iter().for_each(|(to, message)| self.send(id, *to, message));
+        met.into_iter().for_each(|(from, mark)| self.observer.voters.meet(id, from, mark));
         turn.responses.into_iter().for_each(|(call, response)| self.respond(call, response));
         match turn.halted {
             None => self.request_turn(id, now + sleep),

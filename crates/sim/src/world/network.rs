@@ -7,13 +7,17 @@
 use super::process::Input;
 use super::{Action, World};
 use crate::{Breach, Dice, Weather};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_protocol::{Map, Message, NodeId, Peer, Role, admits, message};
 
 pub(crate) struct Network {
     pub weather: Weather,
     pub cuts: Vec<Cut>,
+    /// Nodes that can reach only each other.
+    pub isolated: BTreeSet<NodeId>,
+    /// The twin that a node reaches when it dials a member, by that node and that member.
+    pub misled: BTreeMap<(NodeId, NodeId), NodeId>,
     /// The number of each open connection, by who dialled and who accepted.
     connections: BTreeMap<(NodeId, NodeId), u32>,
     connections_made: u32,
@@ -43,6 +47,8 @@ impl Network {
         Self {
             weather,
             cuts: Vec::new(),
+            isolated: BTreeSet::new(),
+            misled: BTreeMap::new(),
             connections: BTreeMap::new(),
             connections_made: 0,
             last_arrival: Map::default(),
@@ -57,16 +63,21 @@ impl World {
         if bytes.len() > message::BYTES_MAX {
             return self.fail(Breach::Crashed.because(format!("node {from} sent {} bytes at once", bytes.len())));
         }
-        if let Err(violation) = self.observer.sent(from, to.node, message, self.now, &mut self.coverage) {
+        if let Err(violation) =
+            self.observer.sent((from, self.nodes[&from].member.role), to.node, message, self.now, &mut self.coverage)
+        {
             tracing::debug!("{from} -> {} {message:?}", to.node);
             return self.fail(violation);
         }
-        let Some(link) = self.route(from, to) else { return };
+        let Some((to, link)) = self.route(from, to) else { return };
+        if self.network.isolated.contains(&from) != self.network.isolated.contains(&to) {
+            return;
+        }
 
-        let (now, pair) = (self.now, (from, to.node));
+        let (now, pair, name) = (self.now, (from, to), self.nodes[&from].member.id);
         let mut leaves_at = now;
         for cut in self.network.cuts.iter().filter(|cut| now < cut.until) {
-            if cut.from.contains(&from) && cut.to.contains(&to.node) {
+            if cut.from.contains(&from) && cut.to.contains(&to) {
                 if !cut.holds {
                     return;
                 }
@@ -80,34 +91,36 @@ impl World {
                 at = at.max(*last);
                 *last = at;
             }
-            let packet = Packet { from: Peer { node: from, link }, to: to.node, bytes: bytes.clone() };
+            let packet = Packet { from: Peer { node: name, link }, to, bytes: bytes.clone() };
             self.schedule(at, Action::Deliver(packet));
         }
     }
 
-    /// The link on which the receiver will see the message, if there is a connection for it.
-    fn route(&mut self, from: NodeId, to: Peer) -> Option<u32> {
-        let inbound = self.network.connections.get(&(to.node, from)).copied();
-        if !to.is_dialled() {
-            return (inbound == Some(to.link)).then_some(0);
-        }
+    /// The machine that gets the message and the link on which it sees it, if there is a connection for it.
+    fn route(&mut self, from: NodeId, to: Peer) -> Option<(NodeId, u32)> {
+        let leads_back = |((dialler, listener), link): &(&(NodeId, NodeId), &u32)| {
+            *listener == from && self.nodes[dialler].member.id == to.node && (to.is_dialled() || **link == to.link)
+        };
         let sender = &self.nodes[&from];
-        if sender.running.as_ref()?.directory.iter().all(|member| member.id != to.node) {
-            return inbound.map(|_| 0);
+        if !to.is_dialled() || sender.running.as_ref()?.directory.iter().all(|member| member.id != to.node) {
+            return self.network.connections.iter().find(leads_back).map(|((dialler, _), _)| (*dialler, 0));
         }
-        let listener = self.nodes.get(&to.node).filter(|node| node.member.role != Role::Gateway);
-        let is_revoked =
-            |other: &&super::Node| other.access.revoked.contains(&from) || sender.access.revoked.contains(&to.node);
+        let machine = self.network.misled.get(&(from, to.node)).copied().unwrap_or(to.node);
+        let listener = self.nodes.get(&machine).filter(|node| node.member.role != Role::Gateway);
+        let is_revoked = |other: &&super::Node| {
+            other.access.revoked.contains(&sender.member.id) || sender.access.revoked.contains(&to.node)
+        };
         let accepts = listener.filter(|node| !is_revoked(node)).and_then(|node| node.running.as_ref());
-        if !accepts.is_some_and(|running| admits(&running.directory, from, sender.member.role)) {
+        if !accepts.is_some_and(|running| admits(&running.directory, sender.member.id, sender.member.role)) {
             self.hint(from, to);
             return None;
         }
         let Network { connections, connections_made, .. } = &mut self.network;
-        Some(*connections.entry((from, to.node)).or_insert_with(|| {
+        let link = connections.entry((from, machine)).or_insert_with(|| {
             *connections_made += 1;
             *connections_made
-        }))
+        });
+        Some((machine, *link))
     }
 
     pub(super) fn deliver(&mut self, Packet { from, to, bytes }: Packet) {
@@ -124,8 +137,8 @@ impl World {
     pub(crate) fn disconnect(&mut self, id: NodeId, hints: bool) {
         let broken: Vec<_> = self.network.connections.extract_if(.., |ends, _| ends.0 == id || ends.1 == id).collect();
         for ((dialler, listener), link) in broken.into_iter().filter(|_| hints) {
-            self.hint(dialler, Peer::dialled(listener));
-            self.hint(listener, Peer { node: dialler, link });
+            self.hint(dialler, Peer::dialled(self.nodes[&listener].member.id));
+            self.hint(listener, Peer { node: self.nodes[&dialler].member.id, link });
         }
     }
 

@@ -100,6 +100,10 @@ impl Clock {
         span * 100 / self.rate_percent + Duration::from_micros(1)
     }
 
+    pub fn rate_percent(&self) -> u32 {
+        self.rate_percent
+    }
+
     pub fn set_rate(&mut self, percent: u32, now: Duration) {
         (self.since, self.rate_percent) = ((now, self.steady(now)), percent);
     }

@@ -4,11 +4,13 @@ use super::node::true_wall_clock;
 use super::process::Input;
 use super::{Action, World};
 use crate::{Dice, Log};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
+use tallow_cashu::SpendId;
 use tallow_curve::schnorr::SecretKey;
 use tallow_gateway::Response;
-use tallow_protocol::{NodeId, Role};
+use tallow_protocol::{NodeId, Role, View};
 
 /// An HTTP request.
 #[derive(Clone, Debug)]
@@ -67,7 +69,17 @@ impl World {
 
     /// The committed log, so far as sequencers have shown it. It is for judging, not for steering clients.
     pub fn log(&self) -> &Log {
-        &self.observer.log
+        self.observer.tree.log()
+    }
+
+    /// The view at the end of each history that was ever committed.
+    pub(crate) fn views(&self) -> impl Iterator<Item = &View> {
+        self.observer.tree.branches.iter().map(Log::view)
+    }
+
+    /// The spends that the bank has lost, in whole or in part, with an excuse. There are none without a disaster.
+    pub fn lost_spends(&self) -> BTreeSet<SpendId> {
+        self.observer.lost_spends()
     }
 
     /// Sends a request over the [outside](Self::outside) link, which may lose, repeat or delay it and its response.

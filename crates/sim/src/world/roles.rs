@@ -57,7 +57,7 @@ impl World {
     }
 
     fn sequencer_config(&mut self, id: NodeId) -> tallow_sequencer::Config {
-        let mut config = tallow_sequencer::Config::new(id, self.genesis.clone());
+        let mut config = tallow_sequencer::Config::new(self.nodes[&id].member.id, self.genesis.clone());
         (config.segment_bytes, config.recent_bytes) = (256 << 10, 64 << 10);
         if self.setup.cramped {
             config.segment_bytes = self.random.pick(&[16 << 10, 32 << 10, 64 << 10]);

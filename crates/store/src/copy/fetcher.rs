@@ -101,6 +101,7 @@ impl Fetcher {
         directory: &Directory,
         cx: &mut Context,
     ) {
+        peers.generation = replica.generation();
         // A chunk may hold records from beyond the store's position, which must not be seen before it gets there.
         let position = replica.position();
         for piece in self.pieces.extract_if(.., |piece| piece.is_fetched() && piece.position <= position) {
@@ -149,10 +150,8 @@ impl Fetcher {
         }
         let piece = &self.pieces[index];
         let Some(peer) = piece.peer.or_else(|| self.best_peer(piece, peers, directory)) else { return };
-        cx.send(
-            peer,
-            Fetch { id: piece.id, slots: piece.slots, position_min: piece.position, cursor: encode(&cursor) },
-        );
+        let Piece { id, slots, position: position_min, .. } = *piece;
+        cx.send(peer, Fetch { id, slots, generation: peers.generation, position_min, cursor: encode(&cursor) });
         let piece = &mut self.pieces[index];
         (piece.peer, piece.deadline) = (Some(peer), Some(cx.now + config.fetch_timeout));
     }

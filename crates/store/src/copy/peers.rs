@@ -5,7 +5,7 @@ use crate::directory::Directory;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_protocol::message::store_admin::{StoreQuery, StoreStatus};
-use tallow_protocol::{NodeId, Position, SlotSet};
+use tallow_protocol::{Generation, NodeId, Position, SlotSet};
 
 /// How long an answer counts.
 const FRESH: Duration = Duration::from_secs(1);
@@ -14,6 +14,8 @@ const FRESH: Duration = Duration::from_secs(1);
 pub(crate) struct Peers {
     answers: BTreeMap<NodeId, (StoreStatus, Duration)>,
     poll_at: Duration,
+    /// Only peers in this generation count. Any other may be on a branch that was given up.
+    pub(crate) generation: Generation,
 }
 
 impl Peers {
@@ -43,12 +45,16 @@ impl Peers {
 
     /// The peers that have reached `position`, and their complete slots.
     pub(crate) fn at(&self, position: Position) -> impl Iterator<Item = (NodeId, &SlotSet)> {
-        let current = self.answers.iter().filter(move |(_, (status, _))| status.position >= position);
+        let has_reached =
+            move |status: &StoreStatus| status.generation == self.generation && status.position >= position;
+        let current = self.answers.iter().filter(move |(_, (status, _))| has_reached(status));
         current.map(|(id, (status, _))| (*id, &status.complete))
     }
 
-    /// The slots that some peer holds at or after `position`.
-    pub(crate) fn held_at(&self, position: Position) -> SlotSet {
-        self.at(position).flat_map(|(_, complete)| complete.stretches()).copied().collect()
+    /// The slots that some peer holds in this generation, at or after `position`.
+    pub(crate) fn held_at(&self, generation: Generation, position: Position) -> SlotSet {
+        let peers = self.answers.values().map(|(status, _)| status);
+        let current = peers.filter(|status| status.generation == generation && status.position >= position);
+        current.flat_map(|status| status.complete.stretches()).copied().collect()
     }
 }

@@ -24,11 +24,12 @@ pub(crate) struct Server {
 
 impl Server {
     pub(crate) fn handle(&mut self, from: Peer, fetch: &Fetch, bytes_max: usize, replica: &Replica, cx: &mut Context) {
-        let Fetch { id, slots, position_min, .. } = *fetch;
+        let Fetch { id, slots, generation, position_min, .. } = *fetch;
         if self.exports.contains(&(from, id)) {
             return;
         }
-        let able = replica.position() >= position_min && slots.count() > 0 && replica.complete().covers(slots);
+        let has_reached = replica.generation() == generation && replica.position() >= position_min;
+        let able = has_reached && slots.count() > 0 && replica.complete().covers(slots);
         let cursor = borsh::from_slice(&fetch.cursor).ok().filter(|_| able && self.exports.len() < EXPORTS_MAX);
         let Some(cursor) = cursor else { return cx.reply(from, FetchReply { id, chunk: None }) };
 

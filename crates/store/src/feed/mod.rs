@@ -5,12 +5,13 @@ mod sources;
 use crate::Context;
 use crate::directory::Directory;
 use crate::replica::Replica;
+use crate::seen::SeenFile;
 use sources::Sources;
 use std::collections::VecDeque;
 use std::time::Duration;
 use tallow_protocol::message::feed::{ACKNOWLEDGE_BYTES, Follow, Item, Span, Trimmed};
 use tallow_protocol::message::view::ViewReply;
-use tallow_protocol::{Metrics, NodeId, Position, SlotSet};
+use tallow_protocol::{ChainHash, Ledger, Mark, Metrics, NodeId, Position, SlotSet};
 
 /// How often the source is asked for a sign of life.
 const HEARTBEAT: Duration = Duration::from_millis(50);
@@ -27,11 +28,13 @@ struct Stream {
     attempt: u64,
     slots: SlotSet,
     /// Where the last span ended.
-    received: Position,
+    received: Mark,
     /// What the source knows to be committed, once it has answered.
     committed: Option<Position>,
     /// Entries that are not applied yet. The source's window bounds them, as only applied ones are acknowledged.
-    items: VecDeque<(Position, Item)>,
+    items: VecDeque<(ChainHash, Item)>,
+    /// The ledger as of an entry, for a store that lacks one.
+    books: Option<(Mark, Box<Ledger>)>,
     unacknowledged: usize,
     heard_at: Duration,
     follow_at: Duration,
@@ -52,7 +55,7 @@ pub(crate) struct Feed {
 }
 
 impl Feed {
-    pub(crate) fn handle_span(&mut self, from: NodeId, mut span: Span, cx: &mut Context) {
+    pub(crate) fn handle_span(&mut self, from: NodeId, mut span: Span, seen: &mut SeenFile, cx: &mut Context) {
         let Some(stream) = self.stream.as_mut().filter(|it| (it.source, it.attempt) == (from, span.attempt)) else {
             return;
         };
@@ -61,14 +64,26 @@ impl Feed {
         if !span.has_leader {
             self.worried_until = cx.now + SILENCE_MIN;
         }
-        if span.after > stream.received {
+        let Some(repeated) = stream.received.position.checked_sub(span.after) else {
             (stream.attempt, stream.follow_at) = (cx.random.u64(..), cx.now);
             self.gaps += 1;
-        } else if span.through > stream.received {
-            span.items.retain(|(position, _)| *position > stream.received);
-            stream.items.extend(span.items.drain(..));
+            return;
+        };
+        span.items.drain(..span.items.len().min(repeated as usize));
+        if !span.items.is_empty() {
+            let end = span.items.iter().fold(stream.received, |mark, (hash, item)| mark.next(item.opens(), *hash));
+            if end != span.stamp.mark {
+                // The source has changed its history under the stream, so it must admit us anew.
+                return self.restart();
+            }
+            let items = std::mem::take(&mut span.items);
             stream.unacknowledged += span.weight();
-            stream.received = span.through;
+            stream.items.extend(items);
+            stream.received = end;
+            seen.raise(end);
+        }
+        if let Some(books) = span.books {
+            stream.books = Some((span.stamp.mark, books));
         }
     }
 
@@ -82,7 +97,12 @@ impl Feed {
 
     pub(crate) fn handle_view(&mut self, from: NodeId, reply: &ViewReply, position: Position, now: Duration) {
         self.sources.handle_reply(from, reply, now);
-        if self.stream.as_ref().and_then(|stream| stream.committed).is_some_and(|known| known < reply.position) {
+        if self
+            .stream
+            .as_ref()
+            .and_then(|stream| stream.committed)
+            .is_some_and(|known| known < reply.stamp.mark.position)
+        {
             self.sources.challenge(from, position, now);
         }
     }
@@ -99,42 +119,61 @@ impl Feed {
         self.worried_until = now + SILENCE_MIN;
     }
 
-    /// The next entry to apply. With none left, it moves the replica to the end of what was received.
-    pub(crate) fn next(&mut self, replica: &mut Replica, now: Duration) -> Option<(Position, Item)> {
+    /// Has the sequencers hear from us at once.
+    pub(crate) fn prompt(&mut self) {
+        self.sources.prompt();
+    }
+
+    /// The next entry to apply.
+    pub(crate) fn next(&mut self, replica: &mut Replica, now: Duration) -> Option<(ChainHash, Item)> {
         let stream = self.stream.as_mut()?;
         if stream.slots != *replica.followed() {
             // What follows was cut down to the slots of the old placement.
             *stream = Stream::new(stream.source, stream.attempt.wrapping_add(1), replica, now);
             return None;
         }
+        if let Some((_, books)) = stream.books.take_if(|(mark, _)| *mark == replica.head() && !replica.has_books()) {
+            replica.adopt_books(*books);
+        }
         let next = stream.items.pop_front();
         match &next {
             Some((_, item)) => stream.unacknowledged += item.weight(),
-            None => {
-                replica.advance(stream.received);
-                if stream.exhausted().is_some() {
-                    self.current_until = stream.heard_at + STALE;
-                }
-            }
+            None if stream.exhausted().is_some() => self.current_until = stream.heard_at + STALE,
+            None => {}
         }
         next
     }
 
-    /// The way forward for a store that the log has left behind, and whether every sequencer has said so.
-    pub(crate) fn stranded(&self, position: Position, now: Duration) -> Option<(&Trimmed, bool)> {
-        let trimmed = self.trimmed.as_ref().filter(|trimmed| position < trimmed.after_min.min(trimmed.position))?;
-        self.sources.all_lack(position, true, now).then(|| (trimmed, self.sources.all_lack(position, false, now)))
+    /// Whether it has applied all that it has received.
+    pub(crate) fn is_drained(&self) -> bool {
+        self.stream.as_ref().is_none_or(|stream| stream.items.is_empty())
+    }
+
+    /// The way forward for a store that the log has left behind.
+    pub(crate) fn stranded(&self, replica: &Replica, now: Duration) -> Option<&Trimmed> {
+        let position = replica.position();
+        let trimmed = self.trimmed.as_ref().filter(|trimmed| trimmed.summary.history.head() > replica.head())?;
+        // What a recovery has decided is the same at every sequencer.
+        let is_decided = !trimmed.keep.is_empty() || replica.has_strayed_from(&trimmed.summary);
+        (is_decided || position < trimmed.after_min && self.sources.all_lack(position, now)).then_some(trimmed)
     }
 
     /// Starts afresh, after the replica has skipped ahead.
     pub(crate) fn restart(&mut self) {
         (self.stream, self.trimmed) = (None, None);
+        self.sources.forgive();
     }
 
     /// Changes source if need be, and acknowledges. Returns when it next has something to do.
-    pub(crate) fn flush(&mut self, replica: &Replica, directory: &Directory, cx: &mut Context) -> Duration {
+    pub(crate) fn flush(
+        &mut self,
+        replica: &Replica,
+        seen: &SeenFile,
+        directory: &Directory,
+        cx: &mut Context,
+    ) -> Duration {
         let (now, position) = (cx.now, replica.position());
-        self.sources.probe(now < self.worried_until, position, directory, cx);
+        self.sources.probe(now < self.worried_until, position, seen, directory, cx);
         if let Some(stream) = &self.stream {
             let silence_max = SILENCE_MAX.min(SILENCE_MIN * (1 << (self.silences / 3).min(8)));
             if now >= stream.heard_at + silence_max {
@@ -153,7 +192,7 @@ impl Feed {
         if let Some(best) = best.filter(|best| self.stream.as_ref().is_none_or(|stream| better(stream, *best))) {
             tracing::debug!(source = %best, position, "following the log");
             let mut stream = Stream::new(best, cx.random.u64(..), replica, now);
-            if self.sources.all_lack(position, true, now) {
+            if self.sources.all_lack(position, now) {
                 stream.follow_at += HEARTBEAT;
             }
             self.stream = Some(stream);
@@ -164,7 +203,9 @@ impl Feed {
         if now >= stream.follow_at || stream.unacknowledged >= ACKNOWLEDGE_BYTES {
             (stream.follow_at, stream.unacknowledged) = (now + HEARTBEAT, 0);
             let (bank, slots) = (replica.view().charter.bank, stream.slots.clone());
-            cx.send(stream.source, Follow { bank, stream: 0, attempt: stream.attempt, slots, after: position });
+            let (attempt, after, seen) = (stream.attempt, replica.head(), seen.current.mark);
+            let wants_books = !replica.has_books();
+            cx.send(stream.source, Follow { bank, stream: 0, attempt, slots, after, seen, wants_books });
         }
         let alert = self.sources.is_challenged() || now > stream.heard_at + HEARTBEAT;
         stream.follow_at.min(now + if alert { HEARTBEAT / 5 } else { HEARTBEAT })
@@ -197,9 +238,10 @@ impl Stream {
             source,
             attempt,
             slots: replica.followed().clone(),
-            received: replica.position(),
+            received: replica.head(),
             committed: None,
             items: VecDeque::new(),
+            books: None,
             unacknowledged: 0,
             heard_at: now,
             follow_at: now,
@@ -208,6 +250,6 @@ impl Stream {
 
     /// What the source knows to be committed, if it has sent all of that.
     fn exhausted(&self) -> Option<Position> {
-        self.committed.filter(|committed| self.received >= *committed)
+        self.committed.filter(|committed| self.received.position >= *committed)
     }
 }

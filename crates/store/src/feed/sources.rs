@@ -6,6 +6,7 @@
 
 use crate::Context;
 use crate::directory::Directory;
+use crate::seen::SeenFile;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_protocol::message::view::{ViewQuery, ViewReply};
@@ -50,7 +51,19 @@ pub(super) struct Sources {
 }
 
 impl Sources {
-    pub(super) fn probe(&mut self, worried: bool, position: Position, directory: &Directory, cx: &mut Context) {
+    /// Has the next probe go out at once.
+    pub(super) fn prompt(&mut self) {
+        self.probed_at = None;
+    }
+
+    pub(super) fn probe(
+        &mut self,
+        worried: bool,
+        position: Position,
+        seen: &SeenFile,
+        directory: &Directory,
+        cx: &mut Context,
+    ) {
         if self.probed_at.is_some_and(|at| cx.now < at + if worried { PROBE_WORRIED } else { PROBE_CALM }) {
             return;
         }
@@ -60,13 +73,13 @@ impl Sources {
             // A newcomer is presumed up, or a store that has just started would give up on the log too early.
             let new = Sequencer { down_at: cx.now + DOWN, ..Sequencer::default() };
             self.sequencers.insert(id, before.get(&id).copied().unwrap_or(new));
-            cx.send(id, ViewQuery { version: directory.view().version });
+            cx.send(id, ViewQuery { edition: directory.view().edition(), seen: seen.seen() });
         }
     }
 
     pub(super) fn handle_reply(&mut self, from: NodeId, reply: &ViewReply, now: Duration) {
         let Some(sequencer) = self.sequencers.get_mut(&from) else { return };
-        (sequencer.down_at, sequencer.position, sequencer.leads) = (now + DOWN, reply.position, reply.leads);
+        (sequencer.down_at, sequencer.position, sequencer.leads) = (now + DOWN, reply.stamp.mark.position, reply.leads);
         sequencer.is_crowded = reply.is_crowded;
     }
 
@@ -91,6 +104,11 @@ impl Sources {
     pub(super) fn shun(&mut self, id: NodeId, now: Duration) {
         self.challenge = None;
         self.sequencers.entry(id).or_default().shunned_until = now + SHUN;
+    }
+
+    /// Forgets which sequencers lacked the entries that the store needed before it skipped.
+    pub(super) fn forgive(&mut self) {
+        self.sequencers.values_mut().for_each(|it| (it.trimmed, it.shunned_until) = Default::default());
     }
 
     pub(super) fn note_trimmed(&mut self, id: NodeId, after_min: Position, now: Duration) {
@@ -131,8 +149,8 @@ impl Sources {
         })
     }
 
-    /// Whether every sequencer, or every one that is up, has said that it lacks the entry after `position`.
-    pub(super) fn all_lack(&self, position: Position, or_down: bool, now: Duration) -> bool {
-        self.sequencers.values().all(|it| it.lacks(position, now) || or_down && now >= it.down_at)
+    /// Whether every sequencer that is up has said that it lacks the entry after `position`.
+    pub(super) fn all_lack(&self, position: Position, now: Duration) -> bool {
+        self.sequencers.values().all(|it| it.lacks(position, now) || now >= it.down_at)
     }
 }

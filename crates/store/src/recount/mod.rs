@@ -46,6 +46,11 @@ impl Recounts {
         }
     }
 
+    /// Drops every count, because the store has left the history that they were of.
+    pub(crate) fn forget(&mut self) {
+        self.counts.clear();
+    }
+
     fn keep_latest(&mut self, limit: usize, among: impl Fn(&Count) -> bool) {
         let oldest_unwanted = self.counts.iter().rev().filter(|(_, count)| among(count)).nth(limit);
         if let Some((&cut, _)) = oldest_unwanted {

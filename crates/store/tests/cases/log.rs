@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use tallow_protocol::message::feed::{Follow, Item, Span, Trimmed};
 use tallow_protocol::message::sequencer_admin::{Action, OrderReply, Outcome, Replica, Standing, Status};
-use tallow_protocol::message::view::ViewReply;
-use tallow_protocol::{Command, Entry, Key, Ledger, Message, NodeId, Position, Record, View};
+use tallow_protocol::message::view::{Stamp, ViewReply};
+use tallow_protocol::{ChainHash, Command, Entry, History, Key, Ledger, Mark, Message, NodeId, Position, Record};
+use tallow_protocol::{Summary, Turnover, View};
 
 pub const SEQUENCERS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
@@ -87,9 +88,11 @@ impl Log {
         match message {
             Message::ViewQuery(query) => {
                 let (leads, time, version) = (id == SEQUENCERS[0], view.time, view.version);
-                let view = (version > query.version).then(|| Box::new(view));
+                let view = (view.edition() > query.edition).then(|| Box::new(view));
+                let (is_crowded, stamp, incarnations) = (leads && self.is_crowded, stamp(position), Default::default());
+                let is_reliable = true;
                 Some(
-                    ViewReply { term: 1, leads, is_crowded: leads && self.is_crowded, position, time, version, view }
+                    ViewReply { term: 1, leads, is_crowded, stamp, incarnations, is_reliable, time, version, view }
                         .into(),
                 )
             }
@@ -114,7 +117,9 @@ impl Log {
                 leader: Some(SEQUENCERS[0]),
                 trimmed: self.sequencers[&id].trimmed,
                 committed,
+                mark: None,
                 last: committed,
+                stoppage: None,
                 log_bytes: 0,
                 replicas: SEQUENCERS.map(|node| Replica { node, voter: true, matched: None }).into(),
                 stores: Vec::new(),
@@ -132,17 +137,22 @@ impl Log {
     pub fn push(&mut self) -> Vec<(NodeId, NodeId, Message)> {
         let behind = self.sequencers.iter().flat_map(|(id, sequencer)| {
             let committed = self.committed(*id);
-            sequencer.streams.iter().filter(move |(_, it)| it.after < committed).map(|(store, _)| (*id, *store))
+            sequencer
+                .streams
+                .iter()
+                .filter(move |(_, it)| it.after.position < committed)
+                .map(|(store, _)| (*id, *store))
         });
         behind.collect::<Vec<_>>().into_iter().map(|(id, store)| (id, store, self.span(id, store))).collect()
     }
 
     fn span(&mut self, id: NodeId, store: NodeId) -> Message {
         let (committed, Sequencer { stuck_at, trimmed, streams }) = (self.committed(id), &self.sequencers[&id]);
-        let Follow { stream, attempt, ref slots, after, .. } = streams[&store];
+        let Follow { stream, attempt, ref slots, after: Mark { position: after, .. }, .. } = streams[&store];
         if after < *trimmed {
-            let view = Box::new(self.view_at(committed).clone());
-            let trimmed = Trimmed { stream, attempt, after_min: *trimmed, position: committed, view };
+            let (history, ledger) = (History::before_chain(committed), self.ledgers[committed as usize].clone());
+            let (summary, (incarnation, keep)) = (Box::new(Summary { history, ledger }), Default::default());
+            let trimmed = Trimmed { stream, attempt, incarnation, after_min: *trimmed, summary, keep };
             self.sequencer(id.0).streams.remove(&store);
             return trimmed.into();
         }
@@ -155,14 +165,23 @@ impl Log {
             record
         };
         let item = |position: Position| match &self.entries[position as usize - 1] {
-            Entry::Command(command) => (position, Item::Command(Command::clone(command))),
-            claims => (position, Item::Records(records(claims).filter(wanted).map(garble).collect())),
+            Entry::Command(command) => Item::Command(Command::clone(command)),
+            entry @ Entry::Claims(claims) => {
+                let mut turnover = Turnover::default();
+                claims.iter().for_each(|claim| turnover.add(claim));
+                Item::Claims(records(entry).filter(wanted).map(garble).collect(), turnover)
+            }
         };
-        let items = (after + 1..=through).map(item).collect();
+        let items = (after + 1..=through).map(|position| (ChainHash::default(), item(position))).collect();
         let has_leader = stuck_at.is_none();
-        self.sequencer(id.0).streams.entry(store).and_modify(|follow| follow.after = through);
-        Span { stream, attempt, after, through, committed, has_leader, items }.into()
+        self.sequencer(id.0).streams.entry(store).and_modify(|follow| follow.after = stamp(through).mark);
+        Span { stream, attempt, after, stamp: stamp(through), committed, has_leader, items, books: None }.into()
     }
+}
+
+/// The stand-in has one history, so it needs no hashes.
+fn stamp(position: Position) -> Stamp {
+    Stamp { mark: History::before_chain(position).head(), ..Stamp::default() }
 }
 
 fn records(entry: &Entry) -> impl Iterator<Item = Record> {

@@ -22,9 +22,9 @@ fn a_read_waits_for_its_position_but_not_for_ever() {
     let mut rig = Rig::new(2, 1);
     rig.run(100);
     let soon = rig.log.end() + 2;
-    assert!(rig.read(10, rig.new_read(soon, Vec::new())).position >= soon);
+    assert!(rig.read(10, rig.new_read(soon, Vec::new())).mark.position >= soon);
     let start = rig.now;
-    assert!(rig.read(10, rig.new_read(u64::MAX, Vec::new())).position <= rig.log.end());
+    assert!(rig.read(10, rig.new_read(u64::MAX, Vec::new())).mark.position <= rig.log.end());
     assert!(rig.now - start < 50);
 }
 

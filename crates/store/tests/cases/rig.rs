@@ -318,15 +318,15 @@ impl Rig {
                 let epoch = self.log.view_at(reply.position_after).epoch(epoch);
                 epoch.is_some_and(|epoch| epoch.state == EpochState::Archived)
             };
-            let owned = self.log.view_at(reply.position).placement.owned_by(store).contains(&lookup.key);
+            let owned = self.log.view_at(reply.mark.position).placement.owned_by(store).contains(&lookup.key);
             let right = match (answer, lookup.scope) {
                 (Answer::Unavailable, _) => true,
-                (Answer::Absent, _) => owned && written(reply.position).is_none(),
+                (Answer::Absent, _) => owned && written(reply.mark.position).is_none(),
                 (Answer::Found(record), _) => written(reply.position_after) == Some(record),
                 (Answer::Tombstone, _) => written(reply.position_after).is_some_and(|record| archived(record.epoch)),
                 (Answer::Archived, Scope::AllSerials) => false,
                 (Answer::Archived, Scope::Shelf(shelf)) => {
-                    archived(shelf.epoch) && (shelf.table == Table::Outputs || written(reply.position).is_none())
+                    archived(shelf.epoch) && (shelf.table == Table::Outputs || written(reply.mark.position).is_none())
                 }
             };
             assert!(right, "at {} ms store {store} answered {lookup:?} with {answer:?} in {reply:?}", self.now);

@@ -3,17 +3,18 @@
 pub mod apply;
 pub mod keys;
 mod page;
+pub mod recover;
 pub mod status;
 pub mod time;
 pub mod vault;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use std::fmt::Display;
 use std::io::Write;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
-use tallow_admin::{Admin, Audit, Instruct, Procedure, Progress, Verdict};
-use tallow_protocol::{Machine, Member, Role};
+use tallow_admin::{Admin, Audit, Procedure, Progress, Verdict};
+use tallow_protocol::{Machine, Member};
 use tallow_runtime::{Driver, Settings, block_on, new_context};
 use tallow_setup::{BankFolder, Plan};
 
@@ -72,7 +73,8 @@ impl Operator {
         procedure: P,
         mut show: impl FnMut(&Progress) + 'static,
     ) -> Result<Admin<P>> {
-        let admin = Admin::new(procedure, settings.members.clone()).with_patience(self.patience);
+        let seen = self.folder.last_seen()?;
+        let admin = Admin::new(procedure, settings.members.clone()).with_patience(self.patience).with_mark(seen);
         let driver = Driver::new(admin, new_context(), settings);
         let (handle, version_conflict) = (driver.handle(), driver.version_conflict());
         let handle = block_on(async move {
@@ -88,6 +90,10 @@ impl Operator {
         let admin = handle.into_machine().expect("the driver has ended");
         if admin.is_ready() {
             crate::setup::withdraw_permits(&self.folder);
+        }
+        // The folder may be read-only, and the mark is only a last line of defence.
+        if let Some(mark) = admin.mark().filter(|mark| Some(*mark) > seen) {
+            self.folder.save_last_seen(mark).ok();
         }
         match version_conflict.get() {
             Some(conflict) if !admin.has_heard_a_sequencer() => Err(conflict.into()),
@@ -115,13 +121,4 @@ pub fn audit(folder: BankFolder, json: bool) -> Result<ExitCode> {
     let report = Operator::open(folder)?.run(Audit::new())?;
     print(if json { serde_json::to_string_pretty(&report)? } else { report.to_string() })?;
     Ok(if report.verdict == Verdict::Pass { ExitCode::SUCCESS } else { ExitCode::FAILURE })
-}
-
-pub fn vouch(folder: BankFolder, name: &str) -> Result<()> {
-    let operator = Operator::open(folder)?;
-    let member = operator.roster()?.into_iter().find(|member| member.name == name);
-    let member = member.with_context(|| format!("the bank has no node called {name}"))?;
-    ensure!(member.role == Role::Sequencer, "{name} is not a sequencer");
-    operator.run(Instruct::vouch(member.id))?;
-    print(format_args!("{name} takes your word for its disk, for this start only."))
 }

@@ -74,7 +74,7 @@ fn empty_disks_are_never_taken_for_a_new_bank() {
 }
 
 #[test]
-fn a_vouch_lets_a_rebooted_sequencer_back_while_a_zone_is_down() {
+fn a_recovery_lets_a_rebooted_sequencer_back_while_a_zone_is_down() {
     let bank = Bank::start(&["--no-restart"]);
     let paid = Paid::new(&bank.client(), bank.issue(5));
     let rebooted = bank.node("b-sequencer");
@@ -84,7 +84,8 @@ fn a_vouch_lets_a_rebooted_sequencer_back_while_a_zone_is_down() {
     let _node = Process::spawn(command.args(&rebooted.command[1..]).stderr(Stdio::null())).unwrap();
     until("it to wait for its peer", || bank.status().to_string().contains("rejoining, waits for a-sequencer"));
 
-    bank.run(&["vouch", "b-sequencer", "--disk-is-intact"]);
+    assert!(bank.status()["stoppages"].to_string().contains("tallow recover"));
+    assert!(bank.run(&["recover", "--accept-loss", "0"]).contains("The loss is unknown"));
     paid.still_stands(&bank.gateways());
     Paid::new(&bank.client(), paid.coins);
 }

@@ -67,11 +67,11 @@ impl Reads {
     /// Returns the payment to which each answer belongs, unless another store answered first.
     pub fn handle(&mut self, from: NodeId, reply: &ReadReply, now: Duration) -> Vec<u64> {
         self.heard_at.insert(from, now);
-        if reply.id == PROBE && reply.position >= self.probed.1 {
+        if reply.id == PROBE && reply.mark.position >= self.probed.1 {
             self.shunned.remove(&from);
         }
         let Some(sent) = self.sent.remove(&reply.id) else { return Vec::new() };
-        if reply.position < sent.read.position_min {
+        if reply.mark.position < sent.read.position_min {
             self.shunned.insert(from, now);
         }
         sent.payments

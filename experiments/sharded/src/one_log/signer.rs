@@ -77,7 +77,7 @@ impl Signer {
         for (number, answer) in self.reads.handle(from, &reply, now).into_iter().zip(reply.answers) {
             let payment = self.payments.get_mut(&number).unwrap();
             match answer {
-                Answer::Absent => payment.absent_at = payment.absent_at.min(reply.position),
+                Answer::Absent => payment.absent_at = payment.absent_at.min(reply.mark.position),
                 Answer::Found(record) if record.spend.is_some() => {
                     payment.won = Some(record.spend == Some(payment.claim.spend));
                 }
@@ -136,7 +136,7 @@ impl Signer {
                 claims.push(payment.absent_at, &payment.claim);
                 self.claimed.push_back((cx.now, Some(number)));
             }
-            cx.send(leader, Claims { bank: self.bank, first_tag, claims });
+            cx.send(leader, Claims { bank: self.bank, marks: Vec::new(), first_tag, claims });
         }
         self.unclaimed.clear();
     }
@@ -158,13 +158,13 @@ impl Client for Signer {
             }
             Event::Message(from, Message::ReadReply(reply)) => self.handle_answers(from.node, reply, outcomes, cx.now),
             Event::Message(from, Message::Verdicts(verdicts)) => {
-                verdicts.0.into_iter().for_each(|run| self.handle_verdict(from.node, run, outcomes, cx.now));
+                verdicts.runs.into_iter().for_each(|run| self.handle_verdict(from.node, run, outcomes, cx.now));
             }
             Event::Message(from, Message::ViewReply(reply)) if reply.leads && reply.term >= self.term => {
                 if reply.term > self.term {
                     self.give_up_claims(Duration::MAX);
                 }
-                (self.leader, self.term, self.position) = (Some(from.node), reply.term, reply.position);
+                (self.leader, self.term, self.position) = (Some(from.node), reply.term, reply.stamp.mark.position);
             }
             Event::Unreachable(peer) => {
                 self.lose(peer.node);
@@ -177,7 +177,7 @@ impl Client for Signer {
     fn flush(&mut self, cx: &mut Context) {
         if cx.now >= self.polled_at + if self.leader.is_some() { POLL_CALM } else { POLL_LOST } {
             self.polled_at = cx.now;
-            (1..=3).for_each(|id| cx.send(NodeId(id), ViewQuery { version: Position::MAX }));
+            (1..=3).for_each(|id| cx.send(NodeId(id), ViewQuery { edition: Edition::MAX, ..Default::default() }));
         }
         self.give_up_claims(cx.now.saturating_sub(VERDICT_TIMEOUT));
         if let Some(leader) = self.leader.filter(|_| cx.now >= self.paused_until) {

@@ -14,17 +14,24 @@ impl Judge<'_> {
     pub(super) fn find_bookings(&mut self) -> Result<(), Violation> {
         for &index in &self.committed {
             let rival = self.crowd.spends[index].form.booking().and_then(|entry| self.bookings.insert(entry, index));
+            let rival = rival.filter(|rival| !self.is_either_lost(*rival, index));
             require!(rival.is_none(), DoubleSpend, "spends {rival:?} and {index} both used one quote");
         }
         for (booking, index) in &self.bookings {
             let is_unpaid = matches!(*booking, Booking::Minted(it) if !self.bookings.contains_key(&Booking::Paid(it)));
-            require!(!is_unpaid, ValueCreated, "spend {index} minted a quote that nobody paid");
+            require!(
+                !is_unpaid || self.lost.touches(self.spend(*index)),
+                ValueCreated,
+                "spend {index} minted a quote that nobody paid"
+            );
         }
         let pages = self.crowd.exchanges.iter().filter_map(|exchange| match &exchange.answer {
             Answer::Payouts(page) => Some(page),
             _ => None,
         });
-        for payout in pages.flat_map(|page| &page.payouts) {
+        for payout in
+            pages.flat_map(|page| &page.payouts).filter(|payout| !self.lost.quotes.contains(&payout.quote.digest()))
+        {
             let number = payout.number;
             let melt = self.bookings.get(&Booking::Melted(payout.quote.digest()));
             let Some(&melt) = melt.filter(|_| payout.amount == payout.quote.amount) else {
@@ -53,7 +60,15 @@ impl Judge<'_> {
 
     pub(super) fn check_payouts(&self, after: u64, page: &PayoutPage) -> Result<Testimony, Violation> {
         let numbers = page.payouts.iter().map(|payout| payout.number);
-        require!(numbers.eq(after + 1..=page.last), Burned, "{page:?} does not follow payout {after}");
+        if self.lost.reuses_numbers {
+            return Ok(Testimony::default());
+        }
+        let follows = if self.lost.has_gaps {
+            [after].into_iter().chain(numbers).is_sorted_by(|one, next| one < next)
+        } else {
+            numbers.eq(after + 1..=page.last)
+        };
+        require!(follows, Burned, "{page:?} does not follow payout {after}");
         let mut testimony = Testimony::default();
         for (&melt, &number) in &self.payouts {
             if number <= page.last { &mut testimony.shown } else { &mut testimony.denied }.push(melt);
@@ -75,7 +90,7 @@ impl Judge<'_> {
     }
 
     pub(super) fn is_replaced(&self, treasury_key: &Point) -> bool {
-        !self.world.log().view().treasury_keys.contains(treasury_key)
+        self.world.views().any(|view| !view.treasury_keys.contains(treasury_key))
     }
 
     /// The clients' sums against each other and against the bank's books.
@@ -88,7 +103,12 @@ impl Judge<'_> {
                 Form::Deposit { quote, .. } => deposited += quote.amount,
                 Form::Mint(quote) => minted += quote.amount,
                 Form::Melt(quote) => {
-                    require!(self.payouts.contains_key(&index), Burned, "spend {index} was never paid out");
+                    let is_excused = self.lost.reuses_numbers || self.lost.touches(self.spend(index));
+                    require!(
+                        self.payouts.contains_key(&index) || is_excused,
+                        Burned,
+                        "spend {index} was never paid out"
+                    );
                     melted += quote.amount;
                 }
             }
@@ -96,6 +116,10 @@ impl Judge<'_> {
         let (taken, paid) = (self.signatures.values().map(|it| it.amount).sum::<u64>() + melted, given + deposited);
         require!(taken <= paid, ValueCreated, "{taken} was signed or paid out for coins and deposits worth {paid}");
 
+        // A spend whose records were lost can be in the books twice.
+        if self.world.log().has_unrecorded_spends() {
+            return Ok(());
+        }
         let paid_for: u64 = self.outputs.values().map(|(_, amount)| amount).sum();
         let epochs = || self.world.log().ledger().totals.iter();
         let totals = || epochs().filter(|(epoch, _)| **epoch != DEPOSIT_FEED).map(|(_, totals)| totals);

@@ -20,6 +20,9 @@ impl Judge<'_> {
     pub(super) fn find_deposits(&mut self, complete: bool) -> Result<(), Violation> {
         let (spends, Deposits { funded, items }) = (&self.crowd.spends, &mut self.deposits);
         for (index, report) in self.committed.iter().filter_map(|&index| Some((index, spends[index].form.report()?))) {
+            if self.lost.payments.contains(&report.payment) {
+                continue;
+            }
             let rival = funded.insert(report.payment.clone(), index);
             require!(rival.is_none(), ValueCreated, "spends {rival:?} and {index} were funded by one payment");
         }
@@ -28,7 +31,7 @@ impl Judge<'_> {
             _ => None,
         });
         let mut numbered = BTreeMap::new();
-        for item in pages.flat_map(|page| &page.deposits) {
+        for item in pages.flat_map(|page| &page.deposits).filter(|item| !self.lost.payments.contains(&item.payment)) {
             let fits = |index: &&usize| {
                 let request = spends[**index].form.report().map(|report| report.request);
                 request == Some(item.request) && item.amount == item.request.amount
@@ -48,7 +51,10 @@ impl Judge<'_> {
 
     pub(super) fn check_deposits(&self, after: u64, page: &DepositPage) -> Result<Testimony, Violation> {
         let is_whole = page.missing.is_empty() && page.deposits.iter().map(|it| it.number).eq(after + 1..=page.last);
-        require!(is_whole, Forgotten, "{page:?} does not follow deposit {after}");
+        if self.lost.reuses_numbers {
+            return Ok(Testimony::default());
+        }
+        require!(is_whole || self.lost.has_gaps, Forgotten, "{page:?} does not follow deposit {after}");
         let mut testimony = Testimony::default();
         for (&index, item) in &self.deposits.items {
             if item.number <= page.last { &mut testimony.shown } else { &mut testimony.denied }.push(index);

@@ -5,12 +5,14 @@
 
 mod books;
 mod deposits;
+mod lost;
 
 use super::Crowd;
 use super::history::{Answer, Booking, Exchange, Name, Question, Spend, Standing};
 use crate::report::require;
 use crate::world::true_wall_clock;
 use crate::{Breach, Committed, Violation, World};
+use lost::Lost;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_cashu::{BlindSignature, BlindedMessage, Code, Digest, KeysetId, Point, Spent, StatusRequest, lock};
@@ -23,6 +25,7 @@ const VERIFY_ONE_IN: usize = 8;
 struct Judge<'a> {
     crowd: &'a Crowd,
     world: &'a World,
+    lost: Lost,
     /// The spend behind each `spent_by` that the bank could give.
     spent_by: BTreeMap<Digest, usize>,
     committed: BTreeSet<usize>,
@@ -57,6 +60,7 @@ pub(super) fn judge(crowd: &Crowd, world: &World, complete: bool) -> Result<(), 
     let mut judge = Judge {
         crowd,
         world,
+        lost: Lost::new(crowd, world),
         spent_by: spent_by.collect(),
         committed,
         serials,
@@ -82,6 +86,11 @@ impl Judge<'_> {
         &self.crowd.spends[index]
     }
 
+    /// The surviving books may count a spend although some of its records are lost.
+    fn is_either_lost(&self, one: usize, other: usize) -> bool {
+        self.lost.spends.contains(&one) || self.lost.spends.contains(&other)
+    }
+
     fn find_owners(&mut self, complete: bool) -> Result<(), Violation> {
         for Exchange { question, answer, .. } in &self.crowd.exchanges {
             match (question, answer) {
@@ -93,6 +102,7 @@ impl Judge<'_> {
                 _ => {}
             }
         }
+        self.committed.retain(|index| !self.lost.spends.contains(index));
         let mut unsaved = None;
         for (index, spend) in self.crowd.spends.iter().enumerate() {
             if let Some(Committed { position, .. }) = self.world.log().spends().get(&spend.id) {
@@ -110,10 +120,12 @@ impl Judge<'_> {
             }
             for input in &spend.inputs {
                 let rival = self.serials.entry(input.y).or_default().insert(input.proof.id, index);
+                let rival = rival.filter(|rival| !self.is_either_lost(*rival, index));
                 require!(rival.is_none(), DoubleSpend, "spends {rival:?} and {index} both took serial {}", input.y);
             }
             for output in &spend.outputs {
                 let rival = self.outputs.insert(output.name(), (index, output.message.amount));
+                let rival = rival.filter(|(rival, _)| !self.is_either_lost(*rival, index));
                 require!(rival.is_none(), Burned, "spends {rival:?} and {index} both paid for {}", output.message.b);
             }
         }
@@ -146,6 +158,7 @@ impl Judge<'_> {
     fn hear(&mut self, exchange: &Exchange) -> Result<Testimony, Violation> {
         let (mut shown, mut denied) = (Vec::new(), Vec::new());
         match (&exchange.question, &exchange.answer) {
+            (Question::Spend { spend, .. } | Question::Quote(spend), _) if self.lost.touches(self.spend(*spend)) => {}
             (Question::Spend { spend, outputs, .. }, Answer::Cleared(signatures)) => {
                 if let Standing::Refund(locktime) = self.spend(*spend).standing {
                     require!(
@@ -170,14 +183,14 @@ impl Judge<'_> {
             }
             (Question::Restore(asked), Answer::Restored(restored)) => {
                 self.check_signatures(&restored.outputs, &restored.signatures)?;
-                for output in asked {
+                for output in asked.iter().filter(|output| !self.lost.outputs.contains(&(output.id, output.b))) {
                     let given = restored.outputs.iter().any(|it| (it.id, it.b) == (output.id, output.b));
                     let owner = self.outputs.get(&(output.id, output.b)).map(|(spend, _)| *spend);
                     if given { &mut shown } else { &mut denied }.extend(owner);
                 }
             }
             (Question::Status(request), Answer::States(states)) if states.len() == request.ys.len() => {
-                for (y, state) in request.ys.iter().zip(states) {
+                for (y, state) in request.ys.iter().zip(states).filter(|(y, _)| !self.lost.serials.contains(y)) {
                     let in_scope = |(keyset, _): &(&KeysetId, _)| request.keyset.is_none_or(|only| only == **keyset);
                     let owners = self.serials.get(y).into_iter().flatten().filter(in_scope);
                     let owners: Vec<_> = owners.map(|(_, spend)| *spend).collect();
@@ -202,6 +215,9 @@ impl Judge<'_> {
     fn check_signatures(&mut self, outputs: &[BlindedMessage], signatures: &[BlindSignature]) -> Result<(), Violation> {
         require!(outputs.len() == signatures.len(), Burned, "there are {} signatures", signatures.len());
         for (&BlindedMessage { id, amount, b }, signature) in outputs.iter().zip(signatures) {
+            if self.lost.outputs.contains(&(id, b)) {
+                continue;
+            }
             let paid = self.outputs.get(&(id, b)).map(|(_, amount)| *amount);
             require!(paid == Some(amount), ValueCreated, "{b} is signed for {amount}, but {paid:?} was paid");
             require!((signature.id, signature.amount) == (id, amount), Burned, "{b} got {signature:?}");
@@ -250,7 +266,7 @@ impl Judge<'_> {
         } else if refused.is(Code::KeysetInactive) {
             let schedule = view.charter.schedule;
             let retires_at = |id| self.expiry(id) - schedule.spendable + schedule.overlap();
-            let reseeded = view.active_epoch().seed != view.epochs[0].seed;
+            let reseeded = self.world.views().any(|view| view.active_epoch().seed != view.epochs[0].seed);
             reseeded
                 || spend.outputs.iter().any(|output| has_come(self.world, retires_at(&output.message.id), exchange))
         } else {

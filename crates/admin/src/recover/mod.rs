@@ -1,0 +1,361 @@
+//! Brings a stopped bank back from what its running nodes hold, by beginning a new generation of the log.
+//!
+//! 1. **Look.** Ask every node what it holds. If the bank is running, or the loss is not accepted, stop here.
+//! 2. **Fence.** Sequencers leave the old generation, and stores and signers shut out the sequencers that are
+//!    silent. Then nobody can learn anything new, so the second look is final.
+//! 3. **Install** the generation's first entry on the voters.
+//! 4. **Wait** until a payment could clear.
+//!
+//! If anything changes under it, it starts again from the top with a higher generation.
+
+mod plan;
+mod report;
+#[cfg(test)]
+mod tests;
+
+pub use report::{Ending, Exposure, RecoveryReport};
+
+use crate::survey::FRESH;
+use crate::{Error, Procedure, Step, Survey};
+use plan::{Base, Blocker, Doubt, Inventory, Plan};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tallow_protocol::message::peer::LogId;
+use tallow_protocol::message::recover::{Fence, Holdings, Inspect, Inspected, LogHoldings};
+use tallow_protocol::message::sequencer_admin::{Action, Install};
+use tallow_protocol::{Context, Generation, Loss, Message, NoJob, NodeId, Position, Recovery, Role, SlotSet, Slots};
+use tallow_protocol::{Mark, Stoppage, Term};
+
+/// How long it looks even if everyone answers at once. A bank that is only electing a leader is left alone.
+const LOOK_MIN: Duration = Duration::from_secs(1);
+/// How long it waits for a node before it counts as silent.
+const SILENCE: Duration = Duration::from_secs(3);
+/// How long stores may stand still in a replay, or voters in an election, before it stops counting on them.
+const STALL: Duration = Duration::from_secs(10);
+
+/// What the operator asks of a recovery.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RecoverOptions {
+    /// Whether only to say what would be done.
+    pub dry_run: bool,
+    /// The loss that the bank will bear, if it will bear one.
+    pub accepted_loss: Option<u128>,
+    /// The last payout that the core system has saved.
+    pub last_payout: Option<u64>,
+}
+
+/// The procedure of `tallow recover`.
+#[derive(Debug)]
+pub struct Recover {
+    options: RecoverOptions,
+    stage: Stage,
+    /// When this stage began.
+    since: Option<Duration>,
+    /// Each node's latest answer in this stage, whose id is the round in which it was asked.
+    answers: BTreeMap<NodeId, Inspected>,
+    first_round: u64,
+    /// The sum of the stores' positions, and when it last changed.
+    replayed: (Position, Duration),
+}
+
+#[derive(Debug)]
+enum Stage {
+    /// It decides nothing for this long.
+    Look(Duration),
+    /// With the nodes that answered the look.
+    Fence(Fence, BTreeSet<NodeId>),
+    Install(BTreeMap<NodeId, Install>, RecoveryReport),
+    /// Until the stores have reached this position of this generation.
+    Wait((Generation, Position), RecoveryReport),
+}
+
+type Next = Result<Step<RecoveryReport>, Error>;
+
+impl Recover {
+    /// A recovery on these terms.
+    pub fn new(options: RecoverOptions) -> Self {
+        let stage = Stage::Look(LOOK_MIN);
+        Self { options, stage, since: None, answers: BTreeMap::new(), first_round: 0, replayed: Default::default() }
+    }
+
+    fn enter(&mut self, stage: Stage) -> Next {
+        (self.stage, self.since) = (stage, None);
+        Ok(Step::waiting("asking every node"))
+    }
+
+    fn inventory(&self, bank: &Survey, now: Duration) -> Inventory<'_> {
+        Inventory { answers: &self.answers, own_mark: bank.mark(), expects_replay: now < self.replayed.1 + STALL }
+    }
+
+    fn look(&mut self, bank: &Survey, waited: Duration, cx: &mut Context<NoJob>) -> Next {
+        let inventory = self.inventory(bank, cx.now);
+        let is_running = is_running(bank, &inventory);
+        if let Some((id, leader)) =
+            bank.leader().filter(|_| is_running && !inventory.logs().any(|(_, log)| is_stuck(log)))
+        {
+            let report = RecoveryReport::healthy(bank.name(id), leader);
+            let reached = (leader.ledger.view.generation, leader.committed);
+            return if self.options.dry_run {
+                Ok(Step::Done(report))
+            } else {
+                self.enter(Stage::Wait(reached, report))
+            };
+        }
+        let plan = inventory.plan();
+        // A running bank loses nothing, but moves on between one answer and the next.
+        let is_acceptable = |plan: &Plan| is_running || plan.exposure().is_within(self.options.accepted_loss);
+        if waited < SILENCE && !plan.as_ref().is_ok_and(|plan| plan.silent.is_empty() && is_acceptable(plan)) {
+            return Ok(Step::waiting("asking every node"));
+        }
+        let plan = plan.map_err(|blocker| self.refusal(blocker, bank))?;
+        if !is_acceptable(&plan) {
+            return Ok(Step::Done(self.report(Ending::Declined, &plan, bank)));
+        }
+        if self.options.dry_run {
+            let report = self.report(Ending::Possible, &plan, bank);
+            return Ok(Step::Done(if is_running {
+                RecoveryReport { loss: Exposure::Nothing, ..report }
+            } else {
+                report
+            }));
+        }
+        let fences = inventory.logs().map(|(_, log)| log.report.fence);
+        let highest = fences.chain(inventory.marks().iter().map(|mark| mark.generation())).max().unwrap_or_default();
+        let generation = Generation { number: highest.number + 1, nonce: cx.random.u32(..) };
+        let mut fence = Fence { generation, incarnations: Default::default() };
+        self.answers.values().for_each(|answer| _ = fence.incarnations.merge(&answer.seen.incarnations));
+        for node in plan.parent.ledger.view.members_with(Role::Sequencer).map(|member| member.id) {
+            if plan.silent.contains(&node) {
+                fence.incarnations.raise(node, fence.incarnations.of(node).superseding(&mut cx.random));
+            }
+        }
+        self.enter(Stage::Fence(fence, self.answers.keys().copied().collect()))
+    }
+
+    fn fence(&mut self, bank: &Survey, waited: Duration, cx: &mut Context<NoJob>) -> Next {
+        let Stage::Fence(fence, expected) = &self.stage else { unreachable!("it is fencing") };
+        let (inventory, generation) = (self.inventory(bank, cx.now), fence.generation);
+        if inventory.logs().any(|(_, log)| log.report.fence > generation) {
+            // Another recovery is under way. Waiting for a random time lets one of the two finish.
+            return self.enter(Stage::Look(SILENCE + SILENCE.mul_f32(cx.random.f32())));
+        }
+        let is_fenced = |answer: &Inspected| match &answer.holdings {
+            Holdings::Log(log) => log.report.fence == generation && answer.is_synced,
+            _ => answer.seen.incarnations.includes(&fence.incarnations),
+        };
+        let is_complete = waited >= SILENCE || expected.iter().all(|node| self.answers.contains_key(node));
+        if !is_complete || !self.answers.values().all(is_fenced) {
+            return Ok(Step::waiting("fencing the old generation"));
+        }
+        let plan = inventory.plan().map_err(|blocker| self.refusal(blocker, bank))?;
+        let sources = if let Base::Stores(sources) = &plan.base { &sources[..] } else { &[] };
+        if !plan.replaying.is_empty() || sources.iter().any(|source| !self.answers[&source.store].is_synced) {
+            return Ok(Step::waiting(format!("the stores replay and save the log ({} entries)", self.replayed.0)));
+        }
+        if !plan.exposure().is_within(self.options.accepted_loss) {
+            // An answer from before the last sequencer was fenced may have been overtaken.
+            let report = self.report(Ending::Declined, &plan, bank);
+            return Ok(if waited < SILENCE { Step::waiting("fencing the old generation") } else { Step::Done(report) });
+        }
+        let terms = inventory.logs().map(|(_, log)| log.report.term);
+        let term_max = terms.chain([plan.parent.history.head().term.number]).max().unwrap_or_default();
+        let (position, term) = (plan.parent.history.head().position, term_max + 2);
+        let (parent_id, sources) = match &plan.base {
+            Base::Log(last) => (*last, None),
+            // No log has this term, so Raft replaces each with a snapshot instead of taking it for a match.
+            Base::Stores(sources) => (LogId { term: term - 1, position }, Some(sources.clone())),
+        };
+        let term = Term { generation, number: term, nonce: cx.random.u64(..) };
+        let recovery = Recovery { term, voters: plan.voters.clone(), sources, loss: self.loss(&plan, generation) };
+        let installs = inventory.logs().filter(|(node, _)| plan.voters.contains(node)).map(|(node, log)| {
+            let (parent, recovery) = (plan.parent.clone(), recovery.clone());
+            (node, Install { incarnation: log.incarnation, parent_id, parent, recovery })
+        });
+        self.enter(Stage::Install(installs.collect(), self.report(Ending::Recovered, &plan, bank)))
+    }
+
+    fn loss(&self, plan: &Plan, generation: Generation) -> Option<Loss> {
+        let bound = match plan.exposure() {
+            Exposure::Nothing => return None,
+            Exposure::AtMost(bound) => Some(bound),
+            Exposure::Unknown => None,
+        };
+        // A run that was interrupted may have granted the same amount already.
+        let (history, losses) = (&plan.parent.history, &plan.parent.ledger.losses);
+        let is_unfinished =
+            |loss: &&Loss| !history.is_past_recovery() && loss.generation == history.head().generation();
+        let granted = losses.last().filter(is_unfinished).map_or(0, |loss| loss.accepted);
+        Some(Loss {
+            generation,
+            accepted: self.options.accepted_loss?.saturating_sub(granted),
+            bound,
+            intact: plan.intact,
+            unrecorded: plan.unrecorded.clone(),
+            uncounted_through: plan.are_books_short.then(|| plan.parent.ledger.view.active_epoch().number + 1),
+            last_payout: self.last_payout(plan).unwrap_or(0),
+        })
+    }
+
+    /// Where payouts go on, if the books may lack some that the core system has seen.
+    fn last_payout(&self, plan: &Plan) -> Option<u64> {
+        let last = plan.parent.ledger.payouts.last();
+        let jump = (last + Loss::NUMBERS_SKIPPED / 2).next_multiple_of(Loss::NUMBERS_SKIPPED);
+        (plan.exposure() == Exposure::Unknown).then(|| self.options.last_payout.map_or(jump, |given| given.max(last)))
+    }
+
+    fn report(&self, ending: Ending, plan: &Plan, bank: &Survey) -> RecoveryReport {
+        let reason = |doubt: &Doubt| match doubt {
+            Doubt::Unheld(position) => format!("position {position} was committed, and no node holds it any more"),
+            Doubt::Silence => "a node that is not answering may know of later spends".into(),
+            Doubt::Uncounted => "the fullest records are not those that the books count".into(),
+        };
+        let view = &plan.parent.ledger.view;
+        let refills = |store: &NodeId| match &plan.base {
+            Base::Log(_) => false,
+            Base::Stores(sources) => {
+                let own = sources.iter().filter(|source| source.store == *store).map(|source| &source.slots);
+                !own.fold(view.placement.followed_by(*store), |open, kept| open.without(kept)).is_empty()
+            }
+        };
+        let stores = view.members_with(Role::Store).map(|member| member.id);
+        RecoveryReport {
+            ending,
+            loss: plan.exposure(),
+            reasons: plan.doubts.iter().map(reason).collect(),
+            origin: bank.name(plan.origin),
+            position: plan.parent.history.head().position,
+            silent: plan.silent.iter().map(|node| bank.name(*node)).collect(),
+            refilling: stores.filter(refills).map(|node| bank.name(node)).collect(),
+            last_payout: self.last_payout(plan),
+            unit: view.charter.unit.clone(),
+        }
+    }
+
+    fn refusal(&self, blocker: Blocker, bank: &Survey) -> Error {
+        let silent = |role| {
+            let members = bank.members().iter().filter(|it| it.role == role && !self.answers.contains_key(&it.id));
+            members.map(|member| member.name.as_str()).collect::<Vec<_>>().join(", ")
+        };
+        Error::Refused(match blocker {
+            Blocker::Sequencers => {
+                format!(
+                    "a recovery needs two sequencers; start {}, on an empty disk if need be",
+                    silent(Role::Sequencer)
+                )
+            }
+            Blocker::Slots(slots) if silent(Role::Store).is_empty() => {
+                format!("no store holds all of the slots {slots}")
+            }
+            Blocker::Slots(slots) => {
+                format!("no store that answers holds all of the slots {slots}; start {}", silent(Role::Store))
+            }
+        })
+    }
+
+    /// Asks every node again, and forgets the answers that are too old.
+    fn inspect(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) {
+        self.answers.retain(|_, answer| answer.id >= self.first_round && bank.is_fresh(answer.id));
+        let inventory = Inventory { answers: &self.answers, own_mark: None, expects_replay: false };
+        let replayed = inventory.stores().map(|(_, held)| held.summary.history.head().position).sum();
+        if replayed != self.replayed.0 {
+            self.replayed = (replayed, cx.now);
+        }
+        // The sequencers' disks may be older than the bank's newest nodes.
+        if let Some(view) = inventory.stores().map(|(_, held)| &held.summary.ledger.view).max_by_key(|it| it.edition())
+        {
+            bank.add_members(&view.members, cx);
+        }
+        let fence = match &mut self.stage {
+            Stage::Look(_) => None,
+            Stage::Fence(fence, _) => {
+                inventory.logs().for_each(|(node, log)| _ = fence.incarnations.raise(node, log.incarnation));
+                Some(fence.clone())
+            }
+            Stage::Install(..) | Stage::Wait(..) => return,
+        };
+        for member in bank.reachable().filter(|member| member.role != Role::Gateway) {
+            cx.send(member.id, Inspect { id: bank.round(), fence: fence.clone() });
+        }
+    }
+}
+
+impl Procedure for Recover {
+    type Output = RecoveryReport;
+
+    fn step(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Next {
+        if self.since.is_none() {
+            (self.first_round, self.replayed.1) = (bank.round(), cx.now);
+        }
+        let waited = cx.now - *self.since.get_or_insert(cx.now);
+        self.inspect(bank, cx);
+        let leader = bank.leader().map(|(_, leader)| (leader.ledger.view.generation, leader.committed));
+        match &self.stage {
+            Stage::Look(pause) if waited < *pause => Ok(Step::waiting("asking every node")),
+            Stage::Look(_) => self.look(bank, waited, cx),
+            Stage::Fence(..) => self.fence(bank, waited, cx),
+            Stage::Install(installs, report) => {
+                let generation = installs.values().map(|install| install.recovery.term.generation).max();
+                match leader.filter(|(leads_in, _)| Some(*leads_in) == generation) {
+                    Some(reached) => self.enter(Stage::Wait(reached, report.clone())),
+                    None if waited > STALL => self.enter(Stage::Look(LOOK_MIN)),
+                    None => {
+                        for (node, install) in installs {
+                            bank.order(*node, Action::Recover(Box::new(install.clone())), cx);
+                        }
+                        Ok(Step::waiting("beginning the new generation"))
+                    }
+                }
+            }
+            Stage::Wait(reached, report) => Ok(match lacking(bank, *reached) {
+                _ if leader.is_none() && waited > STALL + FRESH => return self.enter(Stage::Look(LOOK_MIN)),
+                Some(what) => Step::waiting(what),
+                None => Step::Done(report.clone()),
+            }),
+        }
+    }
+
+    fn handle(&mut self, from: NodeId, message: &Message) {
+        if let Message::Inspected(answer) = message
+            && self.answers.get(&from).is_none_or(|old| old.id <= answer.id)
+        {
+            self.answers.insert(from, answer.clone());
+        }
+    }
+}
+
+/// Whether only a recovery can bring this sequencer back.
+fn is_stuck(log: &LogHoldings) -> bool {
+    log.report.fence > log.report.generation || log.is_forked
+}
+
+/// Whether the bank has a leader, whose log leads on from a complete replica of every slot.
+fn is_running(bank: &Survey, inventory: &Inventory) -> bool {
+    let Some((_, log)) = bank.leader().and_then(|(leader, _)| inventory.logs().find(|(node, _)| *node == leader))
+    else {
+        return false;
+    };
+    let follows = |head: Mark| {
+        let is_on_history =
+            head.generation() == log.report.generation || log.report.history.descends_from(&head, &log.ledger.losses);
+        is_on_history
+            && inventory.logs().any(|(_, log)| log.report.committed.is_some() && head.position >= log.after_min)
+    };
+    let stores = inventory.stores().filter(|(_, held)| follows(held.summary.history.head()));
+    stores.fold(SlotSet::default(), |slots, (_, held)| slots.union(&held.complete)).covers(Slots::ALL)
+}
+
+/// What a payment would still wait for, if anything.
+fn lacking(bank: &Survey, (generation, position): (Generation, Position)) -> Option<String> {
+    let Some(view) = bank.view() else { return Some("waiting for a leader".into()) };
+    let stores = || view.members_with(Role::Store).filter_map(|member| Some((member.id, bank.store(member.id)?)));
+    let current = stores().filter(|(_, status)| (status.generation, status.position) >= (generation, position));
+    let served = current.map(|(id, status)| status.complete.intersection(&view.placement.owned_by(id)));
+    if !served.fold(SlotSet::default(), |all, slots| all.union(&slots)).covers(Slots::ALL) {
+        let behind = stores().map(|(_, status)| position.saturating_sub(status.position)).sum::<u64>();
+        let copied = stores().map(|(_, status)| status.copied_bytes).sum::<u64>() / 1000;
+        return Some(format!("waiting for a store of each range ({behind} entries behind, {copied} kB copied)"));
+    }
+    let mut pongs = view.members_with(Role::Signer).filter_map(|member| bank.signer(member.id));
+    let is_ready = pongs.any(|pong| pong.ready && pong.stoppage != Some(Stoppage::NoStore));
+    (!is_ready).then(|| "waiting for a signer".into())
+}

@@ -1,0 +1,304 @@
+//! Works out, from what the nodes hold, where a new generation should start and what may have been lost.
+//!
+//! It starts at the copy that best agrees with all that any node has seen committed. If that is a log, and it reaches
+//! back to a complete replica of every slot, the log simply goes on. Otherwise the fullest replica of each slot
+//! becomes the source for the others. Records only accumulate, so what such a replica lacks is bounded by what the
+//! books have counted since its position.
+
+use super::Exposure;
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use tallow_protocol::message::peer::LogId;
+use tallow_protocol::message::recover::{Holdings, Inspected, LogHoldings, RecordHoldings};
+use tallow_protocol::{DEPOSIT_FEED, EpochNumber, History, Ledger, Mark, NodeId, Position, Role, SlotSet, Slots};
+use tallow_protocol::{Source, Summary, Totals, View};
+
+type Books = BTreeMap<EpochNumber, Totals>;
+
+/// What the nodes have answered.
+#[derive(Debug)]
+pub(super) struct Inventory<'a> {
+    pub answers: &'a BTreeMap<NodeId, Inspected>,
+    /// What the operator saw on earlier visits.
+    pub own_mark: Option<Mark>,
+    /// Whether to count on stores to replay what the logs can still give them.
+    pub expects_replay: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Plan {
+    /// The node whose copy it starts from.
+    pub origin: NodeId,
+    pub parent: Summary,
+    pub base: Base,
+    pub voters: Vec<NodeId>,
+    /// The stores that must replay further before it is carried out.
+    pub replaying: Vec<NodeId>,
+    /// The sequencers, stores and signers that have not answered.
+    pub silent: Vec<NodeId>,
+    /// Why the loss cannot be bounded, if it cannot.
+    pub doubts: Vec<Doubt>,
+    /// These two are as in [`tallow_protocol::Loss`].
+    pub intact: Position,
+    pub unrecorded: Books,
+    /// Whether the records can also exceed the books.
+    pub are_books_short: bool,
+}
+
+/// How the stores get to the new generation.
+#[derive(Debug, PartialEq)]
+pub(super) enum Base {
+    /// They follow the origin's log, which ends at this entry.
+    Log(LogId),
+    /// These go straight there, and the others copy from them.
+    Stores(Vec<Source>),
+}
+
+/// A reason to think that there was more history than any copy holds.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Doubt {
+    /// Somebody saw a commit at this position that the chosen copy lacks.
+    Unheld(Position),
+    /// A silent node may know of more.
+    Silence,
+    /// The fullest records are not those that the books count.
+    Uncounted,
+}
+
+/// Why no recovery is possible yet.
+#[derive(Debug, PartialEq)]
+pub(super) enum Blocker {
+    /// Fewer than two of the new voters answer.
+    Sequencers,
+    /// No store that answers holds these slots.
+    Slots(SlotSet),
+}
+
+/// One node's log or records.
+#[derive(Clone, Copy)]
+struct Candidate<'a> {
+    node: NodeId,
+    history: &'a History,
+    ledger: &'a Ledger,
+    log: Option<&'a LogHoldings>,
+    has_books: bool,
+}
+
+/// A store, as it will be once it has replayed what it can.
+struct Replica<'a> {
+    node: NodeId,
+    held: &'a RecordHoldings,
+    /// What it holds completely and is meant to hold.
+    slots: SlotSet,
+    /// Whether it is on the chosen history.
+    descends: bool,
+    position: Position,
+    books: Option<&'a Books>,
+}
+
+impl Plan {
+    pub fn exposure(&self) -> Exposure {
+        let money = self.unrecorded.iter().filter(|(epoch, _)| **epoch != DEPOSIT_FEED);
+        match (self.doubts.is_empty(), self.unrecorded.is_empty()) {
+            (false, _) => Exposure::Unknown,
+            (true, false) => Exposure::AtMost(money.map(|(_, totals)| totals.inputs()).sum()),
+            (true, true) => Exposure::Nothing,
+        }
+    }
+}
+
+impl<'a> Inventory<'a> {
+    pub fn logs(&self) -> impl Iterator<Item = (NodeId, &'a LogHoldings)> + use<'a> {
+        self.answers.iter().filter_map(|(node, answer)| match &answer.holdings {
+            Holdings::Log(log) => Some((*node, &**log)),
+            _ => None,
+        })
+    }
+
+    pub fn stores(&self) -> impl Iterator<Item = (NodeId, &'a RecordHoldings)> + use<'a> {
+        self.answers.iter().filter_map(|(node, answer)| match &answer.holdings {
+            Holdings::Records(records) => Some((*node, &**records)),
+            _ => None,
+        })
+    }
+
+    /// Every entry that anyone knows to be committed, once for each that knows it.
+    pub fn marks(&self) -> Vec<Mark> {
+        let seen = self.answers.values().flat_map(|answer| answer.seen.marks.iter().copied());
+        seen.chain(self.stores().map(|(_, held)| held.summary.history.head())).chain(self.own_mark).collect()
+    }
+
+    pub fn plan(&self) -> Result<Plan, Blocker> {
+        let generation = self.candidates().map(|candidate| candidate.history.head().generation()).max();
+        // A recovery has settled the fate of every mark before its generation.
+        let marks: Vec<Mark> = self.marks().into_iter().filter(|mark| Some(mark.generation()) >= generation).collect();
+        let tip = self.candidates().max_by_key(|candidate| candidate.rank(&marks)).ok_or(Blocker::Sequencers)?;
+        let (parent, view) = (self.summary_of(tip), &tip.ledger.view);
+        let voters = self.voters(view, tip.node);
+        if voters.iter().filter(|voter| self.answers.contains_key(voter)).count() < 2 {
+            return Err(Blocker::Sequencers);
+        }
+        let listed = view.members.iter().filter(|member| member.role != Role::Gateway).map(|member| member.id);
+        let silent: Vec<NodeId> = listed.filter(|node| !self.answers.contains_key(node)).collect();
+        let unheld = marks.iter().filter(|mark| !tip.history.covers(mark)).max();
+        let mut doubts = Vec::from_iter(unheld.map(|mark| Doubt::Unheld(mark.position)));
+        doubts.extend((!silent.is_empty() && !self.has_proof(&marks)).then_some(Doubt::Silence));
+
+        let mut replicas: Vec<Replica> = self.stores().map(|(node, held)| self.replica(node, held, tip)).collect();
+        replicas.sort_by_key(|replica| Reverse((replica.descends, replica.position, !replica.is_replaying())));
+        let fullest = fullest(&replicas)?;
+        let mut plan = Plan {
+            origin: tip.node,
+            base: Base::Stores(fullest.iter().map(|(replica, slots)| replica.source(slots)).collect()),
+            voters,
+            replaying: fullest.iter().filter(|(it, _)| it.is_replaying()).map(|(it, _)| it.node).collect(),
+            silent,
+            doubts,
+            intact: parent.history.head().position,
+            unrecorded: Books::new(),
+            are_books_short: !tip.has_books,
+            parent,
+        };
+        match tip.log.filter(|log| plan.voters.contains(&tip.node) && reaches_every_slot(log, &replicas)) {
+            Some(log) => plan.base = Base::Log(log.report.last),
+            None => plan.count_shortfall(fullest.last().expect("some store holds each slot").0),
+        }
+        plan.doubts.extend(plan.are_books_short.then_some(Doubt::Uncounted));
+        Ok(plan)
+    }
+
+    fn candidates(&self) -> impl Iterator<Item = Candidate<'a>> {
+        let logs = self.logs().map(|(node, log)| Candidate {
+            node,
+            history: &log.report.history,
+            ledger: &log.ledger,
+            log: Some(log),
+            has_books: true,
+        });
+        logs.chain(self.stores().map(|(node, held)| Candidate {
+            node,
+            history: &held.summary.history,
+            ledger: &held.summary.ledger,
+            log: None,
+            has_books: held.has_books,
+        }))
+    }
+
+    /// A store of format version 1 has only the view, so the rest then comes from the furthest log.
+    fn summary_of(&self, tip: Candidate) -> Summary {
+        let furthest = self.logs().map(|(_, log)| log).max_by_key(|log| log.report.last).filter(|_| !tip.has_books);
+        let ledger = Ledger { view: tip.ledger.view.clone(), ..furthest.map_or(tip.ledger, |log| &log.ledger).clone() };
+        Summary { history: tip.history.clone(), ledger }
+    }
+
+    /// Everyone who voted as of the latest change that any log knows of.
+    fn old_voters(&self) -> &'a [NodeId] {
+        let reports = self.logs().map(|(_, log)| &log.report);
+        let newest = reports.max_by_key(|it| (it.history.head().generation(), it.voters_since, it.voters.len()));
+        newest.map_or(&[], |report| &report.voters)
+    }
+
+    /// One sequencer of each zone. A zone has two only while one is being replaced.
+    fn voters(&self, view: &View, origin: NodeId) -> Vec<NodeId> {
+        let mut by_zone = BTreeMap::new();
+        for member in view.members_with(Role::Sequencer) {
+            let id = member.id;
+            let claim = (id == origin, self.answers.contains_key(&id), self.old_voters().contains(&id), id);
+            let best = by_zone.entry(&member.zone).or_insert(claim);
+            *best = claim.max(*best);
+        }
+        by_zone.into_values().map(|(.., id)| id).collect()
+    }
+
+    /// Whether every quorum had a voter whose disk is known to be current, so that no silent node can know of more.
+    fn has_proof(&self, marks: &[Mark]) -> bool {
+        let voters = self.old_voters();
+        let is_proven =
+            |(node, log): &(_, &LogHoldings)| voters.contains(node) && (log.report.is_proven || log.has_marker);
+        let proven: Vec<_> = self.logs().filter(is_proven).map(|(_, log)| &log.report.history).collect();
+        // A commit that they all lack shows that some marker was copied.
+        proven.len() + 1 >= voters.len() && proven.iter().any(|history| marks.iter().all(|mark| history.covers(mark)))
+    }
+
+    fn replica(&self, node: NodeId, held: &'a RecordHoldings, tip: Candidate<'a>) -> Replica<'a> {
+        let head = held.summary.history.head();
+        let descends = tip.history.descends_from(&head, &tip.ledger.losses);
+        let feeds = |log: &&LogHoldings| self.expects_replay && descends && head.position >= log.after_min;
+        let ends = self.logs().map(|(_, log)| log).filter(feeds).filter_map(|log| Some((log.report.committed?, log)));
+        let end = ends.filter(|(end, _)| *end > head && tip.history.covers(end)).max_by_key(|(end, _)| *end);
+        let (position, books) = match end {
+            Some((end, log)) => (end.position, Some(&log.committed_totals)),
+            None if head == tip.history.head() => (head.position, Some(&tip.ledger.totals)),
+            None => (head.position, held.has_books.then_some(&held.summary.ledger.totals)),
+        };
+        let slots = held.complete.intersection(&tip.ledger.view.placement.followed_by(node));
+        Replica { node, held, slots, descends, position, books }
+    }
+}
+
+impl Candidate<'_> {
+    /// The best copy agrees with the most marks. Among those it is the furthest, as Raft would have it.
+    fn rank(&self, marks: &[Mark]) -> impl Ord + use<> {
+        let head = self.history.head();
+        let last = self.log.map_or(LogId { term: head.term.number, position: head.position }, |log| log.report.last);
+        let agreeing = marks.iter().filter(|mark| self.history.covers(mark)).count();
+        (head.generation(), agreeing, last, self.has_books, self.log.map(|log| Reverse(log.after_min)))
+    }
+}
+
+impl Replica<'_> {
+    fn head(&self) -> Mark {
+        self.held.summary.history.head()
+    }
+
+    fn is_replaying(&self) -> bool {
+        self.position > self.head().position
+    }
+
+    fn source(&self, slots: &SlotSet) -> Source {
+        Source { store: self.node, head: self.head(), slots: slots.clone() }
+    }
+
+    /// Whether no record was written between the two, so that each holds as much as the other.
+    fn is_level_with(&self, other: &Self) -> bool {
+        self.descends
+            && other.descends
+            && (self.position == other.position || self.books.is_some() && self.books == other.books)
+    }
+}
+
+/// The replicas that are the fullest for some slots, with those slots. Both lists are in falling order of fullness.
+fn fullest<'r, 'a>(replicas: &'r [Replica<'a>]) -> Result<Vec<(&'r Replica<'a>, SlotSet)>, Blocker> {
+    let (mut fullest, mut open) = (Vec::new(), SlotSet::from(Slots::ALL));
+    for level in replicas.chunk_by(Replica::is_level_with) {
+        let shares = level.iter().map(|replica| (replica, replica.slots.intersection(&open)));
+        fullest.extend(shares.filter(|(_, slots)| !slots.is_empty()));
+        open = level.iter().fold(open, |open, replica| open.without(&replica.slots));
+    }
+    if open.is_empty() { Ok(fullest) } else { Err(Blocker::Slots(open)) }
+}
+
+/// Whether some complete replica of each slot can follow this log to its end.
+fn reaches_every_slot(log: &LogHoldings, replicas: &[Replica]) -> bool {
+    let reached = |replica: &Replica| match replica.descends && replica.position >= log.after_min {
+        true => replica.slots.clone(),
+        false => Source::slots_of(&log.sources, replica.node, &replica.head(), &log.report.history)
+            .intersection(&replica.slots),
+    };
+    replicas.iter().fold(SlotSet::default(), |slots, replica| slots.union(&reached(replica))).covers(Slots::ALL)
+}
+
+impl Plan {
+    /// Counts what the books hold and the emptiest source lacks.
+    fn count_shortfall(&mut self, emptiest: &Replica) {
+        let had = |epoch: &EpochNumber| emptiest.books.filter(|_| emptiest.descends).and_then(|books| books.get(epoch));
+        let since =
+            |(epoch, totals): (&EpochNumber, &Totals)| (*epoch, totals.since(had(epoch).unwrap_or(&Totals::default())));
+        let unrecorded = self.parent.ledger.totals.iter().map(since);
+        self.unrecorded = unrecorded.filter(|(_, totals)| *totals != Totals::default()).collect();
+        self.are_books_short |= !emptiest.descends;
+        if !self.unrecorded.is_empty() || self.are_books_short {
+            self.intact = if emptiest.descends { emptiest.position } else { 0 };
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! What `tallow recover` found and did.
+
+use serde::Serialize;
+use std::fmt;
+use tallow_protocol::message::sequencer_admin::Status;
+
+/// What may have been lost: spends that were answered and are not on record, so that their coins can be spent again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Exposure {
+    /// Every spend that any node knows of is on record.
+    Nothing,
+    /// The coins of the spends that are not on record were worth at most this much.
+    AtMost(u128),
+    /// There may have been any number of spends beyond those on record.
+    Unknown,
+}
+
+impl Exposure {
+    /// Whether an operator who will bear this amount, if any, has accepted it.
+    pub fn is_within(self, accepted: Option<u128>) -> bool {
+        match self {
+            Self::Nothing => true,
+            Self::AtMost(bound) => accepted.is_some_and(|accepted| accepted >= bound),
+            Self::Unknown => accepted.is_some(),
+        }
+    }
+}
+
+/// How a recovery ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ending {
+    /// The bank was running, and nothing was done.
+    Healthy,
+    /// It was a dry run, and the real one would go ahead.
+    Possible,
+    /// The loss has not been accepted.
+    Declined,
+    /// A new generation has begun, and payments clear.
+    Recovered,
+}
+
+/// What `tallow recover` found and did.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct RecoveryReport {
+    /// How it ended.
+    pub ending: Ending,
+    /// What may have been lost.
+    pub loss: Exposure,
+    /// Why the loss is unknown, if it is.
+    pub reasons: Vec<String>,
+    /// The node that holds the furthest history.
+    pub origin: String,
+    /// The position at which that history ends.
+    pub position: u64,
+    /// The nodes that did not answer.
+    pub silent: Vec<String>,
+    /// The stores that must copy records from their peers.
+    pub refilling: Vec<String>,
+    /// After an unknown loss, the number after which payouts go on.
+    pub last_payout: Option<u64>,
+    /// The bank's unit.
+    pub unit: String,
+}
+
+impl RecoveryReport {
+    /// For a bank that is running under this leader.
+    pub(super) fn healthy(leader: String, status: &Status) -> Self {
+        Self {
+            ending: Ending::Healthy,
+            loss: Exposure::Nothing,
+            reasons: Vec::new(),
+            origin: leader,
+            position: status.committed,
+            silent: Vec::new(),
+            refilling: Vec::new(),
+            last_payout: None,
+            unit: status.ledger.view.charter.unit.clone(),
+        }
+    }
+}
+
+impl fmt::Display for RecoveryReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { ending, loss, reasons, origin, position, silent, refilling, last_payout, unit } = self;
+        if *ending == Ending::Healthy {
+            return write!(f, "The bank is running, at position {position}. There is nothing to recover.");
+        }
+        writeln!(f, "The furthest history is on {origin}, at position {position}.")?;
+        if !silent.is_empty() {
+            writeln!(f, "Not answering: {}.", silent.join(", "))?;
+        }
+        if !refilling.is_empty() {
+            writeln!(
+                f,
+                "Behind it, and to be refilled from their peers while payments go on: {}.",
+                refilling.join(", ")
+            )?;
+        }
+        match loss {
+            Exposure::Nothing => writeln!(f, "Nothing is lost.")?,
+            Exposure::AtMost(bound) => {
+                writeln!(
+                    f,
+                    "Some spends are in the books and on no store. Coins worth at most {bound} {unit} can be spent again."
+                )?;
+            }
+            Exposure::Unknown => writeln!(f, "The loss is unknown: {}.", reasons.join("; "))?,
+        }
+        match (ending, loss, last_payout) {
+            (Ending::Declined, Exposure::AtMost(bound), _) => {
+                write!(f, "The bank stays stopped. Start any node that is down, or run `tallow recover --accept-loss {bound}`.")
+            }
+            (Ending::Declined, ..) => f.write_str(
+                "The bank stays stopped. Start any node that is down, or run `tallow recover --accept-loss AMOUNT` with the \
+                 most that the bank will bear. Add `--last-payout NUMBER`, the last that your core system has saved, or \
+                 payout numbers will jump ahead.",
+            ),
+            (Ending::Recovered, _, Some(last)) => write!(f, "Payments clear again. Payouts go on after number {last}. Your own last changes may be lost too, so run any recent `freeze`, `rotate` or `apply` again."),
+            (Ending::Recovered, ..) => f.write_str("Payments clear again."),
+            _ => f.write_str("Nothing was changed. Run it again without `--dry-run`."),
+        }
+    }
+}

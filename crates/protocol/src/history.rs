@@ -1,0 +1,188 @@
+//! Names for entries that stay unambiguous when disks go back in time.
+//!
+//! Raft names an entry by its term and position, which is unique only while no voter forgets anything. Two voters
+//! with old disks can reach the same term and position again with other entries. So a term's first entry holds a
+//! random nonce, and every entry is hashed onto the one before. The nonce tells histories apart long after their
+//! entries have been trimmed, and the hash tells them apart within a term.
+
+use crate::{Ledger, Position};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::VecDeque;
+
+/// The hash of an entry and of all before it. It is zero up to the first entry written in format version 2.
+pub type ChainHash = [u8; 16];
+
+/// Counts the times that an operator has recovered the bank. A later generation overrules every earlier one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Generation {
+    /// Zero for a bank that was never recovered. A recovery that is abandoned uses up a number.
+    pub number: u32,
+    /// Random, so that recoveries that race are ordered too.
+    pub nonce: u32,
+}
+
+/// One leader's time in office.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Term {
+    /// The generation that it belongs to.
+    pub generation: Generation,
+    /// Raft's number for it. All entries of format version 1 count as term zero, because stores did not keep theirs.
+    pub number: u64,
+    /// Random, so that no two histories share a term.
+    pub nonce: u64,
+}
+
+/// Names an entry and all that came before it. Within one history, a later entry has a greater mark.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Mark {
+    /// The term in which it was appended.
+    pub term: Term,
+    /// Its position.
+    pub position: Position,
+    /// Its hash.
+    pub hash: ChainHash,
+}
+
+impl Mark {
+    /// The generation in which the entry was appended.
+    pub fn generation(&self) -> Generation {
+        self.term.generation
+    }
+
+    /// The mark of the next entry, which has this hash and perhaps opens a term.
+    pub fn next(&self, opens: Option<Term>, hash: ChainHash) -> Self {
+        Self { term: opens.unwrap_or(self.term), position: self.position + 1, hash }
+    }
+}
+
+/// The outline of a log: where it ends, and where each of its latest terms began.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct History {
+    head: Mark,
+    openings: VecDeque<(Position, Term)>,
+}
+
+impl Default for History {
+    fn default() -> Self {
+        Self::before_chain(0)
+    }
+}
+
+impl History {
+    /// How many terms it remembers.
+    pub const TERMS_MAX: usize = 512;
+
+    /// A log of this many entries in format version 1.
+    pub fn before_chain(position: Position) -> Self {
+        Self { head: Mark { position, ..Mark::default() }, openings: [(0, Term::default())].into() }
+    }
+
+    /// The last entry.
+    pub fn head(&self) -> Mark {
+        self.head
+    }
+
+    /// Adds an entry, which has this hash and perhaps opens a term.
+    pub fn push(&mut self, opens: Option<Term>, hash: ChainHash) {
+        self.head = self.head.next(opens, hash);
+        if let Some(term) = opens {
+            if self.openings.len() >= Self::TERMS_MAX {
+                self.openings.pop_front();
+            }
+            self.openings.push_back((self.head.position, term));
+        }
+    }
+
+    /// Whether the entry is part of this log, as far as its outline shows.
+    ///
+    /// Only hashes can expose a leader that was resumed from an image of its memory, and so wrote one term twice.
+    /// An entry from before the terms that it remembers is given the benefit of the doubt, within its generation.
+    pub fn covers(&self, mark: &Mark) -> bool {
+        if mark.position >= self.head.position {
+            return *mark == self.head;
+        }
+        match self.openings.partition_point(|(position, _)| *position <= mark.position).checked_sub(1) {
+            Some(index) => self.openings[index].1 == mark.term,
+            None => self
+                .openings
+                .front()
+                .is_some_and(|(_, oldest)| mark.generation() == oldest.generation && mark.term.number < oldest.number),
+        }
+    }
+
+    /// Whether this log has passed the start of its generation.
+    ///
+    /// A recovery writes the first entry of a generation on some sequencers, and may be interrupted. Only a commit
+    /// after that entry shows that a majority has it.
+    pub fn is_past_recovery(&self) -> bool {
+        let generation = self.head.generation();
+        let before = self.openings.iter().rev().nth(1);
+        generation == Generation::default() || before.is_some_and(|(_, term)| term.generation == generation)
+    }
+}
+
+/// All that a log's entries add up to, apart from the records and the voters.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Summary {
+    /// The log's outline.
+    pub history: History,
+    /// The books as of its last entry.
+    pub ledger: Ledger,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn term(number: u64, nonce: u64) -> Term {
+        Term { generation: Generation::default(), number, nonce }
+    }
+
+    /// Adds a term of three entries, and returns their marks.
+    fn lead(history: &mut History, term: Term) -> [Mark; 3] {
+        [Some(term), None, None].map(|opens| {
+            history.push(opens, [term.nonce as u8; 16]);
+            history.head()
+        })
+    }
+
+    #[test]
+    fn histories_that_reach_the_same_term_and_position_are_told_apart() {
+        let mut one = History::default();
+        let shared = lead(&mut one, term(1, 1));
+        let mut other = one.clone();
+        let (ours, theirs) = (lead(&mut one, term(2, 2)), lead(&mut other, term(2, 3)));
+        assert!(shared.iter().chain(&ours).all(|mark| one.covers(mark)));
+        assert!(theirs.iter().all(|mark| !one.covers(mark)));
+        assert!(!one.covers(&Mark { position: 4, ..shared[2] }), "the first term went on for longer elsewhere");
+        assert!(!one.covers(&one.head().next(None, [2; 16])));
+    }
+
+    #[test]
+    fn a_position_of_version_1_is_covered_only_up_to_the_start_of_the_chain() {
+        let mut history = History::before_chain(10);
+        lead(&mut history, term(7, 1));
+        let covers = |position| history.covers(&History::before_chain(position).head());
+        assert_eq!([0, 10, 11, 13, 14].map(covers), [true, true, false, false, false]);
+    }
+
+    #[test]
+    fn it_stays_bounded_and_covers_the_terms_that_it_has_forgotten() {
+        let mut history = History::default();
+        let first = lead(&mut history, term(1, 1));
+        (2..1000).for_each(|number| _ = lead(&mut history, term(number, number)));
+        assert_eq!(history.openings.len(), History::TERMS_MAX);
+        assert!(history.covers(&first[1]));
+        assert!(!history.covers(&Mark { term: term(999, 999), ..first[1] }));
+    }
+
+    #[test]
+    fn a_generation_stands_once_a_leader_has_opened_a_term_in_it() {
+        let (mut history, generation) = (History::default(), Generation { number: 1, nonce: 5 });
+        assert!(history.is_past_recovery());
+        history.push(Some(Term { generation, ..term(1, 1) }), [1; 16]);
+        assert!(!history.is_past_recovery());
+        history.push(Some(Term { generation, ..term(2, 2) }), [2; 16]);
+        assert!(history.is_past_recovery());
+    }
+}

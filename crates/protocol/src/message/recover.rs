@@ -1,0 +1,81 @@
+//! Between `tallow recover` and the nodes: what each one holds of the bank's history.
+
+use super::peer::Report;
+use super::view::Seen;
+use crate::{EpochNumber, Generation, Incarnation, Incarnations, Ledger, Position, SlotSet, Source, Summary, Totals};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::BTreeMap;
+
+/// Asks a node what it holds. It is safe to send again.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Inspect {
+    /// Comes back in the answer.
+    pub id: u64,
+    /// What the node must first shut out, if anything.
+    pub fence: Option<Fence>,
+}
+
+/// Stops a node from learning anything more than the recovery can see.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Fence {
+    /// A sequencer takes no more part in any earlier generation.
+    pub generation: Generation,
+    /// A store or signer takes nothing more from any earlier incarnation.
+    pub incarnations: Incarnations,
+}
+
+/// The answer to an [`Inspect`].
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Inspected {
+    /// From the question.
+    pub id: u64,
+    /// The incarnations that it knows of, and the entries that it knows to be committed.
+    pub seen: Seen,
+    /// Whether all of this answer would survive a power loss.
+    pub is_synced: bool,
+    /// What it keeps.
+    pub holdings: Holdings,
+}
+
+/// What a node keeps.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Holdings {
+    /// A sequencer's log.
+    Log(Box<LogHoldings>),
+    /// A store's records.
+    Records(Box<RecordHoldings>),
+    /// A signer keeps nothing.
+    Nothing,
+}
+
+/// A sequencer's log, with the entries that it does not know to be committed.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct LogHoldings {
+    /// Its incarnation.
+    pub incarnation: Incarnation,
+    /// What it tells its peers.
+    pub report: Report,
+    /// Whether its marker shows that its disk is current, though it has not rejoined yet.
+    pub has_marker: bool,
+    /// The books as of the end of its log.
+    pub ledger: Ledger,
+    /// It can supply the entries after this position.
+    pub after_min: Position,
+    /// The totals as of the last entry that it knows to be committed, which is as far as it feeds stores.
+    pub committed_totals: BTreeMap<EpochNumber, Totals>,
+    /// Whether it refuses a leader whose log contradicts its own.
+    pub is_forked: bool,
+    /// Stores that it takes straight to the entry after `after_min`, which began a generation.
+    pub sources: Vec<Source>,
+}
+
+/// A store's records.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct RecordHoldings {
+    /// As of the last entry that it has applied.
+    pub summary: Summary,
+    /// Whether it has more of the ledger than the view. A store of format version 1 has not, until it catches up.
+    pub has_books: bool,
+    /// The slots of which it holds every record up to that entry.
+    pub complete: SlotSet,
+}

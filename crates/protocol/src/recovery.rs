@@ -1,0 +1,73 @@
+//! The entry with which `tallow recover` begins a generation, and the loss that an operator may accept with it.
+
+use crate::{EpochNumber, Generation, History, Mark, NodeId, Position, SlotSet, Term, Totals};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::BTreeMap;
+
+/// The first entry of a generation. It follows the furthest copy of the log that could be found.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Recovery {
+    /// The term that it opens, and is the only entry of.
+    pub term: Term,
+    /// The voters from here on.
+    pub voters: Vec<NodeId>,
+    /// Present if no log could bring every range this far: the stores from which the others must copy.
+    pub sources: Option<Vec<Source>>,
+    /// What may have been lost, unless nothing was.
+    pub loss: Option<Loss>,
+}
+
+/// A store that holds the fullest copy of some slots. It goes straight to the new generation, and stays complete.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Source {
+    /// The store.
+    pub store: NodeId,
+    /// How far it had durably got.
+    pub head: Mark,
+    /// The slots.
+    pub slots: SlotSet,
+}
+
+impl Source {
+    /// The slots that a store keeps if it now stands at `head`. A store whose disk has gone back since keeps none.
+    pub fn slots_of(sources: &[Self], store: NodeId, head: &Mark, history: &History) -> SlotSet {
+        let has_reached = |source: &Self| *head == source.head || *head > source.head && history.covers(head);
+        let own = sources.iter().filter(|source| source.store == store && has_reached(source));
+        own.fold(SlotSet::default(), |slots, source| slots.union(&source.slots))
+    }
+}
+
+/// Spends that may have been answered and are not on record, so that their coins can be spent again.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Loss {
+    /// The generation that began with it.
+    pub generation: Generation,
+    /// The value by which the keysets together may be overdrawn, so that the bank bears the loss and no holder does.
+    pub accepted: u128,
+    /// The most that the coins of those spends were worth, if that is known.
+    pub bound: Option<u128>,
+    /// Every range has all records up to this position. A store that got further may hold some that the rest lack.
+    pub intact: Position,
+    /// The most by which the records can fall short of the books.
+    pub unrecorded: BTreeMap<EpochNumber, Totals>,
+    /// Present if the books were taken from another position than the records: the last epoch whose records can
+    /// therefore exceed them.
+    pub uncounted_through: Option<EpochNumber>,
+    /// Payouts go on after this number, because the core system may have seen lower ones that were lost.
+    pub last_payout: u64,
+}
+
+impl Loss {
+    /// About how far a feed's numbers jump after an unknown loss. No lost history can have used so many.
+    pub const NUMBERS_SKIPPED: u64 = 1_000_000_000;
+}
+
+impl History {
+    /// Whether a store that stands at `head` holds only records that the other replicas hold or will get.
+    ///
+    /// `losses` are those in this log's ledger.
+    pub fn descends_from(&self, head: &Mark, losses: &[Loss]) -> bool {
+        let strands = |loss: &Loss| loss.generation > head.generation() && head.position > loss.intact;
+        self.covers(head) && !losses.iter().any(strands)
+    }
+}

@@ -1,0 +1,175 @@
+//! A sequencer's part in `tallow recover`: it is fenced, shows what it holds, and enters the new generation.
+//!
+//! A generation is chosen as a value is in Paxos. The fence is the promise, and entering is the acceptance. Nothing
+//! of the generation is served until an entry has committed in it, which takes a majority. So a recovery that is
+//! interrupted or raced either stands, or has left no trace outside the sequencers.
+
+use super::rejoin::Phase;
+use super::{Group, Output, membership, raft_node};
+use crate::state::State;
+use crate::{Context, Error, encode};
+use tallow_protocol::message::peer::{LogEntry, Payload, Report};
+use tallow_protocol::message::recover::{Holdings, Inspect, Inspected, LogHoldings};
+use tallow_protocol::message::sequencer_admin::{Install, Outcome};
+use tallow_protocol::message::view::Seen;
+use tallow_protocol::{Generation, History};
+
+/// A generation to enter as soon as the disk is idle.
+#[derive(Debug)]
+pub(super) enum Entering {
+    /// An operator begins it.
+    Install(Box<Install>),
+    /// It began without us. A peer's log has this outline.
+    Follow(Generation, History),
+}
+
+impl Group {
+    /// Whether a recovery keeps it out of Raft.
+    pub fn is_fenced(&self) -> bool {
+        self.fence > self.generation || self.output.synced.generation != self.generation
+    }
+
+    /// Whether it has applied the first entry of its generation, and so knows who votes in it.
+    pub(super) fn has_reached_generation(&self) -> bool {
+        self.state.mark().generation() == self.generation
+    }
+
+    /// Whether others may rely on its committed state.
+    pub fn is_serving(&self) -> bool {
+        self.has_reached_generation() && self.state.history.is_past_recovery()
+    }
+
+    pub fn inspect(&mut self, Inspect { id, fence }: Inspect) -> Result<Inspected, Error> {
+        if let Some(fence) = fence {
+            self.raise_fence(fence.generation);
+        }
+        self.advance()?;
+        let mut end = self.state.clone();
+        self.log().entries_after(end.position()).try_for_each(|entry| end.apply(entry))?;
+        let report = Report { last: end.id, history: end.history, ..self.report() };
+        let marks = report.committed.iter().chain(&report.missing).copied().collect();
+        let after_min = self.log().unbroken_after();
+        let restart = end.restart.filter(|restart| restart.summary.history.head().position >= after_min);
+        let holdings = LogHoldings {
+            incarnation: self.sessions.own,
+            report,
+            has_marker: self.has_marker,
+            ledger: end.ledger,
+            after_min,
+            committed_totals: self.state.ledger.totals.clone(),
+            is_forked: self.forked_from.is_some(),
+            sources: restart.map(|restart| restart.sources).unwrap_or_default(),
+        };
+        Ok(Inspected {
+            id,
+            seen: Seen { incarnations: self.sessions.known.clone(), marks },
+            is_synced: !self.is_syncing() && self.entering.is_none(),
+            holdings: Holdings::Log(Box::new(holdings)),
+        })
+    }
+
+    fn raise_fence(&mut self, generation: Generation) {
+        if generation > self.fence {
+            tracing::warn!(generation = generation.number, "leaving Raft for a recovery");
+            self.fence = generation;
+            self.fall_silent();
+        }
+    }
+
+    /// Takes the next step towards the generation that an operator begins.
+    pub fn install(&mut self, install: Box<Install>) -> Outcome {
+        let Install { incarnation, parent_id, parent, recovery } = &*install;
+        let generation = recovery.term.generation;
+        if let Err(reason) = membership::check_zones(&recovery.voters, &parent.ledger.view) {
+            return Outcome::Refused(reason);
+        }
+        if parent_id.position != parent.history.head().position || parent_id.term >= recovery.term.number {
+            return Outcome::Refused("the recovery does not follow on from its parent".into());
+        }
+        if self.generation == generation && !self.is_fenced() {
+            return Outcome::Done;
+        }
+        let is_current = *incarnation == self.sessions.own && !self.sessions.is_superseded();
+        if self.fence == generation && self.generation < generation && is_current {
+            self.entering.get_or_insert(Entering::Install(install));
+        }
+        Outcome::Pending("it has not entered the generation".into())
+    }
+
+    /// Sets out for a generation in which a peer has seen a commit.
+    pub(super) fn follow_into(&mut self, generation: Generation, history: &History) {
+        self.raise_fence(generation);
+        self.entering.get_or_insert_with(|| Entering::Follow(generation, history.clone()));
+    }
+
+    /// Enters a generation if one is waiting. The library is started afresh, so no write may be under way.
+    pub(super) fn enter_generation(&mut self, cx: &mut Context) -> Result<(), Error> {
+        let is_idle = !self.is_syncing();
+        let Some(entering) = self.entering.take_if(|_| is_idle) else { return Ok(()) };
+        let (mut term, mut vote) = (self.term(), self.node.raft.vote);
+        match entering {
+            Entering::Follow(generation, history) => {
+                self.cut_back_to(&history);
+                self.generation = generation;
+                // A floor names an entry of the old generation.
+                if self.phase != Phase::Whole {
+                    self.phase = Phase::Waiting(super::Obstacle::Silent(Vec::new()));
+                }
+            }
+            // The fence has risen again, or the process has been superseded, since the order came.
+            Entering::Install(install) if self.fence != install.recovery.term.generation => return Ok(()),
+            Entering::Install(install) if install.incarnation != self.sessions.known.of(self.id) => return Ok(()),
+            Entering::Install(install) => {
+                self.generation = install.recovery.term.generation;
+                (term, vote) = (term.max(install.recovery.term.number), self.id.0.into());
+                self.begin_generation(*install)?;
+                // It has promised nothing in this generation, so there is nothing that its disk could have forgotten.
+                (self.phase, self.lost) = (Phase::Whole, None);
+            }
+        }
+        tracing::warn!(generation = self.generation.number, position = self.state.position(), "entered a generation");
+        let log = self.node.mut_store().log.take(&self.state);
+        self.node = raft_node(self.id, log, &self.state, term, vote);
+        self.output = Output::new(0, self.output.synced.clone());
+        self.sessions.directory.clone_from(self.state.view());
+        self.forked_from = None;
+        self.timers.look_for_leader(cx);
+        Ok(())
+    }
+
+    /// Writes the generation's first entry, unless a peer must send what comes before it.
+    fn begin_generation(&mut self, Install { parent_id, parent, recovery, .. }: Install) -> Result<(), Error> {
+        let head = parent.history.head();
+        if recovery.sources.is_some() {
+            self.state = State::new(parent_id, parent, recovery.voters.clone());
+            self.node.mut_store().log.replace(&self.state, encode(&self.state).into());
+        } else if self.log().last() != parent_id || self.log().hash(head.position) != Some(head.hash) {
+            self.cut_back_to(&parent.history);
+            return Ok(());
+        }
+        let entry = LogEntry::after(head.hash, recovery.term.number, Payload::Recovery(Box::new(recovery)));
+        let log = &mut self.node.mut_store().log;
+        log.append(head.position, [entry]);
+        log.entries_after(self.state.position()).try_for_each(|entry| self.state.apply(entry))
+    }
+
+    /// Drops the entries that are not part of this history. If a committed one is not, nothing can be kept.
+    fn cut_back_to(&mut self, history: &History) {
+        let mut mark = self.state.mark();
+        let is_covered = |entry: &&LogEntry| {
+            mark = mark.next(entry.opens(), entry.hash);
+            history.covers(&mark)
+        };
+        let mut kept: Vec<_> =
+            self.log().entries_after(self.state.position()).take_while(is_covered).cloned().collect();
+        if !history.covers(&self.state.mark()) {
+            tracing::error!(position = self.state.position(), "setting aside a log that a recovery has left behind");
+            (self.state, kept) = (State::genesis(&self.genesis), Vec::new());
+        } else if self.state.position() + kept.len() as u64 == self.log().last().position {
+            return;
+        }
+        let log = &mut self.node.mut_store().log;
+        log.replace(&self.state, encode(&self.state).into());
+        log.append(self.state.position(), kept);
+    }
+}

@@ -1,0 +1,174 @@
+//! Gathers what the [rules for rejoining](super::rejoin) need, and acts on incarnations as they rise.
+
+use super::rejoin::{self, Evidence, Obstacle, Phase};
+use super::sessions::CONTACT_LIFE;
+use super::{Group, membership};
+use crate::Context;
+use tallow_protocol::message::peer::{Hello, Payload, Report};
+use tallow_protocol::message::view::Seen;
+use tallow_protocol::{Incarnations, NodeId, Peer, Role, admits};
+
+impl Group {
+    pub fn handle_hello(&mut self, from: Peer, mut hello: Hello, cx: &mut Context) {
+        if hello.bank != self.state.view().charter.bank || from.node == self.id {
+            return;
+        }
+        self.timers.advance(cx.now);
+        self.note_incarnations(&hello.incarnations, cx);
+        if hello.is_in_contact && hello.incarnations.of(self.id) > self.sessions.own {
+            self.retake_at = self.retake_at.map(|_| self.timers.awake() + CONTACT_LIFE);
+        }
+        let report = &hello.report;
+        if report.generation > self.generation && report.committed.is_some() {
+            self.follow_into(report.generation, &report.history);
+        }
+        report.committed.iter().chain(&report.missing).for_each(|mark| _ = self.note_mark(mark));
+        if let Some(view) = hello.view.take().filter(|_| hello.report.generation == self.generation) {
+            self.sessions.follow_view(&view);
+        }
+        self.sessions.handle_hello(from, hello, cx.now);
+        self.try_to_join(cx);
+    }
+
+    /// Takes in what a store, a signer or an operator has seen. Returns whether our log holds all of it.
+    pub fn handle_seen(&mut self, from: NodeId, Seen { incarnations, marks }: &Seen, cx: &mut Context) -> bool {
+        self.timers.advance(cx.now);
+        self.note_incarnations(incarnations, cx);
+        if self.phase != Phase::Whole && incarnations.includes(&self.sessions.known) {
+            self.roll.answer(from, marks);
+        }
+        marks.iter().fold(true, |holds, mark| self.note_mark(mark) & holds)
+    }
+
+    /// Fences every incarnation that these supersede, which may include our own.
+    pub(super) fn note_incarnations(&mut self, heard: &Incarnations, cx: &mut Context) {
+        for (node, incarnation) in heard.iter() {
+            let is_news = incarnation > self.sessions.known.of(node) && self.is_sequencer(node);
+            if !is_news || !self.sessions.raise(node, incarnation) {
+                continue;
+            }
+            self.roll.restart(self.timers.awake());
+            if node != self.id {
+                self.fence(node, cx);
+            } else if self.retake_at.is_some() || !matches!(self.phase, Phase::Waiting(_)) {
+                tracing::warn!("another process has started as this node; this one stands aside");
+                self.give_up_seat(Obstacle::Superseded);
+                self.retake_at = Some(self.timers.awake() + CONTACT_LIFE);
+            } else {
+                self.start_over(cx);
+            }
+        }
+    }
+
+    /// Whether the node is a sequencer that has not been removed, as far as we know.
+    pub(super) fn is_sequencer(&self, node: NodeId) -> bool {
+        node == self.id || admits(&self.state.view().members, node, Role::Sequencer)
+    }
+
+    /// Forgets all that the peer's earlier incarnations told us, and all that we were about to tell them.
+    fn fence(&mut self, node: NodeId, cx: &mut Context) {
+        let (id, next) = (u64::from(node.0), self.last().position + 1);
+        if let Some(progress) = self.node.raft.mut_prs().get_mut(id) {
+            progress.matched = 0;
+            progress.become_probe();
+            progress.next_idx = next;
+        }
+        if self.node.raft.prs().votes().contains_key(&id) && !self.is_elected() && self.leader().is_none() {
+            self.step_down();
+        }
+        self.node.raft.msgs.retain(|message| message.to != id);
+        self.output.forget(|to| to == node);
+        self.early.forget(node);
+        self.has_new_peer = true;
+        self.suspect(node, cx);
+    }
+
+    /// Leaves Raft, and stops trusting its own disk.
+    fn give_up_seat(&mut self, obstacle: Obstacle) {
+        (self.phase, self.has_marker) = (Phase::Waiting(obstacle), false);
+        self.fall_silent();
+    }
+
+    /// Stops leading or standing, and drops all that it was about to say.
+    pub(super) fn fall_silent(&mut self) {
+        self.step_down();
+        self.node.raft.msgs.clear();
+        self.output.forget(|_| true);
+        self.early = Default::default();
+    }
+
+    /// Rejoins under a new incarnation, as if it had just started on a disk that may be old.
+    pub(super) fn start_over(&mut self, cx: &mut Context) {
+        self.give_up_seat(Obstacle::Silent(Vec::new()));
+        self.sessions.supersede(cx);
+        self.roll.restart(self.timers.awake());
+        self.retake_at = None;
+    }
+
+    /// Later reports may lower the floor, since what was first reported may have been an unsynced entry that no
+    /// longer exists anywhere.
+    pub(super) fn try_to_join(&mut self, cx: &mut Context) {
+        if self.retake_at.is_some_and(|at| self.timers.awake() >= at) {
+            tracing::warn!("the other process that ran as this node has gone silent; rejoining");
+            self.start_over(cx);
+        }
+        if self.phase == Phase::Whole || self.sessions.is_superseded() || self.entering.is_some() {
+            return;
+        }
+        let own = self.report();
+        let reports = self.sessions.reports().filter(|(_, report)| report.generation == self.generation);
+        let roll = self.roll.outcome(&self.sessions.directory, self.has_marker, self.timers.awake());
+        let (id, has_marker) = (self.id, self.has_marker);
+        let evidence = Evidence { id, has_marker, reports: reports.chain([(id, &own)]).collect(), roll };
+        match (rejoin::assess(evidence), &mut self.phase) {
+            (Err(obstacle), Phase::Waiting(old)) => *old = obstacle,
+            (Ok(_), Phase::Waiting(_)) if has_marker => {
+                tracing::info!("joining by the marker");
+                self.phase = Phase::Whole;
+                self.timers.look_for_leader(cx);
+            }
+            (Ok(admission), Phase::Waiting(_)) => {
+                tracing::info!(term = admission.term, floor = admission.floor.position, "joining");
+                self.node.raft.become_follower(admission.term, raft::INVALID_ID);
+                self.node.raft.vote = self.id.0.into();
+                (self.phase, self.fence) = (Phase::Below(admission.floor), self.fence.max(admission.fence));
+                self.timers.wait_for_leader(cx);
+            }
+            (Ok(admission), Phase::Below(floor)) => *floor = admission.floor.min(*floor),
+            _ => {}
+        }
+    }
+
+    /// What we hold. Outside [`Group::advance`] this is exact only while we are not taking part in Raft.
+    pub(super) fn report(&self) -> Report {
+        let (state, log) = (&self.state, self.log());
+        let mut voters = membership::voters(&state.membership);
+        // A node that cannot stand must not set a floor that only it has reached, or nobody could be elected. Until it
+        // knows that it votes, all that is committed is on two of the old voters, so they need not count its tail.
+        let counts_tail = voters.contains(&self.id);
+        let mut history = state.history.clone();
+        for entry in log.entries_after(state.position()) {
+            match &entry.payload {
+                Payload::Membership(later) => voters.extend(membership::voters(later)),
+                Payload::Recovery(recovery) => voters.extend(&recovery.voters),
+                _ => {}
+            }
+            if counts_tail {
+                history.push(entry.opens(), entry.hash);
+            }
+        }
+        Report {
+            generation: self.generation,
+            fence: self.fence,
+            term: self.term(),
+            is_proven: self.phase == Phase::Whole,
+            last: if counts_tail { log.last() } else { state.id },
+            history,
+            committed: self.is_serving().then(|| state.mark()),
+            missing: self.missing.marks(),
+            lost: self.lost,
+            voters_since: state.membership_since,
+            voters: voters.into_iter().collect(),
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Commits that other nodes have seen and that our log lacks.
+//!
+//! Usually we are only a little behind, and they arrive at once. While any is missing we neither lead nor stand, and
+//! vote for nobody who is short of it. That costs nothing if some voter has it, and stops the bank if none has.
+
+use super::Group;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tallow_protocol::message::peer::LogId;
+use tallow_protocol::{Mark, Term};
+
+/// After this long without a leader they are written to the disk, so that no restart forgets them.
+const LASTING: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(super) struct Missing {
+    /// The furthest of each term.
+    marks: BTreeMap<Term, Mark>,
+    /// Since when there have been some, and no leader to supply them.
+    stuck_since: Option<Duration>,
+    is_lasting: bool,
+}
+
+impl Missing {
+    /// Starts from those that the disk recorded.
+    pub fn new(marks: Vec<Mark>) -> Self {
+        let marks = marks.into_iter().map(|mark| (mark.term, mark)).collect();
+        Self { marks, stuck_since: None, is_lasting: true }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.marks.is_empty()
+    }
+
+    pub fn marks(&self) -> Vec<Mark> {
+        self.marks.values().copied().collect()
+    }
+
+    /// Those that no leader is about to supply.
+    pub fn lasting(&self) -> Vec<Mark> {
+        if self.is_lasting { self.marks() } else { Vec::new() }
+    }
+
+    /// Whether a log that ends here could hold them all.
+    pub fn allows(&self, last: LogId) -> bool {
+        self.marks.values().all(|mark| last.position >= mark.position && last.term >= mark.term.number)
+    }
+}
+
+impl Group {
+    /// Whether the entry is in our log, or was before that was trimmed.
+    pub fn holds(&self, mark: &Mark) -> bool {
+        match self.log().hash(mark.position) {
+            Some(hash) if hash != mark.hash => false,
+            Some(_) if mark.position > self.state.position() => true,
+            _ => self.state.history.covers(mark),
+        }
+    }
+
+    /// Whether a recovery has settled the entry's fate, so that it no longer matters whether we hold it.
+    pub fn has_overruled(&self, mark: &Mark) -> bool {
+        mark.generation() < self.generation
+    }
+
+    /// Takes note that an entry is committed. Returns whether we hold it, or need not.
+    pub fn note_mark(&mut self, mark: &Mark) -> bool {
+        let is_met = self.has_overruled(mark) || self.holds(mark);
+        if !is_met {
+            let furthest = self.missing.marks.entry(mark.term).or_insert(*mark);
+            *furthest = (*mark).max(*furthest);
+        }
+        is_met
+    }
+
+    /// Forgets the marks that have arrived, and gives up the lead if any has not.
+    pub(super) fn review_missing(&mut self) {
+        let mut marks = std::mem::take(&mut self.missing.marks);
+        marks.retain(|_, mark| !self.has_overruled(mark) && !self.holds(mark));
+        if let Some(mark) = marks.values().next().filter(|_| self.is_elected()) {
+            tracing::warn!(position = mark.position, "stepping down: this log lacks an entry that is committed");
+            self.step_down();
+        }
+        let now = self.timers.awake();
+        let stuck_since = (!marks.is_empty() && !self.has_leader()).then(|| self.missing.stuck_since.unwrap_or(now));
+        let is_lasting = stuck_since.is_some_and(|since| self.missing.is_lasting || now >= since + LASTING);
+        self.missing = Missing { marks, stuck_since, is_lasting };
+    }
+
+    /// A committed entry that no log in reach holds.
+    pub fn lost_mark(&self) -> Option<Mark> {
+        let is_held = |mark: &Mark| self.sessions.reports().any(|(_, report)| report.history.covers(mark));
+        self.missing.lasting().into_iter().rfind(|mark| !is_held(mark))
+    }
+}

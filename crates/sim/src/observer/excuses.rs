@@ -1,0 +1,278 @@
+//! Decides whether the bank may leave committed entries behind. It may in two ways only.
+//!
+//! **A fork** is a second entry at a position that was committed. That needs two sequencers whose disks were harmed
+//! after the first entry was sent, or a memory image. And no store or signer that was in reach may know of the
+//! entries that are left behind, whether it shows so before the fork or after.
+//!
+//! **A recovery** may leave behind what an operator accepted. The coins that can be spent again may be worth no more
+//! than the command stated, counting every entry that a node in reach knows of.
+
+use super::Tree;
+use super::memory::{Memories, Witness};
+use crate::report::require;
+use crate::{Coverage, Violation};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tallow_cashu::SpendId;
+use tallow_protocol::{Generation, Kind, Mark, NodeId, Position, Recovery, Role};
+
+/// A sequencer without proof waits 5 s for everyone. Whoever is there from this time on is heard, even on a bad link.
+const ROLL_CALL_GRACE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(crate) struct Excuses {
+    /// The latest harm to each sequencer's disk.
+    harms: BTreeMap<NodeId, Harm>,
+    /// What was known when a memory image was last resumed.
+    image: Option<BTreeMap<Witness, Mark>>,
+    /// When each operator's command began.
+    commands: BTreeMap<NodeId, Duration>,
+    /// Who was in reach of the command that planned each generation.
+    planned: BTreeMap<Generation, BTreeSet<Witness>>,
+    /// The most that the operator has agreed to lose.
+    pub consent: Option<u128>,
+    forks: Vec<Fork>,
+    recoveries: Vec<Recovered>,
+}
+
+struct Harm {
+    at: Duration,
+    /// The first start on that disk.
+    started_at: Option<Duration>,
+    known: BTreeMap<Witness, Mark>,
+}
+
+struct Fork {
+    /// The first entry that is left behind.
+    rival: Mark,
+    in_reach: BTreeSet<Witness>,
+}
+
+struct Recovered {
+    branch: usize,
+    position: Position,
+    /// The generations that it ends.
+    ends: std::ops::Range<Generation>,
+    /// What the operator was told or named. `None` says that nothing at all is lost.
+    stated: Option<u128>,
+    in_reach: BTreeSet<Witness>,
+    /// The entries of those generations that the books count, or that a node in reach knows of.
+    known: BTreeSet<Mark>,
+}
+
+impl Excuses {
+    pub(super) fn harm(&mut self, node: NodeId, memories: &Memories, now: Duration) {
+        self.harms.insert(node, Harm { at: now, started_at: None, known: memories.furthest() });
+    }
+
+    pub(super) fn started(&mut self, node: NodeId, now: Duration) {
+        self.harms.entry(node).and_modify(|harm| _ = harm.started_at.get_or_insert(now));
+    }
+
+    pub(super) fn resume_image(&mut self, memories: &Memories) {
+        self.image = Some(memories.furthest());
+    }
+
+    pub fn has_image(&self) -> bool {
+        self.image.is_some()
+    }
+
+    pub fn begin_command(&mut self, admin: NodeId, now: Duration) {
+        self.commands.insert(admin, now);
+    }
+
+    /// An operator's command sends the first entry of a generation.
+    pub(super) fn plan(&mut self, admin: NodeId, recovery: &Recovery, tree: &Tree, memories: &Memories) {
+        let since = self.commands[&admin];
+        self.planned.entry(recovery.term.generation).or_insert_with(|| {
+            let present = memories.in_reach(Duration::MAX, since);
+            // When a signer or a whole zone is silent, the command must know that it cannot state the loss. That does
+            // not hold for what an earlier fork hid, because the voters can then prove a history that is not the only one.
+            let view = tree.log().view();
+            let is_silent = |zone: &str| {
+                let mut stores = view.members_with(Role::Store).filter(|store| store.zone == zone);
+                stores.all(|store| present.iter().all(|(node, _)| *node != store.id))
+            };
+            let is_missed = |(node, _): &Witness| {
+                view.member(*node).is_some_and(|member| member.role == Role::Signer || is_silent(&member.zone))
+            };
+            let may_have_forked = !self.forks.is_empty() || self.image.is_some();
+            let missed = memories.furthest().into_keys().filter(|witness| !may_have_forked && is_missed(witness));
+            missed.chain(present.iter().copied()).collect()
+        });
+    }
+
+    /// The bank has committed an entry in the place of `rival`.
+    pub(super) fn fork(
+        &mut self,
+        rival: Mark,
+        tree: &Tree,
+        memories: &Memories,
+        coverage: &mut Coverage,
+    ) -> Result<(), Violation> {
+        let position = rival.position;
+        let harms: Vec<_> = self.harms.values().filter(|harm| harm.at >= tree.sent_at(rival)).collect();
+        let (known, in_reach) = if let Some(known) = &self.image {
+            (known, BTreeSet::new())
+        } else {
+            require!(harms.len() >= 2, LogsDisagree, "position {position} is committed twice");
+            let first = harms.iter().min_by_key(|harm| harm.at).expect("there are two");
+            let started_at = harms.iter().filter_map(|harm| harm.started_at).min().unwrap_or(first.at);
+            (&first.known, memories.in_reach(first.at, started_at + ROLL_CALL_GRACE))
+        };
+        let fork = Fork { rival, in_reach };
+        let now_known = memories.furthest();
+        now_known.iter().try_for_each(|(witness, mark)| fork.check(*witness, *mark, tree))?;
+
+        // However many are silent, the roll call needs two replicas of each range, so it cannot miss two that know.
+        let knows = |store: &&NodeId| {
+            let mut own = known.iter().filter(|((node, _), mark)| node == *store && fork.leaves(**mark, tree));
+            own.any(|(witness, _)| now_known.get(witness).is_some_and(|mark| fork.leaves(*mark, tree)))
+        };
+        for range in &tree.log().view_at(position - 1).placement.ranges {
+            let knowing: Vec<_> = range.replicas.iter().filter(knows).collect();
+            require!(
+                knowing.len() < 2,
+                Forgotten,
+                "position {position} is committed anew, but stores {knowing:?} knew"
+            );
+        }
+        let was_known = memories.ever_known.iter().any(|mark| fork.leaves(*mark, tree));
+        coverage.hit(match (was_known, self.has_image()) {
+            (false, _) => "excused: a fork of entries that no store or signer knew of",
+            (true, false) => "excused: a fork, since nobody in reach remembered",
+            (true, true) => "excused: a fork, since an image met nobody who remembered",
+        });
+        self.forks.push(fork);
+        Ok(())
+    }
+
+    /// The first entry of a generation has committed, at `position` of a branch.
+    pub(super) fn recover(
+        &mut self,
+        (branch, position): (usize, Position),
+        recovery: &Recovery,
+        tree: &Tree,
+        memories: &Memories,
+    ) -> Result<(), Violation> {
+        let mut stated = None;
+        if let Some(loss) = &recovery.loss {
+            let (accepted, consent) = (loss.accepted, self.consent);
+            // A command that is run again does not grant again what the interrupted one had granted.
+            let losses = tree.branches[branch].ledger().losses.iter();
+            let granted: u128 = losses.filter(|it| it.generation <= loss.generation).map(|it| it.accepted).sum();
+            stated = Some(loss.bound.unwrap_or(granted));
+            require!(Some(accepted) <= consent, Forgotten, "a loss of {accepted} is logged, but {consent:?} accepted");
+            require!(loss.bound <= Some(granted), Forgotten, "{granted} is accepted of a loss of {:?}", loss.bound);
+        }
+        let parent = tree.branches[branch].mark_at(position - 1).expect("it is before the recovery");
+        let mut recovered = Recovered {
+            branch,
+            position,
+            ends: parent.generation()..recovery.term.generation,
+            stated,
+            in_reach: self.planned[&recovery.term.generation].clone(),
+            known: BTreeSet::new(),
+        };
+        recovered.count(parent, "the books", tree)?;
+        memories.furthest().into_iter().try_for_each(|(witness, mark)| recovered.check(witness, mark, tree))?;
+        self.recoveries.push(recovered);
+        Ok(())
+    }
+
+    /// A store or signer has shown that it knows of an entry.
+    pub(super) fn check(&mut self, witness: Witness, mark: Mark, tree: &Tree) -> Result<(), Violation> {
+        self.forks.iter().try_for_each(|fork| fork.check(witness, mark, tree))?;
+        self.recoveries.iter_mut().try_for_each(|recovered| recovered.check(witness, mark, tree))
+    }
+
+    /// Whether the bank may have lost more than any operator accepted.
+    pub fn has_unnoticed_loss(&self, tree: &Tree, memories: &Memories) -> bool {
+        let is_short = |recovered: &Recovered| {
+            let known = memories.ever_known.iter().filter(|mark| recovered.ends.contains(&mark.generation()));
+            recovered.value_lost(known, tree) > recovered.stated
+        };
+        !self.forks.is_empty() || self.recoveries.iter().any(is_short)
+    }
+}
+
+impl Fork {
+    fn leaves(&self, mark: Mark, tree: &Tree) -> bool {
+        let is_after = mark.generation() == self.rival.generation() && mark.position >= self.rival.position;
+        is_after && tree.holding(mark).any(|branch| branch.holds(self.rival))
+    }
+
+    fn check(&self, witness: Witness, mark: Mark, tree: &Tree) -> Result<(), Violation> {
+        let (node, position) = (witness.0, self.rival.position);
+        let objects = self.in_reach.contains(&witness) && self.leaves(mark, tree);
+        require!(!objects, Forgotten, "position {position} is committed anew, but node {node} in reach knows {mark:?}");
+        Ok(())
+    }
+}
+
+impl Recovered {
+    fn check(&mut self, witness: Witness, mark: Mark, tree: &Tree) -> Result<(), Violation> {
+        if !self.in_reach.contains(&witness) || !self.ends.contains(&mark.generation()) {
+            return Ok(());
+        }
+        self.count(mark, &format!("node {}", witness.0), tree)
+    }
+
+    fn count(&mut self, mark: Mark, who: &str, tree: &Tree) -> Result<(), Violation> {
+        if self.known.insert(mark) {
+            let (lost, stated) = (self.value_lost(&self.known, tree), self.stated);
+            require!(
+                lost <= stated,
+                Forgotten,
+                "a recovery stated a loss of {stated:?}, but by {who} at {mark:?} it is {lost:?}"
+            );
+        }
+        Ok(())
+    }
+
+    /// What the inputs are worth that were spent up to any of the marks and are not on record afterwards. It is `None`
+    /// if no entry and no record is missing.
+    fn value_lost<'a>(&self, marks: impl IntoIterator<Item = &'a Mark>, tree: &Tree) -> Option<u128> {
+        let survivor = &tree.branches[self.branch];
+        let mut entries = BTreeMap::new();
+        for &mark in marks {
+            let ancestors = tree.holding(mark).next().map_or(&[][..], |branch| branch.entries(0, mark.position));
+            for logged in ancestors.iter().rev() {
+                if entries.insert(logged.mark, logged).is_some() {
+                    break;
+                }
+            }
+        }
+        let mut lost = entries.keys().any(|mark| !survivor.holds(*mark)).then_some(0);
+        for (mark, logged) in entries {
+            for record in logged.claims().iter().cloned().flat_map(|claim| claim.into_records()) {
+                let mut copies = survivor.records(&record.key).iter().filter(|written| written.record == record);
+                // What an earlier recovery lost was accounted for then.
+                let is_accounted = |written: &super::log::Written| {
+                    written.stands_at(self.position)
+                        || written.position == mark.position
+                            && written.position < self.position
+                            && !written.stands_at(self.position - 1)
+                };
+                if !copies.any(is_accounted) {
+                    let value = if record.kind == Kind::Output { 0 } else { record.denomination.amount() };
+                    *lost.get_or_insert(0) += u128::from(value);
+                }
+            }
+        }
+        lost
+    }
+}
+
+/// The spends that a store or signer knew of and the current branch does not hold in that place, or not in whole.
+pub(super) fn lost_spends(tree: &Tree, memories: &Memories) -> BTreeSet<SpendId> {
+    let mut lost = BTreeSet::new();
+    for branch in &tree.branches {
+        let known = memories.ever_known.iter().filter(|mark| branch.holds(**mark)).map(|mark| mark.position).max();
+        let left = branch.entries(0, known.unwrap_or(0)).iter().filter(|logged| !tree.log().holds(logged.mark));
+        lost.extend(
+            left.flat_map(|logged| logged.claims()).map(|claim| claim.spend).chain(branch.unrecorded.iter().copied()),
+        );
+    }
+    lost
+}

@@ -1,0 +1,150 @@
+//! Every history that a leader has committed, rebuilt from what leaders send.
+//!
+//! Every committed entry crosses the wire, and names the entry before it. So when a leader says that an entry is
+//! committed, the whole log up to there is known, without looking inside any sequencer. A bank that is within its
+//! limits has one history. After a disaster there may be more, and the rest of the observer judges whether there may.
+
+use super::Log;
+use crate::{Breach, Coverage, Violation};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tallow_protocol::message::peer::{LogEntry, LogId, Payload};
+use tallow_protocol::{Map, Mark, NodeId, Position, View};
+
+pub(crate) struct Tree {
+    /// Every entry that was ever sent, by its position.
+    sent: Map<Position, Vec<Sent>>,
+    /// What each machine last sent for a term and a position.
+    offered: BTreeMap<(NodeId, LogId), Mark>,
+    /// Branches are only ever added, so an index stays good.
+    pub branches: Vec<Log>,
+    /// The branch of the latest generation that grew last.
+    pub current: usize,
+    /// When that branch last grew.
+    pub grew_at: Duration,
+}
+
+struct Sent {
+    mark: Mark,
+    parent: Mark,
+    payload: Payload,
+    sent_at: Duration,
+}
+
+/// What a commit has added to the tree.
+pub(super) struct Growth {
+    pub branch: usize,
+    /// The position of the first new entry.
+    pub first: Position,
+    /// The first entry of another branch that the new entries contradict, unless they hold a recovery.
+    pub rival: Option<Mark>,
+}
+
+impl Tree {
+    pub fn new(genesis: View, time_error_max: Duration) -> Self {
+        let (sent, offered) = Default::default();
+        Self { sent, offered, branches: vec![Log::new(genesis, time_error_max)], current: 0, grew_at: Duration::ZERO }
+    }
+
+    pub fn log(&self) -> &Log {
+        &self.branches[self.current]
+    }
+
+    /// The branches that hold an entry.
+    pub fn holding(&self, mark: Mark) -> impl Iterator<Item = &Log> {
+        self.branches.iter().filter(move |branch| branch.holds(mark))
+    }
+
+    /// Whether both entries are committed, and neither leads to the other.
+    pub fn are_rivals(&self, one: Mark, other: Mark) -> bool {
+        let is_committed = |mark| self.holding(mark).next().is_some();
+        is_committed(one) && is_committed(other) && !self.holding(one).any(|branch| branch.holds(other))
+    }
+
+    /// When an entry was first sent.
+    pub fn sent_at(&self, mark: Mark) -> Duration {
+        self.find(mark).map_or(Duration::ZERO, |sent| sent.sent_at)
+    }
+
+    /// The highest position that has been sent in the latest term.
+    pub fn frontier(&self) -> Position {
+        let mut position = self.log().position();
+        let is_live = |sent: &Sent| sent.mark.term >= self.log().head().term;
+        while self.sent.get(&(position + 1)).is_some_and(|sent| sent.iter().any(is_live)) {
+            position += 1;
+        }
+        position
+    }
+
+    /// How many entries were sent and then replaced by others.
+    pub fn entries_lost(&self) -> usize {
+        let is_lost = |sent: &&Sent| sent.mark.position <= self.log().position() && !self.log().holds(sent.mark);
+        self.sent.values().flatten().filter(is_lost).count()
+    }
+
+    fn find(&self, mark: Mark) -> Option<&Sent> {
+        self.sent.get(&mark.position)?.iter().find(|sent| sent.mark == mark)
+    }
+
+    /// Notes entries that follow a position. One whose hash follows from no known entry is not noted.
+    pub(super) fn offer(&mut self, from: NodeId, after: Position, entries: &[LogEntry], now: Duration) {
+        for (entry, position) in entries.iter().zip(after + 1..) {
+            let at = |position| self.sent.get(&position).into_iter().flatten().map(|sent| sent.mark);
+            let known = at(position).find(|mark| mark.hash == entry.hash);
+            let follows = |parent: &Mark| known.is_none() && entry.hash_after(parent.hash) == entry.hash;
+            let parent = at(position - 1).chain((position == 1).then(Mark::default)).find(follows);
+            let mark = parent.map(|parent| self.note(parent, entry, now)).or(known);
+            self.offered.extend(mark.map(|mark| ((from, LogId { term: entry.term, position }), mark)));
+        }
+    }
+
+    /// Notes an entry whose parent is named.
+    pub(super) fn note(&mut self, parent: Mark, entry: &LogEntry, now: Duration) -> Mark {
+        let mark = parent.next(entry.opens(), entry.hash);
+        if self.find(mark).is_none() {
+            let sent = Sent { mark, parent, payload: entry.payload.clone(), sent_at: now };
+            self.sent.entry(mark.position).or_default().push(sent);
+        }
+        mark
+    }
+
+    /// The entry of its own term that a leader has sent for a position.
+    pub(super) fn offered(&self, leader: NodeId, id: LogId) -> Option<Mark> {
+        self.offered.get(&(leader, id)).copied()
+    }
+
+    /// Notes that a leader holds an entry to be committed. Returns `None` if that was known.
+    pub(super) fn commit(
+        &mut self,
+        mut mark: Mark,
+        now: Duration,
+        coverage: &mut Coverage,
+    ) -> Result<Option<Growth>, Violation> {
+        let mut fresh = Vec::new();
+        while self.holding(mark).next().is_none() {
+            let Some(sent) = self.find(mark) else {
+                return Err(Breach::LogsDisagree.because(format!("{mark:?} committed without being sent")));
+            };
+            fresh.push((mark, sent.payload.clone()));
+            mark = sent.parent;
+        }
+        let Some(&(oldest, _)) = fresh.last() else { return Ok(None) };
+        let generation = fresh[0].0.generation();
+        let rivals: Vec<_> = self.holding(mark).filter_map(|branch| branch.mark_at(oldest.position)).collect();
+        let rival =
+            rivals.into_iter().find(|rival| generation == mark.generation() && rival.generation() == generation);
+        let branch = self.branches.iter().position(|branch| branch.head() == mark).unwrap_or_else(|| {
+            let trunk = self.holding(mark).next().expect("the walk ended at a committed entry");
+            self.branches.push(trunk.up_to(mark.position));
+            self.branches.len() - 1
+        });
+        let is_latest = generation >= self.log().head().generation();
+        for (mark, payload) in fresh.into_iter().rev() {
+            self.branches[branch].append(mark, payload, now, coverage)?;
+        }
+        if is_latest {
+            (self.current, self.grew_at) = (branch, now);
+        }
+        Ok(Some(Growth { branch, first: oldest.position, rival }))
+    }
+}

@@ -1,0 +1,94 @@
+//! What sequencers have promised, what they have been told, and what they say of themselves.
+
+use super::Tree;
+use crate::report::require;
+use crate::{Coverage, Violation};
+use std::collections::BTreeMap;
+use tallow_protocol::message::peer::Report;
+use tallow_protocol::{Generation, Mark, Message, NodeId};
+
+/// Raft's term, within a generation.
+pub(super) type Term = (Generation, u64);
+
+#[derive(Default)]
+pub(crate) struct Voters {
+    /// Who led each term, and how many of its processes had ended before.
+    leaders: BTreeMap<Term, (NodeId, u32)>,
+    ends: BTreeMap<NodeId, u32>,
+    /// The latest term in which each has voted for a peer or followed one, in any life.
+    promises: BTreeMap<NodeId, Term>,
+    /// The latest report of each running process.
+    reports: BTreeMap<NodeId, Report>,
+    /// The furthest mark that each running process has been handed by each store and signer.
+    met: BTreeMap<(NodeId, NodeId), Mark>,
+}
+
+impl Voters {
+    /// The marks with which a store or a signer tells a sequencer what it has seen.
+    pub fn marks_in(message: &Message) -> Vec<Mark> {
+        match message {
+            Message::ViewQuery(query) => query.seen.marks.clone(),
+            Message::Follow(follow) => vec![follow.after, follow.seen],
+            Message::Claims(claims) => claims.marks.clone(),
+            Message::Barrier(barrier) => barrier.marks.clone(),
+            _ => Vec::new(),
+        }
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        self.leaders.last_key_value().map(|(_, (node, _))| *node)
+    }
+
+    pub fn report(&self, node: NodeId) -> Option<&Report> {
+        self.reports.get(&node)
+    }
+
+    /// A sequencer has taken in a mark in a turn that is over.
+    pub fn meet(&mut self, node: NodeId, from: NodeId, mark: Mark) {
+        let met = self.met.entry((node, from)).or_default();
+        *met = mark.max(*met);
+    }
+
+    pub(super) fn note_report(&mut self, node: NodeId, report: &Report) {
+        self.reports.insert(node, report.clone());
+    }
+
+    pub(super) fn end(&mut self, node: NodeId) {
+        *self.ends.entry(node).or_default() += 1;
+        self.reports.remove(&node);
+        self.met.retain(|(holder, _), _| *holder != node);
+    }
+
+    /// So many disks have gone back that a term can be used again.
+    pub(super) fn forget_terms(&mut self) {
+        self.promises.clear();
+        self.leaders.clear();
+    }
+
+    pub(super) fn promise(&mut self, node: NodeId, term: Term) -> Result<(), Violation> {
+        let promised = self.promises.insert(node, term).unwrap_or_default();
+        require!(term >= promised, LogsDisagree, "node {node} went back from term {promised:?} to {term:?}");
+        Ok(())
+    }
+
+    pub(super) fn lead(&mut self, node: NodeId, term: Term, coverage: &mut Coverage) -> Result<(), Violation> {
+        let process = (node, self.ends.get(&node).copied().unwrap_or_default());
+        let leader = *self.leaders.entry(term).or_insert_with(|| {
+            tracing::info!("node {node} leads term {term:?}");
+            coverage.hit("log: new leader");
+            process
+        });
+        require!(leader == process, LogsDisagree, "nodes {} and {node} both led term {term:?}", leader.0);
+        Ok(())
+    }
+
+    /// A leader commits nothing more once it has been told of a rival history, or of a later generation.
+    pub(super) fn check_met(&self, leader: NodeId, commit: Mark, tree: &Tree) -> Result<(), Violation> {
+        for ((_, from), &mark) in self.met.iter().filter(|((holder, _), _)| *holder == leader) {
+            let objects = mark.generation() > commit.generation()
+                || mark.generation() == commit.generation() && tree.are_rivals(mark, commit);
+            require!(!objects, Forgotten, "node {leader} committed {commit:?} after node {from} told it of {mark:?}");
+        }
+        Ok(())
+    }
+}

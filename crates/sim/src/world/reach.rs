@@ -1,0 +1,116 @@
+//! What the simulator knows to be in reach: who should have been heard, and whether the bank has a reason to stop.
+
+use super::World;
+use std::collections::BTreeSet;
+use tallow_protocol::message::peer::Report;
+use tallow_protocol::{Mark, Member, NodeId, Range, Role, admits};
+
+impl World {
+    /// Notes who is out of reach now. No fault is as short as the time between two calls.
+    pub(crate) fn note_absences(&mut self) {
+        let is_sequencer = |id: &&NodeId| self.nodes[id].member.role == Role::Sequencer && !self.nodes[id].retired;
+        let sequencers: Vec<_> = self.nodes.keys().filter(is_sequencer).copied().collect();
+        let is_admin = |id: &&NodeId| self.nodes[id].member.role == Role::Admin && self.nodes[id].running.is_some();
+        let admins: Vec<_> = self.nodes.keys().filter(is_admin).copied().collect();
+        for (&id, node) in self.nodes.iter().filter(|(_, node)| matches!(node.member.role, Role::Store | Role::Signer))
+        {
+            if node.retired
+                || !self.is_well(id)
+                || sequencers.iter().chain(&admins).any(|&other| !self.is_linked(id, other))
+            {
+                self.observer.memories.note_away(id, self.now);
+            }
+            let overlooks = |sequencer: &NodeId| {
+                let (machine, lists) = (&self.nodes[sequencer], |member: &Member| member.id == *sequencer);
+                let is_unknown =
+                    machine.running.as_ref().is_some_and(|it| !admits(&it.directory, id, node.member.role));
+                let is_unfound = node.running.as_ref().is_some_and(|running| !running.directory.iter().any(lists));
+                is_unknown || is_unfound || machine.clock.rate_percent() > 100
+            };
+            if node.retired || sequencers.iter().any(overlooks) {
+                self.observer.memories.note_overlooked(id, self.now);
+            }
+        }
+    }
+
+    /// Why a bank whose faults have ended may need `tallow recover`, although the zone `outcast` is still lost.
+    pub(crate) fn reason_to_stop(&self, outcast: Option<&str>) -> Option<&'static str> {
+        let (observer, is_present) = (&self.observer, |member: &Member| Some(&*member.zone) != outcast);
+        let present = self.ids(|member| member.role == Role::Sequencer && is_present(member));
+        let reports = self.reports(&present)?;
+        let holds_all = |(node, report): &(NodeId, &Report)| {
+            report.voters.contains(node) && self.latest_heads().all(|head| report.history.covers(&head))
+        };
+        if reports.iter().any(|(_, report)| report.fence > report.generation) {
+            Some("a recovery was left unfinished")
+        } else if self.latest_heads().count() > 1 {
+            Some("history has forked")
+        } else if !reports.iter().any(holds_all) {
+            Some("history is lost")
+        } else if present.iter().filter(|node| observer.shows_loss(**node)).count() > 1 {
+            Some("two disks have lost entries")
+        } else if outcast.is_some() && present.iter().any(|node| !observer.is_whole(*node)) {
+            Some("a zone is lost, and another sequencer has no proof")
+        } else {
+            (self.zones_with_harmed_stores() > 1 && !self.is_every_range_served()).then_some("a range has no store")
+        }
+    }
+
+    /// Whether every node answers, and the one history is whole in a log or in a store of each range.
+    pub(crate) fn is_all_history_in_reach(&self) -> bool {
+        let (all, head) = (self.ids(|member| member.role != Role::Gateway), self.log().head());
+        let is_calm = self.network.cuts.iter().all(|cut| cut.until <= self.now) && self.network.isolated.is_empty();
+        let are_all_well = all.iter().all(|id| self.is_well(*id) && self.is_linked(*id, *id));
+        let is_one_history = self.observer.tree.branches.len() == 1 && self.log().ledger().losses.is_empty();
+        if !is_calm || !are_all_well || !is_one_history || self.zones_with_harmed_stores() > 1 {
+            return false;
+        }
+        let reports = self.reports(&self.ids(|member| member.role == Role::Sequencer)).unwrap_or_default();
+        let is_stored = |range: &Range| {
+            range.replicas.iter().any(|id| {
+                self.observer.is_whole(*id)
+                    && !self.observer.saved.is_rotten(*id)
+                    && self.observer.applied.get(id) == Some(&head)
+            })
+        };
+        reports.iter().any(|(_, report)| report.history.covers(&head))
+            || self.log().view().placement.ranges.iter().all(is_stored)
+    }
+
+    pub(crate) fn is_every_range_served(&self) -> bool {
+        self.log().view().placement.ranges.iter().all(|range| range.replicas.iter().any(|id| self.is_ready(*id)))
+    }
+
+    fn reports(&self, sequencers: &[NodeId]) -> Option<Vec<(NodeId, &Report)>> {
+        sequencers.iter().map(|&node| Some((node, self.observer.voters.report(node)?))).collect()
+    }
+
+    /// The end of each history of the latest generation.
+    fn latest_heads(&self) -> impl Iterator<Item = Mark> {
+        let heads = self.observer.tree.branches.iter().map(|branch| branch.head());
+        heads.filter(|head| head.generation() == self.log().head().generation())
+    }
+
+    fn zones_with_harmed_stores(&self) -> usize {
+        let stores = self.ids(|member| member.role == Role::Store && self.observer.is_harmed(member.id));
+        stores.iter().map(|id| &self.nodes[id].member.zone).collect::<BTreeSet<_>>().len()
+    }
+
+    /// Whether a process is running at its usual pace, on a disk that works.
+    fn is_well(&self, id: NodeId) -> bool {
+        let node = &self.nodes[&id];
+        let is_ill =
+            node.is_full || node.disk.has_failed() || !node.sluggish.is_zero() || node.clock.rate_percent() < 100;
+        node.running.as_ref().is_some_and(|running| running.paused.is_none()) && !is_ill
+    }
+
+    /// Whether nothing but the run's usual weather lies between two nodes.
+    fn is_linked(&self, one: NodeId, other: NodeId) -> bool {
+        let network = &self.network;
+        let mut cuts = network.cuts.iter().filter(|cut| self.now < cut.until);
+        let parts = |from: &[NodeId], to: &[NodeId]| from.contains(&one) && to.contains(&other);
+        !cuts.any(|cut| parts(&cut.from, &cut.to) || parts(&cut.to, &cut.from))
+            && network.isolated.contains(&one) == network.isolated.contains(&other)
+            && [self.setup.inside, self.setup.inside.calm()].contains(&network.weather)
+    }
+}
