@@ -27,6 +27,8 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Which Raft library](raft-library.md)
 - [The sequencer's log files](log-files.md)
 - [Rejoining, the marker and the operator's vouch](rejoin-and-marker.md)
+- [Noticing that disks have gone back in time](old-disks.md)
+- [Bringing a stopped bank back](recovery.md)
 - [Failover timing](failover-timing.md)
 - [Log time](log-time.md)
 - [Trimming the log, and which snapshot to send](log-trimming.md)

@@ -2,6 +2,7 @@
 
 [raft-library.md](raft-library.md) has the five rules for a disk that may be old, and their price: while one zone is down,
 a restart in another stops the bank. This entry is about what the prototype left open.
+Sessions, lineages and the vouch were later replaced: see [old-disks.md](old-disks.md).
 
 ## Sessions
 

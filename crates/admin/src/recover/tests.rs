@@ -1,1 +1,155 @@
+//! Plans for banks of two stores in each zone. Stores 10 to 12 hold the lower half of the slots, and 13 to 15 the upper.
 
+use super::Exposure;
+use super::plan::{Base, Blocker, Inventory, Plan};
+use std::collections::BTreeMap;
+use tallow_protocol::fixture::{self, claim, write};
+use tallow_protocol::message::peer::{LogId, Report};
+use tallow_protocol::message::recover::{Holdings, Inspected, LogHoldings, RecordHoldings};
+use tallow_protocol::message::view::Seen;
+use tallow_protocol::{History, Kind, Ledger, Mark, NodeId, Position, Summary, Term};
+
+/// A log of one term, in which each entry spends 8 until `busy` entries have, and the rest spend nothing.
+fn summary(nonce: u64, busy: Position, position: Position) -> Summary {
+    let mut summary = Summary { history: History::default(), ledger: Ledger::new(fixture::view(2)) };
+    for at in 1..=position {
+        summary.history.push((at == 1).then_some(Term { number: 1, nonce, ..Term::default() }), [at as u8; 16]);
+        if at <= busy {
+            summary.ledger.apply_claim(&claim([write(Kind::Note, 1, at, 8), write(Kind::Output, 1, at, 8)]));
+        }
+    }
+    summary
+}
+
+struct Bank {
+    busy: Position,
+    answers: BTreeMap<NodeId, Inspected>,
+}
+
+impl Bank {
+    /// Every node answers. The sequencers' disks are empty, and the stores are at this position.
+    fn new(busy: Position, position: Position) -> Self {
+        let mut bank = Self { busy, answers: BTreeMap::new() };
+        (1..=3).for_each(|id| _ = bank.log(id, 0, 0));
+        (4..=6).for_each(|id| bank.answer(id, Vec::new(), Holdings::Nothing));
+        (10..=15).for_each(|id| bank.store(id, position));
+        bank
+    }
+
+    fn answer(&mut self, id: u32, marks: Vec<Mark>, holdings: Holdings) {
+        let seen = Seen { marks, ..Seen::default() };
+        self.answers.insert(NodeId(id), Inspected { id: 0, seen, is_synced: true, holdings });
+    }
+
+    fn log(&mut self, id: u32, committed: Position, last: Position) -> &mut LogHoldings {
+        let (known, Summary { history, ledger }) = (summary(1, self.busy, committed), summary(1, self.busy, last));
+        let (last, voters) = (LogId { term: last.min(1), position: last }, [1, 2, 3].map(NodeId).into());
+        let log = LogHoldings {
+            incarnation: Default::default(),
+            report: Report { last, history, committed: Some(known.history.head()), voters, ..Report::default() },
+            has_marker: false,
+            ledger,
+            after_min: 0,
+            committed_totals: known.ledger.totals,
+            is_forked: false,
+            sources: Vec::new(),
+        };
+        self.answer(id, vec![known.history.head()], Holdings::Log(Box::new(log)));
+        let Holdings::Log(log) = &mut self.answers.get_mut(&NodeId(id)).unwrap().holdings else { unreachable!() };
+        log
+    }
+
+    fn store(&mut self, id: u32, position: Position) {
+        self.store_on(id, summary(1, self.busy, position));
+    }
+
+    fn store_on(&mut self, id: u32, summary: Summary) {
+        let (marks, complete) = (vec![summary.history.head()], summary.ledger.view.placement.followed_by(NodeId(id)));
+        self.answer(id, marks, Holdings::Records(Box::new(RecordHoldings { summary, has_books: true, complete })));
+    }
+
+    fn silence(&mut self, ids: &[u32]) {
+        self.answers.retain(|node, _| !ids.contains(&node.0));
+    }
+
+    fn plan(&self) -> Result<Plan, Blocker> {
+        Inventory { answers: &self.answers, own_mark: None, expects_replay: true }.plan()
+    }
+
+    /// The position of the start, the loss, and the sources, if there are any.
+    fn verdict(&self) -> (Position, Exposure, Vec<u32>) {
+        let plan = self.plan().unwrap();
+        let sources = if let Base::Stores(sources) = &plan.base { &sources[..] } else { &[] };
+        let mut sources: Vec<u32> = sources.iter().map(|source| source.store.0).collect();
+        sources.sort_unstable();
+        (plan.parent.history.head().position, plan.exposure(), sources)
+    }
+}
+
+#[test]
+fn a_log_goes_on_with_its_uncommitted_tail_if_it_holds_every_mark() {
+    let mut bank = Bank::new(20, 7);
+    bank.store(10, 8);
+    bank.log(3, 6, 9);
+    assert_eq!(bank.verdict(), (9, Exposure::Nothing, vec![]));
+}
+
+#[test]
+fn stores_that_are_ahead_of_every_log_lose_nothing_and_only_the_fullest_are_kept() {
+    let mut bank = Bank::new(8, 10);
+    bank.log(3, 5, 6);
+    // Nothing was spent after position 8, so only the store at 7 lacks anything.
+    [(11, 8), (12, 7)].into_iter().for_each(|(id, position)| bank.store(id, position));
+    assert_eq!(bank.verdict(), (10, Exposure::Nothing, vec![10, 11, 13, 14, 15]));
+}
+
+#[test]
+fn a_range_that_is_behind_the_books_costs_at_most_what_was_spent_since() {
+    let mut bank = Bank::new(20, 10);
+    [(13, 7), (14, 4), (15, 4)].into_iter().for_each(|(id, position)| bank.store(id, position));
+    assert_eq!(bank.verdict(), (10, Exposure::AtMost(24), vec![10, 11, 12, 13]));
+    assert_eq!(bank.plan().unwrap().intact, 7);
+
+    bank.log(1, 9, 9);
+    assert_eq!(bank.verdict().1, Exposure::AtMost(8));
+    assert_eq!(bank.plan().unwrap().replaying, [13, 14, 15].map(NodeId));
+    bank.log(1, 10, 10).after_min = 8;
+    assert_eq!(bank.verdict().1, Exposure::AtMost(24), "a log that is trimmed past them is no help");
+}
+
+#[test]
+fn a_signer_that_saw_more_than_any_copy_holds_makes_the_loss_unknown() {
+    let mut bank = Bank::new(20, 10);
+    bank.answer(5, vec![summary(1, 20, 11).history.head()], Holdings::Nothing);
+    assert_eq!(bank.verdict().1, Exposure::Unknown);
+}
+
+#[test]
+fn a_silent_zone_makes_the_loss_unknown_unless_two_voters_are_proven() {
+    let mut bank = Bank::new(20, 10);
+    bank.silence(&[3, 6, 12, 15]);
+    bank.log(1, 10, 10).report.is_proven = true;
+    bank.log(2, 10, 10);
+    assert_eq!(bank.verdict(), (10, Exposure::Unknown, vec![]));
+    bank.log(2, 10, 10).has_marker = true;
+    assert_eq!(bank.verdict(), (10, Exposure::Nothing, vec![]));
+    [11, 14].into_iter().for_each(|id| bank.store(id, 11));
+    assert_eq!(bank.verdict(), (11, Exposure::Unknown, vec![11, 14]), "a store shows that the proof is false");
+}
+
+#[test]
+fn a_longer_fork_that_one_store_is_on_does_not_pass_for_the_rest_of_the_log() {
+    let mut bank = Bank::new(20, 10);
+    bank.log(1, 10, 10);
+    bank.store_on(12, summary(2, 20, 15));
+    assert_eq!(bank.verdict(), (10, Exposure::Unknown, vec![]));
+}
+
+#[test]
+fn it_needs_two_sequencers_and_a_store_of_every_range() {
+    let mut bank = Bank::new(20, 10);
+    bank.silence(&[13, 14, 15]);
+    assert_eq!(bank.plan().unwrap_err(), Blocker::Slots(fixture::view(2).placement.owned_by(NodeId(13))));
+    bank.silence(&[1, 2]);
+    assert_eq!(bank.plan().unwrap_err(), Blocker::Sequencers);
+}

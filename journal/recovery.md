@@ -1,0 +1,57 @@
+# Bringing a stopped bank back
+
+## The problem
+
+Once the bank stops in doubt ([old-disks.md](old-disks.md)), something must start it again. `vouch` asked the operator for a fact
+that no operator can know, and was wrong even when told the truth. With two empty disks there was nothing to vouch for, and the bank
+was dead although its stores held every spend.
+
+## A generation is a Paxos decision
+
+The model has one recovery that runs to its end. Real ones are interrupted, run twice, and race. So a generation is a ballot: a number
+and a nonce. Fencing a majority of sequencers is the promise, writing the first entry is the acceptance, and a later recovery starts
+from the highest generation that it finds. Nothing of a generation is served until a leader has committed in it, so no store acts on a
+recovery that may yet be overruled.
+
+The first look sets no fence. An operator who is told of a loss and declines it must not have made things worse: if the missing
+zone then returns, the bank starts by itself.
+
+The order to enter names the incarnation that was inspected. Otherwise a late copy of it could admit a sequencer that had
+voted in the new generation and then lost its disk.
+
+## The new generation goes on from the old log, if it can
+
+The design always begins a new log, and has every store that is behind refill. The commonest recovery is a zone down and a second
+reboot. There nothing is missing from the log, and the returning zone would copy terabytes in order to catch up on minutes.
+
+| Option | For | Against |
+|---|---|---|
+| Always a new log | One path | Every store that is behind refills, even by one tick. |
+| A new log after a jump in positions | Old positions are all lower, so signers need no check | Raft needs its positions in a row, so it rules out the next option. |
+| **Append to the best log, and begin a new one only if no log will do** | Usually nobody refills | Two paths, and signers must check generations. |
+
+In the second path, a store whose totals equal the fullest replica's stays complete even if it is behind, because no record lies between.
+
+## Fencing stores with incarnations
+
+We planned a second kind of fence for stores and signers, and then saw that none is needed. Fenced sequencers commit nothing new, and
+the only others are the silent ones. The recovery makes up a higher incarnation for each of those, and everybody shuts them out by the
+usual rule. When one returns, it finds itself superseded and rejoins.
+
+## The loss
+
+A range that is behind the books lacks at most what was spent in between, so that is the bound. The design lets each keyset be
+overdrawn by the accepted amount. We cap the sum over all keysets, since that is what "the bank will bear" means, and a lost spend
+overdraws only the keyset of its outputs.
+
+## Payout numbers
+
+Lost melts may have had numbers that the core system has seen. If they were used again, it would skip the new payouts in silence.
+
+| Option | Why not |
+|---|---|
+| Insist on the core system's last number | A script cannot answer, and the bank stays down while someone looks it up. |
+| Take it from the next query of the feed | A second reader, or an operator's listing, gives a lower one. |
+| Hold melts until the number is known | The same, and customers wait. |
+
+So the number is an option, and without it the feed jumps. A gap is visible and harmless, where a repeat is neither.
