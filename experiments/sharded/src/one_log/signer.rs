@@ -8,7 +8,7 @@ use std::time::Duration;
 use tallow_protocol::message::claim::{ClaimList, Claims, Verdict, VerdictRun};
 use tallow_protocol::message::read::{Answer, Read, ReadReply};
 use tallow_protocol::message::view::ViewQuery;
-use tallow_protocol::{Claim, Event, Fingerprint, Map, Message, NoJob, NodeId, Position, View};
+use tallow_protocol::{Claim, Edition, Event, Fingerprint, Map, Message, NoJob, NodeId, Position, View};
 
 const POLL_CALM: Duration = Duration::from_millis(20);
 const POLL_LOST: Duration = Duration::from_millis(2);

@@ -123,7 +123,7 @@ impl Shard {
             }
             Done::Read { from, id, answers } => {
                 let answers = answers.into_iter().map(|it| it.unwrap_or_else(|it| self.state.engine.finish_read(it)));
-                let reply = ReadReply { id, position: 0, position_after: 0, answers: answers.collect() };
+                let reply = ReadReply { id, mark: Default::default(), position_after: 0, answers: answers.collect() };
                 cx.reply(from, Note::ReadReply(reply));
             }
             Done::Engine(done) => self.state.engine.finish(*done).unwrap(),

@@ -146,7 +146,8 @@ const NOTE: u64 = 0;
 const RAFT: u64 = 1;
 
 fn envelope(kind: u64, bytes: Vec<u8>) -> Message {
-    Raft { from: 0, to: 0, term: kind, step: Step::Snapshot(bytes.into()) }.into()
+    let (incarnations, generation) = Default::default();
+    Raft { incarnations, generation, term: kind, step: Step::Snapshot(bytes.into()), hash: None }.into()
 }
 
 impl From<Note> for Message {
