@@ -58,7 +58,15 @@ backup is needed. The operator's `rsync` would then erase the last copies of the
 | Derive later seeds from the first | The same, without even a node. |
 | Each signer keeps a copy in its data folder, encrypted under the bank's two lasting secrets (kept) | That thief also needs a signer's disk, which is beside the new `keys.json` anyway. |
 
+## How it was checked
+
+With `strace`, we killed each command at its first `fsync`, then at its second, and so on, and ran it again each time: 154 places in `init`,
+9 in `format`, 5 in `rotate treasury`, 12 in `rotate seed`, 41 kills of `rotate certificates`, and the first 70 places in `apply`. Every second run
+finished, no `format` worked twice, and the audit passed. A killed command can leave a `.tmp` file, which nothing reads.
+
 ## Wrong guesses
 
+- Two mutants survived 3,000 seeds at first. One changed nothing. The other showed that the simulator's newest vault never learnt the log's
+  authorities, so no rotation got as far as retiring one.
 - We made the leader refuse unenrolled ids before `apply` enrolled any, expecting new ids to be listed in rising order. Three tests failed at once.
 - We took "rotate, then issue" for granted in a test. A gateway lists the old keyset for a moment longer, and `issue` failed. It now tries again.

@@ -1,0 +1,77 @@
+//! The same for a bank of release 0.1.0, whose log recorded neither its authorities nor its removed ids.
+
+use super::*;
+use crate::bank::read_token;
+
+const OLD: &str = "vault/ is older than the bank";
+
+/// The bank that `vault-0.1.0.sh` describes.
+fn upgraded() -> TempDir {
+    let (scratch, archive) = (TempDir::new().unwrap(), "tests/operating/vault-0.1.0.tar.gz");
+    let mut tar = Command::new("tar");
+    tar.arg("-xzpf").arg(Path::new(env!("CARGO_MANIFEST_DIR")).join(archive)).arg("--no-same-owner");
+    assert!(tar.current_dir(&scratch).status().unwrap().success());
+    scratch
+}
+
+#[test]
+fn an_upgraded_bank_refuses_its_old_vaults_and_skips_its_old_ids() {
+    let bank = Bank::start_in(upgraded(), &[]);
+    let token = read_token(&bank.client(), &fs::read_to_string(bank.dir().join("token")).unwrap());
+    let backup = |name: &str, parts: &[&str]| {
+        let copy = copy_of(bank.dir(), &[]);
+        restore(&bank.dir().join("backups").join(name), copy.path(), parts);
+        copy
+    };
+    bank.under_load(&bank.gateways(), || {
+        let first = backup("first", &["vault", "admin"]);
+        refuses_every_command(first.path(), OLD);
+        succeed(first.path(), &["import-seeds", bank.dir().join("vault").to_str().unwrap()]);
+        refuses_every_command(first.path(), "uses a certificate authority that it does not know");
+
+        // This vault still trusts the first authority, and has never heard of the signer that came and went.
+        let second = backup("step-2", &["vault"]);
+        add_signer(second.path(), "y");
+        succeed(second.path(), &["apply"]);
+        let removed = signer_of(&bank.dir().join("backups/with-x"), "x");
+        assert!(signer_of(second.path(), "y").member.id > removed.member.id);
+        deliver(second.path(), bank.dir());
+        is_turned_away(&bank, &removed);
+        is_shut_out(first.path());
+        rotate_certificates_from(second.path(), &bank);
+    });
+    Paid::new(&bank.client(), token.coins);
+}
+
+fn rotate_certificates_from(folder: &Path, bank: &Bank) {
+    for step in 1..=3 {
+        assert!(succeed(folder, &["rotate", "certificates"]).starts_with(&format!("Step {step} of 3")));
+        deliver(folder, bank.dir());
+    }
+}
+
+#[test]
+fn an_upgraded_banks_old_bundles_revive_no_authority_and_create_no_bank() {
+    let folder = upgraded();
+    let dir = folder.path();
+    let mut bank = Bank::start_in(copy_of(dir, &["vault", "admin", "machines", "treasury", "data"]), &[]);
+    // No command has had the log record anything yet, so each node goes by the bundle that it first ran with.
+    let mut old = contents(&dir.join("backups/step-2/machines"));
+    old.retain(|path, _| path.ends_with("authorities.pem"));
+    for (path, bytes) in old {
+        fs::write(bank.dir().join(path.strip_prefix(dir.join("backups/step-2")).unwrap()), bytes).unwrap();
+    }
+    bank.nodes().iter().for_each(|node| bank.end(&node.name, Signal::KILL));
+    // The fixture's clock is behind, which is an alarm, so only the leader is waited for.
+    until("a leader", || !bank.status()["leader"].is_null());
+    let old_operator = copy_of(bank.dir(), &[]);
+    restore(&dir.join("backups/first"), old_operator.path(), &["admin"]);
+    fs::copy(dir.join("backups/step-2/admin/authorities.pem"), old_operator.path().join("admin/authorities.pem"))
+        .unwrap();
+    is_shut_out(old_operator.path());
+    bank.stop();
+
+    fs::remove_dir_all(dir.join("data")).unwrap();
+    fail(dir, &["format", "machines/a"], "has no permit");
+    fail(dir, &["format", "backups/first/machines/a"], "has no permit");
+}
