@@ -1,6 +1,7 @@
 //! A dev bank's `bank.toml`, and its ports.
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
@@ -88,12 +89,16 @@ pub struct Ports {
 /// Moves the plan's ports to begin at `first`, and checks that they are free.
 pub fn claim_ports(folder: &BankFolder, first: Option<u16>) -> Result<Ports> {
     let plan = folder.plan()?;
-    let used: Vec<_> = plan.nodes.iter().flat_map(|node| [node.listen.port(), node.metrics_listen.port()]).collect();
+    let used: BTreeSet<_> =
+        plan.nodes.iter().flat_map(|node| [node.listen.port(), node.metrics_listen.port()]).collect();
     let old = used.iter().copied().min().context("the bank has no nodes")?;
+    // Nodes that were added later may have any ports, and would otherwise move into other banks' blocks.
+    let must_pack = first.is_some_and(|first| first != old) && used.iter().any(|port| port - old >= PORTS_MAX - 1);
+    let offset = |port: u16| if must_pack { used.range(..port).count() as u16 } else { port - old };
     let bind = |port| listen((Ipv4Addr::LOCALHOST, port).into());
     let check = |first: u16| {
         used.iter().try_for_each(|port| {
-            let port = first.checked_add(port - old).with_context(|| format!("too few ports follow {first}"))?;
+            let port = first.checked_add(offset(*port)).with_context(|| format!("too few ports follow {first}"))?;
             bind(port).map(drop).with_context(|| format!("cannot listen on port {port}; choose others with --port"))
         })
     };
@@ -111,22 +116,22 @@ pub fn claim_ports(folder: &BankFolder, first: Option<u16>) -> Result<Ports> {
             (first, None)
         }
     };
-    if first != old {
+    if first != old || must_pack {
         let mut table: Table = std::fs::read_to_string(folder.plan_path())?.parse()?;
-        shift_ports(&mut table, i64::from(first) - i64::from(old))?;
+        move_ports(&mut table, |port| first + offset(port))?;
         write_atomically(&folder.plan_path(), table.to_string().as_bytes())?;
     }
     Ok(Ports { _guard: guard })
 }
 
-fn shift_ports(plan: &mut Table, by: i64) -> Result<()> {
+fn move_ports(plan: &mut Table, moved: impl Fn(u16) -> u16) -> Result<()> {
     fn items(list: Option<&mut Value>) -> impl Iterator<Item = &mut Value> {
         list.and_then(Value::as_array_mut).into_iter().flatten()
     }
     for node in items(plan.get_mut("machine")).flat_map(|machine| items(machine.get_mut("node"))) {
         for key in ["port", "metrics_port"] {
             match node.get_mut(key) {
-                Some(Value::Integer(port)) => *port += by,
+                Some(Value::Integer(port)) => *port = moved((*port).try_into()?).into(),
                 None if key == "metrics_port" => {}
                 _ => bail!("a node in bank.toml has no `port`, so the bank cannot move to other ports"),
             }

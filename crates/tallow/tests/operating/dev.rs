@@ -59,6 +59,18 @@ fn a_dead_node_is_restarted_unless_that_is_turned_off() {
 }
 
 #[test]
+fn a_bank_with_scattered_ports_moves_into_one_block() {
+    let mut bank = Bank::start(&[]);
+    let port = |address: &str| address.rsplit_once(':').unwrap().1.parse::<u16>().unwrap();
+    let [first, store] = ["a-gateway", "c-store"].map(|name| port(&bank.node(name).address));
+    bank.stop();
+    bank.edit_plan(|plan| plan.replace(&format!("port = {store}"), &format!("port = {}", first + 99)));
+    bank.restart(&[]);
+    assert!(port(&bank.node("c-store").address) < port(&bank.node("a-gateway").address) + 24);
+    bank.apply();
+}
+
+#[test]
 fn the_nodes_die_with_a_killed_dev() {
     let (_turn, scratch) = (Turn::take(), TempDir::new().unwrap());
     let mut command = Command::new(TALLOW);
