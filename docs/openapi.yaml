@@ -37,6 +37,7 @@ paths:
                 properties:
                   time: { type: integer, description: Seconds since 1970. }
                   current: { type: boolean, description: "False if it could not ask just now, so that the time may be far behind." }
+                  lag: { type: integer, description: "Present while log time is catching up: the seconds that it is behind. Add it when dating a lock." }
         "503": { $ref: "#/components/responses/Unknown" }
 
   /v1/keysets:

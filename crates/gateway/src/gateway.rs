@@ -197,7 +197,7 @@ impl Gateway {
             self.learn_members(&catalogue.view, cx);
         }
         if let Some(asked) = self.dispatcher.handle_pong(from, pong, cx.now).filter(|_| pong.ready) {
-            self.pages.confirm(asked, pong.time);
+            self.pages.confirm(asked, pong.time, pong.present);
             self.release_pages(cx.now, false);
         }
     }

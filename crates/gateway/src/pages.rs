@@ -45,6 +45,8 @@ pub(crate) struct Pages {
     confirmed: Option<Duration>,
     /// Log time in that answer, or in a later catalogue.
     time: Timestamp,
+    /// The present time in that answer, if log time was catching up with it.
+    present: Option<Timestamp>,
     waiting: BTreeMap<Ticket, Reader>,
 }
 
@@ -63,9 +65,9 @@ impl Pages {
     }
 
     /// Notes that a ready signer had nothing newer, at this log time, when it answered a ping sent at `asked`.
-    pub(crate) fn confirm(&mut self, asked: Duration, time: Timestamp) {
+    pub(crate) fn confirm(&mut self, asked: Duration, time: Timestamp, present: Option<Timestamp>) {
         if Some(asked) >= self.confirmed {
-            (self.confirmed, self.time) = (Some(asked), time);
+            (self.confirmed, self.time, self.present) = (Some(asked), time, present);
         }
     }
 
@@ -76,9 +78,13 @@ impl Pages {
         let is_fresh = confirmed_since(reader.since.saturating_sub(FRESH_FOR));
         let found = match reader.page {
             // An old reading would make too short a lock, and is good enough for a wallet's other needs.
-            Page::Time => {
-                self.edition().map(|_| Some(render::json(&json!({ "time": self.time, "current": is_fresh }), 0)))
-            }
+            Page::Time => self.edition().map(|_| {
+                let mut page = json!({ "time": self.time, "current": is_fresh });
+                if let Some(present) = self.present.filter(|&present| present > self.time) {
+                    page["lag"] = (present - self.time).into();
+                }
+                Some(render::json(&page, 0))
+            }),
             _ => self.rendered.as_ref().map(|rendered| rendered.find(reader).cloned()),
         };
         match found {

@@ -48,6 +48,7 @@ impl Machine for Signer {
                         ready: true,
                         stoppage: None,
                         time: 0,
+                        present: None,
                         threads: 1,
                         queue_delay_micros: 0,
                         seeds,

@@ -18,7 +18,7 @@ pub(crate) struct Vitals {
     pub sync_time: Duration,
     /// A node that has another bank's secret or data.
     pub stranger: Option<NodeId>,
-    time: time::Alarms,
+    pub time: time::Report,
     watch_at: Duration,
 }
 
@@ -26,7 +26,7 @@ impl Vitals {
     pub fn watch(&mut self, group: &Group, cx: &Context) {
         if cx.now >= self.watch_at {
             self.watch_at = cx.now + WATCH_PERIOD;
-            self.time = time::Alarms::new(group, cx);
+            self.time = time::Report::new(group, cx);
         }
     }
 }

@@ -216,13 +216,14 @@ impl Sequencer {
     fn answer_view_queries(&mut self, cx: &mut Context) {
         let (term, leads, state) = (self.group.term(), self.group.may_append(), self.group.state());
         let (stamp, time, version) = (self.group.stamp(), state.view().time, state.view().version);
+        let present = self.vitals.time.present;
         let is_crowded = self.leader.as_ref().is_some_and(Leader::is_crowded);
         for (from, edition, holds) in self.view_queries.drain(..) {
             let (is_reliable, incarnations) = (holds && self.group.is_serving(), self.group.incarnations().clone());
             let view = (state.view().edition() > edition).then(|| Box::new(state.view().clone()));
             cx.reply(
                 from,
-                ViewReply { term, leads, is_crowded, stamp, incarnations, is_reliable, time, version, view },
+                ViewReply { term, leads, is_crowded, stamp, incarnations, is_reliable, time, present, version, view },
             );
         }
     }

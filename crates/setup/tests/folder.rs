@@ -97,6 +97,19 @@ fn a_bundle_refuses_what_is_exposed_damaged_foreign_or_from_a_later_release() {
 }
 
 #[test]
+fn a_secret_may_be_readable_by_its_group_as_mounted_secrets_are() {
+    let (_scratch, folder, plan) = bank();
+    let signer = folder.bundle_path(plan.node("a1-signer").unwrap());
+    for mode in [0o440, 0o640, 0o400] {
+        for file in ["keys.json", "identity.pem"] {
+            fs::set_permissions(signer.join(file), fs::Permissions::from_mode(mode)).unwrap();
+        }
+        let bundle = Bundle::open(&signer).unwrap();
+        assert!(bundle.credentials().is_ok() && bundle.signer_keys().is_ok(), "{mode:o}");
+    }
+}
+
+#[test]
 fn the_charter_never_changes() {
     let (_scratch, folder, plan) = bank();
     let changed = Plan { fee_ppk: 1, ..plan };

@@ -187,6 +187,7 @@ impl Signer {
             ready: self.is_ready(),
             stoppage: self.stoppage(),
             time: self.follower.view.time,
+            present: self.follower.present,
             threads: self.threads.try_into().unwrap_or(u16::MAX),
             queue_delay_micros: self.compute.delay(cx.now).as_micros().try_into().unwrap_or(u32::MAX),
             seeds: self.tools.secrets.seed_fingerprints(),

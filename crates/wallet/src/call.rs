@@ -48,6 +48,13 @@ pub enum Answer {
     Keys(Keyset),
     /// The time by which the bank opens locks, in seconds since 1970. `None` from a mint that has no such call.
     Time(Option<u64>),
+    /// The same from a bank whose time is catching up, as it does after an outage.
+    LaggingTime {
+        /// The time by which it opens locks.
+        time: u64,
+        /// How many seconds that is behind.
+        lag: u64,
+    },
     /// A time that the bank has reached, from a gateway that cannot say how long ago.
     OldTime(u64),
     /// The signatures.
@@ -87,8 +94,11 @@ impl Call {
             Self::Keysets => read_keysets(status, body).map(Answer::Keysets),
             Self::Keys(info) => read_keys(info, status, body).map(Answer::Keys),
             Self::Time if status == 404 => Outcome::Cleared(Answer::Time(None)),
-            Self::Time => Outcome::from_http(status, body)
-                .map(|Clock { time, current }| if current { Answer::Time(Some(time)) } else { Answer::OldTime(time) }),
+            Self::Time => Outcome::from_http(status, body).map(|clock| match clock {
+                Clock { time, current: false, .. } => Answer::OldTime(time),
+                Clock { time, lag: Some(lag), .. } => Answer::LaggingTime { time, lag },
+                Clock { time, .. } => Answer::Time(Some(time)),
+            }),
             Self::Swap(_) => Outcome::from_http(status, body).map(Answer::Swap),
             Self::Status(request) => read_status(request, status, body).map(Answer::Status),
             Self::Restore(_) => Outcome::from_http(status, body).map(Answer::Restore),
@@ -100,6 +110,7 @@ impl Call {
 struct Clock {
     time: u64,
     current: bool,
+    lag: Option<u64>,
 }
 
 #[derive(Deserialize)]

@@ -121,6 +121,8 @@ pub struct Pong {
     pub stoppage: Option<Stoppage>,
     /// Log time, as far as it has followed the log.
     pub time: Timestamp,
+    /// The present time, while log time is known to be catching up with it.
+    pub present: Option<Timestamp>,
     /// How many computing threads it has.
     pub threads: u16,
     /// How long its oldest queued computation has waited, in microseconds.

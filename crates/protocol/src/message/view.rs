@@ -51,6 +51,8 @@ pub struct ViewReply {
     pub is_reliable: bool,
     /// Log time as of the stamp.
     pub time: Timestamp,
+    /// The present time, while log time is known to be catching up with it.
+    pub present: Option<Timestamp>,
     /// The version of the view as of the stamp.
     pub version: Position,
     /// The view as of the stamp, if it is newer than the sender's.

@@ -112,18 +112,20 @@ pub(crate) fn confirm(time: Timestamp, group: &Group, cx: &Context) -> Option<Re
     Some(Ok(Command::Timekeeping(Box::new(timekeeping))))
 }
 
-/// What an operator should know about the clocks.
+/// What operators and wallets should know about the clocks.
 #[derive(Debug, Default)]
-pub(crate) struct Alarms {
+pub(crate) struct Report {
     /// This machine's wall clock differs from the others'.
     pub clock: Option<String>,
     /// Log time differs from the wall clocks, and that will mend itself.
     pub log_time: Option<String>,
     /// The bank cannot tell what time it is until the clocks are mended or confirmed.
     pub time_in_doubt: Option<String>,
+    /// The present time, if log time is behind it and is expected to catch up. A lock must be dated from this.
+    pub present: Option<Timestamp>,
 }
 
-impl Alarms {
+impl Report {
     pub fn new(group: &Group, cx: &Context) -> Self {
         const ADVICE: &str = "Mend the clocks, or if they are right, run `tallow confirm-time`";
         let (Some(readings), ledger) = (read(group, cx), &group.state().ledger) else { return Self::default() };
@@ -131,19 +133,25 @@ impl Alarms {
             let gap = (readings.wall - time).abs();
             (gap > TOLERANCE).then(|| format!("{what} is {} from the time that the voters agree on", span(gap)))
         };
-        let mut alarms = Self { clock: apart(millis(cx.wall_clock.as_secs()), "its clock"), ..Self::default() };
-        let doubt = match judge(ledger, &readings).doubt {
+        let mut report = Self { clock: apart(millis(cx.wall_clock.as_secs()), "its clock"), ..Self::default() };
+        let Judgement { limit, doubt, .. } = judge(ledger, &readings);
+        report.present = match doubt {
+            Some(Doubt::CatchingUp { gap, .. }) => Some(seconds(limit + gap)),
+            Some(Doubt::JumpedBack(_)) => Some(seconds(limit)),
+            _ => None,
+        };
+        let doubt = match doubt {
             Some(Doubt::CatchingUp { gap, remaining }) if gap > TOLERANCE => {
                 let (gap, remaining) = (span(gap), span(remaining));
-                alarms.log_time = Some(format!(
+                report.log_time = Some(format!(
                     "log time is {gap} behind after an outage, and catches up by itself within {remaining}. \
                      If the clocks are right, `tallow confirm-time` ends the wait"
                 ));
-                return alarms;
+                return report;
             }
             None | Some(Doubt::CatchingUp { .. }) => {
-                alarms.log_time = apart(millis(ledger.view.time), "log time");
-                return alarms;
+                report.log_time = apart(millis(ledger.view.time), "log time");
+                return report;
             }
             Some(Doubt::Outage(gap)) if gap > OUTAGE_MAX => {
                 format!("the clocks say that the bank was down for {}, too long to take on trust", span(gap))
@@ -152,8 +160,8 @@ impl Alarms {
             Some(Doubt::JumpedAhead(gap)) => format!("the clocks are {} ahead of the measured time", span(gap)),
             Some(Doubt::JumpedBack(gap)) => format!("the clocks are {} behind the measured time", span(gap)),
         };
-        alarms.time_in_doubt = Some(format!("{doubt}, so log time keeps to the earlier of the two. {ADVICE}"));
-        alarms
+        report.time_in_doubt = Some(format!("{doubt}, so log time keeps to the earlier of the two. {ADVICE}"));
+        report
     }
 }
 

@@ -22,6 +22,8 @@ pub(crate) struct Follower {
     /// Whether any sequencer has answered since the start. Until then the view is that of a new bank.
     pub synced: bool,
     pub marks: Marks,
+    /// The leader's last [`ViewReply::present`].
+    pub present: Option<u64>,
     leader: Option<NodeId>,
     term: u64,
     /// When we sent the first poll that the leader has not answered.
@@ -37,6 +39,7 @@ impl Follower {
             position: 0,
             synced: false,
             marks: Marks::default(),
+            present: None,
             leader: None,
             term: 0,
             unanswered_since: None,
@@ -84,6 +87,7 @@ impl Follower {
         // Terms can go back with the sequencers' disks, so any leader beats none.
         if reply.leads && (reply.term >= self.term || !self.hears_leader(now)) {
             (self.leader, self.term, self.unanswered_since) = (Some(from), reply.term, None);
+            self.present = reply.present;
         } else if !reply.leads && reply.term >= self.term {
             self.lose(from);
         }

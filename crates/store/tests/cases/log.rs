@@ -92,8 +92,19 @@ impl Log {
                 let (is_crowded, stamp, incarnations) = (leads && self.is_crowded, stamp(position), Default::default());
                 let is_reliable = true;
                 Some(
-                    ViewReply { term: 1, leads, is_crowded, stamp, incarnations, is_reliable, time, version, view }
-                        .into(),
+                    ViewReply {
+                        term: 1,
+                        leads,
+                        is_crowded,
+                        stamp,
+                        incarnations,
+                        is_reliable,
+                        time,
+                        present: None,
+                        version,
+                        view,
+                    }
+                    .into(),
                 )
             }
             Message::Follow(follow) => {

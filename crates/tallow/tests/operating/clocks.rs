@@ -169,6 +169,10 @@ fn after_a_reboot_a_long_outage_is_believed_only_on_an_operators_word() {
         bank.restart(&[]);
         await_alarm(&bank, alarm);
         assert!(!opens(&bank, &shut));
+        let lag = || bank.client().call::<serde_json::Value>("/v1/time", None).into_result().unwrap()["lag"].as_i64();
+        until("wallets to be told of the lag", || {
+            lag().map(|lag| (lag + HOUR / 2) / HOUR) == (outage < DAY).then_some(12)
+        });
     }
     let in_days =
         |days: u32| humantime::format_rfc3339(SystemTime::now() + days * Duration::from_hours(24)).to_string();

@@ -37,10 +37,12 @@ impl Wallet {
             (_, Outcome::Unknown(reason)) => Some(reason),
             (Some(id), outcome) => self.answer_deal(id, ticket.round, outcome)?,
             (None, Outcome::Cleared(Answer::Time(time))) => {
-                if ticket == self.time_ticket() {
-                    fresh_time = Some(time.unwrap_or(now));
-                    (self.time, self.time_readings) = (fresh_time, self.time_readings + 1);
-                }
+                fresh_time = self.take_time(ticket, time.unwrap_or(now));
+                None
+            }
+            (None, Outcome::Cleared(Answer::LaggingTime { time, lag })) => {
+                // A lock that was dated by the bank's time would run out while that catches up.
+                fresh_time = self.take_time(ticket, time).map(|time| time.saturating_add(lag));
                 None
             }
             (None, Outcome::Cleared(Answer::OldTime(time))) => {
@@ -133,6 +135,14 @@ impl Wallet {
                 self.plan_deals(fresh_time, |task| matches!(task, Task::Refresh(_)));
             }
         }
+    }
+
+    /// Notes the bank's time, and returns it unless it answers an older request.
+    fn take_time(&mut self, ticket: Ticket, time: u64) -> Option<u64> {
+        (ticket == self.time_ticket()).then(|| {
+            (self.time, self.time_readings) = (Some(time), self.time_readings + 1);
+            time
+        })
     }
 
     fn plan_deals(&mut self, fresh_time: Option<u64>, is_chosen: impl Fn(&Task) -> bool) {

@@ -61,6 +61,19 @@ fn neither_a_late_reading_nor_that_of_a_cut_off_gateway_dates_a_lock() {
 }
 
 #[test]
+fn a_lock_is_dated_from_the_present_while_the_banks_time_catches_up() {
+    let (mut bank, mut payer, mut payee) = world(0);
+    let invoice = payee.wallet.invoice(21, None, Some(600)).unwrap();
+    payer.wallet.pay(&invoice).unwrap();
+    let status = payer.wallet.requests().unwrap().remove(0);
+    payer.wallet.handle(status.ticket, bank.answer(&status.call), 0).unwrap();
+    let Request { ticket, call } = payer.wallet.requests().unwrap().remove(0);
+    let outcome = call.read(200, br#"{"time": 0, "current": true, "lag": 200}"#);
+    payer.wallet.handle(ticket, outcome, 0).unwrap();
+    assert_eq!(locktime(&payer.pay(&mut bank, &invoice).unwrap()), 800);
+}
+
+#[test]
 fn a_payee_takes_coins_with_too_short_a_lock_or_none_and_reports_it() {
     for (seconds, left) in [(Some(400), 400), (Some(0), 0), (None, 0)] {
         let (mut bank, mut payer, mut payee) = world(0);
