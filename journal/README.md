@@ -31,6 +31,8 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Bringing a stopped bank back](recovery.md)
 - [Failover timing](failover-timing.md)
 - [Log time](log-time.md)
+- [Measuring time by uptime](measured-time.md)
+- [When an operator's command is stale](stale-proposals.md)
 - [Trimming the log, and which snapshot to send](log-trimming.md)
 - [Replacing a voter](replacing-a-voter.md)
 - [The ledger's own ceiling](ledger-ceiling.md)
@@ -66,6 +68,9 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [The runtime and the transport](runtime-and-transport.md)
 - [Scaling out](scaling-out.md)
 - [Setting up and changing a bank](setting-up.md)
+- [Green only if a payment could clear](green-status.md)
+- [A range of wire versions](wire-versions.md)
+- [Running the systemd unit](systemd-unit.md)
 - [A bank is created once](created-once.md)
 - [Old vaults and old bundles](old-vaults.md)
 - [The simulator: what it checks, and what it found](simulator.md)

@@ -1,5 +1,7 @@
 # Log time
 
+[Measuring time by uptime](measured-time.md) has since replaced the rate limit described here.
+
 ## The problem
 
 Epochs expire on log time, and archiving deletes records, so a wrong clock must not be able to move it.

@@ -174,6 +174,10 @@ impl Nemesis {
                 }
                 let size = world.random.pick(&[3000, 60_000, YEAR_MILLIS]);
                 world.node(id).clock.error_millis = size * world.random.pick(&[1, 1, -1]);
+                // A faulty timer throws off both of a machine's clocks.
+                if !world.setup.has_time_server && world.random.percent(30) {
+                    world.node(id).clock.set_rate(1000, now);
+                }
                 self.plan(until + (until - now), Later::Mend(id));
             }
             ClockRate => {
