@@ -1,7 +1,7 @@
 //! `tallow chaos`.
 
 use crate::check::{self, Verdict};
-use crate::faults::{self, SCENARIOS, Scenario, Settings};
+use crate::faults::{self, Programs, SCENARIOS, Scenario, Settings};
 use crate::recorder::{Load, Recorder, Target};
 use crate::{parallel, seed};
 use anyhow::{Context, Result};
@@ -9,7 +9,7 @@ use clap::builder::{PossibleValue, PossibleValuesParser};
 use std::fmt::Write as _;
 use std::io::Write as _;
 use std::num::NonZeroUsize;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
@@ -53,9 +53,8 @@ struct Run {
     /// Leave the banks that pass there too
     #[arg(long)]
     keep: bool,
-    /// The `tallow` program that runs the banks [default: this one]
-    #[arg(long, value_name = "FILE")]
-    program: Option<PathBuf>,
+    #[command(flatten)]
+    programs: Programs,
 }
 
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -118,8 +117,18 @@ pub fn run(args: Args) -> Result<ExitCode> {
             seed,
         }) => {
             seed::set(seed.announce()?, "record");
-            let recorder =
-                Recorder::start(&Target { gateways: gateway, authority, treasury_key, retry_window }, load, &file)?;
+            let recorder = Recorder::start(
+                &Target {
+                    gateways: gateway,
+                    authority,
+                    treasury_key,
+                    retry_window,
+                    payouts_before: 0,
+                    may_be_old: false,
+                },
+                load,
+                &file,
+            )?;
             std::thread::sleep(duration);
             recorder.finish(patience)?;
             return Ok(ExitCode::SUCCESS);
@@ -139,27 +148,31 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 fn play_all(run: &Run) -> Result<Verdict> {
-    let program = run.program.clone().map_or_else(std::env::current_exe, Ok)?;
     let seed = run.seed.announce()?;
-    let is_chosen =
-        |scenario: &&Scenario| run.scenarios.is_empty() || run.scenarios.iter().any(|it| it == scenario.name);
+    let is_chosen = |scenario: &&Scenario| {
+        if run.scenarios.is_empty() {
+            !scenario.is_upgrade || run.programs.upgrade_from.is_some()
+        } else {
+            run.scenarios.iter().any(|it| it == scenario.name)
+        }
+    };
     let queue = Mutex::new(SCENARIOS.iter().filter(is_chosen));
     let next = || queue.lock().expect("no player panics").next();
     let players = vec![(); run.jobs.get().min(SCENARIOS.len())];
     let verdicts = parallel::map_shares(&players, players.len(), |_| {
-        std::iter::from_fn(next).map(|scenario| play(scenario, seed, &program, run)).collect()
+        std::iter::from_fn(next).map(|scenario| play(scenario, seed, run)).collect()
     });
     verdicts.into_iter().try_fold(Verdict::Pass, |worst, verdict| Ok(worst.max(verdict?)))
 }
 
-fn play(scenario: &Scenario, seed: u64, program: &Path, run: &Run) -> Result<Verdict> {
+fn play(scenario: &Scenario, seed: u64, run: &Run) -> Result<Verdict> {
     let folder = tempfile::Builder::new().prefix(&format!("chaos-{}-", scenario.name)).tempdir_in(&run.dir);
     let (folder, began) = (folder.with_context(|| format!("cannot use {}", run.dir.display()))?, Instant::now());
     seed::set(seed, scenario.name);
-    let (verdict, mut text) = match faults::play(scenario, program, folder.path(), run.settings) {
+    let (verdict, mut text) = match faults::play(scenario, &run.programs, folder.path(), run.settings) {
         Ok(outcome) => {
             let troubles: String = outcome.troubles.iter().map(|trouble| format!("  TROUBLE: {trouble}\n")).collect();
-            (outcome.verdict(), format!("{}{troubles}", outcome.report))
+            (outcome.verdict(), outcome.reports.iter().map(ToString::to_string).chain([troubles]).collect())
         }
         Err(error) => (Verdict::Unknown, format!("  It could not be played: {error:#}\n")),
     };

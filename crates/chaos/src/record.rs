@@ -25,6 +25,12 @@ pub struct Header {
     pub blinding: Hex<32>,
     /// How long after a keyset's expiry retries are promised.
     pub retry_window_seconds: u64,
+    /// Unless this is set, the record began on release 0.1.0, which knew no payment ids and gave a 503 no `reason`.
+    #[serde(default)]
+    pub has_deposit_feed: bool,
+    /// The number of the last payout from before this record.
+    #[serde(default)]
+    pub payouts_before: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -37,6 +43,19 @@ pub enum Event {
     Settling(Time),
     /// Nothing is open any more, so what follows is the final state.
     Closing(Time),
+    /// An operator is about to accept a loss that the bank cannot rule out, but that has not happened.
+    Doubt(Time),
+    /// The wallets have stopped and an operator has accepted a loss, so what follows shows what is left.
+    Loss(Loss),
+}
+
+/// A loss of spends that an operator has accepted.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Loss {
+    /// Some disk still holds every spend from before this time.
+    pub since: Time,
+    /// The most that the bank said it would lose, unless it could not tell.
+    pub stated: Option<u64>,
 }
 
 /// One HTTP request, and what came of it.
@@ -64,10 +83,12 @@ pub struct Phase {
     pub expect: Service,
 }
 
-/// The service that clients are due in a phase. Each level includes those before it.
+/// The service that clients are due in a phase. From `None` on, each level includes those before it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Service {
+    /// The bank cannot know that it has every spend, so no new one may take effect.
+    Stopped,
     /// The bank may be out of action.
     None,
     /// Payments clear, though some requests may fail.

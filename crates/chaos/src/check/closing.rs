@@ -6,6 +6,10 @@ use super::report::Report;
 use std::collections::HashSet;
 
 pub fn check(history: &History, report: &mut Report) {
+    // After a loss the open spends cannot be settled, and a census takes the sweep's place.
+    if history.census.is_some() {
+        return;
+    }
     for _ in history.spends.iter().filter(|spend| !spend.is_settled()) {
         report.gap("spends were never settled");
     }

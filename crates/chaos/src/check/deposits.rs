@@ -32,7 +32,7 @@ struct Deposit {
     payment: String,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Copy, Deserialize)]
 struct Gap {
     first: u64,
     last: u64,
@@ -58,6 +58,9 @@ impl Deposits {
 }
 
 pub fn check(history: &History, report: &mut Report) {
+    if !history.has_deposit_feed {
+        return;
+    }
     let listed = check_items(history, report);
     check_ends(history, &listed, report);
     for (spend, payment) in reports(history) {
@@ -78,6 +81,18 @@ pub fn check(history: &History, report: &mut Report) {
     }
 }
 
+/// The numbers from after one up to another, without those in the gaps.
+fn numbers(after: u64, last: u64, gaps: &[Gap]) -> impl Iterator<Item = u64> {
+    let next = |number: &u64| {
+        let mut next = number.checked_add(1)?;
+        while let Some(gap) = gaps.iter().find(|gap| (gap.first..=gap.last).contains(&next)) {
+            next = gap.last.checked_add(1)?;
+        }
+        Some(next)
+    };
+    std::iter::successors(next(&after), next).take_while(move |number| *number <= last)
+}
+
 /// Each report of a deposit, with its payment id.
 fn reports(history: &History) -> impl Iterator<Item = (&Spend, &str)> {
     history.spends.iter().filter_map(|spend| Some((spend, spend.terms.payment.as_deref()?)))
@@ -88,8 +103,11 @@ fn check_items<'a>(history: &'a History, report: &mut Report) -> HashMap<&'a str
     let amounts: HashMap<_, _> = history.quotes.values().map(|(amount, request)| (request, *amount)).collect();
     let (mut by_number, mut by_payment, mut by_request) = (HashMap::new(), HashMap::new(), HashMap::new());
     for (when, page) in &history.deposits {
-        let due = page.last.saturating_sub(page.after).min(1000);
-        if !page.missing.is_empty() || !page.deposits.iter().map(|it| it.number).eq((1..=due).map(|n| page.after + n)) {
+        let may_skip = history.doubt.is_some_and(|doubt| doubt < when.done);
+        // A page with a gap may end early, and its reader then resumes after the highest number in either list.
+        let gap_end = page.missing.last().map(|gap| gap.last.max(page.deposits.last().map_or(0, |it| it.number)));
+        let due = numbers(page.after, gap_end.unwrap_or(page.last), &page.missing).take(1000);
+        if (!may_skip && !page.missing.is_empty()) || !page.deposits.iter().map(|it| it.number).eq(due) {
             report.breach(Rule::Treasury, &[*when], "the deposit feed has a gap");
         }
         for deposit in &page.deposits {
@@ -134,15 +152,15 @@ fn check_ends(history: &History, listed: &HashMap<&str, (&Deposit, When)>, repor
         }
     }
 
-    if reports(history).next().is_none() {
+    if reports(history).next().is_none() || history.census.is_some() {
         return;
     }
     // The recorder begins by asking for the end, since the bank may have had deposits before.
     let start = history.deposits.iter().find(|(_, page)| page.after == u64::MAX).map_or(0, |(_, page)| page.last);
-    let numbers: HashSet<_> =
-        history.deposits.iter().flat_map(|(_, page)| &page.deposits).map(|it| it.number).collect();
+    let skipped: Vec<_> = history.deposits.iter().flat_map(|(_, page)| &page.missing).copied().collect();
+    let read: HashSet<_> = history.deposits.iter().flat_map(|(_, page)| &page.deposits).map(|it| it.number).collect();
     let is_closing = |when: &When| history.closing.is_some_and(|closing| when.sent >= closing);
-    let is_read = |last| (start + 1..=last).all(|number| numbers.contains(&number));
+    let is_read = |last| numbers(start, last, &skipped).all(|number| read.contains(&number));
     let Some((end, _)) = history.deposits.iter().find(|(when, page)| is_closing(when) && is_read(page.last)) else {
         return report.gap("deposit feeds were not read to their end");
     };

@@ -1,7 +1,7 @@
 //! What a call says, once it is parsed.
 
 use crate::crypto::{Digest, Item, KeysetId, Point, Proof, Schnorr, sha256};
-use crate::record::{Phase, Time};
+use crate::record::{Loss, Phase, Time};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 
@@ -18,6 +18,8 @@ pub enum Entry {
     Phase(Phase),
     Settling(Time),
     Closing(Time),
+    Doubt(Time),
+    Loss(Loss),
 }
 
 #[derive(Clone, Copy)]

@@ -3,6 +3,7 @@
 use super::fact::{
     Entry, Fact, Keyset, Payouts, Quote, Reply, Restore, Showing, Signed, State, Status, Terms, Ticket, When,
 };
+use super::loss::Census;
 use super::report::{Report, Rule};
 use crate::crypto::{Blinding, Digest, Item, KeysetId, Point, spend_id, spent_by};
 use crate::parallel;
@@ -68,6 +69,11 @@ pub struct History {
     pub phases: Vec<Phase>,
     pub settling: Option<Time>,
     pub closing: Option<Time>,
+    /// From when on the deposit feed may skip numbers.
+    pub doubt: Option<Time>,
+    pub census: Option<Census>,
+    pub payouts_before: u64,
+    pub has_deposit_feed: bool,
 }
 
 impl Spend {
@@ -96,11 +102,18 @@ impl Spend {
 impl History {
     pub fn new(header: &Header) -> Result<Self> {
         let blinding = Some(Blinding::new(header.blinding).context("its blinding factor is out of range")?);
-        Ok(Self { blinding, retry_window_seconds: header.retry_window_seconds, ..Self::default() })
+        Ok(Self {
+            blinding,
+            retry_window_seconds: header.retry_window_seconds,
+            payouts_before: header.payouts_before,
+            has_deposit_feed: header.has_deposit_feed,
+            ..Self::default()
+        })
     }
 
     pub fn add(&mut self, entry: Entry, report: &mut Report) {
         match entry {
+            Entry::Call { when, fact, .. } if let Some(census) = &mut self.census => census.add(when, fact),
             Entry::Call { when, hasty, reply, fact } => {
                 report.count_reply(reply);
                 self.calls.extend((!hasty).then_some((when, reply == Reply::Failed)));
@@ -110,6 +123,8 @@ impl History {
             Entry::Phase(phase) => self.phases.push(phase),
             Entry::Settling(at) => self.settling = Some(at),
             Entry::Closing(at) => self.closing = Some(at),
+            Entry::Doubt(at) => self.doubt = self.doubt.or(Some(at)),
+            Entry::Loss(loss) => self.census = Some(Census::new(loss)),
         }
     }
 

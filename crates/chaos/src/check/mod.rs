@@ -9,6 +9,7 @@ mod deposits;
 mod fact;
 mod history;
 mod lock;
+mod loss;
 mod parse;
 mod queries;
 mod refusals;
@@ -57,7 +58,9 @@ fn check(record: impl BufRead) -> Result<Report> {
         }
     }
     history.conclude(&mut report);
-    for rules in [spends::check, refusals::check, queries::check, treasury::check, closing::check, service::check] {
+    for rules in
+        [spends::check, refusals::check, queries::check, treasury::check, closing::check, loss::check, service::check]
+    {
         rules(&history, &mut report);
     }
     Ok(report)

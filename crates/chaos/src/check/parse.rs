@@ -56,35 +56,41 @@ pub fn entry(header: &Header, line: usize, event: Event) -> Result<Entry> {
         Event::Phase(phase) => return Ok(Entry::Phase(phase)),
         Event::Settling(at) => return Ok(Entry::Settling(at)),
         Event::Closing(at) => return Ok(Entry::Closing(at)),
+        Event::Doubt(at) => return Ok(Entry::Doubt(at)),
+        Event::Loss(loss) => return Ok(Entry::Loss(loss)),
     };
     let when = When { sent: call.sent, done: call.done, line };
     let request = if call.request.is_empty() { Request::default() } else { serde_json::from_str(&call.request)? };
-    let parsed = reply(&call).and_then(|reply| {
+    let parsed = reply(header, &call).and_then(|reply| {
         let body = (reply == Reply::Done).then_some(call.response.as_str());
         Ok(Entry::Call { when, hasty: call.hasty, reply, fact: fact(header, &call.path, request, body)? })
     });
     Ok(parsed.unwrap_or_else(|error| Entry::Malformed(when, format!("{}: {error:#}", call.path))))
 }
 
-fn reply(call: &Call) -> Result<Reply> {
+fn reply(header: &Header, call: &Call) -> Result<Reply> {
     #[derive(Deserialize)]
     struct Problem {
         code: Option<u32>,
         reason: Option<String>,
-        #[serde(rename = "detail")]
-        _detail: String,
+        detail: String,
     }
     let Some(status) = call.status else { return Ok(Reply::Failed) };
     if status == 200 {
         return Ok(Reply::Done);
     }
-    let Problem { code, reason, .. } =
+    let Problem { code, reason, detail } =
         serde_json::from_str(&call.response).with_context(|| format!("status {status}"))?;
     Ok(match (status, code, reason.as_deref()) {
         (400, Some(code), None) => Reply::Refused(code),
         (503, None, Some("locktime" | "unpaid")) => Reply::NotYet,
         (503, None, Some("archived")) => Reply::TooOld,
         (503, None, Some(_)) => Reply::Failed,
+        (503, None, None) if !header.has_deposit_feed => match detail {
+            _ if detail.starts_with("not yet") => Reply::NotYet,
+            _ if detail.starts_with("too old to tell") => Reply::TooOld,
+            _ => Reply::Failed,
+        },
         _ => bail!("status {status} with code {code:?} and reason {reason:?}"),
     })
 }
@@ -101,7 +107,7 @@ fn fact(header: &Header, path: &str, request: Request, body: Option<&str>) -> Re
             ensure!(quote.is_none_or(|quote| quote.state == QuoteState::Paid), "a melt succeeded but is not PAID");
             spend(header, Some(Ticket::Melt(request.quote.clone())), request, body)?
         }
-        ["checkstate"] => {
+        ["checkstate" | "ws"] => {
             let states = body.map(|body| states(header, &request.ys, body)).transpose()?.unwrap_or_default();
             Fact::Status(Status { keyset: request.keyset, wants_receipts: request.receipts, states })
         }

@@ -31,8 +31,10 @@ pub enum Rule {
     Treasury,
     /// Every response is one that the protocol allows.
     Form,
-    /// Clients are served through the faults that the bank should mask.
+    /// Clients are served through the faults that the bank should mask, and not while it should have stopped.
     Service,
+    /// A recovery loses no more than it said, and nothing that a disk still held.
+    Loss,
 }
 
 /// In order of how bad they are.
@@ -71,9 +73,14 @@ pub struct Report {
     pub phases: Vec<Figures>,
     /// When no payment cleared, and for how long.
     pub stalls: Vec<(Time, Time)>,
+    /// The value of the spent coins that a recovery forgot, and the most that it said it would.
+    pub loss: Option<(u128, Option<u64>)>,
 }
 
 impl Report {
+    /// The case of a spent coin that is unspent after an accepted loss.
+    pub const FORGOTTEN: &str = "coins that a recovery forgot";
+
     pub fn breach(&mut self, rule: Rule, calls: &[When], what: impl Display) {
         let (count, examples) = self.breaches.entry(rule).or_default();
         *count += 1;
@@ -132,6 +139,10 @@ impl Display for Report {
         }
         for &(from, length) in &self.stalls {
             writeln!(f, "  No payment cleared for {:.0} ms from Unix time {:.1}.", ms(length), seconds(from))?;
+        }
+        if let Some((lost, stated)) = self.loss {
+            let stated = stated.map_or("unknown".into(), |amount| format!("at most {amount}"));
+            writeln!(f, "  The recovery lost {lost}, and had given its loss as {stated}.")?;
         }
         let seen: Vec<_> = self.seen.iter().map(|(what, count)| format!("{count} {what}")).collect();
         let refusals: Vec<_> = self.refusals.iter().map(|(code, count)| format!("{code} ({count})")).collect();

@@ -51,6 +51,14 @@ fn measure(history: &History, payments: &[When], spans: &[Span], (phase, end): S
     };
 
     let name = &phase.name;
+    if phase.expect == Service::Stopped {
+        // A deposit spends no coin, so it may be recorded while every keyset is frozen.
+        let new =
+            history.spends.iter().filter(|spend| spend.first().when.sent >= phase.at && !spend.terms.inputs.is_empty());
+        for shown in new.filter_map(|spend| spend.shown).filter(|shown| shown.done < end) {
+            report.breach(Rule::Service, &[shown], format_args!("a new spend took effect during \"{name}\""));
+        }
+    }
     if phase.expect >= Service::Some && figures.payments == 0 {
         report.breach(Rule::Service, &[], format_args!("no payment cleared during \"{name}\""));
     }

@@ -74,8 +74,11 @@ fn check_feed(history: &History, report: &mut Report) {
         }
     }
 
+    if history.census.is_some() {
+        return;
+    }
     let is_closing = |when: &When| history.closing.is_some_and(|closing| when.sent >= closing);
-    let is_read = |last| (1..=last).all(|number| by_number.contains_key(&number));
+    let is_read = |last| (history.payouts_before + 1..=last).all(|number| by_number.contains_key(&number));
     let Some((end, _)) = history.payouts.iter().find(|(when, page)| is_closing(when) && is_read(page.last)) else {
         return report.gap("payout feeds were not read to their end");
     };

@@ -10,12 +10,13 @@ use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Output};
+use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant, SystemTime};
-use toml::{Table, Value};
+use tempfile::NamedTempFile;
 
 /// How long the bank gets for anything that it should do by itself.
-const PATIENCE: Duration = Duration::from_secs(60);
+pub const PATIENCE: Duration = Duration::from_secs(60);
+const COMMAND_TIME_MAX: Duration = Duration::from_secs(180);
 
 #[derive(Deserialize)]
 struct Cluster {
@@ -30,6 +31,8 @@ pub struct Bank {
     pub nodes: Vec<Node>,
     pub network: Network,
     program: PathBuf,
+    /// What [`Self::install`] replaces the program with.
+    next_program: PathBuf,
     http: Http,
     log: File,
     _dev: Process,
@@ -47,10 +50,33 @@ pub fn wait_for<T>(what: &str, mut look: impl FnMut() -> Result<Option<T>>) -> R
     bail!("waited {PATIENCE:?} in vain for {what}")
 }
 
+/// Runs a command to its end, and kills it if it hangs.
+fn run(command: &mut Command) -> Result<Output> {
+    let (stdout, stderr) = (NamedTempFile::new()?, NamedTempFile::new()?);
+    let mut child = command.stdin(Stdio::null()).stdout(stdout.reopen()?).stderr(stderr.reopen()?).spawn()?;
+    let deadline = Instant::now() + COMMAND_TIME_MAX;
+    while child.try_wait()?.is_none() && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    child.kill()?;
+    Ok(Output { status: child.wait()?, stdout: fs::read(stdout)?, stderr: fs::read(stderr)? })
+}
+
+/// All that a command printed.
+pub fn text(output: &Output) -> String {
+    String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into_owned()
+}
+
 impl Bank {
     /// Has `tallow dev` create a bank, and then takes its nodes over, with their links through proxies if asked.
-    pub fn create(program: &Path, folder: &Path, flags: &[String], has_proxies: bool) -> Result<Self> {
-        let mut command = Command::new(program);
+    pub fn create(
+        program: PathBuf,
+        next_program: PathBuf,
+        folder: &Path,
+        flags: &[String],
+        has_proxies: bool,
+    ) -> Result<Self> {
+        let mut command = Command::new(&program);
         command.args(["dev", "--port=0", "--no-restart", "--dir"]).arg(folder).args(flags);
         let mut dev = Process::spawn(&mut command, &folder.join("dev.log"))?;
         let cluster = wait_for("the bank to open", || {
@@ -74,10 +100,16 @@ impl Bank {
             }
         }
         let log = File::create(folder.join("faults.log"))?;
-        let (folder, program, http) = (folder.into(), program.into(), Http::new(None)?);
-        let mut bank = Self { folder, gateways, nodes, network, program, http, log, _dev: dev };
+        let (folder, http) = (folder.into(), Http::new(None)?);
+        let mut bank = Self { folder, gateways, nodes, network, program, next_program, http, log, _dev: dev };
         bank.heal()?;
         Ok(bank)
+    }
+
+    /// Has nodes and commands run the next program from now on.
+    pub fn install(&mut self) {
+        self.program.clone_from(&self.next_program);
+        self.nodes.iter_mut().for_each(|node| node.command[0] = self.program.display().to_string());
     }
 
     /// Adds a line to `faults.log`, which tells whoever looks into a failure what was done and when.
@@ -101,6 +133,11 @@ impl Bank {
     pub fn start(&mut self, name: &str) -> Result<()> {
         let logs = self.folder.join("logs");
         self.node(name).start(&logs)
+    }
+
+    pub fn start_all(&mut self, names: &[String]) -> Result<()> {
+        self.note(format_args!("start {names:?}"));
+        names.iter().try_for_each(|name| self.start(name))
     }
 
     /// Stops them all before any is killed, so that none can react to another's end.
@@ -157,46 +194,44 @@ impl Bank {
     pub fn sequencers(&self) -> Result<[String; 3]> {
         let leads = |node: &Node| node.role == "sequencer" && self.metric(node, "tallow_sequencer_leads") == Some(1.0);
         let leader = wait_for("one leader", || Ok(<[String; 1]>::try_from(self.names(leads)).ok()))?;
+        let mut names = self.shuffled_sequencers()?;
+        names.sort_by_key(|name| *name != leader[0]);
+        Ok(names)
+    }
+
+    /// The sequencers' names in random order, whichever leads.
+    pub fn shuffled_sequencers(&self) -> Result<[String; 3]> {
         let mut names = self.with_role("sequencer");
         fastrand::shuffle(&mut names);
-        names.sort_by_key(|name| *name != leader[0]);
         names.try_into().ok().context("there are not three sequencers")
+    }
+
+    pub fn tallow(&self, arguments: &[&str]) -> Command {
+        let mut command = Command::new(&self.program);
+        command.args(arguments);
+        command
+    }
+
+    /// Starts a `tallow` command on this bank, to be killed when the result is dropped.
+    pub fn spawn(&self, arguments: &[&str]) -> Result<Process> {
+        self.note(format_args!("start tallow {}", arguments.join(" ")));
+        Process::spawn(self.tallow(arguments).arg("--dir").arg(&self.folder), &self.folder.join("commands.log"))
     }
 
     /// Runs a `tallow` command on this bank, whatever comes of it.
     pub fn output(&self, arguments: &[&str]) -> Result<Output> {
-        Ok(Command::new(&self.program).args(arguments).arg("--dir").arg(&self.folder).output()?)
+        let began = humantime::format_rfc3339_millis(SystemTime::now());
+        let output = run(self.tallow(arguments).arg("--dir").arg(&self.folder))?;
+        let mut log = File::options().create(true).append(true).open(self.folder.join("commands.log"))?;
+        let entry = format!("{began} tallow {}: {}\n{}\n", arguments.join(" "), output.status, text(&output));
+        log.write_all(entry.as_bytes())?;
+        Ok(output)
     }
 
     /// Runs a `tallow` command on this bank, which must succeed.
     pub fn command(&self, arguments: &[&str]) -> Result<()> {
-        let Output { status, stdout, stderr } = self.output(arguments)?;
-        let text = [stdout, stderr].concat();
-        ensure!(status.success(), "`tallow {}` failed:\n{}", arguments.join(" "), String::from_utf8_lossy(&text));
-        Ok(())
-    }
-
-    /// Changes `bank.toml` and applies it. Each new node is a zone, a role and a name.
-    pub fn change_members(&mut self, remove: &[String], add: &[(String, &str, String)]) -> Result<()> {
-        let path = self.folder.join("bank.toml");
-        let mut plan: Table = fs::read_to_string(&path)?.parse()?;
-        let machines = plan.get_mut("machine").and_then(Value::as_array_mut).context("the plan has no machines")?;
-        let nodes = machines.iter().filter_map(|machine| machine.get("node")?.as_array()).flatten();
-        let ports = nodes.filter_map(|node| node.get("metrics_port")?.as_integer());
-        let mut port = ports.max().context("the plan has no ports")?;
-        for machine in machines {
-            let zone = machine.get("zone").and_then(Value::as_str).unwrap_or_default().to_owned();
-            let nodes = machine.get_mut("node").and_then(Value::as_array_mut).context("a machine has no nodes")?;
-            nodes.retain(|node| remove.iter().all(|name| node.get("name").and_then(Value::as_str) != Some(name)));
-            for (_, role, name) in add.iter().filter(|(its_zone, ..)| *its_zone == zone) {
-                port += 2;
-                let node = format!("name = '{name}'\nrole = '{role}'\nport = {}\nmetrics_port = {port}", port - 1);
-                nodes.push(Value::Table(node.parse()?));
-            }
-        }
-        fs::write(&path, plan.to_string())?;
-        self.command(&["apply", &format!("--patience={}s", PATIENCE.as_secs())])?;
-        self.nodes.retain(|node| !remove.contains(&node.name));
+        let output = self.output(arguments)?;
+        ensure!(output.status.success(), "`tallow {}` failed:\n{}", arguments.join(" "), text(&output));
         Ok(())
     }
 }

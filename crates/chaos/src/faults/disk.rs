@@ -1,7 +1,7 @@
 //! Harm to a node's files. None of it knows their formats.
 
 use crate::seed;
-use anyhow::Result;
+use anyhow::{Context, Result};
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
@@ -25,10 +25,15 @@ pub fn erase(folder: &Path) -> Result<()> {
     Ok(fs::create_dir_all(folder)?)
 }
 
-/// Makes `to` a copy of `from`.
+/// The name and bytes of every file.
+pub fn contents(folder: &Path) -> Result<Vec<(PathBuf, Vec<u8>)>> {
+    files(folder)?.into_iter().map(|path| Ok((path.clone(), fs::read(path)?))).collect()
+}
+
+/// Makes `to` a copy of `from`. A node that keeps no state may have no folder.
 pub fn copy(from: &Path, to: &Path) -> Result<()> {
     erase(to)?;
-    for file in files(from)? {
+    for file in if from.exists() { files(from)? } else { Vec::new() } {
         let copy = to.join(file.strip_prefix(from)?);
         fs::create_dir_all(copy.parent().unwrap_or(to))?;
         fs::copy(file, copy)?;
@@ -61,4 +66,15 @@ fn flip_drawn_bits(folder: &Path, count: usize, in_every_file: bool) -> Result<u
         file.write_all_at(&[byte[0] ^ (1 << fastrand::u8(..8))], offset)?;
     }
     Ok(used.len() * count)
+}
+
+/// Flips one bit of the file that holds the most, and in its first half, so that it cannot pass for a torn last write.
+pub fn flip_early_bit(folder: &Path) -> Result<()> {
+    // Zeros may be padding that no checksum covers.
+    let used = |bytes: &[u8]| (0..bytes.len()).filter(|&offset| bytes[offset] != 0).collect::<Vec<_>>();
+    let files = contents(folder)?.into_iter().map(|(path, bytes)| (used(&bytes), path, bytes));
+    let (used, path, bytes) = files.max_by_key(|(used, ..)| used.len()).context("the disk is empty")?;
+    let offset = *used.get((used.len() as f64 * fastrand::f64() / 2.0) as usize).context("the disk is empty")?;
+    let flipped = bytes[offset] ^ (1 << fastrand::u8(..8));
+    Ok(File::options().write(true).open(path)?.write_all_at(&[flipped], offset as u64)?)
 }

@@ -3,20 +3,22 @@
 mod bank;
 mod disk;
 mod limits;
+mod machines;
 mod network;
 mod node;
 mod scenarios;
+mod stage;
 
 use crate::check::{self, Report, Verdict};
 use crate::record::Service;
-use crate::recorder::{Load, Recorder, Target};
-use anyhow::Result;
+use crate::recorder::{Load, Target};
+use anyhow::{Context, Result};
 use bank::Bank;
 pub use scenarios::{SCENARIOS, Scenario};
-use std::path::Path;
+use stage::{SWEEP_TIME_MAX, Stage};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-const SWEEP_TIME_MAX: Duration = Duration::from_secs(120);
 /// The retry window of a bank whose scenario sets none.
 const RETRY_WINDOW: Duration = Duration::from_secs(30 * 24 * 60 * 60);
 
@@ -29,68 +31,65 @@ pub struct Settings {
     outage: Duration,
 }
 
-/// What a scenario acts on.
-pub struct Stage {
-    bank: Bank,
-    recorder: Recorder,
-    outage: Duration,
-}
-
-impl Stage {
-    /// Lets the load run for as long as a short fault lasts.
-    fn linger(&self) {
-        std::thread::sleep((self.outage / 10).max(Duration::from_millis(1500)));
-    }
-
-    /// Ends every fault, and waits until the bank has recovered and has worked for a moment.
-    fn recover(&mut self, expect: Service) -> Result<()> {
-        self.recorder.phase("  recovery", expect);
-        self.bank.heal()?;
-        std::thread::sleep(Duration::from_secs(1));
-        Ok(())
-    }
+#[derive(Debug, clap::Args)]
+pub struct Programs {
+    /// The `tallow` program that runs the banks [default: this one]
+    #[arg(long, value_name = "FILE")]
+    program: Option<PathBuf>,
+    /// The `tallow` program of an earlier release. The `upgrade` scenarios are played only if it is given
+    #[arg(long, value_name = "FILE")]
+    pub upgrade_from: Option<PathBuf>,
 }
 
 pub struct Outcome {
-    pub report: Report,
+    /// One for each record.
+    pub reports: Vec<Report>,
     /// What went wrong that a record cannot show: a node that crashed, a bank that did not recover, a failed audit.
     pub troubles: Vec<String>,
 }
 
 impl Outcome {
     pub fn verdict(&self) -> Verdict {
-        if self.troubles.is_empty() { self.report.verdict() } else { Verdict::Fail }
+        let own = if self.troubles.is_empty() { Verdict::Pass } else { Verdict::Fail };
+        self.reports.iter().map(Report::verdict).fold(own, Verdict::max)
     }
 }
 
 /// Plays a scenario in an empty folder, where it leaves the bank, the nodes' logs and `record.jsonl`.
-pub fn play(scenario: &Scenario, program: &Path, folder: &Path, settings: Settings) -> Result<Outcome> {
+pub fn play(scenario: &Scenario, programs: &Programs, folder: &Path, settings: Settings) -> Result<Outcome> {
     let mut flags = vec!["--signer-threads=2".to_owned(), "--gateway-threads=2".into()];
     flags.extend(scenario.has_proxies.then(|| "--stores=2".into()));
     let times = ["epoch", "spendable", "retry-window"].into_iter().zip(scenario.epochs.into_iter().flatten());
     flags.extend(times.map(|(name, seconds)| format!("--{name}={seconds}s")));
-    let bank = Bank::create(program, folder, &flags, scenario.has_proxies)?;
+    let earlier = || programs.upgrade_from.clone().context("it needs --upgrade-from");
+    let program = programs.program.clone().map_or_else(std::env::current_exe, Ok)?;
+    let first = if scenario.is_upgrade { earlier()? } else { program.clone() };
+    let bank = Bank::create(first, program, folder, &flags, scenario.has_proxies)?;
     let target = Target {
         gateways: bank.gateways.clone(),
         authority: None,
         treasury_key: folder.join("treasury/key.json"),
         retry_window: scenario.epochs.map_or(RETRY_WINDOW, |[.., seconds]| Duration::from_secs(seconds)),
+        payouts_before: 0,
+        may_be_old: scenario.is_upgrade || programs.program.is_some(),
     };
-    let record = folder.join("record.jsonl");
-    let mut stage =
-        Stage { recorder: Recorder::start(&target, settings.load, &record)?, bank, outage: settings.outage };
+    let mut stage = Stage::new(bank, target, settings.load, settings.outage)?;
 
     stage.linger();
     let played = (scenario.play)(&mut stage);
-    let healed = if played.is_ok() { Ok(()) } else { stage.recover(Service::None) };
-    let Stage { mut bank, recorder, .. } = stage;
-    recorder.finish(SWEEP_TIME_MAX)?;
-    let results = [played, healed, bank.command(&["audit"]), bank.heal()];
+    let healed = if played.is_ok() { Ok(()) } else { stage.heal(Service::None) };
+    // A bank that cannot be healed has failed already, and waiting for it again would only delay the report.
+    let is_up = healed.is_ok();
+    let (mut bank, records) = stage.finish(if is_up { SWEEP_TIME_MAX } else { SWEEP_TIME_MAX / 10 })?;
+    let audited = if is_up { bank.command(&["audit"]).and_then(|()| bank.heal()) } else { Ok(()) };
+    let results = [played, healed, audited];
     drop(bank);
 
-    let mut report = check::check_file(&record)?;
-    for _ in scenario.must_see.iter().filter(|case| !report.seen.contains_key(*case)).collect::<Vec<_>>() {
-        report.gap("cases that the scenario is for did not come up");
+    let mut reports = records.iter().map(|record| check::check_file(record)).collect::<Result<Vec<_>>>()?;
+    for case in scenario.must_see {
+        if !reports.iter().any(|report| report.seen.contains_key(case)) {
+            reports[0].gap("cases that the scenario is for did not come up");
+        }
     }
-    Ok(Outcome { report, troubles: results.into_iter().filter_map(Result::err).map(|it| format!("{it:#}")).collect() })
+    Ok(Outcome { reports, troubles: results.into_iter().filter_map(Result::err).map(|it| format!("{it:#}")).collect() })
 }

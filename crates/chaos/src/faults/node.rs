@@ -70,6 +70,28 @@ impl Node {
         Ok(self.own_pid().map_or(Ok(()), |pid| kill_process(pid, signal))?)
     }
 
+    /// Whether it was started and has not been killed. It may be paused.
+    pub fn is_running(&self) -> bool {
+        self.process.is_some()
+    }
+
+    /// A node of the same role that is yet to be started.
+    pub fn like(&self, name: String) -> Self {
+        let Self { role, zone, pid, data_dir, memory_dir, address, metrics_url, command, .. } = self;
+        Self {
+            name,
+            role: role.clone(),
+            zone: zone.clone(),
+            pid: *pid,
+            data_dir: data_dir.clone(),
+            memory_dir: memory_dir.clone(),
+            address: *address,
+            metrics_url: metrics_url.clone(),
+            command: command.clone(),
+            process: None,
+        }
+    }
+
     pub fn kill(&mut self) {
         self.process = None;
     }

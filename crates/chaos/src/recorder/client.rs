@@ -3,7 +3,7 @@
 use super::Shared;
 use super::deal::{Backing, Blank, Coin, Deal};
 use crate::crypto::{KeysetId, Point};
-use crate::record::{Call, Event};
+use crate::record::{Call, Event, Time};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
@@ -56,6 +56,19 @@ impl Client {
         let (gateway, Shared { http, gateways, record, .. }) = (self.pick_gateway(), &*self.shared);
         let sent = record.now();
         let result = http.call(&format!("{}{path}", gateways[gateway]), &request, self.patience);
+        self.write(gateway, sent, path, request, result)
+    }
+
+    /// Writes down a call that has just ended.
+    pub fn write(
+        &mut self,
+        gateway: usize,
+        sent: Time,
+        path: &str,
+        request: String,
+        result: Result<(u16, String), impl ToString>,
+    ) -> Reply {
+        let record = &self.shared.record;
         let done = record.now();
         let (status, body) = result.map_or_else(|error| (None, error.to_string()), |(code, body)| (Some(code), body));
         let (hasty, path, response) = (self.patience < PATIENT, path.into(), body.clone());
@@ -68,7 +81,7 @@ impl Client {
         reply
     }
 
-    fn pick_gateway(&self) -> usize {
+    pub fn pick_gateway(&self) -> usize {
         let all = 0..self.failed_at.len();
         let is_good = |&gateway: &usize| self.failed_at[gateway].is_none_or(|at| at.elapsed() > SHUN_TIME);
         let good: Vec<_> = all.clone().filter(is_good).collect();

@@ -8,15 +8,18 @@ mod deal;
 mod http;
 mod keysets;
 mod mischief;
+mod probes;
+mod subscriber;
 mod sweep;
 mod treasury;
 mod wallet;
 
 use crate::crypto::{Blinding, Hex, Point, random_key};
-use crate::record::{Event, Header, Phase, Service, VERSION, Writer};
+use crate::record::{Event, Header, Loss, Phase, Service, Time, VERSION, Writer};
 use crate::seed;
 use anyhow::{Context, Result, ensure};
 use client::Client;
+pub use deal::Coin;
 use deal::Deal;
 pub use http::Http;
 use keysets::Keysets;
@@ -40,6 +43,10 @@ pub struct Target {
     pub authority: Option<PathBuf>,
     pub treasury_key: PathBuf,
     pub retry_window: Duration,
+    /// The number of the last payout from before the record.
+    pub payouts_before: u64,
+    /// Whether the bank may be of release 0.1.0, from which less can be asked.
+    pub may_be_old: bool,
 }
 
 /// How hard the wallets work.
@@ -63,13 +70,16 @@ struct Shared {
     blinding: Blinding,
     keysets: Keysets,
     feed: Feed,
+    has_deposit_feed: bool,
     /// Every deal so far, oldest first.
     book: RwLock<Vec<Arc<Deal>>>,
+    /// The coins that are being offered again and again.
+    at_risk: RwLock<Vec<Coin>>,
     stopping: AtomicBool,
 }
 
 impl Shared {
-    /// Every deal must pass through here before it is sent, so that the sweep can settle it.
+    /// Every deal must pass through here, so that the sweep can settle it.
     fn enter(&self, deal: Deal) -> Arc<Deal> {
         let deal = Arc::new(deal);
         self.book.write().expect("no wallet panics").push(deal.clone());
@@ -95,9 +105,12 @@ impl Recorder {
         let mut recorder = Self { shared: Arc::new(Shared::open(target, path)?), threads: Vec::new() };
         let shared = recorder.shared.clone();
         let client = || Client::new(shared.clone());
-        seed::isolate(|| shared.keysets.refresh(&mut client(), &shared.blinding))
+        // A client keeps away from a gateway that has failed it, so these attempts reach each in turn.
+        let (mut first, attempts) = (client(), 0..target.gateways.len());
+        seed::isolate(|| attempts.clone().find_map(|_| shared.keysets.refresh(&mut first, &shared.blinding)))
             .context("the bank does not list its keysets")?;
-        let is_new = seed::isolate(|| shared.feed.follow(&mut client())) == Some(0);
+        let is_new = seed::isolate(|| attempts.clone().find_map(|_| shared.feed.follow(&mut first)))
+            == Some(target.payouts_before);
         ensure!(is_new, "the payout feed is not empty, or not open to this treasury key; record a new bank");
 
         let pause = Duration::from_secs(load.wallets.into()) / load.rate;
@@ -150,46 +163,46 @@ impl Recorder {
         })));
     }
 
+    pub fn now(&self) -> Time {
+        self.shared.record.now()
+    }
+
+    /// The number of the last payout that the core system has read.
+    pub fn last_payout(&self) -> u64 {
+        self.shared.feed.last_read()
+    }
+
+    /// Notes that an operator is about to accept a loss that has not happened.
+    pub fn note_doubt(&self) {
+        self.shared.record.write(&Event::Doubt(self.now()));
+    }
+
     /// Notes that a new part of the run begins now.
     pub fn phase(&self, name: &str, expect: Service) {
         self.shared.record.write(&Event::Phase(Phase { at: self.shared.record.now(), name: name.into(), expect }));
     }
 
-    /// Makes one payment through gateway `via`, without a retry, and calls `meanwhile` once gateway `witness` says
-    /// that its coin is spent. Returns whether the payment was still unanswered then, and got its signatures after.
-    pub fn pay_across(&self, via: usize, witness: usize, meanwhile: impl FnOnce() -> Result<()>) -> Result<bool> {
-        let mut payer = Wallet::new(Client::new(self.shared.clone()));
-        let mut watcher = payer.client.clone();
-        (payer.client.pinned, payer.client.patience, watcher.pinned) = (Some(via), FULL_PATIENCE, Some(witness));
-        let deal = payer.draft(vec![payer.note(1)], 1);
-        let y = deal.inputs[0].item.point;
-        thread::scope(|scope| {
-            let payment = scope.spawn(seed::inherit(|| payer.client.send(&deal)));
-            let mut is_spent = || {
-                let page = watcher.status(&[y], None, false).parse::<serde_json::Value>();
-                page.is_some_and(|page| page["states"][0]["state"] == "SPENT")
-            };
-            seed::isolate(|| {
-                while !payment.is_finished() && !is_spent() {
-                    thread::sleep(Duration::from_millis(2));
-                }
-            });
-            let was_open = !payment.is_finished();
-            meanwhile()?;
-            Ok(payment.join().expect("no wallet panics").is_some_and(|coins| coins.len() == 1) && was_open)
-        })
-    }
-
     /// Stops the wallets, and spends up to `patience` on the closing sweep. Call it once the faults have ended.
     pub fn finish(mut self, patience: Duration) -> Result<()> {
-        self.shared.record.write(&Event::Settling(self.shared.record.now()));
         self.stop();
         sweep::run(&self.shared, Instant::now() + patience);
         self.shared.record.finish()
     }
 
-    fn stop(&mut self) {
-        self.shared.stopping.store(true, Ordering::Relaxed);
+    /// Ends the record with a census of what the bank still knows, and returns the number of its last payout.
+    pub fn finish_with_loss(&mut self, loss: Loss, patience: Duration) -> Result<u64> {
+        self.stop();
+        self.shared.record.write(&Event::Loss(loss));
+        seed::isolate(|| sweep::census(&self.shared, Instant::now() + patience));
+        self.shared.record.finish()?;
+        Ok(self.last_payout())
+    }
+
+    /// Stops the wallets, each once its request has ended.
+    pub fn stop(&mut self) {
+        if !self.shared.stopping.swap(true, Ordering::Relaxed) {
+            self.shared.record.write(&Event::Settling(self.now()));
+        }
         self.threads.drain(..).for_each(|thread| thread.join().expect("no wallet panics"));
     }
 }
@@ -217,9 +230,16 @@ impl Shared {
         let treasury = read_key().with_context(|| format!("cannot read {}", target.treasury_key.display()))?;
         let http = Http::new(target.authority.as_deref())?;
         let gateways: Vec<_> = target.gateways.iter().map(|url| url.trim_end_matches('/').to_owned()).collect();
-        let url = format!("{}/v1/info", gateways.first().context("there is no gateway")?);
-        let (_, info) = http.call(&url, "", FULL_PATIENCE).with_context(|| format!("cannot get {url}"))?;
+        let mut urls = gateways.iter().map(|url| format!("{url}/v1/info"));
+        let get = |url: String| {
+            http.call(&url, "", FULL_PATIENCE).with_context(|| format!("cannot get {url}")).map(|(_, info)| (url, info))
+        };
+        let first = get(urls.next().context("there is no gateway")?);
+        let (url, info) = urls.fold(first, |got, url| got.or_else(|_| get(url)))?;
         let bank = serde_json::from_str::<Info>(&info).with_context(|| format!("{url} gives no `pubkey`"))?.pubkey;
+
+        let deposits = url.replace("/v1/info", "/v1/treasury/deposits");
+        let has_deposit_feed = !target.may_be_old || http.call(&deposits, "{}", FULL_PATIENCE)?.0 != 404;
 
         let factor = Hex(random_key().to_secret_bytes());
         let header = Header {
@@ -228,6 +248,8 @@ impl Shared {
             treasury: Point::of(treasury.public_key()),
             blinding: factor,
             retry_window_seconds: target.retry_window.as_secs(),
+            has_deposit_feed,
+            payouts_before: target.payouts_before,
         };
         Ok(Self {
             http,
@@ -237,8 +259,10 @@ impl Shared {
             treasury,
             blinding: Blinding::new(factor).expect("it is a key"),
             keysets: Keysets::default(),
-            feed: Feed::default(),
+            has_deposit_feed,
+            feed: Feed::after(target.payouts_before),
             book: RwLock::default(),
+            at_risk: RwLock::default(),
             stopping: AtomicBool::new(false),
         })
     }

@@ -57,6 +57,16 @@ pub fn run(shared: &Arc<Shared>, deadline: Instant) {
     exhaust(shared, queries, deadline);
 }
 
+/// Asks about every coin that was ever offered, and for the end of the payout feed. It spends nothing.
+pub fn census(shared: &Arc<Shared>, deadline: Instant) {
+    let mut coins = BTreeMap::<_, Vec<_>>::new();
+    for coin in shared.book.read().expect("no wallet panics").iter().flat_map(|deal| &deal.inputs) {
+        coins.entry(coin.item.keyset).or_default().push(coin.item.point);
+    }
+    let statuses = coins.iter().flat_map(|(keyset, ys)| ys.chunks(BATCH).map(|ys| Query::Status(Some(*keyset), ys)));
+    exhaust(shared, statuses.chain([Query::Payouts]).collect(), deadline);
+}
+
 /// Repeats the queries until each has had a last word, and says whether they all did.
 fn exhaust(shared: &Arc<Shared>, queries: Vec<Query>, deadline: Instant) -> bool {
     let mut open: Vec<_> = queries.iter().collect();

@@ -44,11 +44,14 @@ impl Wallet {
         let reports = reports.map(|(request, payment)| shared.payment_of(request, amount, payment));
         let [Some(first), Some(second), Some(reused), Some(late)] = reports else { return };
         let mint = || Deal::new("/v1/mint/treasury", Vec::new(), self.blanks(amount, 1), json!({ "quote": quote }));
-        let [first, second, reused, late, mint, rival] =
-            [first, second, reused, late, mint(), mint()].map(|deal| shared.enter(deal));
+        let [first, second, mint, rival] = [first, second, mint(), mint()].map(|deal| shared.enter(deal));
         self.client.send(&mint);
-        self.race([first, second, reused]);
-        self.client.send(&late);
+        if shared.has_deposit_feed {
+            self.race([first, second, shared.enter(reused)]);
+            self.client.send(&shared.enter(late));
+        } else {
+            self.race([first, second]);
+        }
         Self::ask_about(&mut self.client, &mint);
         self.race([mint, rival]);
     }
@@ -66,7 +69,6 @@ impl Wallet {
 }
 
 /// The core system's place in the payout feed, and in the deposit feed.
-#[derive(Default)]
 pub struct Feed {
     read: AtomicU64,
     /// The highest number that it has tried to acknowledge.
@@ -75,6 +77,14 @@ pub struct Feed {
 }
 
 impl Feed {
+    pub fn after(number: u64) -> Self {
+        Self { read: number.into(), acknowledged: number.into(), deposits: DepositFeed::default() }
+    }
+
+    pub fn last_read(&self) -> u64 {
+        self.read.load(Relaxed)
+    }
+
     /// Reads a page from anywhere that it may, and sometimes acknowledges. Returns their count once it has read them all.
     pub fn follow(&self, client: &mut Client) -> Option<u64> {
         let shared = client.shared.clone();
@@ -83,7 +93,9 @@ impl Feed {
         let signature = shared.order("Tallow_Payouts_v1", &[&after.to_le_bytes(), &expiry.to_le_bytes()]);
         let query = json!({ "after": after, "expiry": expiry, "signature": signature });
         let page: Value = client.call("/v1/treasury/payouts", query.to_string()).parse()?;
-        self.read.fetch_max(after + page["payouts"].as_array()?.len() as u64, Relaxed);
+        // After an accepted loss the numbers can jump, and the feed may then end at one that no payout has.
+        let end = page["payouts"].as_array()?.last().map_or(&page["last"], |payout| &payout["number"]);
+        self.read.fetch_max(end.as_u64()?, Relaxed);
 
         let through = self.read.load(Relaxed);
         if fastrand::u8(..8) == 0 {
@@ -91,7 +103,8 @@ impl Feed {
             let signature = shared.order("Tallow_Acknowledge_v1", &[&through.to_le_bytes()]);
             client.call("/v1/treasury/acknowledge", json!({ "through": through, "signature": signature }).to_string());
         }
-        (self.deposits.follow(client)? && page["last"].as_u64()? <= through).then_some(through)
+        let has_read_deposits = !shared.has_deposit_feed || self.deposits.follow(client)?;
+        (has_read_deposits && page["last"].as_u64()? <= through).then_some(through)
     }
 }
 

@@ -17,8 +17,8 @@ const RECENT: (f64, usize) = (0.6, 32);
 
 /// What a wallet does, and in how many of 1,000 turns.
 #[expect(clippy::type_complexity, reason = "it is a plain table")]
-const HABITS: [(u32, fn(&mut Wallet)); 16] = [
-    (340, |wallet| wallet.pay(1, 1)),
+const HABITS: [(u32, fn(&mut Wallet)); 17] = [
+    (335, |wallet| wallet.pay(1, 1)),
     (100, |wallet| wallet.pay(fastrand::usize(1..=8), fastrand::usize(1..=8))),
     (2, |wallet| wallet.pay(fastrand::usize(1..=PURSE_MAX), fastrand::usize(65..=150))),
     (330, Wallet::revisit),
@@ -34,6 +34,7 @@ const HABITS: [(u32, fn(&mut Wallet)); 16] = [
     (23, Wallet::cheat),
     (10, Wallet::deposit),
     (10, Wallet::melt),
+    (5, Wallet::subscribe),
 ];
 
 pub struct Wallet {

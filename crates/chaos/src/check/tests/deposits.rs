@@ -24,9 +24,14 @@ fn report(story: &mut Story, request: &str, payment: &str, code: Option<u32>) {
 }
 
 fn page(story: &mut Story, after: u64, items: &[(u64, &str, &str)], last: u64) {
+    page_with_gaps(story, after, items, &[], last);
+}
+
+fn page_with_gaps(story: &mut Story, after: u64, items: &[(u64, &str, &str)], gaps: &[(u64, u64)], last: u64) {
+    let missing: Vec<_> = gaps.iter().map(|(first, last)| json!({ "first": first, "last": last })).collect();
     let item = |&(number, request, payment): &_| json!({ "number": number, "time": 1, "amount": 2, "request": request, "payment": payment });
     let items: Vec<_> = items.iter().map(item).collect();
-    let mut page = json!({ "deposits": items, "missing": [], "last": last, "signature": Hex([0; 64]) });
+    let mut page = json!({ "deposits": items, "missing": missing, "last": last, "signature": Hex([0; 64]) });
     let mut parsed: Deposits = serde_json::from_str(&page.to_string()).unwrap();
     parsed.after = after;
     page["signature"] = json!(sign(&key("bank"), parsed.message()));
@@ -65,5 +70,19 @@ fn the_feed_has_each_deposit_once_under_one_number() {
         page(it, 0, &[first, second], 2);
         let Some(Event::Call(call)) = it.events.last_mut() else { unreachable!() };
         call.request = json!({ "after": 0, "expiry": 1 }).to_string();
+    });
+}
+
+#[test]
+fn numbers_are_skipped_only_after_an_accepted_loss_and_hide_no_deposit() {
+    let (first, far) = ((1, "a", "p"), (1 << 40, "b", "q"));
+    let skipping = |it: &mut Story| page_with_gaps(it, 0, &[first, far], &[(2, far.0 - 1)], far.0);
+    breaks(Rule::Treasury, &deposited(), skipping);
+    let in_doubt = allows(&deposited(), |it| it.events.push(Event::Doubt(it.now)));
+    allows(&in_doubt, skipping);
+    breaks(Rule::Treasury, &in_doubt, |it| page_with_gaps(it, 0, &[first, far], &[(3, far.0 - 1)], far.0));
+    breaks(Rule::Treasury, &in_doubt, |it| {
+        it.events.push(Event::Closing(it.now));
+        page_with_gaps(it, 0, &[first], &[(2, far.0)], far.0);
     });
 }

@@ -6,7 +6,7 @@ mod story;
 use super::report::Rule;
 use super::{Verdict, check};
 use crate::crypto::{Hex, sha256, sign};
-use crate::record::{Event, Phase, SECOND, Service};
+use crate::record::{Event, Loss, Phase, SECOND, Service};
 use serde_json::{Value, json};
 use story::{Coin, EXPIRY, KEYSET, RETRY_WINDOW, Story, key, outputs, public, signatures};
 
@@ -309,6 +309,8 @@ fn service_is_held_to_each_phase() {
     breaks(Rule::Service, &funded(), during(Service::Some, |_| {}));
     allows(&funded(), during(Service::Some, stumble));
     breaks(Rule::Service, &funded(), during(Service::Full, stumble));
+    allows(&paid(), during(Service::Stopped, |it| _ = it.swap(&[A.input()], &[C])));
+    breaks(Rule::Service, &funded(), during(Service::Stopped, stumble));
     let in_flight = allows(&funded(), during(Service::Full, |it| _ = it.swap(&[A.input()], &[C])));
     let cut_short_by = |expect| {
         during(expect, |it| {
@@ -332,6 +334,33 @@ fn service_is_held_to_each_phase() {
     let usual = allows(&funded(), during(Service::Full, |it| _ = it.swap(&[B.input()], &[D])));
     let sluggish = during(Service::Undisturbed, |it| it.swap(&[A.input()], &[C]).done += SECOND / 100);
     assert_eq!(allows(&usual, sluggish).report().missed.len(), 1);
+}
+
+#[test]
+fn a_recovery_loses_no_more_than_it_said() {
+    let (before, after) = (funded().now + 1, paid().now + 1);
+    let forgets_a = |since, stated| {
+        move |it: &mut Story| {
+            it.events.push(Event::Loss(Loss { since, stated }));
+            it.status(Some(KEYSET), &[NOTE.spent(&[NOTE], &[A, B]), A.unspent()]);
+            it.feed(&[], 0);
+        }
+    };
+    for stated in [None, Some(2)] {
+        let mut story = allows(&paid(), forgets_a(before, stated));
+        assert_eq!((story.report().verdict(), story.report().loss), (Verdict::Pass, Some((2, stated))));
+        story.events.remove(story.events.len() - 2);
+        assert_eq!(story.report().verdict(), Verdict::Unknown);
+    }
+    breaks(Rule::Loss, &paid(), forgets_a(before, Some(1)));
+    breaks(Rule::Loss, &paid(), forgets_a(after, None));
+
+    let paid_out = allows(&paid(), |it| {
+        it.quote("melt", "UNPAID");
+        it.call("/v1/melt/treasury", json!({ "quote": "melt", "inputs": [B.input()] }), None, json!({}));
+        it.feed(&[(1, 2)], 1);
+    });
+    breaks(Rule::Treasury, &paid_out, forgets_a(before, None));
 }
 
 #[test]

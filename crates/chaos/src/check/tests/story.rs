@@ -165,7 +165,15 @@ impl Story {
 
     pub fn text(&self) -> String {
         let (bank, treasury) = (public("bank"), public("treasury"));
-        let header = Header { version: VERSION, bank, treasury, blinding: FACTOR, retry_window_seconds: RETRY_WINDOW };
+        let header = Header {
+            version: VERSION,
+            bank,
+            treasury,
+            blinding: FACTOR,
+            retry_window_seconds: RETRY_WINDOW,
+            has_deposit_feed: true,
+            payouts_before: 0,
+        };
         let events = self.events.iter().map(|event| json!(event));
         [json!(header)].into_iter().chain(events).map(|line| format!("{line}\n")).collect()
     }

@@ -14,12 +14,12 @@ use std::thread::sleep;
 pub fn sequencer_disks(stage: &mut Stage) -> Result<()> {
     for (is_old, reboots) in [(true, false), (true, true), (false, false), (false, true)] {
         let [leader, victim, third] = stage.bank.sequencers()?;
-        stage.recorder.phase("back a follower up", Service::Full);
-        back_up(stage, &victim)?;
+        stage.phase("back a follower up", Service::Full);
+        back_up(stage, from_ref(&victim))?;
         stage.linger();
         strike(stage, Signal::KILL, "the other follower", from_ref(&third), Service::Full)?;
         let (disk, note) = (if is_old { "an old" } else { "an empty" }, if reboots { ", rebooted" } else { "" });
-        stage.recorder.phase(&format!("{disk} disk{note}, and no leader"), Service::None);
+        stage.phase(&format!("{disk} disk{note}, and no leader"), Service::None);
         stage.bank.kill(&[leader, victim.clone()])?;
         swap_disk(stage, &victim, is_old)?;
         if reboots {
@@ -27,21 +27,21 @@ pub fn sequencer_disks(stage: &mut Stage) -> Result<()> {
         }
         [victim, third].iter().try_for_each(|name| stage.bank.start(name))?;
         stage.linger();
-        stage.recover(Service::Some)?;
+        stage.heal(Service::Some)?;
     }
     Ok(())
 }
 
 pub fn store_disks(stage: &mut Stage) -> Result<()> {
     let stores = stage.bank.with_role("store");
-    stage.recorder.phase("back a store up", Service::Full);
+    stage.phase("back a store up", Service::Full);
     sleep(CHECKPOINT_TIME);
-    back_up(stage, &stores[0])?;
+    back_up(stage, &stores[..1])?;
     sleep(CHECKPOINT_TIME);
     for (what, names, is_old) in [("an old disk", 0..1, true), ("an empty disk", 1..2, false), ("two", 1..3, false)] {
         strike(stage, Signal::KILL, &format!("for {what}"), &stores[names.clone()], Service::Full)?;
         stores[names].iter().try_for_each(|name| swap_disk(stage, name, is_old))?;
-        stage.recover(Service::Full)?;
+        stage.heal(Service::Full)?;
     }
     Ok(())
 }
@@ -52,7 +52,7 @@ pub fn flip_bits(stage: &mut Stage, role: &str) -> Result<()> {
         let name = any(stage.bank.with_role(role));
         let (state, files) =
             (if is_running { "running" } else { "stopped" }, if in_every_file { "all files" } else { "a file" });
-        stage.recorder.phase(&format!("flip bits in {files} of a {state} {role}"), Service::Full);
+        stage.phase(&format!("flip bits in {files} of a {state} {role}"), Service::Full);
         if !is_running {
             stage.bank.kill(from_ref(&name))?;
         }
@@ -64,7 +64,7 @@ pub fn flip_bits(stage: &mut Stage, role: &str) -> Result<()> {
         if is_running {
             strike(stage, Signal::KILL, "it", &[name], Service::Full)?;
         }
-        stage.recover(Service::Full)?;
+        stage.heal(Service::Full)?;
         // An audit reads every record, so it finds what damage is left. It may then be unable to tell, but never fail.
         let audit: serde_json::Value = serde_json::from_slice(&stage.bank.output(&["audit", "--json"])?.stdout)?;
         ensure!(audit["verdict"] == "pass" || audit["verdict"] == "unknown", "the audit found {audit}");
@@ -81,12 +81,12 @@ pub fn full_disks(stage: &mut Stage) -> Result<()> {
             "a follower" => follower,
             _ => any(stage.bank.with_role("store")),
         };
-        stage.recorder.phase(&format!("fill the disk of {what}"), Service::Full);
+        stage.phase(&format!("fill the disk of {what}"), Service::Full);
         stage.bank.node(&name).fill_disk()?;
         let ending = wait_for("a node with a full disk to stop", || stage.bank.node(&name).take_ending())?;
         ensure!(ending.code() == Some(1), "{name} did not stop cleanly on a full disk, but with {ending}");
         stage.linger();
-        stage.recover(Service::Full)?;
+        stage.heal(Service::Full)?;
     }
     Ok(())
 }

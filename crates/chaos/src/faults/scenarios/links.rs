@@ -12,7 +12,7 @@ use std::time::Duration;
 pub fn lost_reply(stage: &mut Stage) -> Result<()> {
     let (signers, gateways) = (stage.bank.with_role("signer"), stage.bank.with_role("gateway"));
     for (via, gateway) in gateways.iter().enumerate() {
-        stage.recorder.phase("kill the signers between commit and reply", Service::Full);
+        stage.phase("kill the signers between commit and reply", Service::Full);
         // The gateway would turn to another signer, so none may reach it. A second gateway shows the commit.
         let bank = &mut stage.bank;
         bank.cut(&signers, from_ref(gateway));
@@ -23,7 +23,7 @@ pub fn lost_reply(stage: &mut Stage) -> Result<()> {
         })?;
         ensure!(is_paid, "the request that was committed did not bring its signatures after the kill");
         sleep(Duration::from_secs(1));
-        stage.recover(Service::Full)?;
+        stage.heal(Service::Full)?;
     }
     Ok(())
 }
@@ -32,12 +32,12 @@ pub fn cut_zones(stage: &mut Stage, outward: bool, inward: bool) -> Result<()> {
     for zone in zones(stage) {
         let [leader, ..] = stage.bank.sequencers()?;
         let note = if stage.bank.node(&leader).zone == zone { ", the leader's" } else { "" };
-        stage.recorder.phase(&format!("cut zone {zone}{note}"), Service::Some);
+        stage.phase(&format!("cut zone {zone}{note}"), Service::Some);
         cut_zone(stage, &zone, outward, inward);
         sleep(stage.outage / 2);
-        stage.recorder.phase("  second half", Service::Some);
+        stage.phase("  second half", Service::Some);
         sleep(stage.outage / 2);
-        stage.recover(Service::Some)?;
+        stage.heal(Service::Some)?;
     }
     Ok(())
 }
@@ -45,25 +45,25 @@ pub fn cut_zones(stage: &mut Stage, outward: bool, inward: bool) -> Result<()> {
 pub fn stale_nodes(stage: &mut Stage) -> Result<()> {
     let (sequencers, all_stores) = (stage.bank.with_role("sequencer"), stage.bank.with_role("store"));
     // A request's keys are then read from stores at different positions, often with its own spend between them.
-    stage.recorder.phase("make the stores' feeds stutter", Service::Full);
+    stage.phase("make the stores' feeds stutter", Service::Full);
     for _ in 0..400 {
         stage.bank.network.heal();
         stage.bank.cut(&sequencers, &stage.bank.names(|node| node.role == "store" && fastrand::bool()));
         sleep(Duration::from_millis(fastrand::u64(..20)));
     }
-    stage.recover(Service::Full)?;
+    stage.heal(Service::Full)?;
 
     let stores: Vec<_> = all_stores.into_iter().step_by(2).collect();
     for (count, expect) in [(1, Service::Full), (2, Service::Full), (3, Service::None)] {
-        stage.recorder.phase(&format!("keep the log from a store in {count} of 3 zones"), expect);
+        stage.phase(&format!("keep the log from a store in {count} of 3 zones"), expect);
         stage.bank.cut(&sequencers, &stores[..count]);
         stage.linger();
-        stage.recover(expect)?;
+        stage.heal(expect)?;
     }
     // The leader keeps its signers and stores, and so goes on taking claims and queries that it cannot confirm.
     for is_deaf in [false, true] {
         let [leader, followers @ ..] = stage.bank.sequencers()?;
-        stage.recorder.phase(
+        stage.phase(
             if is_deaf { "part the leader from its peers" } else { "mute the leader to its peers" },
             Service::Full,
         );
@@ -72,27 +72,27 @@ pub fn stale_nodes(stage: &mut Stage) -> Result<()> {
             stage.bank.cut(&followers, &[leader]);
         }
         stage.linger();
-        stage.recover(Service::Full)?;
+        stage.heal(Service::Full)?;
     }
     let [leader, ..] = stage.bank.sequencers()?;
     let zone = stage.bank.node(&leader).zone.clone();
     cut_zone(stage, &zone, true, true);
     strike(stage, Signal::STOP, "the leader, and cut its zone", from_ref(&leader), Service::Some)?;
-    stage.recorder.phase("  wake it", Service::Some);
+    stage.phase("  wake it", Service::Some);
     stage.bank.signal(&[leader], Signal::CONT)?;
     stage.linger();
-    stage.recover(Service::Some)
+    stage.heal(Service::Some)
 }
 
 pub fn epochs(stage: &mut Stage) -> Result<()> {
     random(stage)?;
-    stage.recorder.phase("one more whole life", Service::Some);
+    stage.phase("one more whole life", Service::Some);
     sleep(Duration::from_secs(13));
     Ok(())
 }
 
 pub fn random(stage: &mut Stage) -> Result<()> {
-    stage.recorder.phase("random faults", Service::None);
+    stage.phase("random faults", Service::None);
     // Only the planned waits are counted, so that a seed gives the same faults on a slow machine.
     let mut left = stage.outage;
     while !left.is_zero() {
@@ -120,5 +120,5 @@ pub fn random(stage: &mut Stage) -> Result<()> {
         stage.bank.lift_faults()?;
         wait(1200);
     }
-    stage.recover(Service::Some)
+    stage.heal(Service::Some)
 }

@@ -3,11 +3,18 @@
 mod disks;
 mod links;
 mod members;
+mod operator;
 mod processes;
+mod recovery;
+mod rollback;
 mod steps;
+mod upgrade;
+mod zones;
 
 use super::Stage;
+use crate::check::Report;
 use anyhow::Result;
+use rustix::process::Signal;
 
 pub struct Scenario {
     pub name: &'static str,
@@ -17,16 +24,27 @@ pub struct Scenario {
     pub(super) has_proxies: bool,
     /// For how many seconds a keyset is active, then spendable, then retried.
     pub(super) epochs: Option<[u64; 3]>,
+    /// Whether it needs an earlier release to start the bank.
+    pub is_upgrade: bool,
     /// Cases in the checker's report without which the scenario proves nothing.
     pub(super) must_see: &'static [&'static str],
 }
 
 const fn plain(name: &'static str, about: &'static str, play: fn(&mut Stage) -> Result<()>) -> Scenario {
-    Scenario { name, about, play, has_proxies: false, epochs: None, must_see: &[] }
+    Scenario { name, about, play, has_proxies: false, epochs: None, is_upgrade: false, must_see: &[] }
 }
 
 const fn proxied(name: &'static str, about: &'static str, play: fn(&mut Stage) -> Result<()>) -> Scenario {
     Scenario { has_proxies: true, ..plain(name, about, play) }
+}
+
+const fn upgrading(name: &'static str, about: &'static str, play: fn(&mut Stage) -> Result<()>) -> Scenario {
+    Scenario { is_upgrade: true, ..plain(name, about, play) }
+}
+
+/// A scenario in which spends really are lost.
+const fn lossy(scenario: Scenario) -> Scenario {
+    Scenario { must_see: &[Report::FORGOTTEN], ..scenario }
 }
 
 /// The longest come first, so that they start first.
@@ -34,6 +52,10 @@ pub const SCENARIOS: &[Scenario] = &[
     proxied("cut-zones", "Cuts each zone off", |stage| links::cut_zones(stage, true, true)),
     proxied("mute-zones", "Loses all that each zone sends to the others", |stage| links::cut_zones(stage, true, false)),
     proxied("deaf-zones", "Loses all that is sent to each zone", |stage| links::cut_zones(stage, false, true)),
+    plain("recover-killed", "Kills `tallow recover` at random points, and runs it again", recovery::killed),
+    plain("recover-raced", "Runs `tallow recover` twice at once", recovery::raced),
+    plain("recover-undone", "Puts back disks from before a recovery", recovery::undone),
+    plain("old-logs", "Rolls back the only two logs that hold some spends", rollback::old_logs),
     plain("store-disks", "Gives a store an old disk, an empty one, and then two stores empty ones", disks::store_disks),
     plain("store-bits", "Flips bits in stores' files, running and stopped", |stage| disks::flip_bits(stage, "store")),
     plain("log-bits", "Flips bits in sequencers' files, running and stopped", |stage| {
@@ -60,4 +82,48 @@ pub const SCENARIOS: &[Scenario] = &[
     plain("replace", "Replaces the leader, a dead follower and a dead store", members::replace),
     plain("move-ranges", "Adds a store to each zone, and then removes the first ones", members::move_ranges),
     plain("saturate", "Offers more than the bank can clear, which must cause no election", processes::saturate),
+    proxied("lose-zone", "Destroys the leader's zone, disks and all", zones::lose_zone),
+    proxied("no-leader", "Asks about past spends while no two zones can talk", zones::no_leader),
+    plain("rolling-restart", "Reboots one zone at a time", zones::rolling_restart),
+    plain("rotate-keys", "Replaces the seed and the certificates", members::rotate_keys),
+    plain("freeze", "Freezes every keyset, and changes the leader", members::freeze),
+    plain("old-followers", "Rolls back two logs while the third holds everything", rollback::old_followers),
+    plain("empty-logs", "Empties two logs while the third is behind", rollback::empty_logs),
+    lossy(plain(
+        "all-disks-old",
+        "Restores every machine from a backup, after `tallow status` has seen more",
+        rollback::all_disks_old,
+    )),
+    plain("format-all", "Creates the bank again on empty disks", rollback::format_all),
+    plain("format-logs", "Formats the logs again, beside stores that hold every spend", rollback::format_logs),
+    plain("all-logs-old", "Rolls back all three logs", rollback::all_logs_old),
+    plain("memory-image", "Resumes a sequencer from an old image of its disk and memory", rollback::memory_image),
+    proxied("copied-disk", "Runs a copy of a sequencer beside its original", rollback::copied_disk),
+    plain("damaged-log", "After a power cut, brings back a damaged log and one that is behind", |stage| {
+        rollback::vouch_after_power_cut(stage, true)
+    }),
+    plain("false-vouch", "After a power cut, brings back an old log and one that is behind", |stage| {
+        rollback::vouch_after_power_cut(stage, false)
+    }),
+    plain("zone-and-reboot", "Reboots a zone while another is down", |stage| {
+        rollback::two_zones_in_doubt(stage, false)
+    }),
+    plain("two-zones-back", "Brings back only two zones after a power cut", |stage| {
+        rollback::two_zones_in_doubt(stage, true)
+    }),
+    lossy(proxied("short-range", "Loses spends from the logs and from some ranges", recovery::short_range)),
+    lossy(plain("restored-logs", "Restores all three logs from backups after a power cut", recovery::restored_logs)),
+    lossy(plain("stray", "Recovers without a zone that alone holds spends, and then starts it", |stage| {
+        recovery::stray(stage, Signal::KILL)
+    })),
+    lossy(plain("frozen-stray", "Recovers without a zone that alone holds spends, and then wakes it", |stage| {
+        recovery::stray(stage, Signal::STOP)
+    })),
+    upgrading("upgrade", "Kills an earlier release under load, and starts this one", upgrade::plain),
+    upgrading("upgrade-dead-nodes", "Upgrades while a store and a signer are dead", upgrade::dead_nodes),
+    upgrading("upgrade-killed", "Kills sequencers during an upgrade", upgrade::interrupted),
+    upgrading("upgrade-old-logs", "Rolls logs back, and then upgrades", |stage| upgrade::old_logs(stage, true)),
+    upgrading("upgrade-undone", "Upgrades, and then puts the earlier release's logs back", |stage| {
+        upgrade::old_logs(stage, false)
+    }),
 ];

@@ -10,7 +10,7 @@ pub fn leader(stage: &mut Stage) -> Result<()> {
     for signal in [Signal::KILL, Signal::STOP, Signal::KILL, Signal::STOP, Signal::TERM] {
         let [leader, ..] = stage.bank.sequencers()?;
         strike(stage, signal, "the leader", &[leader], Service::Prompt)?;
-        stage.recover(Service::Prompt)?;
+        stage.heal(Service::Prompt)?;
     }
     Ok(())
 }
@@ -22,7 +22,7 @@ pub fn each_role(stage: &mut Stage) -> Result<()> {
             let name = if role == "follower" { follower } else { any(stage.bank.with_role(role)) };
             let expect = if role == "gateway" { Service::Some } else { Service::Prompt };
             strike(stage, signal, &format!("a {role}"), &[name], expect)?;
-            stage.recover(expect)?;
+            stage.heal(expect)?;
         }
     }
     Ok(())
@@ -33,9 +33,9 @@ pub fn stay_down(stage: &mut Stage) -> Result<()> {
         let [.., follower] = stage.bank.sequencers()?;
         let names = [follower, any(stage.bank.with_role("signer")), any(stage.bank.with_role("store"))];
         strike(stage, signal, "a follower, a signer and a store", &names, Service::Prompt)?;
-        stage.recorder.phase("  they stay down", Service::Undisturbed);
+        stage.phase("  they stay down", Service::Undisturbed);
         (0..3).for_each(|_| stage.linger());
-        stage.recover(Service::Prompt)?;
+        stage.heal(Service::Prompt)?;
     }
     Ok(())
 }
@@ -45,7 +45,7 @@ pub fn kill_all(stage: &mut Stage) -> Result<()> {
         let all = stage.bank.names(|_| true);
         strike(stage, Signal::KILL, if reboots { "all, and reboot" } else { "all" }, &all, Service::None)?;
         all.iter().filter(|_| reboots).try_for_each(|name| reboot(stage, name))?;
-        stage.recover(Service::Some)?;
+        stage.heal(Service::Some)?;
     }
     Ok(())
 }
@@ -59,10 +59,10 @@ pub fn saturate(stage: &mut Stage) -> Result<()> {
     let all = stage.bank.names(|_| true);
     strike(stage, Signal::KILL, "all, to start them on two cores", &all, Service::None)?;
     limits::on_two_cores(|| stage.bank.lift_faults())?;
-    stage.recover(Service::Some)?;
+    stage.heal(Service::Some)?;
 
     let before = terms(stage);
-    stage.recorder.phase("saturate", Service::Some);
+    stage.phase("saturate", Service::Some);
     let duration = format!("--duration={}s", (stage.outage / 6).as_secs().max(2));
     let report = stage.bank.folder.join("load.json");
     let json = format!("--json={}", report.display());
@@ -72,5 +72,5 @@ pub fn saturate(stage: &mut Stage) -> Result<()> {
     ensure!(p99 > 500.0, "the load built no backlog: its p99 was {p99} ms");
     let after = terms(stage);
     ensure!(before == after && !after.contains(&None), "the sequencers' terms went from {before:?} to {after:?}");
-    stage.recover(Service::Some)
+    stage.heal(Service::Some)
 }

@@ -3,13 +3,16 @@
 use crate::faults::bank::wait_for;
 use crate::faults::{Stage, disk};
 use crate::record::Service;
+use crate::recorder::Coin;
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
+use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::Duration;
 
 /// Longer than a store goes without writing its progress to disk.
 pub const CHECKPOINT_TIME: Duration = Duration::from_secs(12);
+pub const COINS_AT_RISK: usize = 30;
 
 pub fn any(names: Vec<String>) -> String {
     fastrand::choice(names).expect("a bank has each role")
@@ -23,19 +26,26 @@ fn verb(signal: Signal) -> &'static str {
     }
 }
 
-/// Takes nodes out for a short while. A gentle stop must end in success.
+/// Takes nodes out for a short while.
 pub fn strike(stage: &mut Stage, signal: Signal, what: &str, names: &[String], expect: Service) -> Result<()> {
-    stage.recorder.phase(&format!("{} {what}", verb(signal)), expect);
-    if signal == Signal::KILL {
-        stage.bank.kill(names)?
-    } else {
-        stage.bank.signal(names, signal)?
-    }
-    for name in names.iter().filter(|_| signal == Signal::TERM) {
-        let ending = wait_for("a node to stop", || stage.bank.node(name).take_ending())?;
-        ensure!(ending.success(), "{name} was asked to stop, and ended with {ending}");
+    stage.phase(&format!("{} {what}", verb(signal)), expect);
+    match signal {
+        Signal::KILL => stage.bank.kill(names)?,
+        Signal::TERM => stop_gently(stage, names)?,
+        _ => stage.bank.signal(names, signal)?,
     }
     stage.linger();
+    Ok(())
+}
+
+/// Asks those of the nodes that run to stop, which must end in success.
+pub fn stop_gently(stage: &mut Stage, names: &[String]) -> Result<()> {
+    let running = stage.bank.names(|node| node.is_running() && names.contains(&node.name));
+    stage.bank.signal(&running, Signal::TERM)?;
+    for name in running {
+        let ending = wait_for("a node to stop", || stage.bank.node(&name).take_ending())?;
+        ensure!(ending.success(), "{name} was asked to stop, and ended with {ending}");
+    }
     Ok(())
 }
 
@@ -58,19 +68,88 @@ pub fn reboot(stage: &mut Stage, name: &str) -> Result<()> {
     stage.bank.node(name).memory_dir.as_deref().map_or(Ok(()), disk::erase)
 }
 
-pub fn back_up(stage: &mut Stage, name: &str) -> Result<()> {
-    let backup = stage.bank.folder.join("backup");
-    let node = stage.bank.node(name);
-    node.signal(Signal::STOP)?;
-    // The signal takes a moment to reach every thread.
-    sleep(Duration::from_millis(100));
-    disk::copy(&node.data_dir, &backup)?;
-    node.signal(Signal::CONT)
+/// Kills every node at once, and empties their memory.
+pub fn power_cut(stage: &mut Stage) -> Result<()> {
+    stage.phase("cut the power", Service::None);
+    let all = stage.bank.names(|_| true);
+    stage.bank.kill(&all)?;
+    all.iter().try_for_each(|name| reboot(stage, name))
 }
 
-/// Gives a stopped node the backup, or an empty disk.
+/// Kills the sequencers, but only once every store that runs has applied every commit. Spends then survive their logs.
+pub fn drain_and_kill(stage: &mut Stage) -> Result<()> {
+    stage.phase("kill the sequencers", Service::None);
+    let [leader, followers @ ..] = stage.bank.sequencers()?;
+    stage.bank.kill(&followers)?;
+    // An acknowledgement that is on its way can still commit an entry.
+    sleep(Duration::from_millis(500));
+    let bank = &stage.bank;
+    let positions = |role: &'static str, metric: &'static str| {
+        bank.nodes
+            .iter()
+            .filter(move |node| node.role == role && node.is_running())
+            .map(move |node| bank.metric(node, metric))
+    };
+    wait_for("the stores to apply every commit", || {
+        let Some(committed) = positions("sequencer", "tallow_sequencer_committed_position").next().flatten() else {
+            return Ok(None);
+        };
+        Ok(positions("store", "tallow_store_position").all(|applied| applied >= Some(committed)).then_some(()))
+    })?;
+    stage.bank.kill(&[leader])
+}
+
+/// Spends some coins under load, and from then on tries to spend them again at every gateway. Returns them.
+pub fn spend_at_risk(stage: &mut Stage) -> Result<Vec<Coin>> {
+    let coins = stage.recorder.notes(COINS_AT_RISK);
+    stage.recorder.spend(&coins)?;
+    stage.recorder.keep_spending(&coins);
+    stage.linger();
+    Ok(coins)
+}
+
+/// The folder with a node's last backup: its `disk` and its `memory`.
+pub fn backup_of(stage: &Stage, name: &str) -> PathBuf {
+    stage.bank.folder.join("backups").join(name)
+}
+
+/// Takes a snapshot of each node in turn.
+pub fn back_up(stage: &mut Stage, names: &[String]) -> Result<()> {
+    stage.bank.note(format_args!("back up {names:?}"));
+    for name in names {
+        let backup = backup_of(stage, name);
+        let node = stage.bank.node(name);
+        node.signal(Signal::STOP)?;
+        // The signal takes a moment to reach every thread.
+        sleep(Duration::from_millis(100));
+        disk::copy(&node.data_dir, &backup.join("disk"))?;
+        node.memory_dir.iter().try_for_each(|memory| disk::copy(memory, &backup.join("memory")))?;
+        node.signal(Signal::CONT)?;
+    }
+    Ok(())
+}
+
+/// Gives a stopped node the disk of its last backup, or an empty one.
 pub fn swap_disk(stage: &mut Stage, name: &str, is_old: bool) -> Result<()> {
-    let backup = stage.bank.folder.join("backup");
+    stage.bank.note(format_args!("give {name} an {} disk", if is_old { "old" } else { "empty" }));
+    let backup = backup_of(stage, name).join("disk");
     let folder = &stage.bank.node(name).data_dir;
     if is_old { disk::copy(&backup, folder) } else { disk::erase(folder) }
+}
+
+/// Gives stopped nodes the disks of their last backups, on machines that have been rebooted.
+pub fn restore(stage: &mut Stage, names: &[String]) -> Result<()> {
+    names.iter().try_for_each(|name| swap_disk(stage, name, true).and_then(|()| reboot(stage, name)))
+}
+
+/// Gives a stopped sequencer the memory of its last backup, as resuming a virtual machine's snapshot does.
+pub fn restore_memory(stage: &mut Stage, name: &str) -> Result<()> {
+    let backup = backup_of(stage, name).join("memory");
+    stage.bank.node(name).memory_dir.iter().try_for_each(|memory| disk::copy(&backup, memory))
+}
+
+/// The nodes in the same zone as this one, itself included.
+pub fn zone_of(stage: &Stage, name: &str) -> Vec<String> {
+    let zone = stage.bank.nodes.iter().find(|node| node.name == name).map(|node| &node.zone);
+    stage.bank.names(|node| Some(&node.zone) == zone)
 }

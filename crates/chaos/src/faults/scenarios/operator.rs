@@ -1,0 +1,129 @@
+//! What an operator sees and does when the bank has stopped: `tallow status`, then `tallow recover`.
+
+use crate::faults::Stage;
+use crate::faults::bank::{text, wait_for};
+use crate::faults::disk;
+use crate::record::{Loss, Service, Time};
+use anyhow::{Context, Result, bail, ensure};
+use std::process::Output;
+use std::time::Duration;
+
+/// Longer than a starting sequencer waits for silent nodes before it makes do without them.
+const ROLL_CALL_TIME: Duration = Duration::from_secs(8);
+/// What the operator agrees to bear when the loss is unknown. It is more than the wallets move.
+const UNKNOWN_LOSS: u64 = 1 << 40;
+
+/// What `tallow recover` says that it would lose.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Finding {
+    Nothing,
+    AtMost(u64),
+    Unknown,
+}
+
+impl Finding {
+    fn of(output: &Output) -> Result<Self> {
+        let text = text(output);
+        if output.status.success() {
+            return Ok(Self::Nothing);
+        }
+        ensure!(text.contains("--accept-loss"), "`tallow recover` failed:\n{text}");
+        let number = |rest: &str| rest.split(|it: char| !it.is_ascii_digit()).next()?.parse().ok();
+        match text.split("at most ").skip(1).find_map(number) {
+            Some(amount) => Ok(Self::AtMost(amount)),
+            None if text.contains("unknown") => Ok(Self::Unknown),
+            None => bail!("`tallow recover` states no loss:\n{text}"),
+        }
+    }
+}
+
+/// No payment may clear from now until the next phase. `tallow status` must not be green, and must name the way out.
+pub fn expect_stop(stage: &Stage, what: &str) -> Result<()> {
+    stage.phase(what, Service::Stopped);
+    std::thread::sleep(ROLL_CALL_TIME);
+    let mut said = String::new();
+    let explained = wait_for("`tallow status` to name `tallow recover`", || {
+        let status = stage.bank.output(&["status"])?;
+        said = text(&status);
+        ensure!(!status.status.success(), "`tallow status` is green, though the bank should have stopped");
+        Ok(said.contains("tallow recover").then_some(()))
+    });
+    explained.with_context(|| format!("after \"{what}\":\n{said}"))
+}
+
+/// Runs `tallow recover --dry-run`, which must leave the operator's files as they were.
+pub fn dry_run(stage: &Stage) -> Result<Finding> {
+    let files = || ["admin", "vault", "machines"].map(|name| disk::contents(&stage.bank.folder.join(name)).ok());
+    let before = files();
+    let finding = Finding::of(&stage.bank.output(&["recover", "--dry-run"])?)?;
+    ensure!(before == files(), "`tallow recover --dry-run` changed the operator's files");
+    Ok(finding)
+}
+
+/// Runs `tallow recover`, which must find nothing lost. The record shows whether that is true.
+pub fn recover(stage: &Stage) -> Result<()> {
+    let finding = dry_run(stage)?;
+    ensure!(finding == Finding::Nothing, "nothing is lost, but `tallow recover --dry-run` finds {finding:?}");
+    stage.phase("  recover", Service::None);
+    run_recover(stage, &[])
+}
+
+/// `tallow recover` may succeed only once payments clear.
+pub fn run_recover(stage: &Stage, flags: &[&str]) -> Result<()> {
+    stage.bank.command(&[&["recover"], flags].concat())?;
+    ensure!(stage.recorder.can_pay(), "`tallow recover` has succeeded, but no payment clears");
+    Ok(())
+}
+
+/// Runs `tallow recover` without `--accept-loss`, and with too small an amount. It must refuse both.
+pub fn expect_refusal(stage: &Stage) -> Result<Finding> {
+    let foreseen = dry_run(stage)?;
+    ensure!(foreseen != Finding::Nothing, "`tallow recover --dry-run` is sure that nothing is lost");
+    let finding = Finding::of(&stage.bank.output(&["recover"])?)?;
+    ensure!(finding != Finding::Nothing, "`tallow recover` went ahead, though a dry run found {foreseen:?}");
+    if let Finding::AtMost(amount @ 1..) = finding {
+        let short = stage.bank.output(&["recover", &acceptance(Finding::AtMost(amount - 1))])?;
+        ensure!(!short.status.success(), "`tallow recover` accepted less than the {amount} that it may lose");
+    }
+    Ok(finding)
+}
+
+/// The flag with which an operator accepts what was found.
+pub fn acceptance(finding: Finding) -> String {
+    format!("--accept-loss={}", if let Finding::AtMost(amount) = finding { amount } else { UNKNOWN_LOSS })
+}
+
+fn last_payout(stage: &Stage) -> String {
+    format!("--last-payout={}", stage.recorder.last_payout())
+}
+
+/// Accepts a loss that the bank cannot rule out, but that has not happened. So the record goes on, and allows none.
+pub fn recover_in_doubt(stage: &Stage) -> Result<()> {
+    let flag = acceptance(expect_refusal(stage)?);
+    stage.phase("  recover, accepting a loss", Service::None);
+    stage.recorder.note_doubt();
+    run_recover(stage, &[&flag, &last_payout(stage)])
+}
+
+/// Accepts a real loss, which the checker compares with the stated one. Spends from before `since` must survive.
+pub fn recover_with_loss(stage: &mut Stage, since: Time) -> Result<Finding> {
+    let finding = expect_refusal(stage)?;
+    // Wallets that went on would spend lost coins again before the census could count them. Ending the gateways
+    // withdraws the requests that they still hold.
+    let holders = stage.bank.names(|node| node.is_running() && node.role == "gateway");
+    stage.bank.kill(&holders)?;
+    stage.recorder.stop();
+    holders.iter().try_for_each(|name| stage.bank.start(name))?;
+
+    // An operator may or may not know the last payout. Either way no number may be used again.
+    let (flag, payout) = (acceptance(finding), fastrand::bool().then(|| last_payout(stage)));
+    let arguments: Vec<_> = ["recover", &flag].into_iter().chain(payout.as_deref()).collect();
+    // The first run is cut short, so the second must also deal with whatever that one left.
+    let first = stage.bank.spawn(&arguments)?;
+    std::thread::sleep(Duration::from_millis(fastrand::u64(..30).pow(2)));
+    drop(first);
+    stage.bank.command(&arguments)?;
+    let stated = if let Finding::AtMost(amount) = finding { Some(amount) } else { None };
+    stage.record_loss(Loss { since, stated })?;
+    Ok(finding)
+}

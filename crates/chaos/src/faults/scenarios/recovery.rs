@@ -1,0 +1,156 @@
+//! `tallow recover` when it is interrupted, raced or not needed, and when spends really are lost.
+
+use super::operator::{self, Finding, expect_stop};
+use super::rollback::{roll_back_every_log, spend_without};
+use super::steps::{any, back_up, drain_and_kill, power_cut, restore, spend_at_risk, swap_disk, zone_of};
+use crate::faults::Stage;
+use crate::faults::bank::text;
+use crate::record::Service;
+use anyhow::{Result, ensure};
+use rustix::process::Signal;
+use std::slice::from_ref;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+pub fn killed(stage: &mut Stage) -> Result<()> {
+    // A whole run is timed first, so that the kills fall within a run on a machine of any speed.
+    roll_back_every_log(stage)?;
+    stage.phase("  recover", Service::None);
+    let began = Instant::now();
+    operator::run_recover(stage, &[])?;
+    let whole_run = began.elapsed();
+    stage.heal(Service::Some)?;
+
+    for kills_sequencers in [false, false, true] {
+        roll_back_every_log(stage)?;
+        stage.phase(if kills_sequencers { "  kill recover and sequencers" } else { "  kill recover" }, Service::None);
+        // Squares favour the early steps, which are the quick ones. Sorted, they let each run get a little further.
+        let mut shares = [(); 8].map(|()| fastrand::f64().powi(2));
+        shares.sort_by(f64::total_cmp);
+        for share in shares {
+            let run = stage.bank.spawn(&["recover"])?;
+            sleep(whole_run.mul_f64(share));
+            let sequencer = any(stage.bank.with_role("sequencer"));
+            if kills_sequencers {
+                stage.bank.kill(from_ref(&sequencer))?;
+            }
+            drop(run);
+            stage.bank.start(&sequencer)?;
+        }
+        operator::run_recover(stage, &[])?;
+        stage.heal(Service::Some)?;
+    }
+    Ok(())
+}
+
+pub fn raced(stage: &mut Stage) -> Result<()> {
+    for head_start in [0, fastrand::u64(..20), fastrand::u64(..300)] {
+        roll_back_every_log(stage)?;
+        stage.phase("  recover twice at once", Service::None);
+        let bank = &stage.bank;
+        let [first, second] = std::thread::scope(|scope| {
+            let first = scope.spawn(|| bank.output(&["recover"]));
+            sleep(Duration::from_millis(head_start));
+            [bank.output(&["recover"]), first.join().expect("running a command does not panic")]
+        });
+        let outputs = [first?, second?];
+        let said = outputs.each_ref().map(text).join("\n");
+        ensure!(outputs.iter().any(|it| it.status.success()), "both runs of `tallow recover` failed:\n{said}");
+        ensure!(!said.contains("--accept-loss"), "nothing is lost, but one run speaks of a loss:\n{said}");
+        stage.heal(Service::Some)?;
+    }
+    Ok(())
+}
+
+/// The logs go back, and so do all three replicas of some ranges. The other ranges' books bound the loss.
+pub fn short_range(stage: &mut Stage) -> Result<()> {
+    let stores = stage.bank.with_role("store").into_iter().step_by(2);
+    let victims: Vec<_> = stage.bank.with_role("sequencer").into_iter().chain(stores).collect();
+    let since = stage.recorder.now();
+    back_up(stage, &victims)?;
+    stage.phase("spend", Service::Some);
+    spend_at_risk(stage)?;
+    drain_and_kill(stage)?;
+    stage.bank.kill(&victims)?;
+    restore(stage, &victims)?;
+    stage.bank.lift_faults()?;
+    expect_stop(stage, "old logs, and old copies of some ranges")?;
+    let finding = operator::recover_with_loss(stage, since)?;
+    ensure!(matches!(finding, Finding::AtMost(_)), "the books bound the loss, but `tallow recover` found {finding:?}");
+    stage.heal(Service::Some)
+}
+
+/// After a power cut the logs are restored from backups. The stores have saved how far the log went, but not yet all
+/// of its records.
+pub fn restored_logs(stage: &mut Stage) -> Result<()> {
+    let (sequencers, since) = (stage.bank.with_role("sequencer"), stage.recorder.now());
+    back_up(stage, &sequencers)?;
+    stage.phase("spend", Service::Some);
+    spend_at_risk(stage)?;
+    power_cut(stage)?;
+    sequencers.iter().try_for_each(|name| swap_disk(stage, name, true))?;
+    stage.bank.lift_faults()?;
+    expect_stop(stage, "a power cut, and three old logs")?;
+    operator::recover_with_loss(stage, since)?;
+    stage.heal(Service::Some)
+}
+
+/// The bank is recovered without the only zone that holds some spends, and then that zone turns up.
+pub fn stray(stage: &mut Stage, signal: Signal) -> Result<()> {
+    let [stray, restored, third] = stage.bank.shuffled_sequencers()?;
+    let (strays, restored, since) = (zone_of(stage, &stray), zone_of(stage, &restored), stage.recorder.now());
+    back_up(stage, &restored)?;
+    stage.phase("kill a zone, and spend", Service::Some);
+    stage.bank.kill(&zone_of(stage, &third))?;
+    let lost = spend_at_risk(stage)?;
+
+    stage.phase("lose a second zone, and restore the third", Service::None);
+    // A frozen gateway or signer would wake with requests that belong to the first record.
+    let sleepers = stage.bank.names(|node| ["sequencer", "store"].contains(&node.role.as_str()));
+    let (frozen, dead): (Vec<_>, _) =
+        strays.into_iter().partition(|it| signal == Signal::STOP && sleepers.contains(it));
+    stage.bank.signal(&frozen, Signal::STOP)?;
+    stage.bank.kill(&[dead, restored.clone()].concat())?;
+    restore(stage, &restored)?;
+    stage.bank.start_all(&[restored, zone_of(stage, &third)].concat())?;
+    expect_stop(stage, "  two zones are up")?;
+    let finding = operator::recover_with_loss(stage, since)?;
+    ensure!(finding == Finding::Unknown, "a zone is silent, but `tallow recover` found {finding:?}");
+
+    // The lost coins are good again. The stray's records must neither undo their new spends nor refuse them.
+    let (early, late) = lost.split_at(lost.len() / 2);
+    stage.recorder.spend(early)?;
+    stage.phase("the stray zone turns up", Service::Some);
+    stage.bank.lift_faults()?;
+    stage.recorder.keep_spending(&[early, late].concat());
+    stage.linger();
+    stage.heal(Service::Some)?;
+
+    // It must have refilled, so that the bank can lose another zone.
+    spend_without(stage, &third)?;
+    stage.heal(Service::Some)
+}
+
+/// Disks from before a recovery are put back after it: first in one zone, and then under every sequencer.
+pub fn undone(stage: &mut Stage) -> Result<()> {
+    let sequencers = stage.bank.shuffled_sequencers()?;
+    let zone = zone_of(stage, &sequencers[0]);
+    back_up(stage, &zone)?;
+    roll_back_every_log(stage)?;
+    operator::recover(stage)?;
+    stage.heal(Service::Some)?;
+    spend_at_risk(stage)?;
+
+    stage.phase("restore a zone from before the recovery", Service::Some);
+    stage.bank.kill(&zone)?;
+    restore(stage, &zone)?;
+    stage.linger();
+    stage.heal(Service::Some)?;
+
+    drain_and_kill(stage)?;
+    restore(stage, &sequencers)?;
+    stage.bank.lift_faults()?;
+    expect_stop(stage, "three logs from before the recovery")?;
+    operator::recover(stage)?;
+    stage.heal(Service::Some)
+}

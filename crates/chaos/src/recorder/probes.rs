@@ -1,0 +1,127 @@
+//! Payments that a scenario makes on purpose, beside the wallets' random ones.
+
+use super::client::Client;
+use super::deal::{Coin, Deal};
+use super::wallet::Wallet;
+use super::{FULL_PATIENCE, Recorder};
+use crate::seed;
+use anyhow::{Context, Result, ensure};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+/// Short, so that a gateway which is silent at first is soon asked again.
+const RESPEND_PATIENCE: Duration = Duration::from_secs(1);
+const RESPEND_PAUSE: Duration = Duration::from_millis(20);
+
+/// Swaps that have cleared.
+pub struct Payments(Vec<Arc<Deal>>);
+
+impl Recorder {
+    fn wallet(&self) -> Wallet {
+        Wallet::new(Client::new(self.shared.clone()))
+    }
+
+    /// New money that has not been spent.
+    pub fn notes(&self, count: usize) -> Vec<Coin> {
+        let wallet = self.wallet();
+        (0..count).map(|_| wallet.note(1)).collect()
+    }
+
+    /// Spends each coin through any gateway that answers.
+    pub fn spend(&self, coins: &[Coin]) -> Result<Payments> {
+        let (mut wallet, deadline) = (self.wallet(), Instant::now() + FULL_PATIENCE);
+        let pay = |coin: &Coin| {
+            let deal = wallet.private_swap(coin.clone());
+            let mut coins = wallet.client.send(&deal);
+            while coins.is_none() && Instant::now() < deadline {
+                thread::sleep(RESPEND_PAUSE);
+                coins = wallet.client.send(&deal);
+            }
+            let deal = self.shared.enter(deal);
+            ensure!(!coins.context("a payment had no answer for a minute")?.is_empty(), "a good coin was refused");
+            Ok(deal)
+        };
+        seed::isolate(|| coins.iter().map(pay).collect::<Result<_>>().map(Payments))
+    }
+
+    /// Whether one gateway answers a retry of each payment, and a query about its coin, at the first attempt.
+    pub fn can_retry(&self, payments: &Payments, gateway: usize) -> bool {
+        let mut client = self.wallet().client;
+        client.pinned = Some(gateway);
+        payments.0.iter().all(|deal| {
+            let replies = [client.send_as(deal, deal.body()), client.status(&[deal.inputs[0].item.point], None, true)];
+            replies.iter().all(|reply| reply.status == Some(200))
+        })
+    }
+
+    /// Whether a new payment clears at its first attempt through some gateway.
+    pub fn can_pay(&self) -> bool {
+        let mut wallet = self.wallet();
+        seed::isolate(|| {
+            (0..self.shared.gateways.len()).any(|gateway| {
+                wallet.client.pinned = Some(gateway);
+                let deal = wallet.private_swap(wallet.note(1));
+                let coins = wallet.client.send(&deal);
+                self.shared.enter(deal);
+                coins.is_some_and(|coins| !coins.is_empty())
+            })
+        })
+    }
+
+    /// From now on, offers these coins again and again at every gateway, for new outputs each time.
+    ///
+    /// The wallets spend old coins again too, but seldom the few that a fault puts at risk, and during an outage they
+    /// are all waiting for answers.
+    pub fn keep_spending(&mut self, coins: &[Coin]) {
+        let before = std::mem::replace(&mut *self.shared.at_risk.write().expect("no wallet panics"), coins.to_vec());
+        for gateway in (0..self.shared.gateways.len()).filter(|_| before.is_empty()) {
+            let mut wallet = self.wallet();
+            (wallet.client.pinned, wallet.client.patience) = (Some(gateway), RESPEND_PATIENCE);
+            self.repeat(RESPEND_PAUSE, move || wallet.count_calls(Wallet::spend_coin_at_risk));
+        }
+    }
+
+    /// Makes one payment through gateway `via`, without a retry, and calls `meanwhile` once gateway `witness` says
+    /// that its coin is spent. Returns whether the payment was still unanswered then, and got its signatures after.
+    pub fn pay_across(&self, via: usize, witness: usize, meanwhile: impl FnOnce() -> Result<()>) -> Result<bool> {
+        let mut payer = self.wallet();
+        let mut watcher = payer.client.clone();
+        (payer.client.pinned, payer.client.patience, watcher.pinned) = (Some(via), FULL_PATIENCE, Some(witness));
+        let deal = payer.private_swap(payer.note(1));
+        let y = deal.inputs[0].item.point;
+        let is_paid = thread::scope(|scope| {
+            let payment = scope.spawn(seed::inherit(|| payer.client.send(&deal)));
+            let mut is_spent = || {
+                let page = watcher.status(&[y], None, false).parse::<serde_json::Value>();
+                page.is_some_and(|page| page["states"][0]["state"] == "SPENT")
+            };
+            seed::isolate(|| {
+                while !payment.is_finished() && !is_spent() {
+                    thread::sleep(Duration::from_millis(2));
+                }
+            });
+            let was_open = !payment.is_finished();
+            meanwhile()?;
+            Ok(payment.join().expect("no wallet panics").is_some_and(|coins| coins.len() == 1) && was_open)
+        });
+        self.shared.enter(deal);
+        is_paid
+    }
+}
+
+impl Wallet {
+    /// A swap that no other wallet knows of, and so none can race. Enter it in the book once it has been sent.
+    fn private_swap(&self, coin: Coin) -> Deal {
+        let outputs = self.blanks(coin.item.amount, 1);
+        Deal::swap(vec![coin], outputs)
+    }
+
+    fn spend_coin_at_risk(&mut self) {
+        let coin = fastrand::choice(&*self.client.shared.at_risk.read().expect("no wallet panics")).cloned();
+        if let Some(coin) = coin {
+            let deal = self.draft(vec![coin], 1);
+            self.client.send(&deal);
+        }
+    }
+}
