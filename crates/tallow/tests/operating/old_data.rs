@@ -5,6 +5,7 @@
 
 mod killed;
 mod making;
+mod rolled_back;
 mod unpacked;
 
 use crate::bank::{Bank, Paid, until};

@@ -1,7 +1,7 @@
 //! A bank that release 0.1.0 was running when it was killed under load opens by starting its nodes, and nothing else.
 
 use super::unpacked::{Call, Unpacked};
-use crate::bank::{Paid, read_token};
+use crate::bank::{Paid, confirm_time, read_token};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::thread::sleep;
@@ -99,10 +99,11 @@ pub fn pay(bank: &Unpacked) -> Paid {
 
 pub fn is_whole(bank: &mut Unpacked) {
     bank.start_all_but(&[]);
-    crate::bank::confirm_time(bank.dir());
-    bank.run(&["status", "--wait=2min"]);
     keeps_its_word(bank);
     pay(bank).still_stands(&bank.gateways);
+    // The fixture has been down since it was written. Payments do not wait for this, but a green status does.
+    confirm_time(bank.dir());
+    bank.run(&["status", "--wait=2min"]);
     bank.run(&["audit"]);
 }
 
