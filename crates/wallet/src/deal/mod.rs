@@ -140,6 +140,16 @@ impl Deal {
         }
     }
 
+    /// Forgets that its coins were found unspent, if it has not acted on that yet. A copy of the wallet may have.
+    pub fn look_again(&mut self) {
+        match &mut self.task {
+            _ if self.asked.is_some() => {}
+            Task::Pay(payment) => payment.look_again(),
+            Task::Receive(receive) => receive.look_again(),
+            Task::Refresh(_) | Task::Scan(_) | Task::Probe(_) => {}
+        }
+    }
+
     /// Decides the next move, which takes effect once the deal is saved. An error changes nothing.
     pub fn plan(&mut self, id: Id, means: &mut Means, round: u64) -> Result<(), Error> {
         let next = match &mut self.task {

@@ -101,6 +101,14 @@ impl Payment {
         Ok(Move::Close(Closing::NotPaid { reason }))
     }
 
+    pub fn look_again(&mut self) {
+        if let Stage::Making { called_off, .. } = self.stage
+            && !self.inputs.is_empty()
+        {
+            self.stage = Stage::Sifting { called_off };
+        }
+    }
+
     fn about_inputs(&self) -> Question {
         Question::Status { coins: self.inputs.clone(), receipts: false }
     }

@@ -107,6 +107,10 @@ impl Receive {
         Ok(Move::Ask(Question::Swap(self.swap(means.seed, outputs)?)))
     }
 
+    pub fn look_again(&mut self) {
+        self.look_first = self.refusal.is_none();
+    }
+
     /// Fails if the wallet's keys can never open the coins.
     pub fn check_locks(&self, seed: &Seed) -> Result<(), Error> {
         self.swap(seed, Vec::new()).map(drop)

@@ -115,6 +115,7 @@ impl Wallet {
         let random = Random::new(&settings.seed, entropy);
         let (keys, listing, time, time_readings) = Default::default();
         let mut wallet = Self { disk, settings, state, unsaved: false, random, keys, listing, time, time_readings };
+        wallet.state.deals.values_mut().for_each(Deal::look_again);
         if version == 1 {
             wallet.upgrade()?;
         }

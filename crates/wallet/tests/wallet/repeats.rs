@@ -116,3 +116,22 @@ fn a_second_token_for_an_invoice_cannot_make_the_shop_scan() {
     assert_eq!([&first, &second, &third].map(|token| sell(&mut shop, &mut bank, token)), [Some(true), None, None]);
     assert_eq!(shop.wallet.standing(Wallet::restore_id()).unwrap(), None);
 }
+
+#[test]
+fn a_copy_made_between_the_look_and_the_swap_looks_again() {
+    let (mut bank, mut payer, mut lost, _, token) = paid(None);
+    lost.wallet.receive(&token).unwrap();
+    let look = lost.wallet.requests().unwrap().remove(0);
+    lost.wallet.look_for_new_keysets();
+    lost.wallet.handle(look.ticket, bank.answer(&look.call), bank.now).unwrap();
+    let disk = lost.copy_of_disk();
+    assert_eq!(sell(&mut lost, &mut bank, &token), Some(true));
+    let (_, sent) = lost.send(&mut bank, 20);
+    payer.receive(&mut bank, &sent).unwrap();
+
+    let mut copy = User::start(&mut bank, disk, |disk| {
+        let mut wallet = Wallet::open(disk.mount(), random())?;
+        wallet.rescan(GAP).map(|()| wallet)
+    });
+    assert_eq!((sell(&mut copy, &mut bank, &token), copy.available()), (Some(false), 1));
+}
