@@ -29,9 +29,15 @@ has scanned.
 - The query after a rotation covered only each invoice's first counter, and missed a coin on a counter that the copy had used for
   something else that was never signed. It now covers the latest 750 unsigned counters.
 - A restored wallet that was handed its own uncollected token counted those coins twice.
+- A replayed token that cleared a snapshot's new invoice was called a repeat, which says that the invoice is paid. The wallet cannot
+  tell whether it wrote an invoice before or after the snapshot, so it now refuses such a token.
+- A list of keysets from a gateway that was cut off made a scan pass over a live keyset. A scan now skips only expired ones that
+  are not listed, and asks for the list again once a gateway has answered it.
+- The query after a rotation took the wallet's own swaps in flight for a copy's, and began scans that had no cause.
 
 ## What is left
 
 A snapshot's balance is the snapshot's until one of those signs appears, or its owner runs `rescan`. A scan cannot tell the coins of
 an uncollected token from change, so it counts them, and whoever spends first has them. Swapping everything would settle that, but
-would charge every restore a fee and void tokens that are on their way.
+would charge every restore a fee and void tokens that are on their way. Nor can a scan find a swap that the lost wallet had sent and
+the bank commits afterwards. A second scan does.

@@ -94,6 +94,11 @@ impl Counters {
         self.unsigned.range(..self.next).copied().chain(self.next..=self.next + INVOICE_REACH)
     }
 
+    /// Whether one of [`Counters::first_of_a_copy`] is still not known to be signed.
+    pub fn is_unsigned(&self, counter: u64) -> bool {
+        counter >= self.next || self.unsigned.contains(&counter)
+    }
+
     /// Frees a counter that no payee has seen and that will never be signed, if it is the newest.
     pub fn give_back(&mut self, counter: u64) {
         if self.next == counter + 1 {

@@ -129,13 +129,12 @@ impl Deal {
     }
 
     /// Whether `reply` shows that another copy of the wallet has been at work: a coin that it took for its own is
-    /// spent, a swap that it took for new had been made before, or an output that it never sent is signed.
+    /// spent, or a swap that it took for new had been made before.
     pub fn is_surprised_by(&self, reply: &Reply) -> bool {
         match (&self.task, reply) {
             (Task::Pay(payment), Reply::Status { unspent, .. }) => unspent.len() < payment.inputs.len(),
             (Task::Refresh(reclaim), Reply::Status { unspent, .. }) => unspent.len() < reclaim.coins.len(),
             (Task::Receive(receive), Reply::Swapped(_)) => receive.was_spent,
-            (Task::Probe(_), Reply::Restored { found, .. }) => !found.is_empty(),
             _ => false,
         }
     }

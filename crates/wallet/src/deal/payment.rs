@@ -173,14 +173,13 @@ impl Payment {
                     if called_off { Stage::Settling(Reclaim::new(coins, false)) } else { Stage::Handed(coins) };
             }
             (&mut Stage::Making { called_off, .. }, Reply::Refused { refusal, try_other_outputs }) => {
-                if refusal.is(Code::AlreadySpent) {
-                    self.stage = Stage::Sifting { called_off };
-                    return;
-                }
-                purse.add(std::mem::take(&mut self.inputs));
-                if !try_other_outputs && !refusal.is(Code::KeysetExpired) {
-                    self.stage = Stage::Failed(format!("the bank refused: {refusal}"));
-                }
+                let can_retry = try_other_outputs || refusal.is(Code::AlreadySpent) || refusal.is(Code::KeysetExpired);
+                // Whatever the reason given, an input may also be spent by now.
+                self.stage = if can_retry {
+                    Stage::Sifting { called_off }
+                } else {
+                    Stage::Failed(format!("the bank refused: {refusal}"))
+                };
             }
             (&mut Stage::Sifting { called_off }, Reply::Status { unspent, .. }) => {
                 self.inputs = unspent;

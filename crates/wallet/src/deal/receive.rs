@@ -5,9 +5,9 @@ use crate::counters::Purpose;
 use crate::purse::{Purse, value};
 use crate::{Error, Evidence, Id, Invoice, Lock, Output, Refused, Seed, Swap};
 use serde::{Deserialize, Serialize};
-use tallow_cashu::Code;
 use tallow_cashu::lock::{Condition, Signers};
 use tallow_cashu::token::Coin;
+use tallow_cashu::{Code, Refusal};
 
 /// By how much two gateways' readings of the bank's time may differ.
 const TIME_SLACK_SECONDS: u64 = 5;
@@ -125,6 +125,13 @@ impl Receive {
     pub fn hear(&mut self, reply: Reply, purse: &mut Purse) {
         let invoice = self.invoice.as_ref().map(|(invoice, _)| Box::new(invoice.clone()));
         match reply {
+            // The lost copy may have written another invoice on these outputs, so the token cannot count for this one.
+            Reply::Swapped(coins) if self.was_spent && invoice.is_some() => {
+                let refusal = Refusal::new(Code::AlreadySpent, "another copy of this wallet has received these coins");
+                let evidence = Evidence { invoice, coins: Vec::new() };
+                self.closing = Some(Closing::Refused { refusal: refusal.into(), evidence });
+                purse.add(coins);
+            }
             Reply::Swapped(coins) => {
                 self.closing = Some(Closing::Cleared { amount: value(&coins) });
                 self.is_unreported = !self.was_spent;

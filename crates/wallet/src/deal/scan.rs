@@ -83,6 +83,10 @@ impl Scan {
         *self = Self { held, signs: self.signs, ..Self::new(self.cause, self.gap) };
     }
 
+    pub fn is_at_start(&self) -> bool {
+        self.walked.is_empty() && self.walk.as_ref().is_some_and(|walk| walk.next == walk.start)
+    }
+
     pub fn plan(&mut self, Means { purse, seed, .. }: &mut Means) -> Result<Move, Error> {
         let active_expiry = purse.active()?.expiry();
         if !self.found.is_empty() {
@@ -103,11 +107,12 @@ impl Scan {
             // Only low counters can have long gaps, and those matter only in a keyset that has been active and is alive.
             let may_be_long = start == 0 && entry.expiry() <= active_expiry && !entry.expired;
             let end = used_end.saturating_add(if may_be_long { self.gap } else { self.gap.min(GAP) });
-            if next < end && entry.listed {
+            // A gateway that is cut off may leave out a keyset that is alive.
+            if next < end && (entry.listed || !entry.expired) {
                 let counters = (next..end).take(ARRAY_ITEMS_MAX).map(|counter| (counter, 1));
                 return Ok(Move::Ask(Question::Restore(seed.outputs(keyset, counters))));
             }
-            self.signs.long_gap |= !entry.expired && entry.listed && used_end - signed_end >= GAP_SUSPECT;
+            self.signs.long_gap |= !entry.expired && used_end - signed_end >= GAP_SUSPECT;
             self.walked.insert((keyset, start));
             self.walk = None;
         }

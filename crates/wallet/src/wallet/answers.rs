@@ -3,7 +3,9 @@
 use super::Wallet;
 use super::state::State;
 use crate::deal::{Cause, Deal, Means, Question, Reply, Task};
+use crate::swap::Source;
 use crate::{Answer, Call, Error, Failure, GAP, Id, Outcome, Request, Ticket};
+use std::collections::BTreeSet;
 use tallow_cashu::Code;
 
 impl Wallet {
@@ -96,6 +98,7 @@ impl Wallet {
         }
         let were_signed = matches!(&reply, Reply::Refused { refusal, .. } if refusal.is(Code::AlreadySigned));
         let is_out_of_date = deal.is_surprised_by(&reply)
+            || self.has_found_unknown_output(deal, &reply)
             || were_signed && !own_invoice.map_or(Ok(false), |invoice| self.may_have_been_paid(invoice))?;
 
         let State { purse, deals, shared_below, .. } = &mut self.state;
@@ -110,8 +113,10 @@ impl Wallet {
             }
             _ => {}
         }
+        // The list may have come from a gateway that is cut off, and lack a keyset. One that answers a scan is not.
+        let is_scans_first = matches!(&deal.task, Task::Scan(scan) if scan.is_at_start());
         deal.hear(reply, purse);
-        if purse.active().is_err() {
+        if is_scans_first || purse.active().is_err() {
             self.listing = None;
         }
         self.unsaved = true;
@@ -122,6 +127,21 @@ impl Wallet {
             self.scan_again(Cause::Copy, GAP)?;
         }
         Ok(None)
+    }
+
+    /// Whether a probe has found an output signed that no swap of this wallet's, answered or not, accounts for.
+    fn has_found_unknown_output(&self, deal: &Deal, reply: &Reply) -> bool {
+        let (Task::Probe(probe), Some((_, Question::Restore(asked))), Reply::Restored { found, .. }) =
+            (&deal.task, &deal.asked, reply)
+        else {
+            return false;
+        };
+        let counters = &self.state.purse.keysets[&probe.keyset].counters;
+        let awaited: BTreeSet<_> = self.state.deals.values().flat_map(Deal::secrets).collect();
+        found.iter().map(|(place, _)| &asked[*place]).any(|output| {
+            matches!(output.source, Source::Counter(counter) if counters.is_unsigned(counter))
+                && !awaited.contains(&output.secret)
+        })
     }
 
     /// Moves on each deal that is not waiting for the bank. One that cannot move yet is tried again next time.

@@ -27,9 +27,11 @@ impl Wallet {
     }
 
     fn begin_probes(&mut self) -> Result<(), Error> {
-        let active_expiry = self.state.purse.active()?.expiry();
-        let due = self.state.purse.keysets.values_mut().filter(|entry| entry.expiry() < active_expiry && !entry.probed);
-        for entry in due.filter(|entry| !entry.expired) {
+        let active = self.state.purse.active()?;
+        let (active_id, active_expiry) = (active.info.id, active.expiry());
+        let due =
+            self.state.purse.keysets.values_mut().filter(|entry| entry.expiry() <= active_expiry && !entry.probed);
+        for entry in due.filter(|entry| !entry.expired && entry.info.id != active_id) {
             let probe = Probe { keyset: entry.info.id, is_answered: false };
             self.state.deals.insert(id_of(&[b"probe", probe.keyset.as_bytes()]), Deal::new(Task::Probe(probe)));
             (entry.probed, self.unsaved) = (true, true);

@@ -72,6 +72,13 @@ impl User {
         }
     }
 
+    /// Answers all of the wallet's requests but one, whose reply is late.
+    fn work_but_for(&mut self, bank: &mut Bank, late: &Request) {
+        while let Some(request) = self.wallet.requests().unwrap().into_iter().find(|request| request != late) {
+            self.wallet.handle(request.ticket, bank.answer(&request.call), bank.now).unwrap();
+        }
+    }
+
     /// Answers the wallet's requests until it asks for a swap, and returns that.
     fn next_swap(&mut self, bank: &mut Bank) -> Request {
         loop {

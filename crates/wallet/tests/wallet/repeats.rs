@@ -85,8 +85,8 @@ fn a_shop_that_was_rolled_back_does_not_take_an_old_token_for_new_money() {
 
     // The new invoice has the old one's outputs, so the bank takes the old token's swap for a retry.
     let again = before_the_invoice.wallet.invoice(21, None, None).unwrap();
-    assert_eq!(sell(&mut before_the_invoice, &mut bank, &naming(&token, &again)), Some(false));
-    assert_eq!(sell(&mut after_the_invoice, &mut bank, &token), Some(false));
+    assert_eq!(sell(&mut before_the_invoice, &mut bank, &naming(&token, &again)), None);
+    assert_eq!(sell(&mut after_the_invoice, &mut bank, &token), None);
     assert_eq!([before_the_invoice.available(), after_the_invoice.available()], [5, 5]);
 }
 
@@ -110,9 +110,7 @@ fn a_second_token_for_an_invoice_cannot_make_the_shop_scan() {
     let slow = shop.next_swap(&mut bank);
     let _late = bank.answer(&slow.call);
     shop.wallet.receive(&second).unwrap();
-    while let Some(request) = shop.wallet.requests().unwrap().into_iter().find(|request| *request != slow) {
-        shop.wallet.handle(request.ticket, bank.answer(&request.call), bank.now).unwrap();
-    }
+    shop.work_but_for(&mut bank, &slow);
     assert_eq!([&first, &second, &third].map(|token| sell(&mut shop, &mut bank, token)), [Some(true), None, None]);
     assert_eq!(shop.wallet.standing(Wallet::restore_id()).unwrap(), None);
 }
@@ -133,5 +131,13 @@ fn a_copy_made_between_the_look_and_the_swap_looks_again() {
         let mut wallet = Wallet::open(disk.mount(), random())?;
         wallet.rescan(GAP).map(|()| wallet)
     });
-    assert_eq!((sell(&mut copy, &mut bank, &token), copy.available()), (Some(false), 1));
+    assert_eq!((sell(&mut copy, &mut bank, &token), copy.available()), (None, 1));
+}
+
+#[test]
+fn a_wallet_that_was_rolled_back_calls_an_old_token_without_an_invoice_a_repeat() {
+    let (mut bank, _, mut lost) = world(0);
+    let (mut copy, token) = (lost.copy(&mut bank), bank.issue(21));
+    assert_eq!([&mut lost, &mut copy].map(|shop| sell(shop, &mut bank, &token)), [Some(true), Some(false)]);
+    assert_eq!(copy.available(), 21);
 }

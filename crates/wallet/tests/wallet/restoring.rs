@@ -67,9 +67,7 @@ fn a_scan_counts_no_coin_that_a_token_or_a_swap_of_this_wallet_has() {
     let _lost = bank.answer(&swap.call);
     payer.wallet.rescan(GAP).unwrap();
     assert!(matches!(payer.wallet.send(1), Err(Error::NotReady)));
-    while let Some(request) = payer.wallet.requests().unwrap().into_iter().find(|request| *request != swap) {
-        payer.wallet.handle(request.ticket, bank.answer(&request.call), bank.now).unwrap();
-    }
+    payer.work_but_for(&mut bank, &swap);
     let Standing::Handed(token) = payer.finish(&mut bank, waiting).unwrap() else { panic!() };
     assert_eq!(payer.available(), 700);
     assert_eq!(payee.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 200 });
@@ -99,9 +97,7 @@ fn a_copy_made_in_the_middle_of_a_swap_does_not_count_what_was_spent_afterwards(
 
     let mut copy = User { wallet: Wallet::open(disk.mount(), random()).unwrap(), disk, skew: 0 };
     copy.wallet.rescan(GAP).unwrap();
-    while let Some(request) = copy.wallet.requests().unwrap().into_iter().find(|request| *request != swap) {
-        copy.wallet.handle(request.ticket, bank.answer(&request.call), bank.now).unwrap();
-    }
+    copy.work_but_for(&mut bank, &swap);
     copy.work(&mut bank).unwrap();
     assert_eq!(copy.available(), 1);
 }
@@ -194,4 +190,61 @@ fn a_copy_finds_a_coin_on_a_counter_that_it_has_since_used_for_something_unsigne
     bank.rotate();
     copy.catch_up(&mut bank);
     assert_eq!(copy.available(), 8);
+}
+
+#[test]
+fn a_swap_in_flight_at_a_rotation_is_no_sign_of_a_copy() {
+    let (mut bank, _, mut user) = world(0);
+    user.wallet.receive(&bank.issue(21)).unwrap();
+    let swap = user.next_swap(&mut bank);
+    let _late = bank.answer(&swap.call);
+    bank.now += 1;
+    bank.rotate();
+    user.wallet.look_for_new_keysets();
+    user.work_but_for(&mut bank, &swap);
+    user.wallet.refresh().unwrap();
+    user.work_but_for(&mut bank, &swap);
+    user.work(&mut bank).unwrap();
+    assert_eq!((user.available(), user.wallet.standing(Wallet::restore_id()).unwrap()), (21, None));
+}
+
+#[test]
+fn a_list_from_a_gateway_that_is_cut_off_hides_no_keyset_from_a_restore() {
+    let (mut bank, mut lost, _) = world(0);
+    let old_list = bank.answer(&Call::Keysets);
+    bank.now += 1;
+    bank.rotate();
+    lost.restart(&mut bank);
+    lost.fund(&mut bank, 7);
+    // The old list comes first, or in place of the one that the scan asks for again.
+    for stale_turn in [0, 1] {
+        let disk = SimDisk::new(0);
+        let mut wallet = Wallet::restore(disk.mount(), &settings(&bank, 1), Origin::Current, 10, random()).unwrap();
+        let mut turns = 0..;
+        while let Some(Request { ticket, call }) = wallet.requests().unwrap().into_iter().next() {
+            let is_stale = call == Call::Keysets && turns.next() == Some(stale_turn);
+            wallet.handle(ticket, if is_stale { old_list.clone() } else { bank.answer(&call) }, bank.now).unwrap();
+        }
+        assert_eq!(wallet.balance().available, 1007);
+    }
+}
+
+#[test]
+fn a_payment_that_is_refused_for_its_outputs_does_not_keep_a_coin_that_was_spent_meanwhile() {
+    let (mut bank, _, mut lost) = world(0);
+    lost.fund(&mut bank, 2);
+    let (_, token) = lost.send(&mut bank, 2);
+    let mut restored = User::restore(&mut bank, 2, Origin::Current, GAP);
+    restored.fund(&mut bank, 64);
+    restored.wallet.send(2).unwrap();
+    let swap = restored.next_swap(&mut bank);
+    restored.wallet.receive(&token).unwrap();
+    restored.wallet.receive(&bank.issue(1)).unwrap();
+    restored.work_but_for(&mut bank, &swap);
+    bank.now += 1;
+    bank.rotate();
+    let inactive = tallow_cashu::Refusal::new(Code::KeysetInactive, "no");
+    restored.wallet.handle(swap.ticket, Outcome::Refused(inactive.into()), bank.now).unwrap();
+    restored.work(&mut bank).unwrap();
+    assert_eq!(restored.available(), 65);
 }
