@@ -225,7 +225,7 @@ fn no_role_can_make_a_call_that_is_meant_for_another() {
                 &[Role::Signer],
             ),
             (SEQUENCER, Order { id: 0, action: Action::HandOver }.into(), &[Role::Admin]),
-            (STORE, Read { id: 0, bank: id, position_min: 0, lookups: Vec::new() }.into(), &[Role::Signer]),
+            (STORE, Read::new(0, id, 0, Vec::new()).into(), &[Role::Signer]),
             (SIGNER, Requests::default().into(), &[Role::Gateway]),
             (SIGNER, Ping { id: 0, catalogue: None }.into(), &[Role::Gateway, Role::Admin]),
             (SIGNER, Replies(Vec::new()).into(), &[]),

@@ -9,7 +9,7 @@ use crate::replica::Replica;
 use std::collections::VecDeque;
 use std::time::Duration;
 use tallow_protocol::message::BYTES_MAX;
-use tallow_protocol::message::read::{Answer, LOOKUPS_MAX, Read, ReadReply};
+use tallow_protocol::message::read::{Answer, CREDIT_MAX, Read, ReadReply};
 use tallow_protocol::{Metrics, Peer};
 use tallow_runs::{ColdAnswer, Probe};
 
@@ -77,7 +77,7 @@ impl Reads {
         let mut answers = vec![Answer::Unavailable; read.lookups.len()];
         let mut cold = Vec::new();
         // Keys hashed under another secret would all be absent.
-        if read.bank == replica.view().charter.bank && read.lookups.len() <= LOOKUPS_MAX {
+        if read.bank == replica.view().charter.bank && read.is_well_formed() {
             for (index, lookup) in read.lookups.iter().enumerate() {
                 match replica.lookup(lookup) {
                     Probe::Ready(answer) => answers[index] = answer,
@@ -85,7 +85,7 @@ impl Reads {
                 }
             }
         }
-        let reply = ReadReply { id: read.id, mark, position_after: mark.position, answers };
+        let reply = ReadReply { id: read.id, mark, position_after: mark.position, credit: CREDIT_MAX, answers };
         if cold.is_empty() {
             self.send(to, reply, replica, cx);
         } else {

@@ -2,9 +2,17 @@
 
 use crate::{Fingerprint, Key, Mark, Position, Record, Shelf};
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::ops::Range;
+use std::time::Duration;
 
 /// The most look-ups in one read.
 pub const LOOKUPS_MAX: usize = 4096;
+
+/// The least credit that a store gives, and what a signer has before the store's first reply.
+pub const CREDIT_MIN: u32 = 64;
+
+/// The most credit that a store gives.
+pub const CREDIT_MAX: u32 = 16_384;
 
 /// Some look-ups. A read with none asks only whether the store is alive, and where it is in the log.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -15,8 +23,58 @@ pub struct Read {
     pub bank: Fingerprint,
     /// The store waits briefly to reach this position. If it cannot, it answers from where it is.
     pub position_min: Position,
+    /// How long after the read's arrival the signer still wants an answer.
+    pub patience_millis: u32,
     /// What to look up.
     pub lookups: Vec<Lookup>,
+    /// The stretches of `lookups` that belong to one spend each. They are disjoint and ascending.
+    pub spends: Vec<SpendLookups>,
+}
+
+impl Read {
+    /// A read whose look-ups are all wanted, however long they take.
+    pub fn new(id: u64, bank: Fingerprint, position_min: Position, lookups: Vec<Lookup>) -> Self {
+        Self { id, bank, position_min, patience_millis: u32::MAX, lookups, spends: Vec::new() }
+    }
+
+    /// How long after the read's arrival the signer still wants an answer.
+    pub fn patience(&self) -> Duration {
+        Duration::from_millis(self.patience_millis.into())
+    }
+
+    /// Whether the read keeps to [`LOOKUPS_MAX`], and its spends are in order and within its look-ups.
+    pub fn is_well_formed(&self) -> bool {
+        let end = self.spends.iter().try_fold(0, |end, spend| {
+            (end <= spend.all().start && spend.inputs <= spend.count && spend.count > 0).then_some(spend.all().end)
+        });
+        self.lookups.len() <= LOOKUPS_MAX && end.is_some_and(|end| end <= self.lookups.len())
+    }
+}
+
+/// The look-ups of one spend within a read.
+///
+/// One input's record settles a spend, as a retry or as a conflict. So once one of the inputs is [`Answer::Found`],
+/// the store may leave any of the spend's other look-ups [`Answer::Unavailable`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SpendLookups {
+    /// The index of the first look-up.
+    pub start: u16,
+    /// How many of the look-ups, from the first, are for inputs.
+    pub inputs: u16,
+    /// How many look-ups there are. There is at least one.
+    pub count: u16,
+}
+
+impl SpendLookups {
+    /// The indexes of all the spend's look-ups.
+    pub fn all(&self) -> Range<usize> {
+        usize::from(self.start)..usize::from(self.start) + usize::from(self.count)
+    }
+
+    /// The indexes of the look-ups for its inputs.
+    pub fn inputs(&self) -> Range<usize> {
+        usize::from(self.start)..usize::from(self.start) + usize::from(self.inputs)
+    }
 }
 
 /// One key to look up.
@@ -46,7 +104,10 @@ pub struct ReadReply {
     pub mark: Mark,
     /// A committed position, taken after the look-ups: every record found was written at or before it.
     pub position_after: Position,
-    /// One for each look-up, in order.
+    /// How many look-ups this signer may have outstanding at this store, from [`CREDIT_MIN`] to [`CREDIT_MAX`].
+    /// A signer with none outstanding may always send one read.
+    pub credit: u32,
+    /// One for each look-up, in order. A read that expired unserved has none.
     pub answers: Vec<Answer>,
 }
 
@@ -61,6 +122,29 @@ pub enum Answer {
     Tombstone,
     /// The shelf asked for is archived, and has no tombstone for the key. For an output this tells nothing.
     Archived,
-    /// This store cannot say: it does not hold the whole range, is overloaded, or met a bad checksum.
+    /// This store cannot say: it does not hold the whole range, is overloaded, or met a bad checksum. Or it
+    /// need not say, because it found an input of the same spend.
     Unavailable,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spends_are_disjoint_ascending_and_within_the_lookups() {
+        let is_well_formed = |spends: &[(u16, u16, u16)]| {
+            let lookups = vec![Lookup { key: Key([0; Key::BYTES]), scope: Scope::AllSerials }; 10];
+            let spends = spends.iter().map(|&(start, inputs, count)| SpendLookups { start, inputs, count }).collect();
+            Read { spends, ..Read::new(0, tallow_cashu::Hex(Default::default()), 0, lookups) }.is_well_formed()
+        };
+        assert!(is_well_formed(&[]));
+        assert!(is_well_formed(&[(0, 1, 3), (3, 0, 1), (8, 2, 2)]));
+        assert!(!is_well_formed(&[(0, 1, 3), (2, 1, 3)]));
+        assert!(!is_well_formed(&[(5, 1, 1), (0, 1, 1)]));
+        assert!(!is_well_formed(&[(8, 1, 3)]));
+        assert!(!is_well_formed(&[(0, 2, 1)]));
+        assert!(!is_well_formed(&[(0, 0, 0)]));
+        assert!(!is_well_formed(&[(u16::MAX, u16::MAX, u16::MAX)]));
+    }
 }

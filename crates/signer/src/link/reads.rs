@@ -203,7 +203,7 @@ impl Reads {
 
     fn send(&mut self, sent: &Sent, lookups: Vec<Lookup>, view: &View, cx: &mut Context) -> u64 {
         let id = self.take_id();
-        cx.send(sent.store, Read { id, bank: view.charter.bank, position_min: sent.position_min, lookups });
+        cx.send(sent.store, Read::new(id, view.charter.bank, sent.position_min, lookups));
         id
     }
 

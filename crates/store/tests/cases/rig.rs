@@ -215,7 +215,7 @@ impl Rig {
     }
 
     pub fn new_read(&self, position_min: Position, lookups: Vec<Lookup>) -> Read {
-        Read { id: self.reads.len() as u64, bank: self.genesis.charter.bank, position_min, lookups }
+        Read::new(self.reads.len() as u64, self.genesis.charter.bank, position_min, lookups)
     }
 
     /// Sends a read, and returns its id.

@@ -108,7 +108,7 @@ impl Audit {
         for (&id, (shard, lookups, send_at)) in &mut self.reads {
             if cx.now >= *send_at {
                 *send_at = cx.now + RESEND_AFTER;
-                let read = Read { id, bank: self.view.charter.bank, position_min: 0, lookups: lookups.clone() };
+                let read = Read::new(id, self.view.charter.bank, 0, lookups.clone());
                 client.read(*shard, read, cx);
             }
         }

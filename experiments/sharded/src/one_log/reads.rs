@@ -107,14 +107,14 @@ impl Reads {
         if now >= self.probed.0 + PROBE_PERIOD {
             self.probed = (now, position);
             for &store in self.shunned.keys() {
-                cx.send(store, Read { id: PROBE, bank, position_min: position, lookups: Vec::new() });
+                cx.send(store, Read::new(PROBE, bank, position, Vec::new()));
             }
         }
         for range in 0..self.unsent.len() {
             for Unsent { position_min, lookups, payments } in std::mem::take(&mut self.unsent[range]) {
                 for (lookups, payments) in lookups.chunks(LOOKUPS_MAX).zip(payments.chunks(LOOKUPS_MAX)) {
                     self.last_id += 1;
-                    let read = Read { id: self.last_id, bank, position_min, lookups: lookups.to_vec() };
+                    let read = Read::new(self.last_id, bank, position_min, lookups.to_vec());
                     self.send(range, read, payments.to_vec(), cx);
                 }
             }
