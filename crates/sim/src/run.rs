@@ -25,6 +25,9 @@ pub enum Phase {
 
 /// The clients of a run. They reach the bank through [`World::call`] and keep time with [`World::wake_after`].
 pub trait Scenario {
+    /// Whether its checks allow for [lost spends](World::lost_spends). If not, its runs have no disaster.
+    const ALLOWS_FOR_LOSS: bool = false;
+
     /// Takes in a reply or a timer.
     fn handle(&mut self, event: ClientEvent, world: &mut World) -> Result<(), Violation>;
 
@@ -48,6 +51,7 @@ pub fn run<S: Scenario>(seed: u64, clients: impl FnOnce(&mut World) -> S) -> Rep
 
 /// Like [`run`], for a setup that has been changed.
 pub fn run_with<S: Scenario>(setup: Setup, clients: impl FnOnce(&mut World) -> S) -> Report {
+    let setup = Setup { disaster: setup.disaster.filter(|_| S::ALLOWS_FOR_LOSS), ..setup };
     tracing::info!("{setup:?}");
     let mut world = World::new(setup);
     let mut run = Run { nemesis: Nemesis::new(&mut world), scenario: clients(&mut world), world };

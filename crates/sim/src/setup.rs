@@ -4,6 +4,7 @@
 //! bugs that need a quiet stretch, and buffers of production size never fill in a run this short.
 
 use crate::{Dice, Disaster};
+use clap::ValueEnum;
 use fastrand::Rng;
 use std::time::Duration;
 use tallow_cashu::Hex;
@@ -13,6 +14,9 @@ use tallow_signer::{Secrets, seed_fingerprint};
 
 /// How far a healthy machine's wall clock may be from the truth.
 pub(crate) const SKEW_MAX: Duration = Duration::from_millis(200);
+
+/// How many runs have a disaster.
+const DISASTER_PERCENT: u8 = 40;
 
 /// Everything about a run that is fixed before it starts. A scenario may change any field.
 #[derive(Clone, Debug)]
@@ -47,7 +51,7 @@ pub struct Setup {
     pub has_time_server: bool,
     /// How many seconds the clock of the computer that creates the bank is ahead.
     pub genesis_error: i64,
-    /// The one fault of the run that is worse than Raft survives. It may lose spends, so the scenario must allow for that.
+    /// The one fault of the run that is worse than Raft survives.
     pub disaster: Option<Disaster>,
 }
 
@@ -119,7 +123,7 @@ impl Setup {
             fault_gap_max: random.millis(200, 2500),
             fault_time_max: random.millis(500, 4000),
             cramped: random.percent(75),
-            disaster: None,
+            disaster: random.choice(Disaster::value_variants()).copied().filter(|_| random.percent(DISASTER_PERCENT)),
             seed: random.u64(..),
             has_time_server: random.percent(15),
             genesis_error: if random.percent(5) { random.pick(&[8 * 3600, 20, -5]) } else { 0 },

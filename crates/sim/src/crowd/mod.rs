@@ -198,6 +198,8 @@ impl Crowd {
 }
 
 impl Scenario for Crowd {
+    const ALLOWS_FOR_LOSS: bool = true;
+
     fn handle(&mut self, event: ClientEvent, world: &mut World) -> Result<(), Violation> {
         match event {
             ClientEvent::Reply(id, response) => self.receive(world, id, response)?,

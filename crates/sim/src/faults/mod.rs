@@ -177,7 +177,9 @@ impl Nemesis {
             other.role == member.role
                 && if member.role == Role::Store { other.zone != member.zone } else { other.id != id }
         };
-        if self.damaged.keys().any(clashes) || self.disaster.is_some() {
+        let refilling = world.ids(|other| other.role == Role::Store && world.observer.is_harmed(other.id));
+        let is_busy = self.disaster.is_some() || self.rescuer.unfinished().is_some();
+        if self.damaged.keys().chain(&refilling).any(clashes) || is_busy {
             return None;
         }
         let known = self.damaged.entry(id).or_insert(damage);
@@ -226,9 +228,9 @@ impl Nemesis {
         self.forget_repaired(world);
         let is_sound = |id: &NodeId| match world.nodes[id].member.role {
             Role::Sequencer => world.observer.is_whole(*id),
-            _ => !self.damaged.contains_key(id),
+            _ => !self.damaged.contains_key(id) && !world.observer.is_harmed(*id),
         };
-        world.ids(|member| member.zone != zone).iter().all(is_sound)
+        self.rescuer.unfinished().is_none() && world.ids(|member| member.zone != zone).iter().all(is_sound)
     }
 
     /// Takes a zone away until the next [`Nemesis::heal`], and kills a process elsewhere for good measure.

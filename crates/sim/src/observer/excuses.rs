@@ -8,13 +8,13 @@
 //! than the command stated, counting every entry that a node in reach knows of.
 
 use super::Tree;
+use super::log::{Logged, Written};
 use super::memory::{Memories, Witness};
 use crate::report::require;
 use crate::{Coverage, Violation};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tallow_cashu::SpendId;
-use tallow_protocol::{Generation, Kind, Mark, NodeId, Position, Recovery, Role};
+use tallow_protocol::{DEPOSIT_FEED, Generation, Kind, Mark, NodeId, Position, Recovery, Role};
 
 /// A sequencer without proof waits 5 s for everyone. Whoever is there from this time on is heard, even on a bad link.
 const ROLL_CALL_GRACE: Duration = Duration::from_secs(3);
@@ -248,14 +248,15 @@ impl Recovered {
             for record in logged.claims().iter().cloned().flat_map(|claim| claim.into_records()) {
                 let mut copies = survivor.records(&record.key).iter().filter(|written| written.record == record);
                 // What an earlier recovery lost was accounted for then.
-                let is_accounted = |written: &super::log::Written| {
+                let is_accounted = |written: &Written| {
                     written.stands_at(self.position)
                         || written.position == mark.position
                             && written.position < self.position
                             && !written.stands_at(self.position - 1)
                 };
                 if !copies.any(is_accounted) {
-                    let value = if record.kind == Kind::Output { 0 } else { record.denomination.amount() };
+                    let is_money = record.kind != Kind::Output && record.epoch != DEPOSIT_FEED;
+                    let value = if is_money { record.denomination.amount() } else { 0 };
                     *lost.get_or_insert(0) += u128::from(value);
                 }
             }
@@ -264,15 +265,10 @@ impl Recovered {
     }
 }
 
-/// The spends that a store or signer knew of and the current branch does not hold in that place, or not in whole.
-pub(super) fn lost_spends(tree: &Tree, memories: &Memories) -> BTreeSet<SpendId> {
-    let mut lost = BTreeSet::new();
-    for branch in &tree.branches {
+/// The entries that a store or signer knew of, and that the current branch lacks.
+pub(super) fn left_behind<'a>(tree: &'a Tree, memories: &'a Memories) -> impl Iterator<Item = &'a Logged> {
+    tree.branches.iter().flat_map(|branch| {
         let known = memories.ever_known.iter().filter(|mark| branch.holds(**mark)).map(|mark| mark.position).max();
-        let left = branch.entries(0, known.unwrap_or(0)).iter().filter(|logged| !tree.log().holds(logged.mark));
-        lost.extend(
-            left.flat_map(|logged| logged.claims()).map(|claim| claim.spend).chain(branch.unrecorded.iter().copied()),
-        );
-    }
-    lost
+        branch.entries(0, known.unwrap_or(0)).iter().filter(|logged| !tree.log().holds(logged.mark))
+    })
 }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_cashu::SpendId;
 use tallow_protocol::message::peer::Payload;
+use tallow_protocol::{BOOKS, DEPOSIT_FEED};
 use tallow_protocol::{Claim, Command, Entry, EpochState, Key, Ledger, Map, Mark, Position, Record, Recovery, View};
 
 /// Where a spend is in the log, and when a leader first said that it was committed.
@@ -121,6 +122,19 @@ impl Log {
         self.records.get(key).map_or(&[], Vec::as_slice)
     }
 
+    /// The books as they were at an earlier position.
+    pub(super) fn ledger_at(&self, position: Position) -> Ledger {
+        let mut ledger = Ledger::new(self.view_at(0).clone());
+        for Logged { mark, payload, entry, .. } in self.entries(0, position) {
+            match (payload, entry) {
+                (Payload::Recovery(recovery), _) => ledger.apply_recovery(mark.position, recovery),
+                (_, Some(entry)) => ledger.apply(mark.position, entry),
+                (_, None) => {}
+            }
+        }
+        ledger
+    }
+
     /// The log as it was at an earlier position.
     pub(super) fn up_to(&self, position: Position) -> Self {
         let mut log = Self::new(self.view_at(0).clone(), self.time_error_max);
@@ -192,7 +206,13 @@ impl Log {
         }
         for record in claim.clone().into_records() {
             let same_key = self.records.entry(record.key).or_default();
-            let clashes = |other: &&Written| other.record.shelf() == record.shelf() && other.stands_at(position);
+            // One record of a deposit tells of all. If that one is lost, the rest are written again with it.
+            let is_remnant = |other: &Written| {
+                [BOOKS, DEPOSIT_FEED].contains(&record.epoch) && self.unrecorded.contains(&other.spend)
+            };
+            let clashes = |other: &&Written| {
+                other.record.shelf() == record.shelf() && other.stands_at(position) && !is_remnant(other)
+            };
             if let Some(Written { position: earlier, .. }) = same_key.iter().find(clashes) {
                 return Err(Breach::BadEntry.because(format!("entries {earlier} and {position} both write {record:?}")));
             }

@@ -19,7 +19,7 @@ pub(super) type Witness = (NodeId, u32);
 #[derive(Default)]
 pub(crate) struct Memories {
     nodes: BTreeMap<NodeId, Memory>,
-    /// Every entry that a store or signer has ever known of as its furthest.
+    /// Every entry that a store or signer has ever shown that it knew of, or been sent as a verdict.
     pub(super) ever_known: BTreeSet<Mark>,
 }
 

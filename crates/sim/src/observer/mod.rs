@@ -29,9 +29,9 @@ use tallow_protocol::message::feed::Follow;
 use tallow_protocol::message::operation::{Operation, Outcome};
 use tallow_protocol::message::peer::{LogEntry, LogId, Payload, Raft, Step};
 use tallow_protocol::message::read::{Answer, Lookup};
-use tallow_protocol::message::recover::Holdings;
+use tallow_protocol::message::recover::{Holdings, Inspect};
 use tallow_protocol::message::sequencer_admin::{Action, Order};
-use tallow_protocol::{Map, Mark, Message, NodeId, Position, Role, View};
+use tallow_protocol::{Entry, Map, Mark, Message, NodeId, Position, Role, View};
 use tree::Tree;
 
 pub(crate) struct Observer {
@@ -155,7 +155,14 @@ impl Observer {
     }
 
     pub fn lost_spends(&self) -> BTreeSet<SpendId> {
-        excuses::lost_spends(&self.tree, &self.memories)
+        let claims = excuses::left_behind(&self.tree, &self.memories).flat_map(|logged| logged.claims());
+        let unrecorded = self.tree.branches.iter().flat_map(|branch| &branch.unrecorded);
+        claims.map(|claim| claim.spend).chain(unrecorded.copied()).collect()
+    }
+
+    /// Whether a step of log time or an operator's command is lost, on which clients may have been answered.
+    pub fn has_lost_command(&self) -> bool {
+        excuses::left_behind(&self.tree, &self.memories).any(|logged| matches!(logged.entry, Some(Entry::Command(_))))
     }
 
     /// Whether the bank may have lost more than any operator accepted.
@@ -182,7 +189,13 @@ impl Observer {
                 self.excuses.plan(from, recovery, &self.tree, &self.memories);
                 self.saved.enter(recovery.term.generation);
             }
-            Message::Inspect(inspect) => self.fences_sent += u64::from(inspect.fence.is_some()),
+            Message::Inspect(Inspect { fence: Some(_), .. }) => {
+                self.fences_sent += 1;
+                // A fence supersedes the sequencers that are silent, which costs them their proof.
+                for sequencer in self.tree.log().view().members_with(Role::Sequencer) {
+                    self.shaken.entry(sequencer.id).or_insert(Recovery::Started);
+                }
+            }
             Message::Inspected(inspected) if role != Role::Sequencer => {
                 self.tell(from, &inspected.seen.marks, now)?;
                 if let Holdings::Records(records) = &inspected.holdings {
@@ -198,6 +211,7 @@ impl Observer {
                 claims.marks.iter().try_for_each(|mark| self.show(from, *mark, now))?;
             }
             Message::Verdicts(verdicts) => {
+                self.memories.ever_known.extend(verdicts.stamp.map(|stamp| stamp.mark));
                 let alarm = verdicts.runs.iter().find(|run| matches!(run.verdict, Verdict::Alarm(_)));
                 require!(
                     alarm.is_none() || self.has_unnoticed_loss(),
@@ -294,9 +308,7 @@ impl Observer {
     fn raft(&mut self, from: NodeId, raft: &Raft, now: Duration, coverage: &mut Coverage) -> Result<(), Violation> {
         let term = (raft.generation, raft.term);
         // A memory image is a voter that lies, so no rule about terms holds once there has been one.
-        if self.excuses.has_image() {
-            self.voters.forget_terms();
-        }
+        let is_binding = !self.excuses.has_image();
         let committed = match &raft.step {
             Step::Append { after, committed, entries } => {
                 self.tree.offer(from, after.position, entries, now);
@@ -305,7 +317,7 @@ impl Observer {
             Step::Heartbeat { committed, .. } => *committed,
             step => {
                 // `Appended(0)` promises nothing. It is how a candidate tells an old leader of its own later term.
-                if matches!(step, Step::Appended(1..) | Step::Vote { trial: false, granted: true, .. }) {
+                if is_binding && matches!(step, Step::Appended(1..) | Step::Vote { trial: false, granted: true, .. }) {
                     self.voters.promise(from, term)?;
                 }
                 if let Step::Appended(position @ 1..) = step {
@@ -315,7 +327,7 @@ impl Observer {
                 return Ok(());
             }
         };
-        self.voters.lead(from, term, coverage)?;
+        self.voters.lead(from, term, coverage).or_else(|twice| if is_binding { Err(twice) } else { Ok(()) })?;
         self.recover(from, Some(committed));
         self.saved.commit(term, committed);
         let mark = self.tree.offered(from, LogId { term: raft.term, position: committed });
@@ -337,6 +349,11 @@ impl Observer {
                     logged.mark.position
                 );
                 self.excuses.recover((growth.branch, logged.mark.position), recovery, &self.tree, &self.memories)?;
+                // Where the log restarts from the stores, a range may have only one copy until the others have refilled.
+                for store in self.tree.log().view().members_with(Role::Store).filter(|_| recovery.sources.is_some()) {
+                    self.harmed.insert(store.id, Role::Store);
+                    self.shaken.insert(store.id, Recovery::Syncing(logged.mark.position));
+                }
                 coverage.hit(match (&recovery.loss, &recovery.sources) {
                     (None, None) => "recovery: no loss, from a log",
                     (None, Some(_)) => "recovery: no loss, from the stores",

@@ -98,7 +98,7 @@ impl Statement {
                     "node {from} has version {version} at {position}, not {truth}"
                 );
             }
-            Self::Books(mark, books) if **books != *log.up_to(mark.position).ledger() => {
+            Self::Books(mark, books) if **books != log.ledger_at(mark.position) => {
                 return Err(Breach::FalseReport.because(format!("node {from} has false books at {mark:?}: {books:?}")));
             }
             Self::Books(..) => {}

@@ -16,6 +16,8 @@ pub(super) struct Lost {
     pub outputs: BTreeSet<Name>,
     pub quotes: BTreeSet<Digest>,
     pub payments: BTreeSet<String>,
+    /// Whether a command is lost, such as one that opened or retired a keyset.
+    pub has_command: bool,
     /// Whether the feeds may pass over numbers, as they do after an accepted loss.
     pub has_gaps: bool,
     /// Whether the feeds may give out a number again, because the bank did not know what it had lost.
@@ -32,6 +34,7 @@ impl Lost {
             lost.quotes.extend(quote(spend));
             lost.payments.extend(spend.form.report().map(|report| report.payment.clone()));
         }
+        lost.has_command = world.observer.has_lost_command();
         lost.has_gaps = !world.log().ledger().losses.is_empty();
         lost.reuses_numbers = !lost.quotes.is_empty() && world.observer.has_unnoticed_loss();
         lost

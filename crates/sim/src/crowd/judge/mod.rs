@@ -246,6 +246,11 @@ impl Judge<'_> {
         if spoiled && refused.is(Code::ProofInvalid) || matches!(spend.standing, Standing::Fraud(_)) {
             return Ok(None);
         }
+        let is_about_keysets =
+            [Code::KeysetUnknown, Code::KeysetInactive, Code::KeysetExpired].map(|code| refused.is(code));
+        if self.lost.has_command && is_about_keysets.contains(&true) {
+            return Ok(None);
+        }
         require!(!self.committed.contains(&index), Contradicted, "spend {index} is committed, yet got {refused}");
         let view = self.world.log().view();
         let mut rivals = BTreeSet::<&usize>::new();
