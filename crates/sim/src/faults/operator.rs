@@ -77,7 +77,29 @@ impl Operator {
             world.end(self.admin?, Death::Kill);
             return Some(());
         }
-        let wish = world.random.weighted(&self.mix);
+        self.take_on(world.random.weighted(&self.mix), world)
+    }
+
+    /// Begins to replace a voter or to move ranges, unless it is busy.
+    pub fn change_nodes(&mut self, world: &mut World) {
+        if self.tasks.is_empty() {
+            self.take_on(
+                world.random.pick(&[
+                    Wish::ReplaceSequencer,
+                    Wish::ReplaceSequencer,
+                    Wish::AddStore,
+                    Wish::ReplaceStore,
+                ]),
+                world,
+            );
+        }
+    }
+
+    pub fn is_changing_nodes(&self) -> bool {
+        matches!(self.tasks.front(), Some(Task::Staff(Role::Sequencer | Role::Store, ..)))
+    }
+
+    fn take_on(&mut self, wish: Wish, world: &mut World) -> Option<()> {
         let role = match wish {
             Wish::AddStore | Wish::RemoveStore | Wish::ReplaceStore => Role::Store,
             Wish::ReplaceSigner => Role::Signer,
@@ -144,6 +166,9 @@ impl Operator {
         let is_repeated =
             is_ordered(&|task| matches!(task, Task::Staff(_, _, Some(id)) if Some(*id) == old.map(|it| it.id)));
         let role = new.as_ref().or(old).filter(|_| !is_repeated)?.role;
+        // A recovery may have made a voter of the new sequencer, and left the old one on the list.
+        let heir = old.and_then(|old| world.ids(|it| it.role == Role::Sequencer && it.zone == old.zone).pop());
+        let new = new.or(heir.filter(|_| role == Role::Sequencer).map(|id| world.nodes[&id].member.clone()));
         Some(Task::Staff(role, new, old.map(|old| old.id)))
     }
 

@@ -37,6 +37,8 @@ pub(crate) struct Excuses {
 
 struct Harm {
     at: Duration,
+    /// Whether the disk shows by itself that it has lost everything.
+    is_empty: bool,
     /// The first start on that disk.
     started_at: Option<Duration>,
     known: BTreeMap<Witness, Mark>,
@@ -62,11 +64,13 @@ struct Recovered {
 
 impl Excuses {
     pub(super) fn harm(&mut self, node: NodeId, memories: &Memories, now: Duration) {
-        self.harms.insert(node, Harm { at: now, started_at: None, known: memories.furthest() });
+        self.harms.insert(node, Harm { at: now, is_empty: false, started_at: None, known: memories.furthest() });
     }
 
-    pub(super) fn started(&mut self, node: NodeId, now: Duration) {
-        self.harms.entry(node).and_modify(|harm| _ = harm.started_at.get_or_insert(now));
+    pub(super) fn started(&mut self, node: NodeId, is_empty: bool, now: Duration) {
+        if let Some(harm) = self.harms.get_mut(&node).filter(|harm| harm.started_at.is_none()) {
+            (harm.started_at, harm.is_empty) = (Some(now), is_empty);
+        }
     }
 
     pub(super) fn resume_image(&mut self, memories: &Memories) {
@@ -117,7 +121,12 @@ impl Excuses {
         } else {
             require!(harms.len() >= 2, LogsDisagree, "position {position} is committed twice");
             let first = harms.iter().min_by_key(|harm| harm.at).expect("there are two");
-            let started_at = harms.iter().filter_map(|harm| harm.started_at).min().unwrap_or(first.at);
+            let empty = harms.iter().filter(|harm| harm.is_empty).count();
+            require!(empty < 2, Forgotten, "position {position} is committed anew, although two disks were empty");
+            // The roll call starts again when the second of the two sequencers does.
+            let mut starts: Vec<_> = harms.iter().map(|harm| harm.started_at.unwrap_or(harm.at)).collect();
+            starts.sort_unstable();
+            let started_at = starts[1];
             (&first.known, memories.in_reach(first.at, started_at + ROLL_CALL_GRACE))
         };
         let fork = Fork { rival, in_reach };

@@ -31,6 +31,8 @@ pub struct Log {
     /// The spends that the books count, although a recovery found no copy of some of their records.
     pub(super) unrecorded: BTreeSet<SpendId>,
     time_error_max: Duration,
+    /// Whether a recovery has refilled a range from a store that had followed a fork, and holds that fork's records.
+    pub(super) has_foreign_source: bool,
 }
 
 pub(super) struct Logged {
@@ -67,7 +69,7 @@ impl Log {
     pub(super) fn new(genesis: View, time_error_max: Duration) -> Self {
         let (entries, records, spends, unrecorded) = Default::default();
         let views = BTreeMap::from([(0, genesis.clone())]);
-        Self { entries, views, ledger: Ledger::new(genesis), records, spends, unrecorded, time_error_max }
+        Self { entries, views, ledger: Ledger::new(genesis), records, spends, unrecorded, has_foreign_source: false, time_error_max }
     }
 
     /// How many entries are committed.
@@ -188,10 +190,17 @@ impl Log {
         self.ledger.apply_recovery(position, recovery);
         self.check_zones(&recovery.voters)?;
         let Some(sources) = &recovery.sources else { return Ok(()) };
+        self.has_foreign_source |= sources.iter().any(|source| !self.holds(source.head));
         let entries = &self.entries;
+        // A source that has left this history is not counted on for any record.
+        let holds = |head: Mark, mark: Mark| {
+            let is_ours = entries.get((head.position as usize).wrapping_sub(1)).is_some_and(|at| at.mark == head);
+            is_ours && head >= mark
+        };
         for written in self.records.values_mut().flatten().filter(|written| written.lost_at.is_none()) {
             let mut copies = sources.iter().filter(|source| source.slots.contains(&written.record.key));
-            if !copies.any(|source| source.head >= entries[written.position as usize - 1].mark) {
+            let mark = entries[written.position as usize - 1].mark;
+            if !copies.any(|source| holds(source.head, mark)) {
                 written.lost_at = Some(position);
                 self.unrecorded.insert(written.spend);
             }

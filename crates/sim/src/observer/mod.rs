@@ -122,12 +122,12 @@ impl Observer {
         self.excuses.resume_image(&self.memories);
     }
 
-    pub fn started(&mut self, node: NodeId, role: Role, now: Duration) {
+    pub fn started(&mut self, node: NodeId, role: Role, is_disk_empty: bool, now: Duration) {
         // A flipped bit does its harm when the disk is next read.
         if self.saved.is_rotten(node) {
             self.harm(node, role, now);
         }
-        self.excuses.started(node, now);
+        self.excuses.started(node, is_disk_empty, now);
         self.shaken.entry(node).and_modify(|recovery| *recovery = Recovery::Started);
     }
 

@@ -129,9 +129,7 @@ fn is_true(lookup: &Lookup, answer: &Answer, reply: &ReadReply, log: &Log, tree:
     };
     let own = log.records(&lookup.key);
     let is_unwritten = !own.iter().any(|written| written.stands_at(reply.mark.position) && in_scope(&written.record));
-    // After a loss whose size is unknown, a range may have been refilled from a store that had followed a fork.
-    let is_mixed = |loss: &tallow_protocol::Loss| loss.bound.is_none() && loss.generation <= reply.mark.generation();
-    let foreign = tree.branches.iter().filter(|_| log.ledger().losses.iter().any(is_mixed));
+    let foreign = tree.branches.iter().filter(|_| log.has_foreign_source);
     let written = own.iter().filter(|written| written.position <= reply.position_after);
     let mut written =
         written.chain(foreign.flat_map(|branch| branch.records(&lookup.key))).map(|Written { record, .. }| record);

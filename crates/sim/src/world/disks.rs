@@ -3,13 +3,22 @@
 //! A twin is a second machine with a sequencer's certificate. It has an id of its own in the simulator, but other
 //! nodes take it for the original.
 
-use super::{Death, World};
+use super::image::Resumed;
+use super::{Death, Image, Input, World};
 use crate::Dice;
 use tallow_disk::SimDisk;
 use tallow_protocol::{NodeId, Role};
 
 /// What is added to an id to give its twin's, which keeps clear of members' and operators' ids.
 const TWIN_OFFSET: u32 = 500;
+
+/// A copy of a machine's disk, perhaps with its memory folder, and then perhaps with its process.
+#[derive(Clone)]
+pub(crate) struct Backup {
+    pub disk: SimDisk,
+    pub memory: Option<SimDisk>,
+    process: Option<Image>,
+}
 
 impl World {
     /// Puts another disk in place of the node's.
@@ -23,26 +32,47 @@ impl World {
         self.coverage.hit("world: disk swapped");
     }
 
-    /// Puts back a disk together with the memory folder that vouches for it.
-    pub(crate) fn resume_image(&mut self, id: NodeId, disk: SimDisk, memory: SimDisk) {
+    /// Copies all that a machine holds. Its process can be copied only if it keeps an image, and its disk is sound.
+    pub(crate) fn back_up(&self, id: NodeId) -> Backup {
+        let node = &self.nodes[&id];
+        let is_sound = !node.was_full && !node.disk.has_failed() && !self.observer.saved.is_rotten(id);
+        let process = node.running.as_ref().filter(|_| is_sound).and_then(|running| running.process.image());
+        Backup { disk: node.disk.copy(), memory: Some(node.memory.copy()), process }
+    }
+
+    /// Ends the machine's process, and puts a backup in the place of all that it holds.
+    pub(crate) fn restore(&mut self, id: NodeId, Backup { disk, memory, process }: Backup) {
         self.swap_disk(id, disk);
+        let Some(memory) = memory else { return };
         self.observer.resume_image();
         self.node(id).memory = memory;
+        let Some(Resumed { process, disks, age, waiting, finished }) = process.as_ref().map(Image::resume) else {
+            return;
+        };
+        self.coverage.hit("world: a process is resumed from an image");
+        let node = self.node(id);
+        (node.disk, node.memory) = disks;
+        self.observer.started(id, Role::Sequencer, false, self.now);
+        self.load(id, process, age);
+        for (job, pool) in waiting {
+            self.queue_job(id, job, pool);
+        }
+        finished.into_iter().for_each(|job| self.give(id, Input::Done(job)));
+        self.prod(id);
     }
 
     /// Starts a second machine under the node's name. About half of the other nodes find it at that node's address.
-    pub(crate) fn add_twin(&mut self, id: NodeId, disk: SimDisk, memory: Option<SimDisk>) -> NodeId {
+    pub(crate) fn add_twin(&mut self, id: NodeId, backup: Backup) -> NodeId {
         let twin = NodeId(id.0 + TWIN_OFFSET);
         let original = &self.nodes[&id];
         self.add_machine(twin, original.member.clone(), original.contacts.clone());
-        self.node(twin).disk = disk;
         self.observer.harm(id, Role::Sequencer, self.now);
         if self.observer.saved.is_rotten(id) {
             self.observer.saved.rot(twin);
         }
-        if let Some(memory) = memory {
-            self.observer.resume_image();
-            self.node(twin).memory = memory;
+        match backup.memory {
+            Some(_) => self.restore(twin, backup),
+            None => self.node(twin).disk = backup.disk,
         }
         for other in self.ids(|member| member.id != id) {
             if self.random.bool() {

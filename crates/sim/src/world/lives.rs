@@ -89,7 +89,7 @@ impl World {
         }
         let _span = tracing::info_span!("node", id = id.0).entered();
         tracing::info!("{} starts", node.member.name);
-        self.observer.started(id, node.member.role, self.now);
+        self.observer.started(id, node.member.role, node.disk.used() == 0, self.now);
         self.node(id).was_full = self.nodes[&id].is_full;
         let launched = self.launch(id);
         if !self.meets_doom(id) {
@@ -101,6 +101,14 @@ impl World {
     }
 
     fn install(&mut self, id: NodeId, process: Box<dyn Process>) {
+        self.load(id, process, Duration::ZERO);
+        self.inspect(id);
+        // The first turn has no events.
+        self.turn(id);
+    }
+
+    /// Puts a process on the machine, which takes itself to have run for `age`.
+    pub(super) fn load(&mut self, id: NodeId, process: Box<dyn Process>, age: Duration) {
         let pools = [2, 4, 2].map(|most| Threads { idle: self.random.usize(1..=most), queue: Default::default() });
         let now = self.now;
         let node = self.node(id);
@@ -108,15 +116,13 @@ impl World {
         node.running = Some(Running {
             process,
             started_at: node.clock.steady(now),
+            age_at_start: age,
             directory: node.contacts.clone(),
             inbox: Vec::new(),
             turn_at: Duration::MAX,
             pools,
             paused: None,
         });
-        self.inspect(id);
-        // The first turn has no events.
-        self.turn(id);
     }
 
     /// Ends the process if it has just reached the write at which it is to die.

@@ -1,6 +1,7 @@
 //! The nodes of a bank and all that lies between them, advanced one event at a time.
 
 mod disks;
+mod image;
 mod lives;
 mod network;
 mod node;
@@ -9,6 +10,8 @@ mod public;
 mod reach;
 mod roles;
 
+pub(crate) use disks::Backup;
+use image::Image;
 pub(crate) use network::Cut;
 pub(crate) use node::{Death, true_wall_clock};
 pub(crate) use process::{Conclusion, Input};
@@ -215,7 +218,7 @@ impl World {
     fn turn(&mut self, id: NodeId) {
         let now = self.now;
         let Node { running: Some(running), clock, .. } = self.node(id) else { return };
-        let own_time = clock.steady(now) - running.started_at;
+        let own_time = clock.steady(now) - running.started_at + running.age_at_start;
         running.turn_at = Duration::MAX;
         let mut met = Vec::new();
         for input in &running.inbox {
@@ -229,14 +232,13 @@ impl World {
         if let Some(members) = turn.members {
             running.directory = members;
         }
-        turn.jobs.iter().for_each(|&(job, pool)| running.pools[pool as usize].queue.push_back(job));
         if let Some(access) = &turn.access {
             self.node(id).access.merge(access);
         }
         if self.meets_doom(id) {
             return;
         }
-        turn.jobs.iter().for_each(|&(_, pool)| self.start_jobs(id, pool));
+        turn.jobs.iter().for_each(|&(job, pool)| self.queue_job(id, job, pool));
         turn.messages.iter().for_each(|(to, message)| self.send(id, *to, message));
         met.into_iter().for_each(|(from, mark)| self.observer.voters.meet(id, from, mark));
         turn.responses.into_iter().for_each(|(call, response)| self.respond(call, response));
@@ -245,6 +247,11 @@ impl World {
             Some(Halt::Finished) => self.end(id, Death::Kill),
             Some(Halt::Failed(reason)) => self.give_up(id, &reason),
         }
+    }
+
+    fn queue_job(&mut self, id: NodeId, job: JobId, pool: Pool) {
+        self.running(id).into_iter().for_each(|running| running.pools[pool as usize].queue.push_back(job));
+        self.start_jobs(id, pool);
     }
 
     fn start_jobs(&mut self, id: NodeId, pool: Pool) {

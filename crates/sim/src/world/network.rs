@@ -16,6 +16,8 @@ pub(crate) struct Network {
     pub cuts: Vec<Cut>,
     /// Nodes that can reach only each other.
     pub isolated: BTreeSet<NodeId>,
+    /// If set, what sequencers now send to other roles arrives only after this time, and later messages overtake it.
+    pub news_held_until: Option<Duration>,
     /// The twin that a node reaches when it dials a member, by that node and that member.
     pub misled: BTreeMap<(NodeId, NodeId), NodeId>,
     /// The number of each open connection, by who dialled and who accepted.
@@ -48,6 +50,7 @@ impl Network {
             weather,
             cuts: Vec::new(),
             isolated: BTreeSet::new(),
+            news_held_until: None,
             misled: BTreeMap::new(),
             connections: BTreeMap::new(),
             connections_made: 0,
@@ -84,9 +87,11 @@ impl World {
                 leaves_at = leaves_at.max(cut.until);
             }
         }
+        let is_news = [from, to].map(|id| self.nodes[&id].member.role == Role::Sequencer) == [true, false];
+        let held_until = self.network.news_held_until.filter(|_| is_news);
         for (delay, straggles) in self.network.weather.fate(&mut self.random) {
-            let mut at = leaves_at + delay;
-            if !straggles {
+            let mut at = leaves_at.max(held_until.unwrap_or_default()) + delay;
+            if !straggles && held_until.is_none() {
                 let last = self.network.last_arrival.entry(pair).or_default();
                 at = at.max(*last);
                 *last = at;

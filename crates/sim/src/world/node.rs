@@ -45,6 +45,8 @@ pub(crate) struct Running {
     pub process: Box<dyn Process>,
     /// The reading of the machine's steady clock when the process started.
     pub started_at: Duration,
+    /// How long it had already run by then, if it was resumed from an image.
+    pub age_at_start: Duration,
     /// The members that it can dial and will admit.
     pub directory: Vec<Member>,
     pub inbox: Vec<Input>,

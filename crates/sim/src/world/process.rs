@@ -1,5 +1,6 @@
 //! One life of one machine, behind an interface that is the same for every role.
 
+use super::Image;
 use super::public::{Call, CallId};
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ pub(crate) type JobId = u64;
 pub(crate) type Conclusion = Result<Box<dyn Any>, tallow_admin::Error>;
 
 /// Something that waits for a node's next turn.
+#[derive(Clone)]
 pub(crate) enum Input {
     Message(Peer, Message),
     Unreachable(Peer),
@@ -45,6 +47,11 @@ pub(crate) trait Process {
     fn is_ready(&self) -> bool;
     fn report(&self, metrics: &mut Metrics);
     fn conclude(self: Box<Self>) -> Option<Conclusion>;
+
+    /// Its image, if it is keeping one.
+    fn image(&self) -> Option<Image> {
+        None
+    }
 }
 
 /// What some roles have beyond [`Machine`].

@@ -1,8 +1,8 @@
 //! Builds each role's machine, with sizes that are drawn afresh at each start.
 
-use super::World;
 use super::process::{Process, Runner};
-use crate::Dice;
+use super::{Image, World};
+use crate::{Dice, Disaster};
 use std::error::Error;
 use tallow_curve::Backend;
 use tallow_gateway::Gateway;
@@ -43,6 +43,11 @@ impl World {
                 let config = tallow_signer::Config { id, genesis, threads: self.random.usize(1..=2), backend };
                 let mut cx = self.context(id);
                 Runner::boxed(Signer::new(config, self.setup.secrets(self.seeds), &mut cx)?, cx)
+            }
+            Role::Sequencer if self.setup.disaster.is_some_and(Disaster::needs_process_image) => {
+                let start = (self.random.u64(..), node.clock.wall(self.now), node.clock.uptime(self.now));
+                let (config, node) = (self.sequencer_config(id), &self.nodes[&id]);
+                Image::new(config, &node.disk, &node.memory, start).record(&node.disk, &node.memory)?
             }
             Role::Sequencer => {
                 let mut cx = self.context(id);

@@ -206,6 +206,7 @@ impl Judge<'_> {
             (Question::Deposits { after, .. }, Answer::Deposits(page)) => return self.check_deposits(*after, page),
             (Question::Payouts { after, .. }, Answer::Payouts(page)) => return self.check_payouts(*after, page),
             (Question::Acknowledge { .. }, Answer::Cleared(_)) => {}
+            (_, Answer::Refused(refused)) if self.lost.has_command && refused.is(Code::KeysetUnknown) => {}
             (question, Answer::Refused(refused)) => self.check_core_refusal(question, refused)?,
             (question, answer) => return Err(Breach::WrongAnswer.because(format!("{question:?} got {answer:?}"))),
         }

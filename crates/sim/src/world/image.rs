@@ -1,0 +1,113 @@
+//! Images of a sequencer's whole machine, with its running process, as a hypervisor takes them.
+//!
+//! A machine cannot be cloned. But it is a pure function of its disks and its inputs, so a second one that starts from
+//! the same disks and is given the same inputs reaches the same state, down to its random numbers.
+
+use super::process::{Conclusion, Input, JobId, Process, Runner, Turn};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tallow_disk::SimDisk;
+use tallow_protocol::{Context, Metrics, Pool, Uptime};
+use tallow_sequencer::{Config, Error, Sequencer};
+
+/// All that it takes to bring a sequencer's process to the state that it had at some time.
+#[derive(Clone)]
+pub(crate) struct Image {
+    config: Config,
+    /// The disk and the memory folder as the process found them.
+    disks: (SimDisk, SimDisk),
+    /// The seed and the clocks of its context.
+    start: (u64, Duration, Uptime),
+    steps: Vec<Step>,
+}
+
+#[derive(Clone)]
+enum Step {
+    Turn(Duration, Duration, Uptime, Vec<Input>),
+    Job(JobId),
+}
+
+/// A process that has been brought back from an image.
+pub(super) struct Resumed {
+    pub process: Box<dyn Process>,
+    pub disks: (SimDisk, SimDisk),
+    /// What its steady clock read at its last turn.
+    pub age: Duration,
+    /// The jobs that had not run, and those whose results it had not been given.
+    pub waiting: BTreeMap<JobId, Pool>,
+    pub finished: Vec<JobId>,
+}
+
+/// A process that keeps its image up to date.
+struct Recorder(Box<dyn Process>, Image);
+
+impl Image {
+    /// Begins with the disks as they are now.
+    pub fn new(config: Config, disk: &SimDisk, memory: &SimDisk, start: (u64, Duration, Uptime)) -> Self {
+        Self { config, disks: (disk.copy(), memory.copy()), start, steps: Vec::new() }
+    }
+
+    /// Starts the process that this is to be an image of.
+    pub fn record(self, disk: &SimDisk, memory: &SimDisk) -> Result<Box<dyn Process>, Error> {
+        Ok(Box::new(Recorder(self.open(disk, memory)?, self)))
+    }
+
+    fn open(&self, disk: &SimDisk, memory: &SimDisk) -> Result<Box<dyn Process>, Error> {
+        let (seed, wall_clock, uptime) = self.start;
+        let mut cx = Context { wall_clock, uptime, ..Context::new(seed) };
+        Ok(Runner::boxed(Sequencer::open(self.config.clone(), disk.mount(), memory.mount(), &mut cx)?, cx))
+    }
+
+    /// The original must have met no disk fault, since the image does not hold those.
+    pub(super) fn resume(&self) -> Resumed {
+        let disks = (self.disks.0.copy(), self.disks.1.copy());
+        let process = self.open(&disks.0, &disks.1).expect("the original started");
+        let (age, waiting, finished) = Default::default();
+        let mut resumed = Resumed { process, disks, age, waiting, finished };
+        for step in self.steps.iter().cloned() {
+            match step {
+                Step::Turn(now, wall_clock, uptime, inputs) => {
+                    resumed
+                        .finished
+                        .retain(|job| !inputs.iter().any(|it| matches!(it, Input::Done(done) if done == job)));
+                    resumed.waiting.extend(resumed.process.turn(now, wall_clock, uptime, inputs).jobs);
+                    resumed.age = now;
+                }
+                Step::Job(job) => {
+                    resumed.process.run_job(job);
+                    resumed.waiting.remove(&job);
+                    resumed.finished.push(job);
+                }
+            }
+        }
+        resumed
+    }
+}
+
+impl Process for Recorder {
+    fn turn(&mut self, now: Duration, wall_clock: Duration, uptime: Uptime, inputs: Vec<Input>) -> Turn {
+        self.1.steps.push(Step::Turn(now, wall_clock, uptime, inputs.clone()));
+        self.0.turn(now, wall_clock, uptime, inputs)
+    }
+
+    fn run_job(&mut self, job: JobId) {
+        self.1.steps.push(Step::Job(job));
+        self.0.run_job(job);
+    }
+
+    fn is_ready(&self) -> bool {
+        self.0.is_ready()
+    }
+
+    fn report(&self, metrics: &mut Metrics) {
+        self.0.report(metrics);
+    }
+
+    fn conclude(self: Box<Self>) -> Option<Conclusion> {
+        None
+    }
+
+    fn image(&self) -> Option<Image> {
+        Some(self.1.clone())
+    }
+}
