@@ -27,6 +27,8 @@ class Rule:
     text: str
     edits: list[list[str]]
     """Each is a path under crates/, some text that occurs once in that file, and what replaces it."""
+    disaster: str | None = None
+    """The disaster to give every seed, if seeds that draw their own would take too long to find the break."""
 
     def broken(self, root: Path) -> dict[Path, str]:
         """The new contents of each file that breaking the rule changes."""
@@ -68,9 +70,11 @@ def build(tree: Path, threads: int) -> Path:
     return SCRATCH / "target" / "release" / "tallow-sim"
 
 
-def first_failure(binary: Path, seeds: str, threads: int) -> tuple[int, str] | None:
+def first_failure(binary: Path, rule: Rule, seeds: str, threads: int) -> tuple[int, str] | None:
     """The lowest seed that fails, and the check that it fails."""
     command = [str(binary), seeds, "--fail-fast", "--threads", str(threads)]
+    if rule.disaster:
+        command += ["--disaster", rule.disaster]
     result = subprocess.run(command, capture_output=True, text=True, check=False)
     failures = [(int(seed), breach) for seed, breach in FAILURE.findall(result.stdout)]
     if result.returncode != 0 and not failures:
@@ -84,7 +88,7 @@ def hunt(rule: Rule, tree: Path, seeds: int, threads: int) -> tuple[int, str] | 
     try:
         for path, source in broken.items():
             path.write_text(source)
-        return first_failure(build(tree, threads), f"0..{seeds}", threads)
+        return first_failure(build(tree, threads), rule, f"0..{seeds}", threads)
     finally:
         for path, source in sound.items():
             path.write_text(source)
@@ -118,11 +122,12 @@ def main() -> int:
     missed = 0
     for rule in chosen:
         failure = hunt(rule, tree, options.seeds, options.threads)
-        if failure and first_failure(sound, str(failure[0]), 1):
+        if failure and first_failure(sound, rule, str(failure[0]), 1):
             raise RuntimeError(f"seed {failure[0]} fails even with no rule broken")
         missed += failure is None
         found = f"{failure[0] + 1} | `{failure[1]}`" if failure else f"not caught in {options.seeds} | "
-        print(f"| `{rule.name}` | {rule.text} | {found} |", flush=True)
+        text = f"{rule.text} With `--disaster {rule.disaster}`." if rule.disaster else rule.text
+        print(f"| `{rule.name}` | {text} | {found} |", flush=True)
     return bool(missed)
 
 

@@ -334,11 +334,12 @@ fn is_running(bank: &Survey, inventory: &Inventory) -> bool {
     else {
         return false;
     };
+    // A sequencer that was replaced may still be running, but no store asks it for anything.
+    let feeding = || inventory.logs().filter(|(node, _)| log.ledger.view.member(*node).is_some());
     let follows = |head: Mark| {
         let is_on_history =
             head.generation() == log.report.generation || log.report.history.descends_from(&head, &log.ledger.losses);
-        is_on_history
-            && inventory.logs().any(|(_, log)| log.report.committed.is_some() && head.position >= log.after_min)
+        is_on_history && feeding().any(|(_, log)| log.report.committed.is_some() && head.position >= log.after_min)
     };
     let stores = inventory.stores().filter(|(_, held)| follows(held.summary.history.head()));
     stores.fold(SlotSet::default(), |slots, (_, held)| slots.union(&held.complete)).covers(Slots::ALL)

@@ -157,7 +157,9 @@ impl Operator {
             return Some(Task::Freeze(epoch, false));
         }
         let is_in_hand = |id: NodeId| {
-            is_ordered(&|task| matches!(task, Task::Staff(_, new, _) if new.as_ref().is_some_and(|new| new.id == id)))
+            is_ordered(
+                &|task| matches!(task, Task::Staff(_, new, old) if [new.as_ref().map(|new| new.id), *old].contains(&Some(id))),
+            )
         };
         let unlisted = world.ids(|member| view.member(member.id).is_none() && !is_in_hand(member.id));
         let new = unlisted.first().map(|id| world.nodes[id].member.clone());

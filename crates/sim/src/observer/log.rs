@@ -69,7 +69,16 @@ impl Log {
     pub(super) fn new(genesis: View, time_error_max: Duration) -> Self {
         let (entries, records, spends, unrecorded) = Default::default();
         let views = BTreeMap::from([(0, genesis.clone())]);
-        Self { entries, views, ledger: Ledger::new(genesis), records, spends, unrecorded, has_foreign_source: false, time_error_max }
+        Self {
+            entries,
+            views,
+            ledger: Ledger::new(genesis),
+            records,
+            spends,
+            unrecorded,
+            has_foreign_source: false,
+            time_error_max,
+        }
     }
 
     /// How many entries are committed.

@@ -55,6 +55,8 @@ pub struct World {
     pub(crate) treasury: u64,
     /// What the operator's procedures came to, until that is collected.
     pub(crate) conclusions: BTreeMap<NodeId, Conclusion>,
+    /// Whether an image has been resumed whose process was leading.
+    has_resumed_leader: bool,
     pub(crate) violation: Option<Violation>,
     pub(crate) fingerprint: u64,
     now: Duration,
@@ -96,6 +98,7 @@ impl World {
             seeds: 2,
             treasury: 0,
             conclusions: BTreeMap::new(),
+            has_resumed_leader: false,
             violation: None,
             fingerprint: 0,
             now: Duration::ZERO,

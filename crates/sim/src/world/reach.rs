@@ -47,6 +47,8 @@ impl World {
             Some("history has forked")
         } else if !reports.iter().any(holds_all) {
             Some("history is lost")
+        } else if self.may_have_forked_voter(outcast) {
+            Some("a resumed leader wrote its term twice")
         } else if present.iter().filter(|node| observer.shows_loss(**node)).count() > 1 {
             Some("two disks have lost entries")
         } else if outcast.is_some() && present.iter().any(|node| !observer.is_whole(*node)) {
@@ -75,6 +77,15 @@ impl World {
         };
         reports.iter().any(|(_, report)| report.history.covers(&head))
             || self.log().view().placement.ranges.iter().all(is_stored)
+    }
+
+    /// Whether a sequencer is out of service, and may hold other entries than its peers under one term and position.
+    /// Either kind may have been committed, so only a recovery may choose between them.
+    pub(crate) fn may_have_forked_voter(&self, outcast: Option<&str>) -> bool {
+        let is_out = |member: &Member| {
+            member.role == Role::Sequencer && Some(&*member.zone) != outcast && !self.is_ready(member.id)
+        };
+        self.has_resumed_leader && !self.ids(is_out).is_empty()
     }
 
     pub(crate) fn is_every_range_served(&self) -> bool {
