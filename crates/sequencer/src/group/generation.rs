@@ -102,6 +102,18 @@ impl Group {
         self.entering.get_or_insert_with(|| Entering::Follow(generation, history.clone()));
     }
 
+    /// Whether its log ends before the first entry of its generation, so that it has promised nothing in it.
+    pub(super) fn is_short_of_generation(&self) -> bool {
+        let mut opened = self.log().entries_after(self.state.position()).filter_map(LogEntry::opens);
+        !self.has_reached_generation() && opened.all(|term| term.generation != self.generation)
+    }
+
+    /// Enters its generation again with an empty log. The recovery chose the other side of a fork within one term,
+    /// which the log's outline could not show.
+    pub(super) fn set_log_aside(&mut self) {
+        self.entering.get_or_insert(Entering::Follow(self.generation, History::default()));
+    }
+
     /// Enters a generation if one is waiting. The library is started afresh, so no write may be under way.
     pub(super) fn enter_generation(&mut self, cx: &mut Context) -> Result<(), Error> {
         let is_idle = !self.is_syncing();

@@ -287,6 +287,7 @@ impl Group {
                 tracing::error!(leader = %from, "this log has lost entries that this process acknowledged");
                 return self.start_over(cx);
             }
+            Finding::Fork if feeds && self.is_short_of_generation() => return self.set_log_aside(),
             Finding::Fork => {
                 if feeds && self.forked_from.replace(from).is_none() {
                     tracing::error!(leader = %from, "refusing a leader whose log has forked from this one");

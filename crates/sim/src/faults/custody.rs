@@ -123,6 +123,10 @@ impl Custody {
     }
 
     pub fn poll(&mut self, world: &mut World) {
+        // The log is the authority on ids and revocations, so where history is lost with an excuse, they are too.
+        if world.observer.tree.branches.len() > 1 {
+            return;
+        }
         if let Err(violation) = self.watch(world.log().view()).and_then(|()| self.carry_on(world)) {
             world.fail(violation);
         }

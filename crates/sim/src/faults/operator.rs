@@ -164,7 +164,8 @@ impl Operator {
         let unlisted = world.ids(|member| view.member(member.id).is_none() && !is_in_hand(member.id));
         let new = unlisted.first().map(|id| world.nodes[id].member.clone());
         let is_like = |old: &&Member| new.as_ref().is_none_or(|new| (new.role, &new.zone) == (old.role, &old.zone));
-        let old = view.members.iter().filter(is_like).find(|old| world.nodes[&old.id].retired);
+        let old =
+            view.members.iter().filter(is_like).find(|old| world.nodes.get(&old.id).is_some_and(|node| node.retired));
         let is_repeated =
             is_ordered(&|task| matches!(task, Task::Staff(_, _, Some(id)) if Some(*id) == old.map(|it| it.id)));
         let role = new.as_ref().or(old).filter(|_| !is_repeated)?.role;

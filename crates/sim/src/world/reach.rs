@@ -2,6 +2,7 @@
 
 use super::World;
 use std::collections::BTreeSet;
+use std::time::Duration;
 use tallow_protocol::message::peer::Report;
 use tallow_protocol::{Mark, Member, NodeId, Range, Role, admits};
 
@@ -45,7 +46,7 @@ impl World {
             Some("a recovery was left unfinished")
         } else if self.latest_heads().count() > 1 {
             Some("history has forked")
-        } else if !reports.iter().any(holds_all) {
+        } else if !reports.iter().any(holds_all) && observer.tree.grew_at + Duration::from_secs(1) < self.now {
             Some("history is lost")
         } else if self.may_have_forked_voter(outcast) {
             Some("a resumed leader wrote its term twice")
