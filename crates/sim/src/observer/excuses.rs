@@ -73,8 +73,9 @@ impl Excuses {
         }
     }
 
-    pub(super) fn resume_image(&mut self, memories: &Memories) {
-        self.image = Some(memories.furthest());
+    /// A process that is resumed does not start, so it calls no roll, and what anyone knew then does not count.
+    pub(super) fn resume_image(&mut self, has_process: bool, memories: &Memories) {
+        self.image = Some(if has_process { BTreeMap::new() } else { memories.furthest() });
     }
 
     pub fn has_image(&self) -> bool {

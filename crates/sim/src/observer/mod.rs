@@ -118,8 +118,8 @@ impl Observer {
         }
     }
 
-    pub fn resume_image(&mut self) {
-        self.excuses.resume_image(&self.memories);
+    pub fn resume_image(&mut self, has_process: bool) {
+        self.excuses.resume_image(has_process, &self.memories);
     }
 
     pub fn started(&mut self, node: NodeId, role: Role, is_disk_empty: bool, now: Duration) {

@@ -44,7 +44,7 @@ impl World {
     pub(crate) fn restore(&mut self, id: NodeId, Backup { disk, memory, process }: Backup) {
         self.swap_disk(id, disk);
         let Some(memory) = memory else { return };
-        self.observer.resume_image();
+        self.observer.resume_image(process.is_some());
         self.node(id).memory = memory;
         let Some(Resumed { process, disks, age, waiting, finished }) = process.as_ref().map(Image::resume) else {
             return;
