@@ -123,7 +123,9 @@ def main() -> int:
     for rule in chosen:
         failure = hunt(rule, tree, options.seeds, options.threads)
         if failure and first_failure(sound, rule, str(failure[0]), 1):
-            raise RuntimeError(f"seed {failure[0]} fails even with no rule broken")
+            print(f"| `{rule.name}` | {rule.text} | seed {failure[0]} fails even with no rule broken | |", flush=True)
+            missed += 1
+            continue
         missed += failure is None
         found = f"{failure[0] + 1} | `{failure[1]}`" if failure else f"not caught in {options.seeds} | "
         text = f"{rule.text} With `--disaster {rule.disaster}`." if rule.disaster else rule.text

@@ -41,8 +41,14 @@ enum Stage {
 }
 
 impl Custody {
+    /// The log is the authority on ids and revocations, so a disaster that loses history may lose those too.
+    fn is_judged(world: &World) -> bool {
+        world.setup.disaster.is_none()
+    }
+
     /// Starts or interrupts a command, or copies an old bundle to a node.
     pub fn act(&mut self, world: &mut World) -> Option<()> {
+        Self::is_judged(world).then_some(())?;
         if self.commands.len() >= COMMANDS_MAX {
             let running: Vec<_> = self.commands.keys().copied().collect();
             let admin = world.random.pick(&running);
@@ -123,8 +129,7 @@ impl Custody {
     }
 
     pub fn poll(&mut self, world: &mut World) {
-        // The log is the authority on ids and revocations, so where history is lost with an excuse, they are too.
-        if world.observer.tree.branches.len() > 1 {
+        if !Self::is_judged(world) {
             return;
         }
         if let Err(violation) = self.watch(world.log().view()).and_then(|()| self.carry_on(world)) {

@@ -226,7 +226,11 @@ impl Task {
         match self.clone() {
             Self::HandOver(id) => world.administer(Instruct::hand_over(id)),
             Self::Enrol(new, _) => {
-                world.administer(Enrol { applicants: vec![new], call_off: Vec::new(), last_id_on_file: NodeId(0) })
+                // The log alone must keep ids apart, unless a disaster may have cut it short.
+                let on_file = world.nodes.values().map(|node| &node.member).filter(|member| member.role != Role::Admin);
+                let last_id = on_file.map(|member| member.id).max().filter(|_| world.setup.disaster.is_some());
+                let last_id_on_file = last_id.unwrap_or(NodeId(0));
+                world.administer(Enrol { applicants: vec![new], call_off: Vec::new(), last_id_on_file })
             }
             Self::Staff(Role::Sequencer, Some(new), Some(old)) => world.administer(ReplaceSequencer::new(old, new)),
             Self::Staff(Role::Store, new, old) => {

@@ -39,8 +39,11 @@ impl World {
         let (observer, is_present) = (&self.observer, |member: &Member| Some(&*member.zone) != outcast);
         let present = self.ids(|member| member.role == Role::Sequencer && is_present(member));
         let reports = self.reports(&present)?;
+        // A sequencer that is taking over a vote may not know that it can stand yet.
+        let zone = |node: NodeId| &self.nodes[&node].member.zone;
+        let is_newcomer = |node: NodeId| present.iter().any(|&other| other < node && zone(other) == zone(node));
         let holds_all = |(node, report): &(NodeId, &Report)| {
-            report.voters.contains(node) && self.latest_heads().all(|head| report.history.covers(&head))
+            !is_newcomer(*node) && self.latest_heads().all(|head| report.history.covers(&head))
         };
         if reports.iter().any(|(_, report)| report.fence > report.generation) {
             Some("a recovery was left unfinished")
