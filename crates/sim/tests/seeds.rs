@@ -1,7 +1,8 @@
 //! The fixed seeds that every build runs.
 
+use clap::ValueEnum;
 use std::ops::Range;
-use tallow_sim::{Crowd, Market, run, run_with};
+use tallow_sim::{Crowd, Disaster, Market, Setup, run, run_with};
 
 fn pass(seeds: Range<u64>) {
     for seed in seeds {
@@ -19,6 +20,15 @@ fn the_first_seeds_pass() {
 #[test]
 fn the_next_seeds_pass() {
     pass(16..32);
+}
+
+#[test]
+fn every_disaster_strikes_and_the_bank_comes_back() {
+    for (&disaster, seed) in Disaster::value_variants().iter().zip(100..) {
+        let report = run_with(Setup { disaster: Some(disaster), ..Setup::new(seed) }, Crowd::new);
+        assert_eq!(report.violation, None, "seed {seed} with {disaster:?}");
+        assert_eq!(report.coverage.0.get(&format!("disaster: {disaster:?}")), Some(&1));
+    }
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tallow_cashu::SpendId;
 use tallow_curve::schnorr::SecretKey;
 use tallow_gateway::Response;
-use tallow_protocol::{NodeId, Role, View};
+use tallow_protocol::{NodeId, Role};
 
 /// An HTTP request.
 #[derive(Clone, Debug)]
@@ -70,11 +70,6 @@ impl World {
     /// The committed log, so far as sequencers have shown it. It is for judging, not for steering clients.
     pub fn log(&self) -> &Log {
         self.observer.tree.log()
-    }
-
-    /// The view at the end of each history that was ever committed.
-    pub(crate) fn views(&self) -> impl Iterator<Item = &View> {
-        self.observer.tree.branches.iter().map(Log::view)
     }
 
     /// The spends that the bank has lost, in whole or in part, with an excuse. There are none without a disaster.

@@ -272,7 +272,7 @@ impl Judge<'_> {
         } else if refused.is(Code::KeysetInactive) {
             let schedule = view.charter.schedule;
             let retires_at = |id| self.expiry(id) - schedule.spendable + schedule.overlap();
-            let reseeded = self.world.views().any(|view| view.active_epoch().seed != view.epochs[0].seed);
+            let reseeded = view.active_epoch().seed != view.epochs[0].seed;
             reseeded
                 || spend.outputs.iter().any(|output| has_come(self.world, retires_at(&output.message.id), exchange))
         } else {
