@@ -123,13 +123,13 @@ impl Setup {
             fault_gap_max: random.millis(200, 2500),
             fault_time_max: random.millis(500, 4000),
             cramped: random.percent(75),
+            seed: random.u64(..),
+            has_time_server: random.percent(15),
+            genesis_error: if random.percent(5) { random.pick(&[8 * 3600, 20, -5]) } else { 0 },
             disaster: random
                 .choice(Disaster::value_variants())
                 .copied()
                 .filter(|kind| !kind.needs_process_image() && random.percent(DISASTER_PERCENT)),
-            seed: random.u64(..),
-            has_time_server: random.percent(15),
-            genesis_error: if random.percent(5) { random.pick(&[8 * 3600, 20, -5]) } else { 0 },
         }
     }
 
