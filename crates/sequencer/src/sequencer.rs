@@ -14,7 +14,7 @@ use tallow_protocol::message::payouts::{PayoutsQuery, PayoutsReply};
 use tallow_protocol::message::recover::Inspect;
 use tallow_protocol::message::sequencer_admin::{Action, Order, OrderReply, Outcome};
 use tallow_protocol::message::view::{ViewQuery, ViewReply};
-use tallow_protocol::{Edition, Event, Fingerprint, Halt, Machine, Mark, Message, Metrics, NodeId, Peer, Role};
+use tallow_protocol::{Edition, Event, Fingerprint, Halt, Machine, Mark, Message, Metrics, NodeId, Peer};
 
 /// How long a stopping leader waits for its heir.
 const STOP_WAIT: Duration = Duration::from_secs(1);
@@ -90,11 +90,7 @@ impl Sequencer {
             Message::Barrier(barrier) if self.is_on_our_log(&barrier.marks) => self.barriers.push((from, barrier)),
             Message::Progress(progress) => self.trimmer.handle_progress(from.node, progress, cx.now),
             Message::ViewQuery(ViewQuery { edition, seen }) => {
-                // A gateway faces the public and holds no secret, so it must not be able to stop the bank.
-                let views = [self.group.state().view(), self.group.directory()];
-                let is_gateway =
-                    views.iter().any(|view| view.member(from.node).is_some_and(|it| it.role == Role::Gateway));
-                let holds = is_gateway || self.group.handle_seen(from.node, &seen, cx);
+                let holds = self.group.handle_seen(from.node, &seen, cx);
                 self.view_queries.push((from, edition, holds));
             }
             Message::Inspect(inspect) => self.inspections.push((from, inspect)),

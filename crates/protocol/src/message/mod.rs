@@ -40,6 +40,8 @@ macro_rules! messages {
             /// Whether a node in the role `from` may send this to one in the role `to`. Drivers drop all else.
             pub fn is_allowed(&self, from: Role, to: Role) -> bool {
                 match self {
+                    // A gateway faces the public, so it must not be able to stop the bank by making up a commit.
+                    Self::ViewQuery(query) if from == Role::Gateway && query.seen != view::Seen::default() => false,
                     $(Self::$name(_) => matches!(from, $(Role::$from)|+) && matches!(to, $(Role::$to)|+),)*
                 }
             }

@@ -30,7 +30,7 @@ pub struct Stamp {
 pub struct ViewQuery {
     /// Of the view that the sender has.
     pub edition: Edition,
-    /// What the sender has seen. A gateway is not believed.
+    /// What the sender has seen. A gateway must leave it empty.
     pub seen: Seen,
 }
 

@@ -85,7 +85,10 @@ impl Sessions {
 
     /// Takes in a hello whose incarnations have been [noted](Self::raise).
     pub fn handle_hello(&mut self, from: Peer, hello: Hello, now: Duration) {
-        if hello.wants_answer {
+        // A peer that our view does not list hears from us only in answers. It must learn that we have started again,
+        // and that we need its view.
+        let has_news = hello.incarnations.of(self.id) < self.own || hello.edition > self.directory.edition();
+        if hello.wants_answer || has_news {
             self.answers.insert(from);
         }
         if hello.incarnation == self.known.of(from.node) {

@@ -77,9 +77,10 @@ impl Writer {
         }
         let roll = rolls.then(|| self.roll(log, state, promises.clone(), tail.sequence + 1, random));
         let reach = log.last().max(promises.lost.unwrap_or_default());
+        let revokes = self.written.1 && !trusted;
         (log.written, log.unwritten_bytes, self.written) = (log.last().position, 0, (promises, trusted));
         let note = Note { synced: tail.end, reach, trusted };
-        Write { marker: self.marker.clone(), tail, frame, roll, note }
+        Write { marker: self.marker.clone(), tail, frame, roll, note, revokes }
     }
 
     /// Begins a segment in memory, with a checkpoint and the entries after it.
@@ -143,11 +144,17 @@ pub(crate) struct Write {
     frame: Option<Frame>,
     roll: Option<Roll>,
     note: Note,
+    /// Whether the marker has vouched for the disk until now, and no longer may.
+    revokes: bool,
 }
 
 impl Write {
     pub fn run(self) -> Result<Tail, Error> {
-        let Self { marker, mut tail, frame, roll, note } = self;
+        let Self { marker, mut tail, frame, roll, note, revokes } = self;
+        if revokes {
+            // The frame records a higher incarnation, and a marker also vouches for the frame after the one that it names.
+            marker.write(Note { reach: LogId::default(), ..note })?;
+        }
         if let Some(frame) = frame {
             tail.append(&frame, note.reach)?;
             marker.write(Note { synced: tail.end, ..note })?;

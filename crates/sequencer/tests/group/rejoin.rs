@@ -2,8 +2,9 @@
 
 use crate::rig::*;
 use tallow_disk::SimDisk;
-use tallow_protocol::message::sequencer_admin::Standing;
-use tallow_protocol::{Message, NodeId};
+use tallow_protocol::message::sequencer_admin::{Outcome, Standing};
+use tallow_protocol::message::view::{Seen, ViewQuery};
+use tallow_protocol::{Command, Mark, Message, NodeId, Role};
 use tallow_sequencer::Error;
 
 /// A bank in which only the leader and one follower hold deposit 1, with that follower's disk from before it.
@@ -144,6 +145,67 @@ fn the_marker_does_not_vouch_for_a_machine_that_the_node_moved_away_from() {
 }
 
 #[test]
+fn a_kill_does_not_give_back_the_marker_of_a_process_that_has_been_superseded() {
+    // The process dies at each of the writes that follow the news.
+    for writes in 0..8 {
+        let mut rig = Rig::new(10);
+        let [leader, mover, laggard] = rig.roles();
+        rig.run(ms(100));
+        rig.kill(mover);
+        let left_behind =
+            (rig.node(mover).disk.copy(), std::mem::replace(&mut rig.node(mover).memory, SimDisk::new(0)));
+        rig.start(mover);
+        rig.settle();
+        rig.isolate(laggard);
+        rig.commit(0..1);
+        rig.cut_power(leader);
+        rig.cut_power(mover);
+        let node = rig.node(mover);
+        (node.disk, node.memory) = left_behind;
+        rig.cuts.clear();
+        rig.start(mover);
+        rig.node(mover).disk.fail_after(writes);
+        rig.run(ms(100));
+        rig.kill(mover);
+        rig.start(mover);
+        assert_no_leader(&mut rig);
+        rig.start(leader);
+        assert_all_hold(&mut rig, 0..1);
+    }
+}
+
+#[test]
+fn a_gateway_cannot_stop_the_bank_even_as_it_is_removed() {
+    let (mut rig, gateway) = (Rig::new(14), NodeId(7));
+    let mut members = rig.genesis.members.clone();
+    members.retain(|member| member.id != gateway);
+    assert!(matches!(rig.propose(Command::Members(members)), Outcome::Committed(_)));
+    rig.settle();
+    // It was sent while the gateway was a member, and has waited in a queue.
+    let seen = Seen { marks: vec![Mark { position: 1000, ..Mark::default() }], ..Seen::default() };
+    let query = Message::from(ViewQuery { seen, ..ViewQuery::default() });
+    if query.is_allowed(Role::Gateway, Role::Sequencer) {
+        VOTERS.into_iter().for_each(|id| rig.post(gateway.0, id, query.clone()));
+    }
+    rig.run(ms(100));
+    rig.commit(0..1);
+}
+
+#[test]
+fn after_a_reboot_with_a_zone_down_it_takes_an_operator() {
+    let (mut rig, [leader, holder, laggard], _) = committed_on_two(5);
+    rig.cut_power(leader);
+    rig.cut_power(holder);
+    rig.cuts.clear();
+    rig.start(holder);
+    assert_no_leader(&mut rig);
+    rig.recover_from(holder, [holder, laggard]);
+    assert_all_hold(&mut rig, 0..2);
+    rig.start(leader);
+    assert_all_hold(&mut rig, 0..2);
+}
+
+#[test]
 fn a_peer_that_missed_a_restart_does_not_dispute_the_marker_after_it() {
     let mut rig = Rig::new(11);
     let [leader, restarted, absent] = rig.roles();
@@ -250,7 +312,8 @@ fn empty_disks_are_not_a_new_bank() {
     }
     [leader, holder].into_iter().for_each(|id| rig.start(id));
     assert_no_leader(&mut rig);
-    assert!(rig.status(holder).stoppage.unwrap().contains("spends may be missing"));
+    let status = rig.status(holder);
+    assert!(status.alarms[0].contains("spends may be missing") && status.stoppage.as_ref() == status.alarms.first());
 }
 
 #[test]

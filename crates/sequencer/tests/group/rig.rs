@@ -8,10 +8,11 @@ use tallow_protocol::fixture::{self, START, claim, write};
 use tallow_protocol::message::claim::{ClaimList, Claims, Verdict};
 use tallow_protocol::message::feed::{Follow, Item, Progress, Span, Trimmed};
 use tallow_protocol::message::peer::{Raft, Step};
-use tallow_protocol::message::sequencer_admin::{Action, Order, Outcome, Standing, Status};
+use tallow_protocol::message::recover::{Fence, Holdings, Inspect, Inspected, LogHoldings};
+use tallow_protocol::message::sequencer_admin::{Action, Install, Order, Outcome, Standing, Status};
 use tallow_protocol::message::view::{Seen, ViewQuery};
 use tallow_protocol::{Claim, Command, Context, Event, Halt, Job as _, Key, Kind, Machine, Message, NodeId, Peer};
-use tallow_protocol::{Edition, Mark};
+use tallow_protocol::{Edition, Generation, Mark, Recovery, Summary, Term};
 use tallow_protocol::{Position, Schedule, SlotSet, Slots, Uptime, View};
 use tallow_sequencer::{Config, Job, Sequencer};
 
@@ -262,11 +263,15 @@ impl Rig {
         }
     }
 
+    /// A query that tells a sequencer nothing is not sent. It would bring a turn, and so hide a missed deadline.
     fn query_all(&mut self) {
         self.query_at = self.now + QUERY_PERIOD;
-        for (from, seen) in self.observers.clone() {
-            for to in self.nodes.keys().copied().collect::<Vec<_>>() {
-                self.post(from, to, ViewQuery { edition: Edition::MAX, seen: seen.clone() });
+        for to in self.nodes.keys().copied().filter(|&id| self.is_up(id)).collect::<Vec<_>>() {
+            let is_calling = matches!(self.status(to).standing, Standing::Rejoining(_));
+            for (from, seen) in self.observers.clone() {
+                if is_calling || !seen.marks.is_empty() {
+                    self.post(from, to, ViewQuery { edition: Edition::MAX, seen });
+                }
             }
         }
     }
@@ -397,6 +402,29 @@ impl Rig {
     pub fn propose(&mut self, command: Command) -> Outcome {
         let leader = self.leader();
         self.order(leader, Action::Propose { version: self.status(leader).ledger.view.version, command })
+    }
+
+    /// Fences two sequencers and begins a generation on them at the end of one's log, as `tallow recover` does.
+    pub fn recover_from(&mut self, origin: u32, reached: [u32; 2]) {
+        let generation = Generation { number: 1, nonce: 0 };
+        let logs = BTreeMap::from(reached.map(|node| {
+            let fence = Some(Fence { generation, incarnations: Default::default() });
+            self.post(CLIENT, node, Inspect { id: 0, fence });
+            let log = self.receive(ms(100), |message| match message {
+                Message::Inspected(Inspected { holdings: Holdings::Log(log), .. }) => Some(log.clone()),
+                _ => None,
+            });
+            (node, log.expect("an answer"))
+        }));
+        let number = logs.values().map(|log| log.report.term).max().unwrap() + 2;
+        let (term, voters) = (Term { generation, number, nonce: 0 }, VOTERS.map(NodeId).into());
+        let recovery = Recovery { term, voters, sources: None, loss: None };
+        let LogHoldings { report, ledger, .. } = *logs[&origin].clone();
+        let (parent_id, parent) = (report.last, Summary { history: report.history, ledger });
+        for (node, log) in logs {
+            let (incarnation, parent, recovery) = (log.incarnation, parent.clone(), recovery.clone());
+            self.order(node, Action::Recover(Box::new(Install { incarnation, parent_id, parent, recovery })));
+        }
     }
 
     /// Tells every sequencer that a store has saved every key up to a position.
