@@ -75,10 +75,10 @@ fn a_bundle_refuses_what_is_exposed_damaged_foreign_or_from_a_later_release() {
     let edit = |old: &'static str, new: &'static str| {
         move |path: &Path| fs::write(path, fs::read_to_string(path).unwrap().replacen(old, new, 1)).unwrap()
     };
-    let flip = |at: usize| {
+    let flip = |at: usize, bits: u8| {
         move |path: &Path| {
             let mut bytes = fs::read(path).unwrap();
-            bytes[at] ^= 2;
+            bytes[at] ^= bits;
             fs::write(path, bytes).unwrap();
         }
     };
@@ -89,8 +89,9 @@ fn a_bundle_refuses_what_is_exposed_damaged_foreign_or_from_a_later_release() {
     }
     assert!(complaint("identity.pem", &|path| _ = fs::copy(store.join("identity.pem"), path)).contains("does not fit"));
     assert!(complaint("keys.json", &edit("\"seeds\": [", "\"seeds\": ")).ends_with("it is damaged, near line 7"));
-    assert!(complaint("genesis", &flip(50)).contains("damaged"));
-    assert!(complaint("genesis", &flip(9)).contains("version 514 is unknown"));
+    assert!(complaint("genesis", &flip(50, 2)).contains("damaged"));
+    assert!(complaint("genesis", &flip(8, 1)).contains("version 3 is unknown"));
+    assert!(complaint("genesis", &flip(8, 2)).contains("version 0 is unknown"));
     for file in ["keys.json", "node.json"] {
         assert!(complaint(file, &edit("\"version\": 2", "\"version\": 3")).contains("version 3 is unknown"));
     }

@@ -96,6 +96,7 @@ pub(super) fn answer(question: &Question, response: &Response) -> Result<Option<
             if status == 403
                 && let Outcome::<()>::Refused(why) = Outcome::from_http(400, body) =>
         {
+            require!(why.is(Code::SignatureInvalid), WrongAnswer, "a 403 is only for bad credentials, not {why:?}");
             Some(Answer::Refused(why))
         }
         Outcome::Unknown(_) if *response == Doubt::TooOld.into() => Some(Answer::TooOld),
