@@ -49,6 +49,13 @@ impl Mark {
         self.term.generation
     }
 
+    /// Names the entry as one of a term that no log has, once its hash has shown that its own term was written twice.
+    ///
+    /// Only hashes can show that, and a log soon has them out of memory. Under this name the evidence lasts.
+    pub fn forked(self) -> Self {
+        Self { term: Term { nonce: !self.term.nonce, ..self.term }, ..self }
+    }
+
     /// The mark of the next entry, which has this hash and perhaps opens a term.
     pub fn next(&self, opens: Option<Term>, hash: ChainHash) -> Self {
         Self { term: opens.unwrap_or(self.term), position: self.position + 1, hash }
@@ -108,6 +115,11 @@ impl History {
                 .front()
                 .is_some_and(|(_, oldest)| mark.generation() == oldest.generation && mark.term.number < oldest.number),
         }
+    }
+
+    /// Whether the mark shows that one of this log's terms was [written twice](Mark::forked).
+    pub fn is_forked_by(&self, mark: &Mark) -> bool {
+        self.openings.iter().any(|(_, term)| *term == mark.forked().term)
     }
 
     /// Whether this log has passed the start of its generation.

@@ -30,6 +30,8 @@ pub(crate) struct Feed {
     routes: Vec<Vec<usize>>,
     /// The committed position and [`Group::applied_bytes`] at the last push.
     applied: (Position, u64),
+    /// The last entries of stores, where our next entry has proved not to follow from them.
+    pub forks: Vec<Mark>,
     pub records_sent: u64,
 }
 
@@ -46,6 +48,8 @@ struct Stream {
     seen: Mark,
     /// Whether our log holds both of those. Until it does, the stream is sent nothing.
     is_admitted: bool,
+    /// Whether an entry of ours has been seen to hash on from the store's last.
+    is_chained: bool,
     wants_books: bool,
     /// The end and weight of each unacknowledged span, and the sum of those weights.
     unacknowledged: VecDeque<(Position, usize)>,
@@ -92,6 +96,7 @@ impl Feed {
                 sent: after,
                 seen,
                 is_admitted: false,
+                is_chained: false,
                 wants_books,
                 unacknowledged: VecDeque::new(),
                 unacknowledged_weight: 0,
@@ -162,6 +167,7 @@ impl Feed {
             self.streams.iter_mut().filter(is_met).for_each(|stream| stream.items = Some(Vec::new()));
             match group.log().read(through + 1) {
                 Ok(entry) => {
+                    self.check_chains(through, entry);
                     (through, bytes) = (through + 1, bytes + log::weight(entry));
                     self.deal(through, entry)?;
                 }
@@ -179,6 +185,18 @@ impl Feed {
             stream.items = None;
         }
         Ok(through)
+    }
+
+    /// Closes the new streams at `after` that the entry does not follow from. Their own last hash may be out of memory.
+    fn check_chains(&mut self, after: Position, entry: &LogEntry) {
+        let is_due = |it: &&mut Stream| !it.is_chained && it.items.is_some() && it.sent.position == after;
+        for stream in self.streams.iter_mut().filter(is_due) {
+            stream.is_chained = entry.hash_after(stream.sent.hash) == entry.hash;
+            if !stream.is_chained {
+                (stream.items, stream.is_closed) = (None, true);
+                self.forks.push(stream.sent);
+            }
+        }
     }
 
     /// Adds an entry to the spans being gathered.

@@ -145,6 +145,7 @@ impl Sequencer {
 
         // Stores come before signers, so that a signer's next read finds its own spend.
         let has_more = self.feed.push(&self.group, cx)?;
+        self.feed.forks.drain(..).for_each(|mark| _ = self.group.note_mark(&mark.forked()));
         self.outbox.send(self.group.is_serving().then(|| self.group.stamp()), cx);
         self.answer_view_queries(cx);
         self.group.start_loads(cx);

@@ -144,7 +144,10 @@ impl<'a> Inventory<'a> {
         let mut doubts = Vec::from_iter(unheld.map(|mark| Doubt::Unheld(mark.position)));
         doubts.extend((!silent.is_empty() && !self.has_proof(&marks)).then_some(Doubt::Silence));
 
-        let mut replicas: Vec<Replica> = self.stores().map(|(node, held)| self.replica(node, held, tip)).collect();
+        // If a term was written twice, no outline shows which side a store is on, so one store of each range decides.
+        let is_forked = marks.iter().any(|mark| tip.history.is_forked_by(mark));
+        let replica = |(node, held)| self.replica(node, held, tip, is_forked);
+        let mut replicas: Vec<Replica> = self.stores().map(replica).collect();
         replicas.sort_by_key(|replica| Reverse((replica.descends, replica.position, !replica.is_replaying())));
         let fullest = fullest(&replicas)?;
         let mut plan = Plan {
@@ -220,9 +223,9 @@ impl<'a> Inventory<'a> {
         proven.len() + 1 >= voters.len() && proven.iter().any(|history| marks.iter().all(|mark| history.covers(mark)))
     }
 
-    fn replica(&self, node: NodeId, held: &'a RecordHoldings, tip: Candidate<'a>) -> Replica<'a> {
+    fn replica(&self, node: NodeId, held: &'a RecordHoldings, tip: Candidate<'a>, is_forked: bool) -> Replica<'a> {
         let head = held.summary.history.head();
-        let descends = tip.history.descends_from(&head, &tip.ledger.losses);
+        let descends = !is_forked && tip.history.descends_from(&head, &tip.ledger.losses);
         let feeds = |log: &&LogHoldings| self.expects_replay && descends && head.position >= log.after_min;
         let ends = self.logs().map(|(_, log)| log).filter(feeds).filter_map(|log| Some((log.report.committed?, log)));
         let end = ends.filter(|(end, _)| *end > head && tip.history.covers(end)).max_by_key(|(end, _)| *end);

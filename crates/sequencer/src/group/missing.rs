@@ -57,6 +57,12 @@ impl Group {
         }
     }
 
+    /// Whether we have committed another entry under the same term and position.
+    fn has_rival_of(&self, mark: &Mark) -> bool {
+        let own = self.log().hash(mark.position).filter(|hash| *hash != mark.hash);
+        own.is_some_and(|hash| self.state.history.covers(&Mark { hash, ..*mark }))
+    }
+
     /// Whether a recovery has settled the entry's fate, so that it no longer matters whether we hold it.
     pub fn has_overruled(&self, mark: &Mark) -> bool {
         mark.generation() < self.generation
@@ -75,6 +81,8 @@ impl Group {
     /// Forgets the marks that have arrived, and gives up the lead if any has not.
     pub(super) fn review_missing(&mut self) {
         let mut marks = std::mem::take(&mut self.missing.marks);
+        let forked: Vec<_> = marks.values().filter(|mark| self.has_rival_of(mark)).map(|mark| mark.forked()).collect();
+        marks.extend(forked.into_iter().map(|mark| (mark.term, mark)));
         marks.retain(|_, mark| !self.has_overruled(mark) && !self.holds(mark));
         if let Some(mark) = marks.values().next().filter(|_| self.is_elected()) {
             tracing::warn!(position = mark.position, "stepping down: this log lacks an entry that is committed");
