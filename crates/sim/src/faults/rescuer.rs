@@ -80,7 +80,7 @@ impl Rescuer {
     }
 
     fn open_case(&mut self, may_accept_loss: bool, world: &mut World) {
-        let mishaps_left = world.random.pick(&[0, 0, 1, 2]);
+        let mishaps_left = world.random.pick(&[0, 1, 1, 2]);
         self.case.get_or_insert(Case { may_accept_loss, accepted: None, mishaps_left, runs_at: world.now() });
     }
 
@@ -127,6 +127,9 @@ impl Rescuer {
             world.coverage.add("recover: two commands at once", self.commands.len() as u64);
             tracing::info!("the operator runs recover at {now:?}: {options:?}");
             let admin = world.administer_recovery(Recover::new(options));
+            if has_mishap && world.random.percent(40) {
+                hide_leader_from(admin, world);
+            }
             self.commands.push(Command {
                 admin,
                 options,
@@ -187,6 +190,13 @@ impl Rescuer {
         });
         world.observer.excuses.consent = world.observer.excuses.consent.max(case.accepted);
     }
+}
+
+/// The command cannot reach the leader, so it may take a bank that is clearing payments for one that has stopped.
+fn hide_leader_from(admin: NodeId, world: &mut World) {
+    let (to, until) = (Vec::from_iter(world.observer.leader()), world.now() + Duration::from_secs(4));
+    world.network.cuts.push(Cut { from: vec![admin], to, until, holds: false });
+    world.coverage.hit("recover: cannot reach the leader");
 }
 
 impl Command {

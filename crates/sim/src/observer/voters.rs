@@ -85,8 +85,11 @@ impl Voters {
     /// A leader commits nothing more once it has been told of a rival history, or of a later generation.
     pub(super) fn check_met(&self, leader: NodeId, commit: Mark, tree: &Tree) -> Result<(), Violation> {
         for ((_, from), &mark) in self.met.iter().filter(|((holder, _), _)| *holder == leader) {
+            // Only the hash tells a fork within a term, and a later leader may have that on its disk alone.
+            let is_hidden = mark.term < commit.term
+                && tree.holding(commit).any(|log| log.mark_at(mark.position).is_some_and(|own| own.term == mark.term));
             let objects = mark.generation() > commit.generation()
-                || mark.generation() == commit.generation() && tree.are_rivals(mark, commit);
+                || mark.generation() == commit.generation() && tree.are_rivals(mark, commit) && !is_hidden;
             require!(!objects, Forgotten, "node {leader} committed {commit:?} after node {from} told it of {mark:?}");
         }
         Ok(())

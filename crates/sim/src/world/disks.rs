@@ -7,7 +7,7 @@ use super::image::Resumed;
 use super::{Death, Image, Input, World};
 use crate::Dice;
 use tallow_disk::SimDisk;
-use tallow_protocol::{Metrics, NodeId, Role};
+use tallow_protocol::{NodeId, Role};
 
 /// What is added to an id to give its twin's, which keeps clear of members' and operators' ids.
 const TWIN_OFFSET: u32 = 500;
@@ -50,9 +50,7 @@ impl World {
             return;
         };
         self.coverage.hit("world: a process is resumed from an image");
-        let mut metrics = Metrics::default();
-        process.report(&mut metrics);
-        self.has_resumed_leader |= metrics.samples.iter().any(|it| it.name == "sequencer_leads" && it.value > 0.0);
+        self.has_resumed_process = true;
         let node = self.node(id);
         (node.disk, node.memory) = disks;
         self.observer.started(id, Role::Sequencer, false, self.now);

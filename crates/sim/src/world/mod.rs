@@ -55,8 +55,8 @@ pub struct World {
     pub(crate) treasury: u64,
     /// What the operator's procedures came to, until that is collected.
     pub(crate) conclusions: BTreeMap<NodeId, Conclusion>,
-    /// Whether an image has been resumed whose process was leading.
-    has_resumed_leader: bool,
+    /// Whether a process has been resumed from an image, and so may write a term that its original also wrote.
+    has_resumed_process: bool,
     pub(crate) violation: Option<Violation>,
     pub(crate) fingerprint: u64,
     now: Duration,
@@ -98,7 +98,7 @@ impl World {
             seeds: 2,
             treasury: 0,
             conclusions: BTreeMap::new(),
-            has_resumed_leader: false,
+            has_resumed_process: false,
             violation: None,
             fingerprint: 0,
             now: Duration::ZERO,

@@ -89,7 +89,7 @@ impl World {
         let is_out = |member: &Member| {
             member.role == Role::Sequencer && Some(&*member.zone) != outcast && !self.is_ready(member.id)
         };
-        self.has_resumed_leader && !self.ids(is_out).is_empty()
+        self.has_resumed_process && !self.ids(is_out).is_empty()
     }
 
     pub(crate) fn is_every_range_served(&self) -> bool {

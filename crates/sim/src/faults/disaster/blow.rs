@@ -35,8 +35,8 @@ impl Nemesis {
         }
         let (old, empty): (&[_], &[_]) = match kind {
             TwoOldDisks | OverwrittenTail | LateNews => (&[leader, follower], &[]),
-            StaggeredDisks => (&[follower], &[]),
-            ThreeOldDisks => (&course.cast, &[]),
+            StaggeredDisks | LoneZone => (&[follower], &[]),
+            ThreeOldDisks | EveryDiskOld => (&course.cast, &[]),
             OldAndEmpty => (&[leader], &[follower]),
             TwoDisksLost => (&[], &[leader, follower]),
             ThreeDisksLost | CreatedAgain => (&[], &course.cast),
@@ -73,6 +73,7 @@ impl Nemesis {
                 self.damaged.insert(follower, Damage::Rot);
                 flip_bit_of_log(follower, world);
             }
+            LoneZone => zone_of(follower, world).into_iter().for_each(|id| world.end(id, Death::PowerLoss)),
             ZoneAndReboot => world.end(follower, Death::PowerLoss),
             _ => {}
         }
@@ -91,7 +92,12 @@ impl Nemesis {
     /// Most often no store is touched. Otherwise those of one zone are, or some at random, or all.
     fn roll_stores_back(&mut self, course: &Course, world: &mut World) {
         let mut stores = world.ids(|member| member.role == Role::Store);
-        match world.random.u8(..10) {
+        let choice = match course.kind {
+            Disaster::LoneZone => 0,
+            Disaster::EveryDiskOld => 3,
+            _ => world.random.u8(..10),
+        };
+        match choice {
             0 => stores.retain(|id| zone_of(course.cast[1], world).contains(id)),
             1 | 2 => stores.retain(|_| world.random.percent(60)),
             3 => {}
@@ -117,7 +123,11 @@ fn choose_absent(kind: Disaster, leader: NodeId, world: &mut World) -> (Vec<Node
     let brief = world.random.span(ABSENCE_BRIEF / 4, ABSENCE_BRIEF);
     let long = world.random.pick(&[ABSENCE_MAX, ABSENCE_MAX, brief]);
     match world.random.u8(..12) {
-        _ if matches!(kind, Image | FlippedBit | ZoneAndReboot | TwoZonesBack) => (zone_of(leader, world), long),
+        0..4 if kind == Image => ([witnesses, vec![leader]].concat(), long),
+        0..8 if kind == EveryDiskOld => (world.ids(|member| member.role == Role::Signer), long),
+        _ if matches!(kind, Image | LoneZone | FlippedBit | ZoneAndReboot | TwoZonesBack) => {
+            (zone_of(leader, world), long)
+        }
         _ if matches!(kind, LateNews | StaggeredDisks) => (Vec::new(), ABSENCE_BRIEF),
         0 => (zone_of(leader, world), long),
         1 => (zone_of(leader, world).into_iter().filter(|id| *id != leader).collect(), long),

@@ -25,6 +25,10 @@ pub enum Disaster {
     TwoOldDisks,
     /// All three do.
     ThreeOldDisks,
+    /// So do all stores, so that only the signers remember.
+    EveryDiskOld,
+    /// One zone lags, a second goes back as a whole, and the third, which alone remembers, is cut off.
+    LoneZone,
     /// One gets its backup, and another an empty disk.
     OldAndEmpty,
     /// Two old disks, of which one ends in entries that a later leader overwrote.
@@ -110,6 +114,9 @@ impl Nemesis {
                 let follower = course.cast[2];
                 course.lagging =
                     world.random.pick(&[vec![], vec![follower], zone_of(follower, world), zone_of(follower, world)]);
+                if course.kind == Disaster::LoneZone {
+                    course.lagging = zone_of(follower, world);
+                }
                 keep_away(&course.lagging, world);
             }
             (Act::GoBack(id), Some(course)) => {
