@@ -193,6 +193,20 @@ impl Operator {
         (self.admin, self.rests_until) = (None, world.now() + world.random.millis(10, 400));
         tracing::info!("{task:?} ends at {:?}: {:?}", world.now(), conclusion.as_ref().err());
         match (conclusion, task) {
+            // A node whose enrolment was lost with the history may have been revoked since, and then needs a new id.
+            (Err(Error::Refused(_)), &Task::Staff(_, Some(ref new), old))
+                if world.observer.tree.branches.len() > 1
+                    && world
+                        .log()
+                        .view()
+                        .registry
+                        .check_ids(std::slice::from_ref(new), &world.log().view().members)
+                        .is_err() =>
+            {
+                finish_staffing(Some(new.id), world);
+                self.tasks[0] = Task::Enrol(applicant_like(new, world), old);
+                return;
+            }
             (Err(Error::Refused(reason)), _) => {
                 return world.fail(Breach::WrongAnswer.because(format!("{task:?} was refused: {reason}")));
             }

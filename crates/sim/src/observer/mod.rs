@@ -17,6 +17,7 @@ pub(crate) use voters::Voters;
 use crate::report::require;
 use crate::{Coverage, Violation};
 use excuses::Excuses;
+use log::Logged;
 use memory::Memories;
 use saved::Saved;
 use statement::Statement;
@@ -31,7 +32,7 @@ use tallow_protocol::message::peer::{LogEntry, LogId, Payload, Raft, Step};
 use tallow_protocol::message::read::{Answer, Lookup};
 use tallow_protocol::message::recover::{Holdings, Inspect};
 use tallow_protocol::message::sequencer_admin::{Action, Order};
-use tallow_protocol::{Entry, Map, Mark, Message, NodeId, Position, Role, View};
+use tallow_protocol::{Command, Entry, Map, Mark, Message, NodeId, Position, Role, View};
 use tree::Tree;
 
 pub(crate) struct Observer {
@@ -162,7 +163,12 @@ impl Observer {
 
     /// Whether a step of log time or an operator's command is lost, on which clients may have been answered.
     pub fn has_lost_command(&self) -> bool {
-        excuses::left_behind(&self.tree, &self.memories).any(|logged| matches!(logged.entry, Some(Entry::Command(_))))
+        let is_command = |logged: &Logged| matches!(logged.entry, Some(Entry::Command(_)));
+        // The operator acts on its own commands as soon as the leader has answered, whoever else knows of them.
+        let is_operators = |logged: &Logged| matches!(logged.entry, Some(Entry::Command(Command::TreasuryKeys(_))));
+        let mut all = self.tree.branches.iter().flat_map(|branch| branch.entries(0, branch.position()));
+        all.any(|logged| is_operators(logged) && !self.tree.log().holds(logged.mark))
+            || excuses::left_behind(&self.tree, &self.memories).any(is_command)
     }
 
     /// Whether the bank may have lost more than any operator accepted.
