@@ -74,4 +74,5 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [A bank is created once](created-once.md)
 - [Old vaults and old bundles](old-vaults.md)
 - [The simulator: what it checks, and what it found](simulator.md)
+- [Judging a bank that may lose history](judging-disasters.md)
 - [The soak](soak.md)

@@ -171,6 +171,14 @@ mod tests {
     }
 
     #[test]
+    fn the_evidence_of_a_term_that_was_written_twice_is_never_covered() {
+        let mut history = History::default();
+        let rival = Mark { hash: [9; 16], ..lead(&mut history, term(1, 1))[1] };
+        assert!(history.covers(&rival) && !history.is_forked_by(&rival), "the outline alone cannot tell");
+        assert!(!history.covers(&rival.forked()) && history.is_forked_by(&rival.forked()));
+    }
+
+    #[test]
     fn a_position_of_version_1_is_covered_only_up_to_the_start_of_the_chain() {
         let mut history = History::before_chain(10);
         lead(&mut history, term(7, 1));

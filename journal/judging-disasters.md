@@ -1,0 +1,72 @@
+# Judging a bank that may lose history
+
+## The problem
+
+The simulator kept its faults within one bad disk at a time, so it never saw the double spends that two old backups cause. Going past that
+limit is easy. Judging the result is not: some losses cannot be noticed, some are accepted by an operator, and a judge that excuses
+too much passes any code.
+
+We first played the new faults against release 0.1.0's rules, with every check off but one: two clients got a 200 for one coin.
+
+| Disaster | Seeds of 200 that spent twice |
+|---|--:|
+| Logs created again | 94 |
+| Three old disks | 85 |
+| Two old disks | 73 |
+| One old, one empty | 58 |
+| Two old, one with an overwritten tail | 56 |
+| A flipped bit after a power cut, and a truthful vouch | 54 |
+| A disk and its memory folder put back | 36 |
+| A copied disk beside its original; the same with its memory folder | 11 each |
+| Two or three disks lost; a zone down and a reboot | 0 |
+
+The copied disk spent nothing twice in 200 seeds until we split the network so that copy and original each had a majority.
+
+## Options for the judge
+
+| Option | Why not |
+|---|---|
+| Excuse by kind of fault: "after two old disks, anything goes unless the bank stops" | It cannot tell a roll call that works from one that is skipped. |
+| Ask the nodes what they remember, from the marks that they send | A signer that forgets would be its own excuse. |
+| Judge only clients' answers | A lost entry harms a client only if that very coin is spent again, so most breaks need far more seeds. |
+| **Keep a tree of histories, and work out knowledge from deeds** | Chosen. |
+
+A signer knows of a commit once it has signed for it, and a store once it has answered or acknowledged from it. Each mark that a node
+sends must reach that far. A fork or a recovery then records who was in reach, and stays open for the rest of the run: if one of
+those nodes shows later that it knows of the abandoned side, the run fails. That is what catches a late message from a dead process.
+
+"In reach" follows from the faults, not from who answered. A roll call waits 5 s, so whoever is up and linked from the third second on
+counts, and in a fork that comes sooner everyone does.
+
+Liveness has the same trap. An operator who always runs `recover` hides a bank that stops for no reason. So once faults end, ours steps
+in only for a reason that the simulator can name.
+
+## What it found
+
+| Fault in the bank | How it showed |
+|---|---|
+| The chain check panicked on an append past the end of the log. | 478 of 500 seeds |
+| When all replicas of a range went back past the trimmed log, each skipped ahead and gave up its records' completeness. No recovery was then possible. A store now skips only once a peer can refill it. | 4 of 2,000 seeds |
+| `recover` counted on the log of a replaced sequencer that was still running, called the bank healthy, and waited for ever. | 1 of 200 with staggered disks |
+| A voter whose log had forked within a term kept it through every recovery, and refused every leader. | 2 of 2,000, while resumed processes were drawn |
+| A fork within a term was forgotten at the next restart, since hashes leave memory. The feed then admitted a store from the other side, and `recover` said that nothing was lost. The feed now checks the chain at a stream's first entry, and the evidence is kept under a term of its own. | 6 of 600 with resumed processes |
+
+The last is not closed. A mark that only a signer holds is still checked only while its hash is in memory. Reading the entry from the
+disk for each old mark would close it as far back as the log reaches.
+
+## What we got wrong
+
+- **A restart from an image is not an image.** A sequencer that starts from an old disk and marker holds an election, so it never writes
+  a term twice, and the hash chain's mutant could not be caught that way. Machines cannot be cloned, but they are pure functions, so we record
+  a process's inputs and replay them into a second one. The last two faults above came from that.
+- **The rules cover for each other.** Without the roll call, a store's next poll usually stops the bank anyway. Those mutants need
+  schedules in which the nodes that know are briefly silent, or learn late, and chance did not find them in 200 seeds. They are scripted.
+- **History is more than spends.** A lost change of treasury key, enrolment or reseed leaves the operator's files ahead of the log. Our
+  operator applies them again, and a real one must too.
+- **A deposit's records are not all or nothing after a loss.** One record tells of all, so if that one's range is lost, the rest are written
+  again. That is within the stated loss, and the judge allows it there alone.
+- **Passing on third parties' incarnations has no safety mutant with three voters.** A voter without proof needs a report from both peers, so
+  each fences it directly. The model breaks that rule only with six.
+
+The missing syncs had been caught only as a stuck bank, because peers repair a disk that lost data. Comparing each start of a node with what it
+had acknowledged catches both in the first seed.
