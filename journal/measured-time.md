@@ -63,8 +63,9 @@ time is behind. It only reads, and an operator sees the alarm.
   8 hours with 3 s epochs it crept back for four minutes. The simulator found it at seed 20. It now counts from the last open epoch.
 - A new seed opened its epoch at log time. During a rewind that dated the keyset in the past, and its coins expired when the clocks
   were mended. The simulator found it once in 2,500 seeds. The epoch now starts no earlier than the active one.
-- A signer that has just started judges locks by the genesis view, whose time is `init`'s. A refund is now dated by the signer's view,
-  as a treasury note is, and the leader returns it if log time has gone back since.
+- A signer may find a lock open by a view from before a rewind, such as the genesis view that it starts with. A refund is now dated by
+  that view, as a treasury note is, and the leader returns it if log time has gone back since. We found this by reading. The simulator
+  did not reach it in 4,500 seeds with the rule broken, so only scripted cases check it.
 - The wallet [dates locks by log time](wallet-time.md), so a lock of 10 minutes would have lasted one while time caught up. `/v1/time` now
   gives the lag. In doubt it gives none, because a lock that is years too long is worse than a short one.
 - Certificates "never expire", but they begin in 1975, and a machine without a clock battery boots in 1970. They are now judged at a
