@@ -33,7 +33,18 @@ impl Machine for Signer {
                 let (id, seeds) = (ping.id, Vec::new());
                 cx.reply(
                     peer,
-                    Pong { id, boot: 0, ready: true, stoppage: None, time: 0, present: None, threads: 1, queue_delay_micros: 0, seeds, catalogue: None },
+                    Pong {
+                        id,
+                        boot: 0,
+                        ready: true,
+                        stoppage: None,
+                        time: 0,
+                        present: None,
+                        threads: 1,
+                        queue_delay_micros: 0,
+                        seeds,
+                        catalogue: None,
+                    },
                 );
             }
             Event::Message(peer, Message::Requests(requests)) => {
