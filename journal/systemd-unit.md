@@ -28,5 +28,7 @@ once Debian is unpacked. A container's reboot empties `/run` as a machine's does
 
 - We expected commands that begin with `+` to run outside the unit's mounts. They keep its bind mounts, so the `chown` failed on a
   read-only bundle. The mount is now writable, and the files' modes protect them.
+- The manual's `rsync -a` skips a file whose size and second of writing are unchanged, and a script can take two steps of a rotation within
+  a second. One run in five failed in a way that fits this, and the manual now says `--checksum`.
 - The test first passed against the old unit's `/proc` too. Its stand-in for a gateway lacked the capability that a real one has, and the
   kernel hides a process from any that has fewer capabilities.
