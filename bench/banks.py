@@ -55,15 +55,19 @@ def running(command: list[str], is_ready: Callable[[], bool], env: dict[str, str
 
 
 @contextlib.contextmanager
-def dev_bank(command: list[str], folder: Path, tls: bool) -> Iterator[None]:
-    """Runs a command that ends in `tallow dev` and its flags."""
-    command = [*command, f"--dir={folder}", "--port=0", "--no-restart"]
+def dev_bank(command: list[str], folder: Path, tls: bool, port: int = 0, proxy: str | None = None) -> Iterator[None]:
+    """Runs a command that ends in `tallow dev` and its flags. `proxy` is the address of a proxy to trust."""
+    command = [*command, f"--dir={folder}", f"--port={port}", "--no-restart"]
     is_ready = (folder / "cluster.json").exists
-    if tls:
+    if tls or proxy:
+        public = "proxy = true"
         with running(command, is_ready):
-            subprocess.run(shlex.split(SELF_SIGNED), cwd=folder, check=True, capture_output=True)
+            if tls:
+                subprocess.run(shlex.split(SELF_SIGNED), cwd=folder, check=True, capture_output=True)
+                public = f"certificate = '{folder}/public.pem'\nkey = '{folder}/public.key'\nauthority = 'public.pem'"
+        if proxy:
+            public += f"\ntrusted_proxies = ['{proxy}']"
         plan = folder / "bank.toml"
-        public = f"certificate = '{folder}/public.pem'\nkey = '{folder}/public.key'\nauthority = 'public.pem'"
         plan.write_text(plan.read_text().replace("proxy = true", public))
     with running(command, is_ready):
         yield

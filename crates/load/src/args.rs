@@ -19,6 +19,7 @@ impl Args {
             Mode::Run(load) | Mode::Soak(load) | Mode::Search { load, .. } | Mode::Storm { load, .. } => {
                 load.dir.as_deref()
             }
+            Mode::Flood(flood) => Some(&flood.dir),
             Mode::Merge { .. } => None,
         }
     }
@@ -45,6 +46,8 @@ pub(crate) enum Mode {
         #[command(flatten)]
         storm: Storm,
     },
+    /// Play one hostile client against a bank of your own, and time some honest requests beside it.
+    Flood(crate::flood::Flood),
     /// Add up the JSON reports of instances that ran with the same --start-at.
     Merge {
         /// The reports.

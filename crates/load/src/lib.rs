@@ -10,6 +10,7 @@ mod batch;
 mod check;
 mod coins;
 mod driver;
+mod flood;
 mod fund;
 mod http1;
 mod judge;

@@ -23,6 +23,8 @@ pub struct OwnBank {
     pub authority: Option<PathBuf>,
     /// Signs the notes that fund the run.
     pub treasury: schnorr::SecretKey,
+    /// Whether the bank is only for trials.
+    pub is_dev: bool,
 }
 
 /// Does what the command line says. Fails if the mint broke a promise or left a request unanswered.
@@ -33,6 +35,7 @@ pub fn run(args: &Args, local: Option<OwnBank>) -> Result<()> {
             return publish(&merged.context("no report was given")??, JsonFile::create(json.as_deref())?);
         }
         Mode::Search { load, p99 } => return search(load, *p99, local),
+        Mode::Flood(flood) => return crate::flood::run(flood, local.context("a flood needs --dir")?),
         Mode::Run(load) => (load, Phase::default()),
         Mode::Soak(load) => (load, Phase { soak: true, ..Phase::default() }),
         Mode::Storm { load, storm } => {

@@ -5,7 +5,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use rustls::pki_types::ServerName;
 use std::io::{self, Write};
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::Path;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -13,8 +13,11 @@ use std::task::Poll;
 use tallow_cashu::limits::BODY_BYTES_MAX;
 use tallow_runtime::{Gather, Pace};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsConnector;
+
+/// The window that HTTP/2 gives a stream unless it is told otherwise.
+const STREAM_WINDOW_BYTES: u32 = 65_535;
 
 pub trait Stream: AsyncRead + AsyncWrite + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
@@ -47,28 +50,56 @@ impl Gateway {
         })
     }
 
+    pub fn url_of(&self, path: &str) -> String {
+        format!("{}{path}", self.url)
+    }
+
     /// Opens a connection, and returns a link for each request that it can carry at once.
     pub async fn connect(&self) -> io::Result<Vec<Link>> {
         let socket = TcpStream::connect(&self.addresses[..]).await?;
+        let pace = Pace::of(&socket);
+        let stream = self.greet(socket).await?;
+        let Some(streams) = self.streams else { return Ok(vec![Link::Http1(stream, Vec::new())]) };
+        let sender = http2_sender(stream, pace, STREAM_WINDOW_BYTES).await?;
+        Ok((0..streams).map(|_| Link::Http2(sender.clone())).collect())
+    }
+
+    /// Opens a connection that speaks no HTTP yet, from the given address of this machine if there is one.
+    pub async fn open(&self, source: Option<Ipv4Addr>) -> io::Result<Box<dyn Stream>> {
+        let Some(source) = source else { return self.greet(TcpStream::connect(&self.addresses[..]).await?).await };
+        let socket = TcpSocket::new_v4()?;
+        socket.bind((source, 0).into())?;
+        let address = self.addresses.iter().find(|address| address.is_ipv4()).ok_or(io::ErrorKind::AddrNotAvailable)?;
+        self.greet(socket.connect(*address).await?).await
+    }
+
+    async fn greet(&self, socket: TcpStream) -> io::Result<Box<dyn Stream>> {
         socket.set_nodelay(true)?;
         // A closed connection would otherwise hold its port for a minute, and a storm would run out of them.
         socket.set_zero_linger()?;
-        let pace = Pace::of(&socket);
-        let stream: Box<dyn Stream> = match &self.tls {
+        Ok(match &self.tls {
             Some((connector, name)) => Box::new(connector.connect(name.clone(), socket).await?),
             None => Box::new(socket),
-        };
-        let Some(streams) = self.streams else { return Ok(vec![Link::Http1(stream, Vec::new())]) };
-        let stream = Gather::new(stream, pace);
-        let handshake = h2::client::Builder::new().initial_connection_window_size(1 << 24).handshake(stream.clone());
-        let (sender, mut connection) = handshake.await.map_err(io::Error::other)?;
-        tokio::task::spawn_local(std::future::poll_fn(move |cx| {
-            let has_ended =
-                Pin::new(&mut connection).poll(cx).is_ready() || matches!(stream.poll_send(cx), Poll::Ready(Err(_)));
-            if has_ended { Poll::Ready(()) } else { Poll::Pending }
-        }));
-        Ok((0..streams).map(|_| Link::Http2(sender.clone())).collect())
+        })
     }
+}
+
+/// Begins HTTP/2. The gateway may send `window_bytes` of each reply before the reader makes room for more.
+pub async fn http2_sender(
+    stream: Box<dyn Stream>,
+    pace: Pace,
+    window_bytes: u32,
+) -> io::Result<h2::client::SendRequest<Bytes>> {
+    let stream = Gather::new(stream, pace);
+    let mut builder = h2::client::Builder::new();
+    builder.initial_connection_window_size(1 << 24).initial_window_size(window_bytes);
+    let (sender, mut connection) = builder.handshake(stream.clone()).await.map_err(io::Error::other)?;
+    tokio::task::spawn_local(std::future::poll_fn(move |cx| {
+        let has_ended =
+            Pin::new(&mut connection).poll(cx).is_ready() || matches!(stream.poll_send(cx), Poll::Ready(Err(_)));
+        if has_ended { Poll::Ready(()) } else { Poll::Pending }
+    }));
+    Ok(sender)
 }
 
 /// Every wallet is a stranger to the gateway, so no session is resumed.
@@ -123,7 +154,7 @@ impl Link {
                 Err(io::Error::other("the connection closed before a whole reply"))
             }
             Self::Http2(sender) => {
-                let request = http::Request::post(format!("{}{path}", gateway.url))
+                let request = http::Request::post(gateway.url_of(path))
                     .header(http::header::CONTENT_TYPE, http::HeaderValue::from_static("application/json"))
                     .header(http::header::CONTENT_LENGTH, body.len());
                 post_http2(sender, request.body(()).map_err(io::Error::other)?, body).await.map_err(io::Error::other)

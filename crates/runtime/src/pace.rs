@@ -30,6 +30,11 @@ impl Pace {
         Self::new(if is_local { Duration::ZERO } else { PERIOD })
     }
 
+    /// A pace that never makes a write wait.
+    pub fn unlimited() -> Self {
+        Self::new(Duration::ZERO)
+    }
+
     fn new(period: Duration) -> Self {
         Self { period, repaid_at: Instant::now(), timer: None }
     }

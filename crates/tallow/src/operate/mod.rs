@@ -110,6 +110,7 @@ pub fn load(args: &tallow_load::Args) -> Result<()> {
             gateways: plan.urls,
             authority: plan.public_authority,
             treasury: folder.treasury_key()?,
+            is_dev: plan.dev,
         })
     };
     tallow_load::run(args, args.dir().map(bank).transpose()?)?;

@@ -1,0 +1,135 @@
+//! Honest requests beside a flood. Each gets one attempt, and every answer is checked.
+
+use super::coins::{Issuer, body, serials};
+use crate::latency::Latency;
+use crate::transport::{Link, Stream};
+use anyhow::{Context, Result, ensure};
+use futures_util::{SinkExt, StreamExt};
+use serde::{Serialize, Serializer};
+use serde_json::{Value, json};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+use tallow_cashu::{Point, SwapRequest, SwapResponse};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_tungstenite::WebSocketStream;
+
+const PATIENCE: Duration = Duration::from_secs(10);
+const PAUSE: Duration = Duration::from_millis(100);
+/// The reply to a swap of this many coins is 40 KB, which the bank counts as large.
+const LARGE_SWAP_COINS: usize = 128;
+/// A coin is watched for this many pauses before it is spent, so that polling alone would be slow to notice.
+const COINS_WATCHED: usize = 20;
+
+pub type Socket = WebSocketStream<Box<dyn Stream>>;
+
+/// How long each request of one kind took, or why it failed.
+#[derive(Default)]
+pub struct Timings {
+    latency: Latency,
+    failures: BTreeMap<String, u64>,
+}
+
+impl Timings {
+    pub fn record(&mut self, result: Result<Duration>) {
+        match result {
+            Ok(wait) => self.latency.record(wait),
+            Err(error) => *self.failures.entry(error.to_string()).or_default() += 1,
+        }
+    }
+}
+
+impl Serialize for Timings {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { latency, failures } = self;
+        json!({ "count": latency.count(), "p99_ms": latency.quantile_ms(0.99), "failures": failures })
+            .serialize(serializer)
+    }
+}
+
+/// Makes large swaps on new connections, and times how soon a subscriber hears of spends at another gateway.
+pub async fn watch(issuer: Arc<Issuer>, duration: Duration) -> Result<[Timings; 2]> {
+    let end = Instant::now() + duration;
+    let large_swaps = async {
+        let mut timings = Timings::default();
+        while Instant::now() < end {
+            timings.record(pay(&issuer, LARGE_SWAP_COINS, async { Ok(issuer.http1.connect().await?.remove(0)) }).await);
+            sleep(2 * PAUSE).await;
+        }
+        timings
+    };
+    // Signing and checking a large swap would hold up the subscriber's thread.
+    let subscriber = issuer.clone();
+    let notices = tokio::task::spawn_blocking(move || tallow_runtime::block_on(subscribe(subscriber, end)));
+    Ok([large_swaps.await, notices.await??])
+}
+
+/// Makes one swap, and returns how long it took to get the link and the answer.
+pub async fn pay(issuer: &Issuer, coins: usize, link: impl Future<Output = Result<Link>>) -> Result<Duration> {
+    let swap = issuer.honest_swap(coins);
+    let (mut bytes, began) = (body(&swap.request()).to_vec(), Instant::now());
+    let posted = async { anyhow::Ok(link.await?.post(&issuer.http1, "/v1/swap", &mut bytes).await?) };
+    let status = timeout(PATIENCE, posted).await??.status;
+    let wait = began.elapsed();
+    ensure!(status == 200, "status {status}");
+    swap.finish(&issuer.keyset, &serde_json::from_slice::<SwapResponse>(&bytes)?.signatures)?;
+    Ok(wait)
+}
+
+async fn subscribe(issuer: Arc<Issuer>, end: Instant) -> Timings {
+    let mut timings = Timings::default();
+    while Instant::now() < end {
+        if let Err(error) = hear_spends(&issuer, end, &mut timings).await {
+            timings.record(Err(error));
+            sleep(PAUSE).await;
+        }
+    }
+    timings
+}
+
+/// Times each notice from when the spender had its answer.
+async fn hear_spends(issuer: &Issuer, end: Instant, timings: &mut Timings) -> Result<()> {
+    let mut socket = timeout(PATIENCE, open_socket(issuer.http1.open(None).await?)).await??;
+    let mut watched: VecDeque<SwapRequest> = VecDeque::new();
+    while Instant::now() < end {
+        let swap = watched.push_back_mut(issuer.swap(1)?);
+        let secret = &swap.inputs[0].secret;
+        socket.send(subscription(secret, &serials([secret].into_iter())).into()).await?;
+        expect(&mut socket, "/result/status", "OK").await?;
+        expect(&mut socket, "/params/payload/state", "UNSPENT").await?;
+        if watched.len() > COINS_WATCHED {
+            let spent = issuer.commit(watched.pop_front().context("coins are watched")?)?;
+            let answered = Instant::now();
+            let notice = expect(&mut socket, "/params/payload/state", "SPENT").await?;
+            ensure!(notice["params"]["subId"] == spent.inputs[0].secret, "the notice is of another coin");
+            timings.record(Ok(answered.elapsed()));
+            let params = json!({ "subId": spent.inputs[0].secret });
+            socket.send(json!({ "id": 0, "method": "unsubscribe", "params": params }).to_string().into()).await?;
+            expect(&mut socket, "/result/status", "OK").await?;
+        }
+        sleep(PAUSE).await;
+    }
+    Ok(())
+}
+
+async fn expect(socket: &mut Socket, pointer: &str, expected: &str) -> Result<Value> {
+    loop {
+        let message = timeout(PATIENCE, socket.next()).await?.context("the socket was closed")??;
+        if message.is_text() {
+            let message: Value = serde_json::from_slice(&message.into_data())?;
+            let found = message.pointer(pointer).unwrap_or(&message["error"]["code"]);
+            ensure!(found == expected, "{found} in place of {expected}");
+            return Ok(message);
+        }
+    }
+}
+
+pub async fn open_socket(stream: Box<dyn Stream>) -> Result<Socket> {
+    let config = tokio_tungstenite::tungstenite::protocol::WebSocketConfig::default().read_buffer_size(4096);
+    Ok(tokio_tungstenite::client_async_with_config("ws://localhost/v1/ws", stream, Some(config)).await?.0)
+}
+
+pub fn subscription(name: &str, ys: &[Point]) -> String {
+    let params = json!({ "kind": "proof_state", "subId": name, "filters": ys });
+    json!({ "jsonrpc": "2.0", "id": 0, "method": "subscribe", "params": params }).to_string()
+}
