@@ -8,6 +8,11 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 pub fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        // The report blocks if nobody reads standard error.
+        _ = std::thread::Builder::new().spawn(|| {
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            std::process::abort();
+        });
         report(panic);
         std::process::abort();
     }));

@@ -25,7 +25,9 @@ pub fn main() -> ExitCode {
         );
         return ExitCode::FAILURE;
     }
-    cli.run().unwrap_or_else(|error| {
+    let ended = cli.run();
+    crate::logs::flush();
+    ended.unwrap_or_else(|error| {
         eprintln!("error: {}", hide(&format!("{error:#}")));
         ExitCode::FAILURE
     })

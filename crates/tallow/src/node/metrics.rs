@@ -14,6 +14,7 @@ pub fn report(bundle: &Bundle, credentials: &Credentials, seeds: &[Fingerprint],
         .label("zone", &member.zone)
         .label("version", env!("CARGO_PKG_VERSION"))
         .label("certificates", credentials.digest());
+    metrics.counter("log_lines_dropped", "Lines of the log that could not be written.", crate::logs::lines_dropped());
     let authorities = credentials.access().borrow().authorities.clone();
     KeysReport { bank: genesis.charter.bank, id: member.id, authorities, seeds: seeds.into() }.add_to(metrics);
     if matches!(member.role, Role::Sequencer | Role::Store)

@@ -7,6 +7,7 @@ mod clocks;
 mod creation;
 mod dev;
 mod keys;
+mod logging;
 mod machines;
 mod monitoring;
 mod old_data;
