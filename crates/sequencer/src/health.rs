@@ -1,11 +1,12 @@
 //! What a sequencer says about itself: its status, alarms and metrics.
 
+use crate::books_alarm::{self, BooksAlarm};
 use crate::group::{Group, Obstacle, Phase, membership};
 use crate::leader::time;
 use crate::{Context, Sequencer};
 use std::time::Duration;
 use tallow_protocol::message::sequencer_admin::{Replica, Standing, Status};
-use tallow_protocol::{Mark, Metrics, NodeId};
+use tallow_protocol::{Mark, Metrics, NodeId, Objection, Payouts};
 
 const WATCH_PERIOD: Duration = Duration::from_secs(1);
 
@@ -16,16 +17,29 @@ pub(crate) struct Vitals {
     pub terms_led: u64,
     pub syncs: u64,
     pub sync_time: Duration,
-    /// A node that has another bank's secret or data.
-    pub stranger: Option<NodeId>,
     pub time: time::Report,
+    /// A node that has another bank's secret or data, and about when it was last heard.
+    stranger: Option<(NodeId, Duration)>,
+    books: BooksAlarm,
     watch_at: Duration,
 }
 
 impl Vitals {
-    pub fn watch(&mut self, group: &Group, cx: &Context) {
+    /// Says whether the stranger is another than the last.
+    pub fn note_stranger(&mut self, node: NodeId) -> bool {
+        self.stranger.replace((node, self.watch_at)).is_none_or(|(last, _)| last != node)
+    }
+
+    pub fn watch(&mut self, group: &Group, objections: impl Iterator<Item = (NodeId, Objection)>, cx: &Context) {
+        for (signer, objection) in objections {
+            if self.books.note(objection, group.state().view(), cx.now) {
+                tracing::error!(%signer, %objection, "the books do not allow a claim");
+            }
+        }
         if cx.now >= self.watch_at {
             self.watch_at = cx.now + WATCH_PERIOD;
+            self.books.expire(cx.now);
+            self.stranger.take_if(|(_, at)| cx.now >= *at + books_alarm::MEMORY);
             self.time = time::Report::new(group, cx);
         }
     }
@@ -93,7 +107,7 @@ impl Sequencer {
     }
 
     /// Every alarm by name, with what to tell an operator if it is raised.
-    fn alarms(&self) -> [(&'static str, Option<String>); 11] {
+    fn alarms(&self) -> [(&'static str, Option<String>); 12] {
         let (group, log, vitals) = (&self.group, self.group.log(), &self.vitals);
         let is_superseded = *group.phase() == Phase::Waiting(Obstacle::Superseded);
         let copy = is_superseded.then(|| "another process has started as this node; stop one of them".into());
@@ -101,6 +115,9 @@ impl Sequencer {
         let history = log.damaged().next().map(|file| format!("the old log file {file} is damaged"));
         let is_over_budget = log.bytes() > self.config.budget_bytes.saturating_add(2 * self.config.segment_bytes);
         let budget = is_over_budget.then(|| "the log is over its budget: some range is not saved in two zones".into());
+        let objection = vitals.books.objection(group.state().view());
+        let is_backed_up = group.state().ledger.payouts.owed_count() >= Payouts::OWED_MAX;
+        let payouts = is_backed_up.then(|| "melts must wait until the core system acknowledges some payouts".into());
         [
             ("rejoin", self.stoppage()),
             ("copy", copy),
@@ -108,8 +125,9 @@ impl Sequencer {
             ("history", history),
             ("budget", budget),
             ("disk", group.tidying_failure().map(|error| format!("it cannot prepare or delete a log file: {error}"))),
-            ("books", self.outbox.objection.map(|objection| format!("a claim was turned away because {objection}"))),
-            ("stranger", vitals.stranger.map(|node| format!("node {node} has another bank's secret or data"))),
+            ("books", objection.map(|objection| format!("a claim was turned away because {objection}"))),
+            ("payouts", payouts),
+            ("stranger", vitals.stranger.map(|(node, _)| format!("node {node} has another bank's secret or data"))),
             ("clock", vitals.time.clock.clone()),
             ("log_time", vitals.time.log_time.clone()),
             ("time_in_doubt", vitals.time.time_in_doubt.clone()),

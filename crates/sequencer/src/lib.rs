@@ -13,6 +13,7 @@
 //! | `trim` | How much of the log the stores still need |
 //! | `orders` | What operators can ask |
 
+mod books_alarm;
 mod config;
 mod error;
 mod feed;

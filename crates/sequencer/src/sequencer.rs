@@ -111,7 +111,7 @@ impl Sequencer {
 
     fn is_ours(&mut self, bank: Fingerprint, from: NodeId) -> bool {
         let is_ours = bank == self.config.genesis.charter.bank;
-        if !is_ours && self.vitals.stranger.replace(from) != Some(from) {
+        if !is_ours && self.vitals.note_stranger(from) {
             tracing::error!(%from, "ignoring a node that has another bank's secret or data");
         }
         is_ours
@@ -150,7 +150,7 @@ impl Sequencer {
         self.answer_view_queries(cx);
         self.group.start_loads(cx);
         self.trimmer.run(&self.config, &mut self.group, cx);
-        self.vitals.watch(&self.group, cx);
+        self.vitals.watch(&self.group, self.outbox.objections.drain(..), cx);
         self.stop_if_done(cx);
         Ok(if has_more { cx.now } else { self.group.deadline(cx.now) })
     }

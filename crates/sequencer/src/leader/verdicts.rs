@@ -4,15 +4,15 @@ use crate::Context;
 use std::collections::BTreeMap;
 use tallow_protocol::message::claim::{Claims, Verdict, VerdictRun, Verdicts};
 use tallow_protocol::message::view::Stamp;
-use tallow_protocol::{Objection, Peer};
+use tallow_protocol::{NodeId, Objection, Peer};
 
 #[derive(Debug, Default)]
 pub(crate) struct Outbox {
     runs: BTreeMap<Peer, Vec<VerdictRun>>,
     /// How many claims have had each verdict.
     pub counts: BTreeMap<&'static str, u64>,
-    /// The latest objection that no honest signer should have met.
-    pub objection: Option<Objection>,
+    /// The objections of this turn, each with the signer that met it.
+    pub objections: Vec<(NodeId, Objection)>,
 }
 
 impl Outbox {
@@ -23,9 +23,7 @@ impl Outbox {
             Verdict::NotLeader => "not_leader",
             Verdict::Busy => "busy",
             Verdict::Alarm(objection) => {
-                if self.objection.replace(objection) != Some(objection) {
-                    tracing::error!(signer = %to.node, %objection, "the books do not allow a claim");
-                }
+                self.objections.push((to.node, objection));
                 "alarm"
             }
         };

@@ -1,12 +1,14 @@
 //! What the leader checks, and what it answers.
 
 use crate::rig::*;
+use tallow_cashu::Hex;
+use tallow_cashu::treasury::MeltQuote;
 use tallow_protocol::fixture::{START, claim, write};
 use tallow_protocol::message::claim::{Barrier, BarrierReply, Verdict};
 use tallow_protocol::message::sequencer_admin::{Action, Outcome};
-use tallow_protocol::{Command, Kind, Message, Objection, Placement, Schedule};
+use tallow_protocol::{BOOKS, Claim, Command, Kind, Message, Objection, PayoutStep, Payouts, Placement, Schedule};
 
-fn rival(n: u64) -> tallow_protocol::Claim {
+fn rival(n: u64) -> Claim {
     claim([write(Kind::Note, 1, 2 * n, 8), write(Kind::Output, 1, 1_000_000 + n, 8)])
 }
 
@@ -85,6 +87,28 @@ fn epochs_totals_and_treasury_keys_are_judged_at_the_end_of_the_log() {
     rig.cuts.clear();
     assert_eq!(rig.verdict(overdraft, ms(200)), Some(Verdict::Alarm(Objection::Overdraft(1))));
     assert_eq!(rig.status(leader).alarms.len(), 1);
+}
+
+#[test]
+fn a_backlog_of_payouts_has_an_alarm_of_its_own_which_clears() {
+    let mut rig = Rig::new(7);
+    let leader = rig.leader();
+    let step = |rig: &mut Rig, n: u64, step| {
+        let claim = claim([write(Kind::Note, 1, 2 * n, 8), write(Kind::Output, BOOKS, 2 * n + 1, 8)]);
+        let read_at = rig.status(leader).committed;
+        rig.send_claim(leader, read_at, Claim { payout: Some(Box::new(step)), ..claim })
+    };
+    let owe = PayoutStep::Owe(MeltQuote { amount: 8, nonce: Hex([0; 16]), destination: "x".into() });
+    for first in (0..Payouts::OWED_MAX as u64).step_by(100) {
+        let tags: Vec<_> = (first..first + 100).map(|n| step(&mut rig, n, owe.clone())).collect();
+        assert_eq!(rig.verdict(tags[99], ms(200)), Some(Verdict::Committed));
+    }
+    let too_many = step(&mut rig, 1 << 20, owe);
+    assert_eq!(rig.verdict(too_many, ms(200)), Some(Verdict::Alarm(Objection::PayoutsOwed)));
+    assert!(matches!(&rig.status(leader).alarms[..], [alarm] if alarm.starts_with("melts must wait")));
+    let acknowledgement = step(&mut rig, 1 << 21, PayoutStep::Acknowledge(1));
+    assert_eq!(rig.verdict(acknowledgement, ms(200)), Some(Verdict::Committed));
+    assert_eq!(rig.status(leader).alarms.len(), 0);
 }
 
 #[test]

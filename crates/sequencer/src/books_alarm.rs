@@ -1,0 +1,65 @@
+//! The alarm for claims that no honest signer with secret keys should make, and when it clears.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+use tallow_protocol::{EpochNumber, EpochState, Objection, View};
+
+/// An alarm that only an event can show stays raised for this long after the last such event.
+pub(crate) const MEMORY: Duration = Duration::from_secs(600);
+
+#[derive(Debug, Default)]
+pub(crate) struct BooksAlarm {
+    /// Stolen keys stay stolen, so these do not clear with time.
+    overdrawn: BTreeSet<EpochNumber>,
+    /// The latest objection of any other kind, and when it was made.
+    latest: Option<(Objection, Duration)>,
+}
+
+impl BooksAlarm {
+    /// Takes in an objection, and says whether it is news.
+    pub fn note(&mut self, objection: Objection, view: &View, now: Duration) -> bool {
+        match objection {
+            // Any customer can bring this about, and it has an alarm of its own.
+            Objection::PayoutsOwed => false,
+            Objection::Overdraft(epoch) if view.epoch(epoch).is_some() => self.overdrawn.insert(epoch),
+            _ => self.latest.replace((objection, now)).is_none_or(|(last, _)| last != objection),
+        }
+    }
+
+    pub fn expire(&mut self, now: Duration) {
+        self.latest.take_if(|(_, at)| now - *at >= MEMORY);
+    }
+
+    /// An overdraft is a danger only while the coins of its epoch can be spent.
+    pub fn objection(&self, view: &View) -> Option<Objection> {
+        let is_open = |number: &EpochNumber| {
+            view.epoch(*number).is_some_and(|epoch| epoch.state <= EpochState::Retired && !epoch.frozen)
+        };
+        let overdraft = self.overdrawn.iter().copied().find(is_open).map(Objection::Overdraft);
+        overdraft.or(self.latest.map(|(objection, _)| objection))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tallow_protocol::{Command, fixture};
+
+    #[test]
+    fn each_cause_raises_the_alarm_for_as_long_as_it_lasts() {
+        let (mut alarm, mut view) = (BooksAlarm::default(), fixture::view(1));
+        alarm.note(Objection::PayoutsOwed, &view, Duration::ZERO);
+        assert_eq!(alarm.objection(&view), None);
+
+        alarm.note(Objection::CreatesValue, &view, Duration::ZERO);
+        alarm.expire(MEMORY / 2);
+        assert_eq!(alarm.objection(&view), Some(Objection::CreatesValue));
+        alarm.note(Objection::Overdraft(1), &view, Duration::ZERO);
+        alarm.expire(100 * MEMORY);
+        for (position, frozen) in [(1, true), (2, false)] {
+            assert_eq!(alarm.objection(&view).is_some(), frozen);
+            view.apply(position, &Command::Freeze { epoch: 1, frozen });
+        }
+        assert_eq!(alarm.objection(&view), Some(Objection::Overdraft(1)));
+    }
+}
