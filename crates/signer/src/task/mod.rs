@@ -14,6 +14,7 @@ mod terms;
 #[cfg(test)]
 mod tests;
 mod treasury;
+mod witnesses;
 
 pub(crate) use deal::Deal;
 
@@ -186,6 +187,15 @@ impl Task {
             (_, _, progress) => unexpected(&progress),
         };
         self.settle(step)
+    }
+
+    /// The serials of the coins that it spends, once they are decoded.
+    pub fn serials(&self) -> impl Iterator<Item = tallow_cashu::Point> {
+        let inputs = match &self.state {
+            State::Spend(spend) => spend.inputs(Deal::expect(&self.operation)),
+            _ => &[],
+        };
+        inputs.iter().map(|y| Hex(y.point.to_bytes()))
     }
 
     fn begin(&mut self, known: &Known) -> Result<Need, Stop> {

@@ -1,7 +1,7 @@
 //! A spend: read, verify, claim, sign.
 
 use super::deal::{self, Deal};
-use super::{Claimed, Need, Progress, Reading, Setting, Stop, blind_signature, on_curve, terms, unexpected};
+use super::{Claimed, Need, Progress, Reading, Setting, Stop, blind_signature, on_curve, terms, unexpected, witnesses};
 use crate::keyring::KeyName;
 use crate::work::{Check, Checked, Decoded, Raw};
 use std::sync::Arc;
@@ -81,7 +81,7 @@ impl Spend {
                 self.verified = Verified::Everything;
                 Ok(Need::Claim(self.absent_at, self.claim.clone()))
             }
-            Progress::Claimed(Claimed::Committed) => Ok(self.sign(deal)),
+            Progress::Claimed(Claimed::Committed) => Ok(Need::Sign(self.to_sign(deal))),
             Progress::Claimed(Claimed::ReadAgain(position)) => Ok(self.read(position, deal, setting)),
             Progress::Claimed(Claimed::Alarm) => Err(Doubt::Alarm.into()),
             Progress::Signed(signed) => {
@@ -91,6 +91,10 @@ impl Spend {
             }
             Progress::Refreshed(_) | Progress::Attested(_) | Progress::Feeds { .. } => unexpected(&progress),
         }
+    }
+
+    pub fn inputs(&self, deal: Deal) -> &[Decoded] {
+        self.points.get(..deal.inputs().len()).unwrap_or_default()
     }
 
     fn draft_claim(&mut self, deal: Deal, setting: &Setting) {
@@ -107,6 +111,7 @@ impl Spend {
         let booked = |booking: Option<deal::Booking>| booking.into_iter().flat_map(|each| each.writes(setting.known));
         self.claim.writes.extend(booked(deal.booked_input()));
         self.claim.writes.extend(self.names.iter().zip(&self.points).enumerate().map(write));
+        witnesses::share(&mut self.claim.writes);
         self.claim.writes.extend(booked(deal.booked_output()));
         self.claim.spend = deal.id(self.points.iter().map(|y| Hex(y.point.to_bytes())));
     }
@@ -125,7 +130,10 @@ impl Spend {
         // anything that can change with time.
         for answer in inputs {
             match answer {
-                Answer::Found(record) if record.spend == Some(self.claim.spend) => return Ok(self.sign(deal)),
+                // A retry costs its sender nothing, so it must not go ahead of new work.
+                Answer::Found(record) if record.spend == Some(self.claim.spend) => {
+                    return Ok(Need::SignAgain(self.to_sign(deal)));
+                }
                 Answer::Found(_) => return Err(deal.input_taken().into()),
                 _ => {}
             }
@@ -195,9 +203,9 @@ impl Spend {
     }
 
     /// Only for a spend that is known to be committed.
-    fn sign(&self, deal: Deal) -> Need {
+    fn to_sign(&self, deal: Deal) -> Vec<(KeyName, tallow_curve::Point)> {
         let outputs = self.names.iter().zip(&self.points).skip(deal.inputs().len());
-        Need::Sign(outputs.map(|(&name, b)| (name, b.point)).collect())
+        outputs.map(|(&name, b)| (name, b.point)).collect()
     }
 }
 

@@ -1,16 +1,19 @@
 //! A status query: which serials are spent, and by which spend.
 
 use super::survey::Survey;
-use super::{Known, Need, Progress, Setting, Stop, on_curve, within_limit};
+use super::{Known, Need, Progress, Setting, Stop, on_curve, within_limit, witnesses};
 use crate::work::Raw;
+use std::collections::BTreeMap;
 use tallow_cashu::{Code, Hex, Point, Receipt, Spent, StatusRequest};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{Record, Shelf, Table};
+use tallow_protocol::{EpochNumber, Key, Record, Shelf, Table};
 
 pub(super) struct Status {
     scope: Scope,
     survey: Survey,
+    /// The keys of the records that hold witnesses for those found, in order, and the look-up of them.
+    holders: Option<(Vec<(EpochNumber, Key)>, Survey)>,
     states: Vec<Option<Spent>>,
 }
 
@@ -22,7 +25,7 @@ impl Status {
             None => Scope::AllSerials,
         };
         let need = Need::Decode(request.ys.iter().map(|y| Raw::Point(Table::Serials, *y)).collect());
-        Ok((Self { scope, survey: Survey::default(), states: Vec::new() }, need))
+        Ok((Self { scope, survey: Survey::default(), holders: None, states: Vec::new() }, need))
     }
 
     pub fn advance(&mut self, progress: Progress, request: &StatusRequest, setting: &Setting) -> Result<Need, Stop> {
@@ -37,7 +40,7 @@ impl Status {
                 self.receipts().zip(signatures).for_each(|(receipt, signature)| receipt.signature = signature);
             }
             progress => {
-                if let Some(need) = self.survey.advance(progress) {
+                if let Some(need) = self.read(progress) {
                     return Ok(need);
                 }
                 let state = |(answer, y): (&Answer, &Point)| match answer {
@@ -55,6 +58,40 @@ impl Status {
             }
         }
         Ok(Need::Reply(Outcome::Status(std::mem::take(&mut self.states))))
+    }
+
+    /// Reads the coins' records, and then any witnesses that those only refer to.
+    fn read(&mut self, progress: Progress) -> Option<Need> {
+        let Some((keys, holders)) = &mut self.holders else {
+            if let Some(need) = self.survey.advance(progress) {
+                return Some(need);
+            }
+            let found = self.survey.answers.iter().filter_map(|answer| match answer {
+                Answer::Found(record) => Some((record.epoch, witnesses::holder(record)?)),
+                _ => None,
+            });
+            let lookups: BTreeMap<_, _> = found.map(|(epoch, it)| ((epoch, it.key), it)).collect();
+            if lookups.is_empty() {
+                return None;
+            }
+            let (holders, need) = self.survey.follow(lookups.values().copied().collect());
+            self.holders = Some((lookups.into_keys().collect(), holders));
+            return Some(need);
+        };
+        if let Some(need) = holders.advance(progress) {
+            return Some(need);
+        }
+        for answer in &mut self.survey.answers {
+            let Answer::Found(record) = answer else { continue };
+            let Some(holder) = witnesses::holder(record) else { continue };
+            match &holders.answers[keys.partition_point(|key| *key < (record.epoch, holder.key))] {
+                Answer::Found(holder) if holder.spend == record.spend => record.witness.clone_from(&holder.witness),
+                Answer::Tombstone => *answer = Answer::Tombstone,
+                // Only a recovery that accepted a loss can keep a part of a spend. The coin is spent all the same.
+                _ => record.witness = None,
+            }
+        }
+        None
     }
 
     fn receipts(&mut self) -> impl Iterator<Item = &mut Receipt> {

@@ -25,6 +25,11 @@ impl Survey {
         (Self { answers: vec![Answer::Absent; lookups.len()], lookups, confirmed, ..Self::default() }, need)
     }
 
+    /// Looks up records that were written together with ones that this survey found. It needs no leader.
+    pub fn follow(&self, lookups: Vec<Lookup>) -> (Self, Need) {
+        Self::start(lookups, Some(self.found_by))
+    }
+
     pub fn advance(&mut self, progress: Progress) -> Option<Need> {
         match progress {
             Progress::Read(reading) => {

@@ -1,4 +1,5 @@
 use super::*;
+use tallow_cashu::lock::{self, Condition};
 use tallow_cashu::{RestoreRequest, StatusRequest};
 
 fn status(secret: &str, receipts: bool) -> Operation {
@@ -40,6 +41,38 @@ fn a_spent_coin_names_its_keyset_if_the_signer_knows_it() {
         let Need::Reply(Outcome::Status(mut states)) = rig.give(&mut task, rig.read(&read, &[])) else { panic!() };
         assert_eq!(states.remove(0).unwrap().keyset, keyset);
     }
+}
+
+#[test]
+fn a_sig_all_witness_is_stored_once_and_given_for_every_coin() {
+    let mut rig = Rig::new();
+    let condition = Condition { sig_all: true, ..Condition::to_key(Hex(rig.treasury.public())) };
+    let secrets = [1, 2, 3, 4].map(|nonce| condition.to_secret(&[nonce; 32]).unwrap());
+    let mut inputs: Vec<_> = secrets.iter().map(|secret| rig.coin(secret, 2)).collect();
+    let outputs = vec![rig.output("b", 8)];
+    lock::sign(&mut inputs, &outputs, None, &[&rig.treasury], None).unwrap();
+    let witness = inputs[0].witness.clone();
+    rig.run(Operation::Swap(SwapRequest { inputs, outputs }));
+    let stored = |record: &Record| record.witness.as_ref().map_or(0, |bytes| bytes.len());
+    assert_eq!(rig.records.iter().map(stored).collect::<Vec<_>>(), [witness.as_ref().unwrap().len(), 21, 21, 21, 0]);
+
+    // Version 1 stored the whole witness with every coin.
+    rig.records[3].witness = rig.records[0].witness.clone();
+    for secret in &secrets {
+        let Outcome::Status(mut states) = rig.run(status(secret, true)) else { panic!() };
+        let spent = states.remove(0).unwrap();
+        let receipt = spent.receipt.unwrap();
+        assert_eq!((&spent.witness, &receipt.witness), (&witness, &witness));
+        assert!(schnorr::verify(&rig.view.charter.receipt_key.0, &receipt.digest().0, &receipt.signature.0));
+    }
+
+    // The store that has the witness lags, which calls for another read and not for the leader.
+    let (mut task, read) = rig.start(status(&secrets[1], false));
+    let holder = rig.give(&mut task, rig.read(&read, &[]));
+    let again = rig.give(&mut task, rig.read(&holder, &[0]));
+    assert!(matches!(again, Need::Read(_, NOW)));
+    let Outcome::Status(mut states) = rig.finish(&mut task, again) else { panic!() };
+    assert_eq!(states.remove(0).unwrap().witness, witness);
 }
 
 #[test]
