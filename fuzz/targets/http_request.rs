@@ -9,7 +9,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let (Some(Ok(path)), Some(body)) = (parts.next().map(str::from_utf8), parts.next()) else { return };
     let (mut gateway, mut cx) = (Gateway::new(NodeId(7), &fixture::view(1).members, 0), Context::new(0));
     if path == "/v1/ws" {
-        gateway.socket_message(0, body, &mut cx);
+        gateway.socket_message(0, Caller::default(), body, &mut cx);
     }
     let method = if body.is_empty() { "GET" } else { "POST" };
     let request = Request { method, path, has_client_version: false, body, caller: Caller::default() };

@@ -24,12 +24,12 @@ pub struct Request<'a> {
     pub caller: Caller,
 }
 
-/// Tells clients apart, so that one who sends bad requests waits behind the others. It is never logged.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// Tells clients apart, so that each gets its share. It is never logged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Caller {
-    /// Counts up with each connection.
+    /// Counts up with each connection. Behind a trusted proxy it is a keyed hash of the client's address instead.
     pub connection: u64,
-    /// A hash of the client's address.
+    /// A keyed hash of the client's network.
     pub network: u64,
 }
 
@@ -59,11 +59,13 @@ pub struct Response {
     pub body: Bytes,
     /// With a 405, the method that the path takes.
     pub allow: Option<&'static str>,
+    /// Whether it answers a spend that this gateway has not seen succeed before. The client is not told.
+    pub is_payment: bool,
 }
 
 impl Response {
     pub(crate) fn new(status: u16, body: impl Into<Bytes>) -> Self {
-        Self { status, body: body.into(), allow: None }
+        Self { status, body: body.into(), allow: None, is_payment: false }
     }
 
     /// An error of HTTP, which is not the bank's verdict on a spend and so has no Cashu code. It is never a 503.

@@ -1,11 +1,10 @@
-//! Who waits for which operation. Identical swaps share one.
+//! Who waits for which operation. Identical spends share one.
 //!
 //! Status and restore are never shared: "unspent" must rest on a read made after the request arrived.
 
+use crate::screen::Fingerprint;
 use crate::{Caller, Ticket};
-use foldhash::fast::FixedState;
 use smallvec::SmallVec;
-use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_protocol::Map;
@@ -26,30 +25,24 @@ pub(crate) struct Call {
     pub(crate) operation: Arc<Operation>,
     pub(crate) spelling: Option<Vec<String>>,
     pub(crate) waiters: SmallVec<[Waiter; 1]>,
-    /// From [`Calls::fingerprint`].
-    pub(crate) fingerprint: Option<u64>,
+    /// Present for a spend.
+    pub(crate) fingerprint: Option<Fingerprint>,
 }
 
 /// Every operation that a client waits for.
+#[derive(Default)]
 pub(crate) struct Calls {
     by_id: Map<RequestId, Call>,
-    by_fingerprint: Map<u64, RequestId>,
-    hasher: FixedState,
+    by_fingerprint: Map<Fingerprint, RequestId>,
 }
 
 impl Calls {
-    /// `seed` keeps clients from aiming at one slot of the table.
-    pub(crate) fn new(seed: u64) -> Self {
-        Self { by_id: Map::default(), by_fingerprint: Map::default(), hasher: FixedState::with_seed(seed) }
-    }
-
-    /// A hint for finding an identical operation, if this one may be shared.
-    pub(crate) fn fingerprint(&self, operation: &Operation, body: &[u8]) -> Option<u64> {
-        matches!(operation, Operation::Swap(_)).then(|| self.hasher.hash_one(body))
-    }
-
     /// An identical operation that has room for another waiter.
-    pub(crate) fn twin(&mut self, fingerprint: Option<u64>, operation: &Operation) -> Option<(RequestId, &mut Call)> {
+    pub(crate) fn twin(
+        &mut self,
+        fingerprint: Option<Fingerprint>,
+        operation: &Operation,
+    ) -> Option<(RequestId, &mut Call)> {
         let id = *self.by_fingerprint.get(&fingerprint?)?;
         let call = self.by_id.get_mut(&id)?;
         (*call.operation == *operation && call.waiters.len() < WAITERS_MAX).then_some((id, call))

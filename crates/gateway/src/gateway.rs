@@ -1,7 +1,7 @@
 //! The machine that joins the parts.
 
 use crate::calls::{Call, Calls, Waiter};
-use crate::dispatch::{self, Dispatcher};
+use crate::dispatch::{self, Dispatcher, Origin};
 use crate::pages::{Page, Pages, Reader};
 use crate::parse::Parsed;
 use crate::roster::Roster;
@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_cashu::{Refusal, limits};
-use tallow_protocol::message::operation::{Doubt, Operation, Outcome, Pong, RequestId};
+use tallow_protocol::message::operation::{Doubt, Outcome, Pong, RequestId};
 use tallow_protocol::message::view::ViewReply;
 use tallow_protocol::{Context, Event, Halt, Machine, Member, Message, Metrics, NoJob, NodeId, Stoppage, View};
 
@@ -46,8 +46,8 @@ impl Gateway {
     pub fn new(id: NodeId, members: &[Member], seed: u64) -> Self {
         Self {
             pages: Pages::default(),
-            screen: Screen::new(),
-            calls: Calls::new(seed),
+            screen: Screen::new(seed),
+            calls: Calls::default(),
             watch: Watch::new(),
             roster: Roster::new(members),
             dispatcher: Dispatcher::new(id, members, seed),
@@ -79,6 +79,9 @@ impl Gateway {
     /// Forgets a request whose client has gone, so that it is not claimed behind the client's back.
     pub fn cancel(&mut self, ticket: Ticket) {
         self.stats.cancelled += 1;
+        if let Some((caller, work)) = ticket.call.and_then(|id| self.dispatcher.started_spend(id)) {
+            self.screen.record_waste(caller, work);
+        }
         self.release(ticket);
     }
 
@@ -88,8 +91,8 @@ impl Gateway {
     }
 
     /// Takes in a message from a WebSocket, of at most [`SOCKET_MESSAGE_BYTES_MAX`](crate::SOCKET_MESSAGE_BYTES_MAX).
-    pub fn socket_message(&mut self, socket: SocketId, message: &[u8], cx: &mut Context<NoJob>) {
-        self.watch.handle_message(socket, message, cx.now);
+    pub fn socket_message(&mut self, socket: SocketId, caller: Caller, message: &[u8], cx: &mut Context<NoJob>) {
+        self.watch.handle_message(socket, caller, message, cx.now);
     }
 
     /// Ends the subscriptions of a WebSocket that has closed.
@@ -100,6 +103,11 @@ impl Gateway {
     /// The next message for a WebSocket. The driver takes them all after each `flush`.
     pub fn poll_socket_message(&mut self) -> Option<(SocketId, String)> {
         self.watch.outbox.pop_front()
+    }
+
+    /// The next WebSocket that has lost its subscriptions to make room for others. The driver closes it.
+    pub fn poll_evicted_socket(&mut self) -> Option<SocketId> {
+        self.watch.evicted.pop()
     }
 
     fn is_stopping(&self) -> bool {
@@ -126,17 +134,12 @@ impl Gateway {
         if body.len() > limits::BODY_BYTES_MAX {
             return Err(Response::too_large());
         }
-        let suspect = self.screen.is_suspect(caller);
-        if !self.dispatcher.may_admit(path, body.len(), suspect, now) {
+        if !self.dispatcher.may_admit(path, body.len(), caller, &self.screen, now) {
             return Err(Response::busy());
         }
-        if !self.screen.may_parse(body.len(), suspect, now) {
-            self.stats.unparsed += 1;
-            return Err(Response::busy());
-        }
-        let Parsed { operation, spelling } = parse(body).inspect_err(|_| self.blame(caller, body))?;
+        let Parsed { operation, spelling } = parse(body)?;
 
-        let fingerprint = self.calls.fingerprint(&operation, body);
+        let fingerprint = self.screen.fingerprint(&operation);
         let number = self.ticket_number();
         let waiter = |id| Waiter { ticket: Ticket { number, call: Some(id) }, caller, since: now };
         if let Some((id, call)) = self.calls.twin(fingerprint, &operation) {
@@ -145,17 +148,10 @@ impl Gateway {
             return Ok(waiter(id).ticket);
         }
         let operation = Arc::new(operation);
-        let id = self
-            .dispatcher
-            .submit(operation.clone(), body.len(), Some(caller), suspect, now)
-            .ok_or_else(Response::busy)?;
+        let origin = Origin { caller, spend: fingerprint };
+        let id = self.dispatcher.submit(operation.clone(), origin, &self.screen, now).ok_or_else(Response::busy)?;
         self.calls.insert(id, Call { operation, spelling, waiters: smallvec![waiter(id)], fingerprint });
         Ok(waiter(id).ticket)
-    }
-
-    /// Counts a body that could not be read as the work that one of its length usually holds.
-    fn blame(&mut self, caller: Caller, body: &[u8]) {
-        self.screen.record(caller, 1 + (body.len() / 200) as u32, true);
     }
 
     fn ticket_number(&mut self) -> u64 {
@@ -174,10 +170,19 @@ impl Gateway {
     fn finish(&mut self, id: RequestId, outcome: Outcome, now: Duration) {
         let Some(call) = self.calls.remove(id) else { return self.watch.finish(id, &outcome, now) };
         let (kind, work) = (stats::kind(&call.operation, &outcome), dispatch::work(&call.operation));
-        let response = render::outcome(&call.operation, outcome, call.spelling.as_deref());
+        // A frozen keyset or a full ledger is the bank's doing, and says nothing of the caller.
+        let is_judged =
+            dispatch::is_spend(&call.operation) && !matches!(outcome, Outcome::Unknown(Doubt::Frozen | Doubt::Alarm));
+        let mut response = render::outcome(&call.operation, outcome, call.spelling.as_deref());
+        response.is_payment = is_judged
+            && response.status == 200
+            && call.fingerprint.is_none_or(|spend| self.screen.record_success(spend));
         for (waiter, response) in call.waiters.iter().zip(std::iter::repeat_n(response, call.waiters.len())) {
-            if response.status != 503 {
-                self.screen.record(waiter.caller, work, response.status != 200);
+            if response.is_payment {
+                self.screen.record_payment(waiter.caller);
+            } else if is_judged && response.status != 200 {
+                // A replay is known by its content, so it need not count against those who share its connection.
+                self.screen.record_waste(waiter.caller, work);
             }
             self.stats.responded(kind, response.status, now - waiter.since);
             self.responses.push_back((waiter.ticket, response));
@@ -243,6 +248,7 @@ impl Machine for Gateway {
                 }
             }
             Event::Message(peer, Message::Pong(pong)) => self.handle_pong(peer.node, &pong, cx),
+            Event::Message(peer, Message::Hint(hint)) => self.watch.handle_hint(peer.node, hint),
             Event::Message(_, Message::ViewReply(ViewReply { view: Some(view), .. })) => self.learn_members(&view, cx),
             Event::Message(..) => {}
             Event::Unreachable(peer) => self.dispatcher.handle_unreachable(peer.node),
@@ -256,13 +262,11 @@ impl Machine for Gateway {
         if give_up || cx.now >= self.sweep_at {
             self.sweep(cx.now, give_up);
         }
-        let watch_due = self.watch.flush(cx.now, |query| {
-            let bytes = size_of_val(query.ys.as_slice());
-            self.dispatcher.submit(Arc::new(Operation::Status(query)), bytes, None, false, cx.now)
-        });
+        let ask_due = self.watch.ask(cx.now, |query, haste| self.dispatcher.submit_own(query, haste, cx.now));
+        let tell_due = self.watch.tell(self.dispatcher.signers_up(), cx);
         let due = self.dispatcher.flush(self.pages.edition(), self.pages.has_waiting(), &self.screen, cx);
         self.roster.flush(self.dispatcher.has_ready_signer(), cx);
-        let due = watch_due.map_or(due, |watch_due| watch_due.min(due));
+        let due = [ask_due, tell_due].into_iter().flatten().fold(due, Duration::min);
         if self.is_holding() {
             return due.min(self.sweep_at);
         }

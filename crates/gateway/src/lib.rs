@@ -12,6 +12,7 @@ mod api;
 mod bucket;
 mod calls;
 mod dispatch;
+mod fair;
 mod gateway;
 mod pages;
 mod parse;
@@ -23,5 +24,6 @@ mod stats;
 mod watch;
 
 pub use api::{Answer, Caller, HOLD_MAX, Request, Response, Ticket};
+pub use fair::{FairQueue, Holding, Place, take_from_largest};
 pub use gateway::Gateway;
 pub use watch::{SOCKET_MESSAGE_BYTES_MAX, SocketId};

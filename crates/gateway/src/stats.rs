@@ -26,7 +26,6 @@ pub(crate) struct Stats {
     pub(crate) shared: u64,
     pub(crate) cancelled: u64,
     pub(crate) expired: u64,
-    pub(crate) unparsed: u64,
 }
 
 #[derive(Default)]
@@ -64,6 +63,5 @@ impl Stats {
         metrics.counter("gateway_shared", "Swaps that joined an identical one in flight.", self.shared);
         metrics.counter("gateway_cancelled", "Requests whose client went away.", self.cancelled);
         metrics.counter("gateway_expired", "Requests held to the limit without an outcome.", self.expired);
-        metrics.counter("gateway_shed_unparsed", "Requests shed for lack of time to parse them.", self.unparsed);
     }
 }

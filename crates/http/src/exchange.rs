@@ -107,7 +107,7 @@ impl AsRef<[u8]> for Charged {
     }
 }
 
-pub(crate) fn encode(worker: &Worker, Response { status, mut body, allow }: Response) -> HttpResponse {
+pub(crate) fn encode(worker: &Worker, Response { status, mut body, allow, .. }: Response) -> HttpResponse {
     if body.len() > BODY_BYTES_SMALL {
         // Nothing is lost by this: the same request gets the same answer later.
         if worker.responses.fullness() >= 1.0 {

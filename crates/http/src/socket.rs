@@ -54,7 +54,7 @@ pub(crate) async fn serve(connection: &Connection, upgrade: OnUpgrade) {
                 let Some(Ok(incoming)) = incoming else { break };
                 drop(connection.waiting());
                 if incoming.is_text() || incoming.is_binary() {
-                    front.with(|front, cx| front.gateway.socket_message(id, &incoming.into_data(), cx));
+                    front.with(|front, cx| front.gateway.socket_message(id, connection.caller, &incoming.into_data(), cx));
                 }
                 // This gives the gateway its turn, and sends any answer to a ping, before more is read.
                 tokio::task::yield_now().await;

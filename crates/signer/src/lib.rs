@@ -15,6 +15,7 @@ mod queue;
 mod secrets;
 mod signer;
 mod task;
+mod watched;
 mod work;
 
 pub use compute::{Done, Job};

@@ -4,6 +4,7 @@ use crate::compute::{Compute, Done, Job};
 use crate::gateways::Gateways;
 use crate::link::{Barriers, Claims, Coverage, Follower, Payouts, Reads};
 use crate::task::{self, Known, Need, Progress, Task};
+use crate::watched::Watched;
 use crate::work::Tools;
 use crate::{Context, Secrets, TaskId};
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use tallow_curve::{Backend, Fault};
 use tallow_protocol::message::operation::{Catalogue, Doubt, Operation, Outcome, Ping, Pong, RequestId, Requests};
 use tallow_protocol::message::recover::{Holdings, Inspect, Inspected};
 use tallow_protocol::message::view::ViewReply;
+use tallow_protocol::message::watch::Tag;
 use tallow_protocol::{
     Event, Generation, Halt, Job as _, Machine, Map, Message, Metrics, NodeId, Peer, Stoppage, View,
 };
@@ -60,6 +62,7 @@ pub struct Signer {
     /// Results that have come in during this turn.
     ready: Vec<(TaskId, Progress)>,
     gateways: Gateways,
+    watched: Watched,
     compute: Compute,
     follower: Follower,
     reads: Reads,
@@ -100,6 +103,7 @@ impl Signer {
             items: 0,
             ready: Vec::new(),
             gateways: Gateways::default(),
+            watched: Watched::default(),
             compute: Compute::default(),
             follower: Follower::new(config.genesis),
             reads: Reads::new(&mut cx.random),
@@ -138,6 +142,7 @@ impl Signer {
                 }
             }
             Message::Ping(ping) => self.pong(from, &ping, cx),
+            Message::Watch(watch) => self.watched.handle(from, watch, cx),
             Message::ReadReply(mut reply) => {
                 if !self.follower.marks.accept(from.node, reply.mark) {
                     reply.answers.clear();
@@ -252,6 +257,9 @@ impl Signer {
 
     fn finish(&mut self, id: TaskId, outcome: Outcome, cx: &mut Context) {
         if let Some(running) = self.remove(id) {
+            if !self.watched.is_empty() && matches!(outcome, Outcome::Swapped(_) | Outcome::Treasury(_)) {
+                running.task.serials().for_each(|y| self.watched.note_spent(Tag::of(&y)));
+            }
             self.reply(running.gateway, running.request, running.items, outcome, cx);
         }
     }
@@ -293,6 +301,7 @@ impl Signer {
         for id in self.gateways.take_abandoned(now) {
             self.remove(id);
         }
+        self.watched.sweep(now);
         self.give_up(cx, |running| now - running.started_at >= TASK_AGE_MAX);
         let is_alive = |id| self.tasks.contains_key(&id);
         self.reads.retain(is_alive);
@@ -340,6 +349,7 @@ impl Machine for Signer {
 
         let is_alive = |id| self.tasks.contains_key(&id);
         self.gateways.flush(cx);
+        self.watched.flush(cx);
         self.claims.flush(&self.follower, is_alive, cx);
         self.barriers.flush(&self.follower, cx);
         self.payouts.flush(&self.follower, is_alive, cx);

@@ -3,6 +3,8 @@
 use super::lane::{Lane, Size};
 use super::signer::Signer;
 use crate::Caller;
+use crate::fair::Place;
+use crate::screen::Fingerprint;
 use smallvec::SmallVec;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,11 +15,17 @@ use tallow_protocol::message::operation::Operation;
 const OVERDUE_AFTER: Duration = Duration::from_millis(400);
 const OVERDUE_DOUBLINGS_MAX: u32 = 3;
 
+/// What is known of where an operation came from. The gateway's own queries have the default.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Origin {
+    pub(crate) caller: Caller,
+    pub(crate) spend: Option<Fingerprint>,
+}
+
 pub(super) struct Flight {
     pub(super) operation: Arc<Operation>,
     pub(super) lane: Lane,
-    /// Absent for the gateway's own queries.
-    pub(super) caller: Option<Caller>,
+    pub(super) origin: Origin,
     pub(super) size: Size,
     pub(super) stage: Stage,
     /// The signers that may hold it, the latest last.
@@ -29,7 +37,7 @@ pub(super) struct Flight {
 #[derive(Clone, Copy)]
 pub(super) enum Stage {
     /// In its lane's queue.
-    Queued,
+    Queued(Place),
     /// In the window of the last signer tried.
     Sent { at: Duration },
     /// To be sent again once this time has come and the budget for hedges allows.
@@ -39,8 +47,17 @@ pub(super) enum Stage {
 }
 
 impl Flight {
-    pub(super) fn queued(operation: Arc<Operation>, lane: Lane, caller: Option<Caller>, size: Size) -> Self {
-        Self { operation, lane, caller, size, stage: Stage::Queued, tried: SmallVec::new(), hedges: 0, rebuffs: 0 }
+    pub(super) fn queued(operation: Arc<Operation>, lane: Lane, origin: Origin, size: Size, place: Place) -> Self {
+        Self {
+            operation,
+            lane,
+            origin,
+            size,
+            stage: Stage::Queued(place),
+            tried: SmallVec::new(),
+            hedges: 0,
+            rebuffs: 0,
+        }
     }
 
     /// Whether it is in this signer's window.

@@ -1,14 +1,14 @@
 //! The kinds of traffic, and what an operation weighs.
 
 use tallow_cashu::treasury::{Call, PAGE_ITEMS_MAX};
-use tallow_cashu::{Backing, Proof};
+use tallow_cashu::{Backing, BlindedMessage, Proof};
 use tallow_protocol::message::operation::Operation;
 
 /// A swap of more work than this goes in the lane for large ones. Stock wallets stay below it.
 const WORK_SMALL_MAX: u32 = 64;
 /// The body of such a swap is about this long.
 const BODY_BYTES_SMALL_MAX: usize = 16 << 10;
-/// What a held request costs beyond its body, here and in the HTTP server.
+/// What a held request costs beyond its inputs and outputs, here and in the HTTP server.
 const REQUEST_BYTES_EXTRA: usize = 2048;
 
 /// The cost of an operation to a signer, in units of about one coin verified or one output signed.
@@ -41,6 +41,15 @@ pub(crate) fn work(operation: &Operation) -> u32 {
     work.max(1) as u32
 }
 
+/// Whether an operation moves money.
+pub(crate) fn is_spend(operation: &Operation) -> bool {
+    match operation {
+        Operation::Swap(_) => true,
+        Operation::Treasury(call) => matches!(**call, Call::Deposit(_) | Call::Mint(_) | Call::Melt(_)),
+        Operation::Status(_) | Operation::Restore(_) => false,
+    }
+}
+
 /// A kind of traffic with a budget of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Lane {
@@ -48,7 +57,7 @@ pub(super) enum Lane {
     Large,
     Status,
     Restore,
-    /// Anything from a caller whose requests are mostly refused.
+    /// Replays, and the spends of a caller whose spends keep failing.
     Suspect,
 }
 
@@ -57,21 +66,18 @@ impl Lane {
 
     pub(super) fn of(operation: &Operation, work: u32, suspect: bool) -> Self {
         match operation {
-            _ if suspect => Self::Suspect,
-            Operation::Treasury(call) if !matches!(**call, Call::Deposit(_) | Call::Mint(_) | Call::Melt(_)) => {
-                Self::Status
-            }
-            Operation::Swap(_) | Operation::Treasury(_) if work <= WORK_SMALL_MAX => Self::Payment,
-            Operation::Swap(_) | Operation::Treasury(_) => Self::Large,
-            Operation::Status(_) => Self::Status,
             Operation::Restore(_) => Self::Restore,
+            _ if !is_spend(operation) => Self::Status,
+            _ if suspect => Self::Suspect,
+            _ if work <= WORK_SMALL_MAX => Self::Payment,
+            _ => Self::Large,
         }
     }
 
     /// The lane that a request is almost sure to need, told without parsing it.
     pub(super) fn guess(path: &str, body_bytes: usize, suspect: bool) -> Option<Self> {
         match path {
-            _ if suspect => Some(Self::Suspect),
+            "/v1/swap" if suspect => Some(Self::Suspect),
             "/v1/swap" if body_bytes <= BODY_BYTES_SMALL_MAX => Some(Self::Payment),
             "/v1/swap" => Some(Self::Large),
             "/v1/checkstate" => Some(Self::Status),
@@ -121,7 +127,24 @@ pub(super) struct Size {
 }
 
 impl Size {
-    pub(super) fn new(operation: &Operation, body_bytes: usize) -> Self {
-        Self { work: work(operation), bytes: body_bytes + REQUEST_BYTES_EXTRA }
+    /// The bytes are those of the parsed operation. Its body is not kept, and may be mostly padding.
+    pub(super) fn new(operation: &Operation) -> Self {
+        let held =
+            |input: &Proof| size_of::<Proof>() + input.secret.len() + input.witness.as_ref().map_or(0, String::len);
+        let spending = |inputs: &[Proof], outputs| {
+            inputs.iter().map(held).sum::<usize>() + size_of_val::<[BlindedMessage]>(outputs)
+        };
+        let bytes = match operation {
+            Operation::Swap(swap) => spending(&swap.inputs, &swap.outputs),
+            Operation::Treasury(call) => match &**call {
+                Call::Mint(mint) => spending(&[], &mint.outputs),
+                Call::Melt(melt) => spending(&melt.inputs, melt.outputs.as_deref().unwrap_or_default()),
+                _ => 0,
+            },
+            // A Y that is not in lower case is also kept as it was spelled.
+            Operation::Status(status) => 4 * size_of_val(status.ys.as_slice()),
+            Operation::Restore(restore) => spending(&[], &restore.outputs),
+        };
+        Self { work: work(operation), bytes: bytes + REQUEST_BYTES_EXTRA }
     }
 }

@@ -15,11 +15,13 @@ mod queue;
 mod signer;
 mod window;
 
-pub(crate) use lane::work;
+pub(crate) use flight::Origin;
+pub(crate) use lane::{is_spend, work};
 
 use crate::Caller;
 use crate::bucket::Bucket;
 use crate::screen::Screen;
+use crate::watch::Haste;
 use flight::{Flight, Stage};
 use lane::{Lane, Size};
 use queue::Queue;
@@ -27,6 +29,7 @@ use signer::{Distance, Health, Need, Signer};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
+use tallow_cashu::StatusRequest;
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome, Pong, RequestId};
 use tallow_protocol::{Context, Edition, Map, Member, Metrics, NoJob, NodeId, Role, Stoppage};
 
@@ -103,31 +106,59 @@ impl Dispatcher {
     }
 
     /// Whether a request is worth parsing, as far as its lane can be told without doing so.
-    pub(crate) fn may_admit(&mut self, path: &str, body_bytes: usize, suspect: bool, now: Duration) -> bool {
-        Lane::guess(path, body_bytes, suspect).is_none_or(|lane| self.admits(lane, now))
+    pub(crate) fn may_admit(
+        &mut self,
+        path: &str,
+        body_bytes: usize,
+        caller: Caller,
+        screen: &Screen,
+        now: Duration,
+    ) -> bool {
+        Lane::guess(path, body_bytes, screen.is_suspect(caller, None)).is_none_or(|lane| self.admits(lane, caller, now))
     }
 
-    /// Takes an operation on, if there is room. It then has an outcome or is cancelled; it is never shed.
+    /// Takes a client's operation on, if there is room. It then has an outcome or is cancelled; it is never shed.
     pub(crate) fn submit(
         &mut self,
         operation: Arc<Operation>,
-        body_bytes: usize,
-        caller: Option<Caller>,
-        suspect: bool,
+        origin: Origin,
+        screen: &Screen,
         now: Duration,
     ) -> Option<RequestId> {
+        let size = Size::new(&operation);
+        let lane = Lane::of(&operation, size.work, screen.is_suspect(origin.caller, origin.spend));
+        self.admits(lane, origin.caller, now).then(|| self.enqueue(operation, lane, origin, size, now))
+    }
+
+    /// Takes on a query that the gateway makes for its subscribers. Those have a budget, so none is turned away.
+    pub(crate) fn submit_own(&mut self, query: StatusRequest, haste: Haste, now: Duration) -> RequestId {
+        let operation = Arc::new(Operation::Status(query));
+        let (lane, size) = (if haste == Haste::Prompt { Lane::Payment } else { Lane::Status }, Size::new(&operation));
+        self.enqueue(operation, lane, Origin::default(), size, now)
+    }
+
+    fn enqueue(
+        &mut self,
+        operation: Arc<Operation>,
+        lane: Lane,
+        origin: Origin,
+        size: Size,
+        now: Duration,
+    ) -> RequestId {
         if self.flights.is_empty() {
             self.progressed = now;
         }
-        let size = Size::new(&operation, body_bytes);
-        let lane = Lane::of(&operation, size.work, suspect);
-        self.admits(lane, now).then(|| {
-            self.submitted += 1;
-            let id = self.id_base + self.submitted;
-            self.queues[lane as usize].push(id, size, now);
-            self.flights.insert(id, Flight::queued(operation, lane, caller, size));
-            id
-        })
+        self.submitted += 1;
+        let id = self.id_base + self.submitted;
+        let place = self.queues[lane as usize].push(id, origin.caller, size, now);
+        self.flights.insert(id, Flight::queued(operation, lane, origin, size, place));
+        id
+    }
+
+    /// The caller and the work of a spend that a signer has been given.
+    pub(crate) fn started_spend(&self, id: RequestId) -> Option<(Caller, u32)> {
+        let flight = self.flights.get(&id).filter(|flight| !flight.tried.is_empty() && is_spend(&flight.operation))?;
+        Some((flight.origin.caller, flight.size.work))
     }
 
     pub(crate) fn cancel(&mut self, id: RequestId) {
@@ -194,6 +225,10 @@ impl Dispatcher {
         due
     }
 
+    pub(crate) fn signers_up(&self) -> impl Iterator<Item = NodeId> {
+        self.signers.iter().filter(|signer| signer.health != Health::Down).map(|signer| signer.id)
+    }
+
     pub(crate) fn has_ready_signer(&self) -> bool {
         self.signers.iter().any(|signer| signer.health == Health::Ready)
     }
@@ -206,7 +241,7 @@ impl Dispatcher {
 
     pub(crate) fn report(&self, metrics: &mut Metrics) {
         for (lane, queue) in Lane::ALL.map(Lane::name).into_iter().zip(&self.queues) {
-            metrics.gauge("gateway_queued_work", "Work that waits for a signer.", queue.work).label("lane", lane);
+            metrics.gauge("gateway_queued_work", "Work that waits for a signer.", queue.work()).label("lane", lane);
             metrics.counter("gateway_shed", "Requests turned away from a full lane.", queue.shed).label("lane", lane);
         }
         for signer in &self.signers {
@@ -223,9 +258,9 @@ impl Dispatcher {
         self.signers.iter_mut().find(|signer| signer.id == id)
     }
 
-    fn admits(&mut self, lane: Lane, now: Duration) -> bool {
+    fn admits(&mut self, lane: Lane, caller: Caller, now: Duration) -> bool {
         let stalled = self.is_stalled(now);
-        self.queues[lane as usize].admits(stalled, now)
+        self.queues[lane as usize].admits(caller, stalled, now)
     }
 
     fn is_stalled(&self, now: Duration) -> bool {
@@ -236,7 +271,7 @@ impl Dispatcher {
     fn remove(&mut self, id: RequestId, answered_by: Option<NodeId>) -> Option<Flight> {
         let flight = self.flights.remove(&id)?;
         match flight.stage {
-            Stage::Queued => self.queues[flight.lane as usize].remove(id),
+            Stage::Queued(place) => self.queues[flight.lane as usize].remove(place),
             Stage::Sent { .. } => flight.leave_window(&mut self.signers),
             Stage::Overdue { .. } => {}
             Stage::Again => _ = self.again[flight.lane as usize].remove(&id),
@@ -354,16 +389,16 @@ impl Dispatcher {
         }
     }
 
-    /// Moves an operation to the suspects' lane if its caller has become one while it waited. A forger can have
+    /// Moves an operation to the suspects' lane if it has become one while it waited. A forger can have
     /// thousands admitted before the first is refused.
     fn demote(&mut self, id: RequestId, screen: &Screen, now: Duration) -> bool {
         let (flight, suspects) =
             (self.flights.get_mut(&id).expect("only flights are queued"), &mut self.queues[Lane::Suspect as usize]);
-        let is_suspect = flight.caller.is_some_and(|caller| screen.is_suspect(caller));
+        let Origin { caller, spend } = flight.origin;
+        let is_suspect = screen.is_suspect(caller, spend) && is_spend(&flight.operation);
         let moves = is_suspect && flight.lane != Lane::Suspect && suspects.has_memory();
         if moves {
-            flight.lane = Lane::Suspect;
-            suspects.push(id, flight.size, now);
+            (flight.lane, flight.stage) = (Lane::Suspect, Stage::Queued(suspects.push(id, caller, flight.size, now)));
         }
         moves
     }

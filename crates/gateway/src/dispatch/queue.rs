@@ -1,10 +1,12 @@
 //! Where operations wait for a signer, and the rule for admitting them.
 //!
 //! Wallets take errors badly, so a queue holds whatever it can serve soon, and more after an outage. Past that it
-//! turns newcomers away, which costs least, and what it has admitted it serves in order.
+//! turns newcomers away, which costs least. Clients are served by turns, and a newcomer is judged by the work that it
+//! would wait for, so the client that filled the queue is turned away and the others are not.
 
 use super::lane::{Lane, Size};
-use std::collections::BTreeMap;
+use crate::Caller;
+use crate::fair::{FairQueue, Place};
 use std::time::Duration;
 use tallow_protocol::message::operation::RequestId;
 
@@ -18,15 +20,15 @@ const ROOM_SECONDS_STEP: f64 = 0.1;
 const ROOM_WORK_MIN: f64 = 256.0;
 /// The work a second that is assumed until it has been measured: a small bank's.
 const RATE_AT_START: f64 = 5000.0;
-/// Nothing is turned away until the oldest has waited this long. A quiet bank has yet to learn what it can do.
+/// Nothing is turned away until the queue has stood for this long. A quiet bank has yet to learn what it can do.
 const STANDING_AFTER: Duration = Duration::from_millis(100);
 
 /// The operations of one lane that no signer has been given yet.
 pub(super) struct Queue {
     lane: Lane,
-    /// Ids rise with time, so the first is the oldest.
-    waiting: BTreeMap<RequestId, (Size, Duration)>,
-    pub(super) work: f64,
+    waiting: FairQueue<(RequestId, Size)>,
+    /// When it was last empty.
+    standing_since: Duration,
     bytes: usize,
     /// Work that it may start ahead of waiting payments. A large operation overdraws it.
     pub(super) credit: f64,
@@ -44,8 +46,8 @@ impl Queue {
     pub(super) fn new(lane: Lane) -> Self {
         Self {
             lane,
-            waiting: BTreeMap::new(),
-            work: 0.0,
+            waiting: FairQueue::default(),
+            standing_since: Duration::ZERO,
             bytes: 0,
             credit: 0.0,
             rate: RATE_AT_START,
@@ -61,40 +63,46 @@ impl Queue {
         self.waiting.is_empty()
     }
 
+    pub(super) fn work(&self) -> f64 {
+        self.waiting.work() as f64
+    }
+
     pub(super) fn has_memory(&self) -> bool {
         self.bytes <= self.lane.bytes_max()
     }
 
     /// Whether a newcomer may join. While the bank is `stalled`, only memory is a reason why not.
-    pub(super) fn admits(&mut self, stalled: bool, now: Duration) -> bool {
+    pub(super) fn admits(&mut self, caller: Caller, stalled: bool, now: Duration) -> bool {
         if stalled {
-            self.excused_work = self.work;
+            self.excused_work = self.work();
         }
         let room = self.excused_work + (self.rate * self.room_seconds).max(ROOM_WORK_MIN);
-        let is_standing =
-            || self.waiting.first_key_value().is_some_and(|(_, (_, since))| now - *since >= STANDING_AFTER);
-        let is_full = !self.has_memory() || self.work > room && is_standing();
+        let is_full_at = |share: f64| {
+            share * self.bytes as f64 > self.lane.bytes_max() as f64
+                || share * self.work() > room && now - self.standing_since >= STANDING_AFTER
+        };
+        // The first test spares a queue that has room the cost of the second.
+        let is_full = is_full_at(1.0) && is_full_at(self.waiting.share_ahead_of(caller));
         self.shed += u64::from(is_full);
         !is_full
     }
 
-    pub(super) fn push(&mut self, id: RequestId, size: Size, now: Duration) {
-        self.waiting.insert(id, (size, now));
-        self.work += f64::from(size.work);
-        self.bytes += size.bytes;
-    }
-
-    pub(super) fn remove(&mut self, id: RequestId) {
-        if let Some((size, _)) = self.waiting.remove(&id) {
-            self.work -= f64::from(size.work);
-            self.bytes -= size.bytes;
+    pub(super) fn push(&mut self, id: RequestId, caller: Caller, size: Size, now: Duration) -> Place {
+        if self.is_empty() {
+            self.standing_since = now;
         }
+        self.bytes += size.bytes;
+        self.waiting.push(caller, size.work.into(), (id, size))
     }
 
-    /// Takes the oldest.
+    pub(super) fn remove(&mut self, place: Place) {
+        self.bytes -= self.waiting.remove(place).map_or(0, |(_, size)| size.bytes);
+    }
+
+    /// Takes the operation whose turn it is.
     pub(super) fn pop(&mut self) -> Option<RequestId> {
-        let id = *self.waiting.first_key_value()?.0;
-        self.remove(id);
+        let (id, size) = self.waiting.pop()?;
+        self.bytes -= size.bytes;
         Some(id)
     }
 
@@ -116,6 +124,6 @@ impl Queue {
         let step = if has_shed { -ROOM_SECONDS_STEP } else { ROOM_SECONDS_STEP };
         self.room_seconds = (self.room_seconds + step).clamp(ROOM_SECONDS_MIN, ROOM_SECONDS_MAX);
         // If arrivals keep the backlog from shrinking, that is overload after all, and the excuse runs out.
-        self.excused_work = (self.excused_work - self.rate * period.as_secs_f64() / 10.0).clamp(0.0, self.work);
+        self.excused_work = (self.excused_work - self.rate * period.as_secs_f64() / 10.0).clamp(0.0, self.work());
     }
 }

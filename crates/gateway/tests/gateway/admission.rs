@@ -2,7 +2,7 @@
 
 use crate::rig::{FORGED, Rig, keyset, payment, point, swap};
 use serde_json::json;
-use tallow_gateway::{Answer, Response, Ticket};
+use tallow_gateway::{Answer, Caller, Response, Ticket};
 
 /// Payments a step.
 const CAPACITY: u64 = 3;
@@ -130,6 +130,38 @@ fn forgeries_that_were_admitted_before_the_first_refusal_give_way_too() {
     let payments = load.offer(1, 1000, |_| {});
     load.rig.run(100);
     assert!(load.slowest(&payments) <= 300 && load.shed == 0);
+}
+
+/// The payments come from connection 0 of network 0.
+#[test]
+fn a_flood_from_the_payers_own_address_or_connection_is_judged_by_itself() {
+    let replay = |n| format!(r#"{{"ignored":{n},{}"#, &swap(0, 10, point(n))[1..]);
+    type Flood<'a> = (&'a str, u64, &'a dyn Fn(u64) -> String);
+    let floods: [Flood; 5] = [
+        ("junk on the same connection", 1, &|_| "{".repeat(40_000)),
+        ("replays on the same connection", 1, &replay),
+        ("forgeries on many connections", 3000, &|n| swap(n, 1, FORGED)),
+        ("good swaps on a few connections", 5, &|n| swap(1 << 40 | n, 10, point(0))),
+        ("padded swaps on a few connections", 5, &|n| payment(1 << 40 | n) + &" ".repeat(16_000)),
+    ];
+    for (name, connections, request) in floods {
+        let (mut load, mut sent) = (Load::new(), 0);
+        let mut flood = |rig: &mut Rig| {
+            for _ in 0..10 {
+                sent += 1;
+                let connection = if connections == 1 { 0 } else { 1 + sent % connections };
+                _ = rig.post_as(Caller { connection, network: 0 }, "/v1/swap", request(sent));
+            }
+        };
+        load.offer(0, 3000, &mut flood);
+        let mut payments = Vec::new();
+        for round in 0..600 {
+            payments.extend(load.offer(u64::from(round < 500), 1, &mut flood));
+            load.offer(0, 3, &mut flood);
+        }
+        let slowest = load.slowest(&payments);
+        assert!(slowest <= 100 && load.shed == 0, "beside {name}: {slowest} ms, and {} shed", load.shed);
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use crate::rig::{FORGED, Rig, body, keyset, payment, point, swap};
 use serde_json::json;
 use tallow_cashu::{Hex, Unanswered, limits};
-use tallow_gateway::Response;
+use tallow_gateway::{Answer, Response};
 use tallow_protocol::fixture::START;
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::{Command, Machine, Metrics};
@@ -90,9 +90,9 @@ fn a_swap_without_an_answer_counts_as_failing_unless_it_is_early_or_too_old() {
 #[test]
 fn a_swap_that_is_shed_counts_as_failing() {
     let mut rig = Rig::new();
-    // At one instant the gateway has time to parse only a few bodies of this size.
-    let large = " ".repeat(limits::BODY_BYTES_MAX);
-    let shed = (0..20).filter(|_| rig.post("/v1/swap", &large).status == 503).count();
+    // At one instant the gateway has room for only some tens of swaps of this size.
+    let large = |n| swap(n, limits::ARRAY_ITEMS_MAX, point(0));
+    let shed = (0..100).filter(|&n| matches!(rig.post_from(0, "/v1/swap", large(n)), Answer::Now(_))).count();
     assert!(shed > 0);
     assert_eq!(unanswered(&rig, "swap"), shed as f64);
 }

@@ -9,6 +9,7 @@ use tallow_cashu::{RestoreResponse, Spent, SwapResponse};
 use tallow_gateway::{Answer, Caller, Gateway, Request, Response, Ticket};
 use tallow_protocol::message::operation::{Catalogue, Keyset, Operation, Outcome, Pong, Replies, RequestId};
 use tallow_protocol::message::view::ViewReply;
+use tallow_protocol::message::watch::{Hint, Tag, Watch};
 use tallow_protocol::{Context, Event, Machine, Message, NoJob, NodeId, Peer, View, fixture};
 
 pub const FORGED: Point = Hex([0xff; 33]);
@@ -51,6 +52,8 @@ pub struct Signer {
     pub queue: VecDeque<(RequestId, Arc<Operation>, usize)>,
     pub started: Vec<Arc<Operation>>,
     pub pings: usize,
+    /// The number of the last change to the watched coins that it has, and those coins.
+    pub watched: Option<(u64, BTreeSet<Tag>)>,
 }
 
 pub struct Rig {
@@ -80,6 +83,7 @@ impl Rig {
             queue: VecDeque::new(),
             started: Vec::new(),
             pings: 0,
+            watched: None,
         };
         Self {
             gateway: Gateway::new(NodeId(7), &view.members, 1),
@@ -111,7 +115,10 @@ impl Rig {
     }
 
     pub fn post_from(&mut self, connection: u64, path: &str, body: impl AsRef<[u8]>) -> Answer {
-        let caller = Caller { connection, network: connection };
+        self.post_as(Caller { connection, network: connection }, path, body)
+    }
+
+    pub fn post_as(&mut self, caller: Caller, path: &str, body: impl AsRef<[u8]>) -> Answer {
         self.send(&Request { method: "POST", path, has_client_version: false, body: body.as_ref(), caller })
     }
 
@@ -153,6 +160,14 @@ impl Rig {
         self.gateway.handle(event, &mut self.cx);
     }
 
+    /// The last signer spends a coin for another gateway, and hints at that if it knows that the coin is watched.
+    pub fn spend(&mut self, y: Point) {
+        self.spent.insert(y);
+        if self.signers[2].watched.as_ref().is_some_and(|(_, tags)| tags.contains(&Tag::of(&y))) {
+            self.inbox.push((NodeId(6), Hint::Spent(vec![Tag::of(&y)]).into()));
+        }
+    }
+
     pub fn cancel(&mut self, ticket: Ticket) {
         self.due = self.cx.now;
         self.gateway.cancel(ticket);
@@ -165,7 +180,8 @@ impl Rig {
 
     pub fn say_text(&mut self, socket: u64, message: &str) {
         self.due = self.cx.now;
-        self.gateway.socket_message(socket, message.as_bytes(), &mut self.cx);
+        let caller = Caller { connection: socket, network: 1 };
+        self.gateway.socket_message(socket, caller, message.as_bytes(), &mut self.cx);
     }
 
     /// The gateway gets a turn only when something has happened or it asked for one.
@@ -229,6 +245,16 @@ impl Rig {
                         .then(|| Arc::new(Catalogue { view: self.view.clone(), keysets: keysets.collect() })),
                 };
                 self.inbox.push((to, pong.into()));
+            }
+            Message::Watch(Watch { number, is_whole, changes }) => {
+                let known = signer.watched.take().filter(|(last, _)| last + 1 == number).map(|(_, tags)| tags);
+                let Some(mut tags) = is_whole.then(BTreeSet::new).or(known) else {
+                    return self.inbox.push((to, Hint::Missed(number).into()));
+                };
+                changes
+                    .iter()
+                    .for_each(|(tag, is_watched)| _ = if *is_watched { tags.insert(*tag) } else { tags.remove(tag) });
+                signer.watched = Some((number, tags));
             }
             other => panic!("a gateway does not send {other:?}"),
         }

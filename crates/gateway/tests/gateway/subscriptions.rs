@@ -5,6 +5,8 @@ use serde_json::{Value, json};
 use tallow_cashu::{Hex, Point};
 use tallow_curve::Backend;
 use tallow_protocol::message::operation::Operation;
+use tallow_protocol::message::watch::{Hint, Tag};
+use tallow_protocol::{Event, NodeId, Peer};
 
 fn point(n: u64) -> Point {
     Hex(Backend::library().hash_to_curve(&[&n.to_be_bytes()])[0].to_bytes())
@@ -24,9 +26,9 @@ fn a_subscriber_hears_the_state_now_and_then_the_spend() {
     let mut rig = Rig::new();
     rig.say(2, "subscribe", json!({ "kind": "proof_state", "subId": "a", "filters": [FORGED] }));
     rig.say(1, "subscribe", subscription("a", 1..2));
-    rig.run(500);
-    rig.spent.insert(point(1));
-    rig.run(110);
+    rig.run(60_000);
+    rig.spend(point(1));
+    rig.run(10);
     let payload = json!({ "Y": point(1), "state": "UNSPENT", "witness": null });
     let [off_curve, accepted, unspent, spent] = &rig.socket_messages[..] else { panic!("{:?}", rig.socket_messages) };
     assert_eq!(off_curve["error"]["code"], -32602);
@@ -39,6 +41,54 @@ fn a_subscriber_hears_the_state_now_and_then_the_spend() {
     let asked = coins_asked(&rig);
     rig.run(5000);
     assert_eq!((coins_asked(&rig), rig.socket_messages.len()), (asked, 4));
+}
+
+fn has_heard(rig: &Rig, name: &str, state: &str) -> bool {
+    let mut notices = rig.socket_messages.iter().map(|message| &message["params"]);
+    notices.any(|notice| notice["subId"] == name && notice["payload"]["state"] == state)
+}
+
+#[test]
+fn a_lost_hint_costs_one_poll_and_a_signer_that_forgets_is_told_again() {
+    let mut rig = Rig::new();
+    rig.say(1, "subscribe", subscription("lost", 1..2));
+    rig.say(1, "subscribe", subscription("later", 2..3));
+    rig.run(60_000);
+    rig.signers[2].watched = None;
+    rig.spend(point(1));
+    rig.run(2010);
+    assert!(has_heard(&rig, "lost", "SPENT"));
+    rig.spend(point(2));
+    rig.run(10);
+    assert!(has_heard(&rig, "later", "SPENT"));
+}
+
+#[test]
+fn a_false_hint_is_heeded_once() {
+    let mut rig = Rig::new();
+    rig.say(1, "subscribe", subscription("a", 1..2));
+    rig.run(60_000);
+    let before = coins_asked(&rig);
+    for _ in 0..100 {
+        rig.event(Event::Message(Peer::dialled(NodeId(6)), Hint::Spent(vec![Tag::of(&point(1))]).into()));
+        rig.run(10);
+    }
+    assert!(coins_asked(&rig) - before <= 2 && !has_heard(&rig, "a", "SPENT"));
+}
+
+#[test]
+fn a_small_subscriber_gets_room_and_prompt_notices_beside_the_largest() {
+    let mut rig = Rig::new();
+    (0..50).for_each(|socket| rig.say(socket, "subscribe", subscription("flood", 0..1000)));
+    rig.run(1000);
+    rig.say(50, "subscribe", subscription("small", 5000..5001));
+    assert!(rig.gateway.poll_evicted_socket().is_some_and(|socket| socket < 50));
+    assert_eq!(rig.gateway.poll_evicted_socket(), None);
+    rig.run(50);
+    assert!(has_heard(&rig, "small", "UNSPENT"));
+    (0..1000).chain([5000]).for_each(|n| rig.spend(point(n)));
+    rig.run(50);
+    assert!(has_heard(&rig, "small", "SPENT"));
 }
 
 #[test]
@@ -61,16 +111,17 @@ fn limits_and_mistakes_get_errors_and_the_budget_holds() {
     rig.socket_messages.clear();
     rig.say(0, "subscribe", subscription("a", 0..0));
     rig.say(0, "subscribe", subscription("b", 0..1));
-    rig.say(50, "subscribe", subscription("a", 0..1));
+    rig.say(50, "subscribe", subscription("a", 0..1000));
     rig.say(50, "subscribe", json!({ "kind": "bolt11_mint_quote", "subId": "a", "filters": [] }));
     rig.say(50, "unsubscribe", json!({ "subId": "a" }));
     rig.say(50, "publish", json!({ "subId": "a" }));
     rig.say(50, "subscribe", json!(7));
     rig.run(1);
-    let codes: Vec<_> = rig.socket_messages.iter().map(|message| message["error"]["code"].as_i64()).collect();
+    let answers = rig.socket_messages.iter().filter(|message| message.get("id").is_some());
+    let codes: Vec<_> = answers.map(|message| message["error"]["code"].as_i64()).collect();
     assert_eq!(codes, [-32602, -32602, -32000, -32602, -32602, -32601, -32602].map(Some));
     rig.run(3000);
-    assert!((30_000..=34_000).contains(&coins_asked(&rig)));
+    assert!((60_000..=66_000).contains(&coins_asked(&rig)), "{}", coins_asked(&rig));
 }
 
 #[test]

@@ -11,6 +11,7 @@ pub mod recover;
 pub mod sequencer_admin;
 pub mod store_admin;
 pub mod view;
+pub mod watch;
 
 use crate::Role;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -60,6 +61,8 @@ messages! {
     2 Replies(operation::Replies): Signer => Gateway;
     3 Ping(operation::Ping): Gateway | Admin => Signer;
     4 Pong(operation::Pong): Signer => Gateway | Admin;
+    8 Watch(watch::Watch): Gateway => Signer;
+    9 Hint(watch::Hint): Signer => Gateway;
 
     10 ViewQuery(view::ViewQuery): Gateway | Signer | Store | Admin => Sequencer;
     11 ViewReply(view::ViewReply): Sequencer => Gateway | Signer | Store | Admin;
