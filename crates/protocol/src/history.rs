@@ -122,6 +122,11 @@ impl History {
         self.openings.iter().any(|(_, term)| *term == mark.forked().term)
     }
 
+    /// Whether it still remembers the term of this position.
+    pub fn remembers(&self, position: Position) -> bool {
+        self.openings.front().is_some_and(|(oldest, _)| *oldest <= position)
+    }
+
     /// Whether this log has passed the start of its generation.
     ///
     /// A recovery writes the first entry of a generation on some sequencers, and may be interrupted. Only a commit

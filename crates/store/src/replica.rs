@@ -23,13 +23,17 @@ pub(crate) struct Frozen {
 pub(crate) struct Replica {
     pub(crate) engine: Engine,
     note: Note,
+    /// What the placement gives it, and what is `leaving`.
     followed: SlotSet,
+    /// What has moved away. It is kept up to date until a new owner is seen to hold it, because a store that replays
+    /// an old move may have the last copy.
+    leaving: SlotSet,
     damaged: SlotSet,
     /// What is held and not damaged.
     complete: SlotSet,
     /// What is complete and owned.
     answerable: SlotSet,
-    /// What is followed and not complete.
+    /// What the placement gives it and is not complete.
     gaps: SlotSet,
     is_whole: bool,
     /// What a restart would find.
@@ -59,6 +63,7 @@ impl Replica {
             saved_head: note.history.head(),
             note,
             followed: SlotSet::default(),
+            leaving: SlotSet::default(),
             damaged: SlotSet::default(),
             complete: SlotSet::default(),
             answerable: SlotSet::default(),
@@ -93,9 +98,9 @@ impl Replica {
         self.note.has_books
     }
 
-    pub(crate) fn holdings(&self) -> RecordHoldings {
+    pub(crate) fn holdings(&self, fence: Generation) -> RecordHoldings {
         let summary = Summary { history: self.note.history.clone(), ledger: self.note.ledger.clone() };
-        RecordHoldings { summary, has_books: self.has_books(), complete: self.complete.clone() }
+        RecordHoldings { summary, has_books: self.has_books(), complete: self.complete.clone(), fence }
     }
 
     pub(crate) fn view(&self) -> &View {
@@ -105,6 +110,10 @@ impl Replica {
     /// The slots whose records it takes from the log.
     pub(crate) fn followed(&self) -> &SlotSet {
         &self.followed
+    }
+
+    pub(crate) fn leaving(&self) -> &SlotSet {
+        &self.leaving
     }
 
     pub(crate) fn complete(&self) -> &SlotSet {
@@ -212,6 +221,13 @@ impl Replica {
         self.save_soon();
     }
 
+    /// Drops slots that are leaving.
+    pub(crate) fn release(&mut self, slots: &SlotSet) {
+        self.note.held = self.note.held.without(slots);
+        self.follow_view();
+        self.save_soon();
+    }
+
     /// Takes in the checksum failures that the engine has met.
     pub(crate) fn notice_damage(&mut self) {
         let damaged: SlotSet = self.engine.damaged().into_iter().collect();
@@ -226,8 +242,8 @@ impl Replica {
     }
 
     fn follow_view(&mut self) {
-        self.followed = self.note.ledger.view.placement.followed_by(self.id());
-        self.note.held = self.note.held.intersection(&self.followed);
+        let given = self.note.ledger.view.placement.followed_by(self.id());
+        (self.followed, self.leaving) = (given.union(&self.note.held), self.note.held.without(&given));
         self.engine.set_epochs(&self.note.ledger.view.epochs);
         self.engine.retain(self.followed.stretches());
         self.derive();
@@ -235,7 +251,7 @@ impl Replica {
 
     fn derive(&mut self) {
         self.complete = self.note.held.without(&self.damaged);
-        self.gaps = self.followed.without(&self.complete);
+        self.gaps = self.followed.without(&self.leaving).without(&self.complete);
         let owned = self.note.ledger.view.placement.owned_by(self.id());
         self.answerable = self.complete.intersection(&owned);
         self.is_whole = self.answerable == owned;

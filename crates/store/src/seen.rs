@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallow_disk::{Disk, File};
 use tallow_protocol::message::view::Seen;
-use tallow_protocol::{Fingerprint, Incarnations, Mark, Role, View, admits};
+use tallow_protocol::{Fingerprint, Generation, Incarnations, Mark, Role, View, admits};
 
 const NAME: &str = "seen";
 const VERSION: u16 = 2;
@@ -26,6 +26,8 @@ pub(crate) struct Contents {
     pub(crate) mark: Mark,
     /// The store takes nothing more from any lower incarnation.
     pub(crate) incarnations: Incarnations,
+    /// The highest generation that a recovery has set out to begin.
+    pub(crate) fence: Generation,
 }
 
 pub(crate) struct SeenFile {
@@ -56,6 +58,7 @@ impl SeenFile {
         let mut current = Contents { mark: head, ..Contents::default() };
         for found in slots.into_iter().flatten() {
             current.mark = current.mark.max(found.mark);
+            current.fence = current.fence.max(found.fence);
             current.incarnations.merge(&found.incarnations);
         }
         let (written, write_at, sync_at) = ((Contents::default(), true), Duration::ZERO, Duration::ZERO);
@@ -143,6 +146,7 @@ mod tests {
             for position in 1..=millis {
                 cx.now = Duration::from_millis(position);
                 seen.raise(Mark { position, ..Mark::default() });
+                seen.current.fence.number = 1;
                 seen.flush(&view, &mut cx);
                 cx.jobs.drain(..).for_each(|job| _ = (job.run(), seen.finish()));
             }
@@ -151,6 +155,7 @@ mod tests {
             } else {
                 disk.kill()
             };
+            assert_eq!(open().current.fence.number, 1);
             assert!(millis - open().current.mark.position < if cuts_power { 100 } else { 10 });
         }
     }

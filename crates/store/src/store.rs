@@ -144,6 +144,7 @@ impl Store {
     fn inspect(&mut self, Inspect { id, fence }: Inspect) -> Inspected {
         if let Some(fence) = fence {
             self.seen.current.incarnations.merge(&fence.incarnations);
+            self.seen.current.fence = self.seen.current.fence.max(fence.generation);
             if !self.replica.has_saved(self.replica.head()) {
                 self.replica.save_soon();
             }
@@ -153,7 +154,7 @@ impl Store {
             id,
             seen: self.seen.seen(),
             is_synced,
-            holdings: Holdings::Records(Box::new(self.replica.holdings())),
+            holdings: Holdings::Records(Box::new(self.replica.holdings(self.seen.current.fence))),
         }
     }
 
@@ -216,7 +217,7 @@ impl Store {
     fn skip_if_stranded(&mut self, cx: &mut Context) -> SlotSet {
         let Some(trimmed) = self.feed.stranded(&self.replica, cx.now) else { return SlotSet::default() };
         let (Trimmed { summary, keep, .. }, to) = (trimmed, trimmed.summary.history.head());
-        let needed = self.replica.complete().intersection(&summary.ledger.view.placement.followed_by(self.config.id));
+        let needed = self.replica.complete().clone();
         let is_same_generation = to.generation() == self.replica.generation();
         let held = self.peers.held_at(to.generation(), if is_same_generation { trimmed.after_min } else { 0 });
         let has_records = !is_same_generation || self.position() > 0;
@@ -239,6 +240,18 @@ impl Store {
         self.feed.restart();
         self.skips += 1;
         SlotSet::default()
+    }
+
+    /// Drops the slots that have moved away and that a new owner holds.
+    fn release_moved(&mut self, cx: &mut Context) {
+        if self.replica.leaving().is_empty() {
+            return;
+        }
+        let held = self.replica.leaving().intersection(&self.peers.held_by_owners(self.directory.view()));
+        if !held.is_empty() {
+            self.replica.release(&held);
+            self.fetcher.keep_within(self.replica.followed(), cx);
+        }
     }
 
     /// Has slots copied again that differ from their replicas, and stops answering for them or serving them.
@@ -300,7 +313,8 @@ impl Machine for Store {
             self.feed.worry(cx.now);
         }
 
-        let wanted = self.skip_if_stranded(cx).union(self.replica.gaps());
+        self.release_moved(cx);
+        let wanted = self.skip_if_stranded(cx).union(self.replica.gaps()).union(self.replica.leaving());
         self.peers.poll(self.config.id, &wanted, &self.directory, cx);
         self.fetcher.flush(&self.config, &mut self.replica, &mut self.peers, &self.directory, cx);
         self.server.flush(cx.now);

@@ -119,9 +119,7 @@ impl Recover {
                 report
             }));
         }
-        let fences = inventory.logs().map(|(_, log)| log.report.fence);
-        let highest = fences.chain(inventory.marks().iter().map(|mark| mark.generation())).max().unwrap_or_default();
-        let generation = Generation { number: highest.number + 1, nonce: cx.random.u32(..) };
+        let generation = Generation { number: inventory.highest_generation().number + 1, nonce: cx.random.u32(..) };
         let mut fence = Fence { generation, incarnations: Default::default() };
         self.answers.values().for_each(|answer| _ = fence.incarnations.merge(&answer.seen.incarnations));
         for node in plan.parent.ledger.view.members_with(Role::Sequencer).map(|member| member.id) {
@@ -175,16 +173,14 @@ impl Recover {
     }
 
     fn loss(&self, plan: &Plan, generation: Generation) -> Option<Loss> {
-        let bound = match plan.exposure() {
-            Exposure::Nothing => return None,
+        let bound = match plan.new_exposure() {
+            Exposure::Nothing if plan.unfinished.is_empty() => return None,
+            Exposure::Nothing => Some(0),
             Exposure::AtMost(bound) => Some(bound),
             Exposure::Unknown => None,
         };
         // A run that was interrupted may have granted the same amount already.
-        let (history, losses) = (&plan.parent.history, &plan.parent.ledger.losses);
-        let is_unfinished =
-            |loss: &&Loss| !history.is_past_recovery() && loss.generation == history.head().generation();
-        let granted = losses.last().filter(is_unfinished).map_or(0, |loss| loss.accepted);
+        let granted = plan.unfinished.iter().map(|loss| loss.accepted).sum();
         Some(Loss {
             generation,
             accepted: self.options.accepted_loss?.saturating_sub(granted),
@@ -200,7 +196,9 @@ impl Recover {
     fn last_payout(&self, plan: &Plan) -> Option<u64> {
         let last = plan.parent.ledger.payouts.last();
         let jump = (last + Loss::NUMBERS_SKIPPED / 2).next_multiple_of(Loss::NUMBERS_SKIPPED);
-        (plan.exposure() == Exposure::Unknown).then(|| self.options.last_payout.map_or(jump, |given| given.max(last)))
+        let default = if plan.new_exposure() == Exposure::Unknown { jump } else { last };
+        (plan.exposure() == Exposure::Unknown)
+            .then(|| self.options.last_payout.map_or(default, |given| given.max(last)))
     }
 
     fn report(&self, ending: Ending, plan: &Plan, bank: &Survey) -> RecoveryReport {
@@ -208,7 +206,10 @@ impl Recover {
             Doubt::Unheld(position) => format!("position {position} was committed, and no node holds it any more"),
             Doubt::Silence => "a node that is not answering may know of later spends".into(),
             Doubt::Uncounted => "the fullest records are not those that the books count".into(),
+            Doubt::Empty => "every disk is empty, so every coin that was ever spent could be spent again".into(),
         };
+        let is_inherited = plan.exposure() == Exposure::Unknown && plan.doubts.is_empty();
+        let inherited = is_inherited.then(|| "a recovery that was interrupted found it so".into());
         let view = &plan.parent.ledger.view;
         let refills = |store: &NodeId| match &plan.base {
             Base::Log(_) => false,
@@ -221,7 +222,7 @@ impl Recover {
         RecoveryReport {
             ending,
             loss: plan.exposure(),
-            reasons: plan.doubts.iter().map(reason).collect(),
+            reasons: plan.doubts.iter().map(reason).chain(inherited).collect(),
             origin: bank.name(plan.origin),
             position: plan.parent.history.head().position,
             silent: plan.silent.iter().map(|node| bank.name(*node)).collect(),

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use tallow_protocol::message::peer::LogId;
 use tallow_protocol::message::recover::{Holdings, Inspected, LogHoldings, RecordHoldings};
 use tallow_protocol::{DEPOSIT_FEED, EpochNumber, History, Ledger, Mark, NodeId, Position, Role, SlotSet, Slots};
-use tallow_protocol::{Source, Summary, Totals, View};
+use tallow_protocol::{Generation, Loss, Source, Summary, Totals, View};
 
 type Books = BTreeMap<EpochNumber, Totals>;
 
@@ -43,6 +43,8 @@ pub(super) struct Plan {
     pub unrecorded: Books,
     /// Whether the records can also exceed the books.
     pub are_books_short: bool,
+    /// The losses that interrupted runs have written into the parent. They take effect with this recovery.
+    pub unfinished: Vec<Loss>,
 }
 
 /// How the stores get to the new generation.
@@ -63,6 +65,8 @@ pub(super) enum Doubt {
     Silence,
     /// The fullest records are not those that the books count.
     Uncounted,
+    /// No node holds anything, though the sequencers once did.
+    Empty,
 }
 
 /// Why no recovery is possible yet.
@@ -88,7 +92,7 @@ struct Candidate<'a> {
 struct Replica<'a> {
     node: NodeId,
     held: &'a RecordHoldings,
-    /// What it holds completely and is meant to hold.
+    /// What it holds completely, which may have moved to other stores since.
     slots: SlotSet,
     /// Whether it is on the chosen history.
     descends: bool,
@@ -97,7 +101,14 @@ struct Replica<'a> {
 }
 
 impl Plan {
+    /// All that the operator must accept.
     pub fn exposure(&self) -> Exposure {
+        let stated = self.unfinished.iter().map(|loss| loss.bound.map_or(Exposure::Unknown, Exposure::AtMost));
+        stated.fold(self.new_exposure(), Exposure::max)
+    }
+
+    /// What may have been lost since the parent was written.
+    pub fn new_exposure(&self) -> Exposure {
         let money = self.unrecorded.iter().filter(|(epoch, _)| **epoch != DEPOSIT_FEED);
         match (self.doubts.is_empty(), self.unrecorded.is_empty()) {
             (false, _) => Exposure::Unknown,
@@ -128,10 +139,17 @@ impl<'a> Inventory<'a> {
         seen.chain(self.stores().map(|(_, held)| held.summary.history.head())).chain(self.own_mark).collect()
     }
 
+    /// The highest that any recovery is known to have set out to begin.
+    pub fn highest_generation(&self) -> Generation {
+        let fences = self.logs().map(|(_, log)| log.report.fence).chain(self.stores().map(|(_, held)| held.fence));
+        fences.chain(self.marks().iter().map(Mark::generation)).max().unwrap_or_default()
+    }
+
     pub fn plan(&self) -> Result<Plan, Blocker> {
-        let generation = self.candidates().map(|candidate| candidate.history.head().generation()).max();
-        // A recovery has settled the fate of every mark before its generation.
-        let marks: Vec<Mark> = self.marks().into_iter().filter(|mark| Some(mark.generation()) >= generation).collect();
+        let generation = self.generation();
+        // A later generation overrules an earlier one, so only its marks decide where to start.
+        let (marks, earlier): (Vec<Mark>, Vec<Mark>) =
+            self.marks().into_iter().partition(|mark| Some(mark.generation()) >= generation);
         let tip = self.candidates().max_by_key(|candidate| candidate.rank(&marks)).ok_or(Blocker::Sequencers)?;
         let (parent, view) = (self.summary_of(tip), &tip.ledger.view);
         let voters = self.voters(view, tip.node);
@@ -140,14 +158,19 @@ impl<'a> Inventory<'a> {
         }
         let listed = view.members.iter().filter(|member| member.role != Role::Gateway).map(|member| member.id);
         let silent: Vec<NodeId> = listed.filter(|node| !self.answers.contains_key(node)).collect();
-        let unheld = marks.iter().filter(|mark| !tip.history.covers(mark)).max();
+        let owed = marks.iter().chain(earlier.iter().filter(|mark| tip.should_hold(mark)));
+        let unheld = owed.filter(|mark| !tip.history.covers(mark)).max();
         let mut doubts = Vec::from_iter(unheld.map(|mark| Doubt::Unheld(mark.position)));
         doubts.extend((!silent.is_empty() && !self.has_proof(&marks)).then_some(Doubt::Silence));
+        let damaged = self.logs().filter(|(_, log)| log.report.lost.is_some()).count();
+        doubts.extend((tip.history.head().position == 0 && damaged > 1).then_some(Doubt::Empty));
+        let committed = marks.iter().chain(&earlier).map(Mark::generation).max().unwrap_or_default();
 
         // If a term was written twice, no outline shows which side a store is on, so one store of each range decides.
         let is_forked = marks.iter().any(|mark| tip.history.is_forked_by(mark));
         let replica = |(node, held)| self.replica(node, held, tip, is_forked);
-        let mut replicas: Vec<Replica> = self.stores().map(replica).collect();
+        let stores = self.stores().filter(|(node, _)| view.member(*node).is_some());
+        let mut replicas: Vec<Replica> = stores.map(replica).collect();
         replicas.sort_by_key(|replica| Reverse((replica.descends, replica.position, !replica.is_replaying())));
         let fullest = fullest(&replicas)?;
         let mut plan = Plan {
@@ -160,6 +183,7 @@ impl<'a> Inventory<'a> {
             intact: parent.history.head().position,
             unrecorded: Books::new(),
             are_books_short: !tip.has_books,
+            unfinished: tip.ledger.losses.iter().filter(|loss| loss.generation > committed).cloned().collect(),
             parent,
         };
         match tip.log.filter(|log| plan.voters.contains(&tip.node) && reaches_every_slot(log, &replicas)) {
@@ -168,6 +192,11 @@ impl<'a> Inventory<'a> {
         }
         plan.doubts.extend(plan.are_books_short.then_some(Doubt::Uncounted));
         Ok(plan)
+    }
+
+    /// The latest of which some node holds an entry.
+    fn generation(&self) -> Option<Generation> {
+        self.candidates().map(|candidate| candidate.history.head().generation()).max()
     }
 
     fn candidates(&self) -> impl Iterator<Item = Candidate<'a>> {
@@ -216,8 +245,13 @@ impl<'a> Inventory<'a> {
     /// Whether every quorum had a voter whose disk is known to be current, so that no silent node can know of more.
     fn has_proof(&self, marks: &[Mark]) -> bool {
         let voters = self.old_voters();
-        let is_proven =
-            |(node, log): &(_, &LogHoldings)| voters.contains(node) && (log.report.is_proven || log.has_marker);
+        // Entering a generation makes any disk current in it. That says nothing while no copy has its first entry.
+        let generation = self.generation();
+        let is_proven = |(node, log): &(_, &LogHoldings)| {
+            voters.contains(node)
+                && (log.report.is_proven || log.has_marker)
+                && Some(log.report.generation) <= generation
+        };
         let proven: Vec<_> = self.logs().filter(is_proven).map(|(_, log)| &log.report.history).collect();
         // A commit that they all lack shows that some marker was copied.
         proven.len() + 1 >= voters.len() && proven.iter().any(|history| marks.iter().all(|mark| history.covers(mark)))
@@ -234,12 +268,17 @@ impl<'a> Inventory<'a> {
             None if head == tip.history.head() => (head.position, Some(&tip.ledger.totals)),
             None => (head.position, held.has_books.then_some(&held.summary.ledger.totals)),
         };
-        let slots = held.complete.intersection(&tip.ledger.view.placement.followed_by(node));
-        Replica { node, held, slots, descends, position, books }
+        Replica { node, held, slots: held.complete.clone(), descends, position, books }
     }
 }
 
 impl Candidate<'_> {
+    /// Whether a commit of an earlier generation must be in its outline. Only an unknown loss gives one up.
+    fn should_hold(&self, mark: &Mark) -> bool {
+        let gives_up = |loss: &Loss| loss.generation > mark.generation() && loss.bound.is_none();
+        self.history.remembers(mark.position) && !self.ledger.losses.iter().any(gives_up)
+    }
+
     /// The best copy agrees with the most marks. Among those it is the furthest, as Raft would have it.
     fn rank(&self, marks: &[Mark]) -> impl Ord + use<> {
         let head = self.history.head();

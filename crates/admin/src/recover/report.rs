@@ -5,7 +5,7 @@ use std::fmt;
 use tallow_protocol::message::sequencer_admin::Status;
 
 /// What may have been lost: spends that were answered and are not on record, so that their coins can be spent again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Exposure {
     /// Every spend that any node knows of is on record.

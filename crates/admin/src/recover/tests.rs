@@ -7,7 +7,8 @@ use tallow_protocol::fixture::{self, claim, write};
 use tallow_protocol::message::peer::{LogId, Report};
 use tallow_protocol::message::recover::{Holdings, Inspected, LogHoldings, RecordHoldings};
 use tallow_protocol::message::view::Seen;
-use tallow_protocol::{History, Kind, Ledger, Mark, NodeId, Position, Summary, Term};
+use tallow_protocol::{Generation, History, Kind, Ledger, Loss, Mark, NodeId, Position, Recovery, Summary, Term};
+use tallow_protocol::{SlotSet, Slots};
 
 /// A log of one term, in which each entry spends 8 until `busy` entries have, and the rest spend nothing.
 fn summary(nonce: u64, busy: Position, position: Position) -> Summary {
@@ -19,6 +20,33 @@ fn summary(nonce: u64, busy: Position, position: Position) -> Summary {
         }
     }
     summary
+}
+
+const FIRST: Generation = Generation { number: 1, nonce: 0 };
+
+/// Writes the first entry of a generation on a log, perhaps with a loss that has this bound.
+fn install(log: &mut LogHoldings, loss: Option<Option<u128>>) {
+    let (intact, unrecorded) = (log.report.last.position, BTreeMap::new());
+    let loss = loss.map(|bound| Loss {
+        generation: FIRST,
+        accepted: 24,
+        bound,
+        intact,
+        unrecorded,
+        uncounted_through: None,
+        last_payout: 0,
+    });
+    (log.report.generation, log.report.fence, log.report.is_proven) = (FIRST, FIRST, true);
+    let Mark { term, position, .. } = open_term(log);
+    log.ledger.apply_recovery(position, &Recovery { term, voters: log.report.voters.clone(), sources: None, loss });
+    log.report.committed = None;
+}
+
+/// Adds the first entry of a term to a log, and returns its mark.
+fn open_term(LogHoldings { report, .. }: &mut LogHoldings) -> Mark {
+    report.last = LogId { term: report.last.term + 1, position: report.last.position + 1 };
+    report.history.push(Some(Term { generation: report.generation, number: report.last.term, nonce: 1 }), [0; 16]);
+    report.history.head()
 }
 
 struct Bank {
@@ -64,8 +92,14 @@ impl Bank {
     }
 
     fn store_on(&mut self, id: u32, summary: Summary) {
-        let (marks, complete) = (vec![summary.history.head()], summary.ledger.view.placement.followed_by(NodeId(id)));
-        self.answer(id, marks, Holdings::Records(Box::new(RecordHoldings { summary, has_books: true, complete })));
+        let complete = summary.ledger.view.placement.followed_by(NodeId(id));
+        self.store_holding(id, summary, complete);
+    }
+
+    fn store_holding(&mut self, id: u32, summary: Summary, complete: SlotSet) {
+        let marks = vec![summary.history.head()];
+        let held = RecordHoldings { summary, has_books: true, complete, fence: Generation::default() };
+        self.answer(id, marks, Holdings::Records(Box::new(held)));
     }
 
     fn silence(&mut self, ids: &[u32]) {
@@ -143,6 +177,83 @@ fn a_longer_fork_that_one_store_is_on_does_not_pass_for_the_rest_of_the_log() {
     bank.log(1, 10, 10);
     bank.store_on(12, summary(2, 20, 15));
     assert_eq!(bank.verdict(), (10, Exposure::Unknown, vec![]));
+}
+
+#[test]
+fn a_bank_whose_every_disk_is_empty_has_lost_an_unknown_amount() {
+    let mut bank = Bank::new(20, 0);
+    assert_eq!(bank.verdict().1, Exposure::Nothing, "a new bank has nothing to lose");
+    (1..=3).for_each(|id| bank.log(id, 0, 0).report.lost = Some(LogId::MAX));
+    assert_eq!(bank.verdict().1, Exposure::Unknown);
+}
+
+#[test]
+fn a_run_after_an_interrupted_one_states_the_loss_that_the_first_one_wrote() {
+    for (bound, exposure) in [(Some(24), Exposure::AtMost(24)), (None, Exposure::Unknown)] {
+        let mut bank = Bank::new(20, 10);
+        install(bank.log(1, 10, 10), Some(bound));
+        assert_eq!(bank.verdict(), (11, exposure, vec![]));
+
+        let log = bank.log(1, 10, 10);
+        install(log, Some(bound));
+        let committed = open_term(log);
+        bank.answer(4, vec![committed], Holdings::Nothing);
+        assert_eq!(bank.verdict(), (12, Exposure::Nothing, vec![]), "that recovery was finished");
+    }
+}
+
+#[test]
+fn a_sequencer_that_an_interrupted_run_took_into_a_generation_proves_nothing_of_the_one_before() {
+    let mut bank = Bank::new(20, 10);
+    bank.silence(&[3, 6, 12, 15]);
+    bank.log(1, 10, 10).report.is_proven = true;
+    let report = &mut bank.log(2, 4, 4).report;
+    (report.generation, report.fence, report.is_proven, report.committed) = (FIRST, FIRST, true, None);
+    assert_eq!(bank.verdict(), (10, Exposure::Unknown, vec![]));
+}
+
+#[test]
+fn a_commit_of_an_earlier_generation_is_given_up_only_under_an_unknown_loss() {
+    for (loss, exposure) in [(None, Exposure::Unknown), (Some(None), Exposure::Nothing)] {
+        let mut bank = Bank::new(20, 10);
+        let log = bank.log(1, 10, 10);
+        install(log, loss);
+        let committed = open_term(log);
+        bank.answer(4, vec![committed], Holdings::Nothing);
+        // The others went back to before the recovery, and carried on from there.
+        bank.log(2, 15, 15);
+        bank.store(12, 15);
+        assert_eq!(bank.verdict(), (12, exposure, vec![]));
+    }
+}
+
+#[test]
+fn a_mark_that_is_older_than_the_outline_is_no_loss() {
+    let mut bank = Bank::new(20, 10);
+    let log = bank.log(1, 10, 10);
+    install(log, None);
+    let committed = (0..History::TERMS_MAX).map(|_| open_term(log)).last().unwrap();
+    let summary = Summary { history: log.report.history.clone(), ledger: log.ledger.clone() };
+    (10..15).for_each(|id| bank.store_on(id, summary.clone()));
+    assert_eq!(bank.verdict(), (committed.position, Exposure::Nothing, vec![]));
+}
+
+#[test]
+fn slots_that_have_moved_can_come_from_the_stores_that_held_them_before() {
+    let mut bank = Bank::new(20, 10);
+    bank.log(1, 10, 10).after_min = 9;
+    // The upper half has since moved to stores whose disks are now empty.
+    (10..=12).for_each(|id| bank.store_holding(id, summary(1, 20, 7), Slots::ALL.into()));
+    (13..=15).for_each(|id| bank.store_holding(id, summary(1, 20, 0), SlotSet::default()));
+    assert_eq!(bank.verdict(), (10, Exposure::AtMost(24), vec![10, 11, 12]));
+}
+
+#[test]
+fn a_generation_is_above_every_fence_that_a_store_remembers() {
+    let mut bank = Bank::new(20, 10);
+    let Holdings::Records(held) = &mut bank.answers.get_mut(&NodeId(11)).unwrap().holdings else { unreachable!() };
+    held.fence = FIRST;
+    assert_eq!(Inventory { answers: &bank.answers, own_mark: None, expects_replay: true }.highest_generation(), FIRST);
 }
 
 #[test]

@@ -78,4 +78,6 @@ pub struct RecordHoldings {
     pub has_books: bool,
     /// The slots of which it holds every record up to that entry.
     pub complete: SlotSet,
+    /// The highest generation that a recovery has set out to begin. A sequencer on a new disk has forgotten it.
+    pub fence: Generation,
 }

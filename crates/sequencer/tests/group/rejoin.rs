@@ -293,6 +293,22 @@ fn a_leader_that_hears_of_another_history_stops_however_far_it_has_got() {
 }
 
 #[test]
+fn a_fork_within_one_term_is_reported_as_lost_history() {
+    let mut rig = Rig::new(15);
+    rig.commit(0..1);
+    rig.settle();
+    rig.show(12, 1);
+    // An image of the leader wrote this position too.
+    rig.observers.get_mut(&12).unwrap().marks[0].hash[0] ^= 1;
+    let absent = rig.observers.remove(&12).unwrap();
+    rig.commit(1..3);
+    rig.observers.insert(12, absent);
+    rig.run(ms(100));
+    assert_no_leader(&mut rig);
+    assert!(VOTERS.iter().all(|&id| rig.status(id).stoppage.is_some_and(|it| it.starts_with("history lost"))));
+}
+
+#[test]
 fn the_whole_bank_recovers_from_a_power_loss_by_itself() {
     let (mut rig, [_, holder, _], backup) = committed_on_two(6);
     VOTERS.into_iter().for_each(|id| rig.cut_power(id));

@@ -5,7 +5,7 @@ use crate::directory::Directory;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_protocol::message::store_admin::{StoreQuery, StoreStatus};
-use tallow_protocol::{Generation, NodeId, Position, SlotSet};
+use tallow_protocol::{Generation, NodeId, Position, Role, SlotSet, View};
 
 /// How long an answer counts.
 const FRESH: Duration = Duration::from_secs(1);
@@ -21,7 +21,7 @@ pub(crate) struct Peers {
 impl Peers {
     pub(crate) const POLL: Duration = Duration::from_millis(50);
 
-    /// Asks the other stores that should hold any of the slots.
+    /// Asks the other stores that should hold any of the slots, or all of them while some have not been found.
     pub(crate) fn poll(&mut self, me: NodeId, slots: &SlotSet, directory: &Directory, cx: &mut Context) {
         self.answers.retain(|_, (_, heard_at)| cx.now < *heard_at + FRESH);
         if cx.now < self.poll_at || slots.is_empty() {
@@ -30,8 +30,11 @@ impl Peers {
         self.poll_at = cx.now + Self::POLL;
         let ranges = directory.view().placement.ranges.iter();
         let ranges = ranges.filter(|range| slots.stretches().iter().any(|each| each.overlap(range.slots).is_some()));
-        let stores: BTreeSet<NodeId> = ranges.flat_map(|range| range.stores()).filter(|id| *id != me).collect();
-        stores.into_iter().for_each(|store| cx.send(store, StoreQuery { id: 0 }));
+        let mut stores: BTreeSet<NodeId> = ranges.flat_map(|range| range.stores()).collect();
+        if !slots.without(&self.held_by_owners(directory.view())).is_empty() {
+            stores.extend(directory.view().members_with(Role::Store).map(|member| member.id));
+        }
+        stores.into_iter().filter(|id| *id != me).for_each(|store| cx.send(store, StoreQuery { id: 0 }));
     }
 
     pub(crate) fn handle(&mut self, from: NodeId, status: StoreStatus, now: Duration) {
@@ -49,6 +52,16 @@ impl Peers {
             move |status: &StoreStatus| status.generation == self.generation && status.position >= position;
         let current = self.answers.iter().filter(move |(_, (status, _))| has_reached(status));
         current.map(|(id, (status, _))| (*id, &status.complete))
+    }
+
+    /// The slots that some peer holds, and is given by this view, which it has reached. Such a peer will not drop them
+    /// in turn on the strength of our copy.
+    pub(crate) fn held_by_owners(&self, view: &View) -> SlotSet {
+        let has_reached =
+            |status: &StoreStatus| status.generation == view.generation && status.position >= view.version;
+        let current = self.answers.iter().filter(|(_, (status, _))| has_reached(status));
+        let shares = current.map(|(id, (status, _))| status.complete.intersection(&view.placement.followed_by(*id)));
+        shares.fold(SlotSet::default(), |all, share| all.union(&share))
     }
 
     /// The slots that some peer holds in this generation, at or after `position`.

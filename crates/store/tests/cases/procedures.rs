@@ -76,6 +76,43 @@ fn a_move_to_a_store_that_dies_is_undone_by_removing_it() {
 }
 
 #[test]
+fn stores_that_are_restored_to_before_a_move_keep_the_slots_until_their_new_owners_hold_them() {
+    let (mut rig, stores) = (Rig::new(6, 1), [10, 11, 12, 20, 21, 22]);
+    rig.run(3000);
+    let backups = [10, 11, 12].map(|store| (NodeId(store), rig.disk(store).copy()));
+    let added = [0, 1, 2].map(|zone| rig.start_new(20 + zone, zone));
+    assert_eq!(rig.operate(ChangeStores::new(added.into(), Vec::new())), Ok(()));
+    stores.into_iter().for_each(|store| rig.crash(store));
+    rig.disks = backups.into();
+    for store in stores {
+        rig.start(store);
+        rig.run(1000);
+    }
+    stores.into_iter().for_each(|store| _ = rig.run_until_whole(store));
+    rig.assert_audit_passes();
+}
+
+#[test]
+fn a_store_does_not_skip_ahead_while_it_has_the_last_copy_of_slots_that_have_moved() {
+    let mut rig = Rig::new(7, 1);
+    rig.run(3000);
+    let backup = rig.disk(10).copy();
+    let added = [0, 1, 2].map(|zone| rig.start_new(20 + zone, zone));
+    assert_eq!(rig.operate(ChangeStores::new(added.into(), Vec::new())), Ok(()));
+    rig.log.trim_all();
+    rig.run(500);
+    rig.cut_off.extend([20, 21, 22].map(NodeId));
+    rig.crash(10);
+    rig.disks.insert(NodeId(10), backup);
+    rig.start(10);
+    rig.run(3000);
+    assert_eq!(rig.store(10).status().complete.count(), 1 << 16);
+    rig.cut_off.clear();
+    rig.run_until_whole(10);
+    rig.assert_audit_passes();
+}
+
+#[test]
 fn slots_that_leave_and_return_are_copied_afresh() {
     let mut rig = Rig::new(4, 1);
     rig.run(2000);

@@ -71,6 +71,17 @@ fn empty_disks_are_never_taken_for_a_new_bank() {
     let client = Client::new(&urls, None).unwrap().with_patience(std::time::Duration::ZERO);
     assert!(matches!(exchange(&client, &paid.coins), tallow_wallet::Outcome::Unknown(_)));
     assert!(bank.status()["leader"].is_null());
+
+    // Nor does it help that this operator has never seen the bank run.
+    std::fs::remove_file(bank.dir().join("admin/seen.json")).ok();
+    assert_declines_an_unknown_loss(&bank);
+}
+
+fn assert_declines_an_unknown_loss(bank: &Bank) {
+    let output = crate::bank::tallow(bank.dir(), &["recover"]);
+    let said = String::from_utf8(output.stdout).unwrap();
+    assert!(output.status.code() == Some(1) && said.contains("The loss is unknown"), "{said}");
+    assert!(bank.status()["leader"].is_null());
 }
 
 #[test]
@@ -85,6 +96,7 @@ fn a_recovery_lets_a_rebooted_sequencer_back_while_a_zone_is_down() {
     until("it to wait for its peer", || bank.status().to_string().contains("rejoining, waits for a-sequencer"));
 
     assert!(bank.status()["stoppages"].to_string().contains("tallow recover"));
+    assert_declines_an_unknown_loss(&bank);
     assert!(bank.run(&["recover", "--accept-loss", "0"]).contains("The loss is unknown"));
     paid.still_stands(&bank.gateways());
     Paid::new(&bank.client(), paid.coins);
