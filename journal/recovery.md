@@ -55,3 +55,27 @@ Lost melts may have had numbers that the core system has seen. If they were used
 | Hold melts until the number is known | The same, and customers wait. |
 
 So the number is an option, and without it the feed jumps. A gap is visible and harmless, where a repeat is neither.
+
+## Measured
+
+Three machines of 8 cores held a bank that 0.1.0 had filled to 106 million records a store and that was then killed. After the upgrade
+`status` was green in 3.4 s. Under 5,000 wallet-shaped payments a second we emptied two sequencers' disks twice, and all three once.
+`recover` took 1.50, 1.49 and 1.50 s and lost nothing. Of the 748,895 payments none broke a promise, and the audit passed. We had
+expected the size of the stores to matter. It does not, since only the ledger moves.
+
+## What the first version got wrong
+
+The rules came from a checked model, and we took that to mean that the code would be nearly right. Reading it cold and playing disasters
+in the simulator found these, all outside the model:
+
+| Fault | Effect | Now |
+|---|---|---|
+| Every replica of a range was rolled back past the trimmed log | Each gave up its records to refill from the others, so the bank was dead for good. | A store gives up nothing until a peer holds what it needs. |
+| Stores were restored to before a move of slots | The old owner dropped the only copy. | It keeps them until a new owner holds them. |
+| A run that had accepted a loss was interrupted | The next run said "nothing is lost". | The verdict survives, and the loss is granted once. |
+| Every disk was empty, or an older generation had forked | "Nothing is lost", because nobody knew better. | Both are unknown losses. |
+| A resumed image of a leader wrote one term twice | A term and its nonce no longer named one history. | The evidence of the fork is kept. |
+| A dry run saved the operator's mark | It changed the folder that it promised to leave alone. | It writes nothing. |
+
+Three of the six were false verdicts, not stopped banks. The model asks only whether a coin is honoured twice, and says nothing of what
+the operator is told.

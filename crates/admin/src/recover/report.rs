@@ -106,7 +106,13 @@ impl fmt::Display for RecoveryReport {
                     "Some spends are in the books and on no store. Coins worth at most {bound} {unit} can be spent again."
                 )?;
             }
-            Exposure::Unknown => writeln!(f, "The loss is unknown: {}.", reasons.join("; "))?,
+            Exposure::Unknown => {
+                writeln!(f, "The loss is unknown: {}.", reasons.join("; "))?;
+                writeln!(
+                    f,
+                    "Coins may be spent again, and payouts that your core system has not yet read may be gone."
+                )?;
+            }
         }
         match (ending, loss, last_payout) {
             (Ending::Declined, Exposure::AtMost(bound), _) => {

@@ -34,11 +34,13 @@ pub struct Operator {
     pub plan: Plan,
     /// How long a procedure may stand still.
     pub patience: Duration,
+    /// Whether to leave the folder exactly as it is.
+    pub is_dry_run: bool,
 }
 
 impl Operator {
     pub fn open(folder: BankFolder) -> Result<Self> {
-        Ok(Self { plan: folder.plan()?, folder, patience: PATIENCE })
+        Ok(Self { plan: folder.plan()?, folder, patience: PATIENCE, is_dry_run: false })
     }
 
     /// Runs a procedure, and shows its progress on standard error.
@@ -88,11 +90,11 @@ impl Operator {
             handle
         })?;
         let admin = handle.into_machine().expect("the driver has ended");
-        if admin.is_ready() {
+        if admin.is_ready() && !self.is_dry_run {
             crate::setup::withdraw_permits(&self.folder);
         }
         // The folder may be read-only, and the mark is only a last line of defence.
-        if let Some(mark) = admin.mark().filter(|mark| Some(*mark) > seen) {
+        if let Some(mark) = admin.mark().filter(|mark| Some(*mark) > seen && !self.is_dry_run) {
             self.folder.save_last_seen(mark).ok();
         }
         match version_conflict.get() {

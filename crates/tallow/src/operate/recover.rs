@@ -26,7 +26,7 @@ pub struct Options {
 
 pub fn run(Options { bank, dry_run, accept_loss, last_payout, json }: Options) -> Result<ExitCode> {
     let options = RecoverOptions { dry_run, accepted_loss: accept_loss.map(u128::from), last_payout };
-    let report = Operator::open(bank.open()?)?.run(Recover::new(options))?;
+    let report = Operator { is_dry_run: dry_run, ..Operator::open(bank.open()?)? }.run(Recover::new(options))?;
     print(if json { serde_json::to_string_pretty(&report)? } else { report.to_string() })?;
     Ok(if report.ending == Ending::Declined { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }
