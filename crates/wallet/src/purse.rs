@@ -21,6 +21,9 @@ pub struct Purse {
     pub misplaced: BTreeSet<String>,
     #[serde(default)]
     pub leaks: Leaks,
+    /// The secrets of coins that are known to be spent while some deal still holds them, and may put them back.
+    #[serde(default)]
+    pub spent: BTreeSet<String>,
 }
 
 /// Whether payees know any of the seed's unsigned counters. Version 0.1.0 showed them in every locked token.
@@ -103,7 +106,7 @@ impl Purse {
     /// Puts coins in. A scan and a repeated swap can both bring the same coin, which counts once.
     pub fn add(&mut self, mut coins: Vec<Coin>) {
         let held: BTreeSet<_> = self.coins.iter().map(|coin| &coin.secret).collect();
-        coins.retain(|coin| !held.contains(&coin.secret));
+        coins.retain(|coin| !held.contains(&coin.secret) && !self.spent.contains(&coin.secret));
         self.coins.append(&mut coins);
     }
 
@@ -185,6 +188,7 @@ impl Purse {
         // A restored wallet holds the coins of its uncollected tokens, and may be handed one of those tokens back.
         let spent: BTreeSet<_> = inputs.iter().map(|input| (input.id, &input.secret)).collect();
         self.coins.retain(|coin| !spent.contains(&(coin.id, &coin.secret)));
+        self.spent.extend(inputs.iter().map(|input| input.secret.clone()));
         inputs.iter().for_each(|input| _ = self.misplaced.remove(&input.secret));
         for output in outputs {
             let counters = self.counters(output.message.id);

@@ -188,6 +188,7 @@ impl Scan {
                 let count_kept = purse.coins.len();
                 purse.add(unspent);
                 self.signs.spending |= !spent.is_empty();
+                purse.spent.extend(spent);
                 self.signs.unknown_history |= count_kept != count_before || count_kept != purse.coins.len();
             }
             Reply::Swapped(_) | Reply::Refused { .. } => unreachable!("only a swap is ever answered so"),

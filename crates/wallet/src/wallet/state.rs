@@ -95,6 +95,10 @@ impl Wallet {
             }
         }
         self.state.deals.retain(|_, deal| !deal.is_at_rest());
+        if !self.state.purse.spent.is_empty() {
+            let held: BTreeSet<_> = self.state.deals.values().flat_map(Deal::secrets).collect();
+            self.state.purse.spent.retain(|secret| held.contains(secret));
+        }
         files::write(&*self.disk, "state", &self.state)?;
         self.unsaved = false;
         Ok(())

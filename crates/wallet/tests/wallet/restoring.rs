@@ -248,3 +248,21 @@ fn a_payment_that_is_refused_for_its_outputs_does_not_keep_a_coin_that_was_spent
     restored.work(&mut bank).unwrap();
     assert_eq!(restored.available(), 65);
 }
+
+#[test]
+fn a_payment_that_waits_for_a_scan_does_not_put_back_a_coin_that_was_spent_meanwhile() {
+    let (mut bank, mut payee, mut lost) = world(0);
+    lost.fund(&mut bank, 3);
+    let [collected, uncollected] = [1, 2].map(|amount| lost.send(&mut bank, amount).1);
+    let mut restored = User::restore(&mut bank, 2, Origin::Current, GAP);
+    payee.receive(&mut bank, &collected).unwrap();
+    restored.wallet.receive(&uncollected).unwrap();
+    let swap = restored.next_swap(&mut bank);
+    let payment = restored.wallet.send(3).unwrap();
+    let sift = restored.wallet.requests().unwrap().into_iter().find(|it| it.ticket.deal == Some(payment)).unwrap();
+    for request in [sift, swap] {
+        restored.wallet.handle(request.ticket, bank.answer(&request.call), bank.now).unwrap();
+    }
+    restored.settle(&mut bank, payment).unwrap();
+    assert_eq!(restored.available(), 2);
+}
