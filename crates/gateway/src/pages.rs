@@ -10,6 +10,8 @@ use tallow_cashu::{Code, KeysetId, Point, Refusal, limits, treasury};
 use tallow_protocol::message::operation::{Catalogue, Doubt};
 use tallow_protocol::{Edition, EpochState, Timestamp};
 
+/// Log time moves in whole seconds, so it is often this far behind without lagging.
+const TIME_STEP_SECONDS: u64 = 1;
 /// A catalogue that a signer confirmed this recently is served without asking again.
 const FRESH_FOR: Duration = Duration::from_millis(100);
 /// How long a request waits for that confirmation before it gets what we have.
@@ -45,7 +47,7 @@ pub(crate) struct Pages {
     confirmed: Option<Duration>,
     /// Log time in that answer, or in a later catalogue.
     time: Timestamp,
-    /// The present time in that answer, if log time was catching up with it.
+    /// The present time in that answer, which log time may be catching up with.
     present: Option<Timestamp>,
     waiting: BTreeMap<Ticket, Reader>,
 }
@@ -77,10 +79,11 @@ impl Pages {
         let confirmed_since = |time: Duration| self.confirmed.is_some_and(|confirmed| confirmed >= time);
         let is_fresh = confirmed_since(reader.since.saturating_sub(FRESH_FOR));
         let found = match reader.page {
-            // An old reading would make too short a lock, and is good enough for a wallet's other needs.
+            // An old reading would make too short a lock, as would one from a leader that cannot yet say whether log time
+            // lags. Either is good enough for a wallet's other needs.
             Page::Time => self.edition().map(|_| {
-                let mut page = json!({ "time": self.time, "current": is_fresh });
-                if let Some(present) = self.present.filter(|&present| present > self.time) {
+                let mut page = json!({ "time": self.time, "current": is_fresh && self.present.is_some() });
+                if let Some(present) = self.present.filter(|&present| present > self.time + TIME_STEP_SECONDS) {
                     page["lag"] = (present - self.time).into();
                 }
                 Some(render::json(&page, 0))

@@ -237,7 +237,7 @@ impl Rig {
                     ready: signer.ready,
                     stoppage: None,
                     time: self.view.time,
-                    present: None,
+                    present: Some(self.view.time),
                     threads: 1,
                     queue_delay_micros: (1000 * waiting).checked_div(signer.items_per_step).unwrap_or(0) as u32,
                     seeds: Vec::new(),

@@ -121,7 +121,7 @@ pub struct Pong {
     pub stoppage: Option<Stoppage>,
     /// Log time, as far as it has followed the log.
     pub time: Timestamp,
-    /// The present time, while log time is known to be catching up with it.
+    /// The present time, which log time may lag, once the leader has read the voters' clocks.
     pub present: Option<Timestamp>,
     /// How many computing threads it has.
     pub threads: u16,

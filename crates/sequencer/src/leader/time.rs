@@ -121,7 +121,8 @@ pub(crate) struct Report {
     pub log_time: Option<String>,
     /// The bank cannot tell what time it is until the clocks are mended or confirmed.
     pub time_in_doubt: Option<String>,
-    /// The present time, if log time is behind it and is expected to catch up. A lock must be dated from this.
+    /// The time that log time is expected to catch up with, from which a lock must be dated. It is given even while the
+    /// two agree, since log time can go back before the next report is made.
     pub present: Option<Timestamp>,
 }
 
@@ -135,11 +136,11 @@ impl Report {
         };
         let mut report = Self { clock: apart(millis(cx.wall_clock.as_secs()), "its clock"), ..Self::default() };
         let Judgement { limit, doubt, .. } = judge(ledger, &readings);
-        report.present = match doubt {
-            Some(Doubt::CatchingUp { gap, .. }) => Some(seconds(limit + gap)),
-            Some(Doubt::JumpedBack(_)) => Some(seconds(limit)),
-            _ => None,
-        };
+        report.present = Some(seconds(match doubt {
+            Some(Doubt::CatchingUp { gap, .. }) => limit + gap,
+            Some(Doubt::JumpedBack(_)) => limit,
+            _ => limit.min(readings.wall),
+        }));
         let doubt = match doubt {
             Some(Doubt::CatchingUp { gap, remaining }) if gap > TOLERANCE => {
                 let (gap, remaining) = (span(gap), span(remaining));
