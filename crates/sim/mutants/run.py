@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Shows that the simulator can fail.
 
-Breaks each rule in rules.toml in a scratch copy of the source, and runs seeds from zero until one fails. Prints a
-Markdown table, and exits with 0 only if every break was caught by a seed that passes without it.
+Breaks each rule in rules.toml and market.toml in a scratch copy of the source, and runs seeds from zero until one
+fails. Prints a Markdown table, and exits with 0 only if every break was caught by a seed that passes without it.
 """
 
 import argparse
@@ -18,12 +18,15 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[2]
 SCRATCH = ROOT / "target" / "mutants"
+# Each file of rules, and the simulator's options for hunting them.
+TABLES = {"rules.toml": [], "market.toml": ["--market"]}
 FAILURE = re.compile(r"^seed (\d+) failed at \S+: (\w+):", re.MULTILINE)
 
 
 @dataclass(frozen=True)
 class Rule:
     name: str
+    options: list[str]
     text: str
     edits: list[list[str]]
     """Each is a path under crates/, some text that occurs once in that file, and what replaces it."""
@@ -72,7 +75,7 @@ def build(tree: Path, threads: int) -> Path:
 
 def first_failure(binary: Path, rule: Rule, seeds: str, threads: int) -> tuple[int, str] | None:
     """The lowest seed that fails, and the check that it fails."""
-    command = [str(binary), seeds, "--fail-fast", "--threads", str(threads)]
+    command = [str(binary), seeds, *rule.options, "--fail-fast", "--threads", str(threads)]
     if rule.disaster:
         command += ["--disaster", rule.disaster]
     result = subprocess.run(command, capture_output=True, text=True, check=False)
@@ -102,7 +105,11 @@ def main() -> int:
     parser.add_argument("--check", action="store_true", help="only check that every edit still fits the source")
     options = parser.parse_args()
 
-    rules = {name: Rule(name, **fields) for name, fields in tomllib.loads((HERE / "rules.toml").read_text()).items()}
+    rules = {
+        name: Rule(name, flags, **fields)
+        for table, flags in TABLES.items()
+        for name, fields in tomllib.loads((HERE / table).read_text()).items()
+    }
     if unknown := set(options.names) - set(rules):
         parser.error(f"no such rule: {', '.join(sorted(unknown))}")
     chosen = [rules[name] for name in options.names or rules]

@@ -68,17 +68,8 @@ impl Market {
     }
 
     fn come_back(&mut self, user: usize, world: &mut World) {
-        // A scan cannot find the outputs of a swap that the bank commits afterwards, so the user restores again.
         let spends = self.swaps.committed(world);
         let person = &mut self.users[user];
-        let is_late = spends.all.iter().filter(|(sent, _)| sent.user == user).any(|(sent, committed_at)| {
-            let loss = person.losses.get(sent.losses as usize);
-            loss.is_some_and(|(lost_at, backup)| *backup == Backup::WordsAfterFire && committed_at >= lost_at)
-        });
-        if is_late {
-            world.coverage.hit("market: a destroyed wallet's swap committed later");
-            person.errands.push(Errand::new(Job::Rescan));
-        }
         if self.has_expiry && !person.looks_after_coins && person.losses.is_empty() && world.random.percent(30) {
             // Words do not bring back locked coins, but a user who abandons no token has none out by now.
             person.losses_due.push_back(Backup::Words);
@@ -90,8 +81,8 @@ impl Market {
             let will_collide =
                 coins.filter(|coin| coin.amount * 1000 > world.setup.fee_ppk).any(|it| spends.of(it).is_some());
             let (view, lost_at) = (world.log().view(), person.losses.last().map_or(0, |(at, _)| at.as_secs()));
-            let has_rotated =
-                (world.genesis.time + lost_at + 1..view.time - 1).contains(&view.active_epoch().starts_at);
+            let has_rotated = ((world.wall_clock() - world.now()).as_secs() + lost_at + 1..view.time - 1)
+                .contains(&view.active_epoch().starts_at);
             person.errands.push(Errand::new(if will_collide || has_rotated { Job::SendAll } else { Job::Rescan }));
         }
         person.catch_up();

@@ -2,6 +2,7 @@
 
 use super::plan::{Kind, Payment};
 use super::{Caller, Market};
+use crate::report::require;
 use crate::{Violation, World};
 use tallow_cashu::token::Token;
 use tallow_wallet::{Call, Error, Id, Invoice, Standing, Wallet};
@@ -78,6 +79,10 @@ impl Market {
         let (life, losses) = (person.life, person.losses.len() as u32);
         let Some(wallet) = &mut person.wallet else { return Ok(()) };
         self.past_payees.check(user, losses > 0, wallet.coins())?;
+        // A scan shows the bank all that a wallet has ever held, so no other party may be able to cause one.
+        let is_scanning = wallet.scan_gap().is_some();
+        require!(!is_scanning || losses > 0 || !person.has_been_ready, WrongAnswer, "user {user} scans without cause");
+        person.has_been_ready |= !is_scanning;
         let refreshed = if person.is_refresh_due { wallet.refresh() } else { Ok(()) };
         person.is_refresh_due = matches!(refreshed, Err(Error::NotReady));
         let requests = match refreshed {
@@ -113,6 +118,9 @@ impl Market {
                 self.users[user].errands.push(Errand::new(Job::Rescan));
                 return Ok(Progress::Waiting);
             }
+            Err(error @ Error::Funds { .. }) if self.must_have_enough(user, index) => {
+                return Ok(Progress::Rejected(error));
+            }
             // The wallet lacks the newest keyset, or its coins are in other swaps.
             Err(Error::NotReady | Error::Funds { .. } | Error::Invoice(_) | Error::Token(_)) => {
                 return Ok(Progress::Waiting);
@@ -129,6 +137,12 @@ impl Market {
         (person.errands[index].deal, person.errands[index].has_begun) = (Some(id), true);
         let standing = person.wallet.as_mut().expect("it is alive").standing(id)?;
         Ok(standing.filter(|it| *it != Standing::Open).map_or(Progress::Waiting, |it| Progress::Reached(id, it)))
+    }
+
+    /// Whether the order is for an amount that the judge worked out from coins which are all free to use.
+    fn must_have_enough(&self, user: usize, index: usize) -> bool {
+        let is_free = self.users[user].wallet.as_ref().is_some_and(|wallet| wallet.balance().frozen == 0);
+        is_free && matches!(self.users[user].errands[index].job, Job::SendAll)
     }
 
     /// Gives the order, and returns its deal if it has one.

@@ -4,7 +4,7 @@ use super::Market;
 use super::errand::{Errand, Job};
 use super::plan::{Backup, Kind};
 use crate::{Violation, World};
-use tallow_wallet::Call;
+use std::time::Duration;
 
 impl Market {
     /// Lets the user's next loss happen, once the moment allows it.
@@ -30,9 +30,26 @@ impl Market {
         Ok(())
     }
 
-    /// A wallet is lost between commands, except in a fire. A fire spares only the two moments at which the manual says
-    /// that words cannot bring the money back: while locked coins are made, and while an invoice with outputs that do
-    /// not come from the words is paid.
+    /// A scan cannot find the outputs of a swap that the bank commits afterwards, so the manual has the user of a
+    /// destroyed wallet scan again a little later. Only those who need to do so here, lest it hide a faulty first scan.
+    pub(super) fn rescan_after_late_swaps(&mut self, world: &mut World) {
+        let spends = self.swaps.committed(world);
+        for (user, person) in self.users.iter_mut().enumerate() {
+            let is_late = spends.all.iter().filter(|(sent, _)| sent.user == user).any(|(sent, committed_at)| {
+                let loss = person.losses.get(sent.losses as usize);
+                let is_unseen = |at: &Duration| *committed_at >= person.rescanned_at.max(*at);
+                loss.is_some_and(|(lost_at, backup)| *backup == Backup::WordsAfterFire && is_unseen(lost_at))
+            });
+            if is_late {
+                world.coverage.hit("market: a destroyed wallet's swap committed later");
+                person.rescanned_at = world.now();
+                person.errands.push(Errand::new(Job::Rescan));
+            }
+        }
+    }
+
+    /// A wallet is lost between commands, except in a fire. A fire spares the times at which the manual says that words
+    /// cannot bring the money back: while locked coins are made, and while a wallet's invoices may have random outputs.
     fn may_lose(&mut self, user: usize, backup: Backup) -> bool {
         let person = &mut self.users[user];
         let mut under_way = person.errands.iter().filter(|errand| errand.has_begun);
@@ -43,6 +60,6 @@ impl Market {
         }
         let is_idle = under_way.next().is_none();
         let requests = person.wallet.as_mut().filter(|_| is_idle).and_then(|wallet| wallet.requests().ok());
-        requests.is_some_and(|requests| !requests.iter().any(|request| matches!(request.call, Call::Swap(_))))
+        requests.is_some_and(|requests| requests.is_empty())
     }
 }

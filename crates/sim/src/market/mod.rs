@@ -98,11 +98,13 @@ impl Market {
     pub fn setup(seed: u64) -> Setup {
         let setup = Setup::new(seed);
         let random = &mut fastrand::Rng::with_seed(setup.seed);
-        let rotating = Schedule { active: 3 * setup.schedule.active, ..Schedule::default() };
+        let rotating = Schedule { active: 5 * setup.schedule.active, ..Schedule::default() };
         // Coins that are worth less than their fee cannot be refreshed, so there is no fee if coins expire.
         let (schedule, fee_ppk) =
             if random.percent(20) { (SHORT_LIVED, 0) } else { (rotating, random.pick(&[0, 0, 100, 2000])) };
-        Setup { schedule, fee_ppk, outside: WEATHER, faults_for: TRADING_TIME * 3 / 2, ..setup }
+        // Keysets that were dated by a clock which was hours ahead would outlive the run.
+        let genesis_error = if schedule == SHORT_LIVED { 0 } else { setup.genesis_error };
+        Setup { schedule, fee_ppk, genesis_error, outside: WEATHER, faults_for: TRADING_TIME * 3 / 2, ..setup }
     }
 
     /// Draws who pays whom, who loses a wallet, and when.
@@ -160,8 +162,12 @@ impl Market {
     fn send(&mut self, caller: Caller, call: Call, world: &mut World) {
         let gateways = world.gateways();
         let (gateway, patience) = (world.random.pick(&gateways), world.random.millis(100, 1000));
-        // A scan asks about a thousand outputs at once.
-        let patience = if matches!(call, Call::Restore(_)) { 3 * patience } else { patience };
+        // A scan asks about a thousand outputs at once, which takes a slow bank seconds. A real client waits for ten.
+        let patience = match (&call, self.phase) {
+            (Call::Restore(_), Phase::Healed) => Duration::from_secs(10),
+            (Call::Restore(_), _) => 3 * patience,
+            _ => patience,
+        };
         let id = world.call(gateway, crate::Call { path: call.path(), body: call.body().map(Into::into) }, patience);
         self.calls.insert(id, (caller, call));
     }
@@ -275,7 +281,11 @@ impl Market {
             let victim = world.random.usize(..USERS);
             self.kill(victim, world);
         }
-        if self.phase == Phase::Healed && self.lack(world).is_none() {
+        let may_advance = |market: &Self, world: &World| market.phase == Phase::Healed && market.lack(world).is_none();
+        if self.glances.is_multiple_of(20) || may_advance(self, world) {
+            self.rescan_after_late_swaps(world);
+        }
+        if may_advance(self, world) {
             self.advance(world)?;
         }
         let glances_between_commands = if self.has_expiry { 4 } else { 10 };

@@ -15,7 +15,7 @@ use tallow_cashu::{BlindedMessage, Hex, KeysetId, RestoreRequest, RestoreRespons
 use tallow_wallet::{Call, Output, Seed};
 
 /// How many locked coins a user paid with a 0.1.0 wallet, before the run began.
-const OLD_LOCKED_COINS: u64 = 12;
+const OLD_LOCKED_COINS: u64 = 250;
 
 #[derive(Default)]
 pub struct PastPayees {
@@ -69,10 +69,10 @@ impl PastPayees {
         Ok(())
     }
 
-    /// The question that they put to the bank, once they have one.
+    /// The question that they put to the bank, about as many of their latest guesses as fit in it.
     pub fn call(&self) -> Option<Call> {
-        assert!(self.guesses.len() <= ARRAY_ITEMS_MAX, "a run's guesses fit in one request");
-        (!self.guesses.is_empty()).then(|| Call::Restore(RestoreRequest { outputs: self.guesses.clone() }))
+        let outputs: Vec<_> = self.guesses.iter().rev().take(ARRAY_ITEMS_MAX).copied().collect();
+        (!outputs.is_empty()).then_some(Call::Restore(RestoreRequest { outputs }))
     }
 
     pub fn hear(reply: &RestoreResponse) -> Result<(), Violation> {

@@ -29,13 +29,17 @@ pub struct User {
     pub losses_due: VecDeque<Backup>,
     /// When each earlier wallet was lost, and what took its place.
     pub losses: Vec<(Duration, Backup)>,
+    /// When the person last asked for a scan because of a late swap.
+    pub rescanned_at: Duration,
     pub copy: Option<SimDisk>,
-    /// The coins of lost wallets that cost at least their value to spend, by secret.
+    /// The coins of lost wallets that cost at least their value to swap alone, by secret.
     pub worthless: BTreeMap<String, Coin>,
     /// Whether the person has written a great many invoices that nobody will pay.
     pub has_hoarded: bool,
     /// Whether 0.1.0 has used the same words.
     pub is_upgraded: bool,
+    /// Whether a wallet of this person's has ever been past its first scan.
+    pub has_been_ready: bool,
     pub settings: Settings,
     clock_error_seconds: i64,
     is_mortal: bool,
@@ -58,9 +62,11 @@ impl User {
             is_refresh_due: false,
             losses_due: VecDeque::new(),
             losses: Vec::new(),
+            rescanned_at: Duration::ZERO,
             copy: None,
             worthless: BTreeMap::new(),
             has_hoarded: false,
+            has_been_ready: false,
             is_upgraded: world.random.percent(2),
             settings: Settings { mint: "bank".into(), unit, receipt_key, seed: Seed(Hex(seed)) },
             clock_error_seconds: world.random.pick(clock_errors_seconds) * world.random.pick(&[1, -1]),
@@ -159,7 +165,7 @@ impl User {
     /// Destroys the wallet, and starts another from its backup. A scan stops after `gap` unused counters.
     pub fn replace_wallet(&mut self, backup: Backup, gap: u64, world: &mut World) -> Result<(), Violation> {
         let coins = self.wallet.iter().flat_map(Wallet::coins);
-        let worthless = coins.filter(|coin| coin.amount * 1000 <= world.setup.fee_ppk);
+        let worthless = coins.filter(|coin| coin.amount <= world.setup.fee_ppk.div_ceil(1000));
         self.worthless.extend(worthless.map(|coin| (coin.secret.clone(), coin.clone())));
         self.die(world);
         self.losses.push((world.now(), backup));

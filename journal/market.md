@@ -1,0 +1,70 @@
+# A market whose users lose their wallets and cheat
+
+## The problem
+
+A million simulated payments had passed with no disagreement, and the wallet of 0.1.0 still lost money in half a dozen ways. Its
+simulated users never restored a wallet, had perfect clocks, collected or settled every token within seconds, and were honest. The
+judge added up the amounts of invoices, which works only while nobody forgets one and there is no fee.
+
+## The judge
+
+The judge was written from the wallet's promises, before the mended wallet existed. It asks a wallet for nothing but its coins and
+what it would tell its user.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Who should hold what | The sum of invoices that the log shows paid. A restored payee uses other outputs, and a restored payer may spend half a token. | Every swap that a wallet sends is recorded, and the log says which committed. A user holds its funds, less the fees of its swaps, plus or minus each token that a payee spent. |
+| How past payees steal | Every known secret with every known blinding factor: some 400,000 points a run. | They ask the bank to restore the pairs that came together. The simulator also looks at every coin that reaches a wallet or a token, and no part of it may be known to them. That covers every pairing, and a reused blinding factor alone. |
+| How coins come to expire | Coins of a few seconds, as the standard clients have. No wallet could look after those through the bank's faults. | One seed in five has coins of 36 to 42 s, so that the last tenth of their life comes after the faults. |
+| When a wallet is lost | At any instant. Locked coins whose token was never shown are then gone, whatever a wallet does. | Between commands, or in a fire that spares only what the manual says words cannot restore. |
+| Words that 0.1.0 used | Running that wallet too | The treasury signs and spends the seed's first counter, and past payees are given the next 250. |
+
+The judge excuses three things, each of which the manual states. A restored wallet counts the coins of its own uncollected token until
+it meets them spent. A coin that costs at least its value to swap may be left where the words do not find it. And a wallet that was
+rolled back unawares, with nothing to collide with and no rotation, is scanned by its user.
+
+## On the wallet of 0.1.0
+
+We ran 160 seeds against the old logic with every check made to report and carry on.
+
+| Fault | Seeds that showed it |
+|---|--:|
+| A token received twice is "cleared" both times | 160 |
+| A missing lock is not reported | 102 |
+| One token is taken for two invoices | 99 |
+| A lock runs by the payer's clock | 86 |
+| A wallet holds a coin that a past payee knows | 48 |
+| Past payees restore such coins from the bank | 15 |
+| An invoice is repeated | 16 |
+| An old copy never finds its later coins | 19, and 14 more ran out of money |
+| An abandoned token expires | 12 |
+| Small coins stop a payment at a fee of 2,000 ppk | 8 |
+| A restore stops at abandoned invoices | 4 |
+
+Each is now a mutant in `crates/sim/mutants/market.toml`.
+
+## What it found in the mended wallet
+
+Nearly all of it came from one backup that the first plan did not cover: a snapshot, which nothing marks as a copy.
+
+- **A rolled-back wallet repeats itself exactly.** The same coins, counters and amounts make the same swap, which the bank answers as
+  a retry. A second payee was handed the first one's coins. Seeds that use only one or three amounts make this common.
+- **It may never be refused.** If its lost self had only received, and the keyset has rotated, no swap collides.
+- **Spent coins came back into the purse** by five routes. Each was a deal that held coins while a scan or another deal learnt that
+  they were spent, and then put them back. We mended four one at a time. The purse now remembers a spent coin while any deal holds it.
+- **The probe after a rotation missed holes** in the counters. Once mended it took the wallet's own swaps in flight for another
+  copy's, and scanned. That showed first as one slow seed, so a scan without cause is now a failure by itself: it shows the bank all
+  that a wallet has held.
+- **A cut-off gateway guessed the time** from its own steady clock, and dated locks 13 s into the future.
+- **A lock was dated from a log time that had just gone back** with the sequencers' clocks, by up to a year, so it opened when they
+  were mended. The leader reported the present only while it knew of a lag, and that report is a second old. It now always reports it.
+  A new leader that cannot yet do so was the second route, and its gateways now say that their time is not current.
+
+## What we got wrong
+
+- The mutant that stays on leaked counters passed 186 seeds. We had leaked 12 counters, and a restored wallet's first invoice skips
+  200, so it nearly always stepped over them by luck.
+- Simulated clients gave up on any request within a second, and a slow bank needs two for a restore of 1,000 outputs. They now wait
+  longer for those. The links to the bank also heal with the last zone, by 30 s, where they used to stay bad to the end.
+- We first failed an old copy for saying "not paid" of a payment that it knew only half made. It cannot know better, so its user now
+  takes that payment back with the token.
