@@ -9,7 +9,6 @@
 //! refusals are of requests that cannot be read, and whatever else goes wrong is a 503.
 
 mod api;
-mod bucket;
 mod calls;
 mod dispatch;
 mod fair;

@@ -5,6 +5,7 @@
 //! exchanges [`Message`]s.
 
 mod access;
+mod bucket;
 mod claim;
 mod clock;
 pub mod deposits;
@@ -31,6 +32,7 @@ pub mod v1;
 mod view;
 
 pub use access::{Access, Authorities};
+pub use bucket::Bucket;
 pub use claim::{Claim, Records, Write};
 pub use clock::{Clocks, Uptime};
 pub use deposits::DEPOSIT_FEED;

@@ -14,7 +14,7 @@ use tallow_protocol::message::payouts::{PayoutsQuery, PayoutsReply};
 use tallow_protocol::message::recover::Inspect;
 use tallow_protocol::message::sequencer_admin::{Action, Order, OrderReply, Outcome};
 use tallow_protocol::message::view::{ViewQuery, ViewReply};
-use tallow_protocol::{Edition, Event, Fingerprint, Halt, Machine, Mark, Message, Metrics, NodeId, Peer};
+use tallow_protocol::{Edition, Event, Fingerprint, Halt, Machine, Mark, Message, Metrics, NodeId, Peer, Role};
 
 /// How long a stopping leader waits for its heir.
 const STOP_WAIT: Duration = Duration::from_secs(1);
@@ -214,13 +214,27 @@ impl Sequencer {
         let (term, leads, state) = (self.group.term(), self.group.may_append(), self.group.state());
         let (stamp, time, version) = (self.group.stamp(), state.view().time, state.view().version);
         let present = self.vitals.time.present;
+        let share = self.config.uncommitted_bytes_max / state.view().members_with(Role::Signer).count().max(1);
+        let credit_bytes = share.try_into().unwrap_or(u32::MAX);
         let is_crowded = self.leader.as_ref().is_some_and(Leader::is_crowded);
         for (from, edition, holds) in self.view_queries.drain(..) {
             let (is_reliable, incarnations) = (holds && self.group.is_serving(), self.group.incarnations().clone());
             let view = (state.view().edition() > edition).then(|| Box::new(state.view().clone()));
             cx.reply(
                 from,
-                ViewReply { term, leads, is_crowded, stamp, incarnations, is_reliable, time, present, version, view },
+                ViewReply {
+                    term,
+                    leads,
+                    is_crowded,
+                    credit_bytes,
+                    stamp,
+                    incarnations,
+                    is_reliable,
+                    time,
+                    present,
+                    version,
+                    view,
+                },
             );
         }
     }

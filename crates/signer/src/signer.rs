@@ -2,7 +2,7 @@
 
 use crate::compute::{Compute, Done, Job};
 use crate::gateways::Gateways;
-use crate::link::{Barriers, Claims, Coverage, Follower, Payouts, Reads};
+use crate::link::{Barriers, Claims, Coverage, Follower, Payouts, Query, Reads};
 use crate::task::{self, Known, Need, Progress, Task};
 use crate::watched::Watched;
 use crate::work::Tools;
@@ -80,6 +80,7 @@ struct Running {
     gateway: Peer,
     request: RequestId,
     items: usize,
+    reads: u32,
     started_at: Duration,
 }
 
@@ -147,7 +148,7 @@ impl Signer {
                 if !self.follower.marks.accept(from.node, reply.mark) {
                     reply.answers.clear();
                 }
-                self.reads.handle(from.node, reply, cx.now, &mut self.ready);
+                self.reads.handle(reply, cx.now, &mut self.ready);
             }
             Message::StoreStatus(status) => self.coverage.handle(from.node, status, &self.follower.view),
             Message::Verdicts(verdicts) => {
@@ -182,6 +183,11 @@ impl Signer {
         }
     }
 
+    /// How long work is waiting here, for our own threads or for the credit of stores or the leader.
+    fn delay(&self, now: Duration) -> Duration {
+        self.compute.delay(now).max(self.reads.delay(now)).max(self.claims.delay(now))
+    }
+
     fn pong(&mut self, to: Peer, ping: &Ping, cx: &mut Context) {
         self.gateways.hear(to, cx.now);
         let is_news =
@@ -194,7 +200,7 @@ impl Signer {
             time: self.follower.view.time,
             present: self.follower.present,
             threads: self.threads.try_into().unwrap_or(u16::MAX),
-            queue_delay_micros: self.compute.delay(cx.now).as_micros().try_into().unwrap_or(u32::MAX),
+            queue_delay_micros: self.delay(cx.now).as_micros().try_into().unwrap_or(u32::MAX),
             seeds: self.tools.secrets.seed_fingerprints(),
             catalogue: self.catalogue.as_ref().filter(is_news).cloned(),
         };
@@ -218,7 +224,7 @@ impl Signer {
         self.items += items;
         tasks.insert(request, id);
         let (task, need) = Task::start(operation, [self.boot, id], &known(&self.follower, &self.tools, cx));
-        self.tasks.insert(id, Running { task, gateway, request, items, started_at: cx.now });
+        self.tasks.insert(id, Running { task, gateway, request, items, reads: 0, started_at: cx.now });
         self.meet(id, need, cx);
     }
 
@@ -247,7 +253,18 @@ impl Signer {
             Need::Sign(items) => self.compute.sign.push(id, items, cx.now),
             Need::SignAgain(items) => self.compute.restore.push(id, items, cx.now),
             Need::Attest(items) => self.compute.attest.push(id, items, cx.now),
-            Need::Read(lookups, position_min) => self.reads.push(id, lookups, position_min, &mut self.ready),
+            Need::Read(lookups, position_min) => {
+                let running = self.tasks.get_mut(&id).expect("only a running task has needs");
+                let input_count = running.task.input_count();
+                running.reads += 1;
+                // A query reads a second time as a matter of course, once the leader has confirmed a position.
+                let is_repeat = running.reads > if input_count > 0 { 1 } else { 2 };
+                self.reads.push(
+                    Query { task: id, lookups, input_count, position_min, is_repeat },
+                    cx.now,
+                    &mut self.ready,
+                );
+            }
             Need::Refresh => self.barriers.push(id, cx.now),
             Need::Claim(absent_at, claim) => self.claims.push(id, absent_at, claim, cx.now),
             Need::Feeds(after, position_min) => self.payouts.push(id, after, position_min),
@@ -354,7 +371,7 @@ impl Machine for Signer {
         self.barriers.flush(&self.follower, cx);
         self.payouts.flush(&self.follower, is_alive, cx);
         self.compute.flush(self.threads, &self.tools, is_alive, cx);
-        let reads_due = self.reads.flush(&mut self.follower, cx);
+        let reads_due = self.reads.flush(&mut self.follower, is_alive, cx);
         let coverage_due = self.coverage.flush(&self.follower.view, self.follower.position, cx);
         let waiting_since = [self.claims.waiting_since(), self.barriers.waiting_since()].into_iter().flatten().min();
         self.follower.flush(waiting_since, cx).min(reads_due).min(coverage_due)
@@ -373,15 +390,10 @@ impl Machine for Signer {
         for (outcome, count) in &self.outcomes {
             metrics.counter("signer_operations", "Operations answered.", *count).label("outcome", outcome);
         }
-        metrics.counter("signer_hedged_reads", "Reads sent again to another replica.", self.reads.hedges);
+        self.reads.report(self.now, metrics);
         metrics.gauge("signer_tasks", "Operations under way.", self.tasks.len() as f64);
         let delay = self.compute.delay(self.now).as_secs_f64();
         metrics.gauge("signer_queue_delay_seconds", "How long the oldest computation has waited.", delay);
-        metrics.gauge(
-            "signer_stores_shunned",
-            "Stores that are slow, behind or down.",
-            self.reads.stores_shunned() as f64,
-        );
         metrics.gauge("signer_seed_missing", "Whether an epoch's seed is missing.", self.catalogue.is_none().into());
         metrics.gauge("signer_backend", "The curve arithmetic in use.", 1.0).label("name", self.tools.backend.name());
     }

@@ -19,7 +19,6 @@ pub(crate) use flight::Origin;
 pub(crate) use lane::{is_spend, work};
 
 use crate::Caller;
-use crate::bucket::Bucket;
 use crate::screen::Screen;
 use crate::watch::Haste;
 use flight::{Flight, Stage};
@@ -30,6 +29,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_cashu::StatusRequest;
+use tallow_protocol::Bucket;
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome, Pong, RequestId};
 use tallow_protocol::{Context, Edition, Map, Member, Metrics, NoJob, NodeId, Role, Stoppage};
 

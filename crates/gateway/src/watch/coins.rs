@@ -6,7 +6,6 @@
 use super::tags::Tags;
 use super::{CoinId, SocketId};
 use crate::Caller;
-use crate::bucket::Bucket;
 use crate::fair::{FairQueue, Place};
 use crate::render::State;
 use serde_json::json;
@@ -14,6 +13,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use tallow_cashu::limits::ARRAY_ITEMS_MAX;
 use tallow_cashu::{Point, StatusRequest};
+use tallow_protocol::Bucket;
 use tallow_protocol::message::operation::{Outcome, RequestId};
 use tallow_protocol::message::watch::{Hint, Tag};
 use tallow_protocol::{Map, NodeId};

@@ -24,6 +24,8 @@ pub(crate) struct Follower {
     pub marks: Marks,
     /// The leader's last [`ViewReply::present`].
     pub present: Option<u64>,
+    /// The leader's last [`ViewReply::credit_bytes`].
+    pub credit_bytes: usize,
     leader: Option<NodeId>,
     term: u64,
     /// When we sent the first poll that the leader has not answered.
@@ -40,6 +42,7 @@ impl Follower {
             synced: false,
             marks: Marks::default(),
             present: None,
+            credit_bytes: 0,
             leader: None,
             term: 0,
             unanswered_since: None,
@@ -87,7 +90,7 @@ impl Follower {
         // Terms can go back with the sequencers' disks, so any leader beats none.
         if reply.leads && (reply.term >= self.term || !self.hears_leader(now)) {
             (self.leader, self.term, self.unanswered_since) = (Some(from), reply.term, None);
-            self.present = reply.present;
+            (self.present, self.credit_bytes) = (reply.present, reply.credit_bytes as usize);
         } else if !reply.leads && reply.term >= self.term {
             self.lose(from);
         }

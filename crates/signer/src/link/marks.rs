@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use tallow_protocol::message::view::{Seen, Stamp};
-use tallow_protocol::{Generation, Incarnations, Mark, NodeId, View};
+use tallow_protocol::{Generation, Incarnations, Mark, NodeId, Position, View};
 
 #[derive(Default)]
 pub(crate) struct Marks {
@@ -42,6 +42,11 @@ impl Marks {
     /// Forgets the nodes that have left. The view came with a mark that is later than theirs.
     pub fn follow(&mut self, view: &View, from: NodeId) {
         self.by_source.retain(|source, _| *source == from || view.member(*source).is_some());
+    }
+
+    /// The position of the furthest commit that it knows of.
+    pub fn furthest(&self) -> Position {
+        self.by_source.values().map(|mark| mark.position).max().unwrap_or(0)
     }
 
     /// Each mark once.

@@ -1,14 +1,19 @@
 //! The signer's conversations with stores and sequencers. Each batches what tasks ask for, and asks again, or
 //! elsewhere, until there is an answer.
 
+mod backlog;
 mod barriers;
 mod claims;
+mod commits;
 mod coverage;
 mod follower;
 mod marks;
 mod payouts;
 mod reads;
-mod replicas;
+mod rounds;
+mod stores;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use barriers::Barriers;
 pub(crate) use claims::Claims;
@@ -17,6 +22,7 @@ pub(crate) use follower::Follower;
 pub(crate) use marks::Marks;
 pub(crate) use payouts::Payouts;
 pub(crate) use reads::Reads;
+pub(crate) use rounds::Query;
 
 /// Where a run of ids starts. An answer meant for an earlier process of the signer then matches nothing.
 fn first_id(random: &mut fastrand::Rng) -> u64 {

@@ -74,7 +74,8 @@ pub(crate) enum Progress {
     },
 }
 
-/// The answers to some look-ups, perhaps from several stores. None is [`Answer::Unavailable`].
+/// The answers to some look-ups, perhaps from several stores. None is [`Answer::Unavailable`], unless a record of one of
+/// a spend's inputs is among them.
 #[derive(Debug)]
 pub(crate) struct Reading {
     pub answers: Vec<Answer>,
@@ -160,6 +161,11 @@ impl Task {
         let step = task.begin(known);
         let need = task.settle(step);
         (task, need)
+    }
+
+    /// How many of the look-ups that it asks for are a spend's inputs, a record of any of which is all that it needs.
+    pub fn input_count(&self) -> usize {
+        if let State::Spend(spend) = &self.state { spend.input_count() } else { 0 }
     }
 
     /// Takes the answer to the last need, and gives the next.

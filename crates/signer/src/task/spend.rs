@@ -116,6 +116,11 @@ impl Spend {
         self.claim.spend = deal.id(self.points.iter().map(|y| Hex(y.point.to_bytes())));
     }
 
+    /// How many of its writes are inputs.
+    pub fn input_count(&self) -> usize {
+        self.claim.writes.partition_point(|write| write.kind != Kind::Output)
+    }
+
     /// Looks up every key that it will write, and then its prerequisite.
     fn read(&self, position_min: Position, deal: Deal, setting: &Setting) -> Need {
         let prerequisite = deal.prerequisite().map(|booking| booking.lookup(setting.known));
@@ -125,7 +130,7 @@ impl Spend {
     /// Decides what the records mean for this spend.
     fn judge(&mut self, reading: &Reading, deal: Deal, setting: &Setting) -> Result<Need, Stop> {
         let (answers, prerequisite) = reading.answers.split_at(self.claim.writes.len());
-        let (inputs, outputs) = answers.split_at(self.claim.writes.partition_point(|write| write.kind != Kind::Output));
+        let (inputs, outputs) = answers.split_at(self.input_count());
         // A spend writes all of its inputs or none, so any one record settles it. A retry is recognised before
         // anything that can change with time.
         for answer in inputs {

@@ -99,6 +99,7 @@ impl Log {
                         stamp,
                         incarnations,
                         is_reliable,
+                        credit_bytes: 0,
                         time,
                         present: None,
                         version,

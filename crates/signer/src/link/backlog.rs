@@ -1,0 +1,94 @@
+//! Look-ups that have not been sent, in one line for each set of replicas.
+
+use super::rounds::{Indexes, Round, RoundId};
+use smallvec::SmallVec;
+use std::collections::VecDeque;
+use std::time::Duration;
+use tallow_protocol::{NodeId, Placement};
+
+/// Those look-ups of one round that the same stores can answer.
+pub(super) struct Part {
+    pub round: RoundId,
+    pub indexes: Indexes,
+    /// When it began to wait.
+    pub since: Duration,
+}
+
+/// Where a part joins its line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Turn {
+    /// It has waited once already.
+    First,
+    Next,
+    /// It is a repeat that the budget does not cover, so it takes only credit that nothing else wants.
+    Spare,
+}
+
+#[derive(Default)]
+pub(super) struct Line {
+    pub replicas: Vec<NodeId>,
+    parts: VecDeque<Part>,
+    spare: VecDeque<Part>,
+}
+
+#[derive(Default)]
+pub(super) struct Backlog {
+    pub lines: Vec<Line>,
+    /// The last slot of each range, and the index of its line.
+    ranges: Vec<(u16, usize)>,
+}
+
+impl Backlog {
+    /// Starts afresh for this placement, and gives back what was waiting.
+    pub fn follow(&mut self, placement: &Placement) -> Vec<Part> {
+        let waiting = self.lines.drain(..).flat_map(|line| line.parts.into_iter().chain(line.spare)).collect();
+        self.ranges.clear();
+        for range in &placement.ranges {
+            let line = self.lines.iter().position(|line| line.replicas == range.replicas).unwrap_or_else(|| {
+                self.lines.push(Line { replicas: range.replicas.clone(), ..Line::default() });
+                self.lines.len() - 1
+            });
+            self.ranges.push((range.slots.last, line));
+        }
+        waiting
+    }
+
+    /// Queues those of the look-ups that are still open.
+    pub fn push(&mut self, Part { round: id, indexes, since }: Part, round: &Round, turn: Turn) {
+        let mut parts = SmallVec::<[(usize, Indexes); 2]>::new();
+        for index in indexes.into_iter().filter(|index| round.is_open(*index)) {
+            let slot = round.query.lookups[usize::from(index)].key.slot();
+            let line = self.ranges[self.ranges.partition_point(|(last, _)| *last < slot)].1;
+            match parts.iter_mut().find(|(other, _)| *other == line) {
+                Some((_, indexes)) => indexes.push(index),
+                None => parts.push((line, Indexes::from_slice(&[index]))),
+            }
+        }
+        for (line, indexes) in parts {
+            let (line, part) = (&mut self.lines[line], Part { round: id, indexes, since });
+            match turn {
+                Turn::First => line.parts.push_front(part),
+                Turn::Next => line.parts.push_back(part),
+                Turn::Spare => line.spare.push_back(part),
+            }
+        }
+    }
+
+    pub fn retain(&mut self, is_wanted: impl Fn(RoundId) -> bool) {
+        for line in &mut self.lines {
+            line.parts.retain(|part| is_wanted(part.round));
+            line.spare.retain(|part| is_wanted(part.round));
+        }
+    }
+}
+
+impl Line {
+    /// When the next part began to wait.
+    pub fn waiting_since(&self) -> Option<Duration> {
+        self.parts.front().or(self.spare.front()).map(|part| part.since)
+    }
+
+    pub fn pop(&mut self) -> Option<Part> {
+        self.parts.pop_front().or_else(|| self.spare.pop_front())
+    }
+}
