@@ -51,6 +51,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 ## Clients and gateways
 
 - [Admission](admission.md)
+- [Flow control](flow-control.md)
 - [Dispatch and failover](dispatch-and-failover.md)
 - [What HTTP costs](http-cost.md)
 - [Settling a payment](settling-a-payment.md)
