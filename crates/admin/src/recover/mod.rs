@@ -60,7 +60,7 @@ pub struct Recover {
 
 #[derive(Debug)]
 enum Stage {
-    /// It decides nothing for this long.
+    /// It decides nothing for this long, or for less if there is a leader.
     Look(Duration),
     /// With the nodes that answered the look.
     Fence(Fence, BTreeSet<NodeId>),
@@ -134,8 +134,8 @@ impl Recover {
         let Stage::Fence(fence, expected) = &self.stage else { unreachable!("it is fencing") };
         let (inventory, generation) = (self.inventory(bank, cx.now), fence.generation);
         if inventory.logs().any(|(_, log)| log.report.fence > generation) {
-            // Another recovery is under way. Waiting for a random time lets one of the two finish.
-            return self.enter(Stage::Look(SILENCE + SILENCE.mul_f32(cx.random.f32())));
+            // Another recovery is under way. It needs this long if it must wait out a replay that stands still.
+            return self.enter(Stage::Look(STALL + SILENCE + SILENCE.mul_f32(cx.random.f32())));
         }
         let is_fenced = |answer: &Inspected| match &answer.holdings {
             Holdings::Log(log) => log.report.fence == generation && answer.is_synced,
@@ -291,7 +291,9 @@ impl Procedure for Recover {
         self.inspect(bank, cx);
         let leader = bank.leader().map(|(_, leader)| (leader.ledger.view.generation, leader.committed));
         match &self.stage {
-            Stage::Look(pause) if waited < *pause => Ok(Step::waiting("asking every node")),
+            Stage::Look(pause) if waited < *pause && (leader.is_none() || waited < SILENCE) => {
+                Ok(Step::waiting("asking every node"))
+            }
             Stage::Look(_) => self.look(bank, waited, cx),
             Stage::Fence(..) => self.fence(bank, waited, cx),
             Stage::Install(installs, report) => {

@@ -1,14 +1,17 @@
 //! Plans for banks of two stores in each zone. Stores 10 to 12 hold the lower half of the slots, and 13 to 15 the upper.
 
-use super::Exposure;
 use super::plan::{Base, Blocker, Inventory, Plan};
+use super::{Exposure, Recover, RecoverOptions};
+use crate::Admin;
 use std::collections::BTreeMap;
+use std::time::Duration;
 use tallow_protocol::fixture::{self, claim, write};
 use tallow_protocol::message::peer::{LogId, Report};
-use tallow_protocol::message::recover::{Holdings, Inspected, LogHoldings, RecordHoldings};
+use tallow_protocol::message::recover::{Holdings, Inspect, Inspected, LogHoldings, RecordHoldings};
+use tallow_protocol::message::sequencer_admin::{Action, Order};
 use tallow_protocol::message::view::Seen;
+use tallow_protocol::{Context, Event, Machine, Message, SlotSet, Slots};
 use tallow_protocol::{Generation, History, Kind, Ledger, Loss, Mark, NodeId, Position, Recovery, Summary, Term};
-use tallow_protocol::{SlotSet, Slots};
 
 /// A log of one term, in which each entry spends 8 until `busy` entries have, and the rest spend nothing.
 fn summary(nonce: u64, busy: Position, position: Position) -> Summary {
@@ -263,4 +266,32 @@ fn it_needs_two_sequencers_and_a_store_of_every_range() {
     assert_eq!(bank.plan().unwrap_err(), Blocker::Slots(fixture::view(2).placement.owned_by(NodeId(13))));
     bank.silence(&[1, 2]);
     assert_eq!(bank.plan().unwrap_err(), Blocker::Sequencers);
+}
+
+#[test]
+fn of_two_runs_at_once_one_gets_through_even_if_it_must_wait_out_a_replay() {
+    for seed in 0..10 {
+        // The stores never get the last entry, which spends nothing.
+        let mut bank = Bank::new(5, 9);
+        bank.log(1, 10, 10);
+        let admin = || Admin::new(Recover::new(RecoverOptions::default()), fixture::view(2).members);
+        let mut runs = [2 * seed, 2 * seed + 1].map(|seed| (admin(), Context::new(seed)));
+        let mut installs = |tick: u64| {
+            let (admin, cx) = &mut runs[tick as usize % 2];
+            cx.now = Duration::from_millis(25 * tick);
+            admin.flush(cx);
+            std::mem::take(&mut cx.messages).into_iter().any(|(to, message)| match message {
+                Message::Inspect(Inspect { id, fence }) => {
+                    let answer = bank.answers.get_mut(&to.node).unwrap();
+                    if let (Some(fence), Holdings::Log(log)) = (fence, &mut answer.holdings) {
+                        log.report.fence = log.report.fence.max(fence.generation);
+                    }
+                    admin.handle(Event::Message(to, Inspected { id, ..answer.clone() }.into()), cx);
+                    false
+                }
+                message => matches!(message, Message::Order(Order { action: Action::Recover(_), .. })),
+            })
+        };
+        assert!((0..800).any(&mut installs), "neither began a generation in 20 s");
+    }
 }
