@@ -111,6 +111,7 @@ pub const SCENARIOS: &[Scenario] = &[
     plain("two-zones-back", "Brings back only two zones after a power cut", |stage| {
         rollback::two_zones_in_doubt(stage, true)
     }),
+    plain("recover-needless", "Runs `tallow recover` on a bank that is serving", recovery::needless),
     lossy(proxied("short-range", "Loses spends from the logs and from some ranges", recovery::short_range)),
     lossy(plain("restored-logs", "Restores all three logs from backups after a power cut", recovery::restored_logs)),
     lossy(plain("stray", "Recovers without a zone that alone holds spends, and then starts it", |stage| {

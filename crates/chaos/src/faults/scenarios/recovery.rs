@@ -62,6 +62,25 @@ pub fn raced(stage: &mut Stage) -> Result<()> {
     Ok(())
 }
 
+/// A nervous operator runs it on a bank that is clearing payments.
+pub fn needless(stage: &mut Stage) -> Result<()> {
+    for is_zone_down in [false, true] {
+        // The clients of a dead zone's gateway would fail, so the gateway is spared.
+        let [.., follower] = stage.bank.sequencers()?;
+        let zone = stage.bank.node(&follower).zone.clone();
+        let down = stage.bank.names(|node| is_zone_down && node.zone == zone && node.role != "gateway");
+        stage.phase(if is_zone_down { "recover with a zone down" } else { "recover a healthy bank" }, Service::Full);
+        stage.bank.kill(&down)?;
+        spend_at_risk(stage)?;
+        ensure!(operator::dry_run(stage)? == Finding::Nothing, "a dry run finds a loss on a bank that is serving");
+        operator::run_recover(stage, &[])?;
+        operator::run_recover(stage, &[&operator::acceptance(Finding::Unknown)])?;
+        stage.linger();
+        stage.heal(Service::Full)?;
+    }
+    Ok(())
+}
+
 /// The logs go back, and so do all three replicas of some ranges. The other ranges' books bound the loss.
 pub fn short_range(stage: &mut Stage) -> Result<()> {
     let stores = stage.bank.with_role("store").into_iter().step_by(2);
