@@ -10,8 +10,16 @@ use std::path::{Path, PathBuf};
 use toml::{Table, Value};
 
 impl Bank {
-    /// Changes `bank.toml` and applies it. Each new node is a zone, a role and a name.
+    /// Changes `bank.toml` and applies it.
     pub fn change_members(&mut self, remove: &[String], add: &[(String, &str, String)]) -> Result<()> {
+        self.edit_plan(remove, add)?;
+        self.command(&["apply", &format!("--patience={}s", PATIENCE.as_secs())])?;
+        self.nodes.retain(|node| !remove.contains(&node.name));
+        Ok(())
+    }
+
+    /// Changes `bank.toml`. Each new node is a zone, a role and a name.
+    pub fn edit_plan(&self, remove: &[String], add: &[(String, &str, String)]) -> Result<()> {
         let path = self.folder.join("bank.toml");
         let mut plan: Table = fs::read_to_string(&path)?.parse()?;
         let machines = plan.get_mut("machine").and_then(Value::as_array_mut).context("the plan has no machines")?;
@@ -28,10 +36,7 @@ impl Bank {
                 nodes.push(Value::Table(node.parse()?));
             }
         }
-        fs::write(&path, plan.to_string())?;
-        self.command(&["apply", &format!("--patience={}s", PATIENCE.as_secs())])?;
-        self.nodes.retain(|node| !remove.contains(&node.name));
-        Ok(())
+        Ok(fs::write(&path, plan.to_string())?)
     }
 
     /// Each machine's folder of bundles.

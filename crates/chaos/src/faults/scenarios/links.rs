@@ -1,6 +1,6 @@
 //! Links that are cut, alone and together with kills and pauses.
 
-use super::steps::{any, cut_zone, strike, zones};
+use super::steps::{KEYSET_LIFE, any, cut_zone, strike, zones};
 use crate::faults::Stage;
 use crate::record::Service;
 use anyhow::{Result, ensure};
@@ -87,7 +87,7 @@ pub fn stale_nodes(stage: &mut Stage) -> Result<()> {
 pub fn epochs(stage: &mut Stage) -> Result<()> {
     random(stage)?;
     stage.phase("one more whole life", Service::Some);
-    sleep(Duration::from_secs(13));
+    sleep(KEYSET_LIFE);
     Ok(())
 }
 

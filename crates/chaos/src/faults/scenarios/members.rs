@@ -1,6 +1,6 @@
 //! Changes that an operator makes while the bank runs.
 
-use super::steps::{COINS_AT_RISK, any, strike, zones};
+use super::steps::{COINS_AT_RISK, any, new_stores, strike};
 use crate::faults::{Stage, disk};
 use crate::record::Service;
 use anyhow::{Result, ensure};
@@ -30,8 +30,7 @@ pub fn replace(stage: &mut Stage) -> Result<()> {
 
 pub fn move_ranges(stage: &mut Stage) -> Result<()> {
     let old = stage.bank.with_role("store");
-    let new: Vec<_> =
-        zones(stage).into_iter().map(|zone| (zone.clone(), "store", format!("{zone}-store-new"))).collect();
+    let new = new_stores(stage);
     for (what, remove, add) in [("add three stores", &[][..], &new[..]), ("remove the first three", &old, &[])] {
         stage.phase(what, Service::Full);
         stage.bank.change_members(remove, add)?;

@@ -53,6 +53,11 @@ pub const SCENARIOS: &[Scenario] = &[
     proxied("mute-zones", "Loses all that each zone sends to the others", |stage| links::cut_zones(stage, true, false)),
     proxied("deaf-zones", "Loses all that is sent to each zone", |stage| links::cut_zones(stage, false, true)),
     plain("recover-killed", "Kills `tallow recover` at random points, and runs it again", recovery::killed),
+    lossy(proxied(
+        "sudden-loss",
+        "Loses every log at once, with spends that only signers know of",
+        recovery::sudden_loss,
+    )),
     plain("recover-raced", "Runs `tallow recover` twice at once", recovery::raced),
     plain("recover-undone", "Puts back disks from before a recovery", recovery::undone),
     plain("old-logs", "Rolls back the only two logs that hold some spends", rollback::old_logs),
@@ -87,6 +92,12 @@ pub const SCENARIOS: &[Scenario] = &[
     plain("rolling-restart", "Reboots one zone at a time", zones::rolling_restart),
     plain("rotate-keys", "Replaces the seed and the certificates", members::rotate_keys),
     plain("freeze", "Freezes every keyset, and changes the leader", members::freeze),
+    Scenario {
+        epochs: Some([3, 4, 4]),
+        must_see: &["states that came from tombstones"],
+        ..plain("recover-epochs", "Rolls the logs back over the whole lives of short epochs", recovery::through_epochs)
+    },
+    plain("recover-moving", "Rolls the logs back while ranges are moving", recovery::while_moving),
     plain("old-followers", "Rolls back two logs while the third holds everything", rollback::old_followers),
     plain("empty-logs", "Empties two logs while the third is behind", rollback::empty_logs),
     lossy(plain(

@@ -2,7 +2,9 @@
 
 use super::operator::{self, Finding, expect_stop};
 use super::rollback::{roll_back_every_log, spend_without};
-use super::steps::{any, back_up, drain_and_kill, power_cut, restore, spend_at_risk, swap_disk, zone_of};
+use super::steps::{
+    KEYSET_LIFE, any, back_up, drain_and_kill, new_stores, power_cut, restore, spend_at_risk, swap_disk, zone_of,
+};
 use crate::faults::Stage;
 use crate::faults::bank::text;
 use crate::record::Service;
@@ -171,5 +173,73 @@ pub fn undone(stage: &mut Stage) -> Result<()> {
     stage.bank.lift_faults()?;
     expect_stop(stage, "three logs from before the recovery")?;
     operator::recover(stage)?;
+    stage.heal(Service::Some)
+}
+
+/// Every log is lost at once, under load. The bank may have lost spends or not, but must say which.
+pub fn sudden_loss(stage: &mut Stage) -> Result<()> {
+    let (sequencers, stores) = (stage.bank.with_role("sequencer"), stage.bank.with_role("store"));
+    for is_feed_cut in [false, false, true] {
+        stage.phase("spend", Service::Some);
+        spend_at_risk(stage)?;
+        let since = stage.recorder.now();
+        // An audit passes only once every store has applied what came before it.
+        stage.bank.command(&["audit"])?;
+        stage.phase(if is_feed_cut { "cut the feed, and lose every log" } else { "lose every log" }, Service::None);
+        if is_feed_cut {
+            // Only the signers will know that these spends were made.
+            stage.bank.cut(&sequencers, &stores);
+            stage.recorder.spend(&stage.recorder.notes(1))?;
+        }
+        stage.bank.kill(&sequencers)?;
+        stage.bank.network.lose_held_bytes();
+        sequencers.iter().try_for_each(|name| swap_disk(stage, name, false))?;
+        stage.bank.lift_faults()?;
+        expect_stop(stage, "  three empty logs")?;
+        if operator::dry_run(stage)? == Finding::Nothing {
+            operator::recover(stage)?;
+        } else {
+            operator::recover_with_loss(stage, since)?;
+        }
+        stage.heal(Service::Some)?;
+    }
+    Ok(())
+}
+
+/// Epochs open, expire and are archived before the logs go back, and after the recovery.
+pub fn through_epochs(stage: &mut Stage) -> Result<()> {
+    let sequencers = stage.bank.with_role("sequencer");
+    back_up(stage, &sequencers)?;
+    stage.phase("a keyset's whole life", Service::Some);
+    sleep(KEYSET_LIFE);
+    drain_and_kill(stage)?;
+    restore(stage, &sequencers)?;
+    stage.bank.lift_faults()?;
+    expect_stop(stage, "three old logs")?;
+    stage.phase("  recover", Service::None);
+    stage.bank.command(&["recover"])?;
+    stage.phase("another whole life", Service::Some);
+    sleep(KEYSET_LIFE);
+    stage.heal(Service::Some)
+}
+
+/// The logs go back to before a change of stores that is under way.
+pub fn while_moving(stage: &mut Stage) -> Result<()> {
+    let sequencers = stage.bank.with_role("sequencer");
+    back_up(stage, &sequencers)?;
+    stage.phase("begin to add three stores", Service::Some);
+    spend_at_risk(stage)?;
+    stage.bank.edit_plan(&[], &new_stores(stage))?;
+    let apply = stage.bank.spawn(&["apply"])?;
+    sleep(Duration::from_millis(fastrand::u64(..2000)));
+    drop(apply);
+    drain_and_kill(stage)?;
+    restore(stage, &sequencers)?;
+    stage.bank.lift_faults()?;
+    expect_stop(stage, "three old logs")?;
+    operator::recover(stage)?;
+    stage.phase("finish adding them", Service::Some);
+    stage.bank.change_members(&[], &[])?;
+    stage.linger();
     stage.heal(Service::Some)
 }

@@ -1,6 +1,6 @@
 //! More logs go back or are lost than a majority can mask. No coin may be honoured twice.
 
-use super::operator::{self, Finding, expect_stop};
+use super::operator::{self, expect_stop};
 use super::steps::{self, back_up, drain_and_kill, power_cut, reboot, restore, spend_at_risk, swap_disk, zone_of};
 use crate::faults::{Stage, disk};
 use crate::record::Service;
@@ -149,8 +149,8 @@ pub fn vouch_after_power_cut(stage: &mut Stage, is_damaged: bool) -> Result<()> 
         stage.bank.output(&["vouch", name, "--disk-is-intact"])?;
     }
     expect_stop(stage, if is_damaged { "  one log is damaged" } else { "  one log is old" })?;
-    ensure!(operator::dry_run(stage)? != Finding::Nothing, "a dry run is sure that nothing is lost");
-    // The dry run must have fenced nobody, so the third zone is all that the bank needs.
+    operator::expect_refusal(stage)?;
+    // A dry run and a refusal must have changed nothing, so the third zone is all that the bank needs.
     stage.heal(Service::Some)
 }
 

@@ -12,6 +12,8 @@ use std::time::Duration;
 
 /// Longer than a store goes without writing its progress to disk.
 pub const CHECKPOINT_TIME: Duration = Duration::from_secs(12);
+/// Longer than a keyset lasts in the scenarios that have short epochs.
+pub const KEYSET_LIFE: Duration = Duration::from_secs(13);
 pub const COINS_AT_RISK: usize = 30;
 
 pub fn any(names: Vec<String>) -> String {
@@ -57,6 +59,11 @@ pub fn cut_zone(stage: &Stage, zone: &str, outward: bool, inward: bool) {
     if inward {
         stage.bank.cut(&outside, &inside);
     }
+}
+
+/// A further store for each zone, as [`Bank::edit_plan`](crate::faults::bank::Bank::edit_plan) takes them.
+pub fn new_stores(stage: &Stage) -> Vec<(String, &'static str, String)> {
+    zones(stage).into_iter().map(|zone| (zone.clone(), "store", format!("{zone}-store-new"))).collect()
 }
 
 pub fn zones(stage: &Stage) -> Vec<String> {
