@@ -62,7 +62,7 @@ No coin was honoured twice under the new rules.
 
 - With logs rolled back before the upgrade, `recover` kept every spend, but a melt that the core system had not yet read had no payout.
   Stores of 0.1.0 hold no payouts. The bank rightly calls that loss unknown; the scenario had expected none.
-- `recover --dry-run` on a serving bank wrote `admin/seen.json`.
+- `recover --dry-run` on a serving bank wrote `admin/seen.json`. It no longer does.
 
 ## Promises that nothing checked under faults
 
