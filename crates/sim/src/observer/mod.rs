@@ -374,6 +374,8 @@ impl Observer {
     /// Notes that a node is taking part, and how far it has synced the log if it says.
     fn recover(&mut self, node: NodeId, synced: Option<Position>) {
         match self.shaken.get(&node) {
+            // A sequencer that a recovery has superseded rejoins without starting again.
+            Some(Recovery::Syncing(_)) if self.voters.report(node).is_some_and(|report| !report.is_proven) => {}
             Some(Recovery::Started) => _ = self.shaken.insert(node, Recovery::Syncing(self.tree.frontier() + 1)),
             Some(Recovery::Syncing(needed)) if synced >= Some(*needed) => {
                 tracing::info!("node {node} is whole again");
