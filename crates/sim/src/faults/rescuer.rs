@@ -30,7 +30,7 @@ pub(crate) struct Rescuer {
     case: Option<Case>,
     commands: Vec<Command>,
     looks_at: Duration,
-    /// When every range last had a store that was ready, and no voter was shut out by a fork.
+    /// When every range last had a store that was ready, and no voter was shut out by a fork or a fence.
     served_at: Duration,
 }
 
@@ -92,7 +92,7 @@ impl Rescuer {
             return;
         }
         self.looks_at = now + LOOK_EVERY;
-        if world.is_every_range_served() && !world.may_have_forked_voter(outcast) {
+        if world.is_every_range_served() && !world.may_have_forked_voter(outcast) && !world.has_fenced_voter(outcast) {
             self.served_at = now;
         }
         let is_stalled = now > world.observer.tree.grew_at.min(self.served_at).max(self.rested_at) + self.patience;

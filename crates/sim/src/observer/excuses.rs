@@ -196,6 +196,17 @@ impl Excuses {
         self.recoveries.iter_mut().try_for_each(|recovered| recovered.check(witness, mark, tree))
     }
 
+    /// A store answers a signer. If the store was out of reach, the signer is not to blame for what it learns so.
+    pub(super) fn pass_on(&mut self, store: NodeId, signer: NodeId, mark: Mark, tree: &Tree) {
+        let forks = self.forks.iter_mut().filter(|fork| fork.leaves(mark, tree)).map(|fork| &mut fork.in_reach);
+        let recoveries = self.recoveries.iter_mut().filter(|recovered| recovered.ends.contains(&mark.generation()));
+        for in_reach in forks.chain(recoveries.map(|recovered| &mut recovered.in_reach)) {
+            if in_reach.iter().all(|(node, _)| *node != store) {
+                in_reach.retain(|(node, _)| *node != signer);
+            }
+        }
+    }
+
     /// Whether the bank may have lost more than any operator accepted.
     pub fn has_unnoticed_loss(&self, tree: &Tree, memories: &Memories) -> bool {
         let is_short = |recovered: &Recovered| {

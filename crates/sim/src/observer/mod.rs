@@ -253,6 +253,7 @@ impl Observer {
             Message::Read(read) => _ = self.reads.insert((from, read.id), read.lookups.clone()),
             Message::ReadReply(reply) => {
                 self.show(from, reply.mark, now)?;
+                self.excuses.pass_on(from, to, reply.mark, &self.tree);
                 self.hear(from, Statement::Read(self.reads[&(to, reply.id)].clone(), reply.clone()))?;
             }
             Message::Barrier(barrier) => _ = self.barriers.insert((from, barrier.id), self.tree.log().head()),
@@ -355,8 +356,8 @@ impl Observer {
                     logged.mark.position
                 );
                 self.excuses.recover((growth.branch, logged.mark.position), recovery, &self.tree, &self.memories)?;
-                // Where the log restarts from the stores, a range may have only one copy until the others have refilled.
-                for store in self.tree.log().view().members_with(Role::Store).filter(|_| recovery.sources.is_some()) {
+                // A range may now have only one copy, until the stores that lag or have strayed are refilled.
+                for store in self.tree.log().view().members_with(Role::Store) {
                     self.harmed.insert(store.id, Role::Store);
                     self.shaken.insert(store.id, Recovery::Syncing(logged.mark.position));
                 }

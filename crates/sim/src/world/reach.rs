@@ -45,7 +45,7 @@ impl World {
         let holds_all = |(node, report): &(NodeId, &Report)| {
             !is_newcomer(*node) && self.latest_heads().all(|head| report.history.covers(&head))
         };
-        if reports.iter().any(|(_, report)| report.fence > report.generation) {
+        if self.has_fenced_voter(outcast) {
             Some("a recovery was left unfinished")
         } else if self.latest_heads().count() > 1 {
             Some("history has forked")
@@ -81,6 +81,12 @@ impl World {
         };
         reports.iter().any(|(_, report)| report.history.covers(&head))
             || self.log().view().placement.ranges.iter().all(is_stored)
+    }
+
+    /// Whether a sequencer has left its generation for a recovery that has not begun the next. The others may go on.
+    pub(crate) fn has_fenced_voter(&self, outcast: Option<&str>) -> bool {
+        let present = self.ids(|member| member.role == Role::Sequencer && Some(&*member.zone) != outcast);
+        present.iter().filter_map(|id| self.observer.voters.report(*id)).any(|report| report.fence > report.generation)
     }
 
     /// Whether a sequencer is out of service, and may hold other entries than its peers under one term and position.
