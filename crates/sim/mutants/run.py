@@ -32,6 +32,8 @@ class Rule:
     """Each is a path under crates/, some text that occurs once in that file, and what replaces it."""
     disaster: str | None = None
     """The disaster to give every seed, if seeds that draw their own would take too long to find the break."""
+    needs_harm: bool = False
+    """Whether to pass over seeds that only get stuck or crash, which say little about safety."""
 
     def broken(self, root: Path) -> dict[Path, str]:
         """The new contents of each file that breaking the rule changes."""
@@ -91,7 +93,12 @@ def hunt(rule: Rule, tree: Path, seeds: int, threads: int) -> tuple[int, str] | 
     try:
         for path, source in broken.items():
             path.write_text(source)
-        return first_failure(build(tree, threads), rule, f"0..{seeds}", threads)
+        binary = build(tree, threads)
+        failure = first_failure(binary, rule, f"0..{seeds}", threads)
+        while failure and rule.needs_harm and failure[1] in {"Stuck", "Crashed"}:
+            rest = failure[0] + 1
+            failure = first_failure(binary, rule, f"{rest}..{seeds}", threads) if rest < seeds else None
+        return failure
     finally:
         for path, source in sound.items():
             path.write_text(source)
