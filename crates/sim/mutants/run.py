@@ -135,7 +135,12 @@ def main() -> int:
     print("| Rule | What it says | Seeds needed | Failed check |\n|---|---|---|---|", flush=True)
     missed = 0
     for rule in chosen:
-        failure = hunt(rule, tree, options.seeds, options.threads)
+        try:
+            failure = hunt(rule, tree, options.seeds, options.threads)
+        except subprocess.CalledProcessError:
+            print(f"| `{rule.name}` | {rule.text} | its edits do not compile | |", flush=True)
+            missed += 1
+            continue
         if failure and first_failure(sound, rule, str(failure[0]), 1):
             print(f"| `{rule.name}` | {rule.text} | seed {failure[0]} fails even with no rule broken | |", flush=True)
             missed += 1
