@@ -20,6 +20,7 @@ use tallow_cashu::{Backing, BlindSignature, Hex, Proof, StatusRequest};
 use tallow_curve::schnorr::SecretKey;
 use tallow_curve::wallet;
 use tallow_gateway::Response;
+use tallow_protocol::message::operation::Doubt;
 
 /// Every run commits at least this many spends.
 const SPENDS_MIN: usize = 100;
@@ -119,10 +120,12 @@ impl Crowd {
         let answer = response.as_ref().map(|response| wire::answer(&open.question, response)).transpose()?.flatten();
         let Some(answer) = answer else {
             tracing::debug!("call {} has no answer: {response:?}", id.0);
+            // Coins from a spend that was lost unnoticed can overdraw their keyset, and then only an operator can help.
+            let is_hopeless = response == Some(Doubt::Alarm.into()) && world.observer.has_unnoticed_loss();
             world.coverage.hit(&response.map_or("answer: timeout".into(), |response| {
                 format!("answer: {} {}", response.status, String::from_utf8_lossy(&response.body))
             }));
-            if open.insist {
+            if open.insist && !is_hopeless {
                 let delay = world.random.millis(5, 400);
                 world.wake_after(delay, id.0);
                 self.open.insert(id, open);
