@@ -12,13 +12,13 @@ use tallow_cashu::treasury::{self as api, PAYMENT_BYTES_MAX};
 use tallow_cashu::{Code, Digest, Refusal, SpendId};
 use tallow_protocol::message::operation::Doubt;
 use tallow_protocol::message::read::Answer;
-use tallow_protocol::{Claim, Kind, Position, Write, deposits};
+use tallow_protocol::{Claim, Generation, Kind, Position, Write, deposits};
 
 pub(super) struct Deposit {
     /// What the treasury signs.
     digest: Digest,
     spend: SpendId,
-    /// Looks up the request's note, and then the payment id.
+    /// Looks up the request's notes, and then the payment id.
     survey: Survey,
     /// The position of the view under whose treasury keys the signature was checked.
     checked_at: Position,
@@ -51,7 +51,7 @@ impl Deposit {
                 let need = self.survey.advance(progress);
                 // A retry is recognised first. Its key may have been replaced since, and if release 0.1.0 recorded it, its
                 // payment id may be too long or may have funded other requests.
-                if matches!(&self.survey.answers[0], Answer::Found(note) if note.spend == Some(self.spend)) {
+                if self.notes().any(|note| matches!(note, Answer::Found(note) if note.spend == Some(self.spend))) {
                     return Ok(treasury::reply(api::Answer::Recorded {}));
                 }
                 self.checked_at = known.position;
@@ -59,6 +59,10 @@ impl Deposit {
                     .unwrap_or_else(|| Need::Check(vec![Check::treasury(known.view, self.digest, report.signature)])))
             }
         }
+    }
+
+    fn notes(&self) -> impl Iterator<Item = &Answer> {
+        self.survey.answers.iter().rev().skip(1)
     }
 
     /// Refuses a report that is no retry, if there are grounds.
@@ -71,8 +75,10 @@ impl Deposit {
         }
         match self.survey.answers[..] {
             // This comes first even if the request is paid too, or the core system would return money that was credited.
-            [_, Answer::Found(_)] => Err(Refusal::new(Code::PaymentReused, "this payment has funded another request")),
-            [Answer::Found(_), _] => Err(Refusal::new(Code::QuotePaid, "another payment has paid this request")),
+            [.., Answer::Found(_)] => Err(Refusal::new(Code::PaymentReused, "this payment has funded another request")),
+            _ if self.notes().any(|note| matches!(note, Answer::Found(_))) => {
+                Err(Refusal::new(Code::QuotePaid, "another payment has paid this request"))
+            }
             _ => Ok(()),
         }
     }
@@ -85,10 +91,10 @@ impl Deposit {
 }
 
 fn look_up(report: &api::Deposit, confirmed: Option<Position>, known: &Known) -> (Survey, Need) {
-    Survey::start(
-        vec![booking(report, Kind::Note).lookup(known), deal::lookup(&payment_write(report, known))],
-        confirmed,
-    )
+    // One note tells of all, unless a recovery has lost some. The rest must then not be written anew for another payment.
+    let count = if known.view.generation == Generation::default() { 1 } else { usize::MAX };
+    let notes = booking(report, Kind::Note).writes(known).take(count);
+    Survey::start(notes.chain([payment_write(report, known)]).map(|write| deal::lookup(&write)).collect(), confirmed)
 }
 
 fn booking(report: &api::Deposit, kind: Kind) -> Booking {

@@ -224,9 +224,11 @@ impl Log {
         }
         for record in claim.clone().into_records() {
             let same_key = self.records.entry(record.key).or_default();
-            // One record of a deposit tells of all. If that one is lost, the rest are written again with it.
+            // One record of a deposit tells of all. If that one is lost, the rest are written again, unchanged.
             let is_remnant = |other: &Written| {
-                [BOOKS, DEPOSIT_FEED].contains(&record.epoch) && self.unrecorded.contains(&other.spend)
+                other.record == record
+                    && [BOOKS, DEPOSIT_FEED].contains(&record.epoch)
+                    && self.unrecorded.contains(&other.spend)
             };
             let clashes = |other: &&Written| {
                 other.record.shelf() == record.shelf() && other.stands_at(position) && !is_remnant(other)
