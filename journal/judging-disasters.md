@@ -48,6 +48,8 @@ in only for a reason that the simulator can name.
 | The chain check panicked on an append past the end of the log. | 478 of 500 seeds |
 | When all replicas of a range went back past the trimmed log, each skipped ahead and gave up its records' completeness. No recovery was then possible. A store now skips only once a peer can refill it. | 4 of 2,000 seeds |
 | `recover` counted on the log of a replaced sequencer that was still running, called the bank healthy, and waited for ever. | 1 of 200 with staggered disks |
+| Two racing recoveries overtook each other for ever, since each gave way for less time than a stalled replay is waited for. | 4 of 8,000 seeds |
+| After a loss, a second payment rewrote the surviving notes of a deposit, and replicas kept different ones. A recovered bank now looks up every note. | 1 of 8,000 seeds |
 | A voter whose log had forked within a term kept it through every recovery, and refused every leader. | 2 of 2,000, while resumed processes were drawn |
 | A fork within a term was forgotten at the next restart, since hashes leave memory. The feed then admitted a store from the other side, and `recover` said that nothing was lost. The feed now checks the chain at a stream's first entry, and the evidence is kept under a term of its own. | 6 of 600 with resumed processes |
 
@@ -63,8 +65,8 @@ disk for each old mark would close it as far back as the log reaches.
   schedules in which the nodes that know are briefly silent, or learn late, and chance did not find them in 200 seeds. They are scripted.
 - **History is more than spends.** A lost change of treasury key, enrolment or reseed leaves the operator's files ahead of the log. Our
   operator applies them again, and a real one must too.
-- **A deposit's records are not all or nothing after a loss.** One record tells of all, so if that one's range is lost, the rest are written
-  again. That is within the stated loss, and the judge allows it there alone.
+- **A deposit's records are not all or nothing after a loss.** We first let the judge allow the survivors to be written again, which hid
+  the fault above until an audit met it. It now allows that only if they are unchanged.
 - **Passing on third parties' incarnations has no safety mutant with three voters.** A voter without proof needs a report from both peers, so
   each fences it directly. The model breaks that rule only with six.
 
