@@ -1,6 +1,7 @@
 //! Who waits for which operation. Identical spends share one.
 //!
-//! Status and restore are never shared: "unspent" must rest on a read made after the request arrived.
+//! Status and restore are never shared: "unspent" must rest on a read made after the request arrived. For the same
+//! reason, a client that joins a spend late is not told "unpaid", "frozen" or "not yet" on the strength of it.
 
 use crate::screen::Fingerprint;
 use crate::{Caller, Ticket};
@@ -24,6 +25,7 @@ pub(crate) struct Waiter {
 pub(crate) struct Call {
     pub(crate) operation: Arc<Operation>,
     pub(crate) spelling: Option<Vec<String>>,
+    pub(crate) begun: Duration,
     pub(crate) waiters: SmallVec<[Waiter; 1]>,
     /// Present for a spend.
     pub(crate) fingerprint: Option<Fingerprint>,

@@ -150,7 +150,7 @@ impl Gateway {
         let operation = Arc::new(operation);
         let origin = Origin { caller, spend: fingerprint };
         let id = self.dispatcher.submit(operation.clone(), origin, &self.screen, now).ok_or_else(Response::busy)?;
-        self.calls.insert(id, Call { operation, spelling, waiters: smallvec![waiter(id)], fingerprint });
+        self.calls.insert(id, Call { operation, spelling, begun: now, waiters: smallvec![waiter(id)], fingerprint });
         Ok(waiter(id).ticket)
     }
 
@@ -173,11 +173,14 @@ impl Gateway {
         // A frozen keyset or a full ledger is the bank's doing, and says nothing of the caller.
         let is_judged =
             dispatch::is_spend(&call.operation) && !matches!(outcome, Outcome::Unknown(Doubt::Frozen | Doubt::Alarm));
+        let may_have_changed = matches!(outcome, Outcome::Unknown(doubt) if doubt != Doubt::TooOld);
         let mut response = render::outcome(&call.operation, outcome, call.spelling.as_deref());
         response.is_payment = is_judged
             && response.status == 200
             && call.fingerprint.is_none_or(|spend| self.screen.record_success(spend));
         for (waiter, response) in call.waiters.iter().zip(std::iter::repeat_n(response, call.waiters.len())) {
+            let response =
+                if may_have_changed && waiter.since > call.begun { Doubt::Unavailable.into() } else { response };
             if response.is_payment {
                 self.screen.record_payment(waiter.caller);
             } else if is_judged && response.status != 200 {

@@ -1,9 +1,9 @@
 //! Signers fail in every way, and clients see only a delay.
 
-use crate::rig::{Rig, payment, point};
+use crate::rig::{Rig, body, payment, point};
 use serde_json::json;
 use tallow_gateway::{Answer, Gateway};
-use tallow_protocol::message::operation::{Doubt, Outcome};
+use tallow_protocol::message::operation::{Doubt, Outcome, Replies};
 use tallow_protocol::{Command, Event, Halt, Machine, NodeId, Peer, Role};
 
 /// How long a payment takes if `fault` strikes its signer while it is there.
@@ -156,5 +156,21 @@ fn a_stopping_gateway_finishes_what_it_can_and_answers_the_rest() {
         assert_eq!(rig.wait(Answer::Later(ticket)).status, status);
         assert_eq!(rig.cx.halted, Some(Halt::Finished));
         assert!(rig.now() < 5500);
+    }
+}
+
+#[test]
+fn a_request_that_joins_another_late_is_not_told_what_held_before_it_came() {
+    for (doubt, reason) in [(Doubt::NotPaid, "unpaid"), (Doubt::Frozen, "frozen"), (Doubt::NotYet(9), "locktime")] {
+        let mut rig = Rig::new();
+        rig.signers[0].items_per_step = 0;
+        let first = rig.start("/v1/swap", payment(1));
+        rig.run(5);
+        let late = rig.start("/v1/swap", payment(1));
+        let id = rig.signers[0].queue[0].0;
+        rig.event(Event::Message(Peer::dialled(NodeId(4)), Replies(vec![(id, Outcome::Unknown(doubt))]).into()));
+        rig.run(2);
+        assert_eq!(body(&rig.responses[&first].1)["reason"], reason);
+        assert_eq!(body(&rig.responses[&late].1)["reason"], "unavailable");
     }
 }
