@@ -138,6 +138,9 @@ impl<S: Scenario> Run<S> {
                 }
                 self.nemesis.poll(&mut self.world);
                 self.world.violation.take().map_or(Ok(()), Err)?;
+                if self.world.setup.disaster.is_none() {
+                    self.world.observer.tree.check_single_history()?;
+                }
             }
         }
         Ok(())

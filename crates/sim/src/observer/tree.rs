@@ -5,11 +5,12 @@
 //! limits has one history. After a disaster there may be more, and the rest of the observer judges whether there may.
 
 use super::Log;
+use crate::report::require;
 use crate::{Breach, Coverage, Violation};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_protocol::message::peer::{LogEntry, LogId, Payload};
-use tallow_protocol::{Map, Mark, NodeId, Position, View};
+use tallow_protocol::{Command, Entry, Map, Mark, NodeId, Position, View};
 
 pub(crate) struct Tree {
     /// Every entry that was ever sent, by its position.
@@ -22,6 +23,8 @@ pub(crate) struct Tree {
     pub current: usize,
     /// When that branch last grew.
     pub grew_at: Duration,
+    /// An entry that was sent in the place of another of the same term.
+    rewritten: Option<Mark>,
 }
 
 struct Sent {
@@ -42,8 +45,22 @@ pub(super) struct Growth {
 
 impl Tree {
     pub fn new(genesis: View, time_error_max: Duration) -> Self {
-        let (sent, offered) = Default::default();
-        Self { sent, offered, branches: vec![Log::new(genesis, time_error_max)], current: 0, grew_at: Duration::ZERO }
+        let ((sent, offered), branches) = (Default::default(), vec![Log::new(genesis, time_error_max)]);
+        Self { sent, offered, branches, current: 0, grew_at: Duration::ZERO, rewritten: None }
+    }
+
+    /// What holds without a disaster, whatever disks were harmed one after another and whatever loss was accepted.
+    pub fn check_single_history(&self) -> Result<(), Violation> {
+        require!(self.rewritten.is_none(), LogsDisagree, "two entries are both {:?}", self.rewritten);
+        require!(self.branches.len() == 1, LogsDisagree, "a committed entry was left behind without a disaster");
+        require!(!self.log().has_unrecorded_spends(), Forgotten, "a recovery lost records without a disaster");
+        Ok(())
+    }
+
+    /// Whether a change of the treasury's keys was committed, and the current branch lacks it.
+    pub fn has_lost_key_change(&self) -> bool {
+        let mut all = self.branches.iter().flat_map(|branch| branch.entries(0, branch.position()));
+        all.any(|it| matches!(it.entry, Some(Entry::Command(Command::TreasuryKeys(_)))) && !self.log().holds(it.mark))
     }
 
     pub fn log(&self) -> &Log {
@@ -103,7 +120,11 @@ impl Tree {
         let mark = parent.next(entry.opens(), entry.hash);
         if self.find(mark).is_none() {
             let sent = Sent { mark, parent, payload: entry.payload.clone(), sent_at: now };
-            self.sent.entry(mark.position).or_default().push(sent);
+            let others = self.sent.entry(mark.position).or_default();
+            if others.iter().any(|other| other.mark.term == mark.term) {
+                self.rewritten = Some(mark);
+            }
+            others.push(sent);
         }
         mark
     }

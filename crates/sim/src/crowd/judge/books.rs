@@ -90,7 +90,7 @@ impl Judge<'_> {
     }
 
     pub(super) fn is_replaced(&self, treasury_key: &Point) -> bool {
-        self.lost.has_command || !self.world.log().view().treasury_keys.contains(treasury_key)
+        self.lost.has_key_change || !self.world.log().view().treasury_keys.contains(treasury_key)
     }
 
     /// The clients' sums against each other and against the bank's books.

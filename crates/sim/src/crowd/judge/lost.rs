@@ -18,6 +18,8 @@ pub(super) struct Lost {
     pub payments: BTreeSet<String>,
     /// Whether a command is lost, such as one that opened or retired a keyset.
     pub has_command: bool,
+    /// Whether a change of the treasury's keys is lost, so that a key may have been refused for a while.
+    pub has_key_change: bool,
     /// Whether the feeds may pass over numbers, as they do after an accepted loss.
     pub has_gaps: bool,
     /// Whether the feeds may give out a number again, because the bank did not know what it had lost.
@@ -35,6 +37,7 @@ impl Lost {
             lost.payments.extend(spend.form.report().map(|report| report.payment.clone()));
         }
         lost.has_command = world.observer.has_lost_command();
+        lost.has_key_change = world.observer.tree.has_lost_key_change();
         lost.has_gaps = !world.log().ledger().losses.is_empty();
         lost.reuses_numbers = !lost.quotes.is_empty() && world.observer.has_unnoticed_loss();
         lost

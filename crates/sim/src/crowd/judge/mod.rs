@@ -251,7 +251,9 @@ impl Judge<'_> {
             [Code::KeysetUnknown, Code::KeysetInactive, Code::KeysetExpired].map(|code| refused.is(code));
         let is_about_treasury_key = matches!(spend.standing, Standing::Note(_))
             && (refused.is(Code::ProofInvalid) || refused.is(Code::SignatureInvalid));
-        if self.lost.has_command && (is_about_keysets.contains(&true) || is_about_treasury_key) {
+        if self.lost.has_command && is_about_keysets.contains(&true)
+            || self.lost.has_key_change && is_about_treasury_key
+        {
             return Ok(None);
         }
         require!(!self.committed.contains(&index), Contradicted, "spend {index} is committed, yet got {refused}");
