@@ -70,9 +70,12 @@ fn confirm(rig: &mut Rig) -> Outcome {
 
 #[test]
 fn one_wrong_clock_changes_nothing_and_with_a_voter_down_can_only_hold_time_back() {
-    let mut rig = used(1);
+    let mut rig = Rig::new(9);
     let [leader, one, two] = rig.roles();
     (rig.node(leader).skew, rig.node(one).skew) = (YEAR, -YEAR);
+    rig.run(ms(5200) - rig.now);
+    assert_eq!(lead(&mut rig), 0);
+    rig.commit(0..1);
     is_on_time(&mut rig);
     assert_eq!(rig.status(leader).alarms.len(), 1);
 

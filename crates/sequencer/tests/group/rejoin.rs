@@ -206,6 +206,22 @@ fn after_a_reboot_with_a_zone_down_it_takes_an_operator() {
 }
 
 #[test]
+fn a_peer_that_missed_a_reboot_and_its_recovery_does_not_dispute_the_marker_after_it() {
+    let mut rig = Rig::new(11);
+    let [leader, rebooted, absent] = rig.roles();
+    rig.isolate(absent);
+    rig.cut_power(rebooted);
+    rig.start(rebooted);
+    rig.recover_from(leader, [leader, rebooted]);
+    rig.commit(0..1);
+    rig.cut_power(leader);
+    rig.kill(rebooted);
+    rig.cuts.clear();
+    rig.start(rebooted);
+    assert_all_hold(&mut rig, 0..1);
+}
+
+#[test]
 fn a_peer_that_missed_a_restart_does_not_dispute_the_marker_after_it() {
     let mut rig = Rig::new(11);
     let [leader, restarted, absent] = rig.roles();

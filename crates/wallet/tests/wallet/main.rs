@@ -376,6 +376,20 @@ fn a_seed_restores_the_coins_despite_many_spent_tokens_and_the_old_copy_notices(
 }
 
 #[test]
+fn an_old_copy_takes_back_the_token_that_a_restored_wallet_has_not_delivered() {
+    let (mut bank, mut payer, mut payee) = world(0);
+    payer.fund(&mut bank, 7);
+    let (_, token) = User::restore(&mut bank, 1, Origin::Current, 100).send(&mut bank, 3);
+    payer.send(&mut bank, 5);
+    // A scan cannot tell the token's coins from change, so they go to whoever spends them first.
+    assert_eq!(payer.available(), 1002);
+    assert!(is_refused(&payee.receive(&mut bank, &token).unwrap(), Code::AlreadySpent));
+    let (_, everything) = payer.send(&mut bank, 1002);
+    payee.receive(&mut bank, &everything).unwrap();
+    assert_eq!((payer.available(), payee.available()), (0, 1002));
+}
+
+#[test]
 fn a_payment_beyond_the_balance_changes_nothing() {
     let (_, mut payer, _) = world(0);
     assert!(matches!(payer.wallet.send(1001), Err(Error::Funds { needed: 1001, available: 1000 })));

@@ -1,7 +1,7 @@
 //! The same for a bank of release 0.1.0, whose log recorded neither its authorities nor its removed ids.
 
 use super::*;
-use crate::bank::read_token;
+use crate::bank::{confirm_time, read_token};
 
 const OLD: &str = "vault/ is older than the bank";
 
@@ -62,8 +62,9 @@ fn an_upgraded_banks_old_bundles_revive_no_authority_and_create_no_bank() {
         fs::write(bank.dir().join(path.strip_prefix(dir.join("backups/step-2")).unwrap()), bytes).unwrap();
     }
     bank.nodes().iter().for_each(|node| bank.end(&node.name, Signal::KILL));
-    // The fixture's clock is behind, which is an alarm, so only the leader is waited for.
     until("a leader", || !bank.status()["leader"].is_null());
+    confirm_time(bank.dir());
+    bank.await_health();
     let old_operator = copy_of(bank.dir(), &[]);
     restore(&dir.join("backups/first"), old_operator.path(), &["admin"]);
     fs::copy(dir.join("backups/step-2/admin/authorities.pem"), old_operator.path().join("admin/authorities.pem"))
