@@ -39,9 +39,10 @@ impl Marks {
         self.incarnations.admit(from, stamp.incarnation) && self.accept(from, stamp.mark)
     }
 
-    /// Forgets the nodes that have left. The view came with a mark that is later than theirs.
+    /// Forgets the nodes that have left, unless they told of more than the sequencer from which the view came.
     pub fn follow(&mut self, view: &View, from: NodeId) {
-        self.by_source.retain(|source, _| *source == from || view.member(*source).is_some());
+        let later = self.by_source.get(&from).copied();
+        self.by_source.retain(|source, mark| *source == from || view.member(*source).is_some() || Some(*mark) > later);
     }
 
     /// The position of the furthest commit that it knows of.

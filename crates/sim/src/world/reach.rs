@@ -42,6 +42,10 @@ impl World {
         // A sequencer that is taking over a vote may not know that it can stand yet.
         let zone = |node: NodeId| &self.nodes[&node].member.zone;
         let is_newcomer = |node: NodeId| present.iter().any(|&other| other < node && zone(other) == zone(node));
+        // A sequencer may learn only later that a recovery has superseded it.
+        let lacks_proof = |(node, report): &(NodeId, &Report)| {
+            !observer.is_whole(*node) || observer.fences_sent > 0 && !report.is_proven
+        };
         let holds_all = |(node, report): &(NodeId, &Report)| {
             !is_newcomer(*node) && self.latest_heads().all(|head| report.history.covers(&head))
         };
@@ -55,7 +59,7 @@ impl World {
             Some("a resumed leader wrote its term twice")
         } else if present.iter().filter(|node| observer.shows_loss(**node)).count() > 1 {
             Some("two disks have lost entries")
-        } else if outcast.is_some() && present.iter().any(|node| !observer.is_whole(*node)) {
+        } else if outcast.is_some() && reports.iter().any(lacks_proof) {
             Some("a zone is lost, and another sequencer has no proof")
         } else {
             (self.zones_with_harmed_stores() > 1 && !self.is_every_range_served()).then_some("a range has no store")
