@@ -4,7 +4,6 @@
 //! brings all the traffic over a few connections.
 
 use rustix::process::{Resource, getrlimit};
-use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::net::{IpAddr, TcpListener, TcpStream};
 use std::sync::Arc;
@@ -14,13 +13,14 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Descriptors that each worker keeps back for its connections to signers.
 const DESCRIPTORS_RESERVED: usize = 128;
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES_MAX: u32 = 128 << 10;
 const PAUSE_WHEN_FULL: Duration = Duration::from_millis(20);
 
 /// A new connection.
 pub(crate) struct Accepted {
     pub(crate) socket: TcpStream,
-    /// A keyed hash of the client's address, which goes no further than this file.
-    pub(crate) network: u64,
+    pub(crate) address: IpAddr,
     /// Its place among its worker's connections, which is freed on drop.
     pub(crate) place: OwnedSemaphorePermit,
 }
@@ -48,7 +48,10 @@ pub(crate) fn descriptors_each(workers: usize) -> usize {
 
 /// Accepts until a worker stops. At the limit, new connections wait in the kernel's backlog.
 pub(crate) async fn run(listener: TcpListener, doors: Vec<Door>) -> io::Result<()> {
-    let (listener, hasher) = (tokio::net::TcpListener::from_std(listener)?, RandomState::new());
+    // Connections inherit this. The kernel would otherwise hold megabytes for each client that does not read.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&listener).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
+    let listener = tokio::net::TcpListener::from_std(listener)?;
     while doors.iter().all(|door| !door.sender.is_closed()) {
         let door = doors.iter().max_by_key(|door| door.places.available_permits()).expect("there is a worker");
         let Ok(place) = door.places.clone().try_acquire_owned() else {
@@ -61,7 +64,7 @@ pub(crate) async fn run(listener: TcpListener, doors: Vec<Door>) -> io::Result<(
         };
         match accepted.and_then(|(socket, address)| Ok((socket.into_std()?, address))) {
             Ok((socket, address)) => {
-                _ = door.sender.send(Accepted { socket, network: hasher.hash_one(network(address.ip())), place });
+                _ = door.sender.send(Accepted { socket, address: address.ip(), place });
             }
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {
@@ -71,12 +74,4 @@ pub(crate) async fn run(listener: TcpListener, doors: Vec<Door>) -> io::Result<(
         }
     }
     Ok(())
-}
-
-/// One IPv6 client commonly has a whole /64.
-fn network(address: IpAddr) -> u64 {
-    match address.to_canonical() {
-        IpAddr::V4(address) => address.to_bits().into(),
-        IpAddr::V6(address) => (address.to_bits() >> 64) as u64,
-    }
 }

@@ -1,12 +1,13 @@
 //! One request and its response.
 
-use crate::allowance::Charge;
-use crate::connection::Connection;
+use crate::connection::{Connection, HEADER_BYTES_MAX};
 use crate::front::Held;
+use crate::memory::Charge;
+use crate::reply::{REQUEST_BYTES, Reply};
 use crate::socket;
 use crate::worker::Worker;
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
+use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::{Method, StatusCode};
@@ -15,63 +16,68 @@ use std::rc::Rc;
 use tallow_cashu::limits::BODY_BYTES_MAX;
 use tallow_gateway::{Request, Response};
 
-/// A request or response up to this long counts as small.
-const BODY_BYTES_SMALL: usize = 32 << 10;
-/// What a request holds while its body is awaited, besides the body.
-const REQUEST_BYTES_EXTRA: usize = 1024;
+/// A longer body takes long enough to parse that a connection may have only one parsed in each step.
+const BODY_BYTES_SHORT: usize = 32 << 10;
 const RETRY_AFTER_SECONDS: [&str; 5] = ["1", "2", "3", "4", "5"];
 static CLIENT_VERSION: HeaderName = HeaderName::from_static("client-version");
 
-pub(crate) type HttpResponse = hyper::Response<Full<Bytes>>;
+pub(crate) type HttpResponse = hyper::Response<Bytes>;
 
+/// Answers a request. `charge` is that of the request, and lives on in the response.
 pub(crate) async fn respond(
     connection: Rc<Connection>,
-    mut request: hyper::Request<Incoming>,
-) -> Result<HttpResponse, Infallible> {
-    let worker = &*connection.worker;
-    if request.method() == Method::OPTIONS {
-        return Ok(preflight());
-    }
-    if request.uri().path() == socket::PATH {
-        return Ok(socket::accept(&connection, request));
-    }
-    let body = match read_body(worker, request.body_mut()).await {
-        Ok(body) => body,
-        Err(response) => return Ok(encode(worker, response)),
+    charge: Rc<Charge>,
+    request: hyper::Request<Incoming>,
+) -> Result<hyper::Response<Reply>, Infallible> {
+    let response = if request.method() == Method::OPTIONS {
+        preflight()
+    } else if request.uri().path() == socket::PATH {
+        socket::accept(&connection, charge.caller.get(), request)
+    } else {
+        encode(&connection.worker, call(&connection, &charge, request).await)
     };
-    let _waiting = connection.waiting();
-    let held = Held::start(
-        &worker.front,
-        &Request {
-            method: request.method().as_str(),
-            path: request.uri().path(),
-            has_client_version: request.headers().contains_key(&CLIENT_VERSION),
-            body: &body,
-            caller: connection.caller,
-        },
-    );
-    // Both point into the connection's read buffer, which can be used again once they are gone.
-    drop((request, body));
-    let response = match held {
-        Ok(held) => held.response().await,
-        Err(response) => response,
-    };
-    Ok(encode(worker, response))
+    charge.since.set(Some(connection.worker.rounds.now()));
+    Ok(response.map(|body| Reply::new(body, charge)))
 }
 
-/// Reads a body within the limits on size, time and memory. Memory is charged as bytes arrive, not as they are promised.
-async fn read_body(worker: &Worker, body: &mut Incoming) -> Result<Bytes, Response> {
-    let promised = body.size_hint().exact().map(|bytes| usize::try_from(bytes).unwrap_or(usize::MAX));
-    match promised {
+async fn call(connection: &Connection, charge: &Rc<Charge>, request: hyper::Request<Incoming>) -> Response {
+    let (worker, (mut head, mut incoming)) = (&*connection.worker, request.into_parts());
+    // Compressed headers can take far more memory than they took on the wire.
+    let has_client_version = std::mem::take(&mut head.headers).contains_key(&CLIENT_VERSION);
+    let body = match read_body(worker, charge, &mut incoming).await {
+        Ok(body) => body,
+        Err(response) => return response,
+    };
+    connection.meter.note_whole_request();
+    let _waiting = connection.waiting();
+    charge.since.set(None);
+    if body.len() > BODY_BYTES_SHORT {
+        connection.turn_to_parse().await;
+    }
+    let (method, path, caller) = (head.method.as_str(), head.uri.path(), charge.caller.get());
+    let held = Held::start(&worker.front, &Request { method, path, has_client_version, body: &body, caller }, charge);
+    // The parsed request is at most about twice as large as its body.
+    charge.resize(REQUEST_BYTES + 2 * body.len());
+    // These point into the connection's read buffer, which can be used again once they are gone.
+    drop((head, incoming, body));
+    match held {
+        Ok(held) => held.response().await,
+        Err(response) => response,
+    }
+}
+
+/// Reads a body within the limits on size and time. Memory is charged as bytes arrive, not as they are promised.
+async fn read_body(worker: &Worker, charge: &Charge, body: &mut Incoming) -> Result<Bytes, Response> {
+    match body.size_hint().exact() {
         Some(0) => return Ok(Bytes::new()),
-        Some(bytes) if bytes > BODY_BYTES_MAX => return Err(Response::too_large()),
+        Some(bytes) if bytes > BODY_BYTES_MAX as u64 => return Err(Response::too_large()),
         _ => {}
     }
-    let is_small = promised.is_some_and(|bytes| bytes <= BODY_BYTES_SMALL);
-    let allowance = if is_small { &worker.small_bodies } else { &worker.large_bodies };
     let read = async {
-        let (mut whole, mut charge) = (Vec::new(), allowance.charge(REQUEST_BYTES_EXTRA));
-        while allowance.fullness() < 1.0 {
+        let mut whole = Vec::new();
+        loop {
+            // The request's path may keep the buffer in which its head arrived alive.
+            charge.resize(REQUEST_BYTES + HEADER_BYTES_MAX as usize + whole.capacity());
             let Some(frame) = body.frame().await else { return Ok(whole.into()) };
             let frame = frame.map_err(|_| Response::unavailable("the body did not arrive whole"))?;
             let Ok(data) = frame.into_data() else { continue };
@@ -81,41 +87,17 @@ async fn read_body(worker: &Worker, body: &mut Incoming) -> Result<Bytes, Respon
             if whole.is_empty() && body.is_end_stream() {
                 return Ok(data);
             }
-            charge.add(data.len());
             whole.extend_from_slice(&data);
         }
-        Err(shed(worker))
     };
-    let time_max = worker.limits.body_time / if allowance.fullness() < 0.5 { 1 } else { 10 };
-    tokio::time::timeout(time_max, read).await.unwrap_or_else(|_| Err(shed(worker)))
+    tokio::time::timeout(worker.limits.body_time, read).await.unwrap_or_else(|_| {
+        worker.front.with(|front, _| front.stats.shed += 1);
+        Err(Response::busy())
+    })
 }
 
-fn shed(worker: &Worker) -> Response {
-    worker.front.with(|front, _| front.stats.shed += 1);
-    Response::busy()
-}
-
-/// A large body, which is charged for until the client has taken it.
-struct Charged {
-    body: Bytes,
-    _charge: Charge,
-}
-
-impl AsRef<[u8]> for Charged {
-    fn as_ref(&self) -> &[u8] {
-        &self.body
-    }
-}
-
-pub(crate) fn encode(worker: &Worker, Response { status, mut body, allow, .. }: Response) -> HttpResponse {
-    if body.len() > BODY_BYTES_SMALL {
-        // Nothing is lost by this: the same request gets the same answer later.
-        if worker.responses.fullness() >= 1.0 {
-            return encode(worker, shed(worker));
-        }
-        body = Bytes::from_owner(Charged { _charge: worker.responses.charge(body.len()), body });
-    }
-    let mut response = hyper::Response::new(Full::new(body));
+pub(crate) fn encode(worker: &Worker, Response { status, body, allow, .. }: Response) -> HttpResponse {
+    let mut response = hyper::Response::new(body);
     *response.status_mut() = StatusCode::from_u16(status).expect("the gateway's statuses are valid");
     let headers = response.headers_mut();
     headers.insert(header::CONTENT_TYPE, const { HeaderValue::from_static("application/json") });
@@ -139,5 +121,5 @@ fn preflight() -> HttpResponse {
         .header(header::ACCESS_CONTROL_ALLOW_METHODS, "GET, POST")
         .header(header::ACCESS_CONTROL_ALLOW_HEADERS, "*")
         .header(header::ACCESS_CONTROL_MAX_AGE, "86400");
-    response.body(Full::default()).expect("the headers are valid")
+    response.body(Bytes::new()).expect("the headers are valid")
 }

@@ -2,17 +2,23 @@
 //!
 //! One thread accepts connections and gives each to the worker that has fewest. A worker is a thread with its own
 //! gateway and its own connections to the signers, so a request never crosses threads and takes no lock.
+//!
+//! A worker charges each client for the memory (`memory`) and the time (`rounds`) that it takes.
 
 mod accept;
-mod allowance;
+mod callers;
 mod connection;
 mod exchange;
 mod front;
 mod handshake;
 mod limits;
+mod memory;
+mod meter;
+mod reply;
 mod rounds;
 mod server;
 mod socket;
+mod streams;
 mod tls;
 mod worker;
 

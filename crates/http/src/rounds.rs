@@ -1,68 +1,179 @@
-//! Keeps the thread's round of tasks short, however many connections have something to say.
+//! Shares a thread's time among its connections, and keeps its round of tasks short.
 //!
-//! The scheduler has no priorities. With 50,000 connections ready, the tasks that talk to signers would run twice a
-//! second, signers would stand idle, and the thread would do nothing but shed. So only so many connections are served
-//! in each round, and the rest wait here, in order.
+//! The scheduler has no priorities. With 10,000 connections ready, the tasks that talk to signers would run a few times
+//! a second, signers would stand idle, and the thread would do nothing but shed. So connections get only so much time
+//! in each round, and the rest wait in a line here.
+//!
+//! Each connection is charged for its time, and each payment earns some back. In the line, a connection stands further
+//! back the more it owes and the more its network has waiting. Both are bounded by the line's length, so none starves.
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
+use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 
-/// About two milliseconds of HTTP/1.1.
-const STEPS_PER_ROUND: u32 = 512;
+/// Times here are in nanoseconds.
+type Nanos = i64;
+
+const ROUND: Nanos = 2_000_000;
+/// What a step is expected to take at the least.
+const STEP_MIN: Nanos = 4000;
+/// A payment earns many times what it costs, so that a proxy which also carries junk stays in credit.
+const REWARD: Nanos = 250_000;
+const REWARD_PER_BYTE: Nanos = 50;
+const CREDIT_MAX: Nanos = 20_000_000;
+/// A connection that owes this much stands at the very back, which is this many lengths of the line.
+const DEBT_MAX: Nanos = 1_000_000;
+const LENGTHS_BACK_MAX: Nanos = 4;
+/// Networks share the slots of a fixed table.
+const NETWORK_SLOTS: usize = 4096;
 
 /// One thread's waiting line. A connection is in it at most once, so the limit on connections bounds it.
-#[derive(Default)]
 pub(crate) struct Rounds {
-    steps: Cell<u32>,
-    waiting: RefCell<VecDeque<(Waker, Rc<Cell<Place>>)>>,
+    started: Instant,
+    /// When the latest step began.
+    now: Cell<Instant>,
+    spent: Cell<Nanos>,
+    /// How many connections have been called in this round and have yet to take their step.
+    called: Cell<usize>,
+    line: RefCell<Line>,
     is_over: Notify,
 }
 
-/// Where a connection stands.
-#[derive(Clone, Copy, Default)]
-pub(crate) enum Place {
-    #[default]
+struct Line {
+    waiting: BTreeMap<Turn, (Waker, Rc<Standing>)>,
+    /// The expected time of the steps that wait, in all and for each network.
+    length: Nanos,
+    networks: Vec<Nanos>,
+    arrivals: u64,
+}
+
+type Turn = (Nanos, u64);
+
+/// What the line knows of one connection.
+pub(crate) struct Standing {
+    network: usize,
+    place: Cell<Place>,
+    /// It is negative if the connection is in credit.
+    debt: Cell<Nanos>,
+    last_step: Cell<Nanos>,
+}
+
+#[derive(Clone, Copy)]
+enum Place {
     Outside,
     Waiting,
-    Called,
+    Called(Turn),
+}
+
+impl Standing {
+    pub(crate) fn new(network: u64) -> Rc<Self> {
+        let (network, place) = (network as usize % NETWORK_SLOTS, Cell::new(Place::Outside));
+        Rc::new(Self { network, place, debt: Cell::new(0), last_step: Cell::new(STEP_MIN) })
+    }
+
+    /// Credits the connection with a payment whose response has this length.
+    pub(crate) fn reward(&self, bytes: usize) {
+        self.debt.set((self.debt.get() - REWARD - REWARD_PER_BYTE * bytes as Nanos).max(-CREDIT_MAX));
+    }
+
+    pub(crate) fn has_credit(&self) -> bool {
+        self.debt.get() < 0
+    }
 }
 
 impl Rounds {
-    /// Lets a connection take a step, or wakes its task when it may.
-    pub(crate) fn poll_turn(&self, place: &Rc<Cell<Place>>, cx: &Context) -> Poll<()> {
-        match place.get() {
-            Place::Called => place.set(Place::Outside),
+    pub(crate) fn new() -> Self {
+        let (now, (spent, called, is_over)) = (Instant::now(), Default::default());
+        let line = Line { waiting: BTreeMap::new(), length: 0, networks: vec![0; NETWORK_SLOTS], arrivals: 0 };
+        Self { started: now, now: Cell::new(now), spent, called, line: RefCell::new(line), is_over }
+    }
+
+    /// The time at which the present step began, which costs no reading of the clock.
+    pub(crate) fn now(&self) -> Instant {
+        self.now.get()
+    }
+
+    /// Takes a step of a connection, or wakes its task when it may.
+    pub(crate) fn step<T>(
+        &self,
+        standing: &Rc<Standing>,
+        cx: &mut Context,
+        step: impl FnOnce(&mut Context) -> Poll<T>,
+    ) -> Poll<T> {
+        let turn = match standing.place.get() {
             Place::Waiting => return Poll::Pending,
-            Place::Outside if self.steps.get() < STEPS_PER_ROUND => self.steps.set(self.steps.get() + 1),
-            Place::Outside => {
-                place.set(Place::Waiting);
-                self.waiting.borrow_mut().push_back((cx.waker().clone(), place.clone()));
-                self.is_over.notify_one();
-                return Poll::Pending;
+            Place::Called(turn) => {
+                self.called.set(self.called.get().saturating_sub(1));
+                // The steps before it may have taken far longer than was expected of them.
+                (self.spent.get() > 2 * ROUND).then_some(turn)
             }
+            Place::Outside => {
+                let is_open = self.spent.get() < ROUND && self.called.get() == 0 && self.line.borrow().length == 0;
+                (!is_open).then(|| self.line.borrow_mut().turn(standing, nanos(self.started.elapsed())))
+            }
+        };
+        if let Some(turn) = turn {
+            self.line.borrow_mut().join(turn, cx.waker(), standing);
+            self.is_over.notify_one();
+            return Poll::Pending;
         }
-        Poll::Ready(())
+        standing.place.set(Place::Outside);
+        self.now.set(Instant::now());
+        let result = step(cx);
+        let time = nanos(self.now.get().elapsed()).max(STEP_MIN);
+        self.spent.set(self.spent.get() + time);
+        standing.last_step.set(time);
+        standing.debt.set((standing.debt.get() + time).min(DEBT_MAX));
+        result
     }
 
     /// Starts each new round, once every other task that was ready has run.
     pub(crate) async fn run(&self) {
         loop {
-            if self.waiting.borrow().is_empty() {
+            if self.line.borrow().waiting.is_empty() {
                 self.is_over.notified().await;
             }
             tokio::task::yield_now().await;
-            let mut waiting = self.waiting.borrow_mut();
-            let called = waiting.len().min(STEPS_PER_ROUND as usize);
-            self.steps.set(called as u32);
-            for (waker, place) in waiting.drain(..called) {
-                place.set(Place::Called);
-                waker.wake();
+            let mut line = self.line.borrow_mut();
+            let (length_left, waiting) = (line.length - ROUND, line.waiting.len());
+            while line.length > length_left.max(0) {
+                line.call_next();
             }
+            self.called.set(waiting - line.waiting.len());
+            self.spent.set(0);
         }
     }
+}
+
+impl Line {
+    fn turn(&mut self, standing: &Standing, now: Nanos) -> Turn {
+        let debt = standing.debt.get().max(-DEBT_MAX / LENGTHS_BACK_MAX);
+        let setback = self.length * LENGTHS_BACK_MAX / 1000 * (debt * 1000 / DEBT_MAX);
+        self.arrivals += 1;
+        (now + self.networks[standing.network] + setback, self.arrivals)
+    }
+
+    fn join(&mut self, turn: Turn, waker: &Waker, standing: &Rc<Standing>) {
+        standing.place.set(Place::Waiting);
+        self.length += standing.last_step.get();
+        self.networks[standing.network] += standing.last_step.get();
+        self.waiting.insert(turn, (waker.clone(), standing.clone()));
+    }
+
+    fn call_next(&mut self) {
+        let (turn, (waker, standing)) = self.waiting.pop_first().expect("a line that has a length is not empty");
+        self.length -= standing.last_step.get();
+        self.networks[standing.network] -= standing.last_step.get();
+        standing.place.set(Place::Called(turn));
+        waker.wake();
+    }
+}
+
+fn nanos(time: Duration) -> Nanos {
+    time.as_nanos() as Nanos
 }
 
 #[cfg(test)]
@@ -75,24 +186,60 @@ mod tests {
     fn connections_that_are_always_ready_leave_room_for_other_tasks_and_each_other() {
         const CONNECTIONS: usize = 10_000;
         let test = async {
-            let (rounds, steps) = (Rc::new(Rounds::default()), Rc::new(RefCell::new(Vec::new())));
+            let (rounds, steps) = (Rc::new(Rounds::new()), Rc::new(RefCell::new(Vec::new())));
             for connection in 0..CONNECTIONS {
-                let (rounds, steps, place) = (rounds.clone(), steps.clone(), Rc::default());
+                let (rounds, steps, standing) = (rounds.clone(), steps.clone(), Standing::new(0));
                 spawn_local(poll_fn(move |cx| {
-                    std::task::ready!(rounds.poll_turn(&place, cx));
-                    steps.borrow_mut().push(connection);
-                    cx.waker().wake_by_ref();
-                    Poll::<()>::Pending
+                    rounds.step(&standing, cx, |cx| {
+                        steps.borrow_mut().push(connection);
+                        cx.waker().wake_by_ref();
+                        Poll::<()>::Pending
+                    })
                 }));
             }
             spawn_local(async move { rounds.run().await });
             while steps.borrow().len() < 2 * CONNECTIONS {
                 let before = steps.borrow().len();
                 yield_now().await;
-                assert!(steps.borrow().len() - before <= 2 * STEPS_PER_ROUND as usize);
+                assert!(steps.borrow().len() - before <= 1024);
             }
             assert_eq!(steps.borrow().iter().collect::<std::collections::BTreeSet<_>>().len(), CONNECTIONS);
         };
         tallow_runtime::block_on(test).unwrap();
+    }
+
+    /// The line runs on a clock of the test's own, on which every step takes as long as was expected.
+    #[test]
+    fn a_payer_a_newcomer_and_a_stranger_all_pass_a_flood() {
+        const FLOODERS: usize = 1000;
+        let (mut line, mut now) = (Rounds::new().line.into_inner(), 0);
+        let join = |line: &mut Line, standing: &Rc<Standing>, now| {
+            let turn = line.turn(standing, now);
+            line.join(turn, Waker::noop(), standing);
+        };
+        let in_debt = |network| {
+            let standing = Standing::new(network);
+            standing.debt.set(DEBT_MAX);
+            standing
+        };
+        (0..FLOODERS).for_each(|_| join(&mut line, &in_debt(1), now));
+        let payer = Standing::new(1);
+        payer.reward(0);
+        for (honest, steps_max) in [(payer, 1), (Standing::new(1), 1), (in_debt(2), 10), (in_debt(1), FLOODERS + 1)] {
+            let mut steps = 0;
+            for step in 0..20 * FLOODERS {
+                if step == 10 * FLOODERS {
+                    join(&mut line, &honest, now);
+                }
+                let next = line.waiting.first_key_value().unwrap().1.1.clone();
+                steps += usize::from(matches!(honest.place.get(), Place::Waiting));
+                line.call_next();
+                now += STEP_MIN;
+                if !Rc::ptr_eq(&next, &honest) {
+                    join(&mut line, &next, now);
+                }
+            }
+            assert!((1..=steps_max).contains(&steps), "it waited for {steps} steps, not {steps_max}");
+        }
     }
 }

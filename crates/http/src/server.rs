@@ -1,6 +1,7 @@
 //! Starts the threads, and waits for them to end.
 
 use crate::{Limits, Tls, accept, worker};
+use ipnet::IpNet;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::mpsc;
@@ -17,6 +18,8 @@ pub struct Config {
     pub tls: Option<Tls>,
     /// What clients may hold.
     pub limits: Limits,
+    /// Peers whose `X-Forwarded-For` header is believed.
+    pub trusted_proxies: Vec<IpNet>,
 }
 
 /// Serves on `settings.threads` workers. It returns once `settings.remote` has stopped them all and they have
@@ -31,8 +34,8 @@ pub fn serve(config: Config, settings: Settings) -> io::Result<Halt> {
     tracing::info!(connections_max = limits.connections * workers, "serving the public API");
     for index in 0..workers {
         let (door, intake) = accept::door(limits.connections);
-        let (tls, settings, ended) = (config.tls.clone(), settings.clone(), ended.clone());
-        let run = move || _ = ended.send(block_on(worker::run(intake, tls, limits, settings)));
+        let (config, settings, ended) = (Config { limits, ..config.clone() }, settings.clone(), ended.clone());
+        let run = move || _ = ended.send(block_on(worker::run(intake, config, settings)));
         thread::Builder::new().name(format!("http-{index}")).spawn(run)?;
         doors.push(door);
     }

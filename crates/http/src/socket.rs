@@ -2,13 +2,13 @@
 
 use crate::connection::Connection;
 use crate::exchange::{HttpResponse, encode};
+use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
-use http_body_util::Full;
 use hyper::body::Incoming;
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
 use std::time::Duration;
-use tallow_gateway::{Response, SOCKET_MESSAGE_BYTES_MAX};
+use tallow_gateway::{Caller, Response, SOCKET_MESSAGE_BYTES_MAX};
 use tokio::sync::mpsc::unbounded_channel;
 use tokio::time::{Instant, interval_at, timeout};
 use tokio_tungstenite::WebSocketStream;
@@ -19,12 +19,16 @@ use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
 pub(crate) const PATH: &str = "/v1/ws";
 /// A client that answers pings is not idle.
 const PING_INTERVAL: Duration = Duration::from_secs(30);
+/// What a socket holds besides its buffers and its unspent coins, at the most subscriptions that it may have.
+const SUBSCRIPTIONS_BYTES: usize = 32 << 10;
 const SEND_TIME_MAX: Duration = Duration::from_secs(30);
 
 /// Answers a request for a WebSocket. Its connection goes on to [`serve`] it.
-pub(crate) fn accept(connection: &Connection, mut request: hyper::Request<Incoming>) -> HttpResponse {
-    match create_response_with_body(&request, Full::default) {
+pub(crate) fn accept(connection: &Connection, caller: Caller, mut request: hyper::Request<Incoming>) -> HttpResponse {
+    match create_response_with_body(&request, Bytes::new) {
         Ok(response) => {
+            // Even a proxy gives a WebSocket a connection to itself.
+            connection.charge.caller.set(caller);
             connection.upgrade.set(Some(hyper::upgrade::on(&mut request)));
             response
         }
@@ -32,7 +36,7 @@ pub(crate) fn accept(connection: &Connection, mut request: hyper::Request<Incomi
     }
 }
 
-/// Serves a WebSocket to its end.
+/// Serves a WebSocket to its end. Its connection then ends its subscriptions.
 ///
 /// Nothing is read while there is something to send, and a coin earns at most two notices. That bounds the queue.
 pub(crate) async fn serve(connection: &Connection, upgrade: OnUpgrade) {
@@ -42,19 +46,27 @@ pub(crate) async fn serve(connection: &Connection, upgrade: OnUpgrade) {
     let mut socket = WebSocketStream::from_raw_socket(TokioIo::new(stream), Role::Server, Some(config)).await;
     let (front, id) = (&connection.worker.front, connection.caller.connection);
     let (sender, mut outgoing) = unbounded_channel();
-    front.with(|front, _| front.sockets.insert(id, sender));
+    let caller = connection.charge.caller.get();
+    let charge = connection.charge.request(caller, connection.worker.rounds.now());
+    front.with(|front, _| front.sockets.insert(id, (sender, charge.clone())));
+    connection.grow(SUBSCRIPTIONS_BYTES);
     let mut pings = interval_at(Instant::now() + PING_INTERVAL, PING_INTERVAL);
     loop {
         let message = tokio::select! {
             biased;
             () = connection.closing.notified() => Message::Close(None),
-            Some(text) = outgoing.recv() => Message::text(text),
+            Some(text) = outgoing.recv() => {
+                charge.resize(charge.bytes().saturating_sub(text.capacity()));
+                charge.since.set(Some(connection.worker.rounds.now()));
+                Message::text(text)
+            }
             _ = pings.tick() => Message::Ping(Default::default()),
             incoming = socket.next() => {
                 let Some(Ok(incoming)) = incoming else { break };
                 drop(connection.waiting());
                 if incoming.is_text() || incoming.is_binary() {
-                    front.with(|front, cx| front.gateway.socket_message(id, connection.caller, &incoming.into_data(), cx));
+                    connection.meter.note_whole_request();
+                    front.with(|front, cx| front.gateway.socket_message(id, caller, &incoming.into_data(), cx));
                 }
                 // This gives the gateway its turn, and sends any answer to a ping, before more is read.
                 tokio::task::yield_now().await;
@@ -67,8 +79,4 @@ pub(crate) async fn serve(connection: &Connection, upgrade: OnUpgrade) {
             break;
         }
     }
-    front.with(|front, _| {
-        front.sockets.remove(&id);
-        front.gateway.close_socket(id);
-    });
 }

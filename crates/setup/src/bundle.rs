@@ -35,6 +35,9 @@ pub struct NodeSettings {
     pub memory_bytes: u64,
     /// What a gateway shows to the public, unless a proxy is in front.
     pub public_tls: Option<PublicTls>,
+    /// The peers that a gateway believes about whose request they forward.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub trusted_proxies: Vec<ipnet::IpNet>,
     /// Addresses to dial in place of members' own, by name.
     pub routes: BTreeMap<String, String>,
     /// The members when the bundle was written.

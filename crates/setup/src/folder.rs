@@ -152,6 +152,7 @@ impl BankFolder {
                 threads: node.threads,
                 machine_nodes: plan.nodes.iter().filter(|other| other.machine == node.machine).count(),
                 memory_bytes: node.memory_bytes,
+                trusted_proxies: if member.role == Role::Gateway { plan.trusted_proxies.clone() } else { Vec::new() },
                 public_tls: plan.public_tls.clone().filter(|_| member.role == Role::Gateway),
                 routes: routes(plan, &vault.roster),
                 members: vault.roster.members().to_vec(),

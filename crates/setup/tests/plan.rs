@@ -48,6 +48,14 @@ fn nodes_cannot_share_a_name_a_port_or_an_address() {
 }
 
 #[test]
+fn a_trusted_proxy_is_an_address_or_a_network_but_not_everyone() {
+    for (proxy, cause) in [("proxy.example", "is not an address"), ("0.0.0.0/0", "would let every client")] {
+        let line = format!(r#"trusted_proxies = ["10.0.0.7", "2001:db8::/32", "{proxy}"] #"#);
+        refuses("# trusted_proxies", &line, "trusted_proxies", cause);
+    }
+}
+
+#[test]
 fn gateways_serve_tls_unless_a_proxy_does() {
     refuses("\nkey = ", "\n# key = ", "[public]", "give `certificate` and `key`, or `proxy = true`");
     refuses("# proxy = false", "proxy = true", "[public]", "leave out `certificate` and `key`");

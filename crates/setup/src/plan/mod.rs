@@ -6,6 +6,8 @@ mod topology;
 
 use crate::error::Error;
 use crate::{PublicTls, files};
+use ipnet::IpNet;
+use std::net::IpAddr;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -40,6 +42,8 @@ pub struct Plan {
     pub dev: bool,
     /// `None` if a proxy ends TLS.
     pub public_tls: Option<PublicTls>,
+    /// The peers that gateways believe about whose request they forward.
+    pub trusted_proxies: Vec<IpNet>,
     /// Where clients reach the bank. Tokens name the first.
     pub urls: Vec<String>,
     /// A private authority behind the public certificate.
@@ -167,6 +171,7 @@ impl Checker<'_> {
             schedule: self.schedule(&file.epochs, *dev),
             dev: *dev,
             public_tls,
+            trusted_proxies: public.trusted_proxies.iter().filter_map(|proxy| self.trusted_proxy(proxy)).collect(),
             urls: front.map_or_else(|| nodes.iter().filter_map(|node| node.url.clone()).collect(), |url| vec![url]),
             public_authority: public.authority.clone(),
             nodes,
@@ -182,6 +187,17 @@ impl Checker<'_> {
             _ => "coins are bearer secrets, so give `certificate` and `key`, or `proxy = true` if a proxy ends TLS",
         };
         self.refuse(public.span(), cause);
+        None
+    }
+
+    fn trusted_proxy(&mut self, proxy: &Spanned<String>) -> Option<IpNet> {
+        let text = proxy.get_ref();
+        let cause = match text.parse().or_else(|_| text.parse::<IpAddr>().map(|one| one.to_canonical().into())) {
+            Ok(network) if IpNet::prefix_len(&network) > 0 => return Some(network),
+            Ok(_) => "would let every client say that it is someone else, so list only the proxies",
+            Err(_) => "is not an address such as \"10.0.0.7\" or a network such as \"10.0.0.0/24\"",
+        };
+        self.refuse(proxy.span(), format!("{text:?} {cause}"));
         None
     }
 

@@ -50,6 +50,8 @@ pub struct Public {
     pub key: Option<PathBuf>,
     #[serde(default)]
     pub proxy: bool,
+    #[serde(default)]
+    pub trusted_proxies: Vec<Spanned<String>>,
     pub url: Option<Spanned<String>>,
     pub authority: Option<PathBuf>,
 }

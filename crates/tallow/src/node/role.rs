@@ -27,8 +27,12 @@ pub fn run(
     let disk = Arc::new(OsDisk::new(&own.data_dir)?);
     match bundle.member.role {
         Role::Gateway => {
-            tallow_http::serve(tallow_http::Config { listen: own.listen, tls, limits: Default::default() }, settings)
-                .with_context(|| format!("cannot serve on {}", own.listen))
+            let (listen, trusted_proxies) = (own.listen, own.trusted_proxies.clone());
+            tallow_http::serve(
+                tallow_http::Config { listen, tls, limits: Default::default(), trusted_proxies },
+                settings,
+            )
+            .with_context(|| format!("cannot serve on {}", own.listen))
         }
         Role::Signer => {
             let backend = Backend::fastest();

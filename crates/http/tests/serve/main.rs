@@ -1,6 +1,8 @@
 //! The server on real sockets, in front of a stand-in signer.
 #![allow(clippy::unwrap_used, reason = "the helpers of a test may panic too")]
 
+mod largest_holder;
+
 use bytes::Bytes;
 use futures_util::future::join_all;
 use futures_util::{SinkExt, StreamExt};
@@ -10,7 +12,7 @@ use hyper::{Request, Response};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
-use std::net::{SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_http::{Config, Limits, Tls};
@@ -22,6 +24,7 @@ use tokio::net::TcpStream;
 use tokio::task::{JoinHandle, spawn_blocking, spawn_local};
 
 const WORKERS: usize = 2;
+const PROXY: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 const HOUR: Duration = Duration::from_secs(3600);
 /// The generator of the curve.
 const Y: &str = "0279be667ef9dcbbac55a06295ce870b07029bfcdb2dce28d959f2815b16f81798";
@@ -111,7 +114,8 @@ fn with_limits(tls: Option<Tls>, limits: Limits, test: impl AsyncFnOnce(&Bank) +
         spawn_local(driver.run());
         let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
         let remote = settings.remote.clone();
-        let server = spawn_blocking(move || tallow_http::serve(Config { listen: address, tls, limits }, settings));
+        let config = Config { listen: address, tls, limits, trusted_proxies: vec![PROXY.into()] };
+        let server = spawn_blocking(move || tallow_http::serve(config, settings));
         until(async || TcpStream::connect(address).await.is_ok()).await;
 
         let bank = Bank { address, signer, remote, server };
@@ -289,7 +293,7 @@ fn a_websocket_carries_a_subscription_and_is_closed_at_a_stop() {
 #[test]
 fn idle_and_slow_connections_are_closed_but_not_one_that_waits_for_the_bank() {
     let idle_time = Duration::from_secs(1);
-    with_limits(None, Limits { idle_time, idle_time_crowded: idle_time / 5, ..Limits::default() }, async |bank| {
+    with_limits(None, Limits { idle_time, ..Limits::default() }, async |bank| {
         bank.hold(true);
         let waiting = spawn_local(exchange(bank.connect().await, false, status_of(1)));
         bank.until_signer_has_work(true).await;
@@ -309,7 +313,7 @@ fn idle_and_slow_connections_are_closed_but_not_one_that_waits_for_the_bank() {
 
 #[test]
 fn past_the_limit_a_connection_waits_until_another_has_gone() {
-    with_limits(None, Limits { connections: 2, idle_time_crowded: HOUR, ..Limits::default() }, async |bank| {
+    with_limits(None, Limits { connections: 2, grace_time: HOUR, ..Limits::default() }, async |bank| {
         bank.hold(true);
         let mut clients = Vec::new();
         for coins in 1..=2 * WORKERS + 1 {
@@ -328,15 +332,10 @@ fn past_the_limit_a_connection_waits_until_another_has_gone() {
 
 #[test]
 fn in_a_full_server_idle_connections_make_way_sooner() {
-    let idle_time_crowded = Duration::from_secs(1);
-    with_limits(
-        None,
-        Limits { connections: 2, idle_time: HOUR, idle_time_crowded, ..Limits::default() },
-        async |bank| {
-            let _silent = join_all((0..2 * WORKERS).map(|_| bank.connect())).await;
-            assert_eq!(states(&exchange(bank.connect().await, false, status_of(1)).await), 1);
-        },
-    );
+    with_limits(None, Limits { connections: 2, idle_time: HOUR, ..Limits::default() }, async |bank| {
+        let _silent = join_all((0..2 * WORKERS).map(|_| bank.connect())).await;
+        assert_eq!(states(&exchange(bank.connect().await, false, status_of(1)).await), 1);
+    });
 }
 
 #[test]
@@ -344,15 +343,5 @@ fn a_body_that_stops_coming_gets_a_503() {
     with_limits(None, Limits { body_time: Duration::from_millis(100), ..Limits::default() }, async |bank| {
         let response = bank.raw(b"POST /v1/swap HTTP/1.1\r\ncontent-length: 100\r\n\r\n{").await;
         assert!(response.starts_with("HTTP/1.1 503") && response.contains("retry-after"), "{response}");
-    });
-}
-
-#[test]
-fn large_bodies_that_use_up_their_memory_are_shed_and_small_ones_are_not() {
-    with_limits(None, Limits { large_bodies_bytes: 2000, body_time: HOUR, ..Limits::default() }, async |bank| {
-        let request = format!("POST /v1/swap HTTP/1.1\r\ncontent-length: 100000\r\n\r\n{}", " ".repeat(2000));
-        let response = bank.raw(request.as_bytes()).await;
-        assert!(response.starts_with("HTTP/1.1 503"), "{response}");
-        assert_eq!(states(&exchange(bank.connect().await, false, status_of(100)).await), 100);
     });
 }
