@@ -123,6 +123,8 @@ pub struct Holding<T> {
     pub amount: u64,
     /// How much it counts against its caller, among the callers of one network.
     pub weight: u64,
+    /// Whether the caller's other holdings must go first.
+    pub is_last: bool,
     /// Names it.
     pub item: T,
 }
@@ -131,7 +133,8 @@ pub struct Holding<T> {
 pub fn take_from_largest<T>(holdings: impl Iterator<Item = Holding<T>>, amount: u64) -> Vec<T> {
     // A holding's level is what its owner still holds when its turn comes. Going down by level therefore always takes
     // from whoever holds most at that moment.
-    let mut levels: Vec<_> = holdings.map(|holding| (holding.weight, holding)).collect();
+    let mut levels: Vec<_> =
+        holdings.map(|holding| (if holding.is_last { 0 } else { holding.weight }, holding)).collect();
     stack(&mut levels, |holding| holding.caller, |holding| holding.weight);
     stack(&mut levels, |holding| holding.caller.network, |holding| holding.amount);
     levels.sort_unstable_by_key(|(level, holding)| (*level, holding.weight));
@@ -204,6 +207,7 @@ mod tests {
             caller: caller(network, connection),
             amount,
             weight: amount,
+            is_last: false,
             item: (connection, amount),
         };
         let holdings = || [(1, 1, 50), (1, 1, 30), (1, 1, 5), (1, 2, 40), (2, 3, 60)].map(|(n, c, a)| holding(n, c, a));

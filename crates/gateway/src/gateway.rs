@@ -9,7 +9,7 @@ use crate::route::{Route, route};
 use crate::screen::Screen;
 use crate::stats::{self, Stats};
 use crate::watch::Watch;
-use crate::{Answer, Caller, HOLD_MAX, Request, Response, SocketId, Ticket, render};
+use crate::{Answer, Caller, HOLD_MAX, Request, Response, SocketId, SocketMessage, Ticket, render};
 use smallvec::smallvec;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -101,7 +101,7 @@ impl Gateway {
     }
 
     /// The next message for a WebSocket. The driver takes them all after each `flush`.
-    pub fn poll_socket_message(&mut self) -> Option<(SocketId, String)> {
+    pub fn poll_socket_message(&mut self) -> Option<SocketMessage> {
         self.watch.outbox.pop_front()
     }
 

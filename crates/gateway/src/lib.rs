@@ -25,4 +25,4 @@ mod watch;
 pub use api::{Answer, Caller, HOLD_MAX, Request, Response, Ticket};
 pub use fair::{FairQueue, Holding, Place, take_from_largest};
 pub use gateway::Gateway;
-pub use watch::{SOCKET_MESSAGE_BYTES_MAX, SocketId};
+pub use watch::{SOCKET_MESSAGE_BYTES_MAX, SocketId, SocketMessage};

@@ -147,6 +147,7 @@ impl Connection {
             }
             self.charge.hold(cx);
             self.has_parsed_in_step.set(false);
+            self.meter.begin_step();
             let polled = self.worker.rounds.step(&self.charge.standing, cx, |cx| work.as_mut().poll(cx));
             self.charge.resize(self.fixed_bytes.get() + self.meter.buffer_bytes());
             polled

@@ -4,7 +4,7 @@ use crate::memory::{Charge, Memory};
 use crate::reply;
 use std::rc::Rc;
 use std::time::Duration;
-use tallow_gateway::{Answer, Gateway, Request, Response, SocketId, Ticket};
+use tallow_gateway::{Answer, Gateway, Request, Response, SocketId, SocketMessage, Ticket};
 use tallow_protocol::{Context, Event, Machine, Map, Metrics, NoJob, Stoppage};
 use tallow_runtime::Handle;
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -110,10 +110,14 @@ impl Machine for Front {
                 _ = sender.send(response);
             }
         }
-        while let Some((socket, message)) = self.gateway.poll_socket_message() {
+        while let Some(SocketMessage { socket, text, is_payment }) = self.gateway.poll_socket_message() {
             if let Some((sender, charge)) = self.sockets.get(&socket) {
-                charge.resize(charge.bytes() + message.capacity());
-                _ = sender.send(message);
+                charge.resize(charge.bytes() + text.capacity());
+                // One spend can have many subscribers, so it earns none of them credit.
+                if is_payment {
+                    charge.standing.forgive();
+                }
+                _ = sender.send(text);
             }
         }
         while let Some(socket) = self.gateway.poll_evicted_socket() {

@@ -82,7 +82,9 @@ impl Memory {
         let holdings = charges.iter().filter_map(|(_, charge)| charge.upgrade());
         let holdings = holdings.filter(|charge| charge.bytes.get() > 0).map(|charge| {
             let amount = charge.bytes.get() as u64;
-            Holding { caller: charge.caller.get(), amount, weight: amount * charge.weight(now), item: charge }
+            // A connection may be a proxy's, and carry other clients' requests.
+            let is_last = charge.connection.is_none();
+            Holding { caller: charge.caller.get(), amount, weight: amount * charge.weight(now), is_last, item: charge }
         });
         let evicted = take_from_largest(holdings, (excess + self.bytes_max / FREED_PART) as u64);
         evicted.iter().for_each(|charge| charge.evict());

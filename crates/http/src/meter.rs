@@ -15,16 +15,24 @@ use tokio::net::TcpStream;
 const PASSED_BYTES_MIN: usize = 4 << 10;
 const PASSED_BYTES_MAX: usize = 192 << 10;
 
+/// A connection reads no more in one step once it has this much, so that it is charged before it has taken long.
+const STEP_BYTES_MAX: usize = 16 << 10;
+
 /// The readings for one socket. They are atomic only because the HTTP library wants a socket to be `Send`.
 #[derive(Default)]
 pub(crate) struct Meter {
     /// What has been read since the last whole request or message.
     unfinished: AtomicUsize,
+    read_in_step: AtomicUsize,
     read_max: AtomicUsize,
     written_max: AtomicUsize,
 }
 
 impl Meter {
+    pub(crate) fn begin_step(&self) {
+        self.read_in_step.store(0, Relaxed);
+    }
+
     pub(crate) fn note_whole_request(&self) {
         self.unfinished.store(0, Relaxed);
     }
@@ -63,9 +71,15 @@ impl AsyncRead for Metered {
         if self.is_blocked {
             ready!(self.socket.poll_write_ready(cx))?;
         }
-        let before = buffer.filled().len();
+        let (before, read_in_step) = (buffer.filled().len(), self.meter.read_in_step.load(Relaxed));
+        if read_in_step >= STEP_BYTES_MAX {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         ready!(Pin::new(&mut self.socket).poll_read(cx, buffer))?;
-        let unfinished = self.meter.unfinished.load(Relaxed).saturating_add(buffer.filled().len() - before);
+        let bytes = buffer.filled().len() - before;
+        self.meter.read_in_step.store(read_in_step + bytes, Relaxed);
+        let unfinished = self.meter.unfinished.load(Relaxed).saturating_add(bytes);
         self.meter.unfinished.store(unfinished, Relaxed);
         raise(&self.meter.read_max, unfinished);
         Poll::Ready(Ok(()))

@@ -7,6 +7,7 @@
 //! Each connection is charged for its time, and each payment earns some back. In the line, a connection stands further
 //! back the more it owes and the more its network has waiting. Both are bounded by the line's length, so none starves.
 
+use rustix::time::{ClockId, clock_gettime};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -20,13 +21,15 @@ type Nanos = i64;
 const ROUND: Nanos = 2_000_000;
 /// What a step is expected to take at the least.
 const STEP_MIN: Nanos = 4000;
+/// A step that seems longer is checked against the thread's processor time, which costs a system call.
+const STEP_LONG: Nanos = 500_000;
 /// A payment earns many times what it costs, so that a proxy which also carries junk stays in credit.
 const REWARD: Nanos = 250_000;
 const REWARD_PER_BYTE: Nanos = 50;
 const CREDIT_MAX: Nanos = 20_000_000;
 /// A connection that owes this much stands at the very back, which is this many lengths of the line.
 const DEBT_MAX: Nanos = 1_000_000;
-const LENGTHS_BACK_MAX: Nanos = 4;
+const LENGTHS_BACK_MAX: f64 = 4.0;
 /// Networks share the slots of a fixed table.
 const NETWORK_SLOTS: usize = 4096;
 
@@ -35,6 +38,8 @@ pub(crate) struct Rounds {
     started: Instant,
     /// When the latest step began.
     now: Cell<Instant>,
+    /// The thread's processor time when the round began, and what steps have taken since.
+    processor_time: Cell<Nanos>,
     spent: Cell<Nanos>,
     /// How many connections have been called in this round and have yet to take their step.
     called: Cell<usize>,
@@ -79,6 +84,11 @@ impl Standing {
         self.debt.set((self.debt.get() - REWARD - REWARD_PER_BYTE * bytes as Nanos).max(-CREDIT_MAX));
     }
 
+    /// Cancels its debt.
+    pub(crate) fn forgive(&self) {
+        self.debt.set(self.debt.get().min(0));
+    }
+
     pub(crate) fn has_credit(&self) -> bool {
         self.debt.get() < 0
     }
@@ -88,7 +98,15 @@ impl Rounds {
     pub(crate) fn new() -> Self {
         let (now, (spent, called, is_over)) = (Instant::now(), Default::default());
         let line = Line { waiting: BTreeMap::new(), length: 0, networks: vec![0; NETWORK_SLOTS], arrivals: 0 };
-        Self { started: now, now: Cell::new(now), spent, called, line: RefCell::new(line), is_over }
+        Self {
+            started: now,
+            now: Cell::new(now),
+            processor_time: Cell::new(processor_time()),
+            spent,
+            called,
+            line: RefCell::new(line),
+            is_over,
+        }
     }
 
     /// The time at which the present step began, which costs no reading of the clock.
@@ -123,7 +141,12 @@ impl Rounds {
         standing.place.set(Place::Outside);
         self.now.set(Instant::now());
         let result = step(cx);
-        let time = nanos(self.now.get().elapsed()).max(STEP_MIN);
+        let mut time = nanos(self.now.get().elapsed());
+        if time > STEP_LONG {
+            // The thread may have lost its core meanwhile, which is not the connection's doing.
+            time = time.min(processor_time() - self.processor_time.get() - self.spent.get());
+        }
+        let time = time.max(STEP_MIN);
         self.spent.set(self.spent.get() + time);
         standing.last_step.set(time);
         standing.debt.set((standing.debt.get() + time).min(DEBT_MAX));
@@ -144,14 +167,17 @@ impl Rounds {
             }
             self.called.set(waiting - line.waiting.len());
             self.spent.set(0);
+            self.processor_time.set(processor_time());
         }
     }
 }
 
 impl Line {
     fn turn(&mut self, standing: &Standing, now: Nanos) -> Turn {
-        let debt = standing.debt.get().max(-DEBT_MAX / LENGTHS_BACK_MAX);
-        let setback = self.length * LENGTHS_BACK_MAX / 1000 * (debt * 1000 / DEBT_MAX);
+        // The root tells small debts apart, since a flood of new connections has no others.
+        let debt = standing.debt.get() as f64 / DEBT_MAX as f64;
+        let lengths = if standing.has_credit() { -1.0 } else { LENGTHS_BACK_MAX * debt.sqrt() };
+        let setback = (self.length as f64 * lengths) as Nanos;
         self.arrivals += 1;
         (now + self.networks[standing.network] + setback, self.arrivals)
     }
@@ -170,6 +196,11 @@ impl Line {
         standing.place.set(Place::Called(turn));
         waker.wake();
     }
+}
+
+fn processor_time() -> Nanos {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec * 1_000_000_000 + time.tv_nsec
 }
 
 fn nanos(time: Duration) -> Nanos {

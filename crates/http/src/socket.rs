@@ -58,6 +58,7 @@ pub(crate) async fn serve(connection: &Connection, upgrade: OnUpgrade) {
             Some(text) = outgoing.recv() => {
                 charge.resize(charge.bytes().saturating_sub(text.capacity()));
                 charge.since.set(Some(connection.worker.rounds.now()));
+                drop(connection.waiting());
                 Message::text(text)
             }
             _ = pings.tick() => Message::Ping(Default::default()),

@@ -111,6 +111,7 @@ impl Worker {
             caller: it.charge.caller.get(),
             amount: 1,
             weight: if is_new(it) { 0 } else { it.charge.weight(now) },
+            is_last: false,
             item: it,
         });
         let mut evicted = take_from_largest(holdings, lacking as u64);

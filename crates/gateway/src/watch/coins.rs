@@ -4,7 +4,7 @@
 //! it is also polled, less often as it ages. Each of the two kinds of query has a fixed budget.
 
 use super::tags::Tags;
-use super::{CoinId, SocketId};
+use super::{CoinId, SocketId, SocketMessage};
 use crate::Caller;
 use crate::fair::{FairQueue, Place};
 use crate::render::State;
@@ -177,7 +177,7 @@ impl Coins {
         query: RequestId,
         outcome: &Outcome,
         now: Duration,
-        outbox: &mut VecDeque<(SocketId, String)>,
+        outbox: &mut VecDeque<SocketMessage>,
         mut spent: impl FnMut(SocketId),
     ) {
         let Some((haste, ids)) = self.queries.remove(&query) else { return };
@@ -192,7 +192,11 @@ impl Coins {
                 Some(state) if state.is_some() || !coin.is_announced => {
                     let params = json!({ "subId": subscription, "payload": State::new(spelling, state.as_ref()) });
                     let notice = json!({ "jsonrpc": "2.0", "method": "subscribe", "params": params });
-                    outbox.push_back((*socket, notice.to_string()));
+                    outbox.push_back(SocketMessage {
+                        socket: *socket,
+                        text: notice.to_string(),
+                        is_payment: coin.is_announced,
+                    });
                     coin.is_announced = true;
                     if state.is_some() {
                         spent(*socket);

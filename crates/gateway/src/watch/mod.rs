@@ -37,6 +37,16 @@ const NO_ROOM: i32 = -32000;
 pub type SocketId = u64;
 type CoinId = u64;
 
+/// A message for a WebSocket.
+pub struct SocketMessage {
+    /// Where it goes.
+    pub socket: SocketId,
+    /// Its JSON.
+    pub text: String,
+    /// Whether it tells of the spend of a coin that the subscriber had seen unspent.
+    pub is_payment: bool,
+}
+
 /// One WebSocket that has sent a message.
 #[derive(Default)]
 struct Socket {
@@ -53,7 +63,7 @@ type Mistake = (i32, String);
 pub(crate) struct Watch {
     sockets: Map<SocketId, Socket>,
     coins: Coins,
-    pub(crate) outbox: VecDeque<(SocketId, String)>,
+    pub(crate) outbox: VecDeque<SocketMessage>,
     /// Sockets that have lost their subscriptions to make room for a smaller holder's.
     pub(crate) evicted: Vec<SocketId>,
 }
@@ -80,7 +90,7 @@ impl Watch {
                 json!({ "jsonrpc": "2.0", "id": id, "error": { "code": code, "message": message } })
             }
         };
-        self.outbox.push_back((socket, answer.to_string()));
+        self.outbox.push_back(SocketMessage { socket, text: answer.to_string(), is_payment: false });
     }
 
     pub(crate) fn close(&mut self, socket: SocketId) {
@@ -169,7 +179,7 @@ impl Watch {
         let holdings = self.sockets.iter().map(|(&id, other)| {
             // The newcomer loses a tie, so that equals do not evict each other without end.
             let amount = (other.watched + if id == socket { coins + 1 } else { 0 }) as u64;
-            Holding { caller: other.caller, amount, weight: amount, item: id }
+            Holding { caller: other.caller, amount, weight: amount, is_last: false, item: id }
         });
         let evicted = take_from_largest(holdings.filter(|holding| holding.amount > 0), excess as u64);
         (!evicted.contains(&socket)).then_some(evicted)

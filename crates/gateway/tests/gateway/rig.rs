@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallow_cashu::{Backing, BlindSignature, BlindedMessage, Code, Dleq, Hex, KeysetId, Point, Refusal};
 use tallow_cashu::{RestoreResponse, Spent, SwapResponse};
-use tallow_gateway::{Answer, Caller, Gateway, Request, Response, Ticket};
+use tallow_gateway::{Answer, Caller, Gateway, Request, Response, SocketMessage, Ticket};
 use tallow_protocol::message::operation::{Catalogue, Keyset, Operation, Outcome, Pong, Replies, RequestId};
 use tallow_protocol::message::view::ViewReply;
 use tallow_protocol::message::watch::{Hint, Tag, Watch};
@@ -196,7 +196,7 @@ impl Rig {
             while let Some((ticket, response)) = self.gateway.poll_response() {
                 assert!(self.responses.insert(ticket, (self.now(), response)).is_none(), "a second response");
             }
-            while let Some((_, text)) = self.gateway.poll_socket_message() {
+            while let Some(SocketMessage { text, .. }) = self.gateway.poll_socket_message() {
                 self.socket_messages.push(serde_json::from_str(&text).expect("every message is JSON"));
             }
             for (to, message) in std::mem::take(&mut self.cx.messages) {

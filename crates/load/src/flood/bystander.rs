@@ -7,9 +7,10 @@ use anyhow::{Context, Result, ensure};
 use futures_util::{SinkExt, StreamExt};
 use serde::{Serialize, Serializer};
 use serde_json::{Value, json};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
+use tallow_cashu::limits::ARRAY_ITEMS_MAX;
 use tallow_cashu::{Point, SwapRequest, SwapResponse};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_tungstenite::WebSocketStream;
@@ -18,8 +19,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(100);
 /// The reply to a swap of this many coins is 40 KB, which the bank counts as large.
 const LARGE_SWAP_COINS: usize = 128;
-/// A coin is watched for this many pauses before it is spent, so that polling alone would be slow to notice.
-const COINS_WATCHED: usize = 20;
+/// The flood has this long to take hold before the bystander comes.
+const LEAD: Duration = Duration::from_secs(2);
 
 pub type Socket = WebSocketStream<Box<dyn Stream>>;
 
@@ -50,6 +51,7 @@ impl Serialize for Timings {
 /// Makes large swaps on new connections, and times how soon a subscriber hears of spends at another gateway.
 pub async fn watch(issuer: Arc<Issuer>, duration: Duration) -> Result<[Timings; 2]> {
     let end = Instant::now() + duration;
+    sleep(LEAD).await;
     let large_swaps = async {
         let mut timings = Timings::default();
         while Instant::now() < end {
@@ -78,35 +80,29 @@ pub async fn pay(issuer: &Issuer, coins: usize, link: impl Future<Output = Resul
 
 async fn subscribe(issuer: Arc<Issuer>, end: Instant) -> Timings {
     let mut timings = Timings::default();
-    while Instant::now() < end {
-        if let Err(error) = hear_spends(&issuer, end, &mut timings).await {
-            timings.record(Err(error));
-            sleep(PAUSE).await;
-        }
+    if let Err(error) = hear_spends(&issuer, end, &mut timings).await {
+        timings.record(Err(error));
     }
     timings
 }
 
-/// Times each notice from when the spender had its answer.
+/// Subscribes to some coins, spends them one by one, and times each notice from when the spender had its answer.
 async fn hear_spends(issuer: &Issuer, end: Instant, timings: &mut Timings) -> Result<()> {
-    let mut socket = timeout(PATIENCE, open_socket(issuer.http1.open(None).await?)).await??;
-    let mut watched: VecDeque<SwapRequest> = VecDeque::new();
-    while Instant::now() < end {
-        let swap = watched.push_back_mut(issuer.swap(1)?);
-        let secret = &swap.inputs[0].secret;
-        socket.send(subscription(secret, &serials([secret].into_iter())).into()).await?;
-        expect(&mut socket, "/result/status", "OK").await?;
+    let coins = (end - Instant::now()).div_duration_f64(PAUSE) as usize;
+    let SwapRequest { inputs, outputs } = issuer.swap(coins.clamp(1, ARRAY_ITEMS_MAX))?;
+    let ys = serials(inputs.iter().map(|coin| &coin.secret));
+    let mut socket = timeout(PATIENCE, async { open_socket(issuer.http1.open(None).await?).await }).await??;
+    socket.send(subscription("bystander", &ys).into()).await?;
+    expect(&mut socket, "/result/status", "OK").await?;
+    for _ in &ys {
         expect(&mut socket, "/params/payload/state", "UNSPENT").await?;
-        if watched.len() > COINS_WATCHED {
-            let spent = issuer.commit(watched.pop_front().context("coins are watched")?)?;
-            let answered = Instant::now();
-            let notice = expect(&mut socket, "/params/payload/state", "SPENT").await?;
-            ensure!(notice["params"]["subId"] == spent.inputs[0].secret, "the notice is of another coin");
-            timings.record(Ok(answered.elapsed()));
-            let params = json!({ "subId": spent.inputs[0].secret });
-            socket.send(json!({ "id": 0, "method": "unsubscribe", "params": params }).to_string().into()).await?;
-            expect(&mut socket, "/result/status", "OK").await?;
-        }
+    }
+    for ((input, output), y) in inputs.into_iter().zip(outputs).zip(ys).take_while(|_| Instant::now() < end) {
+        issuer.commit(SwapRequest { inputs: vec![input], outputs: vec![output] })?;
+        let answered = Instant::now();
+        let notice = expect(&mut socket, "/params/payload/state", "SPENT").await?;
+        ensure!(notice["params"]["payload"]["Y"] == y.to_string(), "the notice is of another coin");
+        timings.record(Ok(answered.elapsed()));
         sleep(PAUSE).await;
     }
     Ok(())
