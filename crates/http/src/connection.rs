@@ -150,6 +150,9 @@ impl Connection {
             self.meter.begin_step();
             let polled = self.worker.rounds.step(&self.charge.standing, cx, |cx| work.as_mut().poll(cx));
             self.charge.resize(self.fixed_bytes.get() + self.meter.buffer_bytes());
+            if self.meter.unfinished_bytes() > HEADER_BYTES_MAX as usize && self.charge.requests() == 0 {
+                self.charge.standing.penalise();
+            }
             polled
         })
         .await;
@@ -215,8 +218,7 @@ impl Connection {
         let (streams, slots) = (Rc::new(Streams::default()), Cell::new(0));
         let service = service_fn(|request| {
             let charge = self.charge_for(&request);
-            // The charge of each request that is not over holds on to ours.
-            if Rc::strong_count(&self.charge) > slots.get() {
+            if self.charge.requests() > slots.get() {
                 slots.set(slots.get() + 1);
                 self.grow(STREAM_SLOT_BYTES);
             }
@@ -229,6 +231,8 @@ impl Connection {
             .max_header_list_size(HEADER_BYTES_MAX)
             // A proxy withdraws a stream for each of its clients that gives up, which in a storm is thousands.
             .max_pending_accept_reset_streams(STREAMS_MAX as usize)
+            // An evicted stream may draw such resets, and they must not end a proxy's connection. The meter bounds them.
+            .max_local_error_reset_streams(None)
             .serve_connection(TokioIo::new(stream.clone()), service);
         let step = |served: Pin<&mut _>, cx: &mut Context| {
             // Streams go before the library so that it writes their responses, and after it to start on its requests.

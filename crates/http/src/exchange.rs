@@ -36,6 +36,9 @@ pub(crate) async fn respond(
     } else {
         encode(&connection.worker, call(&connection, &charge, request).await)
     };
+    if response.status().is_client_error() {
+        charge.standing.penalise();
+    }
     charge.since.set(Some(connection.worker.rounds.now()));
     Ok(response.map(|body| Reply::new(body, charge)))
 }

@@ -102,6 +102,11 @@ impl Charge {
         self.bytes.get()
     }
 
+    /// How many of this connection's requests are not over. The charge of each holds on to this one.
+    pub(crate) fn requests(self: &Rc<Self>) -> usize {
+        Rc::strong_count(self) - 1
+    }
+
     pub(crate) fn resize(&self, bytes: usize) {
         let (memory, before) = (&self.memory, self.bytes.replace(bytes));
         memory.bytes.set(memory.bytes.get() - before + bytes);

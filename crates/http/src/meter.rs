@@ -11,9 +11,9 @@ use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-/// The buffers of each direction begin at twice this size, and their own limits keep them within twice the next.
+/// The buffers of each direction begin at twice this size, and their own limits keep them within three times the next.
 const PASSED_BYTES_MIN: usize = 4 << 10;
-const PASSED_BYTES_MAX: usize = 192 << 10;
+const PASSED_BYTES_MAX: usize = 136 << 10;
 
 /// A connection reads no more in one step once it has this much, so that it is charged before it has taken long.
 const STEP_BYTES_MAX: usize = 16 << 10;
@@ -33,13 +33,24 @@ impl Meter {
         self.read_in_step.store(0, Relaxed);
     }
 
+    pub(crate) fn unfinished_bytes(&self) -> usize {
+        self.unfinished.load(Relaxed)
+    }
+
     pub(crate) fn note_whole_request(&self) {
         self.unfinished.store(0, Relaxed);
     }
 
-    /// A buffer grows by doubling, so it can be twice as large as its content has been.
+    /// A buffer has grown to its limit without the bytes to show for it.
+    pub(crate) fn assume_longest_message(&self) {
+        raise(&self.read_max, PASSED_BYTES_MAX);
+    }
+
+    /// A buffer grows by doubling, and the allocator keeps the smaller ones for a while.
     pub(crate) fn buffer_bytes(&self) -> usize {
-        let buffer = |passed: &AtomicUsize| 2 * passed.load(Relaxed).clamp(PASSED_BYTES_MIN, PASSED_BYTES_MAX);
+        let buffer = |passed: &AtomicUsize| {
+            3 * passed.load(Relaxed).clamp(PASSED_BYTES_MIN, PASSED_BYTES_MAX) - PASSED_BYTES_MIN
+        };
         buffer(&self.read_max) + buffer(&self.written_max)
     }
 }

@@ -27,15 +27,14 @@ const STEP_LONG: Nanos = 500_000;
 const REWARD: Nanos = 250_000;
 const REWARD_PER_BYTE: Nanos = 50;
 const CREDIT_MAX: Nanos = 20_000_000;
-/// A connection that owes this much stands at the very back, which is this many lengths of the line.
+/// A connection that owes this much is set back by this many lengths of the line. So is one whose network fills it.
 const DEBT_MAX: Nanos = 1_000_000;
-const LENGTHS_BACK_MAX: f64 = 4.0;
+const LENGTHS_BACK_MAX: Nanos = 4;
 /// Networks share the slots of a fixed table.
 const NETWORK_SLOTS: usize = 4096;
 
 /// One thread's waiting line. A connection is in it at most once, so the limit on connections bounds it.
 pub(crate) struct Rounds {
-    started: Instant,
     /// When the latest step began.
     now: Cell<Instant>,
     /// The thread's processor time when the round began, and what steps have taken since.
@@ -53,6 +52,8 @@ struct Line {
     length: Nanos,
     networks: Vec<Nanos>,
     arrivals: u64,
+    /// The expected time of all steps so far. Unlike real time, it keeps pace with the length on a slow machine.
+    clock: Nanos,
 }
 
 type Turn = (Nanos, u64);
@@ -81,7 +82,15 @@ impl Standing {
 
     /// Credits the connection with a payment whose response has this length.
     pub(crate) fn reward(&self, bytes: usize) {
-        self.debt.set((self.debt.get() - REWARD - REWARD_PER_BYTE * bytes as Nanos).max(-CREDIT_MAX));
+        self.debt.set((self.debt.get().min(0) - REWARD - REWARD_PER_BYTE * bytes as Nanos).max(-CREDIT_MAX));
+    }
+
+    /// Sends it to the back until it pays, unless it is in credit. Each connection of a large flood takes so little time
+    /// that its debt alone would give it away only after many seconds.
+    pub(crate) fn penalise(&self) {
+        if !self.has_credit() {
+            self.debt.set(DEBT_MAX);
+        }
     }
 
     /// Cancels its debt.
@@ -97,9 +106,9 @@ impl Standing {
 impl Rounds {
     pub(crate) fn new() -> Self {
         let (now, (spent, called, is_over)) = (Instant::now(), Default::default());
-        let line = Line { waiting: BTreeMap::new(), length: 0, networks: vec![0; NETWORK_SLOTS], arrivals: 0 };
+        let line =
+            Line { waiting: BTreeMap::new(), length: 0, networks: vec![0; NETWORK_SLOTS], arrivals: 0, clock: 0 };
         Self {
-            started: now,
             now: Cell::new(now),
             processor_time: Cell::new(processor_time()),
             spent,
@@ -130,7 +139,7 @@ impl Rounds {
             }
             Place::Outside => {
                 let is_open = self.spent.get() < ROUND && self.called.get() == 0 && self.line.borrow().length == 0;
-                (!is_open).then(|| self.line.borrow_mut().turn(standing, nanos(self.started.elapsed())))
+                (!is_open).then(|| self.line.borrow_mut().turn(standing))
             }
         };
         if let Some(turn) = turn {
@@ -173,13 +182,13 @@ impl Rounds {
 }
 
 impl Line {
-    fn turn(&mut self, standing: &Standing, now: Nanos) -> Turn {
+    fn turn(&mut self, standing: &Standing) -> Turn {
         // The root tells small debts apart, since a flood of new connections has no others.
         let debt = standing.debt.get() as f64 / DEBT_MAX as f64;
-        let lengths = if standing.has_credit() { -1.0 } else { LENGTHS_BACK_MAX * debt.sqrt() };
+        let lengths = if standing.has_credit() { -2.0 } else { LENGTHS_BACK_MAX as f64 * debt.sqrt() };
         let setback = (self.length as f64 * lengths) as Nanos;
         self.arrivals += 1;
-        (now + self.networks[standing.network] + setback, self.arrivals)
+        (self.clock + LENGTHS_BACK_MAX * self.networks[standing.network] + setback, self.arrivals)
     }
 
     fn join(&mut self, turn: Turn, waker: &Waker, standing: &Rc<Standing>) {
@@ -191,6 +200,7 @@ impl Line {
 
     fn call_next(&mut self) {
         let (turn, (waker, standing)) = self.waiting.pop_first().expect("a line that has a length is not empty");
+        self.clock += standing.last_step.get();
         self.length -= standing.last_step.get();
         self.networks[standing.network] -= standing.last_step.get();
         standing.place.set(Place::Called(turn));
@@ -239,13 +249,12 @@ mod tests {
         tallow_runtime::block_on(test).unwrap();
     }
 
-    /// The line runs on a clock of the test's own, on which every step takes as long as was expected.
     #[test]
     fn a_payer_a_newcomer_and_a_stranger_all_pass_a_flood() {
         const FLOODERS: usize = 1000;
-        let (mut line, mut now) = (Rounds::new().line.into_inner(), 0);
-        let join = |line: &mut Line, standing: &Rc<Standing>, now| {
-            let turn = line.turn(standing, now);
+        let mut line = Rounds::new().line.into_inner();
+        let join = |line: &mut Line, standing: &Rc<Standing>| {
+            let turn = line.turn(standing);
             line.join(turn, Waker::noop(), standing);
         };
         let in_debt = |network| {
@@ -253,21 +262,20 @@ mod tests {
             standing.debt.set(DEBT_MAX);
             standing
         };
-        (0..FLOODERS).for_each(|_| join(&mut line, &in_debt(1), now));
+        (0..FLOODERS).for_each(|_| join(&mut line, &in_debt(1)));
         let payer = Standing::new(1);
         payer.reward(0);
         for (honest, steps_max) in [(payer, 1), (Standing::new(1), 1), (in_debt(2), 10), (in_debt(1), FLOODERS + 1)] {
             let mut steps = 0;
             for step in 0..20 * FLOODERS {
                 if step == 10 * FLOODERS {
-                    join(&mut line, &honest, now);
+                    join(&mut line, &honest);
                 }
                 let next = line.waiting.first_key_value().unwrap().1.1.clone();
                 steps += usize::from(matches!(honest.place.get(), Place::Waiting));
                 line.call_next();
-                now += STEP_MIN;
                 if !Rc::ptr_eq(&next, &honest) {
-                    join(&mut line, &next, now);
+                    join(&mut line, &next);
                 }
             }
             assert!((1..=steps_max).contains(&steps), "it waited for {steps} steps, not {steps_max}");

@@ -7,8 +7,10 @@ use futures_util::{SinkExt, StreamExt};
 use hyper::body::Incoming;
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
+use std::future::poll_fn;
 use std::time::Duration;
 use tallow_gateway::{Caller, Response, SOCKET_MESSAGE_BYTES_MAX};
+use tokio::io::AsyncReadExt;
 use tokio::sync::mpsc::unbounded_channel;
 use tokio::time::{Instant, interval_at, timeout};
 use tokio_tungstenite::WebSocketStream;
@@ -43,7 +45,10 @@ pub(crate) async fn serve(connection: &Connection, upgrade: OnUpgrade) {
     let Ok(stream) = upgrade.await else { return };
     let limit = Some(SOCKET_MESSAGE_BYTES_MAX);
     let config = WebSocketConfig::default().read_buffer_size(4096).max_message_size(limit).max_frame_size(limit);
-    let mut socket = WebSocketStream::from_raw_socket(TokioIo::new(stream), Role::Server, Some(config)).await;
+    // The limit is never reached, and serves to count the bytes that are read.
+    let (reader, writer) = tokio::io::split(TokioIo::new(stream));
+    let (stream, mut limit_between_frames) = (tokio::io::join(reader.take(u64::MAX), writer), u64::MAX);
+    let mut socket = WebSocketStream::from_raw_socket(stream, Role::Server, Some(config)).await;
     let (front, id) = (&connection.worker.front, connection.caller.connection);
     let (sender, mut outgoing) = unbounded_channel();
     let caller = connection.charge.caller.get();
@@ -52,6 +57,15 @@ pub(crate) async fn serve(connection: &Connection, upgrade: OnUpgrade) {
     connection.grow(SUBSCRIPTIONS_BYTES);
     let mut pings = interval_at(Instant::now() + PING_INTERVAL, PING_INTERVAL);
     loop {
+        let next = poll_fn(|cx| {
+            let next = socket.poll_next_unpin(cx);
+            // The library makes room for a whole frame as soon as it has read the length.
+            if next.is_pending() && socket.get_ref().reader().limit() != limit_between_frames {
+                connection.meter.assume_longest_message();
+                connection.charge.standing.penalise();
+            }
+            next
+        });
         let message = tokio::select! {
             biased;
             () = connection.closing.notified() => Message::Close(None),
@@ -62,8 +76,9 @@ pub(crate) async fn serve(connection: &Connection, upgrade: OnUpgrade) {
                 Message::text(text)
             }
             _ = pings.tick() => Message::Ping(Default::default()),
-            incoming = socket.next() => {
+            incoming = next => {
                 let Some(Ok(incoming)) = incoming else { break };
+                limit_between_frames -= frame_bytes(incoming.len());
                 drop(connection.waiting());
                 if incoming.is_text() || incoming.is_binary() {
                     connection.meter.note_whole_request();
@@ -80,4 +95,14 @@ pub(crate) async fn serve(connection: &Connection, upgrade: OnUpgrade) {
             break;
         }
     }
+}
+
+/// The length of a client's frame: two bytes, any longer form of the length, a mask and the payload (RFC 6455, 5.2).
+fn frame_bytes(payload: usize) -> u64 {
+    let length = match payload {
+        0..126 => 0,
+        126..65_536 => 2,
+        _ => 8,
+    };
+    2 + length + 4 + payload as u64
 }

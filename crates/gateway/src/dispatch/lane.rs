@@ -104,6 +104,12 @@ impl Lane {
         }
     }
 
+    /// The most work that it may have at all signers together while payments are clearing. The windows would let it
+    /// queue at every step that payments pass, and they do not know that a status reply can be a megabyte long.
+    pub(super) fn started_work_max(self) -> Option<u32> {
+        matches!(self, Self::Status | Self::Restore | Self::Suspect).then_some(500)
+    }
+
     pub(super) fn bytes_max(self) -> usize {
         if matches!(self, Self::Payment | Self::Suspect) { 64 << 20 } else { 16 << 20 }
     }

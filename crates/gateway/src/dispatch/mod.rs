@@ -66,6 +66,8 @@ pub(crate) struct Dispatcher {
     ticked: Duration,
     /// When we last had an outcome, or nothing to wait for.
     progressed: Duration,
+    /// Until when payments count as clearing.
+    paying_until: Duration,
     failovers: u64,
     hedges: u64,
 }
@@ -84,6 +86,7 @@ impl Dispatcher {
             submitted: 0,
             ticked: Duration::ZERO,
             progressed: Duration::ZERO,
+            paying_until: Duration::ZERO,
             failovers: 0,
             hedges: 0,
         };
@@ -178,6 +181,7 @@ impl Dispatcher {
         self.hedge_budget.add(HEDGE_SHARE * f64::from(flight.size.work));
         if let (Stage::Sent { at }, Lane::Payment, Some(signer)) = (flight.stage, flight.lane, self.signer(from)) {
             signer.window.record(now - at);
+            self.paying_until = now + TICK;
         }
         true
     }
@@ -373,10 +377,10 @@ impl Dispatcher {
             self.again[lane as usize].remove(&id);
             self.send(id, index, cx);
         }
-        while self.may_start(lane) {
+        while self.may_start(lane, cx.now) {
             let Some(index) = self.choose(lane, &[]) else { return };
             let mut batch_work = 0;
-            while batch_work < BATCH_WORK && self.may_start(lane) && self.signers[index].fullness(lane) < 1.0 {
+            while batch_work < BATCH_WORK && self.may_start(lane, cx.now) && self.signers[index].fullness(lane) < 1.0 {
                 let Some(id) = self.queues[lane as usize].pop() else { break };
                 if self.demote(id, screen, cx.now) {
                     continue;
@@ -403,10 +407,12 @@ impl Dispatcher {
         moves
     }
 
-    fn may_start(&self, lane: Lane) -> bool {
+    fn may_start(&self, lane: Lane, now: Duration) -> bool {
         let queue = &self.queues[lane as usize];
         let has_turn = lane == Lane::Payment || queue.credit >= 0.0 || self.queues[Lane::Payment as usize].is_empty();
-        !queue.is_empty() && has_turn && self.started_bytes < STARTED_BYTES_MAX
+        let started_work = || self.signers.iter().map(|signer| signer.work[lane as usize]).sum::<u32>();
+        let has_room = || now >= self.paying_until || lane.started_work_max().is_none_or(|max| started_work() < max);
+        !queue.is_empty() && has_turn && has_room() && self.started_bytes < STARTED_BYTES_MAX
     }
 
     /// Keeps the other lanes to their shares while payments are waiting.

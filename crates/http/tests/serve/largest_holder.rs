@@ -75,8 +75,8 @@ fn unread_replies_are_evicted_and_their_connection_goes_on_serving_others() {
 
 #[test]
 fn unfinished_headers_and_messages_are_charged_though_only_the_libraries_hold_them() {
-    // A masked frame of 65,535 bytes, which lacks its end.
-    let message = [&[0x81, 0xfe, 0xff, 0xff][..], &[0; 60_000]].concat();
+    // A masked frame of 65,535 bytes, which stops after its head.
+    let message = vec![0x81, 0xfe, 0xff, 0xff, 0, 0, 0, 0];
     let head = format!("POST /v1/swap HTTP/1.1\r\nx: {}", "x".repeat(60_000)).into_bytes();
     for (is_websocket, bytes) in [(true, message), (false, head)] {
         with_little_memory(async move |bank| {
