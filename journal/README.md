@@ -51,6 +51,10 @@ from, which lives on as the [architecture](../docs/architecture.md).
 ## Clients and gateways
 
 - [Admission](admission.md)
+- [One client](one-client.md)
+- [Telling subscribers of a spend](subscriptions.md)
+- [A witness stored once](shared-witnesses.md)
+- [Alarms that clear, and a log that cannot block](alarms-and-logs.md)
 - [Flow control](flow-control.md)
 - [Dispatch and failover](dispatch-and-failover.md)
 - [What HTTP costs](http-cost.md)

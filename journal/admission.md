@@ -64,6 +64,7 @@ this, since their gateway takes no time.
 **Forgers were judged too late.** A caller becomes a suspect after a few refusals, but a flood had 12,000 forgeries in the payment lane before
 the first came back. Payments waited up to 1.7 s, and some were shed. The lane is now checked again when a request reaches the front: 0.5 s at
 worst, and none shed. A forger who mixes in enough good swaps, or has endless addresses, is still not told apart. Only fees would stop that.
+Judging by address later proved to hurt neighbours, and was replaced: see [one client](one-client.md).
 
 **A cold gateway does not know its rate.** Letting it shed nothing until it had measured for 400 ms admitted four seconds of work at ten times
 capacity. It now assumes a small bank's rate, believes a rise quickly and a fall slowly, and sheds nothing until the oldest has waited 100 ms.

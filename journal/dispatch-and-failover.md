@@ -64,17 +64,11 @@ Four runs gave 338 to 457 ms, so the margin is thin. The 12,000 handshakes now a
 
 ## Sharing an execution
 
-Identical swaps that reach one gateway thread share an execution. Status and restore never do: "unspent" must rest on a read
+Spends that parse to the same request and reach one gateway thread share an execution. Status and restore never do: "unspent" must rest on a read
 made after the request arrived, and an execution already under way may have read earlier.
 
 Copies that reach different threads are not joined. Joining them would take a table shared between threads, or routing each
 request to a signer by its hash, which gives up the preference for the own zone. The second copy finds the spend recorded, or
 is sent back by the leader to read again, so it costs one more signing and nothing in the log.
 
-## Subscriptions are polls
-
-A gateway cannot watch the log for a coin, since serials are filed under a key that only signers hold. Pushing from the stores
-would put subscribers' state in the role that is hardest to replace. Instead the gateway asks for a thousand coins at a time,
-in the status lane, at most 10,000 a second for each thread. Reading the signer's code showed a flaw in our first version: one
-subscriber's point off the curve would have had the whole shared query refused, again and again. Points are now checked at
-subscription.
+Subscriptions have [an entry of their own](subscriptions.md).
