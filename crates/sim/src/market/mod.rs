@@ -286,6 +286,7 @@ impl Market {
             self.rescan_after_late_swaps(world);
         }
         if may_advance(self, world) {
+            self.end_mishaps(world);
             self.advance(world)?;
         }
         let glances_between_commands = if self.has_expiry { 4 } else { 10 };
@@ -313,6 +314,11 @@ impl Market {
         Ok(())
     }
 
+    fn end_mishaps(&mut self, world: &mut World) {
+        world.outside = WEATHER.calm();
+        self.users.iter_mut().for_each(User::stay_alive);
+    }
+
     fn kill(&mut self, user: usize, world: &mut World) {
         if self.users[user].die(world) {
             world.coverage.hit("market: wallet died");
@@ -338,14 +344,17 @@ impl Scenario for Market {
     }
 
     /// The links to the bank stay bad until the lost zone is back. After that the wallets have a minute for their scans,
-    /// and a few seconds for the last tenth of a coin's life, which bad luck alone could use up.
+    /// and a few seconds for the last tenth of a coin's life, which bad luck alone could use up. A run with neither must
+    /// finish its trade on bad links.
     fn enter(&mut self, phase: Phase, world: &mut World) {
         (self.phase, world.outside) = (phase, WEATHER);
         if phase == Phase::Healed {
             let settled = self.payments.iter().filter(|payment| payment.first_report(true).is_some()).count();
             world.coverage.add("market: payments settled while the links were bad", settled as u64);
-            world.outside = WEATHER.calm();
-            self.users.iter_mut().for_each(User::stay_alive);
+            let scans = |user: &User| user.is_upgraded || !user.losses.is_empty() || !user.losses_due.is_empty();
+            if self.has_expiry || self.users.iter().any(scans) {
+                self.end_mishaps(world);
+            }
         }
     }
 
