@@ -15,7 +15,7 @@ pub use log::{Committed, Log};
 pub(crate) use voters::Voters;
 
 use crate::report::require;
-use crate::{Coverage, Violation};
+use crate::{Coverage, Setup, Violation};
 use excuses::Excuses;
 use log::Logged;
 use memory::Memories;
@@ -59,6 +59,8 @@ pub(crate) struct Observer {
     pub fences_sent: u64,
     /// How many batches of claims have been sent.
     pub claims_sent: u64,
+    /// Whether the run has a disaster. Without one, no term may be used twice.
+    has_disaster: bool,
 }
 
 /// A node is whole again once it has synced an entry that did not exist when it came back.
@@ -70,9 +72,10 @@ enum Recovery {
 }
 
 impl Observer {
-    pub fn new(genesis: View, time_error_max: Duration) -> Self {
+    pub fn new(genesis: View, setup: &Setup) -> Self {
         let (saved, memories, excuses, voters, unjudged, shaken, harmed, applied) = Default::default();
-        let (tree, (follows, reads, operations, barriers)) = (Tree::new(genesis, time_error_max), Default::default());
+        let (tree, (follows, reads, operations, barriers)) =
+            (Tree::new(genesis, setup.time_error_max()), Default::default());
         Self {
             tree,
             saved,
@@ -89,6 +92,7 @@ impl Observer {
             applied,
             fences_sent: 0,
             claims_sent: 0,
+            has_disaster: setup.disaster.is_some(),
         }
     }
 
@@ -114,7 +118,7 @@ impl Observer {
             return self.memories.wipe(node);
         }
         self.excuses.harm(node, &self.memories, now);
-        if self.harmed.values().filter(|role| **role == Role::Sequencer).count() > 1 {
+        if self.has_disaster && self.harmed.values().filter(|role| **role == Role::Sequencer).count() > 1 {
             self.voters.forget_terms();
         }
     }

@@ -94,7 +94,7 @@ impl World {
             setbacks: 0,
             nodes: BTreeMap::new(),
             network: Network::new(setup.inside),
-            observer: Observer::new(genesis.clone(), setup.time_error_max()),
+            observer: Observer::new(genesis.clone(), &setup),
             seeds: 2,
             treasury: 0,
             conclusions: BTreeMap::new(),
