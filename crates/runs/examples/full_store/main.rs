@@ -3,6 +3,7 @@
 mod driver;
 mod gauges;
 mod payments;
+mod status;
 mod uncached;
 
 use anyhow::{Context, ensure};
@@ -41,6 +42,8 @@ enum Command {
         #[arg(long, default_value_t = 50_000)]
         rate: u64,
     },
+    /// Measures status queries by serial alone against many live epochs, from the page cache.
+    Status(status::Options),
     /// Adds made-up payments to stopped stores of a bank that has had no real ones. It will never pass an audit again.
     Prefill {
         /// The data folders of the replicas of one store. They end up sharing their files, by hard links.
@@ -76,6 +79,7 @@ fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Fill { folder, shape } => fill(&folder, shape),
         Command::Measure { folder, seconds, rate } => measure(&folder, seconds, rate),
+        Command::Status(options) => status::measure(options),
         Command::Prefill { folders, epoch, payments } => prefill(&folders, epoch, payments),
     }
 }
