@@ -2,7 +2,7 @@
 //!
 //! An [`Engine`] has no clock, and once it is open it has no threads and never blocks. Its owner inserts records, looks
 //! keys up and asks for checkpoints. Whatever may block is a value that the owner runs elsewhere and hands back,
-//! in any order: a [`Task`], a [`ColdRead`], or a call on a [`Snapshot`] or an [`Import`].
+//! in any order: a [`Task`], a [`Search`], a [`ColdRead`], or a call on a [`Snapshot`] or an [`Import`].
 //!
 //! Everything that changes an answer reaches the disk atomically with a checkpoint. After a crash the engine is
 //! exactly as it was at one checkpoint, and gives back the owner's note of it.
@@ -46,6 +46,6 @@ mod slots;
 
 pub use config::Config;
 pub use copy::{Chunk, Cursor, Import, Snapshot, Tally};
-pub use engine::{ColdAnswer, ColdRead, Done, Engine, Probe, Task, Usage};
+pub use engine::{ColdAnswer, ColdRead, Done, Engine, Findings, Origin, Probe, Room, Search, Task, Usage};
 pub use error::{Damage, Error};
 pub use folder::{discard_aside, set_aside};

@@ -11,7 +11,7 @@ use tallow_protocol::{Key, Record, Shelf};
 const SEGMENT_RECORDS: usize = 1024;
 /// The most that the index takes for a record: five bytes a bucket, and as few as 7 in 16 of them used.
 const INDEX_BYTES: usize = 12;
-const RECORD_BYTES: usize = size_of::<Record>() + INDEX_BYTES;
+pub(crate) const RECORD_BYTES: usize = size_of::<Record>() + INDEX_BYTES;
 
 pub(crate) type Segment = Arc<Vec<Record>>;
 

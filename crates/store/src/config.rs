@@ -20,6 +20,10 @@ pub struct Config {
     pub scrub_interval: Duration,
     /// Replicas compare digests whenever log time passes a multiple of this many seconds. All must use the same.
     pub compare_seconds: u64,
+    /// How many threads it has for computing. At least one.
+    pub threads: usize,
+    /// About how many look-ups go to one of those at a time. It also scales how many one turn takes on.
+    pub piece_lookups: usize,
     /// How many jobs may be reading the disk for look-ups. More than it has threads would only queue out of reach.
     pub cold_jobs: usize,
     /// About how much is copied in one message. A recount takes several such chunks in one job.
@@ -41,6 +45,8 @@ impl Config {
             checkpoint_interval: Duration::from_secs(10),
             scrub_interval: Duration::from_secs(1),
             compare_seconds: 24 * 60 * 60,
+            threads: 1,
+            piece_lookups: 256,
             cold_jobs: 32,
             chunk_bytes: 1 << 20,
             copy_pieces: 16,

@@ -1,10 +1,12 @@
 //! All that a store does on other threads.
 
+use crate::cold::Batch;
+use crate::reads::Piece;
 use bytes::Bytes;
 use std::sync::Arc;
 use tallow_disk::Disk;
 use tallow_protocol::{Peer, Pool, Position, Slots};
-use tallow_runs::{Chunk, ColdAnswer, ColdRead, Cursor, Damage, Error, Import, Snapshot, Tally, Task};
+use tallow_runs::{Chunk, Cursor, Damage, Error, Import, Snapshot, Tally, Task};
 
 /// A store's slow work.
 pub struct Job(Work);
@@ -28,10 +30,8 @@ impl Scan {
 
 pub(crate) enum Work {
     Engine(Task),
-    Cold {
-        ticket: u64,
-        reads: Vec<(usize, ColdRead)>,
-    },
+    Search(Vec<Piece>),
+    Cold(Batch),
     Export {
         to: Peer,
         id: u64,
@@ -56,7 +56,8 @@ pub(crate) enum Work {
 
 pub(crate) enum Outcome {
     Engine(<Task as tallow_protocol::Job>::Done),
-    Cold { ticket: u64, answers: Vec<(usize, ColdAnswer)> },
+    Searched(Vec<Piece>),
+    Cold(Batch),
     Exported { to: Peer, id: u64, chunk: Result<(Position, Bytes), Damage> },
     Imported { id: u64, import: Box<Import>, result: Result<(), Error> },
     Counted { position: Position, slots: Slots, result: Result<(Tally, Option<Cursor>), Damage> },
@@ -76,7 +77,8 @@ impl tallow_protocol::Job for Job {
     fn pool(&self) -> Pool {
         match &self.0 {
             Work::Engine(task) => task.pool(),
-            Work::Cold { .. } | Work::Seen(_) => Pool::Disk,
+            Work::Search(_) => Pool::Compute,
+            Work::Cold(_) | Work::Seen(_) => Pool::Disk,
             _ => Pool::Background,
         }
     }
@@ -84,8 +86,13 @@ impl tallow_protocol::Job for Job {
     fn run(self) -> Done {
         Done(match self.0 {
             Work::Engine(task) => Outcome::Engine(task.run()),
-            Work::Cold { ticket, reads } => {
-                Outcome::Cold { ticket, answers: reads.into_iter().map(|(index, read)| (index, read.run())).collect() }
+            Work::Search(mut pieces) => {
+                pieces.iter_mut().for_each(|piece| _ = piece.search.run(u64::MAX));
+                Outcome::Searched(pieces)
+            }
+            Work::Cold(mut batch) => {
+                batch.run();
+                Outcome::Cold(batch)
             }
             Work::Export { to, id, position, scan } => {
                 Outcome::Exported { to, id, chunk: scan.run().map(|chunk| (position, crate::copy::encode(&chunk))) }

@@ -14,13 +14,17 @@
 mod cold;
 mod config;
 mod copy;
+mod credit;
 mod directory;
 mod feed;
 mod job;
 mod note;
+mod pace;
+mod queue;
 mod reads;
 mod recount;
 mod replica;
+mod replies;
 mod seen;
 mod store;
 

@@ -3,14 +3,15 @@
 use crate::Config;
 use crate::note::{Note, OpenError};
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_disk::Disk;
 use tallow_protocol::message::feed::{Item, Progress};
-use tallow_protocol::message::read::{Answer, Lookup};
+use tallow_protocol::message::read::Read;
 use tallow_protocol::message::recover::RecordHoldings;
 use tallow_protocol::{ChainHash, Generation, Ledger, Mark, NodeId, Position, SlotSet, Slots, Summary, View};
-use tallow_runs::{Engine, Import, Probe, Snapshot};
+use tallow_runs::{Engine, Import, Search, Snapshot};
 
 /// The records as they were at one position.
 #[derive(Clone)]
@@ -139,12 +140,8 @@ impl Replica {
         self.is_whole
     }
 
-    pub(crate) fn lookup(&mut self, lookup: &Lookup) -> Probe {
-        if self.answerable.contains(&lookup.key) {
-            self.engine.lookup(lookup)
-        } else {
-            Probe::Ready(Answer::Unavailable)
-        }
+    pub(crate) fn search(&mut self, read: &Read, range: Range<usize>) -> Search {
+        self.engine.search(read, range, &self.answerable)
     }
 
     pub(crate) fn freeze(&self) -> Frozen {

@@ -162,7 +162,8 @@ impl Store {
         let replica = &mut self.replica;
         match outcome {
             Outcome::Engine(done) => replica.engine.finish(done)?,
-            Outcome::Cold { ticket, answers } => self.reads.finish(ticket, answers, replica, cx),
+            Outcome::Searched(pieces) => self.reads.finish_pieces(pieces, replica, cx),
+            Outcome::Cold(batch) => self.reads.finish_batch(batch, replica, cx),
             Outcome::Exported { to, id, chunk } => self.server.finish(to, id, chunk, replica, cx),
             Outcome::Imported { id, import, result } => self.fetcher.finish(id, import, result, &mut self.peers, cx)?,
             Outcome::Counted { position, slots, result } => self.recounts.finish(position, slots, result, replica),
@@ -307,7 +308,7 @@ impl Machine for Store {
             return Duration::MAX;
         }
         self.apply_log(cx);
-        let reads_at = self.reads.flush(self.config.cold_jobs, &mut self.replica, cx);
+        let reads_at = self.reads.flush(&self.config, self.applied, &mut self.replica, cx);
         self.replica.notice_damage();
         if self.reads.take_timed_out() {
             self.feed.worry(cx.now);

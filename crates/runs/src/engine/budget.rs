@@ -2,6 +2,7 @@
 
 use super::Engine;
 use super::shelves::Part;
+use super::upkeep::{MERGES_MAX, URGENT_MERGES_MAX};
 use crate::format::{Filter, RunId};
 use crate::rows::Place;
 use std::cmp::Reverse;
@@ -35,7 +36,7 @@ impl Engine {
         // A snapshot for a copy or a recount keeps one more, and its sorted rows.
         let memtables = (2 * MEMTABLES + 1 + 2) * self.config.memtable_bytes;
         // Each merge and import builds the filter of one run at a time.
-        let writers = super::upkeep::MERGES_MAX + Arc::strong_count(&self.importing) - 1;
+        let writers = MERGES_MAX + URGENT_MERGES_MAX + Arc::strong_count(&self.importing) - 1;
         let building = writers as u64 * Filter::bytes_for(self.config.run_bytes / 21);
         (self.config.memory_bytes.saturating_sub(memtables as u64 + building)).saturating_sub(indexes)
     }

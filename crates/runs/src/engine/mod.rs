@@ -1,22 +1,25 @@
 //! The engine's state, and how it is written to and checkpointed.
 
 mod budget;
+mod layout;
 mod lookup;
 mod open;
 mod plan;
 mod repair;
 mod report;
+mod search;
 mod shelves;
 mod task;
 mod upkeep;
 
 pub use lookup::{ColdAnswer, ColdRead, Probe};
 pub use report::Usage;
+pub use search::{Findings, Origin, Search};
 pub use task::{Done, Task};
 
 use crate::folder::Folder;
 use crate::format::Settled;
-use crate::memtable::Memtable;
+use crate::memtable::{Memtable, RECORD_BYTES};
 use crate::{Config, Damage, Snapshot};
 use budget::MEMTABLES;
 use report::Counters;
@@ -51,9 +54,17 @@ pub struct Engine {
     /// Each import under way holds a clone.
     importing: Arc<()>,
     upkeep: upkeep::Upkeep,
-    scratch: lookup::Scratch,
     cache_tries_to_skip: u8,
     counters: Counters,
+}
+
+/// About how many more records an engine can take before it is backlogged, if no task finishes meanwhile.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Room {
+    /// Until the memtables are full, if a flush is owed.
+    pub flushes: Option<u64>,
+    /// Until a stack of runs is too deep, if merges are behind.
+    pub merges: Option<u64>,
 }
 
 #[derive(Debug)]
@@ -109,7 +120,22 @@ impl Engine {
     pub fn is_backlogged(&self) -> bool {
         let memory: usize = self.memtables().map(Memtable::bytes).sum();
         let is_full = !self.pending.is_empty() && memory >= MEMTABLES * self.config.memtable_bytes;
-        is_full || self.pending.len() >= PENDING_MAX || self.upkeep.is_too_deep
+        is_full || self.pending.len() >= PENDING_MAX || self.upkeep.depth > 2 * self.config.depth
+    }
+
+    /// How far it is from being backlogged, so that the owner can slow down before it has to stop.
+    pub fn room(&self) -> Room {
+        let memory: usize = self.memtables().map(Memtable::bytes).sum();
+        let records = |memtables: usize, used| {
+            ((memtables * self.config.memtable_bytes).saturating_sub(used) / RECORD_BYTES) as u64
+        };
+        let checkpoints_left = PENDING_MAX.saturating_sub(self.pending.len());
+        let flushes = records(MEMTABLES, memory).min(records(checkpoints_left, self.memtable.bytes()));
+        let merges = records((2 * self.config.depth + 1).saturating_sub(self.upkeep.depth), memory);
+        Room {
+            flushes: (!self.pending.is_empty()).then_some(flushes),
+            merges: (self.upkeep.depth > self.config.depth).then_some(merges),
+        }
     }
 
     /// Starts to save everything so far, atomically with `note`. Returns the number to await from [`Self::durable`].

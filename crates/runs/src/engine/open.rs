@@ -3,7 +3,7 @@
 use super::budget::Need;
 use super::report::Counters;
 use super::shelves::{Part, Shelves};
-use super::{Engine, lookup, upkeep};
+use super::{Engine, upkeep};
 use crate::folder::Folder;
 use crate::format::{Manifest, Run, RunId};
 use crate::memtable::Memtable;
@@ -56,7 +56,6 @@ impl Engine {
             discards: Vec::new(),
             importing: Arc::default(),
             upkeep: upkeep::Upkeep::default(),
-            scratch: lookup::Scratch::default(),
             cache_tries_to_skip: 0,
             counters: Counters::default(),
         };

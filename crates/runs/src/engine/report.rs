@@ -2,6 +2,7 @@
 
 use super::Engine;
 use crate::rows::Place;
+use std::ops::AddAssign;
 use tallow_protocol::Metrics;
 
 /// What the engine holds, in bytes unless it says otherwise.
@@ -29,11 +30,28 @@ pub struct Usage {
 
 #[derive(Debug, Default)]
 pub(super) struct Counters {
-    pub lookups: u64,
-    pub cached_reads: u64,
-    pub cold_reads: u64,
+    pub effort: Effort,
     pub bytes_written: u64,
     pub damage: u64,
+}
+
+/// The work that look-ups have done.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Effort {
+    pub lookups: u64,
+    /// Runs considered, by their filters or otherwise.
+    pub runs: u64,
+    pub cached_reads: u64,
+    pub cold_reads: u64,
+}
+
+impl AddAssign for Effort {
+    fn add_assign(&mut self, other: Self) {
+        self.lookups += other.lookups;
+        self.runs += other.runs;
+        self.cached_reads += other.cached_reads;
+        self.cold_reads += other.cold_reads;
+    }
 }
 
 impl Engine {
@@ -61,8 +79,10 @@ impl Engine {
 
     /// Adds the engine's counters and gauges.
     pub fn report(&self, metrics: &mut Metrics) {
-        let Counters { lookups, cached_reads, cold_reads, bytes_written, damage } = self.counters;
+        let Counters { effort: Effort { lookups, runs, cached_reads, cold_reads }, bytes_written, damage } =
+            self.counters;
         metrics.counter("runs_lookups", "Keys looked up.", lookups);
+        metrics.counter("runs_considered", "Runs that look-ups had to rule out or read.", runs);
         for (source, reads) in [("cache", cached_reads), ("disk", cold_reads)] {
             metrics.counter("runs_block_reads", "Blocks read by look-ups.", reads).label("source", source);
         }

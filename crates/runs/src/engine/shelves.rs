@@ -3,12 +3,14 @@
 //! A run's file never changes, but the slots for which it is live can shrink. Merging a stretch of a shelf,
 //! giving up a range and cutting out a damaged block all only take slots away. A run with none left is deleted.
 
+use super::layout::Layout;
+use crate::epochs::Stages;
 use crate::format::{Filter, NewRun, Run, RunId};
 use crate::rows::Place;
 use crate::slots::Stretch;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use tallow_protocol::Slots;
+use tallow_protocol::{Shelf, Slots};
 
 /// A stretch of slots in which a run is live.
 #[derive(Clone, Debug)]
@@ -18,6 +20,12 @@ pub(super) struct Part {
     pub run: Arc<Run>,
     /// For a part imported since the start, the checkpoint that saves it. Otherwise zero.
     pub since: u64,
+}
+
+impl Part {
+    pub fn shelf(&self) -> Option<Shelf> {
+        if let Place::Shelf(shelf) = self.run.summary.place { Some(shelf) } else { None }
+    }
 }
 
 /// A run that has not been handed over for deletion, live or not.
@@ -33,15 +41,25 @@ pub(super) struct Shelves {
     places: BTreeMap<Place, Vec<Part>>,
     /// Holding every run here keeps a part from being the last holder, so removing one frees nothing large.
     owned: BTreeMap<RunId, Owned>,
+    /// Every change to the parts drops this, and the next look-up builds it again.
+    layout: Option<Arc<Layout>>,
 }
 
 impl Shelves {
+    #[inline]
+    pub fn layout(&mut self, stages: &Arc<Stages>) -> &Arc<Layout> {
+        let current = self.layout.take().filter(|layout| Arc::ptr_eq(&layout.stages, stages));
+        let layout = current.unwrap_or_else(|| Arc::new(Layout::new(self, stages.clone())));
+        self.layout.insert(layout)
+    }
+
     pub fn add(&mut self, NewRun { run, filter }: NewRun, since: u64) {
         let slots = run.summary.slots;
         self.add_part(Part { slots, filter: filter.map(Arc::new), run: Arc::new(run), since });
     }
 
     pub fn add_part(&mut self, part: Part) {
+        self.layout = None;
         self.owned.insert(part.run.id(), Owned { run: part.run.clone(), filter: part.filter.clone() });
         self.places.entry(part.run.summary.place).or_default().push(part);
     }
@@ -78,6 +96,7 @@ impl Shelves {
 
     /// Takes `slots` away from the parts that `select` picks.
     pub fn cut(&mut self, slots: Slots, select: impl Fn(&Part) -> bool) {
+        self.layout = None;
         self.places.retain(|_, parts| {
             let cut: Vec<_> =
                 parts.extract_if(.., |part| part.slots.overlap(slots).is_some() && select(part)).collect();
@@ -94,6 +113,7 @@ impl Shelves {
 
     /// Returns the filter that this replaces, for someone else to free.
     pub fn set_filter(&mut self, id: RunId, filter: Option<Arc<Filter>>) -> Option<Arc<Filter>> {
+        self.layout = None;
         let Some(owned) = self.owned.get_mut(&id) else { return filter };
         let parts = self.places.get_mut(&owned.run.summary.place).into_iter().flatten();
         parts.filter(|part| part.run.id() == id).for_each(|part| part.filter.clone_from(&filter));

@@ -29,7 +29,10 @@ pub(super) enum Work {
         settled: Settled,
         segments: Vec<Segment>,
     },
-    Merge(Merge),
+    Merge {
+        merge: Merge,
+        is_urgent: bool,
+    },
     /// Saves a manifest that includes this checkpoint.
     Save {
         checkpoint: u64,
@@ -87,7 +90,8 @@ impl Job for Task {
     /// Checkpoints, filters and freed memory must not queue behind long merges.
     fn pool(&self) -> Pool {
         match self.work {
-            Work::Merge(_) | Work::Scrub { .. } => Pool::Background,
+            Work::Merge { is_urgent: false, .. } | Work::Scrub { .. } => Pool::Background,
+            Work::Merge { is_urgent: true, .. } => Pool::Disk,
             Work::Flush { .. } | Work::Save { .. } | Work::LoadFilter { .. } | Work::Sweep(_) => Pool::Disk,
         }
     }
@@ -99,7 +103,7 @@ impl Job for Task {
             Work::Flush { checkpoint, settled, segments } => {
                 scribe.flush(&settled, &segments).map(|runs| Outcome::Flushed { checkpoint, runs })
             }
-            Work::Merge(merge) => scribe.merge(&merge).map(|run| Outcome::Merged(merge, run)),
+            Work::Merge { merge, .. } => scribe.merge(&merge).map(|run| Outcome::Merged(merge, run)),
             Work::Save { checkpoint, manifest } => {
                 manifest.write(&*folder.disk).map(|()| Outcome::Saved { checkpoint })
             }

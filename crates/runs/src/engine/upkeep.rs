@@ -14,6 +14,9 @@ use tallow_protocol::{SlotSet, Slots};
 
 /// With two, small merges go on while a large one runs.
 pub(super) const MERGES_MAX: usize = 2;
+/// Those run at low priority, and starve on a busy machine. Once stacks are too deep, one more runs at the priority of
+/// payments, which will soon be waiting for it.
+pub(super) const URGENT_MERGES_MAX: usize = 1;
 const FILTER_LOADS_MAX: usize = 4;
 
 /// What is under way, and what is due.
@@ -21,8 +24,8 @@ const FILTER_LOADS_MAX: usize = 4;
 pub(super) struct Upkeep {
     /// Whether the runs, stages or damage have changed since merges and filters were last planned.
     pub is_stale: bool,
-    /// Whether merges have fallen too far behind.
-    pub is_too_deep: bool,
+    /// The depth of the deepest stack that is still growing.
+    pub depth: usize,
     pub is_scrub_due: bool,
     pub litter: Litter,
     /// After a failed write, what is on the disk is unknown, so nothing more is written or deleted.
@@ -46,6 +49,7 @@ pub(super) struct Upkeep {
 #[derive(Debug)]
 struct Merging {
     place: Place,
+    is_urgent: bool,
     inputs: Vec<RunId>,
     /// The slots that were emptied since it began. It must not bring their records back.
     discarded: Vec<Slots>,
@@ -169,8 +173,11 @@ impl Engine {
         let Upkeep { is_sweeping: is_sweeping @ false, litter, unlisted, .. } = &mut self.upkeep else { return None };
         // Closing the last handle is what frees a file's blocks, and the sweep must be the one to do it.
         litter.runs.extend(unlisted.extract_if(.., |owned| Arc::strong_count(&owned.run) == 1));
+        // A search under way may hold a filter too, and would leave the owner to free it.
+        let shared = litter.filters.extract_if(.., |filter| Arc::strong_count(filter) > 1).collect();
+        let litter = std::mem::replace(litter, Litter { filters: shared, ..Litter::default() });
         *is_sweeping = !litter.is_empty();
-        is_sweeping.then(|| Work::Sweep(std::mem::take(litter)))
+        is_sweeping.then_some(Work::Sweep(litter))
     }
 
     /// Goes round the parts in order of run and slot.
@@ -196,16 +203,20 @@ impl Engine {
                 self.upkeep.loading.push(id);
             }
         }
-        while self.upkeep.merges.len() < MERGES_MAX
-            && let Some(merge) = self.best_merge()
-        {
-            let inputs = merge.inputs.iter().map(|(run, _)| run.id()).collect();
-            self.upkeep.merges.push(Merging { place: merge.place, inputs, discarded: Vec::new() });
-            self.upkeep.planned.push(Work::Merge(merge));
-        }
         let open = self.shelves.places().filter(|(place, _)| self.flushed.stages.is_open(*place));
         let depths = open.map(|(_, parts)| plan::depth(parts.iter().filter(|part| self.is_mergeable(part))));
-        self.upkeep.is_too_deep = depths.max().is_some_and(|depth| depth > 2 * self.config.depth);
+        self.upkeep.depth = depths.max().unwrap_or(0);
+        // A stack passes its usual depth by one in the ordinary course of things.
+        let is_behind = self.upkeep.depth > self.config.depth + 1;
+        for (is_urgent, count_max) in [(true, if is_behind { URGENT_MERGES_MAX } else { 0 }), (false, MERGES_MAX)] {
+            while self.upkeep.merges.iter().filter(|merging| merging.is_urgent == is_urgent).count() < count_max
+                && let Some(merge) = self.best_merge(is_urgent)
+            {
+                let inputs = merge.inputs.iter().map(|(run, _)| run.id()).collect();
+                self.upkeep.merges.push(Merging { place: merge.place, is_urgent, inputs, discarded: Vec::new() });
+                self.upkeep.planned.push(Work::Merge { merge, is_urgent });
+            }
+        }
     }
 
     fn is_mergeable(&self, part: &Part) -> bool {
@@ -213,7 +224,7 @@ impl Engine {
     }
 
     /// Merges follow the stages of the last flushed checkpoint, so that no manifest is ahead of its own note.
-    fn best_merge(&self) -> Option<Merge> {
+    fn best_merge(&self, is_urgent: bool) -> Option<Merge> {
         let (stages, merges) = (&self.flushed.stages, &self.upkeep.merges);
         let is_free =
             |part: &&Part| self.is_mergeable(part) && !merges.iter().any(|it| it.inputs.contains(&part.run.id()));
@@ -224,7 +235,7 @@ impl Engine {
             }
         }
         // Only one merge at a time is for a closed place, which leaves the other to the shelves that swaps need.
-        let only_open = merges.iter().any(|merging| !stages.is_open(merging.place));
+        let only_open = is_urgent || merges.iter().any(|merging| !stages.is_open(merging.place));
         let due = families.into_iter().filter(|(place, _)| !only_open || stages.is_open(*place));
         let due =
             due.filter_map(|(place, parts)| Family::new(place, stages.is_open(place), parts).best_merge(&self.config));

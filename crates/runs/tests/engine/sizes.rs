@@ -4,7 +4,7 @@ use crate::model;
 use crate::rig::Rig;
 use std::ops::Range;
 use tallow_protocol::message::read::{Lookup, Scope};
-use tallow_protocol::{EpochState, Metrics, Record, Shelf, Slots, Table, fixture};
+use tallow_protocol::{EpochState, Job, Metrics, Pool, Record, Shelf, Slots, Table, fixture};
 use tallow_runs::{Config, Cursor};
 
 fn config() -> Config {
@@ -107,6 +107,26 @@ fn an_engine_whose_tasks_do_not_run_is_backlogged() {
     });
     assert!(inserted.is_some_and(|inserted| inserted < 100));
     rig.settle();
+}
+
+#[test]
+fn payments_go_on_while_work_of_low_priority_starves() {
+    let mut rig = Rig::new(7, Config::tiny());
+    let mut starved = Vec::new();
+    for n in 0..1000 {
+        rig.insert(model::record(1, Table::Outputs, n));
+        if rig.engine.wants_checkpoint() {
+            rig.engine.checkpoint(Vec::new());
+        }
+        while let Some(task) = rig.engine.next_task() {
+            match task.pool() {
+                Pool::Background => starved.push(task),
+                _ => rig.engine.finish(task.run()).unwrap(),
+            }
+        }
+        assert!(!rig.engine.is_backlogged(), "after {n} records, with {} tasks starved", starved.len());
+    }
+    rig.check(Slots::ALL);
 }
 
 /// Each narrow part used to weigh a whole page, which made the next merge narrower still. A thousand flushes then left

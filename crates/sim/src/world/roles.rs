@@ -81,6 +81,7 @@ impl World {
         config.engine.memtable_bytes = self.random.pick(&[512, 2048, 2048, 16 << 10]);
         config.engine.page_bytes = self.random.pick(&[64, 256, 4096]);
         config.engine.memory_bytes = self.random.pick(&[config.engine.memory_bytes, 1 << 20]);
+        config.piece_lookups = self.random.pick(&[2, 16, 256]);
         config.chunk_bytes = self.random.pick(&[256, 1 << 10, 64 << 10]);
         config
     }

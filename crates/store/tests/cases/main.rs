@@ -5,6 +5,7 @@
 mod copying;
 mod following;
 mod log;
+mod overload;
 mod procedures;
 mod reading;
 mod repair;

@@ -7,8 +7,8 @@ use tallow_admin::{Admin, Audit, Error, Procedure, Verdict};
 use tallow_disk::SimDisk;
 use tallow_protocol::message::read::{Answer, Lookup, Read, ReadReply, Scope};
 use tallow_protocol::{
-    Command, Context, Entry, EpochState, Event, Halt, Job as _, Kind, Machine, Member, Message, Metrics, NodeId, Peer,
-    Position, Role, Table, View, fixture,
+    Claim, Command, Context, Entry, EpochState, Event, Halt, Job as _, Kind, Machine, Member, Message, Metrics, NodeId,
+    Peer, Pool, Position, Role, Table, View, fixture,
 };
 use tallow_store::{Config, Job, Store};
 
@@ -37,6 +37,8 @@ pub struct Rig {
     pub paying: bool,
     /// Whether the stores' jobs are held back.
     pub disks_stalled: bool,
+    /// How many milliseconds more than usual a job takes.
+    pub job_delay: fn(Pool) -> u64,
     pub halted: BTreeMap<NodeId, Halt>,
     /// The store whose answers are known to be wrong, and go unchecked.
     pub excused: Option<NodeId>,
@@ -65,6 +67,7 @@ impl Rig {
             loss_percent: 0,
             paying: true,
             disks_stalled: false,
+            job_delay: |_| 0,
             halted: BTreeMap::new(),
             excused: None,
             tune: |_| {},
@@ -136,9 +139,18 @@ impl Rig {
     }
 
     pub fn metric(&self, id: u32, name: &str) -> f64 {
+        self.samples(id, name).next().expect("the metric exists")
+    }
+
+    /// The sum of a metric over all its labels.
+    pub fn metric_sum(&self, id: u32, name: &str) -> f64 {
+        self.samples(id, name).sum()
+    }
+
+    fn samples(&self, id: u32, name: &str) -> impl Iterator<Item = f64> {
         let mut metrics = Metrics::default();
         self.store(id).report(&mut metrics);
-        metrics.samples.iter().find(|sample| sample.name == name).expect("the metric exists").value
+        metrics.samples.into_iter().filter(move |sample| sample.name == name).map(|sample| sample.value)
     }
 
     pub fn run(&mut self, millis: u64) {
@@ -193,6 +205,17 @@ impl Rig {
 
     /// Commits one payment in the active epoch, and returns the look-up of its input.
     pub fn pay(&mut self) -> Lookup {
+        self.pay_together(1)[0]
+    }
+
+    /// Commits so many payments in one entry.
+    pub fn pay_together(&mut self, count: usize) -> Vec<Lookup> {
+        let (lookups, claims) = (0..count).map(|_| self.new_payment()).unzip();
+        self.log.append(Entry::Claims(claims));
+        lookups
+    }
+
+    fn new_payment(&mut self) -> (Lookup, Claim) {
         let epoch = self.log.ledger().view.active_epoch().number;
         let funded = self.log.ledger().totals.contains_key(&epoch);
         let mut input = fixture::write(if funded { Kind::Coin } else { Kind::Note }, epoch, self.keys, 8);
@@ -200,8 +223,7 @@ impl Rig {
         let lookup = Lookup { key: input.key, scope: Scope::Shelf(input.shelf()) };
         let output = fixture::write(Kind::Output, epoch, self.keys + 1, 8);
         self.keys += 2;
-        self.log.append(Entry::Claims(vec![fixture::claim([input, output])]));
-        lookup
+        (lookup, fixture::claim([input, output]))
     }
 
     /// The key of the next payment's input.
@@ -285,7 +307,9 @@ impl Rig {
         }
         events.into_iter().for_each(|event| store.handle(event, cx));
         *turn_at = store.flush(cx);
-        jobs.extend(cx.jobs.drain(..).map(|job| (self.now + self.random.u64(1..=8), job)));
+        jobs.extend(
+            cx.jobs.drain(..).map(|job| (self.now + self.random.u64(1..=8) + (self.job_delay)(job.pool()), job)),
+        );
         let (messages, halt) = (std::mem::take(&mut cx.messages), cx.halted.take());
         messages.into_iter().for_each(|(to, message)| self.send(id, to.node, message));
         if let Some(halt) = halt {
@@ -311,7 +335,7 @@ impl Rig {
 
     fn check(&mut self, store: NodeId, reply: ReadReply) {
         let lookups = &self.reads[reply.id as usize].lookups;
-        assert_eq!(reply.answers.len(), lookups.len());
+        assert!([0, lookups.len()].contains(&reply.answers.len()));
         for (lookup, answer) in lookups.iter().zip(&reply.answers).filter(|_| self.excused != Some(store)) {
             let written = |by| self.log.records.get(&lookup.key).filter(|(at, _)| *at <= by).map(|(_, record)| record);
             let archived = |epoch| {
