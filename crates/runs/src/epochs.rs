@@ -40,12 +40,20 @@ impl Stages {
         }
     }
 
-    /// Whether swaps still look in it and add to it.
+    /// Whether swaps still add to it.
     pub fn is_open(&self, place: Place) -> bool {
         match place {
             Place::Shelf(Shelf { epoch, table: Table::Serials }) => self.of(epoch) <= EpochState::Retired,
             Place::Shelf(Shelf { epoch, table: Table::Outputs }) => self.of(epoch) == EpochState::Issuing,
             Place::Tombstones => false,
+            Place::Locator => true,
         }
+    }
+
+    /// Whether the locator should cover it. Few epochs issue at once, so theirs are searched one by one, and payments
+    /// with their coins do nothing for the locator.
+    pub fn wants_locating(&self, place: Place) -> bool {
+        let is_past = |epoch| matches!(self.of(epoch), EpochState::Retired | EpochState::Expired);
+        place.shelf().is_some_and(|shelf| shelf.table == Table::Serials && is_past(shelf.epoch))
     }
 }

@@ -1,6 +1,6 @@
 //! What can go wrong.
 
-use crate::format::{RunId, VERSION};
+use crate::format::{MANIFEST_VERSION, RunId};
 use std::io;
 use tallow_protocol::Slots;
 
@@ -14,7 +14,7 @@ pub enum Error {
     #[error("the store's manifest is missing, or both copies of it are damaged")]
     DamagedManifest,
     /// Another release wrote the files.
-    #[error("the store's files have format version {0}, but this release reads only version {VERSION}")]
+    #[error("the store's files have format version {0}, but this release reads only versions 1 to {MANIFEST_VERSION}")]
     Version(u32),
     /// A size is below its stated minimum.
     #[error("the store's sizes are out of range")]

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 use tallow_cashu::{Denomination, Hex, SpendId};
-use tallow_protocol::{Key, Kind, Record, Shelf, Table};
+use tallow_protocol::{EpochNumber, Key, Kind, Record, Shelf, Table};
 
 /// How much of a key its tombstone keeps.
 pub(crate) const TOMBSTONE_BYTES: usize = 12;
@@ -11,14 +11,21 @@ pub(crate) const TOMBSTONE_BYTES: usize = 12;
 const NOTE: u8 = 1 << 6;
 const SPEND_AT: usize = Key::BYTES + 1;
 
-/// Where rows are filed. Tombstones sort last, so a copy that goes in order cannot miss an epoch archived meanwhile.
+/// Where rows are filed. Tombstones sort after shelves, so a copy that goes in order cannot miss an epoch archived
+/// meanwhile.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Place {
     Shelf(Shelf),
     Tombstones,
+    /// Says which epochs hold a serial. A row is a key's [`prefix`] and an epoch. It is derived, and never copied.
+    Locator,
 }
 
 impl Place {
+    pub fn shelf(self) -> Option<Shelf> {
+        if let Self::Shelf(shelf) = self { Some(shelf) } else { None }
+    }
+
     pub fn key_bytes(self) -> usize {
         self.row_bytes().min(Key::BYTES)
     }
@@ -27,7 +34,7 @@ impl Place {
         match self {
             Self::Shelf(Shelf { table: Table::Serials, .. }) => SPEND_AT + size_of::<SpendId>(),
             Self::Shelf(Shelf { table: Table::Outputs, .. }) => SPEND_AT,
-            Self::Tombstones => TOMBSTONE_BYTES,
+            Self::Tombstones | Self::Locator => TOMBSTONE_BYTES,
         }
     }
 }
@@ -47,6 +54,11 @@ pub(crate) struct Row<'a> {
 impl Row<'_> {
     pub fn prefix(self) -> u64 {
         prefix(self.bytes)
+    }
+
+    /// For a row of the locator.
+    pub fn located_epoch(self) -> EpochNumber {
+        EpochNumber::from_be_bytes(*self.bytes.last_chunk().expect("a row of the locator ends with an epoch"))
     }
 
     /// For a row of a shelf.
@@ -145,15 +157,33 @@ impl Rows {
 
     /// The row that starts with `key`, which may be a whole key or a tombstone.
     pub fn find(&self, key: &[u8]) -> Option<Row<'_>> {
-        let wanted = prefix(key);
-        let rows = (self.count_below(wanted)..self.len()).map(|index| self.get(index));
-        rows.take_while(|row| row.prefix() == wanted).find(|row| row.bytes.starts_with(key))
+        self.with_prefix(prefix(key)).find(|row| row.bytes.starts_with(key))
+    }
+
+    pub fn with_prefix(&self, prefix: u64) -> impl Iterator<Item = Row<'_>> {
+        let rows = (self.count_below(prefix)..self.len()).map(|index| self.get(index));
+        rows.take_while(move |row| row.prefix() == prefix)
+    }
+
+    /// Turns the rows of a shelf into the locator's rows for them, which may repeat. Other rows stay as they are.
+    pub fn locate(&mut self) {
+        let Place::Shelf(shelf) = self.place else { return };
+        let (count, width) = (self.len(), self.place.row_bytes());
+        for index in 0..count {
+            let (from, to) = (index * width, index * TOMBSTONE_BYTES);
+            self.bytes.copy_within(from..from + size_of::<u64>(), to);
+            self.bytes[to + size_of::<u64>()..to + TOMBSTONE_BYTES].copy_from_slice(&shelf.epoch.to_be_bytes());
+        }
+        self.bytes.truncate(count * TOMBSTONE_BYTES);
+        self.witnesses.clear();
+        self.place = Place::Locator;
     }
 
     /// Whether rows that came from elsewhere are whole and strictly in order.
     pub fn is_well_formed(&self) -> bool {
         let witnessed = if self.place == Place::Tombstones { 0 } else { self.len() };
-        self.bytes.len().is_multiple_of(self.place.row_bytes())
+        self.place != Place::Locator
+            && self.bytes.len().is_multiple_of(self.place.row_bytes())
             && self.witnesses.keys().all(|index| (*index as usize) < witnessed)
             && self.iter().map(|row| &row.bytes[..self.place.key_bytes()]).is_sorted_by(|a, b| a < b)
     }

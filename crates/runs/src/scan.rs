@@ -26,13 +26,16 @@ impl<'a> Source<'a> {
         Self { rows, count: 0, at: 0, more: Some(run.blocks(prefixes)), prefixes }
     }
 
-    /// The prefix of the current row, unless the source has ended.
+    /// The prefix of the current row, unless the source has ended. Its rows are on their way to `place`.
     #[inline]
-    fn head(&mut self) -> Result<Option<u64>, Damage> {
+    fn head(&mut self, place: Place) -> Result<Option<u64>, Damage> {
         while self.at == self.count {
             let Some(blocks) = &mut self.more else { return Ok(None) };
             if !blocks.read_next(self.rows.to_mut())? {
                 return Ok(None);
+            }
+            if place == Place::Locator {
+                self.rows.to_mut().locate();
             }
             (self.count, self.at) = (self.rows.len(), self.rows.count_below(self.prefixes.0));
         }
@@ -100,7 +103,7 @@ impl<'a> Scan<'a> {
     #[inline]
     fn advance(&mut self, source: usize) -> Result<(), Damage> {
         self.sources[source].at += 1;
-        match self.sources[source].head()? {
+        match self.sources[source].head(self.place)? {
             Some(head) => self.heads[source] = head,
             None => {
                 self.sources.swap_remove(source);
@@ -117,7 +120,7 @@ impl<'a> Scan<'a> {
             let least = self.least();
             let is_reached = |source: &mut Source| least.is_none_or(|least| source.prefixes.0 <= self.heads[least]);
             let Some(mut source) = self.ahead.pop_if(is_reached) else { return Ok(least) };
-            if let Some(head) = source.head()? {
+            if let Some(head) = source.head(self.place)? {
                 self.heads.push(head);
                 self.sources.push(source);
             }

@@ -100,7 +100,7 @@ impl Store {
             durable,
             complete,
             copied_bytes: self.fetcher.bytes(),
-            disk_bytes: usage.record_disk + usage.tombstone_disk,
+            disk_bytes: usage.disk(),
             alarms: alarms.into_iter().flatten().collect(),
         }
     }

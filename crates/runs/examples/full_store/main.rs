@@ -206,7 +206,9 @@ fn prefill(folders: &[PathBuf], epoch: u32, payments: u64) -> anyhow::Result<()>
         fs::remove_file(folder.join("manifest"))?;
         for file in fs::read_dir(&folders[0])? {
             let file = file?;
-            fs::hard_link(file.path(), folder.join(file.file_name()))?;
+            if file.file_name() == "manifest" || file.path().extension().is_some_and(|it| it == "run") {
+                fs::hard_link(file.path(), folder.join(file.file_name()))?;
+            }
         }
         Driver::new(open(folder)?, note).settle()?;
     }

@@ -1,6 +1,6 @@
 //! The pieces in which records travel. They do not depend on how either side has arranged its files.
 
-use crate::format::VERSION;
+use crate::format::CHUNK_VERSION;
 use crate::rows::{Place, Rows};
 use crate::slots::Stretch;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -46,7 +46,7 @@ impl Chunk {
 
     /// Checks that a chunk from elsewhere is what it says.
     pub(super) fn check(&self) -> Result<(), &'static str> {
-        if self.version != VERSION {
+        if self.version != CHUNK_VERSION {
             return Err("has an unknown format version");
         }
         let (first, last) = self.slots.prefixes();

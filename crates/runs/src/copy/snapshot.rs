@@ -4,7 +4,7 @@ use super::chunk::Batch;
 use super::{Chunk, Cursor, Tally};
 use crate::Damage;
 use crate::epochs::Stages;
-use crate::format::{Run, VERSION};
+use crate::format::{CHUNK_VERSION, Run};
 use crate::memtable::{self, Segment};
 use crate::rows::{Place, Rows};
 use crate::scan::{Scan, Source};
@@ -41,7 +41,7 @@ impl Snapshot {
     /// About `bytes_max` of the rows in `slots`, starting at `from`. A chunk that is not the last is never empty.
     pub fn export(&self, slots: Slots, from: Cursor, bytes_max: usize) -> Result<Chunk, Damage> {
         let archived = self.0.stages.archived().collect();
-        let mut chunk = Chunk { version: VERSION, slots, from, next: None, archived, batches: Vec::new() };
+        let mut chunk = Chunk { version: CHUNK_VERSION, slots, from, next: None, archived, batches: Vec::new() };
         let mut bytes = 0;
         for (place, (sources, rows_left)) in self.sources(slots, from) {
             let mut scan = Scan::new(place, sources)?;

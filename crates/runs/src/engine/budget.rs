@@ -19,12 +19,14 @@ pub(super) enum Need {
     /// Every swap looks here.
     Issuing,
     /// Little memory saves as many reads here as much does for a large run.
-    SmallRetired,
+    Small,
     Retired,
     /// Status by serial alone looks here.
+    Locator,
+    /// So it does here, until the locator covers the run.
     Expired,
-    /// Only restore looks here, and it costs one read without a filter.
-    ClosedOutputs,
+    /// Only retries and restore look here, and they cost one read without a filter.
+    Closed,
 }
 
 impl Engine {
@@ -45,16 +47,20 @@ impl Engine {
     fn needs(&self) -> Vec<(Need, RunId, u64)> {
         let mut needs = BTreeMap::<(Need, Reverse<EpochNumber>, RunId), u64>::new();
         for (place, parts) in self.shelves.places() {
-            let Place::Shelf(Shelf { epoch, table }) = place else { continue };
+            let shelf = place.shelf().map(|Shelf { epoch, table }| (self.current.stages.of(epoch), table));
             let density_max = parts.iter().map(|part| part.run.density()).fold(0.0, f64::max);
             for Part { run, .. } in parts {
-                let need = match (self.current.stages.of(epoch), table) {
-                    (EpochState::Issuing, _) => Need::Issuing,
-                    (_, Table::Outputs) => Need::ClosedOutputs,
-                    (EpochState::Retired, _) if run.density() * 8.0 < density_max => Need::SmallRetired,
-                    (EpochState::Retired, _) => Need::Retired,
-                    _ => Need::Expired,
+                let is_small = run.density() * 8.0 < density_max;
+                let need = match shelf {
+                    None if place == Place::Tombstones => continue,
+                    None | Some((EpochState::Retired, Table::Serials)) if is_small => Need::Small,
+                    None => Need::Locator,
+                    Some((EpochState::Issuing, _)) => Need::Issuing,
+                    Some((EpochState::Retired, Table::Serials)) => Need::Retired,
+                    Some((_, Table::Serials)) if !self.shelves.is_located(run.id()) => Need::Expired,
+                    Some(_) => Need::Closed,
                 };
+                let epoch = place.shelf().map_or(EpochNumber::MAX, |shelf| shelf.epoch);
                 needs.insert((need, Reverse(epoch), run.id()), run.summary.filter.bytes);
             }
         }

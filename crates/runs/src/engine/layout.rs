@@ -5,33 +5,55 @@ use crate::epochs::Stages;
 use crate::rows::Place;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tallow_protocol::{Shelf, Table};
+use tallow_protocol::{EpochNumber, Shelf, Table};
 
 #[derive(Debug)]
 pub(super) struct Layout {
     pub stages: Arc<Stages>,
     /// The shelves that are not archived.
     shelves: BTreeMap<Shelf, Stacks>,
-    /// The serials on those shelves.
-    pub serials: Stacks,
+    /// The serials on those shelves that the locator does not cover.
+    pub unlocated: Stacks,
+    pub locator: Stacks,
+    /// The newest epoch with serials that it does cover.
+    pub newest_located: Option<EpochNumber>,
     /// Tombstones, and the serials that are due to become tombstones.
     pub tombstones: Stacks,
 }
 
 impl Layout {
     pub fn new(shelves: &Shelves, stages: Arc<Stages>) -> Self {
-        let (mut by_shelf, mut serials, mut tombstones) = (BTreeMap::new(), Vec::new(), Vec::new());
+        let (mut by_shelf, mut unlocated, mut tombstones) = (BTreeMap::new(), Vec::new(), Vec::new());
+        let mut newest_located = None;
         for (place, parts) in shelves.places() {
             match stages.destiny(place) {
                 Some(Place::Shelf(shelf)) => {
                     by_shelf.insert(shelf, Stacks::new(parts.to_vec()));
-                    serials.extend(parts.iter().filter(|_| shelf.table == Table::Serials).cloned());
+                    for part in parts.iter().filter(|_| shelf.table == Table::Serials) {
+                        if shelves.is_located(part.run.id()) {
+                            newest_located = Some(shelf.epoch);
+                        } else {
+                            unlocated.push(part.clone());
+                        }
+                    }
                 }
                 Some(Place::Tombstones) => tombstones.extend_from_slice(parts),
-                None => {}
+                Some(Place::Locator) | None => {}
             }
         }
-        Self { stages, shelves: by_shelf, serials: Stacks::new(serials), tombstones: Stacks::new(tombstones) }
+        Self {
+            stages,
+            shelves: by_shelf,
+            unlocated: Stacks::new(unlocated),
+            locator: Stacks::new(shelves.parts_in(Place::Locator).to_vec()),
+            newest_located,
+            tombstones: Stacks::new(tombstones),
+        }
+    }
+
+    /// The epochs that have serials and are not archived.
+    pub fn epochs(&self) -> impl Iterator<Item = EpochNumber> {
+        self.shelves.keys().filter(|shelf| shelf.table == Table::Serials).map(|shelf| shelf.epoch)
     }
 
     /// The parts of a shelf that are live in a slot.

@@ -43,50 +43,83 @@ pub struct ColdRead {
     candidates: Vec<Candidate>,
     /// The answer if none of them does.
     otherwise: Answer,
+    /// Where to follow the locator's leads, if there may be any.
+    layout: Option<Arc<Layout>>,
+    /// The last lead that was followed. Until they are merged, two of the locator's runs may give the same.
+    followed: Option<EpochNumber>,
 }
 
 #[derive(Debug)]
 struct Candidate {
     run: Arc<Run>,
-    /// The shelf, unless a match counts only as a tombstone.
-    shelf: Option<Shelf>,
+    meaning: Meaning,
+}
+
+/// What a match in a run would mean.
+#[derive(Clone, Copy, Debug)]
+enum Meaning {
+    Tombstone,
+    Record(Shelf),
+    /// That an epoch, no newer than this one, is worth searching.
+    Lead(EpochNumber),
+}
+
+impl Meaning {
+    /// Candidates are tried from the highest rank down, so that the newest epoch that holds the key answers.
+    fn rank(self) -> Option<(EpochNumber, bool)> {
+        match self {
+            Self::Tombstone => None,
+            Self::Record(shelf) => Some((shelf.epoch, false)),
+            Self::Lead(epoch) => Some((epoch, true)),
+        }
+    }
 }
 
 /// The result of a [`ColdRead`], for [`Engine::finish_read`].
 #[derive(Debug)]
 pub struct ColdAnswer {
-    result: Result<Answer, Damage>,
-    effort: Effort,
+    answer: Answer,
+    account: Account,
 }
 
 impl ColdAnswer {
     /// Whether the key has a record.
     pub fn is_found(&self) -> bool {
-        matches!(self.result, Ok(Answer::Found(_)))
+        matches!(self.answer, Answer::Found(_))
     }
 }
 
-/// Reads blocks for look-ups, and keeps account of what it has done and met.
+/// Reads blocks for look-ups.
 #[derive(Debug)]
 pub(super) struct Reader {
     /// One block, as read and as decoded.
     buffer: Vec<u8>,
     rows: Rows,
     cache_tries_to_skip: u8,
+    pub account: Account,
+}
+
+/// What look-ups have done and met, for the engine to take in.
+#[derive(Debug, Default)]
+pub(super) struct Account {
     pub effort: Effort,
     damage: Vec<Damage>,
 }
 
 impl Reader {
     fn new(cache_tries_to_skip: u8) -> Self {
-        let (rows, effort) = (Rows::new(Place::Tombstones), Effort::default());
-        Self { buffer: Vec::new(), rows, cache_tries_to_skip, effort, damage: Vec::new() }
+        Self {
+            buffer: Vec::new(),
+            rows: Rows::new(Place::Tombstones),
+            cache_tries_to_skip,
+            account: Account::default(),
+        }
     }
 
     /// Consults the filters and, if it `may_read`, the page cache.
     #[inline]
-    pub fn probe(&mut self, query: Query, layout: &Layout, may_read: bool) -> Probe {
-        let mut read = ColdRead::new(query, layout, &mut self.effort);
+    pub fn probe(&mut self, query: Query, layout: &Arc<Layout>, may_read: bool) -> Probe {
+        let mut read = ColdRead::new(query, layout, &mut self.account.effort);
         if read.candidates.is_empty() {
             return Probe::Ready(read.otherwise);
         }
@@ -97,92 +130,119 @@ impl Reader {
             self.cache_tries_to_skip -= 1;
             return Probe::Cold(read);
         }
-        match read.search(false, self) {
-            Ok(Some(answer)) => Probe::Ready(answer),
-            Ok(None) => {
-                self.cache_tries_to_skip = SKIPS_AFTER_MISS;
-                Probe::Cold(read)
-            }
-            Err(damage) => {
-                self.damage.push(damage);
-                Probe::Ready(Answer::Unavailable)
-            }
-        }
+        read.search(false, self).map(Probe::Ready).unwrap_or_else(|| {
+            self.cache_tries_to_skip = SKIPS_AFTER_MISS;
+            Probe::Cold(read)
+        })
     }
 }
 
 impl ColdRead {
     #[inline]
-    fn new(Query { lookup: Lookup { key, scope }, recalled }: Query, layout: &Layout, effort: &mut Effort) -> Self {
+    fn new(
+        Query { lookup: Lookup { key, scope }, recalled }: Query,
+        layout: &Arc<Layout>,
+        effort: &mut Effort,
+    ) -> Self {
         let otherwise = recalled.map_or(Answer::Absent, |answer| *answer);
-        let (mut read, slot) = (Self { key, candidates: Vec::new(), otherwise }, key.slot());
+        let mut read = Self { key, candidates: Vec::new(), otherwise, layout: None, followed: None };
+        let (slot, pattern) = (key.slot(), &Pattern::of(&key.0));
         match scope {
             Scope::Shelf(shelf) if !layout.stages.is_archived(shelf.epoch) => {
-                read.consider(layout.on_shelf(shelf, slot), |_| Some(shelf), effort);
+                layout.on_shelf(shelf, slot).for_each(|it| read.consider(it, pattern, Meaning::Record(shelf), effort));
             }
             Scope::Shelf(_) => {
                 read.otherwise = Answer::Archived;
-                read.consider(layout.tombstones.at(slot), |_| None, effort);
+                layout.tombstones.at(slot).for_each(|part| read.consider(part, pattern, Meaning::Tombstone, effort));
             }
-            Scope::AllSerials => {
-                if read.otherwise == Answer::Absent {
-                    read.consider(layout.tombstones.at(slot), |_| None, effort);
-                }
-                let recalled = read.recalled_epoch();
-                let newer = layout.serials.at(slot).filter(|part| part.shelf().map(|shelf| shelf.epoch) > recalled);
-                read.consider(newer, Part::shelf, effort);
-                // The newest epoch is tried first, and tombstones last.
-                read.candidates.sort_by_key(|candidate| candidate.shelf);
-            }
+            Scope::AllSerials => read.consider_serials(layout, pattern, effort),
         }
         read
+    }
+
+    fn consider_serials(&mut self, layout: &Arc<Layout>, pattern: &Pattern, effort: &mut Effort) {
+        let slot = self.key.slot();
+        if self.otherwise == Answer::Absent {
+            layout.tombstones.at(slot).for_each(|part| self.consider(part, pattern, Meaning::Tombstone, effort));
+        }
+        for part in layout.unlocated.at(slot) {
+            if let Some(shelf) = part.shelf().filter(|shelf| self.could_prevail(shelf.epoch)) {
+                self.consider(part, pattern, Meaning::Record(shelf), effort);
+            }
+        }
+        if let Some(newest) = layout.newest_located.filter(|epoch| self.could_prevail(*epoch)) {
+            let (before, pattern) = (self.candidates.len(), &Pattern::of_prefix(&self.key.0));
+            layout.locator.at(slot).for_each(|part| self.consider(part, pattern, Meaning::Lead(newest), effort));
+            self.layout = (self.candidates.len() > before).then(|| layout.clone());
+        }
+        self.candidates.sort_by_key(|candidate| candidate.meaning.rank());
     }
 
     /// Reads the disk. This blocks.
     pub fn run(mut self) -> ColdAnswer {
         let mut reader = Reader::new(0);
-        let result = self.search(true, &mut reader).map(|answer| answer.expect("a search that may wait ends"));
-        ColdAnswer { result, effort: reader.effort }
+        let answer = self.search(true, &mut reader).expect("a search that may wait ends");
+        ColdAnswer { answer, account: reader.account }
     }
 
-    fn recalled_epoch(&self) -> Option<EpochNumber> {
-        if let Answer::Found(record) = &self.otherwise { Some(record.epoch) } else { None }
+    /// Whether a record of this epoch would take the place of what the memtables gave.
+    fn could_prevail(&self, epoch: EpochNumber) -> bool {
+        !matches!(&self.otherwise, Answer::Found(record) if record.epoch >= epoch)
     }
 
     /// Tries the candidates in turn. Unless it may `wait`, it stops at the first whose block is not cached.
-    fn search(&mut self, wait: bool, reader: &mut Reader) -> Result<Option<Answer>, Damage> {
-        let Reader { buffer, rows, effort, .. } = reader;
-        while let Some(Candidate { run, shelf }) = self.candidates.last() {
-            if let Some(block) = run.block_with(prefix(&self.key.0)) {
-                if !run.read_block(block, wait, buffer, rows)? {
-                    return Ok(None);
+    fn search(&mut self, wait: bool, reader: &mut Reader) -> Option<Answer> {
+        let Reader { buffer, rows, account: Account { effort, damage }, .. } = reader;
+        let key = self.key.0;
+        while let Some(candidate) = self.candidates.pop() {
+            let Some(block) = candidate.run.block_with(prefix(&key)) else { continue };
+            match candidate.run.read_block(block, wait, buffer, rows) {
+                Ok(true) => {}
+                Ok(false) => {
+                    self.candidates.push(candidate);
+                    return None;
                 }
-                *if wait { &mut effort.cold_reads } else { &mut effort.cached_reads } += 1;
-                let key = if shelf.is_some() { &self.key.0[..] } else { &self.key.0[..Place::Tombstones.key_bytes()] };
-                if let Some(row) = rows.find(key) {
-                    return Ok(Some(shelf.map_or(Answer::Tombstone, |shelf| Answer::Found(row.to_record(shelf)))));
+                Err(met) => {
+                    damage.push(met);
+                    let (Meaning::Lead(_), Some(layout)) = (candidate.meaning, self.layout.clone()) else {
+                        return Some(Answer::Unavailable);
+                    };
+                    layout.epochs().for_each(|epoch| self.follow_lead(epoch, effort));
+                    continue;
                 }
             }
-            self.candidates.pop();
+            *if wait { &mut effort.cold_reads } else { &mut effort.cached_reads } += 1;
+            let answer = match candidate.meaning {
+                Meaning::Tombstone => rows.find(&key[..Place::Tombstones.key_bytes()]).map(|_| Answer::Tombstone),
+                Meaning::Record(shelf) => rows.find(&key).map(|row| Answer::Found(row.to_record(shelf))),
+                Meaning::Lead(_) => {
+                    rows.with_prefix(prefix(&key)).for_each(|row| self.follow_lead(row.located_epoch(), effort));
+                    None
+                }
+            };
+            if answer.is_some() {
+                return answer;
+            }
         }
-        Ok(Some(std::mem::replace(&mut self.otherwise, Answer::Absent)))
+        Some(std::mem::replace(&mut self.otherwise, Answer::Absent))
     }
 
-    /// Makes candidates of the parts whose filters do not rule the key out.
+    fn follow_lead(&mut self, epoch: EpochNumber, effort: &mut Effort) {
+        let is_new = self.followed.replace(epoch) != Some(epoch) && self.could_prevail(epoch);
+        let Some(layout) = self.layout.clone().filter(|_| is_new) else { return };
+        let (shelf, pattern) = (Shelf { epoch, table: Table::Serials }, &Pattern::of(&self.key.0));
+        let parts = layout.on_shelf(shelf, self.key.slot());
+        parts.for_each(|part| self.consider(part, pattern, Meaning::Record(shelf), effort));
+        self.candidates.sort_by_key(|candidate| candidate.meaning.rank());
+    }
+
+    /// Makes a candidate of a part, unless its filter rules the key out.
     #[inline]
-    fn consider<'a>(
-        &mut self,
-        parts: impl Iterator<Item = &'a Part>,
-        shelf: impl Fn(&Part) -> Option<Shelf>,
-        effort: &mut Effort,
-    ) {
-        let pattern = Pattern::of(&self.key.0);
-        parts.for_each(|part| {
-            effort.runs += 1;
-            if part.filter.as_ref().is_none_or(|filter| filter.may_hold(&pattern)) {
-                self.candidates.push(Candidate { run: part.run.clone(), shelf: shelf(part) });
-            }
-        });
+    fn consider(&mut self, part: &Part, pattern: &Pattern, meaning: Meaning, effort: &mut Effort) {
+        effort.runs += 1;
+        if part.filter.as_ref().is_none_or(|filter| filter.may_hold(pattern)) {
+            self.candidates.push(Candidate { run: part.run.clone(), meaning });
+        }
     }
 }
 
@@ -206,11 +266,8 @@ impl Engine {
 
     /// Takes in the result of a [`ColdRead`].
     pub fn finish_read(&mut self, cold: ColdAnswer) -> Answer {
-        self.counters.effort += cold.effort;
-        cold.result.unwrap_or_else(|damage| {
-            self.report_damage(damage);
-            Answer::Unavailable
-        })
+        self.take_in(cold.account);
+        cold.answer
     }
 
     pub(super) fn reader(&self) -> Reader {
@@ -219,8 +276,12 @@ impl Engine {
 
     pub(super) fn finish_reader(&mut self, reader: Reader) {
         self.cache_tries_to_skip = reader.cache_tries_to_skip;
-        self.counters.effort += reader.effort;
-        reader.damage.into_iter().for_each(|damage| self.report_damage(damage));
+        self.take_in(reader.account);
+    }
+
+    fn take_in(&mut self, account: Account) {
+        self.counters.effort += account.effort;
+        account.damage.into_iter().for_each(|damage| self.report_damage(damage));
     }
 
     /// Searches the memtables.

@@ -2,6 +2,7 @@
 
 mod budget;
 mod layout;
+mod locator;
 mod lookup;
 mod open;
 mod plan;
@@ -20,6 +21,7 @@ pub use task::{Done, Task};
 use crate::folder::Folder;
 use crate::format::Settled;
 use crate::memtable::{Memtable, RECORD_BYTES};
+use crate::rows::Place;
 use crate::{Config, Damage, Snapshot};
 use budget::MEMTABLES;
 use report::Counters;
@@ -157,7 +159,8 @@ impl Engine {
 
     /// Everything as of now, including what no checkpoint covers yet.
     pub fn snapshot(&self) -> Snapshot {
-        let parts = self.shelves.parts().map(|part| (part.run.clone(), part.slots)).collect();
+        let parts = self.shelves.parts().filter(|part| part.run.summary.place != Place::Locator);
+        let parts = parts.map(|part| (part.run.clone(), part.slots)).collect();
         Snapshot::new(self.current.stages.clone(), parts, self.memtables().flat_map(Memtable::segments).collect())
     }
 

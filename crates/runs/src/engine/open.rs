@@ -21,7 +21,7 @@ impl Engine {
         if !config.is_valid() {
             return Err(Error::Config);
         }
-        let Manifest { settled, next_run, parts } = Manifest::open(&*disk)?;
+        let Manifest { settled, next_run, parts, coverage } = Manifest::open(&*disk)?;
         // After a mere kill that manifest may not be durable yet, and the one before it needs the files deleted below.
         disk.sync_names()?;
         let mut summaries: Vec<_> = parts.iter().map(|(summary, _)| *summary).collect();
@@ -31,7 +31,7 @@ impl Engine {
             Ok((summary.id, Arc::new(Run::open(&*disk, *summary)?)))
         });
         let runs = runs.into_iter().collect::<io::Result<BTreeMap<_, _>>>()?;
-        let mut shelves = Shelves::default();
+        let mut shelves = Shelves::new(coverage);
         for (summary, slots) in parts {
             shelves.add_part(Part { slots, filter: None, run: runs[&summary.id].clone(), since: 0 });
         }

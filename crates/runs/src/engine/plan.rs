@@ -13,8 +13,10 @@ use std::sync::Arc;
 use tallow_protocol::Slots;
 
 const TOMBSTONE_DEPTH: usize = 3;
+/// The locator takes a small run at nearly every flush, so it cannot be kept as shallow as that.
+const LOCATOR_DEPTH: usize = 6;
 /// Bounds a merge's buffers, and its cost for each row.
-const FAN_IN_MAX: usize = 24;
+pub(super) const FAN_IN_MAX: usize = 24;
 /// Runs within this factor of each other count as the same size.
 const LIKE_SIZE: f64 = 1.2;
 
@@ -68,6 +70,7 @@ impl<'a> Family<'a> {
     fn count_due(&self, stack: &[&Part], config: &Config) -> usize {
         let depth_max = match self.place {
             Place::Tombstones => TOMBSTONE_DEPTH,
+            Place::Locator => LOCATOR_DEPTH.min(config.depth),
             Place::Shelf(_) if self.is_open => config.depth,
             Place::Shelf(_) => 1,
         };
@@ -112,9 +115,11 @@ impl<'a> Family<'a> {
             self.parts.iter().filter(|part| if part.slots.holds(pivot) { is_chosen(part) } else { is_like(part) });
         let within = |slots| members.clone().filter_map(move |part| Some((&part.run, part.slots.overlap(slots)?)));
         let bytes = |slots| within(slots).map(|(run, slots)| run.bytes_in(slots)).sum::<u64>();
+        // The locator's rows are half as wide as any record, and its filters must be no larger than theirs.
+        let bytes_max = config.run_bytes / if self.place == Place::Locator { 2 } else { 1 };
         let slots = aligned_around(pivot)
             .filter_map(|aligned| aligned.overlap(hull))
-            .find(|slots| bytes(*slots) <= config.run_bytes)
+            .find(|slots| bytes(*slots) <= bytes_max)
             .unwrap_or(Slots { first: pivot, last: pivot });
         Merge { place: self.place, slots, inputs: within(slots).map(|(run, slots)| (run.clone(), slots)).collect() }
     }

@@ -6,6 +6,7 @@
 use super::Engine;
 use crate::copy::Imported;
 use crate::format::RunId;
+use crate::rows::Place;
 use crate::slots::Stretch;
 use crate::{Damage, Import};
 use std::sync::Arc;
@@ -19,6 +20,9 @@ impl Engine {
 
     /// Takes note of damage that a [`Snapshot`](crate::Snapshot) met. Look-ups and tasks report their own.
     pub fn report_damage(&mut self, damage: Damage) {
+        if self.shelves.run(damage.run).is_some_and(|owned| owned.run.summary.place == Place::Locator) {
+            return self.drop_damaged_locator(damage.run);
+        }
         let known = self.known_damage().filter(|known| known.run == damage.run).map(|known| known.slots).collect();
         for &slots in self.live_slots(damage).collect::<SlotSet>().without(&known).stretches() {
             self.damage.push(Damage { slots, ..damage });

@@ -20,12 +20,21 @@ pub struct Usage {
     pub record_disk: u64,
     /// Disk taken by runs of tombstones.
     pub tombstone_disk: u64,
+    /// Disk taken by the locator, which says which epochs hold a serial.
+    pub locator_disk: u64,
     /// Memory taken by memtables.
     pub memtable_memory: u64,
     /// Memory taken by indexes.
     pub index_memory: u64,
     /// Memory taken by filters.
     pub filter_memory: u64,
+}
+
+impl Usage {
+    /// Disk taken by all runs.
+    pub fn disk(&self) -> u64 {
+        self.record_disk + self.tombstone_disk + self.locator_disk
+    }
 }
 
 #[derive(Debug, Default)]
@@ -61,18 +70,22 @@ impl Engine {
         let mut usage = Usage { memtable_memory, ..Usage::default() };
         for owned in self.shelves.runs() {
             let summary = &owned.run.summary;
-            let (rows, disk) = match summary.place {
-                Place::Shelf(_) => (&mut usage.records, &mut usage.record_disk),
-                Place::Tombstones => (&mut usage.tombstones, &mut usage.tombstone_disk),
+            let disk = match summary.place {
+                Place::Shelf(_) => {
+                    usage.records += summary.rows;
+                    usage.filtered_records += owned.filter.as_ref().map_or(0, |_| summary.rows);
+                    &mut usage.record_disk
+                }
+                Place::Tombstones => {
+                    usage.tombstones += summary.rows;
+                    &mut usage.tombstone_disk
+                }
+                Place::Locator => &mut usage.locator_disk,
             };
-            *rows += summary.rows;
             *disk += owned.run.disk_bytes();
             usage.runs += 1;
             usage.index_memory += summary.index.bytes;
-            if let Some(filter) = &owned.filter {
-                usage.filtered_records += summary.rows;
-                usage.filter_memory += filter.bytes();
-            }
+            usage.filter_memory += owned.filter.as_ref().map_or(0, |filter| filter.bytes());
         }
         usage
     }
@@ -97,7 +110,9 @@ impl Engine {
         {
             metrics.gauge("runs_rows", "Records and tombstones in run files.", rows as f64).label("kind", kind);
         }
-        for (kind, bytes) in [("record", usage.record_disk), ("tombstone", usage.tombstone_disk)] {
+        for (kind, bytes) in
+            [("record", usage.record_disk), ("tombstone", usage.tombstone_disk), ("locator", usage.locator_disk)]
+        {
             metrics.gauge("runs_disk_bytes", "Disk taken by run files.", bytes as f64).label("kind", kind);
         }
         for (kind, bytes) in

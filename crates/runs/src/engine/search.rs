@@ -48,11 +48,13 @@ impl Search {
     /// Returns how many it read.
     pub fn run(&mut self, blocks_max: u64) -> u64 {
         let Self { layout, reader, queries, findings } = self;
-        let before = reader.effort.cached_reads;
-        while let Some((origin, query)) = queries.pop_front_if(|_| reader.effort.cached_reads - before < blocks_max) {
+        let before = reader.account.effort.cached_reads;
+        while let Some((origin, query)) =
+            queries.pop_front_if(|_| reader.account.effort.cached_reads - before < blocks_max)
+        {
             // An earlier input that waits for the disk may yet settle the spend.
             let may_read = findings.cold.last().is_none_or(|(earlier, _)| earlier.spend != origin.spend);
-            reader.effort.lookups += 1;
+            reader.account.effort.lookups += 1;
             match reader.probe(query, layout, may_read) {
                 Probe::Cold(read) => findings.cold.push((origin, read)),
                 Probe::Ready(answer) => {
@@ -65,7 +67,7 @@ impl Search {
                 }
             }
         }
-        reader.effort.cached_reads - before
+        reader.account.effort.cached_reads - before
     }
 
     /// Whether all that is left needs the disk.

@@ -5,7 +5,7 @@
 
 use super::layout::Layout;
 use crate::epochs::Stages;
-use crate::format::{Filter, NewRun, Run, RunId};
+use crate::format::{Coverage, Filter, NewRun, Run, RunId};
 use crate::rows::Place;
 use crate::slots::Stretch;
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,7 +24,7 @@ pub(super) struct Part {
 
 impl Part {
     pub fn shelf(&self) -> Option<Shelf> {
-        if let Place::Shelf(shelf) = self.run.summary.place { Some(shelf) } else { None }
+        self.run.summary.place.shelf()
     }
 }
 
@@ -41,11 +41,16 @@ pub(super) struct Shelves {
     places: BTreeMap<Place, Vec<Part>>,
     /// Holding every run here keeps a part from being the last holder, so removing one frees nothing large.
     owned: BTreeMap<RunId, Owned>,
+    coverage: Coverage,
     /// Every change to the parts drops this, and the next look-up builds it again.
     layout: Option<Arc<Layout>>,
 }
 
 impl Shelves {
+    pub fn new(coverage: Coverage) -> Self {
+        Self { coverage, ..Self::default() }
+    }
+
     #[inline]
     pub fn layout(&mut self, stages: &Arc<Stages>) -> &Arc<Layout> {
         let current = self.layout.take().filter(|layout| Arc::ptr_eq(&layout.stages, stages));
@@ -53,7 +58,8 @@ impl Shelves {
         self.layout.insert(layout)
     }
 
-    pub fn add(&mut self, NewRun { run, filter }: NewRun, since: u64) {
+    pub fn add(&mut self, NewRun { run, filter, census }: NewRun, since: u64) {
+        self.coverage.censuses.extend((!census.is_empty()).then_some((run.id(), census)));
         let slots = run.summary.slots;
         self.add_part(Part { slots, filter: filter.map(Arc::new), run: Arc::new(run), since });
     }
@@ -120,9 +126,24 @@ impl Shelves {
         std::mem::replace(&mut owned.filter, filter)
     }
 
+    pub fn coverage(&self) -> &Coverage {
+        &self.coverage
+    }
+
+    pub fn is_located(&self, id: RunId) -> bool {
+        self.coverage.located.contains(&id)
+    }
+
+    pub fn set_located(&mut self, id: RunId, is_located: bool) {
+        self.layout = None;
+        _ = if is_located { self.coverage.located.insert(id) } else { self.coverage.located.remove(&id) };
+    }
+
     /// Gives up the runs that are live nowhere.
     pub fn take_dead(&mut self) -> Vec<Owned> {
         let live: BTreeSet<_> = self.parts().map(|part| part.run.id()).collect();
+        self.coverage.located.retain(|id| live.contains(id));
+        self.coverage.censuses.retain(|id, _| live.contains(id));
         self.owned.extract_if(.., |id, _| !live.contains(id)).map(|(_, owned)| owned).collect()
     }
 }

@@ -2,10 +2,11 @@
 
 use super::plan::Merge;
 use super::shelves::Owned;
+use crate::epochs::Stages;
 use crate::folder::Folder;
 use crate::format::{Filter, Manifest, NewRun, Run, RunId, RunWriter, Settled};
 use crate::memtable::{self, Memtable, Segment};
-use crate::rows::Place;
+use crate::rows::{Place, Rows};
 use crate::scan::{Scan, Source};
 use crate::slots::Stretch;
 use crate::{Config, Damage};
@@ -32,6 +33,7 @@ pub(super) enum Work {
     Merge {
         merge: Merge,
         is_urgent: bool,
+        stages: Arc<Stages>,
     },
     /// Saves a manifest that includes this checkpoint.
     Save {
@@ -72,7 +74,8 @@ pub struct Done(pub(super) io::Result<Outcome>);
 pub(super) enum Outcome {
     Flushed {
         checkpoint: u64,
-        runs: Vec<NewRun>,
+        /// Each says whether the locator's runs among them cover it.
+        runs: Vec<(NewRun, bool)>,
     },
     Merged(Merge, Result<Option<NewRun>, Damage>),
     Saved {
@@ -103,7 +106,7 @@ impl Job for Task {
             Work::Flush { checkpoint, settled, segments } => {
                 scribe.flush(&settled, &segments).map(|runs| Outcome::Flushed { checkpoint, runs })
             }
-            Work::Merge { merge, .. } => scribe.merge(&merge).map(|run| Outcome::Merged(merge, run)),
+            Work::Merge { merge, stages, .. } => scribe.merge(&merge, &stages).map(|run| Outcome::Merged(merge, run)),
             Work::Save { checkpoint, manifest } => {
                 manifest.write(&*folder.disk).map(|()| Outcome::Saved { checkpoint })
             }
@@ -126,21 +129,41 @@ struct Scribe<'a> {
 }
 
 impl Scribe<'_> {
-    fn flush(&self, settled: &Settled, segments: &[Segment]) -> io::Result<Vec<NewRun>> {
+    fn flush(&self, settled: &Settled, segments: &[Segment]) -> io::Result<Vec<(NewRun, bool)>> {
+        let Settled { stages, held, .. } = settled;
         let mut runs = Vec::new();
-        for rows in memtable::sort(segments).iter().filter(|rows| settled.stages.destiny(rows.place).is_some()) {
-            for &slots in settled.held.stretches() {
-                let source = Source::of_rows(rows, slots.prefixes());
-                let run = self.write(rows.place, slots, rows.count_between(slots.prefixes()), [source])?;
-                runs.extend(run.expect("rows in memory are never damaged"));
+        let mut write = |place, sources: &[Rows]| {
+            for &slots in held.stretches() {
+                let count = sources.iter().map(|rows| rows.count_between(slots.prefixes())).sum();
+                let sources = sources.iter().map(|rows| Source::of_rows(rows, slots.prefixes()));
+                let run = self.write(place, slots, count, sources, stages)?.expect("rows in memory are never damaged");
+                runs.extend(run.map(|run| (run, stages.wants_locating(place))));
             }
+            io::Result::Ok(())
+        };
+        let mut shelves = memtable::sort(segments);
+        for rows in shelves.iter().filter(|rows| stages.destiny(rows.place).is_some()) {
+            write(rows.place, std::slice::from_ref(rows))?;
         }
+        shelves.retain(|rows| stages.wants_locating(rows.place));
+        shelves.iter_mut().for_each(Rows::locate);
+        write(Place::Locator, &shelves)?;
         Ok(runs)
     }
 
-    fn merge(&self, Merge { place, slots, inputs }: &Merge) -> io::Result<Result<Option<NewRun>, Damage>> {
+    fn merge(
+        &self,
+        Merge { place, slots, inputs }: &Merge,
+        stages: &Stages,
+    ) -> io::Result<Result<Option<NewRun>, Damage>> {
         let rows = inputs.iter().map(|(run, slots)| run.rows_in(slots.prefixes())).sum();
-        self.write(*place, *slots, rows, inputs.iter().map(|(run, slots)| Source::of_run(run, slots.prefixes())))
+        self.write(
+            *place,
+            *slots,
+            rows,
+            inputs.iter().map(|(run, slots)| Source::of_run(run, slots.prefixes())),
+            stages,
+        )
     }
 
     /// Leaves no file if the sources are empty or damaged.
@@ -150,6 +173,7 @@ impl Scribe<'_> {
         slots: Slots,
         rows_expected: u64,
         sources: impl IntoIterator<Item = Source<'s>>,
+        stages: &Stages,
     ) -> io::Result<Result<Option<NewRun>, Damage>> {
         let mut scan = match Scan::new(place, sources) {
             Ok(scan) if !scan.is_empty() => scan,
@@ -158,7 +182,9 @@ impl Scribe<'_> {
         let mut writer = RunWriter::create(self.folder, self.config, place, rows_expected)?;
         loop {
             match scan.next() {
+                Ok(Some(row)) if place == Place::Locator && stages.is_archived(row.located_epoch()) => {}
                 Ok(Some(row)) => writer.push(row)?,
+                Ok(None) if writer.rows() == 0 => return self.folder.remove_run(writer.id()).map(|()| Ok(None)),
                 Ok(None) => return Ok(Ok(Some(writer.finish(slots)?))),
                 Err(damage) => return self.folder.remove_run(writer.id()).map(|()| Err(damage)),
             }

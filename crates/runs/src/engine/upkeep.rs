@@ -33,7 +33,7 @@ pub(super) struct Upkeep {
     is_flushing: bool,
     is_sweeping: bool,
     is_scrubbing: bool,
-    is_unsaved: bool,
+    pub is_unsaved: bool,
     /// While a manifest is being saved, the runs that it is the first to leave out.
     saving: Option<Vec<Owned>>,
     /// Runs that no durable manifest lists. Each is deleted once nothing reads it.
@@ -48,7 +48,8 @@ pub(super) struct Upkeep {
 /// A merge that is under way.
 #[derive(Debug)]
 struct Merging {
-    place: Place,
+    /// Whether payments depend on it.
+    is_open: bool,
     is_urgent: bool,
     inputs: Vec<RunId>,
     /// The slots that were emptied since it began. It must not bring their records back.
@@ -101,15 +102,23 @@ impl Engine {
         }
     }
 
-    fn finish_merge(&mut self, Merge { inputs, .. }: &Merge, result: Result<Option<NewRun>, Damage>) {
+    fn finish_merge(&mut self, Merge { place, inputs, .. }: &Merge, result: Result<Option<NewRun>, Damage>) {
         let index = self.upkeep.merges.iter().position(|merging| merging.inputs.contains(&inputs[0].0.id()));
         let merging = self.upkeep.merges.remove(index.expect("a merge is finished once"));
         self.upkeep.is_stale = true;
         match result {
             Ok(new) => {
-                inputs.iter().for_each(|(run, slots)| self.shelves.cut_run(*slots, run.id()));
+                let is_located =
+                    place.shelf().is_some() && merging.inputs.iter().all(|id| self.shelves.is_located(*id));
+                for (run, slots) in inputs {
+                    if *place == Place::Locator && run.summary.place != Place::Locator {
+                        self.shelves.set_located(run.id(), true);
+                    } else {
+                        self.shelves.cut_run(*slots, run.id());
+                    }
+                }
                 let id = new.as_ref().map(|new| new.run.id());
-                self.add_runs(new);
+                self.add_runs(new.map(|new| (new, is_located)));
                 if let Some(id) = id {
                     merging.discarded.iter().for_each(|slots| self.shelves.cut_run(*slots, id));
                 }
@@ -126,7 +135,7 @@ impl Engine {
         Some(Work::Flush { checkpoint: *number, settled: settled.clone(), segments })
     }
 
-    fn finish_flush(&mut self, checkpoint: u64, runs: Vec<NewRun>) {
+    fn finish_flush(&mut self, checkpoint: u64, runs: Vec<(NewRun, bool)>) {
         (self.upkeep.is_flushing, self.flushed_number) = (false, checkpoint);
         for pending in self.pending.extract_if(.., |pending| pending.number <= checkpoint) {
             self.flushed = pending.settled;
@@ -142,9 +151,10 @@ impl Engine {
         }
     }
 
-    /// Adds runs, then takes away whatever the last flushed checkpoint says is no longer kept.
-    fn add_runs(&mut self, runs: impl IntoIterator<Item = NewRun>) {
-        for new in runs {
+    /// Adds runs, each with whether the locator covers it, and then takes away whatever the last flushed checkpoint says is no longer kept.
+    fn add_runs(&mut self, runs: impl IntoIterator<Item = (NewRun, bool)>) {
+        for (new, is_located) in runs {
+            self.shelves.set_located(new.run.id(), is_located);
             self.counters.bytes_written += new.run.disk_bytes();
             self.shelves.add(new, 0);
         }
@@ -165,7 +175,8 @@ impl Engine {
         self.upkeep.saving = Some(dead);
         let flushed = self.shelves.parts().filter(|part| part.since <= self.flushed_number);
         let parts = flushed.map(|part| (part.run.summary, part.slots)).collect();
-        let manifest = Manifest { settled: self.flushed.clone(), next_run: self.folder.next_run(), parts };
+        let (next_run, coverage) = (self.folder.next_run(), self.shelves.coverage().clone());
+        let manifest = Manifest { settled: self.flushed.clone(), next_run, parts, coverage };
         Some(Work::Save { checkpoint: self.flushed_number, manifest })
     }
 
@@ -213,8 +224,10 @@ impl Engine {
                 && let Some(merge) = self.best_merge(is_urgent)
             {
                 let inputs = merge.inputs.iter().map(|(run, _)| run.id()).collect();
-                self.upkeep.merges.push(Merging { place: merge.place, is_urgent, inputs, discarded: Vec::new() });
-                self.upkeep.planned.push(Work::Merge { merge, is_urgent });
+                let stages = self.flushed.stages.clone();
+                let is_open = stages.is_open(merge.place) && merge.inputs[0].0.summary.place == merge.place;
+                self.upkeep.merges.push(Merging { is_open, is_urgent, inputs, discarded: Vec::new() });
+                self.upkeep.planned.push(Work::Merge { merge, is_urgent, stages });
             }
         }
     }
@@ -235,10 +248,11 @@ impl Engine {
             }
         }
         // Only one merge at a time is for a closed place, which leaves the other to the shelves that swaps need.
-        let only_open = is_urgent || merges.iter().any(|merging| !stages.is_open(merging.place));
+        let only_open = is_urgent || merges.iter().any(|merging| !merging.is_open);
+        let for_locator = if only_open { None } else { self.locator_merge(&families) };
         let due = families.into_iter().filter(|(place, _)| !only_open || stages.is_open(*place));
         let due =
             due.filter_map(|(place, parts)| Family::new(place, stages.is_open(place), parts).best_merge(&self.config));
-        due.max_by_key(|(depth, _)| *depth).map(|(_, merge)| merge)
+        for_locator.into_iter().chain(due).max_by_key(|(depth, _)| *depth).map(|(_, merge)| merge)
     }
 }

@@ -63,8 +63,8 @@ impl BlockBuilder {
         let size = HEAD_BYTES
             + match self.rows.place {
                 Place::Shelf(_) => self.rows.bytes.len() + row.bytes.len() + WITNESSES_BYTES + witness_bytes,
-                Place::Tombstones if self.count == 0 => tombstones::encoded_bytes(1, row.bytes, row.bytes),
-                Place::Tombstones => tombstones::encoded_bytes(self.count + 1, &self.rows.bytes, row.bytes),
+                _ if self.count == 0 => tombstones::encoded_bytes(1, row.bytes, row.bytes),
+                _ => tombstones::encoded_bytes(self.count + 1, &self.rows.bytes, row.bytes),
             };
         if size > self.room {
             let is_sparse = witness_bytes > self.rows.bytes.len() && self.room < STRETCH_PAGES * self.page_bytes;
@@ -84,7 +84,7 @@ impl BlockBuilder {
         let start = out.len();
         out.extend([0; CHECKSUM_BYTES]);
         out.extend((self.count as u32).to_le_bytes());
-        if self.rows.place == Place::Tombstones {
+        if self.rows.place.shelf().is_none() {
             tombstones::encode(&self.rows.bytes, out);
         } else {
             out.extend_from_slice(&self.rows.bytes);
@@ -107,7 +107,7 @@ pub fn decode(address: Address, block: &[u8], rows: &mut Rows) -> Option<()> {
     }
     rows.clear();
     let count = u32::deserialize(&mut body).ok()? as usize;
-    if rows.place == Place::Tombstones {
+    if rows.place.shelf().is_none() {
         return tombstones::decode(body, count, &mut rows.bytes);
     }
     rows.bytes.extend_from_slice(body.split_off(..count * rows.place.row_bytes())?);

@@ -2,9 +2,10 @@
 //!
 //! Keys are keyed hashes that no client can aim, so their own bits serve as the hash.
 
-use crate::rows::prefix;
+use crate::rows::{Place, prefix};
 use memmap2::MmapMut;
 use std::ops::Range;
+use twox_hash::XxHash3_128;
 
 const BITS_PER_KEY: u64 = 16;
 const LINE_BYTES: usize = 64;
@@ -20,11 +21,27 @@ pub(crate) struct Pattern {
 }
 
 impl Pattern {
+    #[inline]
+    pub fn of_row(place: Place, row: &[u8]) -> Self {
+        if place == Place::Locator { Self::of_prefix(row) } else { Self::of(row) }
+    }
+
+    /// The locator keeps only a prefix of each key, which has too few bits to use as they are.
+    #[inline]
+    pub fn of_prefix(key: &[u8]) -> Self {
+        let hash = XxHash3_128::oneshot(&key[..size_of::<u64>()]);
+        Self::new((hash >> 64) as u64, hash as u64)
+    }
+
     /// The first bytes are left out, because the keys of one run share them.
     #[inline]
     pub fn of(key: &[u8]) -> Self {
-        let bits = prefix(&key[12..]);
-        Self { place: prefix(&key[4..]), bits: std::array::from_fn(|word| 1 << (bits >> (8 * word) & 63)) }
+        Self::new(prefix(&key[4..]), prefix(&key[12..]))
+    }
+
+    #[inline]
+    fn new(place: u64, bits: u64) -> Self {
+        Self { place, bits: std::array::from_fn(|word| 1 << (bits >> (8 * word) & 63)) }
     }
 }
 

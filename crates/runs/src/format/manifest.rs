@@ -3,15 +3,15 @@
 //! Losing it would lose the whole store, so its file holds it twice, each half under its own checksum.
 
 use super::run::Summary;
-use super::{RunId, VERSION};
+use super::{MANIFEST_VERSION, RunId};
 use crate::Error;
 use crate::epochs::Stages;
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use tallow_disk::Disk;
-use tallow_protocol::{SlotSet, Slots};
+use tallow_protocol::{EpochNumber, SlotSet, Slots};
 
 pub(crate) const MANIFEST: &str = "manifest";
 const MAGIC: [u8; 8] = *b"TallowMf";
@@ -32,12 +32,25 @@ impl Default for Settled {
     }
 }
 
+/// How many rows a run of the locator has for each epoch.
+pub(crate) type Census = BTreeMap<EpochNumber, u64>;
+
+/// What the locator holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Coverage {
+    /// The runs of serials for whose every live row the locator has one.
+    pub located: BTreeSet<RunId>,
+    /// For each of the locator's own runs.
+    pub censuses: BTreeMap<RunId, Census>,
+}
+
 #[derive(Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Manifest {
     pub settled: Settled,
     pub next_run: RunId,
     /// Each run, once for each stretch of slots in which it is live.
     pub parts: Vec<(Summary, Slots)>,
+    pub coverage: Coverage,
 }
 
 impl Manifest {
@@ -59,7 +72,7 @@ impl Manifest {
     pub fn write(&self, disk: &dyn Disk) -> io::Result<()> {
         // The names of new runs must be durable before any manifest that lists them.
         disk.sync_names()?;
-        disk.replace(MANIFEST, &seal(&borsh::to_vec(&(MAGIC, VERSION, self))?))
+        disk.replace(MANIFEST, &seal(&borsh::to_vec(&(MAGIC, MANIFEST_VERSION, self))?))
     }
 
     fn is_well_formed(&self) -> bool {
@@ -76,13 +89,15 @@ impl Manifest {
         let mut copies = halves.into_iter().filter_map(<[u8]>::split_last_chunk);
         let sound = copies.find(|(body, checksum)| crc32fast::hash(body).to_le_bytes() == **checksum);
         let mut body = sound.ok_or(Error::DamagedManifest)?.0;
-        match BorshDeserialize::deserialize(&mut body) {
-            Ok((MAGIC, VERSION)) => {
-                borsh::from_slice(body).ok().filter(Self::is_well_formed).ok_or(Error::DamagedManifest)
-            }
-            Ok((MAGIC, version)) => Err(Error::Version(version)),
-            _ => Err(Error::DamagedManifest),
-        }
+        let without_locator =
+            |(settled, next_run, parts)| Self { settled, next_run, parts, coverage: Coverage::default() };
+        let manifest = match BorshDeserialize::deserialize(&mut body) {
+            Ok((MAGIC, 1)) => borsh::from_slice(body).map(without_locator).ok(),
+            Ok((MAGIC, MANIFEST_VERSION)) => borsh::from_slice(body).ok(),
+            Ok((MAGIC, version)) => return Err(Error::Version(version)),
+            _ => None,
+        };
+        manifest.filter(Self::is_well_formed).ok_or(Error::DamagedManifest)
     }
 }
 
@@ -97,8 +112,8 @@ mod tests {
 
     #[test]
     fn another_version_is_refused_by_number() {
-        let file = seal(&borsh::to_vec(&(MAGIC, VERSION + 1, "anything")).unwrap());
-        assert!(matches!(Manifest::decode(&file), Err(Error::Version(version)) if version == VERSION + 1));
+        let file = seal(&borsh::to_vec(&(MAGIC, MANIFEST_VERSION + 1, "anything")).unwrap());
+        assert!(matches!(Manifest::decode(&file), Err(Error::Version(version)) if version == MANIFEST_VERSION + 1));
     }
 
     proptest! {

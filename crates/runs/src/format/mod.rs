@@ -8,9 +8,10 @@ mod tombstones;
 mod writer;
 
 pub(crate) use filter::{Filter, Pattern};
-pub(crate) use manifest::{MANIFEST, Manifest, Settled};
+pub(crate) use manifest::{Census, Coverage, MANIFEST, Manifest, Settled};
 pub(crate) use run::{Blocks, Run, RunId};
 pub(crate) use writer::{NewRun, RunWriter};
 
-/// The version of the manifest, of runs and of chunks.
-pub(crate) const VERSION: u32 = 1;
+/// The version of the manifest, and of the runs that it lists.
+pub(crate) const MANIFEST_VERSION: u32 = 2;
+pub(crate) const CHUNK_VERSION: u32 = 1;

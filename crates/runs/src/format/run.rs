@@ -247,7 +247,7 @@ impl Run {
         let mut rows = Rows::new(self.summary.place);
         for mut blocks in slots.iter().map(|slots| self.blocks(slots.prefixes())) {
             while blocks.read_next(&mut rows)? {
-                rows.iter().for_each(|row| filter.insert(&Pattern::of(row.bytes)));
+                rows.iter().for_each(|row| filter.insert(&Pattern::of_row(rows.place, row.bytes)));
             }
         }
         Ok(filter)

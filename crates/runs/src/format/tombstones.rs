@@ -1,4 +1,4 @@
-//! Elias-Fano coding of a block of tombstones.
+//! Elias-Fano coding of a block of tombstones, or of the locator's rows, which have the same width.
 //!
 //! Sorted random numbers share their leading bits with their neighbours. Each is stored as its distance from the
 //! first: the low bits as they are, and the rest in unary, which comes to about two bits. Among `n` tombstones

@@ -3,7 +3,7 @@
 use super::block::{Address, BlockBuilder};
 use super::run::{Index, Section, Summary};
 use super::tombstones;
-use super::{Filter, Pattern, Run, RunId};
+use super::{Census, Filter, Pattern, Run, RunId};
 use crate::Config;
 use crate::folder::Folder;
 use crate::rows::{Place, Row};
@@ -20,6 +20,7 @@ const PATTERNS_MAX: usize = 64;
 pub(crate) struct NewRun {
     pub run: Run,
     pub filter: Option<Filter>,
+    pub census: Census,
 }
 
 #[derive(Debug)]
@@ -34,6 +35,7 @@ pub(crate) struct RunWriter {
     index: Index,
     filter: Option<Filter>,
     patterns: Vec<Pattern>,
+    census: Census,
     output: Output,
 }
 
@@ -51,6 +53,7 @@ impl RunWriter {
             index: Index::default(),
             filter: (place != Place::Tombstones).then(|| Filter::empty(Filter::bytes_for(rows_expected))),
             patterns: Vec::with_capacity(PATTERNS_MAX),
+            census: Census::new(),
             output: Output { file, written: 0, pending: Vec::new(), sync_bytes: config.sync_bytes },
         })
     }
@@ -75,8 +78,11 @@ impl RunWriter {
             self.end_block()?;
         }
         self.rows += 1;
+        if self.place == Place::Locator {
+            *self.census.entry(row.located_epoch()).or_default() += 1;
+        }
         if self.filter.is_some() {
-            self.patterns.push(Pattern::of(row.bytes));
+            self.patterns.push(Pattern::of_row(self.place, row.bytes));
             if self.patterns.len() == PATTERNS_MAX {
                 self.fill_filter();
             }
@@ -112,7 +118,7 @@ impl RunWriter {
         self.output.sync()?;
         let Self { id, place, rows, page_bytes, .. } = self;
         let summary = Summary { id, place, slots, rows, page_bytes, index, filter };
-        Ok(NewRun { run: Run::new(summary, self.output.file, self.index), filter: self.filter })
+        Ok(NewRun { run: Run::new(summary, self.output.file, self.index), filter: self.filter, census: self.census })
     }
 }
 

@@ -72,7 +72,13 @@ fn a_missing_or_short_file_is_damage() {
             if is_missing { disk.mount().remove(name) } else { disk.mount().open(name).unwrap().set_size(100) }
                 .unwrap();
             let mut rig = Rig::on(disk, 0, Config::tiny(), peer.model.clone());
-            assert!(!rig.engine.damaged().is_empty() && rig.check_records(Slots::ALL) > 0);
+            assert!(rig.metric("runs_damage") > 0.0);
+            if rig.engine.damaged().is_empty() {
+                // The file was the locator's, which holds nothing that the others do not.
+                rig.check(Slots::ALL);
+                continue;
+            }
+            assert!(rig.check_records(Slots::ALL) > 0);
             assert!(rig.engine.snapshot().tally(Slots::ALL).is_err());
             repair(&mut rig, &peer);
             rig.check(Slots::ALL);

@@ -3,6 +3,7 @@
 
 mod copying;
 mod damage;
+mod locating;
 mod model;
 mod random;
 mod released;

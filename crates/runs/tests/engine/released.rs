@@ -23,6 +23,13 @@ fn format_1_opens() {
         disk.mount().replace(file.file_name().to_str().unwrap(), &fs::read(file.path()).unwrap()).unwrap();
     }
     let mut rig = Rig::on(disk, 1, Config::default(), contents());
-    rig.check(Slots::ALL);
-    assert_eq!(rig.engine.snapshot().tally(Slots::ALL).unwrap().digest, 0xdc454b003318b1bc9980e9df88dc954c);
+    // The second time it has a locator, and a manifest of the present version.
+    for has_locator in [false, true] {
+        assert_eq!(rig.engine.usage().locator_disk > 0, has_locator);
+        rig.check(Slots::ALL);
+        assert_eq!(rig.engine.snapshot().tally(Slots::ALL).unwrap().digest, 0xdc454b003318b1bc9980e9df88dc954c);
+        rig.settle();
+        rig.disk.crash();
+        rig.reopen().unwrap();
+    }
 }

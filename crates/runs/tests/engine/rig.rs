@@ -5,7 +5,7 @@ use fastrand::Rng;
 use std::ops::Range;
 use tallow_disk::SimDisk;
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{EpochNumber, EpochState, Job, Record, Slots, Table};
+use tallow_protocol::{EpochNumber, EpochState, Job, Metrics, Record, Slots, Table};
 use tallow_runs::{Config, Done, Engine, Error, Import, Probe, Snapshot, Task};
 
 pub struct Rig {
@@ -83,6 +83,13 @@ impl Rig {
         let checkpoint = self.engine.checkpoint(Vec::new());
         self.settle();
         assert_eq!(self.engine.durable(), checkpoint);
+    }
+
+    /// The sum of one of the engine's metrics over all its labels.
+    pub fn metric(&self, name: &str) -> f64 {
+        let mut metrics = Metrics::default();
+        self.engine.report(&mut metrics);
+        metrics.samples.iter().filter(|sample| sample.name == name).map(|sample| sample.value).sum()
     }
 
     pub fn lookup(&mut self, lookup: Lookup) -> Answer {

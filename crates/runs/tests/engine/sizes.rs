@@ -4,7 +4,7 @@ use crate::model;
 use crate::rig::Rig;
 use std::ops::Range;
 use tallow_protocol::message::read::{Lookup, Scope};
-use tallow_protocol::{EpochState, Job, Metrics, Pool, Record, Shelf, Slots, Table, fixture};
+use tallow_protocol::{EpochState, Job, Pool, Record, Shelf, Slots, Table, fixture};
 use tallow_runs::{Config, Cursor};
 
 fn config() -> Config {
@@ -26,16 +26,7 @@ fn pay(rig: &mut Rig, epoch: u32, payments: Range<u64>) {
 
 /// How many blocks are read to find that one key is absent.
 fn reads(rig: &mut Rig, scope: Scope) -> f64 {
-    let count = |rig: &Rig| {
-        let mut metrics = Metrics::default();
-        rig.engine.report(&mut metrics);
-        metrics
-            .samples
-            .iter()
-            .filter(|sample| sample.name == "runs_block_reads")
-            .map(|sample| sample.value)
-            .sum::<f64>()
-    };
+    let count = |rig: &Rig| rig.metric("runs_block_reads");
     let before = count(rig);
     (0..2000).for_each(|n| _ = rig.lookup(Lookup { key: fixture::key(1 << 40 | n), scope }));
     (count(rig) - before) / 2000.0

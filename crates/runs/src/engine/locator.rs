@@ -1,0 +1,72 @@
+//! Keeps up the locator, which spares a query by serial alone a look at every epoch.
+//!
+//! The locator has a row for each serial in a run that is marked as located, and perhaps some that are out of date. Any
+//! other run is searched directly, so a late or lost locator costs only time. Payments never consult it.
+//!
+//! A flush locates what it writes for epochs that no longer issue, and a merge of located runs is located. That leaves
+//! the runs of an epoch that has just retired, imports, and the files of format version 1, which are read once for it.
+
+use super::Engine;
+use super::plan::{self, FAN_IN_MAX, Merge};
+use super::shelves::Part;
+use crate::format::RunId;
+use crate::rows::Place;
+use std::collections::BTreeMap;
+use tallow_protocol::Slots;
+
+/// A run of the locator is rewritten once one row in this many is for an archived epoch.
+const STALE_DIVISOR: u64 = 4;
+
+impl Engine {
+    /// What to do for the locator apart from merging its stacks, and how pressing that is, as the depth of a stack.
+    ///
+    /// `free` has the parts that may be merged now.
+    pub(super) fn locator_merge(&self, free: &BTreeMap<Place, Vec<&Part>>) -> Option<(usize, Merge)> {
+        let own = free.get(&Place::Locator).map_or(&[][..], Vec::as_slice);
+        if let Some(part) = own.iter().find(|part| self.is_stale_locator(part.run.id())) {
+            let inputs = vec![(part.run.clone(), part.slots)];
+            return Some((0, Merge { place: Place::Locator, slots: part.slots, inputs }));
+        }
+        // Each run that is located deepens the locator, which must not get ahead of its own merges.
+        if plan::depth(self.shelves.parts_in(Place::Locator).iter()) > self.config.depth {
+            return None;
+        }
+        let wanted = free.iter().filter(|(place, _)| self.flushed.stages.wants_locating(**place));
+        let parts = wanted.flat_map(|(_, parts)| parts).filter(|part| !self.shelves.is_located(part.run.id()));
+        let runs: BTreeMap<_, _> = parts.clone().map(|part| (part.run.id(), &part.run)).collect();
+        let mut runs = Vec::from_iter(runs.into_values());
+        runs.sort_by(|a, b| b.density().total_cmp(&a.density()));
+
+        // The densest run sets the slots, and others that lie within them come along.
+        let slots = runs.first()?.summary.slots;
+        let within = runs.into_iter().filter(|run| slots.overlap(run.summary.slots) == Some(run.summary.slots));
+        let (mut inputs, mut rows) = (Vec::new(), 0);
+        for run in within.take(FAN_IN_MAX) {
+            rows += run.summary.rows;
+            if !inputs.is_empty() && rows * Place::Locator.row_bytes() as u64 > self.config.run_bytes / 2 {
+                break;
+            }
+            inputs.extend(self.shelves.parts_of(run.id()).map(|part| (run.clone(), part.slots)));
+        }
+        let depth = plan::depth(parts.copied()).min(self.config.depth);
+        Some((depth, Merge { place: Place::Locator, slots, inputs }))
+    }
+
+    fn is_stale_locator(&self, id: RunId) -> bool {
+        let census = self.shelves.coverage().censuses.get(&id).into_iter().flatten();
+        let archived = census.clone().filter(|(epoch, _)| self.flushed.stages.is_archived(**epoch));
+        archived.map(|(_, rows)| rows).sum::<u64>() * STALE_DIVISOR > census.map(|(_, rows)| rows).sum()
+    }
+
+    /// Gives up a run of the locator. It needs no peer: the runs that it may have covered are located again.
+    pub(super) fn drop_damaged_locator(&mut self, id: RunId) {
+        let Some((_, lost)) = self.shelves.extent_of(id).filter(|(_, lost)| !lost.is_empty()) else { return };
+        let affected = self.shelves.parts().filter(|part| lost.iter().any(|slots| slots.overlap(part.slots).is_some()));
+        for run in affected.map(|part| part.run.id()).collect::<Vec<_>>() {
+            self.shelves.set_located(run, false);
+        }
+        self.shelves.cut_run(Slots::ALL, id);
+        self.counters.damage += 1;
+        (self.upkeep.is_stale, self.upkeep.is_unsaved) = (true, true);
+    }
+}
