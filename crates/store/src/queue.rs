@@ -1,13 +1,14 @@
 //! Reads that wait: for a position of the log, and then for their turn.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::time::Duration;
 use tallow_protocol::message::read::Read;
 use tallow_protocol::{Peer, Position};
 
 /// How long a read waits for its position. The position may have been lost with a leader, and never come.
 const POSITION_WAIT: Duration = Duration::from_millis(40);
+/// No read waits longer than this, however patient its signer. By then the signer has asked another store.
+const PATIENCE_MAX: Duration = Duration::from_secs(1);
 /// How many look-ups may wait. Signers that keep to their credit stay far below it.
 const LOOKUPS_MAX: usize = 1 << 18;
 /// A read takes about as much memory as this many look-ups, apart from its own.
@@ -19,28 +20,11 @@ pub(crate) struct Queued {
     pub(crate) from: Peer,
     pub(crate) read: Read,
     pub(crate) expires_at: Duration,
-    /// Names its reply, once some of it has been served.
-    pub(crate) ticket: Option<u64>,
     /// When it began to wait for what it is now waiting for.
-    since: Duration,
-    /// How many of its look-ups have been taken.
-    taken: usize,
+    pub(crate) since: Duration,
 }
 
 impl Queued {
-    /// Takes about `count` more look-ups, without cutting a spend in two.
-    pub(crate) fn take(&mut self, count: usize) -> Range<usize> {
-        let Read { lookups, spends, .. } = &self.read;
-        let end = lookups.len().min(self.taken + count);
-        let last_spend = spends[..spends.partition_point(|spend| spend.all().start < end)].last();
-        let start = std::mem::replace(&mut self.taken, last_spend.map_or(end, |spend| spend.all().end.max(end)));
-        start..self.taken
-    }
-
-    pub(crate) fn is_taken(&self) -> bool {
-        self.taken == self.read.lookups.len()
-    }
-
     fn weight(&self) -> usize {
         READ_WEIGHT + self.read.lookups.len()
     }
@@ -61,7 +45,7 @@ pub(crate) struct Queue {
 impl Queue {
     /// Queues a read. If that overfills the queue, it returns the oldest reads.
     pub(crate) fn push(&mut self, from: Peer, read: Read, now: Duration) -> Vec<Queued> {
-        let queued = Queued { from, expires_at: now + read.patience(), read, ticket: None, since: now, taken: 0 };
+        let queued = Queued { from, expires_at: now + read.patience().min(PATIENCE_MAX), read, since: now };
         self.weight += queued.weight();
         self.expiry = self.expiry.min(queued.expires_at);
         self.early.push_back(queued);
@@ -88,7 +72,7 @@ impl Queue {
                 continue;
             }
             late += u64::from(is_early);
-            if queued.is_taken() {
+            if queued.read.lookups.is_empty() {
                 self.weight -= queued.weight();
                 empty.push(queued);
             } else {
@@ -114,17 +98,16 @@ impl Queue {
         expired
     }
 
-    /// Lends out the next read to `serve`, which says whether it is finished with.
+    /// Takes out the next read to serve.
     ///
     /// That is the oldest, unless overload has already cost it half its patience. Going on in order would then give
     /// every answer just as its signer gives up, so the newest goes first.
-    pub(crate) fn serve_next(&mut self, is_overloaded: bool, now: Duration, serve: impl FnOnce(&mut Queued) -> bool) {
-        let Some(oldest) = self.ready.front() else { return };
+    pub(crate) fn pop(&mut self, is_overloaded: bool, now: Duration) -> Option<Queued> {
+        let oldest = self.ready.front()?;
         let is_hopeless = is_overloaded && now - oldest.since > oldest.expires_at.saturating_sub(now);
-        let index = if is_hopeless { self.ready.len() - 1 } else { 0 };
-        if serve(&mut self.ready[index]) {
-            self.weight -= self.ready.remove(index).map_or(0, |queued| queued.weight());
-        }
+        let queued = if is_hopeless { self.ready.pop_back() } else { self.ready.pop_front() }?;
+        self.weight -= queued.weight();
+        Some(queued)
     }
 
     /// Since when the oldest read has been waiting for its turn.

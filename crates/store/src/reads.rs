@@ -1,11 +1,8 @@
 //! Answering signers.
 //!
-//! Each turn applies the log first, and then takes on a bounded number of look-ups, in pieces. The store's own thread
-//! tries a piece in the memtables. Filters and cached blocks follow on any thread, with the files as they were, and
-//! other blocks go to the disk's threads.
-//!
-//! A reply's mark is taken before its first piece. Later pieces see later positions, which is as good: records are
-//! never unwritten within a generation, so a key that is absent later was absent at the mark.
+//! Each turn applies the log first, and then takes on a bounded number of look-ups. The store's own thread tries a
+//! whole read in the memtables at once, which fixes its position. Filters and cached blocks follow in pieces on any
+//! thread, with the files as they were, and other blocks go to the disk's threads.
 
 use crate::cold::{Batch, Cold};
 use crate::credit::Credit;
@@ -15,12 +12,14 @@ use crate::queue::{Queue, Queued};
 use crate::replica::Replica;
 use crate::replies::{Held, Replies};
 use crate::{Config, Context};
+use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 use tallow_protocol::message::read::{Answer, Read, ReadReply, Scope};
 use tallow_protocol::{Metrics, Peer};
 use tallow_runs::{Findings, Search};
 
-/// How many pieces' worth of look-ups one turn takes on, before the log has its turn again.
+/// How many pieces' worth of look-ups end a turn, so that the log has its turn again.
 const TURN_PIECES: usize = 8;
 /// How many of those it searches on its own thread. A hand-over would cost a quiet bank more than it saves.
 const INLINE_PIECES: usize = 2;
@@ -32,6 +31,10 @@ const JOBS_PER_THREAD: usize = 3;
 /// Some of one read's look-ups.
 pub(crate) struct Piece {
     ticket: u64,
+    lookups: usize,
+    /// When its read began to wait for a turn.
+    since: Duration,
+    expires_at: Duration,
     /// Whether it has look-ups in single shelves, as payments make.
     may_write: bool,
     pub(crate) search: Search,
@@ -42,9 +45,6 @@ pub(crate) struct Piece {
 struct Turn {
     lookups: usize,
     blocks: u64,
-    /// The next job. Small reads share one.
-    pieces: Vec<Piece>,
-    piece_lookups: usize,
 }
 
 #[derive(Default)]
@@ -58,6 +58,9 @@ pub(crate) struct Reads {
 #[derive(Default)]
 struct Serving {
     replies: Replies,
+    /// Pieces that wait for a thread, oldest first.
+    pieces: VecDeque<Piece>,
+    piece_lookups: usize,
     jobs: usize,
     cold: Cold,
     credit: Credit,
@@ -105,6 +108,8 @@ impl Reads {
         serving.pace.update(replica.engine.room(), applied, now);
         let mut turn = Turn::default();
         let serve_at = loop {
+            // Small reads share a job.
+            serving.spawn(config.piece_lookups, config, replica, cx);
             if queue.oldest().is_none() || serving.jobs >= JOBS_PER_THREAD * config.threads {
                 break Duration::MAX;
             }
@@ -112,12 +117,14 @@ impl Reads {
             if opens_at > now || turn.lookups >= TURN_PIECES * config.piece_lookups {
                 break opens_at.max(now);
             }
-            let is_overloaded = serving.credit.is_overloaded();
-            queue.serve_next(is_overloaded, now, |queued| serving.serve(queued, &mut turn, config, replica, cx));
+            if let Some(queued) = queue.pop(serving.credit.is_overloaded(), now) {
+                serving.serve(&queued, &mut turn, config, replica, cx);
+            }
         };
-        serving.spawn(&mut turn, cx);
+        serving.spawn(1, config, replica, cx);
         serving.tend_cold(config.cold_jobs, replica, cx);
-        serving.credit.observe(queue.oldest().into_iter().chain(serving.cold.oldest()).min(), now);
+        let waiting = [queue.oldest(), serving.pieces.front().map(|piece| piece.since), serving.cold.oldest()];
+        serving.credit.observe(waiting.into_iter().flatten().min(), now);
         serve_at.min(queue.due_at()).min(serving.cold.due_at())
     }
 
@@ -165,55 +172,57 @@ impl Reads {
 }
 
 impl Serving {
-    /// Starts the next piece of a read, and says whether the read can leave the queue.
-    fn serve(
-        &mut self,
-        queued: &mut Queued,
-        turn: &mut Turn,
-        config: &Config,
-        replica: &mut Replica,
-        cx: &mut Context,
-    ) -> bool {
-        let generation = queued.ticket.map(|ticket| self.replies.get(ticket).reply.mark.generation());
-        if cx.now >= queued.expires_at || generation.is_some_and(|began_in| began_in != replica.generation()) {
-            self.drop_read(queued, replica, cx);
-            return true;
+    fn serve(&mut self, queued: &Queued, turn: &mut Turn, config: &Config, replica: &mut Replica, cx: &mut Context) {
+        let &Queued { from, ref read, expires_at, since } = queued;
+        if cx.now >= expires_at {
+            return self.drop_read(queued, replica, cx);
         }
-        let range = queued.take(config.piece_lookups);
-        let Queued { from, read, expires_at, ticket, .. } = queued;
-        let hold = || self.replies.hold(*from, blank_reply(read, read.lookups.len(), replica), *expires_at);
-        let ticket = *ticket.get_or_insert_with(hold);
-        let may_write = read.lookups[range.clone()].iter().any(|lookup| lookup.scope != Scope::AllSerials);
-        let mut piece = Piece { ticket, may_write, search: replica.search(read, range.clone()) };
-        self.replies.get(ticket).parts += usize::from(!queued.is_taken());
+        let ranges = split(read, config.piece_lookups);
+        let reply = blank_reply(read, read.lookups.len(), replica);
+        let ticket = self.replies.hold(from, reply, ranges.clone().count(), expires_at);
         self.pace.note_served(cx.now);
-
-        if turn.lookups < INLINE_PIECES * config.piece_lookups {
-            let blocks_max = config.piece_lookups.div_ceil(BLOCK_WEIGHT) as u64;
-            turn.blocks += piece.search.run(blocks_max.saturating_sub(turn.blocks));
-        }
-        turn.lookups += range.len();
-        if piece.search.is_done() {
-            self.finish_piece(piece, replica, cx);
-        } else {
-            turn.pieces.push(piece);
-            turn.piece_lookups += range.len();
-            if turn.piece_lookups >= config.piece_lookups {
-                self.spawn(turn, cx);
+        for range in ranges {
+            let may_write = read.lookups[range.clone()].iter().any(|lookup| lookup.scope != Scope::AllSerials);
+            let (lookups, search) = (range.len(), replica.search(read, range));
+            let mut piece = Piece { ticket, lookups, since, expires_at, may_write, search };
+            if turn.lookups < INLINE_PIECES * config.piece_lookups {
+                let blocks_max = config.piece_lookups.div_ceil(BLOCK_WEIGHT) as u64;
+                turn.blocks += piece.search.run(blocks_max.saturating_sub(turn.blocks));
+            }
+            turn.lookups += lookups;
+            if piece.search.is_done() {
+                self.finish_piece(piece, replica, cx);
+            } else {
+                self.piece_lookups += lookups;
+                self.pieces.push_back(piece);
             }
         }
-        queued.is_taken()
     }
 
-    fn spawn(&mut self, turn: &mut Turn, cx: &mut Context) {
-        if std::mem::take(&mut turn.piece_lookups) > 0 {
+    /// Starts jobs while there are threads for them, and at least `lookups_min` look-ups waiting.
+    fn spawn(&mut self, lookups_min: usize, config: &Config, replica: &mut Replica, cx: &mut Context) {
+        loop {
+            while let Some(piece) = self.pieces.pop_front_if(|piece| cx.now >= piece.expires_at) {
+                self.piece_lookups -= piece.lookups;
+                self.finish_piece(piece, replica, cx);
+            }
+            if self.jobs >= JOBS_PER_THREAD * config.threads || self.piece_lookups < lookups_min {
+                return;
+            }
+            let (mut job, mut lookups) = (Vec::new(), 0);
+            while let Some(piece) = self.pieces.pop_front_if(|_| lookups < config.piece_lookups) {
+                lookups += piece.lookups;
+                job.push(piece);
+            }
+            self.piece_lookups -= lookups;
             self.jobs += 1;
             self.counts.jobs += 1;
-            cx.spawn(Work::Search(std::mem::take(&mut turn.pieces)).into());
+            cx.spawn(Work::Search(job).into());
         }
     }
 
-    fn finish_piece(&mut self, Piece { ticket, may_write, search }: Piece, replica: &mut Replica, cx: &mut Context) {
+    fn finish_piece(&mut self, piece: Piece, replica: &mut Replica, cx: &mut Context) {
+        let Piece { ticket, may_write, search, .. } = piece;
         let Findings { start, answers, cold, spared } = replica.engine.finish_search(search);
         if may_write {
             self.pace.admit(answers.iter().filter(|answer| matches!(answer, Answer::Absent)).count());
@@ -235,13 +244,10 @@ impl Serving {
         }
     }
 
-    /// Gives up what is left of a read. Its reply still goes out, with any answers so far, to return its credit.
+    /// Gives a read up. A reply still goes out, to return its credit.
     fn drop_read(&mut self, queued: &Queued, replica: &Replica, cx: &mut Context) {
         self.counts.dropped += 1;
-        match queued.ticket {
-            Some(ticket) => self.release(ticket, replica, cx),
-            None => self.send(queued.from, blank_reply(&queued.read, 0, replica), 0, replica, cx),
-        }
+        self.send(queued.from, blank_reply(&queued.read, 0, replica), 0, replica, cx);
     }
 
     fn release(&mut self, ticket: u64, replica: &Replica, cx: &mut Context) {
@@ -260,6 +266,16 @@ impl Serving {
         self.counts.spared += spared as u64;
         cx.reply(to, reply);
     }
+}
+
+/// Cuts a read into stretches of about `lookups` each, without cutting a spend in two.
+fn split(read: &Read, lookups: usize) -> impl Iterator<Item = Range<usize>> + Clone {
+    let after = move |before: &Range<usize>| {
+        let end = read.lookups.len().min(before.end + lookups);
+        let last_spend = read.spends[..read.spends.partition_point(|spend| spend.all().start < end)].last();
+        (before.end < end).then(|| before.end..last_spend.map_or(end, |spend| spend.all().end.max(end)))
+    };
+    std::iter::successors(after(&(0..0)), after)
 }
 
 /// A reply as of now, with so many answers that are all unavailable.

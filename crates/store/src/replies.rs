@@ -16,7 +16,7 @@ pub(crate) struct Held {
     pub(crate) expires_at: Duration,
     /// How many answers are unavailable only because they were not needed.
     pub(crate) spared: usize,
-    /// How many pieces and batches it waits for. The rest of its read, while that is queued, counts as one.
+    /// How many pieces and batches it waits for.
     pub(crate) parts: usize,
     witness_bytes: usize,
 }
@@ -30,11 +30,11 @@ pub(crate) struct Replies {
 }
 
 impl Replies {
-    /// Holds a reply back for one part, and returns its ticket.
-    pub(crate) fn hold(&mut self, to: Peer, reply: ReadReply, expires_at: Duration) -> u64 {
+    /// Holds a reply back for so many parts, and returns its ticket.
+    pub(crate) fn hold(&mut self, to: Peer, reply: ReadReply, parts: usize, expires_at: Duration) -> u64 {
         self.last_ticket += 1;
         self.answers += reply.answers.len();
-        self.held.insert(self.last_ticket, Held { to, reply, expires_at, spared: 0, parts: 1, witness_bytes: 0 });
+        self.held.insert(self.last_ticket, Held { to, reply, expires_at, spared: 0, parts, witness_bytes: 0 });
         self.last_ticket
     }
 

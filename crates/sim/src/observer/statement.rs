@@ -70,7 +70,12 @@ impl Statement {
                 require!(items == span.items, LogsDisagree, "node {from} sent {span:?}, but the log has {items:?}");
             }
             Self::Read(lookups, reply) => {
-                require!(lookups.len() == reply.answers.len(), FalseReport, "node {from} left out answers");
+                // A read that expired has no answers.
+                require!(
+                    [0, lookups.len()].contains(&reply.answers.len()),
+                    FalseReport,
+                    "node {from} left out answers"
+                );
                 for (lookup, answer) in lookups.iter().zip(&reply.answers) {
                     require!(
                         is_true(lookup, answer, reply, log, tree),

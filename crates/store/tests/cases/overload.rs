@@ -80,6 +80,19 @@ fn a_small_read_stays_on_the_stores_thread_and_a_large_one_is_shared_out() {
 }
 
 #[test]
+fn a_large_read_sees_one_position() {
+    let (mut rig, mut lookups) = stocked(9, LOOKUPS_MAX - 1);
+    rig.run(1000);
+    lookups.push(Lookup { key: rig.next_key(), ..lookups[1] });
+    let id = rig.send_read(10, rig.new_read(0, lookups));
+    rig.run(2);
+    rig.pay();
+    rig.run(100);
+    let reply = rig.reply(id).unwrap();
+    assert!(reply.position_after > reply.mark.position && reply.answers.last() == Some(&Answer::Absent));
+}
+
+#[test]
 fn an_expired_read_is_not_served_but_returns_its_credit() {
     let (mut rig, spent) = stocked(5, LOOKUPS_MAX);
     rig.run(1000);
@@ -109,7 +122,10 @@ fn a_flood_of_reads_neither_holds_up_the_log_nor_fills_memory() {
             rig.pay();
         }
         rig.run(1);
-        assert!(rig.metric(10, "runs_lookups") - before <= 2048.0 && rig.store(10).position() + 2 >= rig.log.end());
+        assert!(
+            rig.metric(10, "runs_lookups") - before <= LOOKUPS_MAX as f64
+                && rig.store(10).position() + 2 >= rig.log.end()
+        );
     }
     let answered = ids[200..].iter().filter_map(|id| rig.reply(*id)).flat_map(|reply| &reply.answers);
     assert!(answered.filter(|answer| is_found(answer)).count() > 20_000);
