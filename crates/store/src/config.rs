@@ -54,6 +54,15 @@ impl Config {
         }
     }
 
+    /// Sets the budget for the whole process, and gives the engine what the rest of the store does not need.
+    ///
+    /// The rest is the program, queued reads, the log's window, chunks being copied, and what the allocator has yet
+    /// to give back of all those.
+    pub fn set_memory(&mut self, bytes: u64) {
+        let rest = (bytes / 8 + (16 << 20)).min(96 << 20);
+        self.engine.memory_bytes = bytes.saturating_sub(rest);
+    }
+
     /// Sizes and times so small that a few hundred records and a few seconds reach every path.
     pub fn tiny(id: NodeId, genesis: View) -> Self {
         Self {

@@ -45,7 +45,7 @@ impl Engine {
 
     /// The live runs that have filters on disk, neediest first, with the size of each filter.
     fn needs(&self) -> Vec<(Need, RunId, u64)> {
-        let mut needs = BTreeMap::<(Need, Reverse<EpochNumber>, RunId), u64>::new();
+        let mut needs = BTreeMap::<(Need, Reverse<EpochNumber>, u64, RunId), u64>::new();
         for (place, parts) in self.shelves.places() {
             let shelf = place.shelf().map(|Shelf { epoch, table }| (self.current.stages.of(epoch), table));
             let density_max = parts.iter().map(|part| part.run.density()).fold(0.0, f64::max);
@@ -60,11 +60,14 @@ impl Engine {
                     Some((_, Table::Serials)) if !self.shelves.is_located(run.id()) => Need::Expired,
                     Some(_) => Need::Closed,
                 };
-                let epoch = place.shelf().map_or(EpochNumber::MAX, |shelf| shelf.epoch);
-                needs.insert((need, Reverse(epoch), run.id()), run.summary.filter.bytes);
+                let shelf = place.shelf().filter(|_| need != Need::Issuing);
+                let epoch = shelf.map_or(EpochNumber::MAX, |shelf| shelf.epoch);
+                // Any run without a filter costs a read for each look-up in its slots, so the sparsest are best value.
+                let density = run.density().to_bits();
+                needs.insert((need, Reverse(epoch), density, run.id()), run.summary.filter.bytes);
             }
         }
-        needs.into_iter().map(|((need, _, id), bytes)| (need, id, bytes)).collect()
+        needs.into_iter().map(|((need, _, _, id), bytes)| (need, id, bytes)).collect()
     }
 
     /// Drops the filters that no longer fit, and returns the runs whose filters should be loaded, neediest first.

@@ -16,7 +16,8 @@ use tallow_protocol::Slots;
 const FILE_BYTES_MAX: u64 = 1 << 44;
 
 /// A scan's reads double in size up to this, so that short scans stay cheap and long ones are sequential.
-const READ_BYTES_MAX: u64 = 1 << 20;
+/// Every run under every chunk of a copy has such a buffer, and the allocator holds on to each for a second.
+const READ_BYTES_MAX: u64 = 256 << 10;
 
 /// Names a run. No manifest ever gives one id to two runs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

@@ -87,6 +87,21 @@ fn filters_go_first_from_expired_epochs_then_from_the_oldest_retired() {
 }
 
 #[test]
+fn small_runs_keep_their_filters_when_even_an_issuing_epochs_do_not_fit() {
+    let mut rig = Rig::new(8, config());
+    [0..18_000, 18_000..18_100, 18_100..18_200].into_iter().for_each(|payments| pay(&mut rig, 1, payments));
+    let mut last_reads = f64::MAX;
+    for memory_bytes in (1_900_000..2_020_000).step_by(2000) {
+        rig.config.memory_bytes = memory_bytes;
+        rig.reopen().unwrap();
+        let reads = reads(&mut rig, serials(1));
+        assert!(reads <= last_reads + 0.05, "more memory cost {reads} reads in place of {last_reads}");
+        last_reads = reads;
+    }
+    assert!(last_reads < 0.05);
+}
+
+#[test]
 fn an_engine_whose_tasks_do_not_run_is_backlogged() {
     let mut rig = Rig::new(4, Config::tiny());
     let inserted = (0..1000).find(|n| {

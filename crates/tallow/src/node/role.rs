@@ -52,7 +52,7 @@ pub fn run(
         Role::Store => {
             let mut config = tallow_store::Config::new(id, genesis);
             config.threads = settings.threads;
-            config.engine.memory_bytes = own.memory_bytes;
+            config.set_memory(own.memory_bytes);
             config.contacts = settings.members.clone();
             drive(bundle, settings, |cx| Ok(Store::open(config, disk.clone(), cx)?))
         }
