@@ -88,6 +88,11 @@ impl Pace {
         (self.updated_at + Duration::from_secs_f64(debt / rate)).min(self.served_at + PAUSE_MAX)
     }
 
+    /// Whether it is holding look-ups back.
+    pub(crate) fn is_binding(&self) -> bool {
+        self.opens_at() > self.updated_at
+    }
+
     pub(crate) fn note_served(&mut self, now: Duration) {
         self.served_at = now;
     }

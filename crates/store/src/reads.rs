@@ -149,7 +149,7 @@ impl Reads {
     }
 
     pub(crate) fn report(&self, metrics: &mut Metrics) {
-        let Serving { replies, cold, credit, counts, .. } = &self.serving;
+        let Serving { replies, cold, credit, pace, counts, .. } = &self.serving;
         let Counts { reads, late, dropped, lookups, unavailable, spared, jobs } = *counts;
         metrics.counter("store_reads", "Batches of look-ups answered.", reads);
         metrics.counter("store_reads_late", "Reads that waited in vain for a log position.", late);
@@ -167,6 +167,7 @@ impl Reads {
         metrics.gauge("store_credit", "Look-ups that each signer may have outstanding.", credit.lookups().into());
         let standing = credit.standing().as_secs_f64();
         metrics.gauge("store_queue_delay_seconds", "The least that the oldest look-up has lately waited.", standing);
+        metrics.gauge("store_paced", "Whether look-ups wait for flushes or merges.", f64::from(pace.is_binding()));
         cold.report(metrics);
     }
 }
