@@ -3,6 +3,7 @@
 mod access;
 pub mod format;
 mod keys_report;
+mod memory;
 mod metrics;
 mod reload;
 mod role;
@@ -116,6 +117,9 @@ async fn attend(mut bundle: Bundle, options: Options) -> Result<()> {
     let report = move |numbers: &mut Metrics| metrics::report(&reported, &credentials, &seeds, numbers);
     tokio::task::spawn_local(monitor::serve(listener, remote.clone(), report));
     tokio::task::spawn_local(access::keep_saved(bundle.clone(), settings.credentials.clone()));
+    if member.role == Role::Store {
+        memory::keep_within(bundle.settings.memory_bytes);
+    }
     let public_tls = watcher.public_tls();
 
     let version = env!("CARGO_PKG_VERSION");
