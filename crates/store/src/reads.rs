@@ -258,7 +258,10 @@ impl Serving {
     }
 
     fn send(&mut self, to: Peer, mut reply: ReadReply, spared: usize, replica: &Replica, cx: &mut Context) {
-        reply.position_after = replica.position();
+        // A recovery may have taken the store back since, and positions of two generations cannot be compared.
+        if replica.generation() == reply.mark.generation() {
+            reply.position_after = replica.position();
+        }
         reply.credit = self.credit.lookups();
         let unavailable = reply.answers.iter().filter(|answer| matches!(answer, Answer::Unavailable)).count();
         self.counts.reads += 1;
