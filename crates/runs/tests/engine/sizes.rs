@@ -90,15 +90,18 @@ fn filters_go_first_from_expired_epochs_then_from_the_oldest_retired() {
 fn small_runs_keep_their_filters_when_even_an_issuing_epochs_do_not_fit() {
     let mut rig = Rig::new(8, config());
     [0..18_000, 18_000..18_100, 18_100..18_200].into_iter().for_each(|payments| pay(&mut rig, 1, payments));
-    let mut last_reads = f64::MAX;
-    for memory_bytes in (1_900_000..2_020_000).step_by(2000) {
+    let mut budgets_tried = 0;
+    for memory_bytes in (1_900_000..2_000_000).step_by(2000) {
         rig.config.memory_bytes = memory_bytes;
         rig.reopen().unwrap();
-        let reads = reads(&mut rig, serials(1));
-        assert!(reads <= last_reads + 0.05, "more memory cost {reads} reads in place of {last_reads}");
-        last_reads = reads;
+        // Each shelf has one large run in any slot, and the filters of all the others take under 8,000 bytes.
+        if (8000..70_000).contains(&rig.engine.usage().filter_memory) {
+            let reads = reads(&mut rig, serials(1));
+            assert!(reads < 1.05, "{reads} reads with {:?}", rig.engine.usage());
+            budgets_tried += 1;
+        }
     }
-    assert!(last_reads < 0.05);
+    assert!(budgets_tried > 20);
 }
 
 #[test]

@@ -152,7 +152,7 @@ fn use_all_credit(
         }
         rig.run(1);
         for (id, sent_at) in outstanding.extract_if(.., |(id, _)| rig.reply(*id).is_some()).collect::<Vec<_>>() {
-            credit = rig.reply(id).unwrap().credit;
+            credit = rig.reply(id).expect("it was answered").credit;
             answered(rig, id, rig.now - sent_at);
         }
     }
