@@ -44,6 +44,8 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Filters: 16-bit blocked Bloom, given up by need](filters.md)
 - [Tombstones: 96 bits, no epoch, three runs deep](tombstones.md)
 - [A bounded queue that still took the bank down](cold-reads.md)
+- [Serving reads under overload](serving-reads.md)
+- [The locator: status that does not search every epoch](locator.md)
 - [One cure for a store that is new, old, empty or damaged](rebuilding-a-store.md)
 - [Moving ranges, and procedures that keep no state](range-moves.md)
 - [Recounting a bank that does not stop](audit-and-digests.md)

@@ -33,11 +33,14 @@ A fuse-8 filter for closed shelves would nearly halve their memory, since each i
 ## Who goes without
 
 Filters are the only large thing that can be given up, so they absorb the memory budget. They go in this order: outputs of
-epochs that no longer issue, expired serials, retired serials from the oldest, then issuing epochs.
+epochs that no longer issue, expired serials, the [locator](locator.md), retired serials from the oldest, then issuing epochs.
 
 The plain rule, a whole shelf at a time, has a flaw. A retired shelf still takes inserts, so it has many small runs, and
 without filters each costs a read. Runs under an eighth of their shelf's largest therefore keep their filters ahead of any
 large retired run: they save as many reads for far less memory.
+
+Issuing epochs had the same flaw, since their oldest runs came first. In a test with a ninth of their filters in memory, a look-up cost
+3.7 reads. With the sparsest runs first it costs one.
 
 A fixed part of the budget is set aside for memtables and merges, and a filter is loaded only with a thirty-second of the
 budget to spare. Otherwise the filter at the edge would be dropped and read again at every flush.

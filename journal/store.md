@@ -77,9 +77,12 @@ Six writes less, but lets stacks grow deeper, and each run costs every look-up a
   and merges. Serving a rebuild took it to 528, and taking back a range to 621. Each of four imports had been promised all the
   spare memory, and neither the filters that they build nor the memtable that a snapshot keeps were in any account. Imports
   now keep no filters, the engine makes room for each while it runs, and two more memtables are set aside. A rebuild, a merge
-  and an archiving then peaked at 505, and a repair at 502. We did not repeat the move. It is not the last word: with even the
-  issuing epochs' filters too large, a store that served that repair and read the disk 900 times a second reached 595. We
-  suspect the allocator's heaps for the 32 reading threads, but did not confirm it.
+  and an archiving then peaked at 505, and a repair at 502. We did not repeat the move.
+- **And a fourth time, in the allocator.** With even the issuing epochs' filters too large, a store that served a repair reached
+  595 MiB against 512. We reproduced it at half the size, as 288 against 256, and suspected the heaps of the 32 reading threads. Setting
+  48 MiB more aside and shrinking the copy's buffers changed nothing: 288 again. The cause was that mimalloc keeps freed memory
+  for four seconds, and then returns only whole huge pages. Without huge pages the peak was 241, and with no delay 210, but either would
+  slow every flush. Asking it to collect near the budget gave 268. With pieces of 64 KiB allowed as well, it was 221 to 242.
 - **Sixteen threads made a start only 1.6 times as fast.** Reading 650 MB of indexes and filters from a cold cache went from a
   median of 0.89 s (0.55 to 1.06) to 0.57 (0.36 to 0.80), in nine alternating pairs. The machines had two cores; we did not
   try more. Loading indexes after the start would be the real cure for stores of several terabytes, and is not built.
