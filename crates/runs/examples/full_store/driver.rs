@@ -8,9 +8,9 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tallow_cashu::Hex;
-use tallow_protocol::message::read::{Answer, Lookup};
-use tallow_protocol::{Epoch, EpochState, Job, Pool};
-use tallow_runs::{ColdAnswer, Done, Engine, Probe};
+use tallow_protocol::message::read::{Answer, Lookup, Read};
+use tallow_protocol::{Epoch, EpochState, Job, Pool, Slots};
+use tallow_runs::{ColdAnswer, Done, Engine, Findings, Probe};
 
 const TURN_PAYMENTS: usize = 128;
 const READS_MAX: usize = 256;
@@ -67,7 +67,7 @@ impl Driver {
                 self.wait()?;
             }
             let turn = Instant::now();
-            records.iter().try_for_each(|record| self.look_up(payments::lookup(record), Answer::Absent))?;
+            self.find_absent(records.iter().map(payments::lookup).collect())?;
             records.drain(..).for_each(|record| self.engine.insert(record));
             if self.engine.wants_checkpoint() {
                 self.engine.checkpoint(self.note.clone());
@@ -81,9 +81,25 @@ impl Driver {
         Ok(turns)
     }
 
+    /// Looks keys up together, as a store does with a small read.
+    fn find_absent(&mut self, lookups: Vec<Lookup>) -> anyhow::Result<()> {
+        let read = Read::new(0, Hex([0; 16]), 0, lookups);
+        let mut search = self.engine.search(&read, 0..read.lookups.len(), &Slots::ALL.into());
+        search.run(u64::MAX);
+        let Findings { answers, cold, .. } = self.engine.finish_search(search);
+        let absent = answers.iter().filter(|answer| matches!(answer, Answer::Absent)).count();
+        ensure!(absent + cold.len() == answers.len(), "{answers:?} should all be absent");
+        cold.into_iter().try_for_each(|(_, read)| self.check(Probe::Cold(read), Answer::Absent))
+    }
+
     /// Starts a look-up, and checks its answer now or later.
     pub fn look_up(&mut self, lookup: Lookup, expected: Answer) -> anyhow::Result<()> {
-        match self.engine.lookup(&lookup) {
+        let probe = self.engine.lookup(&lookup);
+        self.check(probe, expected)
+    }
+
+    fn check(&mut self, probe: Probe, expected: Answer) -> anyhow::Result<()> {
+        match probe {
             Probe::Ready(answer) => ensure!(answer == expected, "{answer:?} should be {expected:?}"),
             Probe::Cold(read) => {
                 self.reads += 1;
