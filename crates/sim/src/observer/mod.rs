@@ -397,6 +397,9 @@ impl Observer {
 /// Counts the messages that only a rare path sends.
 fn count(message: &Message, coverage: &mut Coverage) {
     match message {
+        Message::Trimmed(trimmed) if trimmed.after_min == Position::MAX => {
+            coverage.hit("wire: a stray store must refill")
+        }
         Message::Trimmed(_) => coverage.hit("wire: a store is behind the trimmed log"),
         Message::Hello(hello) if hello.report.lost.is_some() => coverage.hit("wire: a sequencer knows it lost entries"),
         Message::Raft(Raft { step: Step::Snapshot(_), .. }) => coverage.hit("wire: snapshot"),
