@@ -50,6 +50,7 @@ in only for a reason that the simulator can name.
 | `recover` counted on the log of a replaced sequencer that was still running, called the bank healthy, and waited for ever. | 1 of 200 with staggered disks |
 | Two racing recoveries overtook each other for ever, since each gave way for less time than a stalled replay is waited for. | 4 of 8,000 seeds |
 | After a loss, a second payment rewrote the surviving notes of a deposit, and replicas kept different ones. A recovered bank now looks up every note. | 1 of 8,000 seeds |
+| A signer dropped its furthest mark when the sequencer that had given it was replaced. | 1 of 5,000 seeds |
 | A voter whose log had forked within a term kept it through every recovery, and refused every leader. | 2 of 2,000, while resumed processes were drawn |
 | A fork within a term was forgotten at the next restart, since hashes leave memory. The feed then admitted a store from the other side, and `recover` said that nothing was lost. The feed now checks the chain at a stream's first entry, and the evidence is kept under a term of its own. | 6 of 600 with resumed processes |
 
