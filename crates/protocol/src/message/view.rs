@@ -53,7 +53,7 @@ pub struct ViewReply {
     pub is_reliable: bool,
     /// Log time as of the stamp.
     pub time: Timestamp,
-    /// The present time, while log time is known to be catching up with it.
+    /// The present time, which log time may lag, once the leader has read the voters' clocks.
     pub present: Option<Timestamp>,
     /// The version of the view as of the stamp.
     pub version: Position,

@@ -136,11 +136,13 @@ impl Report {
         };
         let mut report = Self { clock: apart(millis(cx.wall_clock.as_secs()), "its clock"), ..Self::default() };
         let Judgement { limit, doubt, .. } = judge(ledger, &readings);
-        report.present = Some(seconds(match doubt {
-            Some(Doubt::CatchingUp { gap, .. }) => limit + gap,
-            Some(Doubt::JumpedBack(_)) => limit,
-            _ => limit.min(readings.wall),
-        }));
+        report.present = match doubt {
+            Some(Doubt::CatchingUp { gap, .. }) => Some(seconds(limit + gap)),
+            // Only two clocks are heard, and they disagree. The faulty machine's uptime may be what has set the limit.
+            Some(Doubt::JumpedBack(_)) if readings.wall_max() - readings.wall > TOLERANCE => None,
+            Some(Doubt::JumpedBack(_)) => Some(seconds(limit)),
+            _ => Some(seconds(limit.min(readings.wall))),
+        };
         let doubt = match doubt {
             Some(Doubt::CatchingUp { gap, remaining }) if gap > TOLERANCE => {
                 let (gap, remaining) = (span(gap), span(remaining));
