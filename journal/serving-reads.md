@@ -15,6 +15,9 @@ We did not send all of that work to other threads. A new payment misses every fi
 512 look-ups of a turn, and its first 16 blocks, stay where they are. A quiet bank makes no hand-over at all, and a busy one has long turns,
 so its hand-overs are large.
 
+Splitting the steps first cost a new payment's key about a quarter more on the store's thread. Asking the filters before anything is built,
+with no branch on what they hold, brought that to 0.41 µs against 0.38 before (means of six alternating fills, at load averages of 50 to 70).
+
 A retry is one block read. If its records have left the memtables, its other keys are still probed there, because the position is fixed
 before anyone knows that it is a retry. On the disk a spend's look-ups are made in order on one thread, up to eight, and only then
 spread out. Otherwise a retry's reads would all have started before the first came back.
@@ -26,6 +29,10 @@ queue serves the newest first, so that is near zero however deep the queue is.
 
 Over 10 ms, the credit is cut in proportion, to a quarter at most. It is not cut again until the queue holds only what came after the cut,
 or one long queue would take it to the floor. Under 10 ms it grows, by half at most.
+
+The signal misses one case. If the store's own thread is starved, work waits in its sockets, where it cannot be seen. With two stores on one
+core beside 18 busy loops, the credit was at its ceiling when we looked, and only the signers' own measure of delay can have limited the
+load. That bank cleared 9,000 payments of five coins a second, against 9,700 with the old read path, in one run each on a busy machine.
 
 Signers may still send too much, since each has a floor. Once the oldest read has used half its patience, the newest goes first.
 

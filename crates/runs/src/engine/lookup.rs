@@ -8,6 +8,7 @@ use super::report::Effort;
 use super::shelves::Part;
 use crate::Damage;
 use crate::format::{Pattern, Run};
+use crate::memtable::Memtable;
 use crate::rows::{Place, Rows, prefix};
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
@@ -33,6 +34,24 @@ pub(super) struct Query {
     lookup: Lookup,
     /// The memtables' answer, which a run of a newer epoch would override.
     recalled: Option<Box<Answer>>,
+}
+
+impl Query {
+    /// Whether filters alone show that the key is absent, as they do for nearly every key of a new payment.
+    ///
+    /// It does not branch on what it loads, so the cache misses of one key overlap with each other and the next's.
+    #[inline(always)]
+    pub fn is_ruled_out(&self, layout: &Layout, effort: &mut Effort) -> bool {
+        let Lookup { key, scope: Scope::Shelf(shelf) } = &self.lookup else { return false };
+        let pattern = Pattern::of(&key.0);
+        let (mut runs, mut may_hold) = (0, layout.stages.is_archived(shelf.epoch));
+        layout.on_shelf(*shelf, key.slot()).for_each(|part| {
+            runs += 1;
+            may_hold |= part.filter.as_ref().is_none_or(|filter| filter.may_hold(&pattern));
+        });
+        effort.runs += if may_hold { 0 } else { runs };
+        !may_hold
+    }
 }
 
 /// The rest of a look-up. Its answer is as of the moment when the look-up began.
@@ -285,19 +304,20 @@ impl Engine {
     }
 
     /// Searches the memtables.
-    #[inline]
+    #[inline(always)]
     pub(super) fn recall(&self, &lookup: &Lookup) -> ControlFlow<Answer, Query> {
         let Lookup { key, scope } = lookup;
         if !self.current.held.contains(&key) {
             return Break(Answer::Unavailable);
         }
         let is_archived = |epoch| self.current.stages.is_archived(epoch);
-        let mut records = self.memtables().flat_map(|memtable| memtable.find(&key));
+        let records = self.memtables().flat_map(|memtable| memtable.find(&key));
         let is_serial = |record: &&Record| record.shelf().table == Table::Serials;
         let found = |record: &Record| Answer::Found(record.clone());
         let answer = match scope {
             Scope::Shelf(shelf) if !is_archived(shelf.epoch) => {
-                records.find(|record| record.shelf() == shelf).map(found)
+                let on_shelf = |memtable: &Memtable| memtable.find(&key).find(|it| it.shelf() == shelf).map(found);
+                self.memtables().find_map(on_shelf)
             }
             Scope::Shelf(Shelf { table: Table::Outputs, .. }) => Some(Answer::Archived),
             Scope::Shelf(_) => {

@@ -52,9 +52,13 @@ impl Search {
         while let Some((origin, query)) =
             queries.pop_front_if(|_| reader.account.effort.cached_reads - before < blocks_max)
         {
+            reader.account.effort.lookups += 1;
+            if query.is_ruled_out(layout, &mut reader.account.effort) {
+                findings.answers[usize::from(origin.index) - findings.start] = Answer::Absent;
+                continue;
+            }
             // An earlier input that waits for the disk may yet settle the spend.
             let may_read = findings.cold.last().is_none_or(|(earlier, _)| earlier.spend != origin.spend);
-            reader.account.effort.lookups += 1;
             match reader.probe(query, layout, may_read) {
                 Probe::Cold(read) => findings.cold.push((origin, read)),
                 Probe::Ready(answer) => {

@@ -31,7 +31,7 @@ pub enum Job {
 pub enum Done {
     Written { ring: Ring, batch: u64 },
     LookedUp { term: u64, voting: Voting, answers: Vec<(u16, ColdAnswer)> },
-    Read { from: Peer, id: u64, answers: Vec<Result<tallow_protocol::message::read::Answer, ColdAnswer>> },
+    Read { from: Peer, id: u64, answers: Vec<Result<tallow_protocol::message::read::Answer, Box<ColdAnswer>>> },
     Engine(Box<tallow_runs::Done>),
 }
 
@@ -55,7 +55,7 @@ impl tallow_protocol::Job for Job {
             Self::Read { from, id, probes } => {
                 let run = |probe| match probe {
                     Probe::Ready(answer) => Ok(answer),
-                    Probe::Cold(read) => Err(read.run()),
+                    Probe::Cold(read) => Err(Box::new(read.run())),
                 };
                 Done::Read { from, id, answers: probes.into_iter().map(run).collect() }
             }
@@ -122,7 +122,7 @@ impl Shard {
                 }
             }
             Done::Read { from, id, answers } => {
-                let answers = answers.into_iter().map(|it| it.unwrap_or_else(|it| self.state.engine.finish_read(it)));
+                let answers = answers.into_iter().map(|it| it.unwrap_or_else(|it| self.state.engine.finish_read(*it)));
                 let (credit, answers) = (tallow_protocol::message::read::CREDIT_MAX, answers.collect());
                 let reply = ReadReply { id, mark: Default::default(), position_after: 0, credit, answers };
                 cx.reply(from, Note::ReadReply(reply));
