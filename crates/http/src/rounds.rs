@@ -19,6 +19,7 @@ use tokio::sync::Notify;
 type Nanos = i64;
 
 const ROUND: Nanos = 2_000_000;
+const SHORTER_FOR_FLOODS: Nanos = 4;
 /// What a step is expected to take at the least.
 const STEP_MIN: Nanos = 4000;
 /// A step that seems longer is checked against the thread's processor time, which costs a system call.
@@ -40,6 +41,8 @@ pub(crate) struct Rounds {
     /// The thread's processor time when the round began, and what steps have taken since.
     processor_time: Cell<Nanos>,
     spent: Cell<Nanos>,
+    /// The part of that which went to connections that had not waited. It must not keep those that did from their turn.
+    spent_unqueued: Cell<Nanos>,
     /// How many connections have been called in this round and have yet to take their step.
     called: Cell<usize>,
     line: RefCell<Line>,
@@ -105,13 +108,14 @@ impl Standing {
 
 impl Rounds {
     pub(crate) fn new() -> Self {
-        let (now, (spent, called, is_over)) = (Instant::now(), Default::default());
+        let (now, (spent, spent_unqueued, called, is_over)) = (Instant::now(), Default::default());
         let line =
             Line { waiting: BTreeMap::new(), length: 0, networks: vec![0; NETWORK_SLOTS], arrivals: 0, clock: 0 };
         Self {
             now: Cell::new(now),
             processor_time: Cell::new(processor_time()),
             spent,
+            spent_unqueued,
             called,
             line: RefCell::new(line),
             is_over,
@@ -135,10 +139,12 @@ impl Rounds {
             Place::Called(turn) => {
                 self.called.set(self.called.get().saturating_sub(1));
                 // The steps before it may have taken far longer than was expected of them.
-                (self.spent.get() > 2 * ROUND).then_some(turn)
+                (self.spent.get() - self.spent_unqueued.get() > 2 * ROUND).then_some(turn)
             }
             Place::Outside => {
-                let is_open = self.spent.get() < ROUND && self.called.get() == 0 && self.line.borrow().length == 0;
+                // A payer would be called first anyway, and is spared a round.
+                let is_first = standing.has_credit() || self.called.get() == 0 && self.line.borrow().length == 0;
+                let is_open = is_first && self.spent.get() < ROUND;
                 (!is_open).then(|| self.line.borrow_mut().turn(standing))
             }
         };
@@ -147,7 +153,7 @@ impl Rounds {
             self.is_over.notify_one();
             return Poll::Pending;
         }
-        standing.place.set(Place::Outside);
+        let has_waited = matches!(standing.place.replace(Place::Outside), Place::Called(_));
         self.now.set(Instant::now());
         let result = step(cx);
         let mut time = nanos(self.now.get().elapsed());
@@ -157,6 +163,7 @@ impl Rounds {
         }
         let time = time.max(STEP_MIN);
         self.spent.set(self.spent.get() + time);
+        self.spent_unqueued.update(|spent| if has_waited { spent } else { spent + time });
         standing.last_step.set(time);
         standing.debt.set((standing.debt.get() + time).min(DEBT_MAX));
         result
@@ -170,12 +177,15 @@ impl Rounds {
             }
             tokio::task::yield_now().await;
             let mut line = self.line.borrow_mut();
-            let (length_left, waiting) = (line.length - ROUND, line.waiting.len());
-            while line.length > length_left.max(0) {
-                line.call_next();
+            let (mut left, waiting) = (ROUND, line.waiting.len());
+            while left > 0 && line.length > 0 {
+                // A payment takes several rounds, so those that serve only a flood are short.
+                let called = line.call_next();
+                left -= called.last_step.get() * if called.debt.get() == DEBT_MAX { SHORTER_FOR_FLOODS } else { 1 };
             }
             self.called.set(waiting - line.waiting.len());
             self.spent.set(0);
+            self.spent_unqueued.set(0);
             self.processor_time.set(processor_time());
         }
     }
@@ -198,13 +208,14 @@ impl Line {
         self.waiting.insert(turn, (waker.clone(), standing.clone()));
     }
 
-    fn call_next(&mut self) {
+    fn call_next(&mut self) -> Rc<Standing> {
         let (turn, (waker, standing)) = self.waiting.pop_first().expect("a line that has a length is not empty");
         self.clock += standing.last_step.get();
         self.length -= standing.last_step.get();
         self.networks[standing.network] -= standing.last_step.get();
         standing.place.set(Place::Called(turn));
         waker.wake();
+        standing
     }
 }
 
@@ -250,6 +261,34 @@ mod tests {
     }
 
     #[test]
+    fn a_payer_whose_steps_are_longer_than_a_round_does_not_starve_the_line() {
+        let test = async {
+            let (rounds, steps) = (Rc::new(Rounds::new()), Rc::new([Cell::new(0), Cell::new(0)]));
+            for index in 0..2 {
+                let (rounds, steps, standing) = (rounds.clone(), steps.clone(), Standing::new(0));
+                spawn_local(poll_fn(move |cx| {
+                    if index == 0 {
+                        standing.reward(0);
+                    }
+                    rounds.step(&standing, cx, |cx| {
+                        let until = processor_time() + if index == 0 { 3 * ROUND } else { 0 };
+                        while processor_time() < until {}
+                        steps[index].update(|count| count + 1);
+                        cx.waker().wake_by_ref();
+                        Poll::<()>::Pending
+                    })
+                }));
+            }
+            spawn_local(async move { rounds.run().await });
+            while steps[0].get() < 40 {
+                yield_now().await;
+            }
+            assert!(steps[1].get() >= 5, "it had {} steps", steps[1].get());
+        };
+        tallow_runtime::block_on(test).unwrap();
+    }
+
+    #[test]
     fn a_payer_a_newcomer_and_a_stranger_all_pass_a_flood() {
         const FLOODERS: usize = 1000;
         let mut line = Rounds::new().line.into_inner();
@@ -271,9 +310,8 @@ mod tests {
                 if step == 10 * FLOODERS {
                     join(&mut line, &honest);
                 }
-                let next = line.waiting.first_key_value().unwrap().1.1.clone();
                 steps += usize::from(matches!(honest.place.get(), Place::Waiting));
-                line.call_next();
+                let next = line.call_next();
                 if !Rc::ptr_eq(&next, &honest) {
                     join(&mut line, &next);
                 }
