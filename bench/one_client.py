@@ -70,7 +70,8 @@ def measure(options: argparse.Namespace, kind: str, folder: Path) -> list[str]:
             raise RuntimeError(f"the flood {kind} did not begin: {line}")
         start = math.ceil(time.time()) + FUNDING_SECONDS + LEAD_SECONDS
         flags = f"--rate={options.rate} --duration={options.seconds}s --start-at={start} --threads=2 --patience=20s"
-        where = [f"--dir={folder}", f"--url={cluster['gateways'][0]}", f"--json={report}"]
+        url = cluster["gateways"][0].replace("http:", "https:" if options.tls else "http:")
+        where = [f"--dir={folder}", f"--url={url}", f"--json={report}"]
         honest = stack.enter_context(started([*load, "run", *flags.split(), *where]))
         time.sleep(start - LEAD_SECONDS - time.time())
         received = metric(nodes["a-store"], "peer_received_bytes_total")
