@@ -82,7 +82,7 @@ At 20,000 honest payments a second, two alternating runs each, the gateway took 
 ## What remains
 
 - A new connection cannot be told from a flood of new connections from its own address. Large swaps on new connections took up to 700 ms beside
-  unfinished-messages, 279 beside slow-headers, and 1,442 beside slow-headers over TLS.
+  unfinished-messages, 279 beside slow-headers, and 1,982 beside slow-headers over TLS. In that one run payments had a p99 of 177 ms, and the gateway took 841 MiB.
 - Beside unread-large-replies, the slowest large swap and the slowest notice took 210 to 380 ms. We have not found why.
 - Forged coins that share a connection with honest ones, through a proxy that is not trusted, cannot be told from them.
 - Someone who swaps real coins without pause, from many networks, is ordinary overload. Only fees would stop that.
