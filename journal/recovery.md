@@ -79,3 +79,12 @@ in the simulator found these, all outside the model:
 
 Three of the six were false verdicts, not stopped banks. The model asks only whether a coin is honoured twice, and says nothing of what
 the operator is told.
+
+## A range that nobody holds
+
+The first version refused when no store held some range completely, as when all three replicas are emptied. That left a stopped bank
+with no command to start it. The simulator got there by itself in 3 of 32,000 seeds, and we first kept it from doing so.
+
+Now the replica with the most records takes those slots as they are, and the others refill from it. A store that skipped ahead just
+before its peers were lost still has nearly every record, so starting the range empty would throw away far more. Nothing says which
+records it lacks, so the bound is all that was ever spent. While any store is silent it still refuses, since that one may be whole.

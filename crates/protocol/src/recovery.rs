@@ -26,14 +26,15 @@ pub struct Source {
     pub head: Mark,
     /// The slots.
     pub slots: SlotSet,
+    /// Those of them that no store held completely. Whatever this one has of them counts as complete from here on.
+    pub orphans: SlotSet,
 }
 
 impl Source {
-    /// The slots that a store keeps if it now stands at `head`. A store whose disk has gone back since keeps none.
-    pub fn slots_of(sources: &[Self], store: NodeId, head: &Mark, history: &History) -> SlotSet {
+    /// What a store keeps if it now stands at `head`. A store whose disk has gone back since keeps nothing.
+    pub fn find<'a>(sources: &'a [Self], store: NodeId, head: &Mark, history: &History) -> Option<&'a Self> {
         let has_reached = |source: &Self| *head == source.head || *head > source.head && history.covers(head);
-        let own = sources.iter().filter(|source| source.store == store && has_reached(source));
-        own.fold(SlotSet::default(), |slots, source| slots.union(&source.slots))
+        sources.iter().find(|source| source.store == store && has_reached(source))
     }
 }
 

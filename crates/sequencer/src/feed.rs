@@ -178,7 +178,7 @@ impl Feed {
             match missing {
                 _ if through > stream.sent.position => stream.send(group, cx),
                 Some(Missing::Gone(after_min)) => {
-                    stream.close(after_min, group.state().summary(), SlotSet::default(), group, cx);
+                    stream.close(after_min, group.state().summary(), None, group, cx);
                 }
                 _ => {}
             }
@@ -254,12 +254,11 @@ impl Stream {
         if let Some(Restart { summary, sources }) = state.restart.as_deref()
             && let head = summary.history.head()
             && (self.sent.generation() < head.generation() && after_min <= head.position)
-            && let keep = Source::slots_of(sources, self.store.node, &self.sent, &summary.history)
-            && !keep.is_empty()
+            && let source @ Some(_) = Source::find(sources, self.store.node, &self.sent, &summary.history)
         {
-            self.close(after_min, summary.clone(), keep, group, cx);
+            self.close(after_min, summary.clone(), source, group, cx);
         } else if !self.is_admitted || !state.history.descends_from(&self.sent, &state.ledger.losses) {
-            self.close(Position::MAX, state.summary(), SlotSet::default(), group, cx);
+            self.close(Position::MAX, state.summary(), None, group, cx);
         }
     }
 
@@ -287,9 +286,18 @@ impl Stream {
         cx.reply(self.store, span);
     }
 
-    fn close(&mut self, after_min: Position, summary: Summary, keep: SlotSet, group: &Group, cx: &mut Context) {
+    fn close(
+        &mut self,
+        after_min: Position,
+        summary: Summary,
+        source: Option<&Source>,
+        group: &Group,
+        cx: &mut Context,
+    ) {
         let (stream, attempt, incarnation) = (self.number, self.attempt, group.stamp().incarnation);
-        cx.reply(self.store, Trimmed { stream, attempt, incarnation, after_min, summary: Box::new(summary), keep });
+        let (keep, orphans) = source.map(|it| (it.slots.clone(), it.orphans.clone())).unwrap_or_default();
+        let summary = Box::new(summary);
+        cx.reply(self.store, Trimmed { stream, attempt, incarnation, after_min, summary, keep, orphans });
         self.is_closed = true;
     }
 }

@@ -30,7 +30,9 @@ pub(crate) struct Replica {
     /// an old move may have the last copy.
     leaving: SlotSet,
     damaged: SlotSet,
-    /// What is held and not damaged.
+    /// What the next checkpoint will empty.
+    discarding: SlotSet,
+    /// What is held, and neither damaged nor being emptied.
     complete: SlotSet,
     /// What is complete and owned.
     answerable: SlotSet,
@@ -66,6 +68,7 @@ impl Replica {
             followed: SlotSet::default(),
             leaving: SlotSet::default(),
             damaged: SlotSet::default(),
+            discarding: SlotSet::default(),
             complete: SlotSet::default(),
             answerable: SlotSet::default(),
             gaps: SlotSet::default(),
@@ -101,7 +104,8 @@ impl Replica {
 
     pub(crate) fn holdings(&self, fence: Generation) -> RecordHoldings {
         let summary = Summary { history: self.note.history.clone(), ledger: self.note.ledger.clone() };
-        RecordHoldings { summary, has_books: self.has_books(), complete: self.complete.clone(), fence }
+        let (complete, records) = (self.complete.clone(), self.engine.usage().records);
+        RecordHoldings { summary, has_books: self.has_books(), complete, records, fence }
     }
 
     pub(crate) fn view(&self) -> &View {
@@ -182,16 +186,18 @@ impl Replica {
         self.generation() < history.head().generation() && !history.descends_from(&self.head(), &ledger.losses)
     }
 
-    /// Passes entries that can no longer be had. Only the slots in `keep` stay complete.
+    /// Passes entries that can no longer be had. Only the slots in `keep` stay complete, and `orphans` become so.
     ///
     /// Its records stay true unless it has strayed. Then those outside `keep` go with the next checkpoint.
-    pub(crate) fn skip_to(&mut self, summary: Summary, keep: &SlotSet) {
+    pub(crate) fn skip_to(&mut self, summary: Summary, keep: &SlotSet, orphans: &SlotSet) {
         assert!(summary.history.head() > self.head(), "a store never goes back within a generation");
         if self.has_strayed_from(&summary) {
             let strayed = SlotSet::from(Slots::ALL).without(keep);
             strayed.stretches().iter().for_each(|slots| self.engine.discard(*slots));
         }
-        (self.note.history, self.note.held) = (summary.history, self.note.held.intersection(keep));
+        // No peer can repair an orphan.
+        self.damaged.intersection(orphans).stretches().iter().for_each(|slots| self.engine.discard(*slots));
+        (self.note.history, self.note.held) = (summary.history, self.note.held.intersection(keep).union(orphans));
         self.adopt_books(summary.ledger);
         self.follow_view();
     }
@@ -228,7 +234,7 @@ impl Replica {
     /// Takes in the checksum failures that the engine has met.
     pub(crate) fn notice_damage(&mut self) {
         let damaged: SlotSet = self.engine.damaged().into_iter().collect();
-        if damaged != self.damaged {
+        if damaged != self.damaged || self.engine.discarding() != self.discarding {
             let slots = damaged.without(&self.damaged);
             if !slots.is_empty() {
                 tracing::error!(%slots, "a checksum failed; these slots will be copied from a peer");
@@ -247,7 +253,8 @@ impl Replica {
     }
 
     fn derive(&mut self) {
-        self.complete = self.note.held.without(&self.damaged);
+        self.discarding = self.engine.discarding();
+        self.complete = self.note.held.without(&self.damaged).without(&self.discarding);
         self.gaps = self.followed.without(&self.leaving).without(&self.complete);
         let owned = self.note.ledger.view.placement.owned_by(self.id());
         self.answerable = self.complete.intersection(&owned);

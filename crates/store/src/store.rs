@@ -217,7 +217,7 @@ impl Store {
     /// them, or a recovery has named it as a source. Until then its old copy may be the best that there is.
     fn skip_if_stranded(&mut self, cx: &mut Context) -> SlotSet {
         let Some(trimmed) = self.feed.stranded(&self.replica, cx.now) else { return SlotSet::default() };
-        let (Trimmed { summary, keep, .. }, to) = (trimmed, trimmed.summary.history.head());
+        let (Trimmed { summary, keep, orphans, .. }, to) = (trimmed, trimmed.summary.history.head());
         let needed = self.replica.complete().clone();
         let is_same_generation = to.generation() == self.replica.generation();
         let held = self.peers.held_at(to.generation(), if is_same_generation { trimmed.after_min } else { 0 });
@@ -232,7 +232,7 @@ impl Store {
         } else {
             tracing::warn!(from, to = to.position, %keep, "the log does not reach back; copying the rest from peers");
         }
-        self.replica.skip_to((**summary).clone(), keep);
+        self.replica.skip_to((**summary).clone(), keep, orphans);
         self.seen.raise(to);
         self.drop_copies(cx);
         if !is_same_generation {

@@ -244,12 +244,10 @@ impl Recover {
                     silent(Role::Sequencer)
                 )
             }
-            Blocker::Slots(slots) if silent(Role::Store).is_empty() => {
-                format!("no store holds all of the slots {slots}")
-            }
-            Blocker::Slots(slots) => {
-                format!("no store that answers holds all of the slots {slots}; start {}", silent(Role::Store))
-            }
+            Blocker::Slots(slots) => format!(
+                "no store that answers holds all of the slots {slots}; start {}, on an empty disk only if its own is lost",
+                silent(Role::Store)
+            ),
         })
     }
 

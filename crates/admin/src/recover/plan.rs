@@ -3,7 +3,8 @@
 //! It starts at the copy that best agrees with all that any node has seen committed. If that is a log, and it reaches
 //! back to a complete replica of every slot, the log simply goes on. Otherwise the fullest replica of each slot
 //! becomes the source for the others. Records only accumulate, so what such a replica lacks is bounded by what the
-//! books have counted since its position.
+//! books have counted since its position. Slots that no store holds completely go to the replica with the most records,
+//! and may lack anything.
 
 use super::Exposure;
 use std::cmp::Reverse;
@@ -74,7 +75,7 @@ pub(super) enum Doubt {
 pub(super) enum Blocker {
     /// Fewer than two of the new voters answer.
     Sequencers,
-    /// No store that answers holds these slots.
+    /// No store that answers holds these slots, and a silent one may.
     Slots(SlotSet),
 }
 
@@ -172,10 +173,14 @@ impl<'a> Inventory<'a> {
         let stores = self.stores().filter(|(node, _)| view.member(*node).is_some());
         let mut replicas: Vec<Replica> = stores.map(replica).collect();
         replicas.sort_by_key(|replica| Reverse((replica.descends, replica.position, !replica.is_replaying())));
-        let fullest = fullest(&replicas)?;
+        let (mut fullest, orphans) = fullest(&replicas);
+        if !orphans.is_empty() && view.members_with(Role::Store).any(|store| silent.contains(&store.id)) {
+            return Err(Blocker::Slots(orphans));
+        }
+        adopt(&orphans, &replicas, view, &mut fullest);
         let mut plan = Plan {
             origin: tip.node,
-            base: Base::Stores(fullest.iter().map(|(replica, slots)| replica.source(slots)).collect()),
+            base: Base::Stores(fullest.iter().map(|(replica, slots)| replica.source(slots, &orphans)).collect()),
             voters,
             replaying: fullest.iter().filter(|(it, _)| it.is_replaying()).map(|(it, _)| it.node).collect(),
             silent,
@@ -188,7 +193,8 @@ impl<'a> Inventory<'a> {
         };
         match tip.log.filter(|log| plan.voters.contains(&tip.node) && reaches_every_slot(log, &replicas)) {
             Some(log) => plan.base = Base::Log(log.report.last),
-            None => plan.count_shortfall(fullest.last().expect("some store holds each slot").0),
+            None if orphans.is_empty() => plan.count_shortfall(fullest.last().expect("some store holds each slot").0),
+            None => plan.count_everything(fullest.iter().all(|(replica, _)| replica.descends)),
         }
         plan.doubts.extend(plan.are_books_short.then_some(Doubt::Uncounted));
         Ok(plan)
@@ -297,8 +303,8 @@ impl Replica<'_> {
         self.position > self.head().position
     }
 
-    fn source(&self, slots: &SlotSet) -> Source {
-        Source { store: self.node, head: self.head(), slots: slots.clone() }
+    fn source(&self, slots: &SlotSet, orphans: &SlotSet) -> Source {
+        Source { store: self.node, head: self.head(), slots: slots.clone(), orphans: orphans.intersection(slots) }
     }
 
     /// Whether no record was written between the two, so that each holds as much as the other.
@@ -309,28 +315,52 @@ impl Replica<'_> {
     }
 }
 
-/// The replicas that are the fullest for some slots, with those slots. Both lists are in falling order of fullness.
-fn fullest<'r, 'a>(replicas: &'r [Replica<'a>]) -> Result<Vec<(&'r Replica<'a>, SlotSet)>, Blocker> {
+/// Replicas, each with the slots that it is to be a source of.
+type Shares<'r, 'a> = Vec<(&'r Replica<'a>, SlotSet)>;
+
+/// The replicas that are the fullest for some slots, and the slots that none holds. Both lists of replicas are in
+/// falling order of fullness.
+fn fullest<'r, 'a>(replicas: &'r [Replica<'a>]) -> (Shares<'r, 'a>, SlotSet) {
     let (mut fullest, mut open) = (Vec::new(), SlotSet::from(Slots::ALL));
     for level in replicas.chunk_by(Replica::is_level_with) {
         let shares = level.iter().map(|replica| (replica, replica.slots.intersection(&open)));
         fullest.extend(shares.filter(|(_, slots)| !slots.is_empty()));
         open = level.iter().fold(open, |open, replica| open.without(&replica.slots));
     }
-    if open.is_empty() { Ok(fullest) } else { Err(Blocker::Slots(open)) }
+    (fullest, open)
+}
+
+/// Gives each slot that nobody holds completely to one of its owners: the one with the most records.
+fn adopt<'r, 'a>(orphans: &SlotSet, replicas: &'r [Replica<'a>], view: &View, shares: &mut Shares<'r, 'a>) {
+    for range in &view.placement.ranges {
+        let slots = orphans.intersection(&range.slots.into());
+        let owners = replicas.iter().filter(|replica| range.replicas.contains(&replica.node) && !slots.is_empty());
+        let Some(best) = owners.max_by_key(|replica| (replica.held.records, replica.descends)) else { continue };
+        match shares.iter_mut().find(|(replica, _)| replica.node == best.node) {
+            Some((_, share)) => *share = share.union(&slots),
+            None => shares.push((best, slots)),
+        }
+    }
 }
 
 /// Whether some complete replica of each slot can follow this log to its end.
 fn reaches_every_slot(log: &LogHoldings, replicas: &[Replica]) -> bool {
     let reached = |replica: &Replica| match replica.descends && replica.position >= log.after_min {
         true => replica.slots.clone(),
-        false => Source::slots_of(&log.sources, replica.node, &replica.head(), &log.report.history)
-            .intersection(&replica.slots),
+        false => Source::find(&log.sources, replica.node, &replica.head(), &log.report.history)
+            .map(|source| source.slots.intersection(&replica.slots).union(&source.orphans))
+            .unwrap_or_default(),
     };
     replicas.iter().fold(SlotSet::default(), |slots, replica| slots.union(&reached(replica))).covers(Slots::ALL)
 }
 
 impl Plan {
+    /// Counts all that the books hold, since nothing says what an orphan lacks.
+    fn count_everything(&mut self, do_sources_descend: bool) {
+        (self.unrecorded, self.intact) = (self.parent.ledger.totals.clone(), 0);
+        self.are_books_short |= !do_sources_descend;
+    }
+
     /// Counts what the books hold and the emptiest source lacks.
     fn count_shortfall(&mut self, emptiest: &Replica) {
         let had = |epoch: &EpochNumber| emptiest.books.filter(|_| emptiest.descends).and_then(|books| books.get(epoch));

@@ -101,7 +101,7 @@ impl Bank {
 
     fn store_holding(&mut self, id: u32, summary: Summary, complete: SlotSet) {
         let marks = vec![summary.history.head()];
-        let held = RecordHoldings { summary, has_books: true, complete, fence: Generation::default() };
+        let held = RecordHoldings { summary, has_books: true, complete, records: 0, fence: Generation::default() };
         self.answer(id, marks, Holdings::Records(Box::new(held)));
     }
 
@@ -257,6 +257,24 @@ fn a_generation_is_above_every_fence_that_a_store_remembers() {
     let Holdings::Records(held) = &mut bank.answers.get_mut(&NodeId(11)).unwrap().holdings else { unreachable!() };
     held.fence = FIRST;
     assert_eq!(Inventory { answers: &bank.answers, own_mark: None, expects_replay: true }.highest_generation(), FIRST);
+}
+
+#[test]
+fn slots_that_no_store_holds_completely_go_to_the_one_with_the_most_records_and_may_lack_anything() {
+    let mut bank = Bank::new(20, 10);
+    (1..=3).for_each(|id| _ = bank.log(id, 10, 10));
+    (13..=15).for_each(|id| bank.store_holding(id, summary(1, 20, 10), SlotSet::default()));
+    let Holdings::Records(held) = &mut bank.answers.get_mut(&NodeId(14)).unwrap().holdings else { unreachable!() };
+    held.records = 7;
+    let plan = bank.plan().unwrap();
+    assert_eq!((plan.exposure(), plan.intact), (Exposure::AtMost(80), 0));
+    let Base::Stores(sources) = plan.base else { panic!("no log can bring them") };
+    let upper = fixture::view(2).placement.owned_by(NodeId(14));
+    let orphans: Vec<_> = sources.iter().map(|source| (source.store.0, source.orphans == upper)).collect();
+    assert_eq!(orphans, [(10, false), (11, false), (12, false), (14, true)]);
+
+    bank.silence(&[15]);
+    assert_eq!(bank.plan().unwrap_err(), Blocker::Slots(upper));
 }
 
 #[test]

@@ -123,6 +123,8 @@ pub struct Trimmed {
     pub summary: Box<Summary>,
     /// The slots for which a recovery has named this store as a [source](crate::Source).
     pub keep: SlotSet,
+    /// Those of them that are its [orphans](crate::Source::orphans).
+    pub orphans: SlotSet,
 }
 
 /// Lets the log be trimmed. A store sends it to every sequencer, about once a second.

@@ -78,6 +78,8 @@ pub struct RecordHoldings {
     pub has_books: bool,
     /// The slots of which it holds every record up to that entry.
     pub complete: SlotSet,
+    /// About how many records it has, complete or not.
+    pub records: u64,
     /// The highest generation that a recovery has set out to begin. A sequencer on a new disk has forgotten it.
     pub fence: Generation,
 }

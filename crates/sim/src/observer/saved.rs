@@ -54,11 +54,6 @@ impl Saved {
         }
     }
 
-    /// Whether the node has said that its disk holds any entry.
-    pub fn has_any(&self, node: NodeId) -> bool {
-        self.promises.get(&node).is_some_and(|promise| promise.position > 0)
-    }
-
     pub fn is_rotten(&self, node: NodeId) -> bool {
         self.promises.get(&node).is_some_and(|promise| promise.is_rotten)
     }

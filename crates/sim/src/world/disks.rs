@@ -18,8 +18,6 @@ pub(crate) struct Backup {
     pub disk: SimDisk,
     pub memory: Option<SimDisk>,
     process: Option<Image>,
-    /// Whether it is of a node that had saved nothing yet.
-    pub is_blank: bool,
 }
 
 impl World {
@@ -39,16 +37,11 @@ impl World {
         let node = &self.nodes[&id];
         let is_sound = !node.was_full && !node.disk.has_failed() && !self.observer.saved.is_rotten(id);
         let process = node.running.as_ref().filter(|_| is_sound).and_then(|running| running.process.image());
-        Backup {
-            disk: node.disk.copy(),
-            memory: Some(node.memory.copy()),
-            process,
-            is_blank: !self.observer.saved.has_any(id),
-        }
+        Backup { disk: node.disk.copy(), memory: Some(node.memory.copy()), process }
     }
 
     /// Ends the machine's process, and puts a backup in the place of all that it holds.
-    pub(crate) fn restore(&mut self, id: NodeId, Backup { disk, memory, process, .. }: Backup) {
+    pub(crate) fn restore(&mut self, id: NodeId, Backup { disk, memory, process }: Backup) {
         self.swap_disk(id, disk);
         let Some(memory) = memory else { return };
         self.observer.resume_image(process.is_some());

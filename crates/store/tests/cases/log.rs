@@ -163,8 +163,8 @@ impl Log {
         let Follow { stream, attempt, ref slots, after: Mark { position: after, .. }, .. } = streams[&store];
         if after < *trimmed {
             let (history, ledger) = (History::before_chain(committed), self.ledgers[committed as usize].clone());
-            let (summary, (incarnation, keep)) = (Box::new(Summary { history, ledger }), Default::default());
-            let trimmed = Trimmed { stream, attempt, incarnation, after_min: *trimmed, summary, keep };
+            let (summary, (incarnation, keep, orphans)) = (Box::new(Summary { history, ledger }), Default::default());
+            let trimmed = Trimmed { stream, attempt, incarnation, after_min: *trimmed, summary, keep, orphans };
             self.sequencer(id.0).streams.remove(&store);
             return trimmed.into();
         }

@@ -2,7 +2,7 @@
 
 use super::{Act, Course, Disaster, bring_back, keep_away, zone_of};
 use crate::faults::{Damage, Later, Nemesis};
-use crate::world::{Backup, Death};
+use crate::world::Death;
 use crate::{Dice, World};
 use std::time::Duration;
 use tallow_disk::SimDisk;
@@ -104,9 +104,7 @@ impl Nemesis {
             _ => stores.clear(),
         }
         for id in stores {
-            // A range of which every copy is blank is lost with all its records, and no recovery is meant to bring it back.
-            let is_spared = |backup: &Backup| backup.is_blank && zone_of(course.cast[0], world).contains(&id);
-            let Some(backup) = course.backups.get(&id).filter(|backup| !is_spared(backup)) else { continue };
+            let Some(backup) = course.backups.get(&id) else { continue };
             world.coverage.hit("disaster: a store is rolled back too");
             self.lose_disk(id, backup.disk.clone(), world);
         }
