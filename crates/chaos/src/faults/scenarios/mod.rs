@@ -124,6 +124,7 @@ pub const SCENARIOS: &[Scenario] = &[
     }),
     plain("recover-needless", "Runs `tallow recover` on a bank that is serving", recovery::needless),
     lossy(proxied("short-range", "Loses spends from the logs and from some ranges", recovery::short_range)),
+    lossy(proxied("empty-range", "Empties every replica of some ranges", recovery::empty_range)),
     lossy(plain("restored-logs", "Restores all three logs from backups after a power cut", recovery::restored_logs)),
     lossy(plain("stray", "Recovers without a zone that alone holds spends, and then starts it", |stage| {
         recovery::stray(stage, Signal::KILL)

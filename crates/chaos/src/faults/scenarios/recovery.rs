@@ -101,6 +101,28 @@ pub fn short_range(stage: &mut Stage) -> Result<()> {
     stage.heal(Service::Some)
 }
 
+/// All three replicas of some ranges are emptied, once an earlier recovery has left no log that could refill them.
+pub fn empty_range(stage: &mut Stage) -> Result<()> {
+    let since = stage.recorder.now();
+    stage.phase("spend", Service::Some);
+    spend_at_risk(stage)?;
+    drain_and_kill(stage)?;
+    stage.bank.with_role("sequencer").iter().try_for_each(|name| swap_disk(stage, name, false))?;
+    stage.bank.lift_faults()?;
+    expect_stop(stage, "three empty logs")?;
+    operator::recover(stage)?;
+    stage.heal(Service::Some)?;
+
+    let stores: Vec<_> = stage.bank.with_role("store").into_iter().step_by(2).collect();
+    stage.phase("empty every replica of some ranges", Service::Some);
+    stage.bank.kill(&stores)?;
+    stores.iter().try_for_each(|name| swap_disk(stage, name, false))?;
+    stage.bank.lift_faults()?;
+    let finding = operator::recover_with_loss(stage, since)?;
+    ensure!(matches!(finding, Finding::AtMost(_)), "the books bound the loss, but `tallow recover` found {finding:?}");
+    stage.heal(Service::Some)
+}
+
 /// After a power cut the logs are restored from backups. The stores have saved how far the log went, but not yet all
 /// of its records.
 pub fn restored_logs(stage: &mut Stage) -> Result<()> {
