@@ -73,3 +73,16 @@ disk for each old mark would close it as far back as the log reaches.
 
 The missing syncs had been caught only as a stuck bank, because peers repair a disk that lost data. Comparing each start of a node with what it
 had acknowledged catches both in the first seed.
+
+## The first 32,000 seeds
+
+A few thousand seeds passed, and 54 of 32,000 did not. The rarest causes were worth as much as the common ones.
+
+| Cause | Whose | Now |
+|---|---|---|
+| A mint sent after its deposit joined an earlier copy at the gateway, and was told "unpaid". 0.1.0 did this too. | The bank's | A latecomer to a shared spend gets only "unavailable" in place of a reason that can change. |
+| A store that had strayed kept an epoch as archived, though the new generation had not archived it. | The bank's | It forgets the stages with the records. |
+| A new voter had the only full log, and no store had heard of it, so none answered its roll call. | The bank's | Sequencers pass stores the newest list of members that they know. |
+| No store held some range. | The bank's | [It can be recovered](recovery.md#a-range-that-nobody-holds). |
+| A recovery committed an entry that its leader had never sent, so the judge had not seen it. | The judge's | It is shown a log's tail when a recovery is. |
+| The bank rightly stopped, and the operator knew no reason to step in. | The judge's | Three more reasons: a sequencer has given up its proof while a zone is lost; it waits for a node whose replacement was lost; or an image let a term be led twice. |

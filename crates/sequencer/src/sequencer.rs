@@ -11,10 +11,13 @@ use std::time::Duration;
 use tallow_disk::Disk;
 use tallow_protocol::message::claim::{Barrier, Claims};
 use tallow_protocol::message::payouts::{PayoutsQuery, PayoutsReply};
+use tallow_protocol::message::peer::LogEntry;
 use tallow_protocol::message::recover::Inspect;
 use tallow_protocol::message::sequencer_admin::{Action, Order, OrderReply, Outcome};
 use tallow_protocol::message::view::{ViewQuery, ViewReply};
-use tallow_protocol::{Edition, Event, Fingerprint, Halt, Machine, Mark, Message, Metrics, NodeId, Peer, Role};
+use tallow_protocol::{
+    Edition, Event, Fingerprint, Halt, Machine, Mark, Message, Metrics, NodeId, Peer, Position, Role,
+};
 
 /// How long a stopping leader waits for its heir.
 const STOP_WAIT: Duration = Duration::from_secs(1);
@@ -70,6 +73,13 @@ impl Sequencer {
         };
         sequencer.announce_members(cx);
         Ok(sequencer)
+    }
+
+    /// The last position that it knows to be committed, and the entries after that. A recovery can commit them though no
+    /// message ever held them, so a checker of messages must be shown them.
+    pub fn uncommitted(&self) -> (Position, Vec<LogEntry>) {
+        let position = self.group.state().position();
+        (position, self.group.log().entries_after(position).cloned().collect())
     }
 
     fn handle_message(&mut self, from: Peer, message: Message, cx: &mut Context) {
@@ -219,7 +229,12 @@ impl Sequencer {
         let is_crowded = self.leader.as_ref().is_some_and(Leader::is_crowded);
         for (from, edition, holds) in self.view_queries.drain(..) {
             let (is_reliable, incarnations) = (holds && self.group.is_serving(), self.group.incarnations().clone());
-            let view = (state.view().edition() > edition).then(|| Box::new(state.view().clone()));
+            // A store only finds nodes by it, and a newer sequencer may be calling the roll that our log does not list.
+            let directory = self.group.directory();
+            let is_store = directory.member(from.node).is_some_and(|member| member.role == Role::Store);
+            let newest =
+                if is_store && directory.edition() > state.view().edition() { directory } else { state.view() };
+            let view = (newest.edition() > edition).then(|| Box::new(newest.clone()));
             cx.reply(
                 from,
                 ViewReply {

@@ -191,7 +191,10 @@ impl Replica {
     /// Its records stay true unless it has strayed. Then those outside `keep` go with the next checkpoint.
     pub(crate) fn skip_to(&mut self, summary: Summary, keep: &SlotSet, orphans: &SlotSet) {
         assert!(summary.history.head() > self.head(), "a store never goes back within a generation");
-        if self.has_strayed_from(&summary) {
+        if self.has_strayed_from(&summary) && keep.is_empty() {
+            // The history that was given up may have archived epochs that are still live.
+            self.engine.discard_all();
+        } else if self.has_strayed_from(&summary) {
             let strayed = SlotSet::from(Slots::ALL).without(keep);
             strayed.stretches().iter().for_each(|slots| self.engine.discard(*slots));
         }

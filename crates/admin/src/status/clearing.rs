@@ -46,7 +46,11 @@ impl Look<'_> {
             !current.iter().any(|(id, status)| range.replicas.contains(id) && status.complete.covers(range.slots))
         });
         if let count @ 1.. = unserved.count() {
-            lacking.push(format!("no current store for {count} of {} ranges", ranges.len()));
+            let do_all_answer = self.view.members_with(Role::Store).all(|store| self.bank.store(store.id).is_some());
+            let is_stranded = lost.is_none() && do_all_answer && self.bank.leader().is_some();
+            let advice =
+                if is_stranded { " (if they do not catch up, put back a disk or run `tallow recover`)" } else { "" };
+            lacking.push(format!("no current store for {count} of {} ranges{advice}", ranges.len()));
         }
         if !self.outside(Role::Signer, lost).any(|signer| self.is_up(signer)) {
             lacking.push("no working signer".into());

@@ -39,6 +39,12 @@ impl Engine {
         self.discards.push((self.last_checkpoint() + 1, slots));
     }
 
+    /// Discards everything, and forgets how far its epochs had got. That is the only way for a stage to go back.
+    pub fn discard_all(&mut self) {
+        self.discard(Slots::ALL);
+        self.current.stages = Arc::default();
+    }
+
     /// The slots that have yet to be emptied.
     pub fn discarding(&self) -> SlotSet {
         self.discards.iter().map(|(_, slots)| *slots).collect()

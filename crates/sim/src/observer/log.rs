@@ -194,7 +194,7 @@ impl Log {
         Ok(())
     }
 
-    /// If the log restarts from the stores, a record survives only where one of the sources had reached it.
+    /// If the log restarts from the stores, a record survives only where a complete source had reached it.
     fn apply_recovery(&mut self, position: Position, recovery: &Recovery) -> Result<(), Violation> {
         self.ledger.apply_recovery(position, recovery);
         self.check_zones(&recovery.voters)?;
@@ -207,7 +207,9 @@ impl Log {
             is_ours && head >= mark
         };
         for written in self.records.values_mut().flatten().filter(|written| written.lost_at.is_none()) {
-            let mut copies = sources.iter().filter(|source| source.slots.contains(&written.record.key));
+            let key = &written.record.key;
+            let mut copies =
+                sources.iter().filter(|source| source.slots.contains(key) && !source.orphans.contains(key));
             let mark = entries[written.position as usize - 1].mark;
             if !copies.any(|source| holds(source.head, mark)) {
                 written.lost_at = Some(position);

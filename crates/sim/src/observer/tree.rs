@@ -104,7 +104,7 @@ impl Tree {
     }
 
     /// Notes entries that follow a position. One whose hash follows from no known entry is not noted.
-    pub(super) fn offer(&mut self, from: NodeId, after: Position, entries: &[LogEntry], now: Duration) {
+    pub fn offer(&mut self, from: NodeId, after: Position, entries: &[LogEntry], now: Duration) {
         for (entry, position) in entries.iter().zip(after + 1..) {
             let at = |position| self.sent.get(&position).into_iter().flatten().map(|sent| sent.mark);
             let known = at(position).find(|mark| mark.hash == entry.hash);

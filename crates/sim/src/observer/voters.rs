@@ -3,7 +3,7 @@
 use super::Tree;
 use crate::report::require;
 use crate::{Coverage, Violation};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tallow_protocol::message::peer::Report;
 use tallow_protocol::{Generation, Mark, Message, NodeId};
 
@@ -21,6 +21,10 @@ pub(crate) struct Voters {
     reports: BTreeMap<NodeId, Report>,
     /// The furthest mark that each running process has been handed by each store and signer.
     met: BTreeMap<(NodeId, NodeId), Mark>,
+    /// Those that had proof and gave it up while they ran, as one does that hears of a later life of its own.
+    disproved: BTreeSet<NodeId>,
+    /// The terms that were led before so many disks went back that they could be led again.
+    forgotten: BTreeSet<Term>,
 }
 
 impl Voters {
@@ -50,7 +54,20 @@ impl Voters {
     }
 
     pub(super) fn note_report(&mut self, node: NodeId, report: &Report) {
-        self.reports.insert(node, report.clone());
+        let had_proof = self.reports.insert(node, report.clone()).is_some_and(|earlier| earlier.is_proven);
+        if report.is_proven {
+            self.disproved.remove(&node);
+        } else if had_proof {
+            self.disproved.insert(node);
+        }
+    }
+
+    pub fn is_disproved(&self, node: NodeId) -> bool {
+        self.disproved.contains(&node)
+    }
+
+    pub fn has_reused_a_term(&self) -> bool {
+        self.leaders.keys().any(|term| self.forgotten.contains(term))
     }
 
     pub(super) fn end(&mut self, node: NodeId) {
@@ -62,7 +79,7 @@ impl Voters {
     /// So many disks have gone back that a term can be used again.
     pub(super) fn forget_terms(&mut self) {
         self.promises.clear();
-        self.leaders.clear();
+        self.forgotten.extend(std::mem::take(&mut self.leaders).into_keys());
     }
 
     pub(super) fn promise(&mut self, node: NodeId, term: Term) -> Result<(), Violation> {

@@ -242,6 +242,7 @@ impl World {
             return;
         }
         turn.jobs.iter().for_each(|&(job, pool)| self.queue_job(id, job, pool));
+        turn.tail.iter().for_each(|(after, entries)| self.observer.tree.offer(id, *after, entries, now));
         turn.messages.iter().for_each(|(to, message)| self.send(id, *to, message));
         met.into_iter().for_each(|(from, mark)| self.observer.voters.meet(id, from, mark));
         turn.responses.into_iter().for_each(|(call, response)| self.respond(call, response));

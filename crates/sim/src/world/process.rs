@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_admin::{Admin, Procedure};
 use tallow_gateway::{Answer, Caller, Gateway, Request, Response, Ticket};
-use tallow_protocol::{Context, Event, Halt, Job, Machine, Member, Message, Metrics, Peer, Pool, Uptime};
+use tallow_protocol::message::peer::LogEntry;
+use tallow_protocol::{Context, Event, Halt, Job, Machine, Member, Message, Metrics, Peer, Pool, Position, Uptime};
 use tallow_sequencer::Sequencer;
 use tallow_signer::Signer;
 use tallow_store::Store;
@@ -32,6 +33,8 @@ pub(crate) enum Input {
 /// What a turn leaves for the world to carry out.
 pub(crate) struct Turn {
     pub messages: Vec<(Peer, Message)>,
+    /// What a sequencer that has answered a recovery holds after its last commit, and the position of that.
+    pub tail: Option<(Position, Vec<LogEntry>)>,
     pub jobs: Vec<(JobId, Pool)>,
     pub members: Option<Vec<Member>>,
     pub access: Option<tallow_protocol::Access>,
@@ -62,6 +65,10 @@ pub(crate) trait Face: Machine + Sized {
 
     fn cancel(&mut self, _: Ticket) {}
 
+    fn tail(&self) -> Option<(Position, Vec<LogEntry>)> {
+        None
+    }
+
     fn poll_response(&mut self) -> Option<(Ticket, Response)> {
         None
     }
@@ -72,8 +79,13 @@ pub(crate) trait Face: Machine + Sized {
 }
 
 impl Face for Signer {}
-impl Face for Sequencer {}
 impl Face for Store {}
+
+impl Face for Sequencer {
+    fn tail(&self) -> Option<(Position, Vec<LogEntry>)> {
+        Some(self.uncommitted())
+    }
+}
 
 impl Face for Gateway {
     fn request(&mut self, request: &Request, cx: &mut Context<Self::Job>) -> Answer {
@@ -159,8 +171,10 @@ impl<M: Face + 'static> Process for Runner<M> {
             self.jobs.insert(self.jobs_started, job);
         }
         let messages = std::mem::take(&mut self.cx.messages);
+        let is_inspected = messages.iter().any(|(_, message)| matches!(message, Message::Inspected(_)));
         Turn {
             messages,
+            tail: is_inspected.then(|| self.machine.tail()).flatten(),
             jobs,
             members: self.cx.members.take(),
             access: self.cx.access.take(),

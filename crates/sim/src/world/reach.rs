@@ -39,12 +39,17 @@ impl World {
         let (observer, is_present) = (&self.observer, |member: &Member| Some(&*member.zone) != outcast);
         let present = self.ids(|member| member.role == Role::Sequencer && is_present(member));
         let reports = self.reports(&present)?;
+        let is_gone = |member: &Member| self.nodes[&member.id].retired;
+        let has_ghost =
+            [Role::Sequencer, Role::Store].iter().any(|role| self.log().view().members_with(*role).any(is_gone));
         // A sequencer that is taking over a vote may not know that it can stand yet.
         let zone = |node: NodeId| &self.nodes[&node].member.zone;
         let is_newcomer = |node: NodeId| present.iter().any(|&other| other < node && zone(other) == zone(node));
         // A sequencer may learn only later that a recovery has superseded it.
         let lacks_proof = |(node, report): &(NodeId, &Report)| {
-            !observer.is_whole(*node) || observer.fences_sent > 0 && !report.is_proven
+            !observer.is_whole(*node)
+                || observer.voters.is_disproved(*node)
+                || observer.fences_sent > 0 && !report.is_proven
         };
         let holds_all = |(node, report): &(NodeId, &Report)| {
             !is_newcomer(*node) && self.latest_heads().all(|head| report.history.covers(&head))
@@ -56,11 +61,13 @@ impl World {
         } else if !reports.iter().any(holds_all) && observer.tree.grew_at + Duration::from_secs(1) < self.now {
             Some("history is lost")
         } else if self.may_have_forked_voter(outcast) {
-            Some("a resumed leader wrote its term twice")
+            Some("a resumed image let a term be written twice")
         } else if present.iter().filter(|node| observer.shows_loss(**node)).count() > 1 {
             Some("two disks have lost entries")
         } else if outcast.is_some() && reports.iter().any(lacks_proof) {
             Some("a zone is lost, and another sequencer has no proof")
+        } else if has_ghost && reports.iter().any(|(_, report)| !report.is_proven) {
+            Some("a sequencer waits for a node whose replacement was lost")
         } else {
             (self.zones_with_harmed_stores() > 1 && !self.is_every_range_served()).then_some("a range has no store")
         }
@@ -99,7 +106,8 @@ impl World {
         let is_out = |member: &Member| {
             member.role == Role::Sequencer && Some(&*member.zone) != outcast && !self.is_ready(member.id)
         };
-        self.has_resumed_process && !self.ids(is_out).is_empty()
+        let has_voted_twice = self.observer.excuses.has_image() && self.observer.voters.has_reused_a_term();
+        (self.has_resumed_process || has_voted_twice) && !self.ids(is_out).is_empty()
     }
 
     pub(crate) fn is_every_range_served(&self) -> bool {

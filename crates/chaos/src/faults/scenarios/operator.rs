@@ -37,10 +37,15 @@ impl Finding {
     }
 }
 
-/// No payment may clear from now until the next phase. `tallow status` must not be green, and must name the way out.
+/// No payment may clear from now until the next phase, and `tallow status` must say why.
 pub fn expect_stop(stage: &Stage, what: &str) -> Result<()> {
     stage.phase(what, Service::Stopped);
     std::thread::sleep(ROLL_CALL_TIME);
+    expect_advice(stage, what)
+}
+
+/// `tallow status` must not be green, and must name the way out.
+pub fn expect_advice(stage: &Stage, what: &str) -> Result<()> {
     let mut said = String::new();
     let explained = wait_for("`tallow status` to name `tallow recover`", || {
         let status = stage.bank.output(&["status"])?;

@@ -103,7 +103,6 @@ pub fn short_range(stage: &mut Stage) -> Result<()> {
 
 /// All three replicas of some ranges are emptied, once an earlier recovery has left no log that could refill them.
 pub fn empty_range(stage: &mut Stage) -> Result<()> {
-    let since = stage.recorder.now();
     stage.phase("spend", Service::Some);
     spend_at_risk(stage)?;
     drain_and_kill(stage)?;
@@ -118,7 +117,9 @@ pub fn empty_range(stage: &mut Stage) -> Result<()> {
     stage.bank.kill(&stores)?;
     stores.iter().try_for_each(|name| swap_disk(stage, name, false))?;
     stage.bank.lift_faults()?;
-    let finding = operator::recover_with_loss(stage, since)?;
+    operator::expect_advice(stage, "empty stores")?;
+    // No disk holds even the first spends of those ranges.
+    let finding = operator::recover_with_loss(stage, 0)?;
     ensure!(matches!(finding, Finding::AtMost(_)), "the books bound the loss, but `tallow recover` found {finding:?}");
     stage.heal(Service::Some)
 }
