@@ -116,7 +116,7 @@ impl fmt::Display for RecoveryReport {
         }
         match (ending, loss, last_payout) {
             (Ending::Declined, Exposure::AtMost(bound), _) => {
-                write!(f, "The bank stays stopped. Start any node that is down, or run `tallow recover --accept-loss {bound}`.")
+                write!(f, "The bank stays stopped. Start any node that is down, or run `tallow recover --accept-loss {bound}`. If other ranges still clear payments, that figure rises, so accept more.")
             }
             (Ending::Declined, ..) => f.write_str(
                 "The bank stays stopped. Start any node that is down, or run `tallow recover --accept-loss AMOUNT` with the \

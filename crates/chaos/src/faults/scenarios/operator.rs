@@ -110,15 +110,19 @@ pub fn recover_in_doubt(stage: &Stage) -> Result<()> {
     run_recover(stage, &[&flag, &last_payout(stage)])
 }
 
-/// Accepts a real loss, which the checker compares with the stated one. Spends from before `since` must survive.
-pub fn recover_with_loss(stage: &mut Stage, since: Time) -> Result<Finding> {
-    let finding = expect_refusal(stage)?;
-    // Wallets that went on would spend lost coins again before the census could count them. Ending the gateways
-    // withdraws the requests that they still hold.
+/// Stops the wallets. Ending the gateways withdraws the requests that they still hold.
+pub fn stop_wallets(stage: &mut Stage) -> Result<()> {
     let holders = stage.bank.names(|node| node.is_running() && node.role == "gateway");
     stage.bank.kill(&holders)?;
     stage.recorder.stop();
-    holders.iter().try_for_each(|name| stage.bank.start(name))?;
+    holders.iter().try_for_each(|name| stage.bank.start(name))
+}
+
+/// Accepts a real loss, which the checker compares with the stated one. Spends from before `since` must survive.
+pub fn recover_with_loss(stage: &mut Stage, since: Time) -> Result<Finding> {
+    let finding = expect_refusal(stage)?;
+    // Wallets that went on would spend lost coins again before the census could count them.
+    stop_wallets(stage)?;
 
     // An operator may or may not know the last payout. Either way no number may be used again.
     let (flag, payout) = (acceptance(finding), fastrand::bool().then(|| last_payout(stage)));
