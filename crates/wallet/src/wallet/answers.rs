@@ -39,12 +39,12 @@ impl Wallet {
             (_, Outcome::Unknown(reason)) => Some(reason),
             (Some(id), outcome) => self.answer_deal(id, ticket.round, outcome)?,
             (None, Outcome::Cleared(Answer::Time(time))) => {
-                fresh_time = self.take_time(ticket, time.unwrap_or(now));
+                fresh_time = self.take_time(ticket, time.unwrap_or(now), 0);
                 None
             }
             (None, Outcome::Cleared(Answer::LaggingTime { time, lag })) => {
                 // A lock that was dated by the bank's time would run out while that catches up.
-                fresh_time = self.take_time(ticket, time).map(|time| time.saturating_add(lag));
+                fresh_time = self.take_time(ticket, time, lag);
                 None
             }
             (None, Outcome::Cleared(Answer::OldTime(time))) => {
@@ -157,11 +157,11 @@ impl Wallet {
         }
     }
 
-    /// Notes the bank's time, and returns it unless it answers an older request.
-    fn take_time(&mut self, ticket: Ticket, time: u64) -> Option<u64> {
+    /// Notes the bank's time, and returns the present unless it answers an older request.
+    fn take_time(&mut self, ticket: Ticket, time: u64, lag: u64) -> Option<u64> {
         (ticket == self.time_ticket()).then(|| {
-            (self.time, self.time_readings) = (Some(time), self.time_readings + 1);
-            time
+            (self.time, self.lag, self.time_readings) = (Some(time), lag, self.time_readings + 1);
+            time.saturating_add(lag)
         })
     }
 

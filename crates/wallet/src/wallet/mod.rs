@@ -73,6 +73,8 @@ pub struct Wallet {
     time: Option<u64>,
     /// How often it has given its time. It tells a new reading from a late copy of an old one.
     time_readings: u64,
+    /// How many seconds the bank last said that its time has to catch up.
+    lag: u64,
 }
 
 impl Wallet {
@@ -114,7 +116,8 @@ impl Wallet {
             files::read_versioned(&*disk, "state")?.ok_or_else(|| files::missing("state"))?;
         let random = Random::new(&settings.seed, entropy);
         let (keys, listing, time, time_readings) = Default::default();
-        let mut wallet = Self { disk, settings, state, unsaved: false, random, keys, listing, time, time_readings };
+        let mut wallet =
+            Self { disk, settings, state, unsaved: false, random, lag: 0, keys, listing, time, time_readings };
         wallet.state.deals.values_mut().for_each(Deal::look_again);
         if version == 1 {
             wallet.upgrade()?;

@@ -12,7 +12,8 @@ impl Wallet {
     /// Starts to exchange coins that have used up half their life, or are too many, for new ones, and to take back the
     /// payments that are past their [deadline](Self::deadline).
     pub fn refresh(&mut self) -> Result<(), Error> {
-        let time = self.check_ready()?;
+        // A lagging bank catches up fast, and could pass the rest of a coin's life between two commands.
+        let time = self.check_ready()?.saturating_add(self.lag);
         self.begin_refreshes(|purse| purse.take_stale(time));
         self.begin_probes()?;
         let handed: Vec<_> =

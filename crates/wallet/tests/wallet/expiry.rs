@@ -57,3 +57,20 @@ fn a_restore_does_not_count_expired_coins_as_money() {
     assert_eq!(closed(restored.finish(&mut bank, Wallet::restore_id()).unwrap()), Closing::Cleared { amount: 7 });
     assert_eq!((restored.available(), restored.wallet.balance().expired), (7, 1000));
 }
+
+#[test]
+fn a_deadline_counts_the_time_that_the_bank_has_yet_to_catch_up() {
+    for (lag, available) in [(100, 979), (101, 1000)] {
+        let (mut bank, mut payer, _) = world(0);
+        payer.send(&mut bank, 21);
+        at(800, &mut bank, &mut payer);
+        payer.wallet.look_for_new_keysets();
+        for Request { ticket, call } in payer.wallet.requests().unwrap() {
+            let lagging = Outcome::Cleared(Answer::LaggingTime { time: bank.now, lag });
+            payer.wallet.handle(ticket, if call == Call::Time { lagging } else { bank.answer(&call) }, 0).unwrap();
+        }
+        payer.wallet.refresh().unwrap();
+        payer.work(&mut bank).unwrap();
+        assert_eq!(payer.available(), available);
+    }
+}
