@@ -61,6 +61,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Dispatch and failover](dispatch-and-failover.md)
 - [What HTTP costs](http-cost.md)
 - [Settling a payment](settling-a-payment.md)
+- [A market whose users lose their wallets and cheat](market.md)
 - [Counters that payees have seen](leaked-counters.md)
 - [Invoices that nobody pays, and invoices that repeat](invoices-and-restore.md)
 - [A wallet that has been rolled back](old-wallet-copies.md)

@@ -41,7 +41,28 @@ We ran 160 seeds against the old logic with every check made to report and carry
 | Small coins stop a payment at a fee of 2,000 ppk | 8 |
 | A restore stops at abandoned invoices | 4 |
 
-Each is now a mutant in `crates/sim/mutants/market.toml`.
+Each is now a mutant in `crates/sim/mutants/market.toml`, as are the rules that make an old copy safe. The counts are one draw.
+
+| Rule | Seeds needed | Failed check |
+|---|--:|---|
+| `LockedCoinsAreRandom` | 2 | `Burned` |
+| `LeakedCountersAreLeft` | 6 | `Burned` |
+| `RepeatIsNamed` | 1 | `DoubleSpend` |
+| `OneInvoiceEach` | 4 | `DoubleSpend` |
+| `InvoicesLeaveNoGap` | 1 | `Burned` |
+| `InvoicesDiffer` | 26 | `Contradicted` |
+| `TokensComeBack` | 13 | `Burned` |
+| `TakingBackIsSaid` | 13 | `Burned` |
+| `ExpiredIsShown` | 13 | `WrongAnswer` |
+| `LockByBankTime` | 2 | `WrongAnswer` |
+| `ShortLockIsSaid` | 1 | `WrongAnswer` |
+| `AnyChoiceWillDo` | 2 | `Burned` |
+| `SiftBeforePaying` | 57 | `Burned` |
+| `LookBeforeReceiving` | 369 | `ValueCreated` |
+| `SurpriseStartsScan` | 2 | `Burned` |
+| `ProbeAfterRotation` | 44 | `Burned` |
+| `ScanDropsSpent` | 5 | `ValueCreated` |
+| `RandomCoinsAreMoved` | 6 | `Burned` |
 
 ## What it found in the mended wallet
 
@@ -59,6 +80,15 @@ Nearly all of it came from one backup that the first plan did not cover: a snaps
 - **A lock was dated from a log time that had just gone back** with the sequencers' clocks, by up to a year, so it opened when they
   were mended. The leader reported the present only while it knew of a lag, and that report is a second old. It now always reports it.
   A new leader that cannot yet do so was the second route, and its gateways now say that their time is not current.
+- **One sequencer with a wrong wall clock and a fast timer dated locks 16 s ahead**, when it heard only one peer. It now gives no time then.
+- **A token expired while log time caught up.** The last tenth of its life passed in a second. Deadlines now count the lag.
+
+## The million
+
+Seeds `0..4100` made 1,019,000 payments, at 4 s a seed on a crowded machine. No check of money failed. In 23 seeds the run stopped
+at a lock that was dated ahead. Three were the lone sequencer above. The other 20 had a fast time server. In those that we traced the sequencers had rebooted under it,
+which the bank cannot tell from an outage; the judge now allows that, and counts coins that stay locked as their payer's. With those two
+changes all 23 pass. The wallet has changed once since, to count the lag: a mutant's run had met that case by chance.
 
 ## What we got wrong
 
@@ -66,5 +96,7 @@ Nearly all of it came from one backup that the first plan did not cover: a snaps
   200, so it nearly always stepped over them by luck.
 - Simulated clients gave up on any request within a second, and a slow bank needs two for a restore of 1,000 outputs. They now wait
   longer for those. The links to the bank also heal with the last zone, by 30 s, where they used to stay bad to the end.
+- Two failures of the mutant `LookBeforeReceiving` were not its doing, though their seeds pass without it. A mutant shifts every later
+  draw, so read what failed before counting it as caught.
 - We first failed an old copy for saying "not paid" of a payment that it knew only half made. It cannot know better, so its user now
   takes that payment back with the token.
