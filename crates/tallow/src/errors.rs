@@ -4,7 +4,7 @@ use crate::Cli;
 use clap::error::{ContextKind, ErrorKind};
 use clap::{CommandFactory, FromArgMatches};
 use std::process::ExitCode;
-use tallow_wallet::secrets::{hide, holds_secret};
+use tallow_wallet::secrets::{hide, hide_given, holds_secret};
 
 const EXIT_USAGE: u8 = 2;
 
@@ -28,7 +28,7 @@ pub fn main() -> ExitCode {
     let ended = cli.run();
     crate::logs::flush();
     ended.unwrap_or_else(|error| {
-        eprintln!("error: {}", hide(&format!("{error:#}")));
+        eprintln!("error: {}", hide_given(&format!("{error:#}"), if has_secret { &arguments } else { &[] }));
         ExitCode::FAILURE
     })
 }

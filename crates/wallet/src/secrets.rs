@@ -10,6 +10,8 @@ const PHRASE_WORDS: usize = 12;
 const PHRASE_WORDS_MIN: usize = 9;
 /// A piece of a token that is shorter than this holds no whole secret, signature or blinding factor.
 const PIECE_LETTERS_MIN: usize = 32;
+/// A shorter run of an argument could be an ordinary word of the message.
+const GIVEN_LETTERS_MIN: usize = 12;
 /// A piece as long as a line of mail is taken for a token that has lost its start.
 const LINE_LETTERS_MIN: usize = 56;
 
@@ -32,6 +34,16 @@ pub fn hide(text: &str) -> String {
     shown + &text[done..]
 }
 
+/// Like [`hide`], for a command whose arguments hold a secret. A line of a token can look like any other text, so
+/// this also hides the lines that were given.
+pub fn hide_given(text: &str, arguments: &[String]) -> String {
+    let lines = arguments.iter().flat_map(|argument| {
+        let letters_min = if holds_secret(argument) { GIVEN_LETTERS_MIN } else { PIECE_LETTERS_MIN };
+        runs(argument, is_of_token).filter(move |run| run.len() >= letters_min).map(|run| &argument[run])
+    });
+    hide(&lines.fold(text.to_owned(), |text, line| text.replace(line, HIDDEN)))
+}
+
 fn phrases(text: &str) -> Vec<Range<usize>> {
     let is_listed = |word: &Range<usize>| Language::English.find_word(&text[word.clone()].to_lowercase()).is_some();
     let listed: Vec<_> =
@@ -50,7 +62,11 @@ fn pieces(text: &str) -> Vec<Range<usize>> {
         run.len() >= PIECE_LETTERS_MIN
             && count(u8::is_ascii_uppercase).min(count(u8::is_ascii_lowercase)) >= run.len() / 5
     };
-    runs(text, |byte| byte.is_ascii_alphanumeric() || b"-_+%".contains(byte)).filter(is_piece).collect()
+    runs(text, is_of_token).filter(is_piece).collect()
+}
+
+fn is_of_token(byte: &u8) -> bool {
+    byte.is_ascii_alphanumeric() || b"-_+%".contains(byte)
 }
 
 /// Where `text` has unbroken runs of the ASCII bytes that pass a test.
@@ -74,6 +90,16 @@ mod tests {
         assert!(holds_secret(&token[..100]) && holds_secret(words));
         for secret in [&token, &token[20..], words] {
             assert_eq!(hide(&format!("cannot read '{secret}': «gone»")), "cannot read '[hidden]': «gone»");
+        }
+    }
+
+    #[test]
+    fn a_line_of_a_token_is_hidden_even_if_it_looks_like_other_text() {
+        let (token, line) =
+            (token("a secret").to_string(), "zmy4nzk0mjq3ytk5owjkmtq2mzc1ytmwnDg3mwi0ztu2yjc4owrhnjezmzu1");
+        let message = format!("no wallet in {line}, or in my-shop-wallet");
+        for arguments in [vec![format!("{token}\n{line}")], vec![token, line.into(), "my-shop-wallet".into()]] {
+            assert_eq!(hide_given(&message, &arguments), "no wallet in [hidden], or in my-shop-wallet");
         }
     }
 
