@@ -82,7 +82,7 @@ Passing at the first attempt proved little, so eleven banks were built with one 
 
 ## A second reading
 
-The promises were listed again from the brief and the manual, and compared with the checker's code.
+The promises were listed again from the requirements and the manual, and compared with the checker's code.
 
 **One stated promise was false.** The page said that with two sequencers' disks lost "the bank stops rather than guess". A
 throw-away scenario killed one sequencer, ran on for 3 s, and then took those 3 s from the other two.

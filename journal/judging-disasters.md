@@ -86,3 +86,16 @@ A few thousand seeds passed, and 54 of 32,000 did not. The rarest causes were wo
 | No store held some range. | The bank's | [It can be recovered](recovery.md#a-range-that-nobody-holds). |
 | A recovery committed an entry that its leader had never sent, so the judge had not seen it. | The judge's | It is shown a log's tail when a recovery is. |
 | The bank rightly stopped, and the operator knew no reason to step in. | The judge's | Three more reasons: a sequencer has given up its proof while a zone is lost; it waits for a node whose replacement was lost; or an image let a term be led twice. |
+
+## 100,000 seeds
+
+On the bank of commit `f374d81` ten failed. None has been traced yet to the bank or to the judge.
+
+| Seeds | Check |
+|---|---|
+| 63736 | A recovery said that nothing was lost, and a signer knew of more. |
+| 30383 | A position was committed anew while a signer in reach knew of it. |
+| 6758 | An older generation confirmed a position after a newer one had committed. |
+| 28058 | Replicas differed after a recovery that left a store silent. |
+| 6298, 6839, 58738, 61850 | Stuck |
+| 16702, 68701 | An operator's command was refused after a loss. |

@@ -100,3 +100,17 @@ changes all 23 pass. The wallet has changed once since, to count the lag: a muta
   draw, so read what failed before counting it as caught.
 - We first failed an old copy for saying "not paid" of a payment that it knew only half made. It cannot know better, so its user now
   takes that payment back with the token.
+
+## It did not hold on a later bank
+
+The million ran before stores paced their reads and gateways charged their clients. On the bank of commit `f374d81`, 239 of 5,000 seeds
+failed. Just before those changes 1 of the first 160 did, and after them 6. We suspect that restores became slower in the simulator's tiny
+stores, but a slow bank must not cost a wallet money, so each kind needs its own cause.
+
+| Failure | Seeds | First |
+|---|--:|--:|
+| Stuck | 111 | 95 |
+| Coins were left to expire | 57 | 102 |
+| A user holds a coin whose secrets a past payee knows | 45 | 195 |
+| A user holds less than it should | 16 | 125 |
+| Others | 10 | |

@@ -4,7 +4,7 @@
 
 A payment crosses five links on its way in and as many on its way out, and each role is a machine that does no IO. Whatever
 drives those machines sets the floor on idle latency, a good part of the CPU at peak, and how soon the bank works again after a
-partition. The last is the brief's own scenario, and plain TCP is bad at it.
+partition. The last is the scenario that the bank exists for, and plain TCP is bad at it.
 
 ## One thread for a machine and its sockets
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The brief prices a blind signature at about a millisecond. At 50,000 payments a second that is 50 cores for one output
+Our first estimate priced a blind signature at about a millisecond. At 50,000 payments a second that is 50 cores for one output
 each, and 250 for the five outputs that a stock wallet asks for. A retry storm triples it. So the scheme decides the size
 of the bank, and we measured the candidates before designing anything else. Two other needs narrowed the choice: a retry
 must return the same bytes, and we wanted to test against wallets that we had not written.
@@ -25,7 +25,7 @@ Median µs on one core of an AMD Zen 5, cryptography only. The method and the ot
 | The same, with each proof checked | 35 | 194 | 21 |
 | The same, checked, in batches on AVX-512 IFMA | 3.6 | 12 | 1.4 |
 
-The brief's millisecond is RSA in pure Rust. The last row compares implementations and not schemes: no other scheme was
+That millisecond is RSA in pure Rust. The last row compares implementations and not schemes: no other scheme was
 batched across lanes.
 
 ## The choice
@@ -47,7 +47,7 @@ with a client that does not share our mistakes. Its scheme also has what the des
   they reach a signer. A payee can still check a coin offline, if the payer passes on the proof and the blinding factor.
 - **A deterministic proof is fragile.** If a fault changes the challenge once, the client's retry gets a second response
   with the same nonce, and the two give the key. The prototype recovered a key from one injected fault. A random nonce
-  would close this for nothing, but a retry would then get different bytes, which the brief forbids. So every proof is
+  would close this for nothing, but a retry would then get different bytes, which the second promise forbids. So every proof is
   checked before release, and signing costs twice as much.
 - **The bank multiplies any point by its key.** By calculation, a month of chained queries at one a millisecond lowers a
   key from 128 bits of security to about 113. Epochs cap the chain.
