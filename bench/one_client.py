@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Floods a one-thread gateway with each kind of hostile client, while honest wallets pay through it from the same address.
+"""Floods a one-thread gateway with each kind of hostile client, while honest wallets pay from the same address.
 
 Every run has a new bank on loopback. The exit status is 0 only if every run met every target.
 """
@@ -21,11 +21,29 @@ from typing import Any
 
 from banks import dev_bank
 
-KINDS = (
-    "none unfinished-bodies unread-replies unfinished-messages unread-large-replies replays large-replays junk "
-    "junk-by-proxy forgeries forgeries-by-proxy sig-all melts many-addresses slow-headers idle-connections "
-    "reconnections resets pipelining status subscriptions"
-).split()
+KINDS = [
+    "none",
+    "unfinished-bodies",
+    "unread-replies",
+    "unfinished-messages",
+    "unread-large-replies",
+    "replays",
+    "large-replays",
+    "junk",
+    "junk-by-proxy",
+    "forgeries",
+    "forgeries-by-proxy",
+    "sig-all",
+    "melts",
+    "many-addresses",
+    "slow-headers",
+    "idle-connections",
+    "reconnections",
+    "resets",
+    "pipelining",
+    "status",
+    "subscriptions",
+]
 P99_MS_MAX = 200
 NOTICE_MS_MAX = 100
 MEMORY_MIB_MAX = 1024
@@ -33,7 +51,17 @@ MEMORY_MIB_MAX = 1024
 LEAD_SECONDS = 3
 # The honest wallets have this long to get their coins before the flood begins.
 FUNDING_SECONDS = 4
-COLUMNS = ["Flood", "Payments' p99, ms", "Failed", "Large swaps' p99, ms", "Notices' p99, ms", "MiB", "Load", "Notes", "Missed"]
+COLUMNS = [
+    "Flood",
+    "Payments' p99, ms",
+    "Failed",
+    "Large swaps' p99, ms",
+    "Notices' p99, ms",
+    "MiB",
+    "Load",
+    "Notes",
+    "Missed",
+]
 
 
 def metric(node: dict[str, Any], pattern: str) -> float:
@@ -66,6 +94,7 @@ def measure(options: argparse.Namespace, kind: str, folder: Path) -> list[str]:
         nodes = {node["name"]: node for node in cluster["nodes"]}
         duration = f"--duration={LEAD_SECONDS + options.seconds}s"
         flood = stack.enter_context(started([*load, "flood", kind, f"--dir={folder}", duration, "--wait"]))
+        assert flood.stdout is not None
         if (line := flood.stdout.readline()) != "ready\n":
             raise RuntimeError(f"the flood {kind} did not begin: {line}")
         start = math.ceil(time.time()) + FUNDING_SECONDS + LEAD_SECONDS
