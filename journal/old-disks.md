@@ -81,3 +81,44 @@ that its memory was rolled back, and it rejoins as if after a reboot.
   now skips only once a peer holds what it needs.
 - We meant to sync the store's mark every 100 ms and no more. `kill -9` then loses up to 100 ms too, for no reason, so it is also
   written, without a sync, every 10 ms.
+
+## The rate of payments
+
+The aim was to lose at most 3% against 0.1.0 (`96aa3be`). **That is not shown, and one-coin payments probably miss it where the
+gateways are the limit.** The comparison covers every change since, not only this design. The two banks ran in turn under the newer
+generator, each case on a new bank. Every signature was checked, with the status of about 1% of the coins, and no promise was broken.
+
+```sh
+python3 bench/machine.py --bank BINARY --bank-cores 0-15 --load-cores 16-31 "run --rate 38651 --duration 3s --audit 0.01"
+```
+
+An idle 32-core EPYC without IFMA, against `31af435`. Searches had tries of 2 s, overloads lasted 3 s, and steady rates 5 s. The
+32-core rows share their cores with the generator. A first attempt offered rates meant for IFMA, and all its runs timed out.
+
+| Measure | Bank's cores | Shape, and offered | 0.1.0 | `31af435` | Medians |
+|---|--:|---|---|---|--:|
+| `search`, thousands a second | 16 | One-coin | 22.9, 26.8, 25.6 | 25.6, 23.4, 24.5 | -4% |
+| | | Wallet | 5.02, 5.73, 5.26 | 5.73, 5.73, 5.49 | +9% |
+| Cleared in overload, thousands | 16 | One-coin, 38,651 | 30.7, 31.9, 32.0 | 27.7, 33.2, 32.5 | +2% |
+| | | Wallet, 8,281 | 6.46, 7.58, 7.28 | 5.99, 6.98, 6.29 | -14% |
+| | 32 | One-coin, 70,000 | 47.7, 46.5, 50.5, 51.3, 51.1, 50.9, 50.2, 49.5 | 48.4, 48.4, 48.8, 48.4, 52.4, 49.7, 48.6, 55.1 | -3.3% |
+| | | Wallet, 16,000 | 10.5, 10.9, 11.1, 11.4, 11.4, 11.3, 11.7, 11.6 | 10.2, 10.9, 11.2, 11.3, 11.3, 10.9, 11.1, 12.1 | -1.3% |
+| CPU µs a payment, steady | 16 | One-coin, 23,785 | 602, 597, 603 | 616, 605, 584 | +0.5% |
+| | | Wallet, 5,096 | 2,761, 2,802, 2,745 | 2,859, 2,735, 2,864 | +3.6% |
+
+Every pair of ranges overlaps. Cryptography is 70 to 90% of the work there and its own cost varied by up to a third, which hides the
+other roles. In the 32-core runs the gateways took about 7% more CPU for a payment, and the stores 18% more for a wallet-shaped one.
+
+So we also overloaded 8 cores of a shared EPYC with IFMA (load average 12 to 29 of 32), with the generator on 8 others:
+
+| Cleared, thousands a second | Against | 0.1.0 | Newer | Medians |
+|---|---|---|---|--:|
+| One-coin, 140,000 offered | `31af435` | 88.9, 96.4, 110.9, 101.5, 68.3 | 75.9, 76.7, 77.9, 66.2, 62.3 | -21% |
+| | `43e4815` | 91.0, 87.3, 78.9, 89.3, 72.8, 83.7 | 72.2, 84.0, 58.4, 76.4, 80.2, 77.9 | -10% |
+| Wallet, 45,000 offered | `31af435` | 39.3, 41.3, 40.7, 42.1, 32.7 | 39.8, 41.2, 39.0, 27.8, 35.3 | -4% |
+
+These are noisy, but one-coin payments were slower in ten pairs of eleven. At a steady 80,000 a second neither kept p99 within 50 ms
+(60, 201 and 195 ms, against 165, 98 and 219 for `43e4815`). In overload the three gateway threads are about full, and a payment
+costs them 36 µs, up from 32 (medians, `43e4815`). The sequencers' cost rose from 8.2 to 10.9 µs and the stores' from 5.4 to 7.3.
+We suspected that the gateway's rounds of 2 ms make batches smaller. Rounds of 50 ms did bring the sequencers back to 8 µs, but the
+gateways then cost more and cleared only 62.2, 63.9 and 77.5 thousand. The cause in the gateway is not yet found.
