@@ -86,7 +86,7 @@ Nearly all of it came from one backup that the first plan did not cover: a snaps
 ## The million
 
 Seeds `0..4100` made 1,019,000 payments, at 4 s a seed on a crowded machine. No check of money failed. In 23 seeds the run stopped
-at a lock that was dated ahead. Three were the lone sequencer above. The other 20 had a fast time server. In those that we traced the sequencers had rebooted under it,
+at a lock that was dated ahead. Five had no time server, and pass once the lone sequencer above gives no time. The other 18 had a fast time server. In those that we traced the sequencers had rebooted under it,
 which the bank cannot tell from an outage; the judge now allows that, and counts coins that stay locked as their payer's. With those two
 changes all 23 pass. The wallet has changed once since, to count the lag: a mutant's run had met that case by chance.
 
