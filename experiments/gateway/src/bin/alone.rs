@@ -87,7 +87,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     };
     let signer = settings(Role::Signer, 4)?;
     std::thread::spawn(move || block_on(Driver::new(Signer, new_context(), signer).listening(listener).run()));
-    let config = Config { listen: format!("127.0.0.1:{}", args[0]).parse()?, tls, limits: Default::default(), trusted_proxies: Vec::new() };
+    let config = Config {
+        listen: format!("127.0.0.1:{}", args[0]).parse()?,
+        tls,
+        limits: Default::default(),
+        trusted_proxies: Vec::new(),
+    };
     tallow_http::serve(config, settings(Role::Gateway, 7)?)?;
     Ok(())
 }
