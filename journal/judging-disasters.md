@@ -80,7 +80,7 @@ A few thousand seeds passed, and 54 of 32,000 did not. The rarest causes were wo
 
 | Cause | Whose | Now |
 |---|---|---|
-| A mint sent after its deposit joined an earlier copy at the gateway, and was told "unpaid". 0.1.0 did this too. | The bank's | A latecomer to a shared spend gets only "unavailable" in place of a reason that can change. |
+| A mint sent after its deposit joined an earlier copy at the gateway, and was told "unpaid". 0.1.0 did this too. | The bank's | Mints and locked coins are not shared. We first told latecomers "unavailable", and five scenarios rightly counted that as failed service. |
 | A store that had strayed kept an epoch as archived, though the new generation had not archived it. | The bank's | It forgets the stages with the records. |
 | A new voter had the only full log, and no store had heard of it, so none answered its roll call. | The bank's | Sequencers pass stores the newest list of members that they know. |
 | No store held some range. | The bank's | [It can be recovered](recovery.md#a-range-that-nobody-holds). |

@@ -1,13 +1,15 @@
 //! Who waits for which operation. Identical spends share one.
 //!
 //! Status and restore are never shared: "unspent" must rest on a read made after the request arrived. For the same
-//! reason, a client that joins a spend late is not told "unpaid", "frozen" or "not yet" on the strength of it.
+//! reason neither are mints and spends of locked coins, which can be too early. A client that joins any other spend late
+//! is not told "frozen" on the strength of it.
 
 use crate::screen::Fingerprint;
 use crate::{Caller, Ticket};
 use smallvec::SmallVec;
 use std::sync::Arc;
 use std::time::Duration;
+use tallow_cashu::treasury;
 use tallow_protocol::Map;
 use tallow_protocol::message::operation::{Operation, RequestId};
 
@@ -45,7 +47,7 @@ impl Calls {
         fingerprint: Option<Fingerprint>,
         operation: &Operation,
     ) -> Option<(RequestId, &mut Call)> {
-        let id = *self.by_fingerprint.get(&fingerprint?)?;
+        let id = *self.by_fingerprint.get(&fingerprint?).filter(|_| !can_be_early(operation))?;
         let call = self.by_id.get_mut(&id)?;
         (*call.operation == *operation && call.waiters.len() < WAITERS_MAX).then_some((id, call))
     }
@@ -81,4 +83,15 @@ impl Calls {
     pub(crate) fn is_empty(&self) -> bool {
         self.by_id.is_empty()
     }
+}
+
+/// Whether it may have to wait for a deposit or a locktime. Only a secret that starts with a bracket can be a lock.
+fn can_be_early(operation: &Operation) -> bool {
+    let inputs = match operation {
+        Operation::Swap(swap) => &swap.inputs,
+        Operation::Treasury(call) if let treasury::Call::Melt(melt) = &**call => &melt.inputs,
+        Operation::Treasury(call) => return matches!(**call, treasury::Call::Mint(_)),
+        Operation::Status(_) | Operation::Restore(_) => return false,
+    };
+    inputs.iter().any(|input| input.secret.trim_start().starts_with('['))
 }

@@ -174,3 +174,13 @@ fn a_request_that_joins_another_late_is_not_told_what_held_before_it_came() {
         assert_eq!(body(&rig.responses[&late].1)["reason"], "unavailable");
     }
 }
+
+#[test]
+fn identical_swaps_of_locked_coins_are_each_asked() {
+    let mut rig = Rig::new();
+    for _ in 0..2 {
+        rig.start("/v1/swap", payment(1).replace(r#""secret":"1""#, r#""secret":"[P2PK]""#));
+    }
+    rig.run(5);
+    assert_eq!(rig.signers[0].started.len(), 2);
+}
