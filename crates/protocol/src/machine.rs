@@ -56,6 +56,11 @@ pub trait Job: Send + 'static {
     /// Which threads should run it.
     fn pool(&self) -> Pool;
 
+    /// About how long it takes on an ordinary machine, if that follows from its size. The simulator charges this.
+    fn cost(&self) -> Option<Duration> {
+        None
+    }
+
     /// Does the work.
     fn run(self) -> Self::Done;
 }

@@ -35,8 +35,10 @@ pub struct Setup {
     pub outside: Weather,
     /// How often a node is told that a connection has broken.
     pub hint_percent: u8,
-    /// The longest that a job takes on a healthy machine.
+    /// The longest that a healthy machine takes over a job that has no cost by its size, such as a sync.
     pub job_time_max: Duration,
+    /// How many times its cost any other job takes.
+    pub slowness: u32,
     /// The longest that an event waits for its turn. Longer waits make larger batches.
     pub turn_delay_max: Duration,
     /// How long faults go on, at least.
@@ -130,6 +132,7 @@ impl Setup {
                 .choice(Disaster::value_variants())
                 .copied()
                 .filter(|kind| !kind.needs_process_image() && random.percent(DISASTER_PERCENT)),
+            slowness: random.pick(&[1, 1, 4, 16]),
         }
     }
 

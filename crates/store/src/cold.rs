@@ -28,6 +28,11 @@ pub(crate) struct Batch {
 }
 
 impl Batch {
+    /// About how long [`Batch::run`] takes on a solid-state disk.
+    pub(crate) fn cost(&self) -> Duration {
+        Duration::from_micros(100) * self.reads.len().min(BATCH) as u32
+    }
+
     /// Makes at most [`BATCH`] look-ups. This blocks.
     pub(crate) fn run(&mut self) {
         while let Some((origin, read)) = self.reads.pop_front_if(|_| self.answers.len() < BATCH) {

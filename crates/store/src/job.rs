@@ -4,6 +4,7 @@ use crate::cold::Batch;
 use crate::reads::Piece;
 use bytes::Bytes;
 use std::sync::Arc;
+use std::time::Duration;
 use tallow_disk::Disk;
 use tallow_protocol::{Peer, Pool, Position, Slots};
 use tallow_runs::{Chunk, Cursor, Damage, Error, Import, Snapshot, Tally, Task};
@@ -80,6 +81,14 @@ impl tallow_protocol::Job for Job {
             Work::Search(_) => Pool::Compute,
             Work::Cold(_) | Work::Seen(_) => Pool::Disk,
             _ => Pool::Background,
+        }
+    }
+
+    fn cost(&self) -> Option<Duration> {
+        match &self.0 {
+            Work::Search(pieces) => Some(Duration::from_micros(pieces.iter().map(|piece| piece.lookups as u64).sum())),
+            Work::Cold(batch) => Some(batch.cost()),
+            _ => None,
         }
     }
 

@@ -1,7 +1,7 @@
 //! Each kind of fault.
 
 use super::{Damage, Later, Nemesis, any_zone};
-use crate::world::{Cut, Death, Input};
+use crate::world::{Cut, Death, Input, SLUGGISH_WELL_MAX};
 use crate::{Dice, Weather, World};
 use fastrand::Rng;
 use std::time::Duration;
@@ -31,6 +31,8 @@ pub(super) enum Fault {
     BreakConnections,
     Storm,
     SlowJobs,
+    /// For a long while every store takes milliseconds over the smallest job, so large reads take seconds.
+    SlowStores,
     /// Writes fail, and the process sees the errors.
     DiskError,
     FullDisk,
@@ -61,7 +63,7 @@ impl Fault {
     pub fn mix(has_time_server: bool, random: &mut Rng) -> Vec<(Self, u32)> {
         use Fault::*;
         let deaths = [PowerLoss, Stop, ZonePowerLoss, Blackout, CrashAtWrite];
-        let links = [Pause, Isolate, Depose, CutZone, Split, BreakConnections, Storm, SlowJobs];
+        let links = [Pause, Isolate, Depose, CutZone, Split, BreakConnections, Storm, SlowJobs, SlowStores];
         let machines = [DiskError, FullDisk, Rot, OldDisk, EmptyDisk, Amnesia, Restoration, ClockJump, ClockRate];
         let faults = deaths.into_iter().chain(links).chain(machines);
         let mut mix: Vec<_> = faults.map(|fault| (fault, random.pick(&[0, 0, 0, 1, 2, 6]))).collect();
@@ -142,6 +144,13 @@ impl Nemesis {
             SlowJobs => {
                 world.node(id).sluggish = world.random.millis(50, 1500);
                 self.plan(until, Later::Mend(id));
+            }
+            SlowStores => {
+                let sluggish = world.random.span(SLUGGISH_WELL_MAX / 4, SLUGGISH_WELL_MAX);
+                for store in world.ids(|member| member.role == Role::Store) {
+                    world.node(store).sluggish = sluggish;
+                    self.plan(now + (until - now) * 16, Later::Mend(store));
+                }
             }
             FullDisk => {
                 let room = world.random.u64(..2000);

@@ -55,9 +55,7 @@ impl World {
         (node.disk, node.memory) = disks;
         self.observer.started(id, Role::Sequencer, false, self.now);
         self.load(id, process, age);
-        for (job, pool) in waiting {
-            self.queue_job(id, job, pool);
-        }
+        waiting.into_values().for_each(|job| self.queue_job(id, job));
         finished.into_iter().for_each(|job| self.give(id, Input::Done(job)));
         self.prod(id);
     }

@@ -3,11 +3,11 @@
 //! A machine cannot be cloned. But it is a pure function of its disks and its inputs, so a second one that starts from
 //! the same disks and is given the same inputs reaches the same state, down to its random numbers.
 
-use super::process::{Conclusion, Input, JobId, Process, Runner, Turn};
+use super::process::{Conclusion, Input, JobId, Process, Runner, Spawned, Turn};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_disk::SimDisk;
-use tallow_protocol::{Context, Metrics, Pool, Uptime};
+use tallow_protocol::{Context, Metrics, Uptime};
 use tallow_sequencer::{Config, Error, Sequencer};
 
 /// All that it takes to bring a sequencer's process to the state that it had at some time.
@@ -34,7 +34,7 @@ pub(super) struct Resumed {
     /// What its steady clock read at its last turn.
     pub age: Duration,
     /// The jobs that had not run, and those whose results it had not been given.
-    pub waiting: BTreeMap<JobId, Pool>,
+    pub waiting: BTreeMap<JobId, Spawned>,
     pub finished: Vec<JobId>,
 }
 
@@ -70,7 +70,8 @@ impl Image {
                     resumed
                         .finished
                         .retain(|job| !inputs.iter().any(|it| matches!(it, Input::Done(done) if done == job)));
-                    resumed.waiting.extend(resumed.process.turn(now, wall_clock, uptime, inputs).jobs);
+                    let jobs = resumed.process.turn(now, wall_clock, uptime, inputs).jobs;
+                    resumed.waiting.extend(jobs.into_iter().map(|job| (job.id, job)));
                     resumed.age = now;
                 }
                 Step::Job(job) => {

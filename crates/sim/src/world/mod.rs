@@ -16,13 +16,14 @@ pub(crate) use network::Cut;
 pub(crate) use node::{Death, true_wall_clock};
 pub(crate) use process::{Conclusion, Input};
 pub use public::{Call, CallId, ClientEvent};
+pub(crate) use reach::SLUGGISH_WELL_MAX;
 
 use crate::observer::{Observer, Voters};
 use crate::{Breach, Coverage, Dice, Setup, Violation, Weather};
 use fastrand::Rng;
 use network::{Network, Packet};
 use node::{Node, Running};
-use process::JobId;
+use process::Spawned;
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
@@ -32,6 +33,8 @@ use tallow_protocol::{Halt, Map, Member, NodeId, Pool, View};
 const SLEEP_MAX: Duration = Duration::from_secs(60);
 /// A turn takes some time, even if the machine wants the next at once.
 const TURN_TIME: Duration = Duration::from_micros(50);
+/// The longest that it takes to wake a thread for a job, and to hear back from it.
+const HAND_OVER_MAX: Duration = Duration::from_micros(100);
 
 /// A simulated bank.
 pub struct World {
@@ -80,8 +83,8 @@ pub(crate) enum Action {
 pub(crate) enum Work {
     Turn,
     /// A job takes effect at one instant, some time after it began and some time before it is done.
-    RunJob(JobId, Pool),
-    FinishJob(JobId, Pool),
+    RunJob(Spawned),
+    FinishJob(Spawned),
 }
 
 impl World {
@@ -203,17 +206,17 @@ impl World {
         match work {
             Work::Turn if running.turn_at <= now => self.turn(id),
             Work::Turn => {}
-            Work::RunJob(job, pool) => {
-                running.process.run_job(job);
+            Work::RunJob(job) => {
+                running.process.run_job(job.id);
                 if !self.meets_doom(id) {
-                    let at = now + self.job_time(id, pool);
-                    self.schedule_work(at, id, Work::FinishJob(job, pool));
+                    let at = now + self.job_time(id, job);
+                    self.schedule_work(at, id, Work::FinishJob(job));
                 }
             }
-            Work::FinishJob(job, pool) => {
-                running.pools[pool as usize].idle += 1;
-                self.give(id, Input::Done(job));
-                self.start_jobs(id, pool);
+            Work::FinishJob(job) => {
+                running.pools[job.pool as usize].idle += 1;
+                self.give(id, Input::Done(job.id));
+                self.start_jobs(id, job.pool);
             }
         }
     }
@@ -241,7 +244,7 @@ impl World {
         if self.meets_doom(id) {
             return;
         }
-        turn.jobs.iter().for_each(|&(job, pool)| self.queue_job(id, job, pool));
+        turn.jobs.iter().for_each(|&job| self.queue_job(id, job));
         turn.tail.iter().for_each(|(after, entries)| self.observer.tree.offer(id, *after, entries, now));
         turn.messages.iter().for_each(|(to, message)| self.send(id, *to, message));
         met.into_iter().for_each(|(from, mark)| self.observer.voters.meet(id, from, mark));
@@ -253,24 +256,27 @@ impl World {
         }
     }
 
-    fn queue_job(&mut self, id: NodeId, job: JobId, pool: Pool) {
-        self.running(id).into_iter().for_each(|running| running.pools[pool as usize].queue.push_back(job));
-        self.start_jobs(id, pool);
+    fn queue_job(&mut self, id: NodeId, job: Spawned) {
+        self.running(id).into_iter().for_each(|running| running.pools[job.pool as usize].queue.push_back(job));
+        self.start_jobs(id, job.pool);
     }
 
     fn start_jobs(&mut self, id: NodeId, pool: Pool) {
         let Some(threads) = self.running(id).map(|running| &mut running.pools[pool as usize]) else { return };
         if let Some(job) = threads.queue.pop_front_if(|_| threads.idle > 0) {
             threads.idle -= 1;
-            let at = self.now + self.job_time(id, pool);
-            self.schedule_work(at, id, Work::RunJob(job, pool));
+            let at = self.now + self.job_time(id, job);
+            self.schedule_work(at, id, Work::RunJob(job));
         }
     }
 
-    /// Half of the time that a job takes.
-    fn job_time(&mut self, id: NodeId, pool: Pool) -> Duration {
-        let usual = self.setup.job_time_max * if pool == Pool::Background { 4 } else { 1 };
-        let longest = usual.max(self.nodes[&id].sluggish) / 2;
-        self.random.span(longest / 32, longest)
+    /// Half of the time that a job takes. A job with a cost takes that long, and one that syncs a disk a random time.
+    fn job_time(&mut self, id: NodeId, job: Spawned) -> Duration {
+        let (work, wait_max) = match job.cost {
+            Some(cost) => (cost * self.setup.slowness, HAND_OVER_MAX),
+            None => (Duration::ZERO, self.setup.job_time_max * if job.pool == Pool::Background { 4 } else { 1 }),
+        };
+        let longest = wait_max.max(self.nodes[&id].sluggish) / 2;
+        work / 2 + self.random.span(longest / 32, longest)
     }
 }

@@ -1,7 +1,7 @@
 //! A machine in a rack: its disk, its clocks, and the process that it may be running.
 
 use super::Action;
-use super::process::{Input, JobId, Process};
+use super::process::{Input, Process, Spawned};
 use std::collections::VecDeque;
 use std::time::Duration;
 use tallow_disk::SimDisk;
@@ -60,7 +60,7 @@ pub(crate) struct Running {
 /// One pool of simulated threads.
 pub(crate) struct Threads {
     pub idle: usize,
-    pub queue: VecDeque<JobId>,
+    pub queue: VecDeque<Spawned>,
 }
 
 /// A machine's two clocks, as functions of true time.

@@ -15,6 +15,15 @@ use tallow_store::Store;
 
 pub(crate) type JobId = u64;
 
+/// What the world knows of a job that a process has started.
+#[derive(Clone, Copy)]
+pub(crate) struct Spawned {
+    pub id: JobId,
+    pub pool: Pool,
+    /// See [`Job::cost`].
+    pub cost: Option<Duration>,
+}
+
 /// What an operator's procedure came to.
 pub(crate) type Conclusion = Result<Box<dyn Any>, tallow_admin::Error>;
 
@@ -35,7 +44,7 @@ pub(crate) struct Turn {
     pub messages: Vec<(Peer, Message)>,
     /// What a sequencer that has answered a recovery holds after its last commit, and the position of that.
     pub tail: Option<(Position, Vec<LogEntry>)>,
-    pub jobs: Vec<(JobId, Pool)>,
+    pub jobs: Vec<Spawned>,
     pub members: Option<Vec<Member>>,
     pub access: Option<tallow_protocol::Access>,
     pub responses: Vec<(CallId, Response)>,
@@ -167,7 +176,7 @@ impl<M: Face + 'static> Process for Runner<M> {
         let mut jobs = Vec::new();
         for job in self.cx.jobs.drain(..) {
             self.jobs_started += 1;
-            jobs.push((self.jobs_started, job.pool()));
+            jobs.push(Spawned { id: self.jobs_started, pool: job.pool(), cost: job.cost() });
             self.jobs.insert(self.jobs_started, job);
         }
         let messages = std::mem::take(&mut self.cx.messages);
