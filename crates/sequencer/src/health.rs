@@ -1,12 +1,12 @@
 //! What a sequencer says about itself: its status, alarms and metrics.
 
 use crate::books_alarm::{self, BooksAlarm};
-use crate::group::{Group, Obstacle, Phase, membership};
+use crate::group::{Group, Obstacle, Standing, Stoppage, membership};
 use crate::leader::time;
 use crate::{Context, Sequencer};
 use std::time::Duration;
-use tallow_protocol::message::sequencer_admin::{Replica, Standing, Status};
-use tallow_protocol::{Mark, Metrics, NodeId, Objection, Payouts};
+use tallow_protocol::message::sequencer_admin::{self, Replica, Status};
+use tallow_protocol::{Metrics, NodeId, Objection, Payouts};
 
 const WATCH_PERIOD: Duration = Duration::from_secs(1);
 
@@ -50,15 +50,14 @@ impl Sequencer {
     pub fn status(&self, now: Duration) -> Status {
         let (group, state) = (&self.group, self.group.state());
         let voters = membership::voters(&state.membership);
-        let standing = match group.phase() {
-            Phase::Waiting(Obstacle::Silent(nodes) | Obstacle::Damaged(nodes)) => Standing::Rejoining(nodes.clone()),
-            Phase::Waiting(Obstacle::HistoryLost(_) | Obstacle::Superseded) => Standing::Rejoining(Vec::new()),
-            _ if group.is_fenced() => Standing::Rejoining(Vec::new()),
-            Phase::Whole if group.is_elected() => Standing::Leader,
-            Phase::Whole if voters.contains(&group.id()) && group.is_serving() && group.forked_from().is_none() => {
-                Standing::Follower
+        let standing = match group.standing() {
+            Standing::Waiting(Obstacle::Silent(nodes) | Obstacle::Damaged(nodes)) => {
+                sequencer_admin::Standing::Rejoining(nodes.clone())
             }
-            Phase::Whole | Phase::Below(_) => Standing::CatchingUp,
+            Standing::Waiting(_) | Standing::Fenced => sequencer_admin::Standing::Rejoining(Vec::new()),
+            Standing::CatchingUp(_) | Standing::Forked | Standing::Learner => sequencer_admin::Standing::CatchingUp,
+            Standing::Leader => sequencer_admin::Standing::Leader,
+            Standing::Follower => sequencer_admin::Standing::Follower,
         };
         let replica = |node| Replica { node, voter: voters.contains(&node), matched: group.matched(node) };
         Status {
@@ -78,26 +77,21 @@ impl Sequencer {
         }
     }
 
-    /// Why it takes no part in the bank, if it may take a recovery to change that.
+    /// The [`Stoppage`], in words for an operator.
     fn stoppage(&self) -> Option<String> {
-        let group = &self.group;
-        let lost = |mark: Mark| {
-            format!("history lost: position {} was committed, and no log in reach holds it", mark.position)
-        };
-        match group.phase() {
-            _ if group.is_fenced() => Some("a recovery has begun and is not finished".into()),
-            Phase::Waiting(Obstacle::HistoryLost(mark)) => Some(lost(*mark)),
-            Phase::Waiting(Obstacle::Damaged(nodes)) => {
-                Some(format!("history lost: {} have all lost entries, so spends may be missing", self.names(nodes)))
+        Some(match self.group.stoppage()? {
+            Stoppage::Recovering => "a recovery has begun and is not finished".into(),
+            Stoppage::HistoryLost(mark) => {
+                format!("history lost: position {} was committed, and no log in reach holds it", mark.position)
             }
-            phase => group.lost_mark().map(lost).or_else(|| match (phase, group.forked_from()) {
-                (Phase::Waiting(Obstacle::Silent(nodes)), _) => {
-                    Some(format!("its disk may be old, so it is waiting to hear from {}", self.names(nodes)))
-                }
-                (_, Some(leader)) => Some(format!("its log has forked from that of {}", self.names(&[leader]))),
-                _ => None,
-            }),
-        }
+            Stoppage::Damaged(nodes) => {
+                format!("history lost: {} have all lost entries, so spends may be missing", self.names(nodes))
+            }
+            Stoppage::Silent(nodes) => {
+                format!("its disk may be old, so it is waiting to hear from {}", self.names(nodes))
+            }
+            Stoppage::Forked(leader) => format!("its log has forked from that of {}", self.names(&[leader])),
+        })
     }
 
     fn names(&self, nodes: &[NodeId]) -> String {
@@ -109,7 +103,7 @@ impl Sequencer {
     /// Every alarm by name, with what to tell an operator if it is raised.
     fn alarms(&self) -> [(&'static str, Option<String>); 12] {
         let (group, log, vitals) = (&self.group, self.group.log(), &self.vitals);
-        let is_superseded = *group.phase() == Phase::Waiting(Obstacle::Superseded);
+        let is_superseded = group.standing() == Standing::Waiting(&Obstacle::Superseded);
         let copy = is_superseded.then(|| "another process has started as this node; stop one of them".into());
         let repair = group.is_damaged().then(|| "its log is empty, old or damaged, and is not repaired yet".into());
         let history = log.damaged().next().map(|file| format!("the old log file {file} is damaged"));

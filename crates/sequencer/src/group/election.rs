@@ -3,7 +3,6 @@
 //! We never tick the Raft library: its timeouts come from a generator that no seed replays, and it cannot tell a
 //! silent leader from a stall of our own. None of these timers bears on safety.
 
-use super::rejoin::Phase;
 use super::{Group, membership, wire};
 use crate::Context;
 use raft::{ProgressState, SnapshotStatus, StateRole};
@@ -153,8 +152,7 @@ impl Group {
                 }
                 true
             }
-            Step::Canvass { last, .. } if matches!(self.phase, Phase::Below(floor) if last < floor) => false,
-            Step::Canvass { last, .. } if !self.missing.allows(last) => false,
+            Step::Canvass { last, .. } if !self.may_vote_for(last) => false,
             Step::Canvass { invited: false, .. } if self.has_leader() => false,
             Step::Canvass { trial: true, last, .. } => self.yields_to(from, last, cx),
             Step::TakeOver => self.may_stand(),
@@ -181,13 +179,6 @@ impl Group {
         }
         self.timers.stand_at = self.timers.stand_at.max(self.timers.awake + draw(RETRY, cx));
         true
-    }
-
-    fn may_stand(&self) -> bool {
-        // The library reads the entries that it has not seen applied, and would panic on those under a snapshot.
-        let log = &self.node.raft.raft_log;
-        let is_fit = self.phase == Phase::Whole && self.missing.is_empty() && !self.is_fenced();
-        is_fit && self.has_reached_generation() && self.node.raft.promotable() && log.applied + 1 >= log.first_index()
     }
 
     pub(super) fn step_down(&mut self) {

@@ -13,6 +13,10 @@ pub(crate) fn voters(membership: &Membership) -> BTreeSet<NodeId> {
     membership.voters.iter().chain(&membership.outgoing).copied().collect()
 }
 
+pub(crate) fn is_voter(membership: &Membership, node: NodeId) -> bool {
+    membership.voters.contains(&node) || membership.outgoing.contains(&node)
+}
+
 /// Everyone who is sent the log.
 pub(crate) fn replicas(membership: &Membership) -> BTreeSet<NodeId> {
     voters(membership).into_iter().chain(membership.learner).collect()

@@ -171,7 +171,7 @@ impl Group {
             generation: self.generation,
             fence: self.fence,
         };
-        (promises, self.phase == Phase::Whole || self.has_marker)
+        (promises, self.phase == Phase::CaughtUp || self.has_marker)
     }
 
     fn is_unwritten(&self) -> bool {
@@ -186,9 +186,9 @@ impl Group {
                 self.take_batch();
             }
             self.apply()?;
-            if matches!(self.phase, Phase::Below(floor) if self.log().last() >= floor) {
+            if matches!(self.phase, Phase::CatchingUp(floor) if self.log().last() >= floor) {
                 tracing::info!(position = self.log().last().position, "caught up");
-                (self.phase, self.lost) = (Phase::Whole, None);
+                (self.phase, self.lost) = (Phase::CaughtUp, None);
             }
             if !self.is_syncing() {
                 self.release(self.output.batch);

@@ -17,13 +17,13 @@ use tallow_protocol::message::peer::{LogId, Report};
 use tallow_protocol::{Generation, Mark, NodeId};
 
 #[derive(Clone, Debug, PartialEq)]
-pub(crate) enum Phase {
+pub(super) enum Phase {
     /// It takes no part in Raft.
     Waiting(Obstacle),
     /// Its log is short of this floor.
-    Below(LogId),
+    CatchingUp(LogId),
     /// It is an ordinary Raft node.
-    Whole,
+    CaughtUp,
 }
 
 #[derive(Clone, Debug, PartialEq)]
