@@ -99,6 +99,15 @@ impl fmt::Display for Report {
         for (kind, latency) in &tally.latency {
             writeln!(f, "{:11} {latency} ({} answered)", format!("{kind:?}").to_lowercase(), latency.count())?;
         }
+        for (name, latency) in [("  phones", &tally.on_phones), ("  kept", &tally.on_kept_connections)] {
+            if latency.count() > 0 {
+                writeln!(f, "{name:11} {latency} ({} payments)", latency.count())?;
+            }
+        }
+        if tally.count(Count::Merchants) > 0 {
+            let [held, cut] = [Count::Merchants, Count::MerchantsCut].map(|count| tally.count(count));
+            writeln!(f, "merchants   {held} connected, {cut} connections lost")?;
+        }
         writeln!(f, "send delay  {} ({} connections opened)", tally.send_delay, tally.count(Count::Connections))?;
         let cpu_us = 1e6 * tally.cpu_s / tally.sum(|second| second.sent).max(1) as f64;
         writeln!(f, "generator   {cpu_us:.1} us a request; busiest thread {:.0}%", 100.0 * tally.busiest)?;
@@ -114,7 +123,8 @@ impl fmt::Display for Report {
         for (reason, count) in &tally.failures {
             writeln!(f, "failed      {count} x {reason}")?;
         }
-        for (name, count) in [("expired", Count::Expired), ("unanswered", Count::Unanswered)] {
+        for (name, count) in [("hedged", Count::Hedges), ("expired", Count::Expired), ("unanswered", Count::Unanswered)]
+        {
             if tally.count(count) > 0 {
                 writeln!(f, "{name:11} {}", tally.count(count))?;
             }

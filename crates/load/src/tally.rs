@@ -27,6 +27,14 @@ pub enum Count {
     Connections,
     /// Connections opened once a storm's cut had healed.
     StormConnections,
+    /// Handshakes that phones finished.
+    PhoneConnections,
+    /// Merchants and subscribers that were served at their first attempt.
+    Merchants,
+    /// Their connections that were lost.
+    MerchantsCut,
+    /// Requests that were also sent to a second gateway.
+    Hedges,
     ProofsVerified,
     CoinsAudited,
     LateRetries,
@@ -51,6 +59,11 @@ pub struct Second {
 pub struct Tally {
     /// From when a request was due until its final answer.
     pub latency: BTreeMap<Kind, Latency>,
+    /// The payments in `latency` again, by how they came. Both are empty unless some come from phones.
+    #[serde(default)]
+    pub on_phones: Latency,
+    #[serde(default)]
+    pub on_kept_connections: Latency,
     /// From when a payment was due until it was first sent. This part of the wait is the generator's.
     pub send_delay: Latency,
     pub counts: BTreeMap<Count, u64>,
@@ -94,6 +107,8 @@ impl Tally {
 
     pub fn merge(&mut self, other: Self) {
         other.latency.iter().for_each(|(kind, latency)| self.latency.entry(*kind).or_default().merge(latency));
+        self.on_phones.merge(&other.on_phones);
+        self.on_kept_connections.merge(&other.on_kept_connections);
         self.send_delay.merge(&other.send_delay);
         other.counts.into_iter().for_each(|(count, more)| self.add(count, more));
         other.broken.into_iter().for_each(|(text, more)| note(&mut self.broken, text, more));

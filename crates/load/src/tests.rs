@@ -8,7 +8,7 @@ use crate::coins::{Coin, Secrets};
 use crate::judge::Verdict;
 use crate::keysets::{Keysets, Known};
 use crate::render::render;
-use crate::schedule::{Schedule, Supply, Timetable};
+use crate::schedule::{Route, Schedule, Supply, Timetable};
 use crate::tally::{Count, Kind, Tally};
 use serde_json::json;
 use std::sync::Arc;
@@ -138,18 +138,33 @@ fn two_winners_no_winner_and_a_false_proof_are_caught() {
 
 /// Runs 100 payments a second for 10 s against a bank that answers at once whenever `is_up`.
 fn follow(cut: std::ops::Range<Duration>, is_up: impl Fn(Duration) -> bool) -> Tally {
+    play(cut, |schedule, now| {
+        while let Some(job) = is_up(now).then(|| schedule.next(Route::Kept(0), now)).flatten() {
+            schedule.answered(job, Verdict::Cleared, now);
+        }
+    })
+}
+
+/// Runs 100 payments a second for 10 s, and calls `bank` each millisecond.
+fn play(cut: std::ops::Range<Duration>, mut bank: impl FnMut(&mut Schedule, Duration)) -> Tally {
     let supply = Arc::new(Supply::default());
     supply.fresh.lock().extend((0..11).map(|_| batch(100, 1, Mix::default(), &Secrets::new(&[7; 32]))));
     let (duration, backlog_gap) = (Duration::from_secs(10), Duration::from_millis(5));
-    let timetable = Timetable { duration, patience: duration, send_delay_max: None, cut, backlog_gap };
+    let timetable = Timetable {
+        duration,
+        patience: duration,
+        send_delay_max: None,
+        cut,
+        backlog_gap,
+        phone_share: 0.0,
+        hedges_max: 5,
+    };
     let random = fastrand::Rng::with_seed(1);
     let arrivals = Arrivals::new(Pattern::Even, 100.0, random.clone());
     let mut schedule = Schedule::new(timetable, Arc::clone(&supply), arrivals, random);
     for now in (0..).map(Duration::from_millis) {
         schedule.advance(now);
-        while let Some(job) = is_up(now).then(|| schedule.next(now)).flatten() {
-            schedule.answered(job, Verdict::Cleared, now);
-        }
+        bank(&mut schedule, now);
         if schedule.is_finished() {
             break;
         }
@@ -176,4 +191,31 @@ fn a_storms_backlog_drains_at_its_own_pace_beside_new_payments() {
     assert!((295..305).contains(&tally.seconds[&5].cleared));
     assert!(tally.seconds[&5].latency.quantile_ms(1.0) < 2.0);
     assert!((tally.backlog_cleared_s - 7.0).abs() < 0.05);
+}
+
+#[test]
+fn a_hedge_goes_to_another_gateway_within_its_budget_and_its_payment_counts_once() {
+    let (mut held, mut sent) = (Vec::new(), 0);
+    let tally = play(Duration::ZERO..Duration::ZERO, |schedule, now| {
+        // Gateway 0 gets every new request, and answers each after a second. Gateway 1 answers at once.
+        while let Some(mut job) = schedule.next(Route::Kept(0), now) {
+            assert!(job.is_first_attempt());
+            schedule.sent(&mut job, 0, now);
+            schedule.hedge(&mut job, now);
+            held.push((now + Duration::from_secs(1), job));
+        }
+        while let Some(mut job) = schedule.next(Route::Kept(1), now) {
+            schedule.sent(&mut job, 1, now);
+            schedule.answered(job, Verdict::Consistent, now);
+            sent += 1;
+        }
+        for (_, job) in held.extract_if(.., |(at, _)| *at <= now) {
+            schedule.answered(job, Verdict::Cleared, now);
+        }
+    });
+    assert_eq!(tally.count(Count::Hedges), sent);
+    assert!((95..=116).contains(&sent), "{sent}");
+    let waits = &tally.latency[&Kind::Payment];
+    assert_eq!((waits.count(), tally.count(Count::Unanswered)), (1000, 0));
+    assert!(waits.quantile_ms(0.09) < 2.0 && waits.quantile_ms(0.12) > 990.0);
 }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use rustls::pki_types::ServerName;
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::ops::Range;
 use std::path::Path;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -16,6 +17,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsConnector;
 
+/// Strangers come from this part of the loopback network, 127.128.0.0/9, clear of the addresses that servers use.
+const STRANGERS: Range<u32> = Ipv4Addr::new(127, 128, 0, 1).to_bits()..Ipv4Addr::new(127, 255, 255, 255).to_bits();
 /// The window that HTTP/2 gives a stream unless it is told otherwise.
 const STREAM_WINDOW_BYTES: u32 = 65_535;
 
@@ -28,9 +31,15 @@ pub struct Gateway {
     authority: String,
     prefix: String,
     addresses: Vec<SocketAddr>,
-    tls: Option<(TlsConnector, ServerName<'static>)>,
+    tls: Option<Tls>,
     /// Set for HTTP/2.
     streams: Option<usize>,
+}
+
+struct Tls {
+    name: ServerName<'static>,
+    http1: TlsConnector,
+    http2: TlsConnector,
 }
 
 impl Gateway {
@@ -39,7 +48,10 @@ impl Gateway {
         let secure = uri.scheme_str() == Some("https");
         let host = uri.host().context("a gateway's URL has no host")?.trim_matches(['[', ']']);
         let port = uri.port_u16().unwrap_or(if secure { 443 } else { 80 });
-        let tls = || anyhow::Ok((connector(authority, streams.is_some())?, host.to_owned().try_into()?));
+        let tls = || {
+            let (http1, http2) = (connector(authority, b"http/1.1")?, connector(authority, b"h2")?);
+            anyhow::Ok(Tls { name: host.to_owned().try_into()?, http1, http2 })
+        };
         Ok(Self {
             url: url.to_owned(),
             authority: uri.authority().map(ToString::to_string).unwrap_or_default(),
@@ -56,31 +68,48 @@ impl Gateway {
 
     /// Opens a connection, and returns a link for each request that it can carry at once.
     pub async fn connect(&self) -> io::Result<Vec<Link>> {
-        let socket = TcpStream::connect(&self.addresses[..]).await?;
-        let pace = Pace::of(&socket);
-        let stream = self.greet(socket).await?;
-        let Some(streams) = self.streams else { return Ok(vec![Link::Http1(stream, Vec::new())]) };
-        let sender = http2_sender(stream, pace, STREAM_WINDOW_BYTES).await?;
-        Ok((0..streams).map(|_| Link::Http2(sender.clone())).collect())
+        Ok(match Link::new(self, self.dial(None).await?).await? {
+            Link::Http2(sender) => (0..self.streams.unwrap_or(1)).map(|_| Link::Http2(sender.clone())).collect(),
+            link => vec![link],
+        })
     }
 
     /// Opens a connection that speaks no HTTP yet, from the given address of this machine if there is one.
     pub async fn open(&self, source: Option<Ipv4Addr>) -> io::Result<Box<dyn Stream>> {
-        let Some(source) = source else { return self.greet(TcpStream::connect(&self.addresses[..]).await?).await };
-        let socket = TcpSocket::new_v4()?;
-        socket.bind((source, 0).into())?;
-        let address = self.addresses.iter().find(|address| address.is_ipv4()).ok_or(io::ErrorKind::AddrNotAvailable)?;
-        self.greet(socket.connect(*address).await?).await
+        self.greet(self.dial(source).await?, self.streams.is_some()).await
     }
 
-    async fn greet(&self, socket: TcpStream) -> io::Result<Box<dyn Stream>> {
+    /// A stream for HTTP/1.1, which a WebSocket needs whatever the other connections speak.
+    pub async fn upgradable(&self, socket: TcpStream) -> io::Result<Box<dyn Stream>> {
+        self.greet(socket, false).await
+    }
+
+    /// An address for the client with this number. Only a gateway on loopback can be reached from one of its own.
+    pub fn stranger(&self, number: u64) -> Option<Ipv4Addr> {
+        let is_local = self.addresses.iter().any(|address| address.is_ipv4() && address.ip().is_loopback());
+        is_local.then(|| Ipv4Addr::from_bits(fastrand::Rng::with_seed(number).u32(STRANGERS)))
+    }
+
+    /// Opens a socket, from the given address of this machine if there is one.
+    pub async fn dial(&self, source: Option<Ipv4Addr>) -> io::Result<TcpStream> {
+        let socket = match source {
+            None => TcpStream::connect(&self.addresses[..]).await?,
+            Some(source) => {
+                let socket = TcpSocket::new_v4()?;
+                socket.bind((source, 0).into())?;
+                let address = self.addresses.iter().find(|address| address.is_ipv4());
+                socket.connect(*address.ok_or(io::ErrorKind::AddrNotAvailable)?).await?
+            }
+        };
         socket.set_nodelay(true)?;
         // A closed connection would otherwise hold its port for a minute, and a storm would run out of them.
         socket.set_zero_linger()?;
-        Ok(match &self.tls {
-            Some((connector, name)) => Box::new(connector.connect(name.clone(), socket).await?),
-            None => Box::new(socket),
-        })
+        Ok(socket)
+    }
+
+    async fn greet(&self, socket: TcpStream, is_http2: bool) -> io::Result<Box<dyn Stream>> {
+        let Some(Tls { name, http1, http2 }) = &self.tls else { return Ok(Box::new(socket)) };
+        Ok(Box::new(if is_http2 { http2 } else { http1 }.connect(name.clone(), socket).await?))
     }
 }
 
@@ -103,7 +132,7 @@ pub async fn http2_sender(
 }
 
 /// Every wallet is a stranger to the gateway, so no session is resumed.
-fn connector(authority: Option<&Path>, http2: bool) -> Result<TlsConnector> {
+fn connector(authority: Option<&Path>, protocol: &[u8]) -> Result<TlsConnector> {
     let mut roots = rustls::RootCertStore::empty();
     match authority {
         Some(path) => tallow_wallet::tls::read_authority(path)?.into_iter().try_for_each(|root| roots.add(root))?,
@@ -113,7 +142,7 @@ fn connector(authority: Option<&Path>, http2: bool) -> Result<TlsConnector> {
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots)
         .with_no_client_auth();
-    config.alpn_protocols = vec![if http2 { b"h2".into() } else { b"http/1.1".into() }];
+    config.alpn_protocols = vec![protocol.into()];
     config.resumption = rustls::client::Resumption::disabled();
     Ok(Arc::new(config).into())
 }
@@ -125,6 +154,24 @@ pub enum Link {
 }
 
 impl Link {
+    /// Makes the handshakes of the gateway's protocol on a socket to it.
+    pub async fn new(gateway: &Gateway, socket: TcpStream) -> io::Result<Self> {
+        let pace = Pace::of(&socket);
+        let stream = gateway.greet(socket, gateway.streams.is_some()).await?;
+        Ok(match gateway.streams {
+            Some(_) => Self::Http2(http2_sender(stream, pace, STREAM_WINDOW_BYTES).await?),
+            None => Self::Http1(stream, Vec::new()),
+        })
+    }
+
+    /// Says goodbye as a well-behaved client does. HTTP/2 does that by itself when its last link is dropped.
+    pub async fn close(self) -> io::Result<()> {
+        match self {
+            Self::Http1(mut stream, _) => stream.shutdown().await,
+            Self::Http2(_) => Ok(()),
+        }
+    }
+
     /// Returns when the gateway closes an idle HTTP/1.1 link. HTTP/2 links are few and busy, and learn it by failing.
     pub async fn closed(&mut self) {
         match self {

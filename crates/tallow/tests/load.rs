@@ -44,9 +44,21 @@ fn every_mode_clears_and_checks_every_payment() {
 
     load(folder, &format!("soak --dir . --rate 100 --duration 6s --arrivals bursty --threads 2 {MIX}"), 1);
 
+    let crowd = "--phones 0.5 --merchants 20 --subscribers 10";
+    for manner in ["--phones-leave close", "--phones-leave vanish --http2"] {
+        let tally = &load(folder, &format!("run --dir . --rate 200 --duration 1s {crowd} {manner}"), 1)["tally"];
+        let on_phones = tally["on_phones"]["count"].as_u64().unwrap();
+        assert!(on_phones > 0 && tally["on_kept_connections"]["count"].as_u64().unwrap() > 0);
+        assert!(tally["counts"]["phone_connections"].as_u64().unwrap() >= on_phones);
+        assert_eq!((&tally["counts"]["merchants"], &tally["counts"]["merchants_cut"]), (&30.into(), &Value::Null));
+    }
+
     let storm =
         load(folder, "storm --dir . --rate 100 --duration 3s --cut-at 1s --cut-for 1s --storm-connections 50", 1);
     assert_eq!(storm["tally"]["seconds"]["1"]["sent"], 0);
     assert!(storm["backlog_cleared_after_s"].as_f64().unwrap() > 0.0);
+    let storm = load(folder, "storm --dir . --rate 100 --duration 3s --cut-at 1s --cut-for 1s --phones 1", 1);
+    assert_eq!(storm["tally"]["seconds"]["1"]["sent"], 0);
+    assert_eq!(storm["tally"]["on_phones"]["count"], storm["cleared"]);
     tallow(folder, "audit --dir .");
 }

@@ -1,7 +1,8 @@
 //! What a hostile client does on each of its connections. It connects again whenever the gateway closes one.
 
-use super::bystander::{Timings, open_socket, pay, subscription};
+use super::bystander::{Timings, pay};
 use super::coins::{Issuer, body, melt, secrets, serials};
+use crate::subscription;
 use crate::transport::{Link, http2_sender};
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
@@ -136,7 +137,7 @@ impl Attack {
                 let coins = (0..21).map(|_| issuer.coins(secrets(500))).collect::<Result<Vec<_>>>()?;
                 ("/v1/melt/treasury", coins.into_iter().flatten().map(melt).collect())
             }
-            Kind::Subscriptions => ("", vec![subscription("all", &serials(secrets(1000).iter())).into()]),
+            Kind::Subscriptions => ("", vec![subscription::request("all", &serials(secrets(1000).iter())).into()]),
             Kind::SlowHeaders => ("", vec![format!("POST /v1/swap HTTP/1.1\r\nx: {}", "x".repeat(60_000)).into()]),
             Kind::Pipelining => ("", vec!["GET /v1/keys HTTP/1.1\r\nhost: x\r\n\r\n".repeat(1500).into()]),
             // A masked text frame of 131,000 bytes that is not its message's last, and most of another.
@@ -259,7 +260,8 @@ impl Attack {
                 }
             }
             Kind::Subscriptions => {
-                let (mut socket, all) = (open_socket(stream).await?, String::from_utf8(self.next_body().into())?);
+                let (mut socket, all) =
+                    (subscription::open(stream).await?, String::from_utf8(self.next_body().into())?);
                 let none = json!({ "id": 0, "method": "unsubscribe", "params": { "subId": "all" } }).to_string();
                 for message in [&all, &none].into_iter().cycle() {
                     socket.send(message.as_str().into()).await?;
@@ -283,7 +285,7 @@ impl Attack {
             }
             _ => {
                 if self.kind == Kind::UnfinishedMessages {
-                    stream = open_socket(stream).await?.into_inner();
+                    stream = subscription::open(stream).await?.into_inner();
                 }
                 stream.write_all(&self.next_body()).await?;
                 stream.flush().await?;

@@ -2,18 +2,17 @@
 
 use super::coins::{Issuer, body, serials};
 use crate::latency::Latency;
-use crate::transport::{Link, Stream};
-use anyhow::{Context, Result, ensure};
-use futures_util::{SinkExt, StreamExt};
+use crate::subscription::{self, expect};
+use crate::transport::Link;
+use anyhow::{Result, ensure};
 use serde::{Serialize, Serializer};
-use serde_json::{Value, json};
+use serde_json::json;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_cashu::limits::ARRAY_ITEMS_MAX;
-use tallow_cashu::{Point, SwapRequest, SwapResponse};
+use tallow_cashu::{SwapRequest, SwapResponse};
 use tokio::time::{Instant, sleep, timeout};
-use tokio_tungstenite::WebSocketStream;
 
 const PATIENCE: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(100);
@@ -21,8 +20,6 @@ const PAUSE: Duration = Duration::from_millis(100);
 const LARGE_SWAP_COINS: usize = 128;
 /// The flood has this long to take hold before the bystander comes.
 const LEAD: Duration = Duration::from_secs(2);
-
-pub type Socket = WebSocketStream<Box<dyn Stream>>;
 
 /// How long each request of one kind took, or why it failed.
 #[derive(Default)]
@@ -91,12 +88,8 @@ async fn hear_spends(issuer: &Issuer, end: Instant, timings: &mut Timings) -> Re
     let coins = (end - Instant::now()).div_duration_f64(PAUSE) as usize;
     let SwapRequest { inputs, outputs } = issuer.swap(coins.clamp(1, ARRAY_ITEMS_MAX))?;
     let ys = serials(inputs.iter().map(|coin| &coin.secret));
-    let mut socket = timeout(PATIENCE, async { open_socket(issuer.http1.open(None).await?).await }).await??;
-    socket.send(subscription("bystander", &ys).into()).await?;
-    expect(&mut socket, "/result/status", "OK").await?;
-    for _ in &ys {
-        expect(&mut socket, "/params/payload/state", "UNSPENT").await?;
-    }
+    let mut socket = timeout(PATIENCE, async { subscription::open(issuer.http1.open(None).await?).await }).await??;
+    subscription::subscribe(&mut socket, "bystander", &ys).await?;
     for ((input, output), y) in inputs.into_iter().zip(outputs).zip(ys).take_while(|_| Instant::now() < end) {
         issuer.commit(SwapRequest { inputs: vec![input], outputs: vec![output] })?;
         let answered = Instant::now();
@@ -106,26 +99,4 @@ async fn hear_spends(issuer: &Issuer, end: Instant, timings: &mut Timings) -> Re
         sleep(PAUSE).await;
     }
     Ok(())
-}
-
-async fn expect(socket: &mut Socket, pointer: &str, expected: &str) -> Result<Value> {
-    loop {
-        let message = timeout(PATIENCE, socket.next()).await?.context("the socket was closed")??;
-        if message.is_text() {
-            let message: Value = serde_json::from_slice(&message.into_data())?;
-            let found = message.pointer(pointer).unwrap_or(&message["error"]["code"]);
-            ensure!(found == expected, "{found} in place of {expected}");
-            return Ok(message);
-        }
-    }
-}
-
-pub async fn open_socket(stream: Box<dyn Stream>) -> Result<Socket> {
-    let config = tokio_tungstenite::tungstenite::protocol::WebSocketConfig::default().read_buffer_size(4096);
-    Ok(tokio_tungstenite::client_async_with_config("ws://localhost/v1/ws", stream, Some(config)).await?.0)
-}
-
-pub fn subscription(name: &str, ys: &[Point]) -> String {
-    let params = json!({ "kind": "proof_state", "subId": name, "filters": ys });
-    json!({ "jsonrpc": "2.0", "id": 0, "method": "subscribe", "params": params }).to_string()
 }
