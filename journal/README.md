@@ -78,7 +78,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Scaling out](scaling-out.md)
 - [Setting up and changing a bank](setting-up.md)
 - [Green only if a payment could clear](green-status.md)
-- [A range of wire versions](wire-versions.md)
+- [One wire version](wire-versions.md)
 - [Running the systemd unit](systemd-unit.md)
 - [A bank is created once](created-once.md)
 - [Old vaults and old bundles](old-vaults.md)

@@ -87,3 +87,15 @@ be rotated.
 
 Certificates never expire, because one node's wrong clock must change nothing. A dialler states its role and id after the
 handshake, and the other side checks that name against the certificate, so nothing here parses X.509.
+
+## Slow name servers
+
+Each attempt to connect looked the peer's name up inside its own time-out of 3 s. With a dead first name server a look-up takes 5 s, so
+no attempt ever finished, a restarted zone never came back, and the log said that the peer did not answer.
+
+A longer time-out would have mended that one figure, but every reconnection would still have cost 5 s, and each stagger would have parked
+another thread in the resolver. Instead a look-up runs by itself with no deadline, one at a time for each name, and links dial the last
+addresses found. A stale address costs one failed attempt, because certificates name the peer.
+
+That alone left a starting sequencer calling the roll for 5 s while it knew no address, and then making do without those who were silent.
+So nodes and commands first wait until most of the members' names have an answer. Waiting for all would let one lost zone's name delay every restart.

@@ -1,18 +1,20 @@
-# A range of wire versions
+# One wire version
 
 ## The problem
 
-Each side refused any version but its own, so every change to a message meant stopping the whole bank.
+At first each side refused any version but its own, so every change to a message meant stopping the whole bank.
+
+## What was tried
+
+Release 0.2.0 had each side send the newest and the oldest version that it speaks, and take the newest in common. That cost no further
+round trip. TLS's ALPN could do the same, but its failure is an alert that names no version.
+
+We guessed that the next release would use the range. It did not: the range was `2..=2`, and fed only a metric. Using it means encoding
+for each link, while messages are queued as bytes before a link connects. It also means keeping new kinds of entry out of the log until every
+node can read them, and keeping the old protocol's logic alive beside the new, untested by the simulator.
 
 ## What was chosen
 
-Each side sends the newest and the oldest version that it speaks, and both take the newest in common. That costs no further round trip.
-TLS's ALPN could do the same, but its failure is an alert that names no version, and 0.1.0 offers none.
-
-The newest version comes first, where version 1 had its only one, and is judged before the second is read. So 0.1.0 and this release each
-name the other's version, with no code for version 1. We ran them against each other to check. Operators' commands keep no log, so they
-report the conflict themselves when no sequencer answers.
-
-There is one version so far, and the agreed one only shows in `tallow_peer_wire_version`. A release that adds a second must encode for each
-link. Messages are queued as bytes before a link connects, so it should use the older encoding until the link's version is known. It must
-also keep new kinds of entry out of the log until every node can read them.
+One number again. A release that keeps it is rolled out a zone at a time, and one that changes it stops the bank once, for a few seconds.
+The number stands where both earlier releases had their first, so this release names their version with no code for them. Operators'
+commands keep no log, so they report the conflict themselves when no sequencer answers.

@@ -16,10 +16,8 @@ pub mod watch;
 use crate::Role;
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// The versions of the encoding that this release speaks. Two nodes that connect use the newest that both do.
-///
-/// A release that changes the encoding keeps the one before in this range, so that it can be rolled out a zone at a time.
-pub const VERSIONS: std::ops::RangeInclusive<u16> = 2..=2;
+/// The version of the encoding. Nodes of different versions refuse each other.
+pub const VERSION: u16 = 3;
 
 /// The longest encoded message.
 pub const BYTES_MAX: usize = 16 << 20;

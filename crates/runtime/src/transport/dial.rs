@@ -1,7 +1,7 @@
 //! The links that we dial, which connect whenever there is something to send.
 
 use super::handshake::{self, Session};
-use super::{Link, LinkError, Transport, connection};
+use super::{Link, LinkError, Transport, connection, names};
 use crate::Identity;
 use std::rc::Rc;
 use std::time::Duration;
@@ -80,5 +80,5 @@ async fn connect(
             }
         }
     }
-    Err(LinkError::Silent)
+    Err(if names::is_pending(address) { LinkError::SlowName } else { LinkError::Silent })
 }

@@ -3,7 +3,7 @@
 //! After TLS the dialler's [`greeting`] holds its role and its id, which must be those in its certificate. The other
 //! side's says whether it admits the dialler.
 
-use super::{LinkError, Transport, greeting};
+use super::{LinkError, Transport, greeting, names};
 use crate::Identity;
 use crate::credentials::Tls;
 use rustls::pki_types::CertificateDer;
@@ -11,7 +11,6 @@ use socket2::{SockRef, TcpKeepalive};
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_protocol::Fingerprint;
-use tallow_protocol::message::VERSIONS;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -25,8 +24,6 @@ pub(super) type Stream = TlsStream<TcpStream>;
 pub(super) struct Session {
     pub stream: Stream,
     pub trust: Trust,
-    /// The version of the encoding that both sides speak.
-    pub version: u16,
 }
 
 impl Session {
@@ -67,33 +64,34 @@ impl Trust {
 }
 
 pub(super) async fn dial(own: Identity, tls: Arc<Tls>, peer: Identity, address: String) -> Result<Session, LinkError> {
-    let socket = prepare(TcpStream::connect(address).await?)?;
+    let addresses = names::resolve(&address).await.map_err(LinkError::UnknownName)?;
+    let socket = prepare(TcpStream::connect(&addresses[..]).await?)?;
     let connector = TlsConnector::from(tls.client.clone());
     let mut stream = Stream::from(connector.connect(peer.server_name(), socket).await?);
-    greeting::send(&mut stream, VERSIONS, &borsh::to_vec(&(own.role, own.id))?).await?;
-    let version = greeting::receive(&mut stream, VERSIONS).await?;
+    greeting::send(&mut stream, &borsh::to_vec(&(own.role, own.id))?).await?;
+    greeting::receive(&mut stream).await?;
     if stream.read_u8().await? != 1 {
         return Err(LinkError::Refused);
     }
-    Ok(Session { trust: Trust::new(&stream, peer, tls)?, stream, version })
+    Ok(Session { trust: Trust::new(&stream, peer, tls)?, stream })
 }
 
 pub(super) async fn answer(transport: &Transport, socket: TcpStream) -> Result<Session, LinkError> {
     let tls = transport.credentials.current();
     let mut stream = Stream::from(TlsAcceptor::from(tls.server.clone()).accept(prepare(socket)?).await?);
     let trust = async {
-        let version = greeting::receive(&mut stream, VERSIONS).await?;
+        greeting::receive(&mut stream).await?;
         let mut claim = [0; 5];
         stream.read_exact(&mut claim).await?;
         let (role, id) = borsh::from_slice(&claim)?;
         let mut trust = Trust::new(&stream, Identity { role, id, ..transport.credentials.identity() }, tls)?;
         trust.check(transport)?;
-        Ok::<_, LinkError>((trust, version))
+        Ok::<_, LinkError>(trust)
     };
     let trust = trust.await;
-    let greeted = greeting::send(&mut stream, VERSIONS, &[trust.is_ok().into()]).await;
-    let (trust, version) = trust?;
-    greeted.map(|()| Session { trust, stream, version })
+    let greeted = greeting::send(&mut stream, &[trust.is_ok().into()]).await;
+    let trust = trust?;
+    greeted.map(|()| Session { trust, stream })
 }
 
 fn prepare(socket: TcpStream) -> std::io::Result<TcpStream> {

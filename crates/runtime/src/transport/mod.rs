@@ -10,6 +10,7 @@ mod frame;
 mod greeting;
 mod handshake;
 mod listener;
+mod names;
 
 use crate::{Credentials, Settings};
 use directory::Directory;
@@ -44,6 +45,10 @@ enum LinkError {
     Closed,
     #[error("the peer does not answer")]
     Silent,
+    #[error("this machine's name servers have not answered about the peer's host name")]
+    SlowName,
+    #[error("this machine cannot find the peer's host name: {0}")]
+    UnknownName(String),
     #[error("the peer is not a Tallow node")]
     Stranger,
     #[error(transparent)]
@@ -75,8 +80,7 @@ struct Link {
     queued: Notify,
     /// Whether the task holds frames that the kernel has not taken yet.
     writing: Cell<bool>,
-    /// The version of the encoding, while it is connected.
-    version: Cell<Option<u16>>,
+    is_connected: Cell<bool>,
 }
 
 #[derive(Default)]
@@ -102,6 +106,15 @@ pub(crate) struct Transport {
     /// The latest that kept us from a peer that we dialled.
     pub version_conflict: Rc<Cell<Option<VersionConflict>>>,
     started: Instant,
+}
+
+impl Settings {
+    /// Looks up the members' host names. Call it before building a machine, whose time-outs would otherwise take slow
+    /// name servers for silent peers.
+    pub async fn look_up_members(&self) {
+        let directory = Directory::new(Vec::new(), self.routes.clone());
+        names::resolve_most(self.members.iter().map(|member| directory.address_of(member).to_owned())).await;
+    }
 }
 
 impl Transport {
@@ -187,11 +200,9 @@ impl Transport {
 
     pub fn report(&self, metrics: &mut Metrics) {
         let (counts, links) = (self.counts.borrow(), self.links.borrow());
-        let versions = || links.values().filter_map(|link| link.version.get());
-        let (open, oldest) = (versions().count(), versions().min().unwrap_or(*message::VERSIONS.end()));
+        let open = links.values().filter(|link| link.is_connected.get()).count();
         let queued: usize = links.values().map(|link| link.queue.borrow().len()).sum();
         metrics.gauge("peer_connections", "Open connections to other nodes.", open as f64);
-        metrics.gauge("peer_wire_version", "The oldest wire version in use on those connections.", oldest.into());
         metrics.gauge("peer_queued_bytes", "Bytes waiting to be sent to other nodes.", queued as f64);
         metrics.counter("peer_sent_bytes", "Bytes sent to other nodes.", counts.bytes_sent);
         metrics.counter("peer_received_bytes", "Bytes received from other nodes.", counts.bytes_received);

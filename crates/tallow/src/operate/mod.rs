@@ -75,6 +75,10 @@ impl Operator {
         procedure: P,
         mut show: impl FnMut(&Progress) + 'static,
     ) -> Result<Admin<P>> {
+        let settings = block_on(async {
+            settings.look_up_members().await;
+            settings
+        })?;
         let seen = self.folder.last_seen()?;
         let admin = Admin::new(procedure, settings.members.clone()).with_patience(self.patience).with_mark(seen);
         let driver = Driver::new(admin, new_context(), settings);

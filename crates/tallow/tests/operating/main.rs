@@ -10,6 +10,7 @@ mod keys;
 mod logging;
 mod machines;
 mod monitoring;
+mod names;
 mod old_data;
 mod old_vaults;
 mod page;
