@@ -7,8 +7,6 @@ use std::time::SystemTime;
 use tallow_curve::Point;
 use tallow_wallet::{Client, Keyset};
 
-/// The most coins on one side of a payment.
-const WIDTH_MAX: usize = 5;
 /// The bank's log time and this machine's clock may differ by this much.
 const CLOCK_SLACK_S: u64 = 5;
 
@@ -16,15 +14,19 @@ const CLOCK_SLACK_S: u64 = 5;
 pub struct Known {
     pub keyset: Keyset,
     pub id_text: String,
-    /// The key for each position in a payment.
+    /// The key for each exponent that the payments use.
     pub keys: Vec<Point>,
 }
 
 impl Known {
-    pub fn new(keyset: Keyset) -> Result<Self> {
+    pub fn new(keyset: Keyset, denominations: usize) -> Result<Self> {
         ensure!(keyset.info.input_fee_ppk == 0, "the mint charges a fee for each input; use one that charges none");
-        let key = |position| Point::parse(&keyset.keys.get(&crate::coins::amount(position))?.0);
-        let keys = (0..WIDTH_MAX).map(key).collect::<Option<_>>().context("the mint lacks keys for small amounts")?;
+        let key = |exponent| Point::parse(&keyset.keys.get(&crate::coins::amount(exponent))?.0);
+        let keys = (0..)
+            .take(denominations)
+            .map(key)
+            .collect::<Option<_>>()
+            .context("the mint lacks keys for small amounts")?;
         Ok(Self { id_text: keyset.info.id.to_string(), keys, keyset })
     }
 
@@ -59,7 +61,7 @@ impl Keysets {
         let id = active.id;
         let is_new = |known: &[Arc<Known>]| known.iter().all(|known| known.keyset.info.id != id);
         if is_new(&self.0.read()) {
-            let fresh = Arc::new(Known::new(client.keyset(active).into_result()?)?);
+            let fresh = Arc::new(Known::new(client.keyset(active).into_result()?, self.get(0).keys.len())?);
             let mut known = self.0.write();
             if is_new(&known) {
                 known.push(fresh);

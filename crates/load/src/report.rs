@@ -1,6 +1,6 @@
 //! The result of a timed phase, as text and as JSON.
 
-use crate::args::Shape;
+use crate::shape::Shape;
 use crate::tally::{Count, Kind, Tally};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -93,8 +93,7 @@ impl Report {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { offer, rate, cleared, cleared_per_second, tally, .. } = self;
-        let width = offer.shape.width();
-        writeln!(f, "offered     {rate} payments/s, {width} in and {width} out, for {} s", offer.duration_s)?;
+        writeln!(f, "offered     {rate} payments/s, {}, for {} s", offer.shape, offer.duration_s)?;
         writeln!(f, "cleared     {cleared_per_second:.0} payments/s, {cleared} of {}", tally.sum(|second| second.due))?;
         for (kind, latency) in &tally.latency {
             writeln!(f, "{:11} {latency} ({} answered)", format!("{kind:?}").to_lowercase(), latency.count())?;

@@ -9,6 +9,7 @@ use crate::judge::Verdict;
 use crate::keysets::{Keysets, Known};
 use crate::render::render;
 use crate::schedule::{Route, Schedule, Supply, Timetable};
+use crate::shape::Shape;
 use crate::tally::{Count, Kind, Tally};
 use serde_json::json;
 use std::sync::Arc;
@@ -31,9 +32,11 @@ fn key(byte: u8) -> SigningKey {
     SigningKey::new(&[byte; 32]).unwrap()
 }
 
-fn batch(payments: usize, width: usize, mix: Mix, secrets: &Secrets) -> Batch {
-    let inputs = vec![Coin { secret: u64::MAX, keyset: 0, c: Hex([2; 33]) }; payments * width];
-    Batch::build(inputs, width, mix, secrets, &mut fastrand::Rng::with_seed(1))
+fn batch(payments: usize, shape: Shape, mix: Mix, secrets: &Secrets) -> Batch {
+    let mut random = fastrand::Rng::with_seed(1);
+    let sides = vec![shape.draw(&mut random); payments];
+    let coin = |&exponent| Coin { secret: u64::MAX, keyset: 0, exponent, c: Hex([2; 33]) };
+    Batch::build(&sides, sides.iter().flat_map(|[inputs, _]| inputs).map(coin).collect(), mix, secrets, &mut random)
 }
 
 impl Rig {
@@ -50,8 +53,8 @@ impl Rig {
         };
         let keys = (0..5).map(|bit| (1 << bit, Hex(key(1).public()))).collect();
         let secrets = Secrets::new(&[7; 32]);
-        let batch = batch(1, 5, Mix { rivals: 1.0, polls: 1.0, ..Mix::default() }, &secrets);
-        Self { batch, secrets, keysets: Keysets::new(Known::new(Keyset { info, keys }).unwrap()) }
+        let batch = batch(1, Shape::Wallet, Mix { rivals: 1.0, polls: 1.0, ..Mix::default() }, &secrets);
+        Self { batch, secrets, keysets: Keysets::new(Known::new(Keyset { info, keys }, 5).unwrap()) }
     }
 
     fn answer(&mut self, step: Step, status: u16, reply: impl Fn(&[u8]) -> serde_json::Value) -> Verdict {
@@ -148,7 +151,7 @@ fn follow(cut: std::ops::Range<Duration>, is_up: impl Fn(Duration) -> bool) -> T
 /// Runs 100 payments a second for 10 s, and calls `bank` each millisecond.
 fn play(cut: std::ops::Range<Duration>, mut bank: impl FnMut(&mut Schedule, Duration)) -> Tally {
     let supply = Arc::new(Supply::default());
-    supply.fresh.lock().extend((0..11).map(|_| batch(100, 1, Mix::default(), &Secrets::new(&[7; 32]))));
+    supply.fresh.lock().extend((0..11).map(|_| batch(100, Shape::OneCoin, Mix::default(), &Secrets::new(&[7; 32]))));
     let (duration, backlog_gap) = (Duration::from_secs(10), Duration::from_millis(5));
     let timetable = Timetable {
         duration,
@@ -156,6 +159,8 @@ fn play(cut: std::ops::Range<Duration>, mut bank: impl FnMut(&mut Schedule, Dura
         send_delay_max: None,
         cut,
         backlog_gap,
+        loses_replies: false,
+        copies: 0,
         phone_share: 0.0,
         hedges_max: 5,
     };

@@ -16,10 +16,14 @@ fn tallow(folder: &Path, arguments: &str) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
+fn read(report: &Path) -> Value {
+    serde_json::from_slice(&std::fs::read(report).unwrap()).unwrap()
+}
+
 /// Runs the generator, and checks that every payment that fell due cleared and had its proofs and status checked.
 fn load(folder: &Path, arguments: &str, width: u64) -> Value {
     tallow(folder, &format!("load {arguments} --json report.json"));
-    let report: Value = serde_json::from_slice(&std::fs::read(folder.join("report.json")).unwrap()).unwrap();
+    let report = read(&folder.join("report.json"));
     let due = report["tally"]["latency"]["payment"]["count"].as_u64().unwrap();
     assert_eq!(report["cleared"], due);
     assert_eq!(report["tally"]["counts"]["proofs_verified"], due * width);
@@ -60,5 +64,15 @@ fn every_mode_clears_and_checks_every_payment() {
     let storm = load(folder, "storm --dir . --rate 100 --duration 3s --cut-at 1s --cut-for 1s --phones 1", 1);
     assert_eq!(storm["tally"]["seconds"]["1"]["sent"], 0);
     assert_eq!(storm["tally"]["on_phones"]["count"], storm["cleared"]);
+    let lost = "storm --dir . --rate 100 --duration 3s --cut-at 1s --cut-for 1s --lose-replies --resend 3";
+    tallow(folder, &format!("load {lost} --shape seven-six --json lost.json"));
+    let tally = &read(&folder.join("lost.json"))["tally"];
+    let (copies, payments) = (&tally["latency"]["retry"]["count"], &tally["latency"]["payment"]["count"]);
+    assert!(copies.as_u64().is_some_and(|copies| copies > 0 && copies % 2 == 0), "{copies}");
+    assert_eq!(tally["seconds"]["1"]["cleared"], 0);
+    assert_eq!(tally["counts"]["coins_audited"], 7 * payments.as_u64().unwrap());
+    assert_eq!(tally["counts"]["proofs_verified"], 6 * payments.as_u64().unwrap());
+
+    tallow(folder, &format!("load soak --dir . --rate 50 --duration 5s --shape mixed {MIX}"));
     tallow(folder, "audit --dir .");
 }

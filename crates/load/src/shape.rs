@@ -1,0 +1,110 @@
+//! The sizes of payments, and the coins on each side of one.
+
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// The most coins on one side of a mixed payment.
+const MIXED_COINS_MAX: usize = 40;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Shape {
+    /// One coin in, one out.
+    OneCoin,
+    /// Five coins in, five out.
+    Wallet,
+    /// Seven coins in, six out, of eleven denominations.
+    SevenSix,
+    /// From 1 to 40 coins on each side, mostly few, of twenty denominations.
+    Mixed,
+}
+
+/// A coin's value, as a power of two.
+pub type Exponent = u8;
+
+impl Shape {
+    /// Its coins' exponents are all below this.
+    pub fn denominations(self) -> usize {
+        match self {
+            Self::OneCoin => 1,
+            Self::Wallet => 5,
+            Self::SevenSix => 11,
+            Self::Mixed => 20,
+        }
+    }
+
+    /// About the mean number of coins on the larger side.
+    pub fn width(self) -> usize {
+        match self {
+            Self::OneCoin => 1,
+            Self::Wallet => 5,
+            Self::SevenSix => 7,
+            Self::Mixed => 11,
+        }
+    }
+
+    /// The inputs and the outputs of one payment, which are worth the same.
+    pub fn draw(self, random: &mut fastrand::Rng) -> [Vec<Exponent>; 2] {
+        let top = self.denominations() as Exponent;
+        match self {
+            Self::OneCoin | Self::Wallet => [(0..top).collect(), (0..top).collect()],
+            Self::SevenSix => {
+                let outputs = random.choose_multiple(1..top, 6);
+                [split(outputs.clone(), 7, random), outputs]
+            }
+            Self::Mixed => {
+                let mut count = || (MIXED_COINS_MAX as f64 + 1.0).powf(random.f64()) as usize;
+                let (inputs, outputs) = (count(), count());
+                let fewer: Vec<_> = (0..inputs.min(outputs)).map(|_| random.u8(..top)).collect();
+                let more = split(fewer.clone(), inputs.max(outputs), random);
+                if inputs > outputs { [more, fewer] } else { [fewer, more] }
+            }
+        }
+    }
+}
+
+/// Halves coins at random until there are `count`, or none can be halved.
+fn split(mut coins: Vec<Exponent>, count: usize, random: &mut fastrand::Rng) -> Vec<Exponent> {
+    while coins.len() < count && coins.iter().any(|exponent| *exponent > 0) {
+        let index = random.usize(..coins.len());
+        if let Some(half) = coins[index].checked_sub(1) {
+            coins[index] = half;
+            coins.push(half);
+        }
+    }
+    coins
+}
+
+impl fmt::Display for Shape {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::OneCoin => "1 in and 1 out",
+            Self::Wallet => "5 in and 5 out",
+            Self::SevenSix => "7 in and 6 out",
+            Self::Mixed => "1 to 40 in and out",
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn both_sides_are_worth_the_same_and_have_the_stated_sizes() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let sizes =
+            [(Shape::Wallet, [5..=5, 5..=5]), (Shape::SevenSix, [7..=7, 6..=6]), (Shape::Mixed, [1..=40, 1..=40])];
+        for (shape, sizes) in sizes {
+            let payments: Vec<_> = (0..10_000).map(|_| shape.draw(&mut random)).collect();
+            let worth = |coins: &[Exponent]| coins.iter().map(|exponent| 1u64 << exponent).sum::<u64>();
+            assert!(payments.iter().all(|[inputs, outputs]| worth(inputs) == worth(outputs)));
+            assert_eq!(usize::from(*payments.iter().flatten().flatten().max().unwrap()) + 1, shape.denominations());
+            for (side, size) in sizes.into_iter().enumerate() {
+                let counts = || payments.iter().map(|payment| payment[side].len());
+                assert_eq!(counts().min().unwrap()..=counts().max().unwrap(), size);
+                assert!(counts().sum::<usize>().div_ceil(payments.len()).abs_diff(shape.width()) <= 1);
+            }
+        }
+    }
+}
