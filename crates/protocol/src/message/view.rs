@@ -57,6 +57,6 @@ pub struct ViewReply {
     pub present: Option<Timestamp>,
     /// The version of the view as of the stamp.
     pub version: Position,
-    /// The view as of the stamp, if it is newer than the sender's.
+    /// The view as of the stamp, if it is newer than the asker's. A store may get a later one, to find nodes by.
     pub view: Option<Box<View>>,
 }

@@ -17,6 +17,8 @@ pub struct Committed {
     pub position: Position,
     /// Time since the run began.
     pub at: Duration,
+    /// How often the books count it. That is more than once only if a recovery lost its records.
+    pub times: u64,
 }
 
 /// The committed log, and what follows from it.
@@ -40,7 +42,8 @@ pub(super) struct Logged {
     pub payload: Payload,
     /// The payload, if it is an encoded entry.
     pub entry: Option<Entry>,
-    at: Duration,
+    /// When it was committed.
+    pub at: Duration,
 }
 
 #[derive(Debug)]
@@ -113,6 +116,11 @@ impl Log {
 
     pub(crate) fn head(&self) -> Mark {
         self.entries.last().map_or_else(Mark::default, |last| last.mark)
+    }
+
+    /// When its last entry was committed.
+    pub(super) fn grew_at(&self) -> Duration {
+        self.entries.last().map_or(Duration::ZERO, |last| last.at)
     }
 
     pub(crate) fn mark_at(&self, position: Position) -> Option<Mark> {
@@ -241,7 +249,8 @@ impl Log {
             same_key.push(Written { position, record, spend: claim.spend, lost_at: None });
         }
         self.ledger.apply_claim(claim);
-        self.spends.insert(claim.spend, Committed { position, at: now });
+        let times = 1 + self.spends.get(&claim.spend).map_or(0, |earlier| earlier.times);
+        self.spends.insert(claim.spend, Committed { position, at: now, times });
         Ok(())
     }
 

@@ -3,17 +3,18 @@
 //! The bank repairs a disk that lost data from its peers, and stops if it cannot. So a missing sync seldom harms a
 //! client, and would otherwise show only as a bank that is stuck.
 
+use super::tree::Era;
 use super::voters::Term;
 use crate::Violation;
 use crate::report::require;
 use std::collections::BTreeMap;
-use tallow_protocol::{Generation, Metrics, NodeId, Position};
+use tallow_protocol::{Metrics, NodeId, Position};
 
 #[derive(Default)]
 pub(crate) struct Saved {
     promises: BTreeMap<NodeId, Promise>,
     /// The latest that has been planned. A recovery may cut short what was saved in an earlier one.
-    generation: Generation,
+    era: Era,
 }
 
 #[derive(Default)]
@@ -35,21 +36,21 @@ impl Saved {
 
     /// The leader of `term` has committed `position`. No later leader may overwrite what was acknowledged of that.
     pub fn commit(&mut self, term: Term, position: Position) {
-        let is_current = term.0 == self.generation;
+        let is_current = term.0 == self.era;
         for promise in self.promises.values_mut().filter(|promise| is_current && promise.acknowledged.0 == term) {
             promise.position = promise.position.max(position.min(promise.acknowledged.1));
         }
     }
 
     /// A store reports the position that would survive a power loss.
-    pub fn report(&mut self, node: NodeId, generation: Generation, position: Position) {
-        self.promises.entry(node).or_default().position = if generation == self.generation { position } else { 0 };
+    pub fn report(&mut self, node: NodeId, era: Era, position: Position) {
+        self.promises.entry(node).or_default().position = if era == self.era { position } else { 0 };
     }
 
     /// An operator begins a generation.
-    pub fn enter(&mut self, generation: Generation) {
-        if generation > self.generation {
-            self.generation = generation;
+    pub fn enter(&mut self, era: Era) {
+        if era > self.era {
+            self.era = era;
             self.promises.values_mut().for_each(|promise| promise.position = 0);
         }
     }

@@ -54,7 +54,7 @@ impl Statement {
             }
         }
         // The branch of which it is true may be one that has yet to grow.
-        if log.position() < self.horizon() || log.head().generation() < mark.generation() {
+        if log.position() < self.horizon() || tree.era(log.head().generation()) < tree.era(mark.generation()) {
             return Ok(false);
         }
         require!(tree.holding(mark).next().is_some(), LogsDisagree, "node {from} took {mark:?} to be committed");

@@ -4,13 +4,16 @@
 //! committed, the whole log up to there is known, without looking inside any sequencer. A bank that is within its
 //! limits has one history. After a disaster there may be more, and the rest of the observer judges whether there may.
 
-use super::Log;
+use super::log::{Log, Logged};
 use crate::report::require;
 use crate::{Breach, Coverage, Violation};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_protocol::message::peer::{LogEntry, LogId, Payload};
-use tallow_protocol::{Command, Entry, Map, Mark, NodeId, Position, View};
+use tallow_protocol::{Command, Entry, Epoch, Generation, Map, Mark, NodeId, Position, View};
+
+/// How many generations were planned before this one.
+pub(crate) type Era = usize;
 
 pub(crate) struct Tree {
     /// Every entry that was ever sent, by its position.
@@ -19,7 +22,9 @@ pub(crate) struct Tree {
     offered: BTreeMap<(NodeId, LogId), Mark>,
     /// Branches are only ever added, so an index stays good.
     pub branches: Vec<Log>,
-    /// The branch of the latest generation that grew last.
+    /// Every generation in the order in which they were planned, and when each first committed.
+    generations: Vec<(Generation, Option<Duration>)>,
+    /// The branch that the bank is on: the last to grow, unless that was late news of a generation that has ended.
     pub current: usize,
     /// When that branch last grew.
     pub grew_at: Duration,
@@ -41,12 +46,27 @@ pub(super) struct Growth {
     pub first: Position,
     /// The first entry of another branch that the new entries contradict, unless they hold a recovery.
     pub rival: Option<Mark>,
+    /// The first entry that is left behind, if the bank has gone back to a generation that a recovery had ended.
+    pub undone: Option<Mark>,
 }
 
 impl Tree {
     pub fn new(genesis: View, time_error_max: Duration) -> Self {
         let ((sent, offered), branches) = (Default::default(), vec![Log::new(genesis, time_error_max)]);
-        Self { sent, offered, branches, current: 0, grew_at: Duration::ZERO, rewritten: None }
+        let generations = vec![(Generation::default(), Some(Duration::ZERO))];
+        Self { sent, offered, branches, generations, current: 0, grew_at: Duration::ZERO, rewritten: None }
+    }
+
+    /// An operator's command sends the first entry of a generation.
+    pub(super) fn plan(&mut self, generation: Generation) {
+        if self.era(generation) == self.generations.len() {
+            self.generations.push((generation, None));
+        }
+    }
+
+    /// Where a generation stands in time. Its number does not say, since a recovery may not have met every earlier one.
+    pub fn era(&self, generation: Generation) -> Era {
+        self.generations.iter().position(|(planned, _)| *planned == generation).unwrap_or(self.generations.len())
     }
 
     /// What holds without a disaster, whatever disks were harmed one after another and whatever loss was accepted.
@@ -61,6 +81,24 @@ impl Tree {
     pub fn has_lost_key_change(&self) -> bool {
         let mut all = self.branches.iter().flat_map(|branch| branch.entries(0, branch.position()));
         all.any(|it| matches!(it.entry, Some(Entry::Command(Command::TreasuryKeys(_)))) && !self.log().holds(it.mark))
+    }
+
+    /// The steps of epochs that were committed and then undone: each epoch as its step left it, and when that was.
+    ///
+    /// A step is undone if a history that lacks it has committed something since.
+    pub fn undone_steps(&self) -> Vec<(Epoch, Duration)> {
+        let mut steps = Vec::new();
+        for branch in &self.branches {
+            for Logged { mark, at, .. } in branch.entries(0, branch.position()) {
+                let (before, after) = (branch.view_at(mark.position - 1), branch.view_at(mark.position));
+                let lacks = |other: &Log| !other.holds(*mark) && other.grew_at() >= *at;
+                if after.version == mark.position && (!self.log().holds(*mark) || self.branches.iter().any(lacks)) {
+                    let has_moved = |epoch: &&Epoch| before.epoch(epoch.number).map(|it| it.state) != Some(epoch.state);
+                    steps.extend(after.epochs.iter().filter(has_moved).map(|epoch| (*epoch, *at)));
+                }
+            }
+        }
+        steps
     }
 
     pub fn log(&self) -> &Log {
@@ -159,13 +197,17 @@ impl Tree {
             self.branches.push(trunk.up_to(mark.position));
             self.branches.len() - 1
         });
-        let is_latest = generation >= self.log().head().generation();
+        let (era, present) = (self.era(generation), self.era(self.log().head().generation()));
+        let goes_back = era < present && Some(self.sent_at(fresh[0].0)) > self.generations[present].1;
+        let mut entries = self.log().entries(0, self.log().position()).iter().map(|logged| logged.mark);
+        let undone = entries.find(|mark| goes_back && self.era(mark.generation()) > era);
+        self.generations[era].1.get_or_insert(now);
         for (mark, payload) in fresh.into_iter().rev() {
             self.branches[branch].append(mark, payload, now, coverage)?;
         }
-        if is_latest {
+        if era >= present || goes_back {
             (self.current, self.grew_at) = (branch, now);
         }
-        Ok(Some(Growth { branch, first: oldest.position, rival }))
+        Ok(Some(Growth { branch, first: oldest.position, rival, undone }))
     }
 }

@@ -45,6 +45,7 @@ impl World {
         self.swap_disk(id, disk);
         let Some(memory) = memory else { return };
         self.observer.resume_image(process.is_some());
+        [id, self.nodes[&id].member.id].into_iter().for_each(|machine| self.observer.liars.add(machine));
         self.node(id).memory = memory;
         let Some(Resumed { process, disks, age, waiting, finished }) = process.as_ref().map(Image::resume) else {
             return;

@@ -3,6 +3,7 @@
 use super::node::{Clock, Death, Node, Running, Threads};
 use super::process::{Process, Runner};
 use super::{Action, World};
+use crate::observer::Inquiry;
 use crate::setup::SKEW_MAX;
 use crate::{Breach, Dice};
 use std::time::Duration;
@@ -61,7 +62,9 @@ impl World {
     /// Runs `tallow recover`, which cannot count on the log, and so goes by the operator's own list of members.
     pub(crate) fn administer_recovery(&mut self, recover: Recover) -> NodeId {
         let members: Vec<_> = self.ids(|_| true).iter().map(|id| self.nodes[id].member.clone()).collect();
-        self.run_command(Admin::new(recover, members.clone()), members)
+        let id = self.run_command(Admin::new(recover, members.clone()), members);
+        self.observer.excuses.inquiries.insert(id, Inquiry::new(self.now));
+        id
     }
 
     fn run_command<P: Procedure<Output: 'static> + 'static>(
@@ -73,7 +76,6 @@ impl World {
         let (name, zone, address) = (format!("admin-{id}"), String::new(), String::new());
         self.add_node(Member { id, name, role: Role::Admin, zone, address }, members);
         self.node(id).retired = true;
-        self.observer.excuses.begin_command(id, self.now);
         let cx = self.context(id);
         self.install(id, Runner::boxed(admin, cx));
         id

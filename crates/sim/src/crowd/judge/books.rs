@@ -95,13 +95,12 @@ impl Judge<'_> {
 
     /// The clients' sums against each other and against the bank's books.
     pub(super) fn balance(&self) -> Result<(), Violation> {
-        let (mut given, mut deposited, mut minted, mut melted) = (0, 0, 0, 0);
+        let (mut given, mut deposited, mut melted) = (0, 0, 0);
         for &index in &self.committed {
             given += self.spend(index).inputs.iter().map(|input| input.proof.amount).sum::<u64>();
             match &self.spend(index).form {
-                Form::Swap => {}
+                Form::Swap | Form::Mint(_) => {}
                 Form::Deposit { quote, .. } => deposited += quote.amount,
-                Form::Mint(quote) => minted += quote.amount,
                 Form::Melt(quote) => {
                     let is_excused = self.lost.reuses_numbers || self.lost.touches(self.spend(index));
                     require!(
@@ -116,16 +115,26 @@ impl Judge<'_> {
         let (taken, paid) = (self.signatures.values().map(|it| it.amount).sum::<u64>() + melted, given + deposited);
         require!(taken <= paid, ValueCreated, "{taken} was signed or paid out for coins and deposits worth {paid}");
 
-        // A spend whose records were lost can be in the books twice.
-        if self.world.log().has_unrecorded_spends() {
-            return Ok(());
-        }
-        let paid_for: u64 = self.outputs.values().map(|(_, amount)| amount).sum();
         let epochs = || self.world.log().ledger().totals.iter();
         let totals = || epochs().filter(|(epoch, _)| **epoch != DEPOSIT_FEED).map(|(_, totals)| totals);
         let books = (totals().map(|it| it.spent + it.notes).sum(), totals().map(|it| it.issued).sum());
-        let ours = (u128::from(paid + minted), u128::from(paid_for + deposited + melted));
+        let ours = self.committed.iter().map(|&index| self.booked(index)).fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1));
         require!(books == ours, Burned, "the books have {books:?} in and out, and the clients {ours:?}");
         Ok(())
+    }
+
+    /// What a spend adds to the books, in and out. One whose records were lost is counted each time that it commits.
+    fn booked(&self, index: usize) -> (u128, u128) {
+        let spend = self.spend(index);
+        let coins: u64 = spend.inputs.iter().map(|input| input.proof.amount).sum();
+        let outputs: u64 = spend.outputs.iter().map(|output| output.message.amount).sum();
+        let (taken, issued) = match &spend.form {
+            Form::Swap => (coins, outputs),
+            Form::Deposit { quote, .. } => (quote.amount, quote.amount),
+            Form::Mint(quote) => (quote.amount, outputs),
+            Form::Melt(quote) => (coins, quote.amount),
+        };
+        let times = self.world.log().spends()[&spend.id].times;
+        ((taken * times).into(), (issued * times).into())
     }
 }

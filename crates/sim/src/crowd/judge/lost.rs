@@ -7,7 +7,10 @@ use crate::World;
 use crate::crowd::Crowd;
 use crate::crowd::history::{Booking, Input, Name, Output, Spend};
 use std::collections::BTreeSet;
-use tallow_cashu::{Digest, Point};
+use std::time::Duration;
+use tallow_cashu::{Code, Digest, KeysetId, Point};
+use tallow_protocol::EpochState;
+use tallow_wallet::Refused;
 
 #[derive(Default)]
 pub(super) struct Lost {
@@ -16,8 +19,8 @@ pub(super) struct Lost {
     pub outputs: BTreeSet<Name>,
     pub quotes: BTreeSet<Digest>,
     pub payments: BTreeSet<String>,
-    /// Whether a command is lost, such as one that opened or retired a keyset.
-    pub has_command: bool,
+    /// The steps in the lives of keysets that were undone, with when each had committed.
+    steps: Vec<(KeysetId, EpochState, Duration)>,
     /// Whether a change of the treasury's keys is lost, so that a key may have been refused for a while.
     pub has_key_change: bool,
     /// Whether the feeds may pass over numbers, as they do after an accepted loss.
@@ -36,11 +39,29 @@ impl Lost {
             lost.quotes.extend(quote(spend));
             lost.payments.extend(spend.form.report().map(|report| report.payment.clone()));
         }
-        lost.has_command = world.observer.has_lost_command();
+        for (epoch, at) in world.observer.tree.undone_steps() {
+            let keysets = crowd.keysets.known.iter().filter(|it| it.info.final_expiry == Some(epoch.expires_at));
+            lost.steps.extend(keysets.map(|keyset| (keyset.info.id, epoch.state, at)));
+        }
         lost.has_key_change = world.observer.tree.has_lost_key_change();
         lost.has_gaps = !world.log().ledger().losses.is_empty();
         lost.reuses_numbers = !lost.quotes.is_empty() && world.observer.has_unnoticed_loss();
         lost
+    }
+
+    /// Whether the refusal was true of one of the keysets before a step was undone, or has become true by that.
+    pub fn explains(&self, refused: &Refused, inputs: &[KeysetId], outputs: &[KeysetId], at: Duration) -> bool {
+        self.steps.iter().filter(|(.., committed_at)| *committed_at <= at).any(|(id, state, _)| {
+            let (is_input, is_output) = (inputs.contains(id), outputs.contains(id));
+            refused.is(Code::KeysetUnknown) && *state == EpochState::Issuing && (is_input || is_output)
+                || refused.is(Code::KeysetInactive) && *state >= EpochState::Retired && is_output
+                || refused.is(Code::KeysetExpired) && *state >= EpochState::Expired && is_input
+        })
+    }
+
+    /// The same for a query, which is refused only for a keyset that is not known.
+    pub fn explains_unknown(&self, refused: &Refused, keysets: &[KeysetId], at: Duration) -> bool {
+        refused.is(Code::KeysetUnknown) && self.explains(refused, keysets, &[], at)
     }
 
     /// Whether the spend is lost, or is a rival of one that is.

@@ -206,7 +206,14 @@ impl Judge<'_> {
             (Question::Deposits { after, .. }, Answer::Deposits(page)) => return self.check_deposits(*after, page),
             (Question::Payouts { after, .. }, Answer::Payouts(page)) => return self.check_payouts(*after, page),
             (Question::Acknowledge { .. }, Answer::Cleared(_)) => {}
-            (_, Answer::Refused(refused)) if self.lost.has_command && refused.is(Code::KeysetUnknown) => {}
+            (Question::Status(StatusRequest { keyset: Some(id), .. }), Answer::Refused(refused))
+                if self.lost.explains_unknown(refused, &[*id], exchange.answered_at) => {}
+            (Question::Restore(outputs), Answer::Refused(refused))
+                if self.lost.explains_unknown(
+                    refused,
+                    &Vec::from_iter(outputs.iter().map(|it| it.id)),
+                    exchange.answered_at,
+                ) => {}
             (question, Answer::Refused(refused)) => self.check_core_refusal(question, refused)?,
             (question, answer) => return Err(Breach::WrongAnswer.because(format!("{question:?} got {answer:?}"))),
         }
@@ -247,11 +254,11 @@ impl Judge<'_> {
         if spoiled && refused.is(Code::ProofInvalid) || matches!(spend.standing, Standing::Fraud(_)) {
             return Ok(None);
         }
-        let is_about_keysets =
-            [Code::KeysetUnknown, Code::KeysetInactive, Code::KeysetExpired].map(|code| refused.is(code));
+        let inputs: Vec<_> = spend.inputs.iter().map(|input| input.proof.id).collect();
+        let outputs: Vec<_> = spend.outputs.iter().map(|output| output.message.id).collect();
         let is_about_treasury_key = matches!(spend.standing, Standing::Note(_))
             && (refused.is(Code::ProofInvalid) || refused.is(Code::SignatureInvalid));
-        if self.lost.has_command && is_about_keysets.contains(&true)
+        if self.lost.explains(refused, &inputs, &outputs, exchange.answered_at)
             || self.lost.has_key_change && is_about_treasury_key
         {
             return Ok(None);

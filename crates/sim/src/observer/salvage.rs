@@ -1,0 +1,94 @@
+//! What a recovery must save, whatever loss the operator has accepted.
+//!
+//! An accepted loss is for what nobody can reach. So every record survives that a store in reach holds on the chosen
+//! history, or can replay from a log in reach. Nor may the new generation start short of any copy in reach.
+
+use super::Tree;
+use super::log::Log;
+use crate::Violation;
+use crate::report::require;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tallow_protocol::message::recover::{Holdings, Inspected};
+use tallow_protocol::{Claim, Mark, NodeId, Position, SlotSet};
+
+/// One run of `tallow recover`, and what it could reach.
+#[derive(Default)]
+pub(crate) struct Inquiry {
+    pub began_at: Duration,
+    /// The latest answer that it has been handed from each node.
+    answers: BTreeMap<NodeId, Inspected>,
+    /// The nodes that have been ill, or cut off from it, at some time since it began.
+    pub absent: BTreeSet<NodeId>,
+    /// The stores and sequencers that have been cut off from each other.
+    pub parted: BTreeSet<(NodeId, NodeId)>,
+}
+
+/// A copy that was in reach when a generation was planned.
+pub(super) struct Salvage {
+    node: NodeId,
+    /// The entry up to which it holds the history, or could replay it.
+    head: Mark,
+    /// The slots of which it has every record. A log has none by itself.
+    slots: SlotSet,
+}
+
+impl Inquiry {
+    pub fn new(began_at: Duration) -> Self {
+        Self { began_at, ..Self::default() }
+    }
+
+    pub(super) fn hear(&mut self, from: NodeId, answer: &Inspected) {
+        if self.answers.get(&from).is_none_or(|earlier| earlier.id <= answer.id) {
+            self.answers.insert(from, answer.clone());
+        }
+    }
+
+    pub(super) fn salvage(&self, tree: &Tree) -> Vec<Salvage> {
+        let present = || self.answers.iter().filter(|(node, _)| !self.absent.contains(node));
+        let logs = || {
+            present().filter_map(|(node, answer)| match &answer.holdings {
+                Holdings::Log(log) => Some((*node, log.after_min, log.report.committed?)),
+                _ => None,
+            })
+        };
+        let mut all: Vec<_> = logs().map(|(node, _, head)| Salvage { node, head, slots: SlotSet::default() }).collect();
+        for (&node, answer) in present() {
+            let Holdings::Records(held) = &answer.holdings else { continue };
+            let own = held.summary.history.head();
+            let feeds = |(log, after_min, end): &(NodeId, Position, Mark)| {
+                (*after_min..end.position).contains(&own.position)
+                    && !self.parted.contains(&(node, *log))
+                    && tree.holding(*end).any(|branch| branch.holds(own))
+            };
+            let heads = logs().filter(feeds).map(|(.., end)| end).chain([own]);
+            all.extend(heads.map(|head| Salvage { node, head, slots: held.complete.clone() }));
+        }
+        all
+    }
+}
+
+impl Salvage {
+    /// Checks the recovery that `survivor` holds at `position`.
+    pub fn check(&self, survivor: &Log, position: Position, tree: &Tree) -> Result<(), Violation> {
+        let Self { node, head, slots } = self;
+        let parent = survivor.mark_at(position - 1).expect("it is before the recovery");
+        let is_ahead = head.position > parent.position && tree.holding(*head).any(|branch| branch.holds(parent));
+        require!(!is_ahead, Forgotten, "a recovery started at {parent:?}, but node {node} in reach has {head:?}");
+        // Only one side of a fork can go on.
+        if !survivor.holds(*head) {
+            return Ok(());
+        }
+        let claims = survivor.entries(0, head.position).iter().flat_map(|logged| logged.claims());
+        for record in claims.cloned().flat_map(Claim::into_records).filter(|record| slots.contains(&record.key)) {
+            let mut copies = survivor.records(&record.key).iter().filter(|written| written.position <= head.position);
+            let is_dropped = copies.any(|written| written.stands_at(position - 1) && !written.stands_at(position));
+            require!(
+                !is_dropped,
+                Forgotten,
+                "a recovery gave up {record:?}, which node {node} in reach has at {head:?}"
+            );
+        }
+        Ok(())
+    }
+}
