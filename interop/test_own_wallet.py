@@ -11,9 +11,11 @@ from conftest import Wallets
 from wallets import STOCK_WALLETS, Nutshell, Wallet
 
 
-def tallow_wallet(folder: Path, *arguments: str) -> str:
+def tallow_wallet(folder: Path, *arguments: str, status: int = 0) -> str:
     command = [str(TALLOW), "wallet", "--wallet", str(folder), *arguments]
-    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+    result = subprocess.run(command, check=False, stdout=subprocess.PIPE, text=True)
+    assert result.returncode == status
+    return result.stdout.strip()
 
 
 @pytest.mark.parametrize("kind", STOCK_WALLETS)
@@ -47,3 +49,25 @@ def test_a_stock_wallet_restores_it_from_its_words(wallets: Wallets, kind: type[
     theirs = wallets.empty(kind)
     theirs.restore_from(words)
     assert theirs.balance() == 5091
+
+
+@pytest.mark.parametrize("kind", [kind for kind in STOCK_WALLETS if kind is not Nutshell])
+def test_payments_that_were_settled_early_hide_nothing_from_a_restore(
+    wallets: Wallets, kind: type[Wallet], tmp_path: Path
+) -> None:
+    payer, payee = partial(tallow_wallet, tmp_path / "payer"), partial(tallow_wallet, tmp_path / "payee")
+    words = payer("init", "--url", wallets.bank.url)
+    payee("init", "--url", wallets.bank.url)
+    payer("receive", wallets.bank.issue(42 * 1024))
+    invoices = [payee("invoice", "1023", "--lock", "1h") for _ in range(42)]
+    tokens = [payer("pay", invoice) for invoice in invoices]
+    # Each of these takes ten counters for a swap that the lock holds up, and that the payee then wins.
+    for invoice in invoices:
+        payer("settle", invoice, "--patience", "0s", status=4)
+    for token in tokens:
+        payee("receive", token)
+    payer("receive", wallets.bank.issue(1000))
+
+    theirs = wallets.empty(kind)
+    theirs.restore_from(words)
+    assert theirs.balance() == 1042

@@ -14,13 +14,16 @@ pub const GAP_LEGACY: u64 = 100_000;
 /// Where a wallet carries on if payees may know some of its lower counters. Version 0.1.0 never came near it.
 pub const HIGH_START: u64 = 1 << 30;
 
-/// How far past the last signed counter an invoice's outputs may lie. NUT-13 has other wallets cross a gap of 300.
+/// The longest gap that NUT-13's recipe always crosses. It stops after three empty batches of 100.
+const GAP_CROSSED: u64 = 299;
+/// How far past the last signed counter an invoice's outputs may lie.
 const INVOICE_REACH: u64 = 200;
-/// The same for swaps that are in flight together, which leave a gap only if they are refused.
-const CONTESTED_REACH: u64 = 2000;
+/// The same for a swap that another may win. It leaves room for any one token after the invoices, and for the wallet's
+/// own swaps after that.
+const CONTESTED_REACH: u64 = INVOICE_REACH + 64;
 
 /// So many unsigned counters are remembered for [`Counters::first_of_a_copy`], whose counters must fit in one request.
-const UNSIGNED_MAX: usize = 750;
+const UNSIGNED_MAX: usize = 700;
 
 /// What outputs are for, which says how likely they are to stay unsigned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +32,8 @@ pub enum Purpose {
     Invoice,
     /// A swap of coins that somebody else holds too.
     Contested,
-    /// A swap of the wallet's own coins.
+    /// A swap of the wallet's own coins. It always gets counters, so it must wait while they are
+    /// [used up](Counters::are_used_up).
     Own,
 }
 
@@ -47,6 +51,9 @@ pub struct Counters {
     /// The latest counters that were used or skipped, and are not known to be signed.
     #[serde(default)]
     unsigned: BTreeSet<u64>,
+    /// The counters of refused swaps. They are used again once every later one is free too.
+    #[serde(default)]
+    free: BTreeSet<u64>,
 }
 
 impl Counters {
@@ -62,6 +69,16 @@ impl Counters {
     /// Whether the wallet has left the low counters of this keyset for good.
     pub fn is_high(&self) -> bool {
         self.next >= HIGH_START
+    }
+
+    /// Whether a swap at the next counter would be hidden from other wallets, if those in flight were all refused.
+    pub fn are_used_up(&self) -> bool {
+        self.next - self.signed_end > GAP_CROSSED
+    }
+
+    /// The unsigned counters that no invoice can have.
+    pub fn beyond_invoices(&self) -> Range<u64> {
+        self.signed_end + INVOICE_REACH..self.next
     }
 
     /// Uses up `count` counters, unless that could leave too long a gap.
@@ -91,7 +108,7 @@ impl Counters {
 
     /// The counters among which another copy of the wallet would have had its first output signed.
     pub fn first_of_a_copy(&self) -> impl Iterator<Item = u64> {
-        self.unsigned.range(..self.next).copied().chain(self.next..=self.next + INVOICE_REACH)
+        self.unsigned.range(..self.next).rev().take(UNSIGNED_MAX).copied().chain(self.next..=self.next + GAP_CROSSED)
     }
 
     /// Whether one of [`Counters::first_of_a_copy`] is still not known to be signed.
@@ -99,10 +116,13 @@ impl Counters {
         counter >= self.next || self.unsigned.contains(&counter)
     }
 
-    /// Frees a counter that no payee has seen and that will never be signed, if it is the newest.
+    /// Frees a counter that no payee has seen and that will never be signed.
     pub fn give_back(&mut self, counter: u64) {
-        if self.next == counter + 1 {
-            self.next = counter.max(self.signed_end);
+        if (self.signed_end..self.next).contains(&counter) {
+            self.free.insert(counter);
+        }
+        while self.next > self.signed_end && self.free.remove(&(self.next - 1)) {
+            self.next -= 1;
         }
     }
 
@@ -110,6 +130,7 @@ impl Counters {
         self.unsigned.remove(&counter);
         self.signed_end = self.signed_end.max(counter + 1);
         self.next = self.next.max(self.signed_end);
+        self.free = self.free.split_off(&self.signed_end);
     }
 
     /// Keeps new invoices off every counter that a lost wallet's invoices can have used.

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use std::io::ErrorKind;
 use tallow_disk::Disk;
 
-/// The version that is written. Files of version 1 lack some fields, and are read as they are.
-pub const VERSION: u32 = 2;
+/// The version that is written. Files of earlier versions lack some fields, and are read as they are.
+pub const VERSION: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 pub struct Versioned<T> {

@@ -21,7 +21,7 @@ use plan::{Backup, Kind, Payment, TRADING_TIME, USERS};
 use spends::Swaps;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tallow_cashu::KeysetId;
+use tallow_cashu::{Code, KeysetId};
 use tallow_protocol::Schedule;
 use tallow_wallet::{Answer, Call, Id, Outcome, Ticket};
 use treasurer::Treasurer;
@@ -338,6 +338,11 @@ impl Scenario for Market {
             ClientEvent::Reply(id, response) => {
                 let (caller, call) = self.calls.remove(&id).expect("each call ends once");
                 let outcome = response.map(|response| call.read(response.status, &response.body));
+                if let (Call::Swap(swap), Some(Outcome::Refused(refusal))) = (&call, &outcome)
+                    && refusal.is(Code::KeysetInactive)
+                {
+                    self.swaps.inactive.insert(spends::digest(&swap.outputs));
+                }
                 self.receive(caller, outcome.unwrap_or(Outcome::Unknown(String::new())), world)
             }
         }

@@ -1,10 +1,10 @@
 //! Who spent which coin, worked out from the swaps that wallets sent and from the committed log. No wallet has a say.
 
 use crate::World;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_cashu::token::{Coin, Token};
-use tallow_cashu::{Digest, KeysetId, SpendId, SwapRequest, side_digest};
+use tallow_cashu::{BlindedMessage, Digest, KeysetId, SpendId, SwapRequest, side_digest};
 use tallow_wallet::serial;
 
 /// A swap that some wallet sent.
@@ -19,7 +19,11 @@ pub struct Sent {
 }
 
 #[derive(Default)]
-pub struct Swaps(BTreeMap<SpendId, Sent>);
+pub struct Swaps {
+    sent: BTreeMap<SpendId, Sent>,
+    /// The digests of outputs that the bank has refused because their keyset no longer issues.
+    pub inactive: BTreeSet<Digest>,
+}
 
 /// The swaps that have committed.
 pub struct Spends<'a> {
@@ -28,13 +32,17 @@ pub struct Spends<'a> {
     by_coin: BTreeMap<(KeysetId, &'a str), &'a Sent>,
 }
 
+pub fn digest(outputs: &[BlindedMessage]) -> Digest {
+    side_digest(outputs.iter().map(|output| (output.id, output.amount, output.b)))
+}
+
 impl Swaps {
     pub fn record(&mut self, user: usize, losses: u32, SwapRequest { inputs, outputs }: &SwapRequest) {
         let input_digest = side_digest(inputs.iter().map(|input| (input.id, input.amount, serial(&input.secret))));
-        let output_digest = side_digest(outputs.iter().map(|output| (output.id, output.amount, output.b)));
+        let output_digest = digest(outputs);
         let given: u128 = inputs.iter().map(|input| u128::from(input.amount)).sum();
         let asked: u128 = outputs.iter().map(|output| u128::from(output.amount)).sum();
-        self.0.entry(SpendId::new(&input_digest, &output_digest)).or_insert_with(|| Sent {
+        self.sent.entry(SpendId::new(&input_digest, &output_digest)).or_insert_with(|| Sent {
             user,
             losses,
             outputs: output_digest,
@@ -45,7 +53,7 @@ impl Swaps {
 
     pub fn committed(&self, world: &World) -> Spends<'_> {
         let log = world.log().spends();
-        let all: Vec<_> = self.0.iter().filter_map(|(id, sent)| Some((sent, log.get(id)?.at))).collect();
+        let all: Vec<_> = self.sent.iter().filter_map(|(id, sent)| Some((sent, log.get(id)?.at))).collect();
         let coins = all.iter().flat_map(|(sent, _)| sent.inputs.iter().map(|(id, secret)| ((*id, &**secret), *sent)));
         Spends { by_coin: coins.collect(), all }
     }

@@ -1,5 +1,6 @@
 //! What `tallow wallet` tells a user who repeats, forwards, mistypes or forgets things.
 
+use crate::link;
 use crate::user::{PROGRAM, Reply, User, issue};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -44,6 +45,10 @@ impl Town {
     }
 }
 
+fn copy_folder(from: &User, to: &User) {
+    assert!(Command::new("cp").arg("-a").args([&from.folder, &to.folder]).status().unwrap().success());
+}
+
 #[test]
 fn a_token_sells_one_thing() {
     let town = Town::start(&[]);
@@ -78,7 +83,7 @@ fn a_token_sells_one_thing() {
 fn a_restore_can_be_run_again_further_and_a_copied_folder_checks_itself() {
     let town = Town::start(&[]);
     let (shop, copy) = (town.user("shop"), User::new(town.path("copy")));
-    assert!(Command::new("cp").arg("-a").args([&shop.folder, &copy.folder]).status().unwrap().success());
+    copy_folder(&shop, &copy);
     (0..50).for_each(|_| _ = shop.ok(&["invoice", "31"]));
     shop.ok(&["receive", &town.issue(5000)]);
 
@@ -151,6 +156,62 @@ fn an_uncollected_token_is_taken_back_and_expired_coins_are_not_money() {
     let restored = town.restore("sleeper", &[]);
     assert_eq!((restored.out.as_str(), restored.remarks.as_str()), ("cleared: 0 sat", "100 sat expired"));
     assert_eq!(sleeper.ok(&["balance"]), "0 sat\n100 sat expired");
+}
+
+#[test]
+fn no_coin_expires_behind_a_scan_that_the_bank_does_not_answer() {
+    let town = Town::start(&["--epoch=4s", "--spendable=30s", "--retry-window=1h"]);
+    let url = link::proxy_without(&town.url, "/v1/restore");
+    // One user waits in a single command, and the other runs many short ones.
+    std::thread::scope(|scope| {
+        for patience in ["42s", "1s"] {
+            let (town, url) = (&town, &url);
+            scope.spawn(move || {
+                let (user, copy) = (User::new(town.path(patience)), User::new(town.path(&format!("{patience}-copy"))));
+                user.init(url);
+                user.ok(&["receive", &town.issue(100)]);
+                copy_folder(&user, &copy);
+                let began = Instant::now();
+                while began.elapsed() < Duration::from_secs(42) {
+                    copy.ok(&["balance", "--patience", patience]);
+                }
+                assert_eq!(copy.ok(&["receive", &town.issue(5)]), "cleared: 5 sat");
+                assert_eq!(copy.ok(&["balance", "--patience=1s"]), "105 sat");
+            });
+        }
+    });
+}
+
+#[test]
+fn a_shop_collects_invoices_that_it_wrote_before_the_bank_changed_its_seed() {
+    let town = Town::start(&[]);
+    let (payer, shop) = (town.user("payer"), town.user("shop"));
+    let locks: [&[&str]; 4] = [&[], &["--lock=7days"], &[], &["--lock=7days"]];
+    let invoices = locks.map(|lock| shop.ok(&[&["invoice", "21"], lock].concat()));
+    invoices[..2].iter().for_each(|invoice| _ = payer.ok(&["pay", invoice]));
+
+    let client = tallow_wallet::Client::new(std::slice::from_ref(&town.url), None).unwrap();
+    let active = || client.active_keyset().into_result().unwrap().info.id;
+    let (old, began) = (active(), Instant::now());
+    let rotated = Command::new(PROGRAM).args(["rotate", "seed", "--dir"]).arg(town.path("bank")).output().unwrap();
+    assert!(rotated.status.success(), "{rotated:?}");
+    while active() == old {
+        assert!(began.elapsed() < Duration::from_secs(60), "the bank has not moved to the new seed");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+
+    for (invoice, lock) in invoices.iter().zip(locks) {
+        let token = payer.ok(&["pay", invoice]);
+        assert_eq!(shop.ok(&["receive", &token, "--invoice", invoice]), "cleared: 21 sat");
+        assert_eq!(shop.once(&["receive", &token]).status, 5);
+        assert_eq!(shop.once(&["receive", &town.issue(21), "--invoice", invoice]).status, 3);
+        let settled = payer.once(&["settle", invoice]);
+        let spend =
+            if lock.is_empty() { "a spend that no invoice names" } else { "the payee, whose key signed for it" };
+        assert_eq!(settled.out, format!("taken: 21 went to {spend}"));
+        assert_eq!(settled.remarks.contains("replaced the invoice's keyset"), lock.is_empty());
+    }
+    assert_eq!([payer.ok(&["balance"]), town.restore("shop", &[]).out], ["16 sat", "cleared: 184 sat"]);
 }
 
 #[test]

@@ -22,8 +22,28 @@ pub fn copies() -> Vec<Duration> {
     }
 }
 
-/// Starts a proxy in front of a gateway, and returns its URL.
+/// Starts a lossy proxy in front of a gateway, and returns its URL.
 pub fn proxy(gateway: &str) -> String {
+    serve(gateway, relay)
+}
+
+/// Starts a proxy that answers 503 at one path, and returns its URL.
+pub fn proxy_without(gateway: &str, refused: &'static str) -> String {
+    serve(gateway, move |socket, client| {
+        let mut reader = BufReader::new(socket);
+        loop {
+            let (path, body) = read_request(&mut reader)?;
+            let reply = if path == refused {
+                Ok((503, Vec::new()))
+            } else {
+                client.attempt(&path, body.as_deref(), Duration::MAX)
+            };
+            write_reply(socket, reply.map_err(io::Error::other)?)?;
+        }
+    })
+}
+
+fn serve(gateway: &str, relay: impl Fn(&TcpStream, &Arc<Client>) -> io::Result<()> + Copy + Send + 'static) -> String {
     let client = Arc::new(Client::new(&[gateway.to_owned()], None).unwrap());
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -37,7 +57,7 @@ pub fn proxy(gateway: &str) -> String {
 }
 
 /// A loss closes the connection. Silence would tell the wallet no more, and would only make it wait for its timeout.
-fn relay(mut socket: &TcpStream, client: &Arc<Client>) -> io::Result<()> {
+fn relay(socket: &TcpStream, client: &Arc<Client>) -> io::Result<()> {
     let lost = || io::Error::from(io::ErrorKind::ConnectionAborted);
     let mut reader = BufReader::new(socket);
     loop {
@@ -55,11 +75,15 @@ fn relay(mut socket: &TcpStream, client: &Arc<Client>) -> io::Result<()> {
         if !delays[0].is_zero() && seeded().bool() {
             return Err(lost());
         }
-        let (status, body) = first.join().unwrap().map_err(io::Error::other)?;
+        let reply = first.join().unwrap().map_err(io::Error::other)?;
         sleep(*copies().first().ok_or_else(lost)?);
-        let head = format!("HTTP/1.1 {status} -\r\ncontent-length: {}\r\n\r\n", body.len());
-        socket.write_all(&[head.as_bytes(), &body].concat())?;
+        write_reply(socket, reply)?;
     }
+}
+
+fn write_reply(mut socket: &TcpStream, (status, body): (u16, Vec<u8>)) -> io::Result<()> {
+    let head = format!("HTTP/1.1 {status} -\r\ncontent-length: {}\r\n\r\n", body.len());
+    socket.write_all(&[head.as_bytes(), &body].concat())
 }
 
 fn read_request(reader: &mut impl BufRead) -> io::Result<(String, Option<Vec<u8>>)> {

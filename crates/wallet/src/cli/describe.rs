@@ -5,6 +5,10 @@ use crate::{Closing, Finding, Id, Invoice, Received, ShortLock};
 use std::time::{Duration, UNIX_EPOCH};
 use tallow_cashu::Code;
 
+/// A remark on a payment whose spend could not be the invoice's own.
+pub const KEYSET_REPLACED: &str = "The bank has replaced the invoice's keyset, after which its payee collects by a spend \
+    that the invoice does not name. Ask the payee before you pay again.";
+
 /// One line that starts with `cleared`, `refused`, `not paid`, `back` or `taken`.
 pub fn closing(closing: &Closing, unit: &str) -> String {
     match closing {
@@ -14,7 +18,6 @@ pub fn closing(closing: &Closing, unit: &str) -> String {
         }
         Closing::Refused { refusal, evidence } => {
             let why = match evidence.invoice {
-                Some(_) if refusal.is(Code::KeysetInactive) => "; the invoice is too old, so the payer should settle",
                 Some(_) if refusal.is(Code::AlreadySigned) => {
                     "; another token has paid the invoice, or this folder was an old copy when it wrote it"
                 }

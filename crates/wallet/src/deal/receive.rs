@@ -2,7 +2,7 @@
 
 use super::{Closing, Means, Move, Question, Reply};
 use crate::counters::Purpose;
-use crate::purse::{Purse, value};
+use crate::purse::{Leaks, Purse, value};
 use crate::{Error, Evidence, Id, Invoice, Lock, Output, Refused, Seed, Swap};
 use serde::{Deserialize, Serialize};
 use tallow_cashu::lock::{Condition, Signers};
@@ -17,9 +17,12 @@ pub struct Receive {
     pub coins: Vec<Coin>,
     /// The invoice that the token's memo names. A wallet restored from its seed has only this, and derives its keys.
     named: Option<Id>,
-    /// That invoice with its outputs, if this wallet wrote it. No other outputs are ever used for the coins, so that the
-    /// payer can tell the payee's spend from any other.
+    /// That invoice with its outputs, if this wallet wrote it. The coins go to those outputs while the bank signs them,
+    /// so that the payer can tell the payee's spend from any other.
     invoice: Option<(Invoice, Vec<Output>)>,
+    /// The invoice's keyset no longer issues, so the coins go to new outputs.
+    #[serde(default)]
+    pub is_redirected: bool,
     /// Waits here while the bank is asked who has the coins.
     refusal: Option<Refused>,
     closing: Option<Closing>,
@@ -93,6 +96,11 @@ impl Receive {
         self.invoice.as_ref().map(|(invoice, _)| invoice.id())
     }
 
+    /// The same, if its swap has the invoice's own outputs.
+    pub fn invoice_of_outputs(&self) -> Option<Id> {
+        self.own_invoice().filter(|_| !self.is_redirected)
+    }
+
     pub fn plan(&mut self, means: &mut Means) -> Result<Move, Error> {
         if let Some(closing) = self.closing.take() {
             return Ok(Move::Close(closing));
@@ -100,7 +108,9 @@ impl Receive {
         if self.look_first || self.refusal.is_some() {
             return Ok(Move::Ask(Question::Status { coins: self.coins.clone(), receipts: true }));
         }
-        let outputs = match &self.invoice {
+        let outputs = match self.invoice.as_ref().filter(|_| !self.is_redirected) {
+            // A past payee may know these outputs, and only the end of the scan has their coins moved.
+            Some(_) if means.is_scanning && means.purse.leaks == Leaks::Possible => return Err(Error::NotReady),
             Some((_, outputs)) => outputs.clone(),
             None => means.split(means.purse.net(&self.coins)?, Purpose::Contested)?,
         };
@@ -137,7 +147,8 @@ impl Receive {
                 self.is_unreported = !self.was_spent;
                 purse.add(coins);
             }
-            Reply::Refused { try_other_outputs: true, .. } if invoice.is_none() => {}
+            Reply::Refused { try_other_outputs: true, .. } if self.invoice_of_outputs().is_none() => {}
+            Reply::Refused { refusal, .. } if refusal.is(Code::KeysetInactive) => self.is_redirected = true,
             Reply::Refused { refusal, .. } if refusal.is(Code::AlreadySpent) => self.refusal = Some(refusal),
             Reply::Refused { refusal, .. } => {
                 self.closing = Some(Closing::Refused { refusal, evidence: Evidence { invoice, coins: Vec::new() } });

@@ -22,11 +22,19 @@ pub struct Reclaim {
     pub refusal: Option<Refused>,
     /// Whether to ask about the coins before the next swap.
     look_first: bool,
+    /// Whether a swap has been refused, after which only a look can say what is left.
+    #[serde(default)]
+    was_refused: bool,
 }
 
 impl Reclaim {
     pub fn new(coins: Vec<Coin>, look_first: bool) -> Self {
-        Self { coins, back: 0, taken: false, receipts: Vec::new(), refusal: None, look_first }
+        Self { coins, back: 0, taken: false, receipts: Vec::new(), refusal: None, look_first, was_refused: false }
+    }
+
+    /// Gives up the look before its first swap, which only saves work. Says whether it did.
+    pub fn skip_look(&mut self) -> bool {
+        !self.was_refused && std::mem::take(&mut self.look_first)
     }
 
     /// `None` once there is nothing more to try. `keys` open the coins' locks.
@@ -52,7 +60,7 @@ impl Reclaim {
             // Whatever the reason, only status can say whether another spend got there first.
             Reply::Refused { refusal, .. } => {
                 self.refusal = Some(refusal).filter(|refusal| !refusal.is(Code::AlreadySpent));
-                self.look_first = true;
+                (self.look_first, self.was_refused) = (true, true);
             }
             Reply::Status { unspent, receipts } => {
                 self.taken |= unspent.len() < self.coins.len();

@@ -17,7 +17,7 @@ impl Wallet {
         self.listing.iter().flatten().filter(|info| !self.state.purse.keysets.contains_key(&info.id))
     }
 
-    pub(super) fn is_informed(&self) -> bool {
+    pub(crate) fn is_informed(&self) -> bool {
         self.time.is_some() && self.listing.is_some() && self.unfetched().next().is_none()
     }
 

@@ -2,7 +2,7 @@
 
 use super::{Wallet, check_amount, check_lock};
 use crate::deal::{Deal, Payment, Task};
-use crate::{Error, Id, Invoice};
+use crate::{Error, Evidence, Id, Invoice};
 
 impl Wallet {
     /// The payment that this wallet has made for an invoice, if any.
@@ -26,7 +26,7 @@ impl Wallet {
         }
         let time = self.check_ready()?;
         check_lock(invoice.lock.as_ref().map(|lock| lock.seconds))?;
-        if !self.state.purse.keysets.contains_key(&invoice.keyset) {
+        if self.state.purse.keysets.get(&invoice.keyset).is_none_or(|entry| entry.expired) {
             self.listing = None;
             return Err(Error::Invoice("it is for another bank, or very old"));
         }
@@ -50,6 +50,12 @@ impl Wallet {
     pub fn settle(&mut self, id: Id) -> Result<(), Error> {
         self.begin_settling(id)?;
         self.save()
+    }
+
+    /// Whether a spend that the evidence puts down to nobody may be the payee's, who could not use the invoice's outputs.
+    pub fn may_be_payees(&self, evidence: &Evidence) -> bool {
+        let keyset = evidence.invoice.as_ref().and_then(|invoice| self.state.purse.keysets.get(&invoice.keyset));
+        evidence.finding().to_other > 0 && keyset.is_some_and(|entry| !entry.info.active || entry.retired)
     }
 
     pub(super) fn begin_settling(&mut self, id: Id) -> Result<(), Error> {

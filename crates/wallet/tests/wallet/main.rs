@@ -312,15 +312,41 @@ fn a_false_signature_is_no_answer_and_a_forged_token_does_not_block_the_true_one
 }
 
 #[test]
-fn a_rotation_voids_an_old_invoice_and_the_payer_gets_the_coins_back() {
-    let (mut bank, mut payer, mut payee) = world(0);
-    let invoice = payee.wallet.invoice(21, None, None).unwrap();
-    bank.rotate();
-    let token = payer.pay(&mut bank, &invoice).unwrap();
-    payee.restart(&mut bank);
-    assert!(is_refused(&payee.receive(&mut bank, &token).unwrap(), Code::KeysetInactive));
-    bank.rotate();
-    assert_eq!(payer.settle(&mut bank, invoice.id()).unwrap(), Closing::Back { amount: 21 });
+fn a_payee_collects_once_after_its_invoices_keyset_is_replaced() {
+    for (lock, is_paid_first) in [(None, true), (None, false), (Some(60), true), (Some(60), false)] {
+        let (mut bank, mut payer, mut payee) = world(0);
+        let invoice = payee.wallet.invoice(21, None, lock).unwrap();
+        if is_paid_first {
+            payer.pay(&mut bank, &invoice).unwrap();
+        }
+        bank.rotate();
+        let token = payer.pay(&mut bank, &invoice).unwrap();
+        let [rival, late] = [(); 2].map(|()| bank.issue(21));
+        payee.restart(&mut bank);
+
+        // The reply to the token's second swap is slow, and another token comes meanwhile.
+        let id = payee.wallet.receive(&token).unwrap();
+        let refused = payee.next_swap(&mut bank);
+        payee.wallet.handle(refused.ticket, bank.answer(&refused.call), bank.now).unwrap();
+        let slow = payee.next_swap(&mut bank);
+        let rival = payee.wallet.receive_for(&rival, invoice.id()).unwrap();
+        for _ in 0..4 {
+            for request in payee.wallet.requests().unwrap().into_iter().filter(|request| *request != slow) {
+                payee.wallet.handle(request.ticket, bank.answer(&request.call), bank.now).unwrap();
+            }
+        }
+        assert_eq!(closed(payee.finish(&mut bank, id).unwrap()), Closing::Cleared { amount: 21 });
+        for other in [rival, payee.wallet.receive_for(&late, invoice.id()).unwrap()] {
+            assert!(is_refused(&closed(payee.finish(&mut bank, other).unwrap()), Code::AlreadySigned));
+        }
+        assert_eq!([payee.available(), User::restore(&mut bank, 2, Origin::Current, GAP).available()], [21; 2]);
+
+        payer.restart(&mut bank);
+        let shown = evidence(payer.settle(&mut bank, invoice.id()).unwrap());
+        let (to_payee, to_other) = if lock.is_some() { (21, 0) } else { (0, 21) };
+        assert_eq!(shown.verify(&bank.key()), Ok(Finding { to_payee, to_other, ..Finding::default() }));
+        assert_eq!(payer.wallet.may_be_payees(&shown), lock.is_none());
+    }
 }
 
 #[test]
