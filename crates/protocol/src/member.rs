@@ -89,28 +89,18 @@ pub fn admits<'a>(members: impl IntoIterator<Item = &'a Member>, id: NodeId, rol
 pub struct Peer {
     /// From its certificate.
     pub node: NodeId,
-    /// Zero for the connection that we dial, one of the highest numbers for an extra [lane](Peer::lane), and
-    /// otherwise the driver's number for a connection that the peer dialled.
+    /// Zero for the connection that we dial, and otherwise the driver's number for a connection that the peer dialled.
     pub link: u32,
 }
 
 impl Peer {
-    /// How many connections we may dial to one node.
-    pub const LANES: usize = 4;
-
     /// The node, over the connection that we dial.
     pub fn dialled(node: NodeId) -> Self {
         Self { node, link: 0 }
     }
 
-    /// The node, over one of the connections that we dial. Lane zero is the usual one.
-    pub fn lane(node: NodeId, lane: usize) -> Self {
-        assert!(lane < Self::LANES);
-        Self { node, link: (lane as u32).wrapping_neg() }
-    }
-
     /// Whether we dial this connection.
     pub fn is_dialled(self) -> bool {
-        (self.link.wrapping_neg() as usize) < Self::LANES
+        self.link == 0
     }
 }

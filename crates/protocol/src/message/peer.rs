@@ -113,11 +113,11 @@ pub enum Step {
     Heartbeat {
         /// How much of the follower's log is committed.
         committed: Position,
-        /// The latest round of read barriers that awaits a quorum.
-        round: Option<u64>,
+        /// The latest round of read barriers.
+        round: u64,
     },
     /// The follower is alive, and was still in this term after the round began.
-    HeartbeatReply(Option<u64>),
+    HeartbeatReply(u64),
     /// A candidate asks for a vote.
     Canvass {
         /// Whether this is a pre-vote, which changes nobody's term.

@@ -3,9 +3,9 @@
 //! We never tick the Raft library: its timeouts come from a generator that no seed replays, and it cannot tell a
 //! silent leader from a stall of our own. None of these timers bears on safety.
 
-use super::{Group, membership, wire};
+use super::{Group, membership};
 use crate::Context;
-use raft::{ProgressState, SnapshotStatus, StateRole};
+use raft::StateRole;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
@@ -32,7 +32,6 @@ const PATIENCE: Range<Duration> = Duration::from_millis(150)..Duration::from_sec
 /// How long a follower is silent before the leader counts it as gone.
 const CONTACT: Duration = Duration::from_millis(600);
 const HAND_OVER: Duration = Duration::from_millis(300);
-const SNAPSHOT_RETRY: Duration = Duration::from_secs(1);
 
 /// All times are on the scale of `awake`.
 #[derive(Debug)]
@@ -51,7 +50,6 @@ pub(super) struct Timers {
     elected: (u64, Duration),
     heartbeat_at: Duration,
     hand_over_until: Duration,
-    snapshot_retry_at: Duration,
 }
 
 impl Timers {
@@ -68,7 +66,6 @@ impl Timers {
             elected: (0, Duration::ZERO),
             heartbeat_at: Duration::ZERO,
             hand_over_until: Duration::ZERO,
-            snapshot_retry_at: Duration::ZERO,
         }
     }
 
@@ -123,9 +120,9 @@ impl Group {
         let Some(heir) = heirs.max_by_key(|&heir| self.matched(heir)).filter(|_| self.is_elected()) else {
             return false;
         };
-        if self.node.raft.lead_transferee.is_none() {
+        if !self.node.is_handing_over() {
             tracing::info!(%heir, "handing over leadership");
-            self.node.transfer_leader(heir.0.into());
+            self.node.hand_over(heir);
             self.timers.hand_over_until = self.timers.awake + HAND_OVER;
         }
         true
@@ -164,7 +161,7 @@ impl Group {
     ///
     /// It does so once for each lost leader, so that a candidate that cannot win does not hold up one that can.
     fn yields_to(&mut self, rival: NodeId, last: LogId, cx: &mut Context) -> bool {
-        let role = self.node.raft.state;
+        let role = self.node.role();
         if role == StateRole::Candidate || !self.may_stand() || std::mem::replace(&mut self.timers.has_broken_tie, true)
         {
             return true;
@@ -182,8 +179,7 @@ impl Group {
     }
 
     pub(super) fn step_down(&mut self) {
-        let term = self.term();
-        self.node.raft.become_follower(term, raft::INVALID_ID);
+        self.node.step_down();
     }
 
     pub(super) fn run_timers(&mut self, cx: &mut Context) {
@@ -193,7 +189,7 @@ impl Group {
             self.timers.stand_at = self.timers.awake + draw(RETRY, cx);
             // While our own vote is still being synced, the election that it belongs to has not had its chance.
             if self.may_stand() && !self.is_syncing() {
-                self.node.campaign().expect("a trial election cannot fail to start");
+                self.node.campaign();
             }
         }
     }
@@ -205,24 +201,16 @@ impl Group {
             self.timers.elected = (self.term(), awake);
         }
         let has_quorum = membership::quorum_value(&self.state.membership, |voter| self.is_in_contact(voter));
-        if !self.node.raft.promotable() || (!has_quorum && awake >= self.timers.elected.1 + CONTACT) {
+        if !self.node.is_voter() || (!has_quorum && awake >= self.timers.elected.1 + CONTACT) {
             tracing::warn!(term = self.term(), "stepping down: no quorum follows this leader");
             return self.step_down();
         }
         if awake >= self.timers.heartbeat_at {
             self.timers.heartbeat_at = awake + HEARTBEAT;
-            self.node.ping();
+            self.node.send_heartbeats();
         }
         if awake >= self.timers.hand_over_until {
-            self.node.raft.abort_leader_transfer();
-        }
-        let followers = self.node.raft.prs().iter().filter(|(_, progress)| progress.state == ProgressState::Snapshot);
-        let awaiting_snapshot: Vec<NodeId> = followers.map(|(&id, _)| wire::node(id)).collect();
-        if awaiting_snapshot.is_empty() || awake >= self.timers.snapshot_retry_at {
-            self.timers.snapshot_retry_at = awake + SNAPSHOT_RETRY;
-            for node in awaiting_snapshot {
-                self.node.report_snapshot(node.0.into(), SnapshotStatus::Failure);
-            }
+            self.node.cancel_hand_over();
         }
     }
 

@@ -24,7 +24,7 @@ pub(super) enum Finding {
 impl Group {
     /// Also takes out of the step any commit that cannot be checked. The log must hold all that Raft does.
     pub(super) fn check_chain(&self, step: &mut Step, hash: Option<ChainHash>) -> Finding {
-        let (log, own_committed) = (self.log(), self.node.raft.raft_log.committed);
+        let (log, own_committed) = (self.log(), self.node.committed());
         let own = step.subject().and_then(|position| log.hash(position));
         let (agrees, differs) = own.zip(hash).map_or((false, false), |(own, hash)| (own == hash, own != hash));
         match step {

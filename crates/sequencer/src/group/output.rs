@@ -1,14 +1,14 @@
 //! Carries out what Raft has decided: entries to the log and the disk, commits to the state, messages to peers.
 
 use super::rejoin::Phase;
-use super::{Group, membership, wire};
+use super::{Group, wire};
 use crate::job::{Job, Work};
 use crate::log::{self, Log, Promises, Spares, Tail};
 use crate::{Context, Error};
 use raft::eraftpb::{Entry, Message};
 use std::collections::VecDeque;
 use std::time::Duration;
-use tallow_protocol::message::peer::{self, LogEntry, LogId, Membership, Payload, Step};
+use tallow_protocol::message::peer::{self, LogEntry, LogId, Payload, Step};
 use tallow_protocol::{ChainHash, NodeId, Position, Term};
 
 #[derive(Debug, Default)]
@@ -25,8 +25,6 @@ pub(super) struct Output {
     /// The promises that the disk records.
     pub synced: Promises,
     applied_bytes: u64,
-    pub round_started: u64,
-    round_confirmed: u64,
 }
 
 /// A message that is waiting to leave.
@@ -65,7 +63,6 @@ impl Group {
     /// Begins the end of a turn.
     pub fn tick(&mut self, cx: &mut Context) -> Result<(), Error> {
         self.timers.advance(cx.now);
-        self.step_early(cx);
         self.advance()?;
         self.enter_generation(cx)?;
         if matches!(self.phase, Phase::Waiting(_)) {
@@ -83,10 +80,13 @@ impl Group {
     /// Finishes a turn: starts a write if there is anything to write, and sends what may be sent.
     pub fn flush(&mut self, cx: &mut Context) -> Result<(), Error> {
         self.advance()?;
+        if self.is_elected() {
+            self.fill_windows(cx.now);
+        }
         if !self.writer.is_busy() && self.is_unwritten() {
             let (promised, batch, committed) = (self.promised(), self.output.batch, self.state.id);
             let promises = promised.0.clone();
-            let write = self.writer.start(&mut self.node.mut_store().log, &self.state, promised, &mut cx.random);
+            let write = self.writer.start(self.node.log_mut(), &self.state, promised, &mut cx.random);
             self.output.writing = Some(Writing { batch, committed, promises, since: cx.now, outrun_at: None });
             cx.spawn(Job(Work::Write(Box::new(write))));
         }
@@ -100,18 +100,11 @@ impl Group {
     }
 
     pub fn handle_written(&mut self, tail: Tail) {
-        self.writer.handle_written(tail, &mut self.node.mut_store().log);
+        self.writer.handle_written(tail, self.node.log_mut());
         let Writing { batch, committed, promises, .. } = self.output.writing.take().expect("a write was under way");
         (self.output.committed_synced, self.output.synced) = (committed.position, promises);
         self.release(batch);
-        // If the end of that batch has since been overwritten, the library counts none of it as synced, and would
-        // later look for committed entries that have left memory.
-        self.node.raft.on_persist_entries(committed.position, committed.term);
-    }
-
-    /// The latest [round](Group::start_round) that a quorum has confirmed.
-    pub fn round_confirmed(&self) -> u64 {
-        self.output.round_confirmed
+        self.node.note_synced_through(committed);
     }
 
     /// About how much log it has applied since it started.
@@ -142,12 +135,12 @@ impl Group {
 
     /// The committed position that is also on our own disk.
     pub fn durable(&self) -> Position {
-        self.node.raft.raft_log.applied
+        self.node.durable()
     }
 
     /// The log and its spare files, and whether files may be deleted: not while any could be the last good copy.
     pub fn files(&mut self) -> (&mut Log, &mut Spares, bool) {
-        let log = &mut self.node.mut_store().log;
+        let log = self.node.log_mut();
         let may_delete = self.lost.is_none() && self.writer.is_settled(log);
         (log, &mut self.writer.spares, may_delete)
     }
@@ -157,14 +150,14 @@ impl Group {
     }
 
     pub fn start_loads(&mut self, cx: &mut Context) {
-        self.node.mut_store().log.start_loads(&self.writer.disk, cx);
+        self.node.log_mut().start_loads(&self.writer.disk, cx);
     }
 
     /// What the next frame should say, and whether the marker may vouch for it.
     fn promised(&self) -> (Promises, bool) {
         let promises = Promises {
             term: self.term(),
-            vote: self.node.raft.vote,
+            vote: self.node.vote(),
             lost: self.lost,
             incarnations: self.sessions.known.clone(),
             missing: self.missing.lasting(),
@@ -194,7 +187,7 @@ impl Group {
                 self.release(self.output.batch);
             }
             if !self.node.has_ready() {
-                self.node.advance_apply_to(self.state.position().min(self.node.raft.raft_log.persisted));
+                self.node.note_applied(self.state.position());
                 return Ok(());
             }
         }
@@ -207,15 +200,13 @@ impl Group {
             let encoded = ready.snapshot().data.clone();
             self.state = borsh::from_slice(&encoded).expect("the snapshot was decoded when it arrived");
             tracing::info!(position = self.state.position(), "replacing the log with the leader's snapshot");
-            self.node.mut_store().log.replace(&self.state, encoded);
+            self.node.log_mut().replace(&self.state, encoded);
         }
         ready.take_entries().into_iter().for_each(|entry| self.take_entry(entry));
-        if let Some(read) = ready.take_read_states().pop() {
-            let round = read.request_ctx.try_into().expect("we numbered the round");
-            self.output.round_confirmed = u64::from_le_bytes(round);
-        }
         for message in ready.take_messages() {
-            self.output.free.push(Outgoing::new(message, self.log()));
+            let mut message = Outgoing::new(message, self.log());
+            self.replication.note_sent(message.to, message.term, &mut message.step);
+            self.output.free.push(message);
         }
         for message in ready.take_persisted_messages() {
             let message = Outgoing::new(message, self.log());
@@ -227,12 +218,12 @@ impl Group {
                 _ => self.output.held.push_back((ready.number(), message)),
             }
         }
-        self.node.advance_append_async(ready);
+        self.node.note_appended(ready);
     }
 
     /// Puts an entry in the log. One that we have appended as the leader is hashed onto the chain here.
     fn take_entry(&mut self, entry: Entry) {
-        let (term, after, log) = (entry.term, entry.index - 1, &mut self.node.mut_store().log);
+        let (term, after, log) = (entry.term, entry.index - 1, self.node.log_mut());
         let entry = match wire::entry_from_raft(entry) {
             (payload, Some(hash)) => LogEntry { term, payload, hash },
             (payload, None) => {
@@ -246,41 +237,22 @@ impl Group {
 
     /// Applies every committed entry. The library would wait for our own disk, but a quorum already has them.
     fn apply(&mut self) -> Result<(), Error> {
-        while self.state.position() < self.node.raft.raft_log.committed.min(self.log().last().position) {
-            let entry = self.node.store().log.entries_after(self.state.position()).next().expect("it is in the log");
+        while self.state.position() < self.node.committed().min(self.log().last().position) {
+            let entry = self.node.log().entries_after(self.state.position()).next().expect("it is in the log");
             self.state.apply(entry)?;
             self.output.applied_bytes += log::weight(entry) as u64;
             match entry.payload {
-                Payload::Membership(_) => self.configure(&self.state.membership.clone()),
-                Payload::Recovery(_) => self.jump_to_voters(),
+                Payload::Membership(_) => self.node.configure(&self.state.membership),
+                Payload::Recovery(_) => self.node.jump_to(&self.state.membership),
                 _ => {}
             }
         }
         Ok(())
     }
 
-    /// Takes the library one step on, to this membership.
-    fn configure(&mut self, next: &Membership) {
-        if let Some(change) = membership::change(&self.node.raft.prs().conf().to_conf_state(), next) {
-            self.node.apply_conf_change(&change).expect("the change has been checked");
-        }
-    }
-
-    /// Takes the library from any membership to a recovery's, which it can reach only by way of a joint one.
-    fn jump_to_voters(&mut self) {
-        let next = self.state.membership.clone();
-        let joint = Membership { outgoing: next.voters.clone(), ..next.clone() };
-        let is_joint = |group: &Self| !group.node.raft.prs().conf().to_conf_state().voters_outgoing.is_empty();
-        if is_joint(self) {
-            self.configure(&next);
-        }
-        self.configure(&joint);
-        self.configure(&next);
-    }
-
     /// Notes that every batch up to this one is on the disk.
     fn release(&mut self, batch: u64) {
-        self.node.on_persist_ready(batch);
+        self.node.note_synced(batch);
         while let Some((_, message)) = self.output.held.pop_front_if(|(waits_for, _)| *waits_for <= batch) {
             self.output.free.push(message);
         }
@@ -290,7 +262,7 @@ impl Group {
         drop_superseded(&mut self.output.free);
         for Outgoing { to, term, step, hash } in self.output.free.drain(..) {
             let (incarnations, generation) = (self.sessions.known.clone(), self.generation);
-            cx.reply(self.lanes.choose(to, &step, cx.now), peer::Raft { incarnations, generation, term, step, hash });
+            cx.send(to, peer::Raft { incarnations, generation, term, step, hash });
         }
     }
 }

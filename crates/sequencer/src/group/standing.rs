@@ -92,10 +92,7 @@ impl Group {
     /// Whether it may stand for election.
     pub(super) fn may_stand(&self) -> bool {
         let holds_every_commit = self.standing().is_caught_up() && self.missing.is_empty();
-        // The library reads the entries that it has not seen applied, and would panic on those under a snapshot.
-        let log = &self.node.raft.raft_log;
-        let can_campaign = self.node.raft.promotable() && log.applied + 1 >= log.first_index();
-        holds_every_commit && self.has_reached_generation() && can_campaign
+        holds_every_commit && self.has_reached_generation() && self.node.can_campaign()
     }
 
     /// Whether it is caught up, and leads or follows a leader.

@@ -63,7 +63,7 @@ pub(super) fn snapshot(data: Bytes, to: u64) -> Option<Snapshot> {
 pub(super) fn step_from_raft(mut message: Message, log: &Log) -> Step {
     let id = LogId { term: message.log_term, position: message.index };
     let committed = LogId { term: message.commit_term, position: message.commit };
-    let round = message.context[..].try_into().ok().map(u64::from_le_bytes);
+    let round = message.context[..].try_into().map_or(0, u64::from_le_bytes);
     let trial = matches!(message.msg_type, Type::MsgRequestPreVote | Type::MsgRequestPreVoteResponse);
     match message.msg_type {
         Type::MsgAppend => {
@@ -92,10 +92,9 @@ pub(super) fn step_from_raft(mut message: Message, log: &Log) -> Step {
     }
 }
 
-/// Returns `None` for a message that no sequencer sends.
+/// Returns `None` for a message that is not for the library, or that no sequencer sends.
 pub(super) fn step_to_raft(from: NodeId, to: NodeId, term: u64, step: Step) -> Option<Message> {
     let mut m = Message { from: from.0.into(), to: to.0.into(), term, ..Message::default() };
-    let context = |round: Option<u64>| round.map_or_else(Bytes::new, |round| round.to_le_bytes().to_vec().into());
     m.msg_type = match step {
         Step::Append { after, committed, entries } => {
             after.position.checked_add(entries.len() as u64 + 1)?;
@@ -112,13 +111,10 @@ pub(super) fn step_to_raft(from: NodeId, to: NodeId, term: u64, step: Step) -> O
             Type::MsgAppendResponse
         }
         Step::Heartbeat { committed, round } => {
-            (m.commit, m.context) = (committed, context(round));
+            (m.commit, m.context) = (committed, round.to_le_bytes().to_vec().into());
             Type::MsgHeartbeat
         }
-        Step::HeartbeatReply(round) => {
-            m.context = context(round);
-            Type::MsgHeartbeatResponse
-        }
+        Step::HeartbeatReply(_) => return None,
         Step::Canvass { trial, invited, last, committed } => {
             (m.log_term, m.index) = (last.term, last.position);
             (m.commit_term, m.commit) = (committed.term, committed.position);

@@ -1,11 +1,11 @@
 //! The log, as the Raft library reads it.
 
-use super::wire;
+use crate::group::wire;
 use crate::log::{self, Log, Missing};
 use raft::eraftpb::{Entry, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
-pub(super) struct Storage {
+pub(in crate::group) struct Storage {
     pub log: Log,
     /// Read once, when the node is made.
     pub initial: RaftState,
