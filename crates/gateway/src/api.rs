@@ -59,13 +59,11 @@ pub struct Response {
     pub body: Bytes,
     /// With a 405, the method that the path takes.
     pub allow: Option<&'static str>,
-    /// Whether it answers a spend that this gateway has not seen succeed before. The client is not told.
-    pub is_payment: bool,
 }
 
 impl Response {
     pub(crate) fn new(status: u16, body: impl Into<Bytes>) -> Self {
-        Self { status, body: body.into(), allow: None, is_payment: false }
+        Self { status, body: body.into(), allow: None }
     }
 
     /// An error of HTTP, which is not the bank's verdict on a spend and so has no Cashu code. It is never a 503.

@@ -1,7 +1,7 @@
 //! Shares a gateway out among its clients: whose work goes next, and who pays when room is short.
 //!
-//! Both rules have two levels. Networks are equal, so a client gains nothing by opening more connections. Connections
-//! are equal within their network, so a client loses little by sharing its address with a flood.
+//! In both rules networks are equal, so a client gains nothing by opening more connections. In the queue, connections
+//! are also equal within their network, so a client loses little by sharing its address with a flood.
 
 use crate::Caller;
 use std::collections::BTreeMap;
@@ -46,6 +46,11 @@ impl<T> FairQueue<T> {
     /// Whether nothing waits.
     pub fn is_empty(&self) -> bool {
         self.items.is_empty()
+    }
+
+    /// How many networks have work waiting.
+    pub fn networks(&self) -> usize {
+        self.networks.len()
     }
 
     /// The work of all that waits.
@@ -117,26 +122,28 @@ fn wait(own: u64, network: Network, networks: u64, total: u64) -> u64 {
 
 /// Something that a client holds, and that can be taken from it.
 pub struct Holding<T> {
-    /// Who holds it.
-    pub caller: Caller,
+    /// The client's network.
+    pub network: u64,
     /// How much of the scarce thing it takes.
     pub amount: u64,
-    /// How much it counts against its caller, among the callers of one network.
+    /// Within a network, and among networks that hold as much, the heaviest goes first.
     pub weight: u64,
-    /// Whether the caller's other holdings must go first.
-    pub is_last: bool,
     /// Names it.
     pub item: T,
 }
 
-/// Chooses holdings that add up to `amount`, each the heaviest of the heaviest caller in the network that holds most.
-pub fn take_from_largest<T>(holdings: impl Iterator<Item = Holding<T>>, amount: u64) -> Vec<T> {
-    // A holding's level is what its owner still holds when its turn comes. Going down by level therefore always takes
-    // from whoever holds most at that moment.
-    let mut levels: Vec<_> =
-        holdings.map(|holding| (if holding.is_last { 0 } else { holding.weight }, holding)).collect();
-    stack(&mut levels, |holding| holding.caller, |holding| holding.weight);
-    stack(&mut levels, |holding| holding.caller.network, |holding| holding.amount);
+/// Chooses holdings that add up to `amount`, each from the network that then holds most, counted in whole `unit`s.
+pub fn take_from_largest<T>(holdings: impl Iterator<Item = Holding<T>>, amount: u64, unit: u64) -> Vec<T> {
+    // A holding's level is what its network still holds when its turn comes.
+    let mut levels: Vec<_> = holdings.map(|holding| (0, holding)).collect();
+    levels.sort_unstable_by_key(|(_, holding)| (holding.network, holding.weight));
+    for network in levels.chunk_by_mut(|(_, one), (_, other)| one.network == other.network) {
+        let mut held = 0;
+        for (level, holding) in network {
+            held += holding.amount;
+            *level = held / unit.max(1);
+        }
+    }
     levels.sort_unstable_by_key(|(level, holding)| (*level, holding.weight));
     let (mut taken, mut chosen) = (0, Vec::new());
     while taken < amount
@@ -146,18 +153,6 @@ pub fn take_from_largest<T>(holdings: impl Iterator<Item = Holding<T>>, amount: 
         chosen.push(holding.item);
     }
     chosen
-}
-
-/// Replaces each level with the sum of `size` over the same owner's holdings of that level and below.
-fn stack<T, K: Ord>(levels: &mut [(u64, Holding<T>)], owner: fn(&Holding<T>) -> K, size: fn(&Holding<T>) -> u64) {
-    levels.sort_unstable_by_key(|(level, holding)| (owner(holding), *level));
-    for owned in levels.chunk_by_mut(|(_, one), (_, other)| owner(one) == owner(other)) {
-        let mut sum = 0u64;
-        for (level, holding) in owned {
-            sum = sum.saturating_add(size(holding));
-            *level = sum;
-        }
-    }
 }
 
 #[cfg(test)]
@@ -203,15 +198,10 @@ mod tests {
 
     #[test]
     fn the_largest_holder_pays_until_another_is_as_large() {
-        let holding = |network, connection, amount| Holding {
-            caller: caller(network, connection),
-            amount,
-            weight: amount,
-            is_last: false,
-            item: (connection, amount),
-        };
-        let holdings = || [(1, 1, 50), (1, 1, 30), (1, 1, 5), (1, 2, 40), (2, 3, 60)].map(|(n, c, a)| holding(n, c, a));
-        assert_eq!(take_from_largest(holdings().into_iter(), 1), [(1, 50)]);
-        assert_eq!(take_from_largest(holdings().into_iter(), 160), [(1, 50), (2, 40), (3, 60), (1, 30)]);
+        let holding = |(network, amount)| Holding { network, amount, weight: amount, item: amount };
+        let holdings = || [(1, 50), (1, 30), (1, 5), (1, 40), (2, 60)].map(holding).into_iter();
+        assert_eq!(take_from_largest(holdings(), 1, 1), [50]);
+        assert_eq!(take_from_largest(holdings(), 160, 1), [50, 40, 60, 30]);
+        assert_eq!(take_from_largest(holdings(), 1, 1000), [60]);
     }
 }

@@ -11,7 +11,7 @@ pub struct Limits {
     pub memory_bytes: usize,
     /// How long a connection may go without sending a whole request or waiting for an answer.
     pub idle_time: Duration,
-    /// How long a new connection is safe from being closed to make room for another.
+    /// How long a client with credit may keep us waiting before it can be closed to make room.
     pub grace_time: Duration,
     /// How long a body may take to arrive.
     pub body_time: Duration,
@@ -20,8 +20,8 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            // Ordinary connections then leave a third of the memory to requests.
-            connections: 16_384,
+            // Memory runs out first.
+            connections: 65_536,
             memory_bytes: 640 << 20,
             // Longer than clients keep idle connections, so that a close seldom crosses a request on the wire.
             idle_time: Duration::from_secs(120),

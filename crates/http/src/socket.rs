@@ -1,18 +1,22 @@
 //! WebSockets, which carry subscriptions to and from the gateway (NUT-17).
 
-use crate::connection::Connection;
+use crate::account::Kind;
+use crate::connection::Stream;
 use crate::exchange::{HttpResponse, encode};
+use crate::worker::Worker;
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
+use hyper::Version;
 use hyper::body::Incoming;
-use hyper::upgrade::OnUpgrade;
-use hyper_util::rt::TokioIo;
+use hyper::header::{self, HeaderValue};
 use std::future::poll_fn;
+use std::io::Cursor;
+use std::task::Poll;
 use std::time::Duration;
-use tallow_gateway::{Caller, Response, SOCKET_MESSAGE_BYTES_MAX};
+use tallow_gateway::{Response, SOCKET_MESSAGE_BYTES_MAX, SocketId};
 use tokio::io::AsyncReadExt;
 use tokio::sync::mpsc::unbounded_channel;
-use tokio::time::{Instant, interval_at, timeout};
+use tokio::time::{Instant, interval_at};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
@@ -21,78 +25,103 @@ use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
 pub(crate) const PATH: &str = "/v1/ws";
 /// A client that answers pings is not idle.
 const PING_INTERVAL: Duration = Duration::from_secs(30);
-/// What a socket holds besides its buffers and its unspent coins, at the most subscriptions that it may have.
-const SUBSCRIPTIONS_BYTES: usize = 32 << 10;
-const SEND_TIME_MAX: Duration = Duration::from_secs(30);
+/// What a socket holds before its buffers grow, as measured over TLS.
+const SOCKET_BYTES: usize = 20 << 10;
+/// Its subscriptions take no more than twice the messages that made them, and at most this much besides their coins.
+const SUBSCRIPTIONS_BYTES_MAX: usize = 32 << 10;
 
 /// Answers a request for a WebSocket. Its connection goes on to [`serve`] it.
-pub(crate) fn accept(connection: &Connection, caller: Caller, mut request: hyper::Request<Incoming>) -> HttpResponse {
-    match create_response_with_body(&request, Bytes::new) {
-        Ok(response) => {
-            // Even a proxy gives a WebSocket a connection to itself.
-            connection.charge.caller.set(caller);
-            connection.upgrade.set(Some(hyper::upgrade::on(&mut request)));
-            response
-        }
-        Err(_) => encode(&connection.worker, Response::error(426, "this path takes a WebSocket over HTTP/1.1")),
+pub(crate) fn accept(worker: &Worker, request: &hyper::Request<Incoming>) -> HttpResponse {
+    let is_http1 = request.version() < Version::HTTP_2;
+    if is_http1 && let Ok(response) = create_response_with_body(request, Bytes::new) {
+        worker.tasks.own(|account| account.kind = Kind::WebSocket);
+        return response;
+    }
+    // A 426 must name the protocol in `Upgrade` (RFC 9110, 15.5.22), and HTTP/2 forbids that header (RFC 9113, 8.2.2).
+    let status = if is_http1 { 426 } else { 505 };
+    let mut response = encode(worker, Response::error(status, "this path takes a WebSocket over HTTP/1.1"));
+    if is_http1 {
+        let headers =
+            [(header::UPGRADE, "websocket"), (header::CONNECTION, "upgrade"), (header::SEC_WEBSOCKET_VERSION, "13")];
+        response.headers_mut().extend(headers.map(|(name, value)| (name, HeaderValue::from_static(value))));
+    }
+    response
+}
+
+/// Ends a socket's subscriptions when it is dropped.
+struct Open<'a>(&'a Worker, SocketId);
+
+impl Drop for Open<'_> {
+    fn drop(&mut self) {
+        self.0.front.with(|front, _| {
+            front.sockets.remove(&self.1);
+            front.gateway.close_socket(self.1);
+        });
     }
 }
 
-/// Serves a WebSocket to its end. Its connection then ends its subscriptions.
+/// Serves a WebSocket to its end. `unread` is what came behind the request for it.
 ///
 /// Nothing is read while there is something to send, and a coin earns at most two notices. That bounds the queue.
-pub(crate) async fn serve(connection: &Connection, upgrade: OnUpgrade) {
-    let Ok(stream) = upgrade.await else { return };
-    let limit = Some(SOCKET_MESSAGE_BYTES_MAX);
+pub(crate) async fn serve(worker: &Worker, id: SocketId, stream: Box<dyn Stream>, unread: Vec<u8>) {
+    let (tasks, limit) = (&worker.tasks, Some(SOCKET_MESSAGE_BYTES_MAX));
     let config = WebSocketConfig::default().read_buffer_size(4096).max_message_size(limit).max_frame_size(limit);
     // The limit is never reached, and serves to count the bytes that are read.
-    let (reader, writer) = tokio::io::split(TokioIo::new(stream));
-    let (stream, mut limit_between_frames) = (tokio::io::join(reader.take(u64::MAX), writer), u64::MAX);
-    let mut socket = WebSocketStream::from_raw_socket(stream, Role::Server, Some(config)).await;
-    let (front, id) = (&connection.worker.front, connection.caller.connection);
+    let (reader, writer) = tokio::io::split(stream);
+    let (reader, mut limit_between_frames) = (Cursor::new(unread).chain(reader).take(u64::MAX), u64::MAX);
+    let mut socket =
+        WebSocketStream::from_raw_socket(tokio::io::join(reader, writer), Role::Server, Some(config)).await;
     let (sender, mut outgoing) = unbounded_channel();
-    let caller = connection.charge.caller.get();
-    let charge = connection.charge.request(caller, connection.worker.rounds.now());
-    front.with(|front, _| front.sockets.insert(id, (sender, charge.clone())));
-    connection.grow(SUBSCRIPTIONS_BYTES);
+    let _open = Open(worker, id);
+    worker.front.poke(|front| front.sockets.insert(id, (sender, tasks.current())));
+    let caller = tasks.own(|account| {
+        account.kept_bytes = SOCKET_BYTES;
+        account.caller
+    });
     let mut pings = interval_at(Instant::now() + PING_INTERVAL, PING_INTERVAL);
     loop {
+        let closing =
+            poll_fn(|_| if tasks.peek(|account| account.is_closing) { Poll::Ready(()) } else { Poll::Pending });
         let next = poll_fn(|cx| {
             let next = socket.poll_next_unpin(cx);
-            // The library makes room for a whole frame as soon as it has read the length.
-            if next.is_pending() && socket.get_ref().reader().limit() != limit_between_frames {
-                connection.meter.assume_longest_message();
-                connection.charge.standing.penalise();
-            }
+            let is_midway = next.is_pending() && socket.get_ref().reader().limit() != limit_between_frames;
+            tasks.own(|account| {
+                account.requests = is_midway.into();
+                if is_midway {
+                    // The library makes room for a whole frame as soon as it has read the length.
+                    account.meter.assume_longest_message();
+                }
+            });
             next
         });
-        let message = tokio::select! {
+        let sent = tokio::select! {
             biased;
-            () = connection.closing.notified() => Message::Close(None),
+            () = closing => return drop(socket.send(Message::Close(None)).await),
             Some(text) = outgoing.recv() => {
-                charge.resize(charge.bytes().saturating_sub(text.capacity()));
-                charge.since.set(Some(connection.worker.rounds.now()));
-                drop(connection.waiting());
-                Message::text(text)
+                tasks.own(|account| (account.request_bytes, account.since) = (account.request_bytes - text.capacity(), tasks.now()));
+                socket.send(Message::text(text)).await
             }
-            _ = pings.tick() => Message::Ping(Default::default()),
+            _ = pings.tick() => socket.send(Message::Ping(Bytes::new())).await,
             incoming = next => {
-                let Some(Ok(incoming)) = incoming else { break };
+                let Some(Ok(incoming)) = incoming else { return };
                 limit_between_frames -= frame_bytes(incoming.len());
-                drop(connection.waiting());
-                if incoming.is_text() || incoming.is_binary() {
-                    connection.meter.note_whole_request();
-                    front.with(|front, cx| front.gateway.socket_message(id, caller, &incoming.into_data(), cx));
+                let is_request = incoming.is_text() || incoming.is_binary();
+                tasks.own(|account| {
+                    account.since = tasks.now();
+                    account.meter.note_whole_request();
+                    let grown = account.kept_bytes + if is_request { 2 * incoming.len() } else { 0 };
+                    account.kept_bytes = grown.min(SOCKET_BYTES + SUBSCRIPTIONS_BYTES_MAX);
+                });
+                if is_request {
+                    worker.front.with(|front, cx| front.gateway.socket_message(id, caller, &incoming.into_data(), cx));
                 }
                 // This gives the gateway its turn, and sends any answer to a ping, before more is read.
                 tokio::task::yield_now().await;
-                let Ok(Ok(())) = timeout(SEND_TIME_MAX, socket.flush()).await else { break };
-                continue;
+                socket.flush().await
             }
         };
-        let is_last = message.is_close();
-        if !matches!(timeout(SEND_TIME_MAX, socket.send(message)).await, Ok(Ok(()))) || is_last {
-            break;
+        if sent.is_err() {
+            return;
         }
     }
 }

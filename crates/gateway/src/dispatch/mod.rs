@@ -16,7 +16,7 @@ mod signer;
 mod window;
 
 pub(crate) use flight::Origin;
-pub(crate) use lane::{is_spend, work};
+pub(crate) use lane::is_spend;
 
 use crate::Caller;
 use crate::screen::Screen;
@@ -156,12 +156,6 @@ impl Dispatcher {
         let place = self.queues[lane as usize].push(id, origin.caller, size, now);
         self.flights.insert(id, Flight::queued(operation, lane, origin, size, place));
         id
-    }
-
-    /// The caller and the work of a spend that a signer has been given.
-    pub(crate) fn started_spend(&self, id: RequestId) -> Option<(Caller, u32)> {
-        let flight = self.flights.get(&id).filter(|flight| !flight.tried.is_empty() && is_spend(&flight.operation))?;
-        Some((flight.origin.caller, flight.size.work))
     }
 
     pub(crate) fn cancel(&mut self, id: RequestId) {

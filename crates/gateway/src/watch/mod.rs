@@ -44,7 +44,7 @@ pub struct SocketMessage {
     /// Its JSON.
     pub text: String,
     /// Whether it tells of the spend of a coin that the subscriber had seen unspent.
-    pub is_payment: bool,
+    pub(crate) is_payment: bool,
 }
 
 /// One WebSocket that has sent a message.
@@ -75,6 +75,10 @@ impl Watch {
 
     pub(crate) fn coins(&self) -> usize {
         self.coins.len()
+    }
+
+    pub(crate) fn caller(&self, socket: SocketId) -> Option<Caller> {
+        self.sockets.get(&socket).map(|socket| socket.caller)
     }
 
     /// Acts on a client's message, and answers it.
@@ -179,9 +183,9 @@ impl Watch {
         let holdings = self.sockets.iter().map(|(&id, other)| {
             // The newcomer loses a tie, so that equals do not evict each other without end.
             let amount = (other.watched + if id == socket { coins + 1 } else { 0 }) as u64;
-            Holding { caller: other.caller, amount, weight: amount, is_last: false, item: id }
+            Holding { network: other.caller.network, amount, weight: amount, item: id }
         });
-        let evicted = take_from_largest(holdings.filter(|holding| holding.amount > 0), excess as u64);
+        let evicted = take_from_largest(holdings.filter(|holding| holding.amount > 0), excess as u64, 1);
         (!evicted.contains(&socket)).then_some(evicted)
     }
 

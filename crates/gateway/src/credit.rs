@@ -1,0 +1,97 @@
+//! The one record of how each client has behaved: whether it has paid its way.
+//!
+//! Credit is counted in bytes, which stand for the thread's time. It never turns a client away. A client without credit
+//! waits behind the others for the thread, and one in debt also waits behind them for the signers.
+
+use crate::{Caller, Response};
+use tallow_protocol::Map;
+
+/// A client begins with this much, which is several times what a wallet needs for a payment. Each payment earns as
+/// much again, and each refusal costs as much.
+const GRANT: i32 = 32 << 10;
+/// A busy merchant saves up this much, so that a few refusals or large queries cost it nothing.
+const CREDIT_MAX: i32 = 32 * GRANT;
+/// The debt at which a client is suspected of forging. Only spends that a signer refused make debt.
+const DEBT_MAX: i32 = GRANT;
+/// Nothing says when a client behind a proxy has left, so all are forgotten once there are this many.
+const CLIENTS_MAX: usize = 1 << 17;
+
+/// The credit of each client of one thread.
+#[derive(Default)]
+pub struct Credits(Map<u64, i32>);
+
+impl Credits {
+    /// Whether the client has any credit left.
+    pub fn has_credit(&self, caller: Caller) -> bool {
+        self.of(caller) > 0
+    }
+
+    /// Charges the client for bytes that were read from it or made for it.
+    pub fn charge(&mut self, caller: Caller, bytes: usize) {
+        let bytes = bytes.min(CREDIT_MAX as usize) as i32;
+        self.update(caller, |credit| (credit - bytes).max(credit.min(0)));
+    }
+
+    /// Forgets a client whose connection has closed.
+    pub fn forget(&mut self, caller: Caller) {
+        self.0.remove(&caller.connection);
+    }
+
+    pub(crate) fn is_suspect(&self, caller: Caller) -> bool {
+        self.of(caller) <= -DEBT_MAX
+    }
+
+    /// Charges for any response but that to a new payment.
+    pub(crate) fn record_response(&mut self, caller: Caller, response: &Response) {
+        let is_refusal = (400..500).contains(&response.status);
+        self.charge(caller, if is_refusal { GRANT as usize } else { response.body.len() });
+    }
+
+    /// A payment cancels any debt. A large one earns more, since its request was as large as its response.
+    pub(crate) fn record_payment(&mut self, caller: Caller, response: &Response) {
+        let earned = GRANT + response.body.len().min(CREDIT_MAX as usize) as i32;
+        self.update(caller, |credit| (credit.max(0) + earned).min(CREDIT_MAX));
+    }
+
+    /// Charges for a spend that a signer worked on, and that paid nobody.
+    pub(crate) fn record_waste(&mut self, caller: Caller) {
+        self.update(caller, |credit| (credit - GRANT).max(-DEBT_MAX));
+    }
+
+    /// A subscriber is told of a spend. One spend can have many subscribers, so it only makes them newcomers again.
+    pub(crate) fn record_notice(&mut self, caller: Caller) {
+        self.update(caller, |credit| credit.max(GRANT));
+    }
+
+    fn of(&self, caller: Caller) -> i32 {
+        self.0.get(&caller.connection).copied().unwrap_or(GRANT)
+    }
+
+    fn update(&mut self, caller: Caller, change: impl FnOnce(i32) -> i32) {
+        if self.0.len() >= CLIENTS_MAX {
+            self.0.clear();
+        }
+        let credit = self.0.entry(caller.connection).or_insert(GRANT);
+        *credit = change(*credit);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_refused_spends_make_a_suspect_and_one_payment_clears_it() {
+        let (mut credits, caller) = (Credits::default(), Caller::default());
+        for _ in 0..1000 {
+            credits.record_response(caller, &Response::busy());
+            credits.record_response(caller, &Response::error(404, ""));
+        }
+        assert!(!credits.has_credit(caller) && !credits.is_suspect(caller));
+        credits.record_waste(caller);
+        credits.charge(caller, usize::MAX);
+        assert!(credits.is_suspect(caller));
+        credits.record_payment(caller, &Response::new(200, ""));
+        assert!(credits.has_credit(caller) && !credits.is_suspect(caller));
+    }
+}

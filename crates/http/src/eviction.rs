@@ -1,0 +1,129 @@
+//! Who loses a connection or a stream when a thread's memory is full. Nothing here does IO.
+//!
+//! No client has a limit of its own, since any limit that is low enough to matter breaks a proxy or a large merchant.
+//! Nothing is refused while there is room, and when there is none the least useful holdings go first.
+
+use tallow_gateway::{Holding, take_from_largest};
+
+/// What a connection or stream is doing with its memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Use {
+    /// It has had no request in progress for a while.
+    Idle,
+    /// It is in the middle of a request or a reply, and has stalled or has no credit.
+    Slow,
+    /// It waits for the bank, and has no credit.
+    Unpaid,
+    Subscriber,
+    /// It has credit, and is new or is being served.
+    Active,
+}
+
+/// The memory at which a thread takes no newcomers and makes room. The rest lets what it has begun finish.
+pub(crate) fn full_at(bytes_max: usize) -> usize {
+    bytes_max - bytes_max / 16
+}
+
+/// Chooses what to end, out of all that a thread holds. The amounts are bytes.
+pub(crate) fn choose<T>(mut holdings: Vec<(Use, Holding<T>)>, bytes_max: usize) -> Vec<T> {
+    let (full, max) = (full_at(bytes_max) as u64, bytes_max as u64);
+    // Choosing sorts the holdings, so it frees enough not to be needed again at once.
+    let (goal, mut chosen) = (full - max / 32, Vec::new());
+    // Each step names the uses that it takes from, if together they hold more than so much.
+    let steps: [(&[Use], u64); 5] = [
+        // No honest crowd leaves this much unfinished, and a flood that does must not close every idle connection.
+        (&[Use::Slow], max / 4),
+        (&[Use::Idle], 0),
+        (&[Use::Slow, Use::Unpaid], 0),
+        // Subscribers must not keep payers out, nor all be lost to the payers that an outage piles up.
+        (&[Use::Subscriber], max / 2),
+        // Up to the limit, newcomers wait instead.
+        (&[Use::Subscriber, Use::Active], max),
+    ];
+    let mut held: u64 = holdings.iter().map(|(_, holding)| holding.amount).sum();
+    for (uses, allowed) in steps {
+        let is_named = |(it, _): &(Use, Holding<T>)| uses.contains(it);
+        let named: u64 = holdings.iter().filter(|it| is_named(it)).map(|(_, holding)| holding.amount).sum();
+        if held < full || named <= allowed {
+            continue;
+        }
+        let named = holdings.iter().enumerate().filter(|(_, it)| is_named(it));
+        let named = named.map(|(index, (_, it))| Holding {
+            network: it.network,
+            amount: it.amount,
+            weight: it.weight,
+            item: index,
+        });
+        // Networks that hold little count as equal, so that among phones it is the longest idle that goes.
+        let mut taken = take_from_largest(named, held - goal, max / 256);
+        taken.sort_unstable();
+        for index in taken.into_iter().rev() {
+            let (_, holding) = holdings.swap_remove(index);
+            held -= holding.amount;
+            chosen.push(holding.item);
+        }
+    }
+    chosen
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::BTreeMap;
+
+    const MAX: usize = 640_000;
+
+    /// Groups of like holdings: their name, use, number and size, and whether they share a network. Earlier ones are older.
+    fn losses(groups: &[(&'static str, Use, u64, u64, bool)]) -> BTreeMap<&'static str, u64> {
+        let mut holdings = Vec::new();
+        for (group, &(item, it, count, amount, is_one_network)) in (0..).zip(groups) {
+            for n in 0..count {
+                let (network, age) =
+                    (group << 32 | if is_one_network { 0 } else { n }, 100_000 - holdings.len() as u64);
+                holdings.push((it, Holding { network, amount, weight: amount * age, item }));
+            }
+        }
+        let mut losses = BTreeMap::new();
+        choose(holdings, MAX).into_iter().for_each(|name| *losses.entry(name).or_default() += 1);
+        losses
+    }
+
+    fn losers(groups: &[(&'static str, Use, u64, u64, bool)]) -> Vec<&'static str> {
+        losses(groups).into_keys().collect()
+    }
+
+    #[test]
+    fn no_request_and_no_subscriber_goes_while_an_idle_connection_could() {
+        for is_one_network in [false, true] {
+            let groups = [
+                ("subscribers", Use::Subscriber, 20_000, 20, is_one_network),
+                ("a slow upload", Use::Slow, 1, 4000, is_one_network),
+                ("pollers", Use::Unpaid, 1000, 30, is_one_network),
+                ("payers", Use::Active, 4000, 30, is_one_network),
+                ("idle", Use::Idle, 2000, 30, is_one_network),
+            ];
+            assert_eq!(losers(&groups), ["idle"]);
+        }
+    }
+
+    #[test]
+    fn a_flood_pays_before_idle_merchants_do() {
+        for (flood, is_one_network) in [(Use::Idle, true), (Use::Slow, true), (Use::Slow, false)] {
+            let groups = [("merchants", Use::Idle, 10_000, 30, false), ("flood", flood, 11_000, 30, is_one_network)];
+            assert_eq!(losers(&groups), ["flood"]);
+        }
+    }
+
+    #[test]
+    fn newcomers_wait_for_payers_and_for_subscribers_that_hold_under_half() {
+        let beside_payers = |subscribers, payers| {
+            losers(&[
+                ("subscribers", Use::Subscriber, subscribers, 20, false),
+                ("payers", Use::Active, payers, 20, false),
+            ])
+        };
+        assert!(beside_payers(15_000, 16_000).is_empty());
+        assert_eq!(beside_payers(30_000, 1000), ["subscribers"]);
+        assert_eq!(losses(&[("payers", Use::Active, 650, 1000, false)])["payers"], 70);
+    }
+}

@@ -1,0 +1,265 @@
+//! Runs a thread's connections and HTTP/2 streams, each as a task with an [`Account`].
+//!
+//! Tokio has no priorities. With 10,000 connections ready, the links to the signers would be served a few times a
+//! second, and every hello would be answered before any payment. So all clients share one Tokio task, which gives them
+//! steps in the order of the [`Lines`]. To evict a client is to drop its task.
+
+use crate::Limits;
+use crate::account::{Account, Judging, Kind};
+use crate::eviction;
+use crate::lines::{Line, Lines, Spot};
+use slotmap::SlotMap;
+use std::cell::{Cell, RefCell};
+use std::pin::Pin;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Wake, Waker};
+use std::time::Instant;
+use tallow_gateway::{Caller, Credits};
+use tokio::sync::Notify;
+
+/// What a step costs in credit, besides the bytes that it reads.
+const STEP_COST: usize = 256;
+
+slotmap::new_key_type! {
+    /// Names a task. Once that has ended, the name matches nothing.
+    pub(crate) struct TaskId;
+}
+
+type Work = Pin<Box<dyn Future<Output = ()>>>;
+
+struct Task {
+    account: Account,
+    /// The connection of a stream.
+    parent: Option<TaskId>,
+    /// It is taken out during a step.
+    work: Option<(Work, Waker)>,
+    spot: Option<Spot>,
+}
+
+/// All the tasks of one thread.
+pub(crate) struct Tasks {
+    tasks: RefCell<SlotMap<TaskId, Task>>,
+    lines: RefCell<Lines<TaskId>>,
+    woken: Arc<Woken>,
+    current: Cell<TaskId>,
+    /// When the latest step began.
+    now: Cell<Instant>,
+    /// The sum of what the accounts are charged.
+    bytes: Cell<usize>,
+    connection_bytes_min: usize,
+    limits: Limits,
+}
+
+/// The tasks that have been woken and have yet to join a line. It has a lock only because a waker must be `Send`.
+#[derive(Default)]
+struct Woken {
+    ids: Mutex<Vec<TaskId>>,
+    has_any: Notify,
+}
+
+struct TaskWaker(TaskId, Arc<Woken>);
+
+impl Wake for TaskWaker {
+    fn wake(self: Arc<Self>) {
+        self.1.push(self.0);
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        self.1.push(self.0);
+    }
+}
+
+impl Woken {
+    fn push(&self, id: TaskId) {
+        let mut ids = self.lock();
+        ids.push(id);
+        if ids.len() == 1 {
+            self.has_any.notify_one();
+        }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Vec<TaskId>> {
+        self.ids.lock().expect("no holder of the lock panics")
+    }
+}
+
+/// Lends out the clients' credit, which the gateway keeps.
+pub(crate) trait Lender {
+    fn credits<R>(&self, call: impl FnOnce(&mut Credits) -> R) -> R;
+}
+
+impl Tasks {
+    pub(crate) fn new(limits: Limits) -> Self {
+        Self {
+            tasks: RefCell::default(),
+            lines: RefCell::new(Lines::new()),
+            woken: Arc::default(),
+            current: Cell::default(),
+            now: Cell::new(Instant::now()),
+            bytes: Cell::new(0),
+            connection_bytes_min: eviction::full_at(limits.memory_bytes).div_ceil(limits.connections.max(1)),
+            limits,
+        }
+    }
+
+    /// The task that is taking a step.
+    pub(crate) fn current(&self) -> TaskId {
+        self.current.get()
+    }
+
+    /// When the latest step began, which costs no reading of the clock.
+    pub(crate) fn now(&self) -> Instant {
+        self.now.get()
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes.get()
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.bytes() >= eviction::full_at(self.limits.memory_bytes)
+    }
+
+    pub(crate) fn newcomers(&self) -> u64 {
+        self.lines.borrow().newcomers()
+    }
+
+    pub(crate) fn has_room_for_newcomer(&self) -> bool {
+        !self.is_full() && self.lines.borrow().has_room_at_door()
+    }
+
+    /// Adds a connection, or a stream of the connection `parent`.
+    pub(crate) fn spawn(&self, account: Account, parent: Option<TaskId>, work: impl Future<Output = ()> + 'static) {
+        self.bytes.update(|bytes| bytes + account.bytes(self.connection_bytes_min));
+        // The time of a round bounds all steps together, so Tokio's budget for one task must not cut them short.
+        let work: Work = Box::pin(tokio::task::unconstrained(work));
+        let id = self.tasks.borrow_mut().insert_with_key(|id| {
+            let waker = Arc::new(TaskWaker(id, self.woken.clone())).into();
+            Task { account, parent, work: Some((work, waker)), spot: None }
+        });
+        self.woken.push(id);
+    }
+
+    /// Reads or changes an account, if its task has not ended.
+    pub(crate) fn update<R>(&self, id: TaskId, change: impl FnOnce(&mut Account) -> R) -> Option<R> {
+        let mut tasks = self.tasks.borrow_mut();
+        let account = &mut tasks.get_mut(id)?.account;
+        let before = account.bytes(self.connection_bytes_min);
+        let result = change(account);
+        self.bytes.update(|bytes| bytes - before + account.bytes(self.connection_bytes_min));
+        Some(result)
+    }
+
+    /// Reads or changes the account of the task that is taking a step.
+    pub(crate) fn own<R>(&self, change: impl FnOnce(&mut Account) -> R) -> R {
+        self.update(self.current(), change).expect("a task does not end during its own step")
+    }
+
+    /// Reads the account of the task that is taking a step.
+    pub(crate) fn peek<R>(&self, look: impl FnOnce(&Account) -> R) -> R {
+        look(&self.tasks.borrow()[self.current()].account)
+    }
+
+    /// Has a task finish the requests that it has begun, and take no more.
+    pub(crate) fn close(&self, id: TaskId) {
+        self.update(id, |account| account.is_closing = true);
+        self.woken.push(id);
+    }
+
+    /// The tasks whose accounts pass a test.
+    pub(crate) fn select(&self, test: impl Fn(&Account) -> bool) -> Vec<TaskId> {
+        self.tasks.borrow().iter().filter(|(_, task)| test(&task.account)).map(|(id, _)| id).collect()
+    }
+
+    /// Drops a task, and with it its socket or stream.
+    pub(crate) fn end(&self, id: TaskId) {
+        let task = self.tasks.borrow_mut().remove(id);
+        self.bytes
+            .update(|bytes| bytes - task.as_ref().map_or(0, |task| task.account.bytes(self.connection_bytes_min)));
+    }
+
+    /// Makes room in a full thread, and returns how many tasks that ended.
+    pub(crate) fn evict(&self, lender: &impl Lender) -> usize {
+        let holdings = lender.credits(|credits| {
+            self.line_up(credits);
+            let rules = Judging { now: Instant::now(), grace: self.limits.grace_time, credits };
+            let holding = |(id, Task { account, spot, .. }): (_, &Task)| {
+                account.holding(id, account.bytes(self.connection_bytes_min), spot.is_some(), &rules)
+            };
+            self.tasks.borrow().iter().map(holding).collect()
+        });
+        let chosen = eviction::choose(holdings, self.limits.memory_bytes);
+        chosen.iter().for_each(|&id| self.end(id));
+        chosen.len()
+    }
+
+    /// Whether no task can take a step.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.lines.borrow().is_empty() && self.woken.lock().is_empty()
+    }
+
+    /// Waits until some task can take a step.
+    pub(crate) async fn until_ready(&self) {
+        while self.is_idle() {
+            self.woken.has_any.notified().await;
+        }
+    }
+
+    /// Gives each line its time.
+    pub(crate) fn run_round(&self, lender: &impl Lender) {
+        self.now.set(Instant::now());
+        lender.credits(|credits| self.line_up(credits));
+        for (line, time) in Line::ROUND {
+            let end = self.now() + time;
+            while self.now() < end {
+                let Some(id) = self.lines.borrow_mut().pop(line) else { break };
+                let stepped =
+                    lender.credits(|credits| self.begin_step(id, line, credits)).and_then(|work| self.step(id, work));
+                lender.credits(|credits| {
+                    stepped.inspect(|&(caller, cost)| credits.charge(caller, cost));
+                    self.line_up(credits);
+                });
+                self.now.set(Instant::now());
+            }
+        }
+    }
+
+    fn line_up(&self, credits: &Credits) {
+        let (mut tasks, mut lines) = (self.tasks.borrow_mut(), self.lines.borrow_mut());
+        for id in self.woken.lock().drain(..) {
+            if let Some(Task { account, spot, .. }) = tasks.get_mut(id) {
+                *spot = Some(lines.join(account.line(credits), *spot, account.caller, id));
+            }
+        }
+    }
+
+    /// Takes out the work of a task whose turn has come, unless it has lost its credit while it waited.
+    fn begin_step(&self, id: TaskId, line: Line, credits: &Credits) -> Option<(Work, Waker)> {
+        let mut tasks = self.tasks.borrow_mut();
+        let task = tasks.get_mut(id)?;
+        task.spot = None;
+        if line == Line::Front && task.account.line(credits) == Line::Back {
+            self.woken.push(id);
+            return None;
+        }
+        task.work.take()
+    }
+
+    /// Returns who is to be charged for the step, and how much.
+    fn step(&self, id: TaskId, (mut work, waker): (Work, Waker)) -> Option<(Caller, usize)> {
+        self.current.set(id);
+        let is_orphan = {
+            let tasks = self.tasks.borrow();
+            tasks[id].parent.is_some_and(|parent| !tasks.contains_key(parent))
+        };
+        if is_orphan || work.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
+            drop(work);
+            self.end(id);
+            return None;
+        }
+        let task = &mut self.tasks.borrow_mut()[id];
+        task.work = Some((work, waker));
+        let cost = STEP_COST + task.account.meter.end_step();
+        (task.account.kind != Kind::Proxy).then_some((task.account.caller, cost))
+    }
+}
