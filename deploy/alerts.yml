@@ -8,6 +8,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "No sequencer leads, so no payment clears."}
 
+      - alert: TallowHeldAfterOutage
+        expr: tallow_sequencer_alarm{alarm="outage"} == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Every machine has rebooted after a long outage, so no payment clears until `tallow recover`."}
+
       - alert: TallowPaymentsStopped
         expr: min by (cause) (tallow_payments_stopped) == 1
         for: 30s
@@ -57,7 +63,7 @@ groups:
         annotations: {summary: "{{ $labels.node }} runs but cannot do its job."}
 
       - alert: TallowSequencerAlarm
-        expr: tallow_sequencer_alarm{alarm!="books"} == 1
+        expr: tallow_sequencer_alarm{alarm!~"books|outage"} == 1
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} has raised the alarm {{ $labels.alarm }}."}

@@ -36,7 +36,7 @@ paths:
                 additionalProperties: false
                 properties:
                   time: { type: integer, description: Seconds since 1970. }
-                  current: { type: boolean, description: "False if it could not ask just now, so that the time may be far behind." }
+                  current: { type: boolean, description: "False if it could not ask just now, or the bank is in doubt of the time. The time may then be far behind, so date no lock by it." }
                   lag: { type: integer, description: "Present while log time is catching up: the seconds that it is behind. Add it when dating a lock." }
         "503": { $ref: "#/components/responses/Unknown" }
 

@@ -1,7 +1,8 @@
 //! What a machine's clocks show.
 
+use crate::Timestamp;
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 /// The clock that a machine starts when it boots. Nobody can set it, it runs on while the machine sleeps, and it
 /// outlives a process, so two readings from one boot prove how much time passed between them.
@@ -34,6 +35,12 @@ impl Clocks {
     pub fn new(wall: Duration, uptime: Uptime) -> Self {
         Self { wall_millis: millis(wall), uptime }
     }
+}
+
+/// A time for people, such as `2027-01-05T14:30:00Z`.
+pub fn format_time(time: Timestamp) -> String {
+    const END_OF_9999: Timestamp = 253_402_300_799;
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(time.min(END_OF_9999))).to_string()
 }
 
 fn millis(duration: Duration) -> u64 {

@@ -6,7 +6,7 @@ use crate::leader::time;
 use crate::{Context, Sequencer};
 use std::time::Duration;
 use tallow_protocol::message::sequencer_admin::{self, Replica, Status};
-use tallow_protocol::{Metrics, NodeId, Objection, Payouts};
+use tallow_protocol::{Clocks, Metrics, NodeId, Objection, Payouts, Timestamp};
 
 const WATCH_PERIOD: Duration = Duration::from_secs(1);
 
@@ -18,6 +18,7 @@ pub(crate) struct Vitals {
     pub syncs: u64,
     pub sync_time: Duration,
     pub time: time::Report,
+    clocks: Option<Clocks>,
     /// A node that has another bank's secret or data, and about when it was last heard.
     stranger: Option<(NodeId, Duration)>,
     books: BooksAlarm,
@@ -42,7 +43,17 @@ impl Vitals {
             self.stranger.take_if(|(_, at)| cx.now >= *at + books_alarm::MEMORY);
             self.time = time::Report::new(group, cx);
         }
+        self.clocks = Some(Clocks::new(cx.wall_clock, cx.uptime));
     }
+}
+
+/// Why a bank whose newest entry has this time is held, in words for an operator.
+pub(crate) fn describe_hold(newest: Timestamp) -> String {
+    format!(
+        "every sequencer's machine has rebooted, and the newest entry, of {}, is over ten minutes from the clocks. \
+         The disks may be backups, so no payment clears until you run `tallow recover`",
+        tallow_protocol::format_time(newest)
+    )
 }
 
 impl Sequencer {
@@ -69,6 +80,8 @@ impl Sequencer {
             mark: group.is_serving().then(|| state.mark()),
             last: group.last().position,
             stoppage: self.stoppage(),
+            is_held: self.is_held(),
+            clocks: self.vitals.clocks,
             log_bytes: group.log().bytes(),
             replicas: membership::replicas(&state.membership).into_iter().map(replica).collect(),
             stores: self.trimmer.stores(now),
@@ -101,7 +114,7 @@ impl Sequencer {
     }
 
     /// Every alarm by name, with what to tell an operator if it is raised.
-    fn alarms(&self) -> [(&'static str, Option<String>); 12] {
+    fn alarms(&self) -> [(&'static str, Option<String>); 13] {
         let (group, log, vitals) = (&self.group, self.group.log(), &self.vitals);
         let is_superseded = group.standing() == Standing::Waiting(&Obstacle::Superseded);
         let copy = is_superseded.then(|| "another process has started as this node; stop one of them".into());
@@ -114,6 +127,7 @@ impl Sequencer {
         let payouts = is_backed_up.then(|| "melts must wait until the core system acknowledges some payouts".into());
         [
             ("rejoin", self.stoppage()),
+            ("outage", self.is_held().then(|| describe_hold(group.state().view().time))),
             ("copy", copy),
             ("repair", repair),
             ("history", history),

@@ -54,6 +54,15 @@ pub(crate) fn confirm_time(
     }
 }
 
+/// The answer to an order that would change a bank that is held. A voter that is not heard yet may end the hold.
+pub(crate) fn refuse_while_held(group: &Group, cx: &Context) -> Outcome {
+    let is_heard = |voter| group.clocks(voter, cx).is_some();
+    match membership::voters(&group.state().membership).into_iter().all(is_heard) {
+        true => Outcome::Refused(crate::health::describe_hold(group.state().view().time)),
+        false => Outcome::Pending("the bank is held after a reboot of every machine".into()),
+    }
+}
+
 /// Checks that a command leaves a bank that works. `view` is as of the end of the log.
 fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), String> {
     match command {

@@ -39,6 +39,8 @@ pub enum Ending {
     Declined,
     /// A new generation has begun, and payments clear.
     Recovered,
+    /// The bank waited only to hear that its disks are current, and payments clear.
+    Resumed,
 }
 
 /// What `tallow recover` found and did.
@@ -54,6 +56,10 @@ pub struct RecoveryReport {
     pub origin: String,
     /// The position at which that history ends.
     pub position: u64,
+    /// The log time of its newest entry, in seconds since 1970.
+    pub time: u64,
+    /// Whether one reason is that every disk may be a backup, which `--disks-are-current` would answer.
+    pub may_be_restored: bool,
     /// The nodes that did not answer.
     pub silent: Vec<String>,
     /// The stores that must copy records from their peers.
@@ -73,6 +79,8 @@ impl RecoveryReport {
             reasons: Vec::new(),
             origin: leader,
             position: status.committed,
+            time: status.ledger.view.time,
+            may_be_restored: false,
             silent: Vec::new(),
             refilling: Vec::new(),
             last_payout: None,
@@ -83,11 +91,24 @@ impl RecoveryReport {
 
 impl fmt::Display for RecoveryReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { ending, loss, reasons, origin, position, silent, refilling, last_payout, unit } = self;
+        let Self {
+            ending,
+            loss,
+            reasons,
+            origin,
+            position,
+            time,
+            may_be_restored,
+            silent,
+            refilling,
+            last_payout,
+            unit,
+        } = self;
         if *ending == Ending::Healthy {
             return write!(f, "The bank is running, at position {position}. There is nothing to recover.");
         }
-        writeln!(f, "The furthest history is on {origin}, at position {position}.")?;
+        let time = tallow_protocol::format_time(*time);
+        writeln!(f, "The furthest history is on {origin}, at position {position}. Its newest entry is of {time}.")?;
         if !silent.is_empty() {
             writeln!(f, "Not answering: {}.", silent.join(", "))?;
         }
@@ -114,6 +135,12 @@ impl fmt::Display for RecoveryReport {
                 )?;
             }
         }
+        if *may_be_restored && *ending == Ending::Declined {
+            writeln!(
+                f,
+                "If the bank did stop at that time and no disk was restored, run `tallow recover --disks-are-current`."
+            )?;
+        }
         match (ending, loss, last_payout) {
             (Ending::Declined, Exposure::AtMost(bound), _) => {
                 write!(f, "The bank stays stopped. Start any node that is down, or run `tallow recover --accept-loss {bound}`. If other ranges still clear payments, that figure rises, so accept more.")
@@ -124,7 +151,7 @@ impl fmt::Display for RecoveryReport {
                  payout numbers will jump ahead.",
             ),
             (Ending::Recovered, _, Some(last)) => write!(f, "Payments clear again. Payouts go on after number {last}. Your own last changes may be lost too, so run any recent `freeze`, `rotate` or `apply` again."),
-            (Ending::Recovered, ..) => f.write_str("Payments clear again."),
+            (Ending::Recovered | Ending::Resumed, ..) => f.write_str("Payments clear again."),
             _ => f.write_str("Nothing was changed. Run it again without `--dry-run`."),
         }
     }

@@ -9,7 +9,12 @@ impl Look<'_> {
     pub(super) fn stoppages(&self, ledger: &Ledger) -> Vec<String> {
         let no_leader = self.bank.leader().is_none().then(|| "no leader that a majority of sequencers follow".into());
         let reasons = no_leader.into_iter().flat_map(|no_leader| [no_leader].into_iter().chain(self.remedy()));
-        reasons.chain(self.lacking(None)).chain(freeze(ledger)).collect()
+        let is_held = crate::outage::held_leader(self.bank).is_some();
+        let hold = is_held.then(|| {
+            let newest = tallow_protocol::format_time(ledger.view.time);
+            format!("every machine has rebooted since {newest}, so the disks may be backups (run `tallow recover`)")
+        });
+        reasons.chain(hold).chain(self.lacking(None)).chain(freeze(ledger)).collect()
     }
 
     /// Why the sequencers elect nobody, if one of them says, and what to do about it.

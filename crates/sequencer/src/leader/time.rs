@@ -36,8 +36,14 @@ fn read<'a>(group: &'a Group, cx: &Context) -> Option<Readings<'a>> {
     })
 }
 
+/// Whether the bank cannot tell a long outage from a restore, by the clocks that have been heard so far.
+pub(super) fn may_be_restored(ledger: &Ledger, group: &Group, cx: &Context) -> bool {
+    let voters = membership::voters(&group.state().membership).into_iter();
+    ledger.may_be_restored(&voters.filter_map(|node| Some((node, group.clocks(node, cx)?.0))).collect())
+}
+
 fn judge(ledger: &Ledger, readings: &Readings) -> Judgement {
-    timekeeper::judge(&ledger.timekeeping, readings, millis(ledger.view.time), ledger.totals.is_empty())
+    timekeeper::judge(&ledger.timekeeping, readings, ledger.view.time, ledger.totals.is_empty())
 }
 
 fn millis(time: Timestamp) -> i64 {
@@ -60,9 +66,13 @@ impl Pace {
     }
 
     /// The commands to append now to a log that ends in this state.
-    pub fn tick(&mut self, ledger: &Ledger, group: &Group, cx: &Context) -> Vec<Command> {
+    ///
+    /// While the bank `is_held`, they move no time and set no anchor, so that every later leader holds it too.
+    pub fn tick(&mut self, ledger: &Ledger, is_held: bool, group: &Group, cx: &Context) -> Vec<Command> {
         let (mut commands, time, waited) = (Vec::new(), ledger.view.time, cx.now - self.ticked_at);
-        if cx.now >= self.look_at
+        if is_held {
+            commands.extend(void_anchors(ledger, group, cx));
+        } else if cx.now >= self.look_at
             && let Some(readings) = read(group, cx)
         {
             self.look_at = cx.now + LOOK_PERIOD;
@@ -70,14 +80,13 @@ impl Pace {
             let next = agreed(group, cx).unwrap_or(0).min(seconds(limit)).min(step_end(&ledger.view));
             // A log time that was never measured gets no benefit of the doubt.
             let lead_max = if ledger.timekeeping.anchors.is_empty() { SECOND } else { LEAD_MAX };
+            // Log time is never ahead of the anchors at any position, since that would pass for a reboot.
+            commands.extend((timekeeping != ledger.timekeeping).then(|| Command::Timekeeping(Box::new(timekeeping))));
             if millis(time) > readings.wall_max() + lead_max {
                 tracing::warn!(from = time, to = seconds(readings.wall_max()), "log time is ahead of the clocks");
-                commands.push(Command::Rewind(seconds(readings.wall_max())));
+                commands.insert(0, Command::Rewind(seconds(readings.wall_max())));
             } else if next > time && waited >= STEP_PERIOD {
                 commands.push(Command::Time(next));
-            }
-            if timekeeping != ledger.timekeeping {
-                commands.insert(0, Command::Timekeeping(Box::new(timekeeping)));
             }
         }
         // An idle tick is a little late, so that it does not come just before the clocks turn.
@@ -89,6 +98,19 @@ impl Pace {
         }
         commands
     }
+}
+
+/// The command that records, in a bank that is held, each reboot that kept its boot id. That machine's uptime would
+/// otherwise grow past its anchor's again, and it would seem to have stayed up.
+fn void_anchors(ledger: &Ledger, group: &Group, cx: &Context) -> Option<Command> {
+    let mut timekeeping = ledger.timekeeping.clone();
+    let earlier = timekeeping.outage.iter_mut().flat_map(|outage| &mut outage.anchors);
+    for anchor in timekeeping.anchors.iter_mut().chain(earlier) {
+        if group.clocks(anchor.node, cx).is_some_and(|(clocks, _)| clocks.uptime.boot == anchor.uptime.boot) {
+            anchor.uptime.boot = !anchor.uptime.boot;
+        }
+    }
+    (timekeeping != ledger.timekeeping).then(|| Command::Timekeeping(Box::new(timekeeping)))
 }
 
 /// The furthest that one step may go. It counts from the epochs, because after a rewind they are open already.
@@ -121,8 +143,8 @@ pub(crate) struct Report {
     pub log_time: Option<String>,
     /// The bank cannot tell what time it is until the clocks are mended or confirmed.
     pub time_in_doubt: Option<String>,
-    /// The time that log time is expected to catch up with, from which a lock must be dated. It is given even while the
-    /// two agree, since log time can go back before the next report is made.
+    /// The time from which a lock must be dated, unless that is in doubt. It is given even while log time agrees with it,
+    /// since log time can go back before the next report is made.
     pub present: Option<Timestamp>,
 }
 
@@ -135,24 +157,25 @@ impl Report {
             (gap > TOLERANCE).then(|| format!("{what} is {} from the time that the voters agree on", span(gap)))
         };
         let mut report = Self { clock: apart(millis(cx.wall_clock.as_secs()), "its clock"), ..Self::default() };
-        let Judgement { limit, doubt, .. } = judge(ledger, &readings);
-        report.present = match doubt {
-            Some(Doubt::CatchingUp { gap, .. }) => Some(seconds(limit + gap)),
-            // Only two clocks are heard, and they disagree. The faulty machine's uptime may be what has set the limit.
-            Some(Doubt::JumpedBack(_)) if readings.wall_max() - readings.wall > TOLERANCE => None,
-            Some(Doubt::JumpedBack(_)) => Some(seconds(limit)),
-            _ => Some(seconds(limit.min(readings.wall))),
-        };
+        let Judgement { doubt, present, .. } = judge(ledger, &readings);
+        report.present = present.map(seconds);
         let doubt = match doubt {
             Some(Doubt::CatchingUp { gap, remaining }) if gap > TOLERANCE => {
                 let (gap, remaining) = (span(gap), span(remaining));
+                let locks =
+                    if present.is_none() { "Wallets make no locks in the first minutes after a boot. " } else { "" };
                 report.log_time = Some(format!(
                     "log time is {gap} behind after an outage, and catches up by itself within {remaining}. \
-                     If the clocks are right, `tallow confirm-time` ends the wait"
+                     {locks}If the clocks are right, `tallow confirm-time` ends the wait"
                 ));
                 return report;
             }
             None | Some(Doubt::CatchingUp { .. }) => {
+                report.time_in_doubt = present.is_none().then(|| {
+                    "only two sequencers are heard, and they differ on the time, so wallets make no locks. \
+                     Start the third, or mend the clocks"
+                        .into()
+                });
                 report.log_time = apart(millis(ledger.view.time), "log time");
                 return report;
             }
@@ -163,7 +186,8 @@ impl Report {
             Some(Doubt::JumpedAhead(gap)) => format!("the clocks are {} ahead of the measured time", span(gap)),
             Some(Doubt::JumpedBack(gap)) => format!("the clocks are {} behind the measured time", span(gap)),
         };
-        report.time_in_doubt = Some(format!("{doubt}, so log time keeps to the earlier of the two. {ADVICE}"));
+        report.time_in_doubt =
+            Some(format!("{doubt}, so log time keeps to the earlier of the two, and wallets make no locks. {ADVICE}"));
         report
     }
 }

@@ -7,19 +7,23 @@
 //! Only when every machine has rebooted is there nothing to measure with. The measured time then resumes where it
 //! stopped, and the outage is made up for slowly, and only if all wall clocks agree on a plausible length.
 //!
+//! One machine may have any fault in either clock, so its word alone never dates a lock or anchors another machine ahead.
+//!
 //! Times here are milliseconds since 1970, and signed so that differences are too.
 
 use crate::group::membership;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use tallow_protocol::message::peer::Membership;
-use tallow_protocol::{Anchor, NodeId, Outage, OutageEstimate, Timekeeping, Uptime};
+use tallow_protocol::{Anchor, NodeId, Outage, OutageEstimate, Timekeeping, Timestamp, Uptime};
 
 pub(super) const SECOND: i64 = 1000;
 /// Clocks that are this close agree.
 pub(super) const TOLERANCE: i64 = 60 * SECOND;
 /// Readings come from different instants, so a difference this small means nothing.
 const NOISE: i64 = 2 * SECOND;
+/// Two machines tell the same time, for dating a lock, if they are this close.
+const DATE_ERROR_MAX: i64 = 10 * SECOND;
 /// Within the tolerance, the measured time follows the wall clocks by one part in this many, which is NTP's 500 ppm.
 const DRIFT_DIVISOR: i64 = 2000;
 /// Anchors are renewed this often while the clocks agree with them.
@@ -56,6 +60,8 @@ pub(super) struct Judgement {
     pub limit: i64,
     /// Why the limit is not the time on the wall clocks, if it is not.
     pub doubt: Option<Doubt>,
+    /// The time from which to date a lock, unless that is in doubt.
+    pub present: Option<i64>,
 }
 
 /// A difference between the wall clocks and the measured time. Each holds its size.
@@ -72,11 +78,33 @@ pub(super) enum Doubt {
     JumpedBack(i64),
 }
 
-/// The measured time, and the age of the anchor that it comes from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// What the machines' uptimes say that the time is.
+#[derive(Clone, Copy, Debug)]
 struct Measured {
-    time: i64,
+    /// The middle of three measures is both of these, and so is a lone one. Two measures are one each.
+    early: i64,
+    late: i64,
+    /// The earliest measure, if there are at least two.
+    witnessed: Option<i64>,
+    /// The age of the anchor that `late` comes from.
     age: i64,
+}
+
+impl Measured {
+    /// The measured time. Two measures have no middle, so a wall clock decides between them.
+    fn time(&self, wall: i64) -> i64 {
+        wall.clamp(self.early, self.late)
+    }
+
+    /// The time at which to anchor a machine that has rebooted, and whose own wall clock shows `wall`.
+    ///
+    /// A lone measure may come from a timer that is fast, and to copy it would give that timer a majority.
+    fn anchor_time(&self, wall: i64) -> Option<i64> {
+        match self.witnessed {
+            Some(_) => Some(self.time(wall)),
+            None => (wall >= self.late - TOLERANCE).then_some(wall.min(self.late)),
+        }
+    }
 }
 
 /// Converts milliseconds, and leaves room to add and multiply them whatever a clock shows.
@@ -110,16 +138,28 @@ impl<'a> Readings<'a> {
         (self.by_voter.len() == membership::voters(self.membership).len() && last - first <= TOLERANCE).then_some(first)
     }
 
-    /// The middle of what the machines measure. Of two it is the later, since a paused machine's uptime loses time.
-    fn measure(&self, anchors: &[Anchor]) -> Option<Measured> {
-        let measure = |anchor: &Anchor| {
-            let uptime = self.by_voter.get(&anchor.node)?.uptime;
-            let age = signed(uptime.millis) - signed(anchor.uptime.millis);
-            (uptime.boot == anchor.uptime.boot).then(|| Measured { time: signed(anchor.time_millis) + age, age })
-        };
-        let mut measured: Vec<_> = anchors.iter().filter_map(measure).collect();
-        measured.sort_unstable();
-        measured.get(measured.len() / 2).copied()
+    /// The time by an anchor and the anchor's age, if its machine has been heard and has not rebooted.
+    fn measure_one(&self, anchor: &Anchor, log_time: Timestamp) -> Option<(i64, i64)> {
+        let age = anchor.age(self.by_voter.get(&anchor.node)?.uptime, log_time)?.min(signed(u64::MAX));
+        Some((signed(anchor.time_millis) + age, age))
+    }
+
+    fn measure(&self, anchors: &[Anchor], log_time: Timestamp) -> Option<Measured> {
+        let mut measures: Vec<_> = anchors.iter().filter_map(|anchor| self.measure_one(anchor, log_time)).collect();
+        measures.sort_unstable();
+        let count = measures.len();
+        let (late, age) = *measures.get(count / 2)?;
+        Some(Measured {
+            early: measures[(count - 1) / 2].0,
+            late,
+            witnessed: (count > 1).then_some(measures[0].0),
+            age,
+        })
+    }
+
+    /// Whether every machine that has been heard has been up for this long.
+    fn are_up_for(&self, millis: i64) -> bool {
+        self.by_voter.values().all(|reading| signed(reading.uptime.millis) >= millis)
     }
 
     /// Anchors every machine that has been heard at `time`.
@@ -131,11 +171,26 @@ impl<'a> Readings<'a> {
 }
 
 /// Weighs the evidence. `is_unused` says that the bank has never issued a coin.
-pub(super) fn judge(timekeeping: &Timekeeping, readings: &Readings, log_time: i64, is_unused: bool) -> Judgement {
+pub(super) fn judge(timekeeping: &Timekeeping, readings: &Readings, log_time: Timestamp, is_unused: bool) -> Judgement {
     let mut keeper = Keeper { timekeeping: timekeeping.clone(), readings };
-    let measured = keeper.measure(log_time, is_unused);
-    let (limit, doubt) = keeper.make_up_outage(measured.time).unwrap_or_else(|| keeper.follow_clocks());
-    Judgement { timekeeping: keeper.timekeeping, limit, doubt }
+    let mut measured = keeper.measure(log_time, is_unused);
+    let (limit, doubt) = keeper.make_up_outage(&mut measured).unwrap_or_else(|| keeper.follow_clocks(measured));
+    Judgement { timekeeping: keeper.timekeeping, limit, doubt, present: present(readings, measured, doubt) }
+}
+
+/// The time from which to date a lock. A lock that ends early costs a payee money, so it is the later of the wall clocks'
+/// time and the measured one, which are within the tolerance of each other unless an outage is being made up for.
+fn present(readings: &Readings, measured: Measured, doubt: Option<Doubt>) -> Option<i64> {
+    let is_believed = match doubt {
+        None => true,
+        // Only the wall clocks know of the outage, and they may have booted wrong.
+        Some(Doubt::CatchingUp { gap, .. }) => gap <= TOLERANCE || readings.are_up_for(gap.min(PROBATION)),
+        Some(Doubt::Outage(_) | Doubt::JumpedAhead(_) | Doubt::JumpedBack(_)) => false,
+    };
+    let do_walls_agree = readings.wall_max() - readings.wall <= DATE_ERROR_MAX;
+    let do_uptimes_agree = measured.witnessed.is_some() && measured.late - measured.early <= DATE_ERROR_MAX;
+    let time = measured.witnessed.map_or(readings.wall, |witnessed| witnessed.max(readings.wall));
+    (is_believed && (do_walls_agree || do_uptimes_agree)).then_some(time)
 }
 
 struct Keeper<'a> {
@@ -144,23 +199,26 @@ struct Keeper<'a> {
 }
 
 impl Keeper<'_> {
-    /// Finds the measured time, and makes sure that every machine that has been heard has an anchor.
-    fn measure(&mut self, log_time: i64, is_unused: bool) -> Measured {
-        let (readings, Timekeeping { anchors, outage, is_disputed }) = (self.readings, &mut self.timekeeping);
-        if let Some(measured) = outage.as_ref().and_then(|outage| readings.measure(&outage.anchors)) {
-            *outage = None;
-            return self.anchor_at(measured.time);
+    /// Finds the measured time, and anchors the machines that have rebooted.
+    fn measure(&mut self, log_time: Timestamp, is_unused: bool) -> Measured {
+        let (readings, timekeeping) = (self.readings, &mut self.timekeeping);
+        let is_measured_after_all = |outage: &mut Outage| readings.measure(&outage.anchors, log_time).is_some();
+        if let Some(outage) = timekeeping.outage.take_if(is_measured_after_all) {
+            timekeeping.anchors = outage.anchors;
         }
-        if let Some(measured) = readings.measure(anchors) {
-            let is_same_boot = |old: &Anchor, new: &Anchor| (old.node, old.uptime.boot) == (new.node, new.uptime.boot);
-            for new in readings.anchors(measured.time) {
-                if !anchors.iter().any(|old| is_same_boot(old, &new)) {
-                    anchors.retain(|old| old.node != new.node);
-                    anchors.push(new);
+        let (measured_part, Timekeeping { anchors, outage, is_disputed }) =
+            (timekeeping.measured_part(log_time), timekeeping);
+        if let Some(measured) = readings.measure(anchors, measured_part) {
+            for (&node, &Reading { wall, uptime }) in &readings.by_voter {
+                let is_anchored = |old: &Anchor| old.node == node && old.age(uptime, measured_part).is_some();
+                if let Some(time) = measured.anchor_time(wall).filter(|_| !anchors.iter().any(is_anchored)) {
+                    anchors.retain(|old| old.node != node);
+                    anchors.push(Anchor { node, uptime, time_millis: unsigned(time) });
                 }
             }
             return measured;
         }
+        let log_time = signed(log_time.saturating_mul(1000));
         let resumed = match anchors.iter().map(|anchor| signed(anchor.time_millis)).max() {
             Some(anchored) => anchored.max(log_time),
             // This log time was never measured. It is whatever `init` or release 0.1.0 took from a wall clock.
@@ -173,7 +231,7 @@ impl Keeper<'_> {
 
     fn anchor_at(&mut self, time: i64) -> Measured {
         self.timekeeping.anchors = self.readings.anchors(time);
-        Measured { time, age: 0 }
+        Measured { early: time, late: time, witnessed: Some(time), age: 0 }
     }
 
     /// Notes whether clocks that are this far ahead have jumped. The margin keeps noise from filling the log.
@@ -182,8 +240,9 @@ impl Keeper<'_> {
         self.timekeeping.is_disputed
     }
 
-    /// The limit and the doubt while there is an outage to make up for.
-    fn make_up_outage(&mut self, measured: i64) -> Option<(i64, Option<Doubt>)> {
+    /// The limit and the doubt while there is an outage to make up for. Once that is done, it is added to `measures`.
+    fn make_up_outage(&mut self, measures: &mut Measured) -> Option<(i64, Option<Doubt>)> {
+        let measured = measures.time(self.readings.wall);
         let (outage, gap) = (self.timekeeping.outage.as_mut()?, self.readings.wall - measured);
         let estimate = match outage.estimate {
             Some(estimate) => estimate,
@@ -202,7 +261,7 @@ impl Keeper<'_> {
         let (owed, made_up) = (gap.clamp(0, length), trusted_for * CATCH_UP_RATE);
         if made_up >= owed {
             self.timekeeping.outage = None;
-            self.anchor_at(measured + owed);
+            *measures = self.anchor_at(measured + owed);
             return None;
         }
         let doubt = match self.dispute(gap - length) {
@@ -216,18 +275,18 @@ impl Keeper<'_> {
     }
 
     /// The limit and the doubt when all time is accounted for.
-    fn follow_clocks(&mut self) -> (i64, Option<Doubt>) {
-        let measured = self.readings.measure(&self.timekeeping.anchors).expect("every machine has an anchor");
-        let (gap, drift) = (self.readings.wall - measured.time, measured.age.max(0) / DRIFT_DIVISOR);
+    fn follow_clocks(&mut self, measures: Measured) -> (i64, Option<Doubt>) {
+        let measured = measures.time(self.readings.wall);
+        let (gap, drift) = (self.readings.wall - measured, measures.age.max(0) / DRIFT_DIVISOR);
         if self.dispute(gap) {
-            return (measured.time, Some(Doubt::JumpedAhead(gap)));
+            return (measured, Some(Doubt::JumpedAhead(gap)));
         }
         if gap < -TOLERANCE {
-            return (measured.time, Some(Doubt::JumpedBack(-gap)));
+            return (measured, Some(Doubt::JumpedBack(-gap)));
         }
-        if measured.age >= ANCHOR_LIFE && gap.abs() <= drift {
+        if measures.age >= ANCHOR_LIFE && gap.abs() <= drift {
             self.anchor_at(self.readings.wall);
         }
-        (measured.time + drift.min(TOLERANCE), None)
+        (measured + drift.min(TOLERANCE), None)
     }
 }

@@ -2,10 +2,10 @@
 
 use crate::rig::*;
 use std::time::Duration;
-use tallow_protocol::Schedule;
 use tallow_protocol::fixture::START;
-use tallow_protocol::message::claim::Verdict;
+use tallow_protocol::message::claim::{Barrier, Verdict};
 use tallow_protocol::message::sequencer_admin::{Action, Outcome};
+use tallow_protocol::{Command, Message, Schedule};
 
 const HOUR: i64 = 3600;
 const DAY: i64 = 24 * HOUR;
@@ -68,6 +68,40 @@ fn confirm(rig: &mut Rig) -> Outcome {
     rig.order(leader, Action::ConfirmTime(START + rig.now.as_secs()))
 }
 
+fn confirm_disks(rig: &mut Rig) {
+    let leader = rig.leader();
+    assert_eq!(rig.order(leader, Action::ConfirmDisks), Outcome::Done);
+}
+
+/// Whether the bank is held, checking that it says so and takes a claim exactly if it is not.
+#[track_caller]
+fn is_held(rig: &mut Rig) -> bool {
+    pass(rig, 1);
+    let (leader, n) = (rig.leader(), rig.next_id());
+    let status = rig.status(leader);
+    let verdict = rig.claim(leader, status.committed, deposit(1, n));
+    assert_eq!(verdict, if status.is_held { Verdict::NotLeader } else { Verdict::Committed });
+    assert_eq!((alarms(rig).contains("may be backups"), !rig.view_reply().leads), (status.is_held, status.is_held));
+    status.is_held
+}
+
+/// How many seconds ahead of the true time a lock would be dated, unless the time is in doubt.
+fn date_error(rig: &mut Rig) -> Option<i64> {
+    pass(rig, 2);
+    rig.view_reply().present.map(|present| present as i64 - (START + rig.now.as_secs()) as i64)
+}
+
+#[track_caller]
+fn dates_rightly(rig: &mut Rig) {
+    let error = date_error(rig);
+    assert!(error.is_some_and(|error| (-2..=0).contains(&error)), "a lock is dated {error:?} s ahead");
+}
+
+fn reboot(rig: &mut Rig, id: u32) {
+    rig.cut_power(id);
+    rig.start(id);
+}
+
 #[test]
 fn one_wrong_clock_changes_nothing_and_with_a_voter_down_can_only_hold_time_back() {
     let mut rig = Rig::new(9);
@@ -125,6 +159,7 @@ fn a_jump_is_not_forgotten_by_new_leaders_restarts_or_reboots() {
         }
     }
     outage(&mut rig, Rig::cut_power, 100, [DAY; 3]);
+    confirm_disks(&mut rig);
     assert!(lead_after(&mut rig, 330) < -90, "the outage cannot be told from the jump");
     assert!(alarms(&mut rig).contains("tallow confirm-time"));
     set_clocks(&mut rig, [0; 3]);
@@ -168,6 +203,7 @@ fn one_machine_that_stayed_up_measures_the_outage_even_if_it_is_heard_late() {
 fn after_a_power_cut_log_time_waits_and_then_catches_up_by_itself() {
     let mut rig = used(7);
     outage(&mut rig, Rig::cut_power, HOUR / 4, [0; 3]);
+    confirm_disks(&mut rig);
     assert!(lead_after(&mut rig, 290) <= -HOUR / 4);
     assert!(alarms(&mut rig).contains("catches up by itself"));
     assert!((-HOUR / 8 - 99..-HOUR / 8 + 99).contains(&lead_after(&mut rig, 60)));
@@ -199,6 +235,7 @@ fn an_outage_that_is_too_long_or_that_one_clock_denies_waits_for_an_operator() {
     for (length, skews, reason) in [(8 * DAY, [0; 3], "too long"), (100, [DAY, DAY, 0], "not every clock")] {
         let mut rig = used(9);
         outage(&mut rig, Rig::cut_power, length, skews);
+        confirm_disks(&mut rig);
         assert!(lead_after(&mut rig, 330) <= -length);
         assert!(alarms(&mut rig).contains(reason));
         set_clocks(&mut rig, [0; 3]);
@@ -243,4 +280,145 @@ fn the_measured_time_follows_a_small_correction_slowly() {
     outage(&mut rig, Rig::kill, 10 * HOUR, [30; 3]);
     pass(&mut rig, 2);
     assert!((29..=30).contains(&lead(&mut rig)));
+}
+
+#[test]
+fn after_a_long_outage_the_bank_is_held_through_elections_and_reboots_until_an_operator_answers() {
+    let mut rig = used(13);
+    outage(&mut rig, Rig::cut_power, 610, [0; 3]);
+    assert!(is_held(&mut rig));
+    assert!(matches!(confirm(&mut rig), Outcome::Refused(_)), "the time says nothing about the disks");
+    assert!(matches!(rig.propose(Command::Audit), Outcome::Refused(_)));
+    let leader = rig.leader();
+    rig.post(CLIENT, leader, Barrier { id: 1, marks: Vec::new() });
+    assert_eq!(rig.receive(ms(1000), |message| matches!(message, Message::BarrierReply(_)).then_some(())), None);
+    for end in [Rig::kill, Rig::cut_power] {
+        outage(&mut rig, end, 1, [0; 3]);
+        assert!(is_held(&mut rig));
+    }
+    confirm_disks(&mut rig);
+    assert!(!is_held(&mut rig));
+    outage(&mut rig, Rig::kill, HOUR, [0; 3]);
+    assert!(!is_held(&mut rig), "the answer is in the log");
+}
+
+#[test]
+fn a_bank_is_not_held_after_a_short_outage_however_idle_it_was_and_whatever_one_clock_says() {
+    let mut rig = used(14);
+    outage(&mut rig, Rig::kill, 30 * DAY, [0; 3]);
+    pass(&mut rig, 700);
+    outage(&mut rig, Rig::cut_power, 590, [YEAR, 0, -5]);
+    assert!(!is_held(&mut rig));
+}
+
+#[test]
+fn clocks_that_boot_wrong_hold_the_bank_until_they_are_mended_and_hide_no_long_outage() {
+    for (length, skews) in [(60, [8 * HOUR; 3]), (60, [-YEAR; 3]), (DAY, [-YEAR; 3]), (DAY, [-DAY, 0, 0])] {
+        let mut rig = used(15);
+        outage(&mut rig, Rig::cut_power, length, skews);
+        assert!(is_held(&mut rig));
+        set_clocks(&mut rig, [0; 3]);
+        assert_eq!(is_held(&mut rig), length > 600);
+    }
+}
+
+#[test]
+fn no_lock_is_dated_while_the_time_is_in_doubt() {
+    for skews in [[DAY; 3], [-DAY; 3]] {
+        let mut rig = used(16);
+        set_clocks(&mut rig, skews);
+        assert_eq!(date_error(&mut rig), None);
+        set_clocks(&mut rig, [0; 3]);
+        dates_rightly(&mut rig);
+    }
+    let mut rig = used(16);
+    outage(&mut rig, Rig::cut_power, 16 * DAY, [0; 3]);
+    confirm_disks(&mut rig);
+    assert_eq!(date_error(&mut rig), None);
+    assert!(matches!(confirm(&mut rig), Outcome::Committed(_)));
+    dates_rightly(&mut rig);
+}
+
+#[test]
+fn after_a_power_cut_locks_are_dated_once_the_clocks_have_had_time_to_be_mended() {
+    let mut rig = used(17);
+    outage(&mut rig, Rig::cut_power, 30, [0; 3]);
+    dates_rightly(&mut rig);
+    outage(&mut rig, Rig::cut_power, 100, [8 * HOUR; 3]);
+    confirm_disks(&mut rig);
+    assert_eq!(date_error(&mut rig), None);
+
+    let mut rig = used(17);
+    outage(&mut rig, Rig::cut_power, 12 * HOUR, [0; 3]);
+    pass(&mut rig, 300);
+    confirm_disks(&mut rig);
+    dates_rightly(&mut rig);
+}
+
+#[test]
+fn clocks_that_are_a_little_slow_shorten_no_lock() {
+    let mut rig = used(18);
+    set_clocks(&mut rig, [-40; 3]);
+    dates_rightly(&mut rig);
+}
+
+#[test]
+fn one_fast_timer_moves_no_date_whichever_machines_reboot() {
+    for (gain, is_together) in [(30, false), (30, true), (72, false), (72, true)] {
+        let mut rig = used(19);
+        rig.node(1).uptime_gain = Duration::from_secs(gain);
+        for id in [2, 3] {
+            reboot(&mut rig, id);
+            if !is_together {
+                pass(&mut rig, 6);
+                dates_rightly(&mut rig);
+            }
+        }
+        pass(&mut rig, 6);
+        if gain > 60 && is_together {
+            // This cannot be told from three wall clocks that have gone back.
+            assert_eq!(date_error(&mut rig), None);
+            reboot(&mut rig, 1);
+            pass(&mut rig, 6);
+        }
+        dates_rightly(&mut rig);
+    }
+}
+
+#[test]
+fn with_a_voter_down_a_lock_is_dated_if_either_kind_of_clock_agrees() {
+    let mut rig = used(20);
+    rig.kill(3);
+    rig.node(1).skew = YEAR;
+    pass(&mut rig, 3);
+    dates_rightly(&mut rig);
+    rig.node(1).uptime_gain = Duration::from_secs(40);
+    assert_eq!(date_error(&mut rig), None);
+    assert!(alarms(&mut rig).contains("Start the third"));
+    rig.node(1).skew = 0;
+    dates_rightly(&mut rig);
+}
+
+#[test]
+fn a_container_that_restarts_with_the_same_boot_id_and_less_uptime_has_rebooted() {
+    let mut rig = Rig::created(21);
+    for id in VOTERS {
+        rig.node(id).is_container = true;
+        rig.start(id);
+    }
+    rig.commit(0..1);
+    pass(&mut rig, 100);
+    for id in VOTERS {
+        reboot(&mut rig, id);
+        pass(&mut rig, 6);
+        is_on_time(&mut rig);
+    }
+    pass(&mut rig, 100);
+    outage(&mut rig, Rig::cut_power, 5, [0; 3]);
+    pass(&mut rig, 20);
+    is_on_time(&mut rig);
+    assert_eq!(alarms(&mut rig), "");
+    outage(&mut rig, Rig::cut_power, HOUR, [0; 3]);
+    pass(&mut rig, 200);
+    assert!(is_held(&mut rig));
 }

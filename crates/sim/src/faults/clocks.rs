@@ -1,9 +1,10 @@
-//! A time server that sets several sequencers' wall clocks wrong at once.
+//! A time server that sets several sequencers' wall clocks wrong at once, and the operator who confirms the time.
 
 use super::{Later, Nemesis};
 use crate::{Dice, World};
 use std::time::Duration;
-use tallow_protocol::Role;
+use tallow_admin::ConfirmTime;
+use tallow_protocol::{NodeId, Role};
 
 const HOUR_MILLIS: i64 = 60 * 60 * 1000;
 
@@ -23,5 +24,26 @@ impl Nemesis {
             self.plan(until + (until - world.now()), Later::Mend(id));
         }
         Some(())
+    }
+}
+
+/// The operator who runs `tallow confirm-time`, though only after a long outage. Anything less must mend itself.
+#[derive(Default)]
+pub(super) struct Timeteller {
+    command: Option<NodeId>,
+    rests_until: Duration,
+}
+
+impl Timeteller {
+    /// It waits until faults have ended, since the bank takes clocks as true that are up to two minutes off.
+    pub fn poll(&mut self, is_healed: bool, world: &mut World) {
+        if let Some(conclusion) = self.command.and_then(|admin| world.conclusions.remove(&admin)) {
+            world.coverage.add("operator: confirmed the time", conclusion.is_ok().into());
+            (self.command, self.rests_until) = (None, world.now() + world.random.millis(100, 2000));
+        }
+        let is_due = is_healed && self.command.is_none() && world.now() >= self.rests_until;
+        if is_due && world.observer.outage.has_struck && world.is_log_time_behind() {
+            self.command = Some(world.administer(ConfirmTime(world.wall_clock().as_secs())));
+        }
     }
 }

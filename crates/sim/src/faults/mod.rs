@@ -32,6 +32,7 @@ pub(crate) struct Nemesis {
     pub operator: Operator,
     custody: custody::Custody,
     pub rescuer: Rescuer,
+    timeteller: clocks::Timeteller,
     /// Whether the run's disaster is still to come, or under way.
     pub is_disaster_due: bool,
     disaster: Option<Course>,
@@ -88,6 +89,7 @@ impl Nemesis {
             operator: Operator::new(&mut world.random),
             custody: Default::default(),
             rescuer: Rescuer::new(world),
+            timeteller: Default::default(),
             is_disaster_due: world.setup.disaster.is_some(),
             disaster: None,
             outcast: None,
@@ -114,6 +116,7 @@ impl Nemesis {
         let now = world.now();
         self.operator.poll(world);
         self.custody.poll(world);
+        self.timeteller.poll(matches!(self.next, Next::Never), world);
         self.rescuer.poll(matches!(self.next, Next::Never), self.outcast.as_deref(), world);
         while let Some(due) = self.later.first_entry().filter(|due| due.key().0 <= now) {
             let later = due.remove();

@@ -38,6 +38,8 @@ pub(crate) struct Rescuer {
 struct Case {
     may_accept_loss: bool,
     accepted: Option<u128>,
+    /// Whether the operator says that the disks are current.
+    vouches: bool,
     mishaps_left: u32,
     runs_at: Duration,
 }
@@ -81,7 +83,13 @@ impl Rescuer {
 
     fn open_case(&mut self, may_accept_loss: bool, world: &mut World) {
         let mishaps_left = world.random.pick(&[0, 1, 1, 2]);
-        self.case.get_or_insert(Case { may_accept_loss, accepted: None, mishaps_left, runs_at: world.now() });
+        self.case.get_or_insert(Case {
+            may_accept_loss,
+            accepted: None,
+            vouches: false,
+            mishaps_left,
+            runs_at: world.now(),
+        });
     }
 
     /// `outcast` is the zone that is lost, if any.
@@ -92,7 +100,13 @@ impl Rescuer {
             return;
         }
         self.looks_at = now + LOOK_EVERY;
-        if world.is_every_range_served() && !world.may_have_forked_voter(outcast) && !world.has_fenced_voter(outcast) {
+        // A bank that is held adds to its log, and serves nobody.
+        let is_held = world.observer.outage.has_struck && !world.is_any_signer_ready();
+        if !is_held
+            && world.is_every_range_served()
+            && !world.may_have_forked_voter(outcast)
+            && !world.has_fenced_voter(outcast)
+        {
             self.served_at = now;
         }
         let is_stalled = now > world.observer.tree.grew_at.min(self.served_at).max(self.rested_at) + self.patience;
@@ -120,8 +134,12 @@ impl Rescuer {
             let is_raced = has_mishap && world.random.percent(35);
             case.mishaps_left -= u32::from(has_mishap);
             case.runs_at = if is_raced { now + world.random.millis(1, 1500) } else { Duration::MAX };
-            let options =
-                RecoverOptions { dry_run: world.random.percent(15), accepted_loss: case.accepted, last_payout: None };
+            let options = RecoverOptions {
+                dry_run: world.random.percent(15),
+                accepted_loss: case.accepted,
+                last_payout: None,
+                disks_are_current: case.vouches && !world.observer.outage.is_restore,
+            };
             let interruption =
                 (has_mishap && !is_raced).then_some(Interruption::AfterFences(world.observer.fences_sent));
             world.coverage.add("recover: two commands at once", self.commands.len() as u64);
@@ -156,16 +174,24 @@ impl Rescuer {
             }
         };
         world.coverage.hit(&format!("recover: {:?}", report.ending));
-        if command.is_all_in_reach && report.loss != Exposure::Nothing {
+        let is_only_outage = world.may_doubt_outage() && report.may_be_restored && report.reasons.len() == 1;
+        if command.is_all_in_reach && report.loss != Exposure::Nothing && !is_only_outage {
             world.fail(Breach::FalseReport.because(format!("nothing is lost, but recover says {report:?}")));
         }
         match report.ending {
             Ending::Possible => {}
+            Ending::Declined
+                if report.may_be_restored
+                    && !world.observer.outage.is_restore
+                    && !command.options.disks_are_current =>
+            {
+                self.case.iter_mut().for_each(|case| case.vouches = true);
+            }
             Ending::Declined => self.consider(report.loss, world),
-            Ending::Healthy | Ending::Recovered if command.options.dry_run && report.ending == Ending::Recovered => {
+            Ending::Recovered | Ending::Resumed if command.options.dry_run => {
                 world.fail(Breach::WrongAnswer.because("a dry run recovered the bank"));
             }
-            Ending::Healthy | Ending::Recovered => {
+            Ending::Healthy | Ending::Recovered | Ending::Resumed => {
                 let is_new = report.ending == Ending::Recovered;
                 self.case = None;
                 self.rested_at = now;

@@ -132,6 +132,8 @@ impl Log {
                 mark: None,
                 last: committed,
                 stoppage: None,
+                is_held: false,
+                clocks: None,
                 log_bytes: 0,
                 replicas: SEQUENCERS.map(|node| Replica { node, voter: true, matched: None }).into(),
                 stores: Vec::new(),

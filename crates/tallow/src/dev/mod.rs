@@ -2,6 +2,7 @@
 
 mod cluster;
 mod local;
+mod outage;
 mod plan;
 
 use crate::node::format::{self, USED_PERMITS};
@@ -128,6 +129,9 @@ async fn supervise(folder: BankFolder, options: Options) -> Result<()> {
     loop {
         // `tallow apply` may be deleting a machine's folder.
         let changed = folder.bundle_paths().is_ok_and(|paths| supervisor.tend(&paths));
+        if !announced && let Err(error) = outage::answer(&folder, &supervisor) {
+            tracing::warn!(%error, "cannot confirm that the disks are current");
+        }
         if announced && changed {
             Cluster::of(folder.path(), &supervisor).write(folder.path())?;
         } else if !announced && answers(&supervisor, began) {

@@ -1,12 +1,13 @@
 //! Real processes with wrong wall clocks: no lock opens and no keyset expires early.
 
-use crate::bank::{Bank, Paid, TALLOW, fail, until};
+use crate::bank::{Bank, Paid, TALLOW, copy_folder, fail, page, read_token, tallow, until};
 use rustix::process::Signal;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
-use std::process::Command;
-use std::time::{Duration, SystemTime};
+use std::process::{Command, Stdio};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use tallow::{ClusterNode, Process};
 use tallow_cashu::lock::Condition;
 use tallow_cashu::{Hex, token::Coin};
 use tallow_wallet::{Outcome, Output, Swap, random, unix_now};
@@ -195,4 +196,90 @@ fn a_bank_of_the_first_release_whose_log_time_is_ahead_is_set_back() {
     let bank = Bank::start_with(clocks.program(), scratch, &[]);
     bank.await_health();
     assert!((then..then + HOUR).contains(&log_time(&bank)));
+}
+
+/// Kills every node of a bank that restarts none, and starts them again on machines that have rebooted `later` seconds on.
+fn black_out(bank: &Bank, clocks: &Clocks, later: i64, meanwhile: impl FnOnce()) -> Vec<Process> {
+    let nodes = bank.nodes();
+    nodes.iter().for_each(|node| bank.end(&node.name, Signal::KILL));
+    nodes.iter().flat_map(|node| &node.memory_dir).for_each(|memory| fs::remove_dir_all(memory).unwrap());
+    meanwhile();
+    clocks.reboot();
+    clocks.set(&SEQUENCERS, later);
+    let start = |node: &ClusterNode| {
+        Process::spawn(Command::new(clocks.program()).args(&node.command[1..]).stderr(Stdio::null())).unwrap()
+    };
+    let processes = nodes.iter().map(start).collect();
+    until("the bank to be held", || bank.status()["stoppages"].to_string().contains("the disks may be backups"));
+    processes
+}
+
+/// Checks that no gateway clears a spend of these coins, or says that they are unspent.
+fn gives_no_answer(bank: &Bank, coins: &[Coin]) {
+    let client = bank.client();
+    let keyset = client.active_keyset().into_result().unwrap();
+    let swap = serde_json::to_vec(&Swap::exchange(coins, keyset.info.id, 1, random).request()).unwrap();
+    let y = Hex(tallow_curve::wallet::hash_to_curve(coins[0].secret.as_bytes()));
+    let status = serde_json::json!({ "Ys": [y] }).to_string().into_bytes();
+    for (path, body) in [("/v1/swap", swap), ("/v1/checkstate", status)] {
+        let answer = client.attempt(path, Some(&body), Duration::from_secs(2));
+        assert!(answer.as_ref().map_or(true, |(status, _)| *status == 503), "{path}: {answer:?}");
+    }
+    assert!(bank.nodes().iter().filter(|node| node.role == "gateway").all(|node| page(node, "/ready").is_none()));
+}
+
+#[test]
+fn a_bank_that_is_restored_whole_clears_nothing_until_the_loss_is_accepted() {
+    let (clocks, backup) = (Clocks::new(), TempDir::new().unwrap());
+    let mut bank = clocks.start(&[]);
+    let (coins, data) = (bank.issue(1), bank.dir().join("data"));
+    bank.stop();
+    copy_folder(&data, backup.path());
+    bank.restart(&["--no-restart"]);
+    Paid::new(&bank.client(), coins.clone());
+    let _nodes = black_out(&bank, &clocks, 9 * HOUR, || {
+        fs::remove_dir_all(&data).unwrap();
+        copy_folder(backup.path(), &data);
+    });
+    gives_no_answer(&bank, &coins);
+    fail(bank.dir(), &["audit"], "tallow recover");
+
+    let newest = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(log_time(&bank) as u64));
+    let declined = tallow(bank.dir(), &["recover"]);
+    let text = String::from_utf8(declined.stdout).unwrap();
+    assert_eq!(declined.status.code(), Some(1));
+    assert!([&newest.to_string(), "--disks-are-current", "--accept-loss"].iter().all(|it| text.contains(it)), "{text}");
+    assert!(bank.run(&["recover", "--accept-loss=1"]).contains("Payouts go on after number 1000000000"));
+    Paid::new(&bank.client(), bank.issue(1));
+}
+
+#[test]
+fn after_a_long_outage_payments_clear_on_an_operators_word_and_locks_wait_for_the_time() {
+    let (clocks, wallets) = (Clocks::new(), TempDir::new().unwrap());
+    let bank = clocks.start(&["--no-restart"]);
+    let (paid, token) = (Paid::new(&bank.client(), bank.issue(1)), bank.run(&["issue", "8"]));
+    let wallet = |name, arguments: &[&str]| tallow(wallets.path(), &[&["wallet", "-w", name], arguments].concat());
+    for name in ["payer", "payee"] {
+        assert!(wallet(name, &["init", "--url", &bank.gateways()[0]]).status.success());
+    }
+    assert!(wallet("payer", &["receive", token.trim()]).status.success());
+    let invoice = String::from_utf8(wallet("payee", &["invoice", "4", "--lock=7days"]).stdout).unwrap();
+
+    let _nodes = black_out(&bank, &clocks, 16 * DAY, || {});
+    bank.run(&["recover", "--disks-are-current", "--dry-run"]);
+    gives_no_answer(&bank, &paid.coins);
+    assert!(bank.run(&["recover", "--disks-are-current"]).contains("Payments clear again"));
+    paid.still_stands(&bank.gateways());
+    Paid::new(&bank.client(), paid.coins);
+
+    let time = || bank.client().call::<serde_json::Value>("/v1/time", None).into_result().unwrap();
+    assert_eq!(time()["current"], false);
+    let waiting = wallet("payer", &["--patience=2s", "pay", invoice.trim()]);
+    assert_eq!((waiting.status.code(), &waiting.stdout[..]), (Some(4), &b""[..]), "{waiting:?}");
+    let now = SystemTime::now() + Duration::from_hours(16 * 24);
+    bank.run(&["confirm-time", &humantime::format_rfc3339(now).to_string()]);
+    until("the time to be known", || time()["current"] == true);
+    let token = String::from_utf8(wallet("payer", &["pay", invoice.trim()]).stdout).unwrap();
+    let lock = Condition::parse(&read_token(&bank.client(), &token).coins[0].secret).unwrap().unwrap();
+    assert!(lock.locktime.unwrap().abs_diff(unix_now() + 23 * DAY as u64) < 300);
 }

@@ -26,6 +26,9 @@ impl Nemesis {
             .add("disaster: while nodes or ranges are being changed", self.operator.is_changing_nodes().into());
         bring_back(&course.lagging, world);
         world.network.news_held_until = None;
+        if matches!(kind, LongOutage | RestoredWhole) {
+            return self.black_out(course, world);
+        }
         if matches!(kind, FlippedBit | TwoZonesBack)
             || !matches!(kind, CopiedDisk | RunningImage | ClonedProcess | LateNews | StaggeredDisks)
                 && world.random.percent(25)

@@ -4,6 +4,7 @@
 //! disaster may also roll stores back, restart signers, and keep some nodes away until after the bank has recovered.
 
 mod blow;
+mod outage;
 mod scripts;
 
 use super::strike::{cast, cut_both_ways};
@@ -59,6 +60,10 @@ pub enum Disaster {
     ZoneAndReboot,
     /// The power fails, and the leader's zone stays down.
     TwoZonesBack,
+    /// The power is off everywhere for over ten minutes.
+    LongOutage,
+    /// The same, and meanwhile every disk is put back from its backup.
+    RestoredWhole,
 }
 
 impl Disaster {
@@ -92,6 +97,8 @@ pub(super) enum Act {
     /// One sequencer gets its backup ahead of the rest.
     GoBack(NodeId),
     Blow,
+    /// The power returns after a long outage.
+    Dawn,
     /// The twin and its original each keep one of the other sequencers, so that both have a majority.
     Split,
     /// The absent nodes return at this time, or as soon as the bank has been recovered.
@@ -124,6 +131,7 @@ impl Nemesis {
                 self.lose_disk(id, disk, world);
             }
             (Act::Blow, Some(_)) => self.blow(world),
+            (Act::Dawn, Some(_)) => self.dawn(world),
             (Act::Ripen, Some(course)) => {
                 let is_early = world.log().spends().len() < course.spends_before + SPENDS_AT_STAKE;
                 if is_early && now < course.began_at + PRELUDE_MAX {

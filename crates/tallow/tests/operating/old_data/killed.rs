@@ -1,7 +1,7 @@
-//! A bank that release 0.1.0 was running when it was killed under load opens by starting its nodes, and nothing else.
+//! A bank that release 0.1.0 was running when it was killed under load opens by starting its nodes, as after any outage.
 
 use super::unpacked::{Call, Unpacked};
-use crate::bank::{Paid, confirm_time, read_token};
+use crate::bank::{Paid, confirm_time, read_token, tallow, until};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::thread::sleep;
@@ -33,8 +33,21 @@ pub fn second_spends(record: &[Call]) -> impl Iterator<Item = String> {
     })
 }
 
+/// The fixture may be older than this machine's boot, and the bank then asks about its disks. That must be all it needs.
+fn answer_for_outage(bank: &Unpacked) {
+    let mut status = Value::Null;
+    until("a leader", || {
+        status = serde_json::from_slice(&tallow(bank.dir(), &["status", "--json"]).stdout).unwrap_or_default();
+        status["leader"].is_string()
+    });
+    if status["stoppages"].to_string().contains("the disks may be backups") {
+        assert_eq!(json(&bank.run(&["recover", "--disks-are-current", "--json"]))["ending"], "resumed");
+    }
+}
+
 /// Checks that all that clients were told before the kill still stands, and settles what they were not told.
 fn keeps_its_word(bank: &Unpacked) {
+    answer_for_outage(bank);
     let record = Call::read(bank.dir());
     let mut spends = BTreeMap::new();
     for (index, call) in record.iter().enumerate().filter(|(_, call)| call.is_spend()) {

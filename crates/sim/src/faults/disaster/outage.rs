@@ -1,0 +1,39 @@
+//! Every machine is off for longer than the bank takes on trust, and may come back with old disks.
+
+use super::{Act, Course, Disaster};
+use crate::faults::{Later, Nemesis};
+use crate::world::Death;
+use crate::{Dice, World};
+use std::time::Duration;
+use tallow_protocol::Role;
+
+/// Over ten minutes even by clocks that are half a minute slow.
+const OUTAGE: Duration = Duration::from_secs(640);
+
+impl Nemesis {
+    pub(super) fn black_out(&mut self, mut course: Course, world: &mut World) {
+        let (is_restore, until) = (course.kind == Disaster::RestoredWhole, world.now() + OUTAGE);
+        for id in world.ids(|_| true) {
+            world.end(id, Death::PowerLoss);
+            world.node(id).down_until = until + world.random.millis(0, 500);
+            if let Some(backup) = course.backups.get(&id).filter(|_| is_restore) {
+                // Some logs may not have been backed up at all, so that a recovery must start from the stores.
+                let is_lost = world.nodes[&id].member.role == Role::Sequencer && world.random.percent(20);
+                let disk = if is_lost { world.empty_disk() } else { backup.disk.clone() };
+                self.lose_disk(id, disk, world);
+            }
+        }
+        world.observer.outage.strike(is_restore);
+        course.is_alone = true;
+        self.disaster = Some(course);
+        self.plan(until, Later::Disaster(Act::Dawn));
+    }
+
+    /// Ordinary faults may begin again, so that the question must outlast leaders and further reboots.
+    pub(super) fn dawn(&mut self, world: &mut World) {
+        self.disaster.iter_mut().for_each(|course| course.is_alone = world.random.percent(30));
+        world.setbacks += 1;
+        self.rescuer.alert(world);
+        self.plan(world.now(), Later::Disaster(Act::End(world.now() + world.random.millis(2000, 9000))));
+    }
+}
