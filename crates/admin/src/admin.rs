@@ -3,7 +3,7 @@
 use crate::Survey;
 use std::fmt;
 use std::time::Duration;
-use tallow_protocol::{Context, Event, Halt, Machine, Mark, Member, Message, Metrics, NoJob, NodeId};
+use tallow_protocol::{Context, Event, Halt, LastSeen, Machine, Member, Message, Metrics, NoJob, NodeId};
 
 /// One thing that an operator can ask for.
 pub trait Procedure {
@@ -114,14 +114,15 @@ impl<P: Procedure> Admin<P> {
 
     /// Has it tell the sequencers of a commit that was seen on an earlier visit. If every machine has gone back in
     /// time together, nobody else can.
-    pub fn with_mark(mut self, mark: Option<Mark>) -> Self {
+    pub fn with_mark(mut self, mark: Option<LastSeen>) -> Self {
         self.bank.remember(mark);
         self
     }
 
-    /// The mark to keep for the next visit: the leader's latest commit.
-    pub fn mark(&self) -> Option<Mark> {
-        self.bank.leader().and_then(|(_, leader)| leader.mark).max(self.bank.mark())
+    /// The mark to keep for the next visit, if the leader's latest commit supersedes the one that it was given.
+    pub fn new_mark(&self) -> Option<&LastSeen> {
+        let latest = self.bank.leader().and_then(|(_, leader)| leader.mark.as_ref());
+        latest.filter(|latest| self.bank.mark().is_none_or(|known| latest.supersedes(known)))
     }
 
     /// How far it has got.

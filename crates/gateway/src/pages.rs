@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_cashu::{Code, KeysetId, Point, Refusal, limits, treasury};
 use tallow_protocol::message::operation::{Catalogue, Doubt};
-use tallow_protocol::{Edition, EpochState, Timestamp};
+use tallow_protocol::{Edition, EpochState, Lineage, Timestamp};
 
 /// Log time moves in whole seconds, so it is often this far behind without lagging.
 const TIME_STEP_SECONDS: u64 = 1;
@@ -59,7 +59,11 @@ impl Pages {
 
     /// Takes in a catalogue, and says whether it is newer than the last.
     pub(crate) fn update(&mut self, catalogue: &Catalogue) -> bool {
-        let newer = self.edition() < Some(catalogue.view.edition());
+        let edition = catalogue.view.edition();
+        let newer = self
+            .rendered
+            .as_ref()
+            .is_none_or(|held| edition.is_news_to(held.edition) && !held.lineage.overrules(edition.generation));
         if newer {
             (self.rendered, self.time) = (Some(Rendered::new(catalogue)), self.time.max(catalogue.view.time));
         }
@@ -126,6 +130,7 @@ impl Pages {
 
 struct Rendered {
     edition: Edition,
+    lineage: Lineage,
     info: Response,
     active_keys: Response,
     keysets: Response,
@@ -177,7 +182,15 @@ impl Rendered {
             listed.push(listing);
         }
         let (edition, info) = (catalogue.view.edition(), info(catalogue));
-        Self { edition, info, active_keys, keysets: list(&listed), keysets_so_far: list(&so_far), keys }
+        Self {
+            edition,
+            lineage: catalogue.lineage.clone(),
+            info,
+            active_keys,
+            keysets: list(&listed),
+            keysets_so_far: list(&so_far),
+            keys,
+        }
     }
 
     fn find(&self, reader: &Reader) -> Option<&Response> {

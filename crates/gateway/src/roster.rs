@@ -23,7 +23,7 @@ impl Roster {
 
     /// Takes the members of a view, and says whether it is newer than the last.
     pub(crate) fn learn(&mut self, view: &View) -> bool {
-        let is_newer = view.edition() > self.edition;
+        let is_newer = view.edition().is_news_to(self.edition);
         if is_newer {
             (self.members, self.edition) = (view.members.clone(), view.edition());
         }

@@ -39,8 +39,14 @@ pub struct Edition {
 }
 
 impl Edition {
-    /// Above every real one.
+    /// Above every real one. A node that wants no view claims to have this.
     pub const MAX: Self = Self { generation: Generation { number: u32::MAX, nonce: u32::MAX }, version: Position::MAX };
+
+    /// Whether a view of this edition is worth showing to a node that has one of `held`. Between generations, only
+    /// their [lineages](crate::Lineage) can say which stands.
+    pub fn is_news_to(self, held: Self) -> bool {
+        held != Self::MAX && (self.generation != held.generation || self.version > held.version)
+    }
 }
 
 /// The result of applying every [`Command`] up to some position.

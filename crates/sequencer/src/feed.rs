@@ -245,10 +245,13 @@ impl Stream {
     fn admit(&mut self, group: &Group, cx: &mut Context) {
         let (state, after_min) = (group.state(), group.log().trimmed());
         // Under a fence nothing more commits, and the recovery wants each store as far as it can get.
-        let is_waived = group.has_overruled(&self.seen) || group.is_fenced();
+        // The store's mark of a lower rival generation would be lost under ours.
+        let is_waived =
+            group.has_overruled(&self.seen) || group.is_fenced() && self.seen.generation() >= group.generation();
         self.is_admitted = group.is_serving() && group.holds(&self.sent) && (is_waived || group.holds(&self.seen));
         self.is_blocked = false;
-        if !group.is_serving() || !group.has_overruled(&self.sent) {
+        let may_displace = group.has_overruled(&self.sent) && group.lineage().includes(self.seen.generation());
+        if !group.is_serving() || !may_displace {
             return;
         }
         if let Some(Restart { summary, sources }) = state.restart.as_deref()

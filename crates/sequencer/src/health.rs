@@ -6,7 +6,7 @@ use crate::leader::time;
 use crate::{Context, Sequencer};
 use std::time::Duration;
 use tallow_protocol::message::sequencer_admin::{self, Replica, Status};
-use tallow_protocol::{Clocks, Metrics, NodeId, Objection, Payouts, Timestamp};
+use tallow_protocol::{Clocks, LastSeen, Metrics, NodeId, Objection, Payouts, Timestamp};
 
 const WATCH_PERIOD: Duration = Duration::from_secs(1);
 
@@ -77,7 +77,7 @@ impl Sequencer {
             leader: group.leader().filter(|_| group.has_leader()),
             trimmed: group.log().trimmed(),
             committed: state.position(),
-            mark: group.is_serving().then(|| state.mark()),
+            mark: group.is_serving().then(|| LastSeen { mark: state.mark(), lineage: group.lineage().clone() }),
             last: group.last().position,
             stoppage: self.stoppage(),
             is_held: self.is_held(),
@@ -114,10 +114,14 @@ impl Sequencer {
     }
 
     /// Every alarm by name, with what to tell an operator if it is raised.
-    fn alarms(&self) -> [(&'static str, Option<String>); 13] {
+    fn alarms(&self) -> [(&'static str, Option<String>); 14] {
         let (group, log, vitals) = (&self.group, self.group.log(), &self.vitals);
         let is_superseded = group.standing() == Standing::Waiting(&Obstacle::Superseded);
         let copy = is_superseded.then(|| "another process has started as this node; stop one of them".into());
+        let rival = Some(group.rivals()).filter(|nodes| !nodes.is_empty()).map(|nodes| {
+            let names = self.names(&nodes);
+            format!("a history that no recovery has settled with its own is held by {names}; run `tallow recover`")
+        });
         let repair = group.is_damaged().then(|| "its log is empty, old or damaged, and is not repaired yet".into());
         let history = log.damaged().next().map(|file| format!("the old log file {file} is damaged"));
         let is_over_budget = log.bytes() > self.config.budget_bytes.saturating_add(2 * self.config.segment_bytes);
@@ -128,6 +132,7 @@ impl Sequencer {
         [
             ("rejoin", self.stoppage()),
             ("outage", self.is_held().then(|| describe_hold(group.state().view().time))),
+            ("rival", rival),
             ("copy", copy),
             ("repair", repair),
             ("history", history),

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tallow_admin::Permit;
 use tallow_cashu::{Hex, Point};
 use tallow_curve::schnorr;
-use tallow_protocol::{Charter, Mark, Member, NodeId, Placement, Role, Timestamp, View};
+use tallow_protocol::{Charter, LastSeen, Member, NodeId, Placement, Role, Timestamp, View};
 use tallow_runtime::{Credentials, Identity, Remote, Settings};
 
 const MACHINES: &str = "machines";
@@ -217,12 +217,12 @@ impl BankFolder {
     }
 
     /// The furthest commit that commands run from this folder have seen.
-    pub fn last_seen(&self) -> Result<Option<Mark>, Error> {
+    pub fn last_seen(&self) -> Result<Option<LastSeen>, Error> {
         crate::last_seen::read(&self.admin_path())
     }
 
     /// Keeps a later one.
-    pub fn save_last_seen(&self, mark: Mark) -> Result<(), Error> {
+    pub fn save_last_seen(&self, mark: &LastSeen) -> Result<(), Error> {
         crate::last_seen::write(&self.admin_path(), mark)
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tallow_cashu::{Denomination, Hex, KeysetId, keyset_id};
 use tallow_curve::SigningKey;
 use tallow_protocol::message::operation::{Catalogue, Keyset};
-use tallow_protocol::{Charter, Epoch, EpochNumber, EpochState, View};
+use tallow_protocol::{Charter, Epoch, EpochNumber, EpochState, Lineage, View};
 
 /// Picks one key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,10 +60,10 @@ impl Keyring {
     }
 
     /// What gateways publish for `view`.
-    pub fn catalogue(&self, view: &View) -> Option<Catalogue> {
+    pub fn catalogue(&self, view: &View, lineage: &Lineage) -> Option<Catalogue> {
         let listed = view.epochs.iter().zip(&self.epochs).filter(|(epoch, _)| epoch.state != EpochState::Archived);
         let keysets = listed.map(|(_, keys)| keys.public.clone()).collect();
-        self.covers(view).then(|| Catalogue { view: view.clone(), keysets })
+        self.covers(view).then(|| Catalogue { view: view.clone(), keysets, lineage: lineage.clone() })
     }
 }
 

@@ -48,7 +48,7 @@ pub(crate) enum Work {
         position: Position,
         scan: Scan,
     },
-    Seen(crate::seen::Write),
+    Seen(tallow_seen::Write),
     /// Deletes the files of a copy that is no longer wanted.
     Abandon(Box<Import>),
     /// Deletes the files that were set aside after their manifest was damaged.
@@ -69,6 +69,12 @@ pub(crate) enum Outcome {
 impl From<Work> for Job {
     fn from(work: Work) -> Self {
         Self(work)
+    }
+}
+
+impl From<tallow_seen::Write> for Job {
+    fn from(write: tallow_seen::Write) -> Self {
+        Self(Work::Seen(write))
     }
 }
 

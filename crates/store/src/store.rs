@@ -54,7 +54,7 @@ impl Store {
         let replica = Replica::open(&config, &disk)?;
         tracing::info!(position = replica.position(), complete = %replica.complete(), "opened the store");
         Ok(Self {
-            seen: SeenFile::open(&*disk, config.genesis.charter.bank, replica.head())
+            seen: SeenFile::open(&*disk, config.genesis.charter.bank, config.id, replica.history())
                 .map_err(tallow_runs::Error::from)?,
             directory: Directory::new(&config, replica.view(), cx),
             scrub_at: cx.now + config.scrub_interval,
@@ -116,7 +116,8 @@ impl Store {
                 directory.learn(&trimmed.summary.ledger.view, cx);
                 feed.handle_trimmed(from.node, trimmed, cx.now);
             }
-            Message::ViewReply(reply) => {
+            Message::ViewReply(reply) if !reply.lineage.is_rival_of(&seen.current.lineage) => {
+                seen.current.lineage.merge(&reply.lineage);
                 // A sequencer that has started may be calling the roll.
                 if seen.current.incarnations.merge(&reply.incarnations) {
                     feed.prompt();
@@ -233,7 +234,7 @@ impl Store {
             tracing::warn!(from, to = to.position, %keep, "the log does not reach back; copying the rest from peers");
         }
         self.replica.skip_to((**summary).clone(), keep, orphans);
-        self.seen.raise(to);
+        self.seen.raise_to_end_of(self.replica.history());
         self.drop_copies(cx);
         if !is_same_generation {
             self.recounts.forget();

@@ -43,6 +43,29 @@ pub enum Ending {
     Resumed,
 }
 
+/// A history that parted from the chosen one at a recovery, and that no recovery has given up yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct RivalHistory {
+    /// The number of its generation.
+    pub generation: u32,
+    /// The nodes that hold it or have seen it. There are none if only `admin/` has.
+    pub holders: Vec<String>,
+    /// How far it is known to reach.
+    pub position: u64,
+    /// Its last payout, if some node holds its books.
+    pub last_payout: Option<u64>,
+}
+
+impl fmt::Display for RivalHistory {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { generation, holders, position, last_payout } = self;
+        let holders = if holders.is_empty() { "admin/seen.json".into() } else { holders.join(", ") };
+        write!(f, "Another history is known to {holders}: generation {generation}, up to position {position}")?;
+        last_payout.iter().try_for_each(|last| write!(f, " and payout {last}"))?;
+        f.write_str(".")
+    }
+}
+
 /// What `tallow recover` found and did.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct RecoveryReport {
@@ -52,6 +75,10 @@ pub struct RecoveryReport {
     pub loss: Exposure,
     /// Why the loss is unknown, if it is.
     pub reasons: Vec<String>,
+    /// Whether the bank was clearing payments, and has been left to.
+    pub is_running: bool,
+    /// The other histories that are given up.
+    pub rivals: Vec<RivalHistory>,
     /// The node that holds the furthest history.
     pub origin: String,
     /// The position at which that history ends.
@@ -77,6 +104,8 @@ impl RecoveryReport {
             ending: Ending::Healthy,
             loss: Exposure::Nothing,
             reasons: Vec::new(),
+            is_running: true,
+            rivals: Vec::new(),
             origin: leader,
             position: status.committed,
             time: status.ledger.view.time,
@@ -95,6 +124,8 @@ impl fmt::Display for RecoveryReport {
             ending,
             loss,
             reasons,
+            is_running,
+            rivals,
             origin,
             position,
             time,
@@ -109,6 +140,7 @@ impl fmt::Display for RecoveryReport {
         }
         let time = tallow_protocol::format_time(*time);
         writeln!(f, "The furthest history is on {origin}, at position {position}. Its newest entry is of {time}.")?;
+        rivals.iter().try_for_each(|rival| writeln!(f, "{rival}"))?;
         if !silent.is_empty() {
             writeln!(f, "Not answering: {}.", silent.join(", "))?;
         }
@@ -142,6 +174,10 @@ impl fmt::Display for RecoveryReport {
             )?;
         }
         match (ending, loss, last_payout) {
+            (Ending::Declined, ..) if *is_running => f.write_str(
+                "The bank goes on without those nodes, and they keep their data. Copy what you need of it. To give it up and \
+                 bring them back, run `tallow recover --accept-loss AMOUNT` with the most that the bank will bear.",
+            ),
             (Ending::Declined, Exposure::AtMost(bound), _) => {
                 write!(f, "The bank stays stopped. Start any node that is down, or run `tallow recover --accept-loss {bound}`. If other ranges still clear payments, that figure rises, so accept more.")
             }

@@ -3,7 +3,7 @@
 //! Raft's messages have an encoding of our own, so that no protobuf parser sees bytes from the network.
 
 use crate::{ChainHash, Clocks, Edition, Fingerprint, Generation, History, Incarnation, Incarnations, Mark, NodeId};
-use crate::{Position, Recovery, Term, View};
+use crate::{Lineage, Position, Recovery, Term, View};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
@@ -49,8 +49,8 @@ pub struct Hello {
 /// What a sequencer holds, synced or not.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
-    /// The generation that it has entered.
-    pub generation: Generation,
+    /// Of the generation that it has entered.
+    pub lineage: Lineage,
     /// It takes no part in any generation before this one.
     pub fence: Generation,
     /// Its term.
@@ -65,6 +65,8 @@ pub struct Report {
     pub committed: Option<Mark>,
     /// Entries that it knows to be committed and that its log lacks.
     pub missing: Vec<Mark>,
+    /// Of those among them that belong to later generations.
+    pub successors: Vec<Lineage>,
     /// Present while it knows that its disk lost entries: how far its log may once have reached.
     pub lost: Option<LogId>,
     /// The position of the last change of voters that it knows to be committed.

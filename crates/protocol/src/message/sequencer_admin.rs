@@ -1,7 +1,7 @@
 //! Between an operator and a sequencer. Every order is safe to send again, and each copy gets its own answer.
 
 use super::peer::LogId;
-use crate::{Clocks, Command, Incarnation, Ledger, Mark, NodeId, Position, Recovery, Summary, Timestamp};
+use crate::{Clocks, Command, Incarnation, LastSeen, Ledger, Lineage, NodeId, Position, Recovery, Summary, Timestamp};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Something that an operator wants of one sequencer.
@@ -63,6 +63,8 @@ pub struct Install {
     pub parent: Summary,
     /// The first entry of the generation.
     pub recovery: Recovery,
+    /// Of the generation.
+    pub lineage: Lineage,
 }
 
 /// The answer to an [`Order`].
@@ -109,7 +111,7 @@ pub struct Status {
     /// The committed position that it has applied.
     pub committed: Position,
     /// The mark of that entry, unless it rests on a recovery that may be unfinished.
-    pub mark: Option<Mark>,
+    pub mark: Option<LastSeen>,
     /// The end of its log.
     pub last: Position,
     /// Why it takes no part in the bank, if it may take `tallow recover` to change that.

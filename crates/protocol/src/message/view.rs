@@ -4,7 +4,7 @@
 //! whose log lacks one neither leads nor stands. The same exchange is the roll call of a starting sequencer: a query
 //! that names its incarnation was sent after the sender had shut out every earlier one.
 
-use crate::{Edition, Incarnation, Incarnations, Mark, Position, Timestamp, View};
+use crate::{Edition, Incarnation, Incarnations, LastSeen, Lineage, Mark, Position, Timestamp, View};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// What a node knows for certain of the log.
@@ -12,8 +12,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub struct Seen {
     /// It takes nothing more from any lower incarnation.
     pub incarnations: Incarnations,
+    /// Of the generation that the node is in.
+    pub lineage: Lineage,
     /// Entries that are committed.
     pub marks: Vec<Mark>,
+}
+
+impl From<LastSeen> for Seen {
+    fn from(LastSeen { mark, lineage }: LastSeen) -> Self {
+        Self { incarnations: Incarnations::default(), lineage, marks: vec![mark] }
+    }
 }
 
 /// Says on whose word, and on which history, a sequencer's answer rests.
@@ -49,6 +57,8 @@ pub struct ViewReply {
     pub stamp: Stamp,
     /// The incarnations that it knows of.
     pub incarnations: Incarnations,
+    /// Of the generation that it has entered.
+    pub lineage: Lineage,
     /// Whether its log holds every mark in the query. If not, its state is only a hint of whom to ask.
     pub is_reliable: bool,
     /// Log time as of the stamp.

@@ -69,6 +69,10 @@ impl Group {
             self.try_to_join(cx);
         }
         self.review_missing();
+        // A rival that has fallen silent must not let a waiting sequencer in.
+        if !matches!(self.phase, Phase::Waiting(_)) {
+            self.rivals.expire(self.timers.awake());
+        }
         let is_outrun = self.state.position() > self.durable();
         if let Some(writing) = self.output.writing.as_mut().filter(|_| is_outrun) {
             writing.outrun_at.get_or_insert(cx.now);
@@ -161,8 +165,10 @@ impl Group {
             lost: self.lost,
             incarnations: self.sessions.known.clone(),
             missing: self.missing.lasting(),
-            generation: self.generation,
+            successors: self.missing.successors.clone(),
+            lineage: self.lineage.clone(),
             fence: self.fence,
+            unheard: self.unheard.clone(),
         };
         (promises, self.phase == Phase::CaughtUp || self.has_marker)
     }
@@ -227,7 +233,7 @@ impl Group {
         let entry = match wire::entry_from_raft(entry) {
             (payload, Some(hash)) => LogEntry { term, payload, hash },
             (payload, None) => {
-                let opening = Term { generation: self.generation, number: term, nonce: self.term_nonce };
+                let opening = Term { generation: self.lineage.generation, number: term, nonce: self.term_nonce };
                 let payload = if payload == Payload::Empty { Payload::Opening(opening) } else { payload };
                 LogEntry::after(log.hash(after).expect("the end of the log is in memory"), term, payload)
             }
@@ -260,8 +266,9 @@ impl Group {
 
     fn send(&mut self, cx: &mut Context) {
         drop_superseded(&mut self.output.free);
+        let generation = self.generation();
         for Outgoing { to, term, step, hash } in self.output.free.drain(..) {
-            let (incarnations, generation) = (self.sessions.known.clone(), self.generation);
+            let incarnations = self.sessions.known.clone();
             cx.send(to, peer::Raft { incarnations, generation, term, step, hash });
         }
     }

@@ -90,8 +90,9 @@ pub(super) fn assess(Evidence { id, has_marker, reports, roll }: Evidence) -> Re
         }
     }
     let logs = || reports.values().filter(|report| has_marker || report.last >= floor);
-    let is_lost =
-        |mark: &Mark| mark.generation() >= reports[&id].generation && !logs().any(|report| report.history.covers(mark));
+    let is_lost = |mark: &Mark| {
+        !reports[&id].lineage.overrules(mark.generation()) && !logs().any(|report| report.history.covers(mark))
+    };
     let lost = roll.map_err(Obstacle::Silent)?.into_iter().filter(is_lost).max();
     lost.map_or(Ok(admission), |mark| Err(Obstacle::HistoryLost(mark)))
 }

@@ -77,6 +77,10 @@ impl Sessions {
         (now < at + CONTACT_LIFE).then(|| (clocks, now - at))
     }
 
+    pub fn hears_a_peer(&self, now: Duration) -> bool {
+        self.peers.keys().any(|node| self.clocks(*node, now).is_some())
+    }
+
     pub fn follow_view(&mut self, view: &View) {
         if view.edition() > self.directory.edition() {
             self.directory.clone_from(view);

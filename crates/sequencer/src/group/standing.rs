@@ -71,12 +71,12 @@ impl Group {
 
     /// Whether a recovery keeps it out of Raft. A node that is waiting to rejoin can be fenced as well.
     pub fn is_fenced(&self) -> bool {
-        self.fence > self.generation || self.output.synced.generation != self.generation
+        self.fence > self.generation() || self.output.synced.lineage.generation != self.generation()
     }
 
     /// Whether it has applied the first entry of its generation, and so knows who votes in it.
     pub(super) fn has_reached_generation(&self) -> bool {
-        self.state.mark().generation() == self.generation
+        self.state.mark().generation() == self.generation()
     }
 
     /// Whether others may rely on its committed state. That does not depend on its taking part in Raft.

@@ -4,15 +4,15 @@
 //! any frame after it was once whole. Frames start on block boundaries, so a torn write cannot reach into the
 //! frame before it, and the kernel never has to read a page in order to change part of it.
 
-use super::v1;
+use super::{v1, v2};
 use crate::Error;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tallow_protocol::message::peer::{LogEntry, LogId};
-use tallow_protocol::{Generation, Incarnations, Mark, NodeId, Position};
+use tallow_protocol::{Generation, Incarnations, Lineage, Mark, NodeId, Position};
 
 const MAGIC: [u8; 8] = *b"TALLOWLG";
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 const HEADER_BYTES: usize = 64;
 pub(super) const BLOCK_BYTES: usize = 4096;
 
@@ -58,10 +58,14 @@ pub(crate) struct Promises {
     pub incarnations: Incarnations,
     /// Committed entries that its log lacks, and that no leader was about to supply.
     pub missing: Vec<Mark>,
-    /// The generation that it has entered.
-    pub generation: Generation,
+    /// Of those among them that belong to later generations.
+    pub successors: Vec<Lineage>,
+    /// Of the generation that it has entered.
+    pub lineage: Lineage,
     /// It takes no part in any generation before this one.
     pub fence: Generation,
+    /// The stores and signers that it has not heard from since it joined without a marker.
+    pub unheard: Vec<NodeId>,
 }
 
 /// Makes a segment stand alone: a restart reads only the newest, and trimming is deleting the oldest.
@@ -175,7 +179,11 @@ pub(super) fn scan(bytes: &[u8], sequence: u64, mut salt: Option<u64>) -> Result
         let body = offset + HEADER_BYTES..offset + HEADER_BYTES + header.body_bytes as usize;
         offset = body.end.next_multiple_of(BLOCK_BYTES);
         let body = bytes.get(body).filter(|body| crc32fast::hash(body) == header.body_checksum);
-        let decode = |body| if header.version == v1::VERSION { v1::decode(body) } else { borsh::from_slice(body).ok() };
+        let decode = |body| match header.version {
+            v1::VERSION => v1::decode(body),
+            v2::VERSION => v2::decode(body),
+            _ => borsh::from_slice(body).ok(),
+        };
         if let Some(frame) = body.and_then(decode) {
             scan.frames.push((frame, FrameEnd { salt: header.salt, offset: offset as u64 }));
             if !scan.corrupt {
@@ -220,9 +228,9 @@ mod tests {
     #[test]
     fn another_version_is_refused() {
         let (mut bytes, _) = file(1, 5, &[10]);
-        let header = Header { version: 3, ..unseal(&bytes[..HEADER_BYTES]).unwrap() };
+        let header = Header { version: VERSION + 1, ..unseal(&bytes[..HEADER_BYTES]).unwrap() };
         bytes[..HEADER_BYTES].copy_from_slice(&seal(&header));
-        assert!(matches!(scan(&bytes, 1, None), Err(Error::Version(3))));
+        assert!(matches!(scan(&bytes, 1, None), Err(Error::Version(version)) if version == VERSION + 1));
     }
 
     proptest! {

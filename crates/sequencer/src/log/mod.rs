@@ -11,6 +11,7 @@ mod recover;
 mod spare;
 mod terms;
 mod v1;
+mod v2;
 mod writer;
 
 pub(crate) use frame::{Promises, Segment};

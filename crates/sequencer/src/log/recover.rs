@@ -157,6 +157,8 @@ fn replay(config: &Config, checkpoint: Checkpoint, frames: Vec<(Frame, FrameEnd)
     for entry in log.entries_after(state.position()).take(count as usize) {
         state.apply(entry)?;
     }
+    // Format version 2 kept no lineage, but the outline shows what the generation descends from.
+    promises.lineage.merge(&state.history.lineage());
     Ok(Replay { log, state, promises, ends })
 }
 

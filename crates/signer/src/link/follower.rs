@@ -27,6 +27,8 @@ pub(crate) struct Follower {
     /// The leader's last [`ViewReply::credit_bytes`].
     pub credit_bytes: usize,
     leader: Option<NodeId>,
+    /// Whether the last leader that it heard of was one of a rival generation.
+    is_outvoted: bool,
     term: u64,
     /// When we sent the first poll that the leader has not answered.
     unanswered_since: Option<Duration>,
@@ -44,6 +46,7 @@ impl Follower {
             present: None,
             credit_bytes: 0,
             leader: None,
+            is_outvoted: false,
             term: 0,
             unanswered_since: None,
             polled_at: None,
@@ -72,15 +75,23 @@ impl Follower {
         }
     }
 
-    /// Whether the view is of the latest generation that we know of.
+    /// Whether the view is of our generation, and the bank is not known to run in a rival one.
     pub fn is_in_generation(&self) -> bool {
-        self.view.generation == self.marks.generation()
+        self.view.generation == self.marks.generation() && !self.is_outvoted
     }
 
     /// Returns whether the view has been replaced.
     pub fn handle(&mut self, from: NodeId, reply: ViewReply, now: Duration) -> bool {
+        if reply.lineage.is_rival_of(&self.marks.kept.lineage) {
+            self.is_outvoted |= reply.leads && !self.hears_leader(now);
+            self.lose(from);
+            return false;
+        }
         // A sequencer that has started may be calling the roll.
-        self.prompted |= self.marks.incarnations.merge(&reply.incarnations);
+        self.prompted |= self.marks.kept.incarnations.merge(&reply.incarnations);
+        if reply.is_reliable && self.marks.kept.incarnations.admit(from, reply.stamp.incarnation) {
+            self.marks.enter(&reply.lineage);
+        }
         if !reply.is_reliable || !self.marks.accept_stamp(from, reply.stamp) {
             if reply.term >= self.term {
                 self.lose(from);
@@ -90,6 +101,7 @@ impl Follower {
         // Terms can go back with the sequencers' disks, so any leader beats none.
         if reply.leads && (reply.term >= self.term || !self.hears_leader(now)) {
             (self.leader, self.term, self.unanswered_since) = (Some(from), reply.term, None);
+            self.is_outvoted = false;
             (self.present, self.credit_bytes) = (reply.present, reply.credit_bytes as usize);
         } else if !reply.leads && reply.term >= self.term {
             self.lose(from);
@@ -98,13 +110,13 @@ impl Follower {
         let newer = reply.view.filter(|view| view.edition() > self.view.edition() && view.charter == self.view.charter);
         let is_replaced = newer.is_some();
         if let Some(view) = newer {
-            if !self.is_in_generation() {
+            if view.generation != self.view.generation {
                 self.position = 0;
             }
             self.view = *view;
             self.marks.follow(&self.view, from);
         }
-        self.prompted |= !self.is_in_generation();
+        self.prompted |= self.view.generation != self.marks.generation();
         self.advance(reply.version, reply.stamp.mark.position, reply.time);
         is_replaced
     }

@@ -42,7 +42,7 @@ impl World {
                 let genesis = View { members: node.contacts.clone(), ..self.genesis.clone() };
                 let config = tallow_signer::Config { id, genesis, threads: self.random.usize(1..=2), backend };
                 let mut cx = self.context(id);
-                Runner::boxed(Signer::new(config, self.setup.secrets(self.seeds), &mut cx)?, cx)
+                Runner::boxed(Signer::new(config, self.setup.secrets(self.seeds), &*disk, &mut cx)?, cx)
             }
             Role::Sequencer if self.setup.disaster.is_some_and(Disaster::needs_process_image) => {
                 let start = (self.random.u64(..), node.clock.wall(self.now), node.clock.uptime(self.now));

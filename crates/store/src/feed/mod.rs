@@ -203,7 +203,7 @@ impl Feed {
         if now >= stream.follow_at || stream.unacknowledged >= ACKNOWLEDGE_BYTES {
             (stream.follow_at, stream.unacknowledged) = (now + HEARTBEAT, 0);
             let (bank, slots) = (replica.view().charter.bank, stream.slots.clone());
-            let (attempt, after, seen) = (stream.attempt, replica.head(), seen.current.mark);
+            let (attempt, after, seen) = (stream.attempt, replica.head(), seen.mark());
             let wants_books = !replica.has_books();
             cx.send(stream.source, Follow { bank, stream: 0, attempt, slots, after, seen, wants_books });
         }

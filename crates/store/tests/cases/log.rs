@@ -98,6 +98,7 @@ impl Log {
                         is_crowded,
                         stamp,
                         incarnations,
+                        lineage: Default::default(),
                         is_reliable,
                         credit_bytes: 0,
                         time,

@@ -98,7 +98,7 @@ impl Operator {
             crate::setup::withdraw_permits(&self.folder);
         }
         // The folder may be read-only, and the mark is only a last line of defence.
-        if let Some(mark) = admin.mark().filter(|mark| Some(*mark) > seen && !self.is_dry_run) {
+        if let Some(mark) = admin.new_mark().filter(|_| !self.is_dry_run) {
             self.folder.save_last_seen(mark).ok();
         }
         match version_conflict.get() {

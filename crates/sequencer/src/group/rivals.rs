@@ -1,0 +1,67 @@
+//! Nodes whose generation is a [rival](tallow_protocol::Lineage) of ours.
+//!
+//! Nothing that they say is taken in, so a majority goes on serving and they keep their data. They only raise an alarm,
+//! and keep a sequencer without proof from joining: the disk that has gone back may be its own.
+
+use super::Group;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tallow_protocol::{Generation, History, Lineage, Mark, NodeId};
+
+/// How long a rival is remembered after it was last heard. Every node speaks to each sequencer several times as often.
+const MEMORY: Duration = Duration::from_secs(3);
+
+/// For each, the furthest commit that it knows of, and when it was last heard.
+#[derive(Debug, Default)]
+pub(super) struct Rivals(BTreeMap<NodeId, (Option<Mark>, Duration)>);
+
+impl Rivals {
+    pub fn marks(&self) -> impl Iterator<Item = Mark> {
+        self.0.values().filter_map(|(mark, _)| *mark)
+    }
+
+    pub fn expire(&mut self, now: Duration) {
+        self.0.retain(|_, (_, heard_at)| now < *heard_at + MEMORY);
+    }
+}
+
+impl Group {
+    /// Says whether a node with this lineage and this furthest commit is a rival, and takes note of it.
+    pub(super) fn note_rival(&mut self, from: NodeId, lineage: &Lineage, mark: Option<Mark>) -> bool {
+        let is_rival = lineage.is_rival_of(&self.lineage);
+        if !is_rival {
+            self.rivals.0.remove(&from);
+        } else if self.rivals.0.insert(from, (mark, self.timers.awake())).is_none() {
+            let generation = lineage.generation.number;
+            tracing::error!(%from, generation, "ignoring a node of a generation that no recovery has settled with ours");
+        }
+        is_rival
+    }
+
+    /// The nodes that have lately been heard from a rival generation.
+    pub fn rivals(&self) -> Vec<NodeId> {
+        self.rivals.0.keys().copied().collect()
+    }
+
+    /// Whether it may give up its generation for this one.
+    ///
+    /// A recovery that was abandoned need not have been met, since a log then holds nothing of it but its first entry.
+    pub(super) fn may_leave_for(&self, later: &Lineage) -> bool {
+        let settled = || self.outline().settled_generation();
+        later.overrules(self.generation()) || later.generation > self.generation() && later.overrules(settled())
+    }
+
+    /// The outline of its whole log.
+    fn outline(&self) -> History {
+        let mut history = self.state.history.clone();
+        self.log().entries_after(self.state.position()).for_each(|entry| history.push(entry.opens(), entry.hash));
+        history
+    }
+
+    /// Whether it may serve a node that is in this generation.
+    ///
+    /// One that hears no peer may be the only sequencer of a rival generation, and must draw no other node into that.
+    pub fn may_serve(&self, theirs: Generation, now: Duration) -> bool {
+        theirs >= self.generation() || self.sessions.hears_a_peer(now)
+    }
+}

@@ -1,0 +1,108 @@
+//! Generations that know nothing of each other, as after a recovery from backups while a zone was silent.
+
+use crate::rig::*;
+use tallow_disk::SimDisk;
+use tallow_protocol::message::view::Seen;
+use tallow_protocol::{Generation, Lineage};
+
+fn lineage(number: u32, earlier: &[u32]) -> Lineage {
+    let generation = |number: &u32| Generation { number: *number, nonce: 0 };
+    Lineage::new(generation(&number), earlier.iter().map(generation))
+}
+
+fn restore(rig: &mut Rig, disks: &[SimDisk; 2]) {
+    for (id, disk) in [1, 2].into_iter().zip(disks) {
+        rig.cut_power(id);
+        rig.node(id).disk = disk.copy();
+    }
+    rig.observers.values_mut().for_each(|seen| *seen = Seen::default());
+    [1, 2].into_iter().for_each(|id| rig.start(id));
+}
+
+/// Sequencer 3 is down with deposit 1 in generation `theirs`. The others have gone back, and committed deposit 2 in
+/// generation `ours`. Also returns their disks from generation `theirs`, and what signer 6 saw of that.
+fn parted(theirs: u32, ours: u32) -> (Rig, [SimDisk; 2], Seen) {
+    let mut rig = Rig::new(20);
+    rig.commit(0..1);
+    rig.settle();
+    let backups = [1, 2].map(|id| rig.node(id).disk.copy());
+    rig.recover_into(&lineage(theirs, &[]), 1, [1, 2]);
+    // Sequencer 3 comes to know of incarnations that the backups will not reach.
+    for id in [1, 2, 1, 2, 1, 2] {
+        rig.settle();
+        rig.cut_power(id);
+        rig.start(id);
+    }
+    rig.settle();
+    rig.commit(1..2);
+    rig.settle();
+    rig.show(6, 3);
+    rig.run(ms(100));
+    let (disks, seen) = ([1, 2].map(|id| rig.node(id).disk.copy()), rig.observers[&6].clone());
+    rig.cut_power(3);
+    restore(&mut rig, &backups);
+    rig.recover_into(&lineage(ours, &[]), 1, [1, 2]);
+    rig.commit(2..3);
+    rig.settle();
+    (rig, disks, seen)
+}
+
+fn has_alarm(rig: &Rig, id: u32) -> bool {
+    rig.status(id).alarms.iter().any(|alarm| alarm.contains("no recovery has settled"))
+}
+
+#[test]
+fn a_rival_stays_out_with_its_log_until_a_recovery_has_met_it() {
+    for (theirs, ours) in [(2, 1), (1, 2)] {
+        let (mut rig, _, seen) = parted(theirs, ours);
+        let leader = rig.leader();
+        rig.start(3);
+        let held = rig.status(3).last;
+        rig.observers.insert(6, seen);
+        assert_eq!(rig.until(ms(5000), |rig| (rig.find_leader().is_some_and(|it| it != leader)).then_some(())), None);
+        assert_eq!((rig.find_leader(), VOTERS.map(|id| has_alarm(&rig, id))), (Some(leader), [true; 3]));
+        assert_eq!((rig.status(3).last, rig.status(3).ledger.view.generation.number), (held, theirs));
+
+        rig.kill(leader);
+        rig.start(leader);
+        rig.commit(3..4);
+        let leader = rig.leader();
+        // A recovery's fence tells every store of the incarnations that anyone knows of.
+        let known = rig.observers[&6].incarnations.clone();
+        rig.observers.values_mut().for_each(|seen| _ = seen.incarnations.merge(&known));
+        rig.show(4, leader);
+        rig.run(ms(3000));
+        rig.recover_into(&lineage(3, &[1, 2]), leader, [1, 2]);
+        rig.settle();
+        assert!(VOTERS.iter().all(|&id| !has_alarm(&rig, id)));
+        VOTERS.into_iter().for_each(|id| assert_eq!(rig.keys(id), [keys_of(0..1), keys_of(2..4)].concat()));
+    }
+}
+
+#[test]
+fn old_disks_of_a_rival_generation_do_not_serve_while_anyone_remembers_the_other() {
+    for (theirs, ours) in [(2, 1), (1, 2)] {
+        let (mut rig, disks, _) = parted(theirs, ours);
+        rig.show(4, 1);
+        let witness = rig.observers[&4].clone();
+        restore(&mut rig, &disks);
+        rig.observers.insert(4, witness);
+        rig.start(3);
+        assert_eq!(rig.until(ms(10_000), |rig| rig.find_leader()), None);
+        assert!(rig.status(1).stoppage.is_some_and(|it| it.starts_with("history lost")));
+    }
+}
+
+#[test]
+fn a_sequencer_that_holds_nothing_of_an_abandoned_generation_follows_one_that_never_met_it() {
+    let mut rig = Rig::new(21);
+    rig.commit(0..1);
+    rig.settle();
+    rig.isolate(3);
+    rig.recover_into(&lineage(1, &[]), 3, [3, 3]);
+    rig.recover_into(&lineage(2, &[]), 1, [1, 2]);
+    rig.commit(1..2);
+    rig.cuts.clear();
+    rig.settle();
+    assert_eq!(rig.keys(3), keys_of(0..2));
+}
