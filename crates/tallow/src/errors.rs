@@ -26,7 +26,7 @@ pub fn main() -> ExitCode {
         return ExitCode::FAILURE;
     }
     let ended = cli.run();
-    crate::logs::flush();
+    crate::logs::finish();
     ended.unwrap_or_else(|error| {
         eprintln!("error: {}", hide_given(&format!("{error:#}"), if has_secret { &arguments } else { &[] }));
         ExitCode::FAILURE

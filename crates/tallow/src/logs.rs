@@ -7,12 +7,13 @@ use serde_json::{Map, Value};
 use std::fmt;
 use std::io::{self, Write};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::mpsc::{SyncSender, sync_channel};
-use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant, SystemTime};
+use std::sync::mpsc::channel;
+use std::sync::{Mutex, OnceLock};
+use std::time::{Duration, SystemTime};
 use tracing::field::{Field, Visit};
 use tracing::level_filters::LevelFilter;
 use tracing::{Event, Subscriber};
+use tracing_appender::non_blocking::{ErrorCounter, NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::{FmtContext, FormatEvent, FormatFields};
 use tracing_subscriber::registry::LookupSpan;
@@ -20,87 +21,58 @@ use tracing_subscriber::registry::LookupSpan;
 /// Lines are about 200 bytes long.
 const QUEUE_LINES_MAX: usize = 4096;
 /// How long a process that is ending waits for its last lines to be read.
-const FLUSH_TIME_MAX: Duration = Duration::from_millis(500);
+const FINISH_TIME_MAX: Duration = Duration::from_millis(500);
 
-static QUEUE: OnceLock<Queue> = OnceLock::new();
+static QUEUE_FULL: OnceLock<ErrorCounter> = OnceLock::new();
+static WRITES_FAILED: AtomicU64 = AtomicU64::new(0);
+static WORKER: Mutex<Option<WorkerGuard>> = Mutex::new(None);
 
 /// Starts logging, with `node` named on every line, since several may share a journal.
 pub fn start(node: &str, level: LevelFilter) {
-    let (queue, lines) = (QUEUE.get_or_init(|| Queue::start(io::stderr())), JsonLines { node: node.into() });
-    let subscriber = tracing_subscriber::fmt().with_max_level(level).with_writer(move || queue);
-    subscriber.log_internal_errors(false).event_format(lines).init();
+    let builder = NonBlockingBuilder::default().buffered_lines_limit(QUEUE_LINES_MAX).thread_name("log");
+    let (queue, worker) = builder.finish(Stderr { lines_reported: 0 });
+    QUEUE_FULL.get_or_init(|| queue.error_counter());
+    *WORKER.lock().expect("no holder of the lock panics") = Some(worker);
+    let subscriber = tracing_subscriber::fmt().with_max_level(level).with_writer(queue);
+    subscriber.log_internal_errors(false).event_format(JsonLines { node: node.into() }).init();
     let next = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        flush();
+        finish();
         next(panic);
     }));
 }
 
-/// Waits briefly for the queued lines to be written. A process calls this before it ends.
-pub fn flush() {
-    QUEUE.get().inspect(|queue| queue.drain(FLUSH_TIME_MAX));
+/// Waits briefly for the queued lines to be written, and ends the log. A process calls this before it ends.
+pub fn finish() {
+    let Some(worker) = WORKER.lock().expect("no holder of the lock panics").take() else { return };
+    let (finished, wait) = channel::<()>();
+    // If the queue is full the guard complains on standard output, which may be the same blocked journal.
+    _ = std::thread::Builder::new().spawn(move || drop((worker, finished)));
+    _ = wait.recv_timeout(FINISH_TIME_MAX);
 }
 
 /// How many lines have been lost, to a full queue or to a write that failed.
 pub fn lines_dropped() -> u64 {
-    QUEUE.get().map_or(0, |queue| queue.counts.dropped.load(Relaxed))
+    QUEUE_FULL.get().map_or(0, ErrorCounter::dropped_lines) as u64 + WRITES_FAILED.load(Relaxed)
 }
 
-struct Queue {
-    lines: SyncSender<Vec<u8>>,
-    counts: Arc<Counts>,
+/// Standard error, with a count of what is lost. The queue's thread writes each line whole, and flushes when it is idle.
+struct Stderr {
+    lines_reported: u64,
 }
 
-#[derive(Default)]
-struct Counts {
-    unwritten: AtomicU64,
-    dropped: AtomicU64,
-}
-
-impl Queue {
-    fn start(mut sink: impl Write + Send + 'static) -> Self {
-        let ((lines, queued), counts) = (sync_channel::<Vec<u8>>(QUEUE_LINES_MAX), Arc::<Counts>::default());
-        let queue = Self { lines, counts: counts.clone() };
-        let write = move || {
-            let mut reported = 0;
-            for line in queued {
-                // A log that cannot be written, on a full disk for one, must not stop a node.
-                let is_written = sink.write_all(&line).is_ok();
-                let dropped = counts.dropped.fetch_add((!is_written).into(), Relaxed);
-                if is_written && dropped > reported && counts.unwritten.load(Relaxed) == 1 {
-                    tracing::error!(lines = dropped - reported, "lines of this log were dropped");
-                    reported = dropped;
-                }
-                counts.unwritten.fetch_sub(1, Relaxed);
-            }
-        };
-        std::thread::Builder::new()
-            .name("log".into())
-            .spawn(write)
-            .expect("a process that is starting can have a thread");
-        queue
-    }
-
-    fn drain(&self, time_max: Duration) {
-        let deadline = Instant::now() + time_max;
-        while self.counts.unwritten.load(Relaxed) > 0 && Instant::now() < deadline {
-            std::thread::sleep(Duration::from_millis(1));
-        }
-    }
-}
-
-/// The logging library writes each line whole.
-impl Write for &Queue {
+impl Write for Stderr {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        self.counts.unwritten.fetch_add(1, Relaxed);
-        if self.lines.try_send(line.into()).is_err() {
-            self.counts.unwritten.fetch_sub(1, Relaxed);
-            self.counts.dropped.fetch_add(1, Relaxed);
-        }
+        // The error ends this round without a flush, so a log that stays unwritable reports nothing to itself.
+        io::stderr().write_all(line).inspect_err(|_| _ = WRITES_FAILED.fetch_add(1, Relaxed))?;
         Ok(line.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
+        let reported = std::mem::replace(&mut self.lines_reported, lines_dropped());
+        if self.lines_reported > reported {
+            tracing::error!(lines = self.lines_reported - reported, "lines of this log were dropped");
+        }
         Ok(())
     }
 }
@@ -140,24 +112,5 @@ impl Visit for Fields {
 
     fn record_i64(&mut self, field: &Field, value: i64) {
         self.0.insert(field.name().into(), value.into());
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use std::io::Read;
-
-    #[test]
-    fn every_line_is_either_written_whole_or_counted() {
-        const LINES: u64 = 20_000;
-        let (mut reader, writer) = io::pipe().unwrap();
-        let queue = Queue::start(writer);
-        (0..LINES).for_each(|_| (&queue).write_all(&[b'x'; 100]).unwrap());
-        let dropped = queue.counts.dropped.load(Relaxed);
-        drop(queue);
-        let written = reader.read_to_end(&mut Vec::new()).unwrap() as u64;
-        assert!(dropped > 0);
-        assert_eq!(written, (LINES - dropped) * 100);
     }
 }
