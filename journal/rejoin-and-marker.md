@@ -35,6 +35,14 @@ The first version disputed any other lineage, and the simulator found the price 
 had been cut off during a reboot disputed the *newer* lineage, and a healthy majority stood still. A peer now disputes only
 a life that has got no further than the lineage it knows had reported.
 
+## Markers that are deleted
+
+logind empties `/dev/shm` of a user's files when that user logs out. The sequencer went on writing to its unlinked file, `status` stayed
+green, and weeks later a restart with a zone down stopped the bank. An alarm would have told the operator to restart while all was well, but
+the process knows everything that the marker should say, so it now checks the name before each write and creates the file again. That is one
+`stat` beside a disk sync. Opening the file by name for each write would have been less code, but anyone can take the name of a deleted
+folder in `/dev/shm`, and would then be choosing the file that we write. So the folder is checked again, as at the start.
+
 ## Corruption
 
 The prototype's advice was to wipe a replica after a failed checksum. That discards what may be the last good copy of the

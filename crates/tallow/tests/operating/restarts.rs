@@ -101,3 +101,27 @@ fn a_recovery_lets_a_rebooted_sequencer_back_while_a_zone_is_down() {
     paid.still_stands(&bank.gateways());
     Paid::new(&bank.client(), paid.coins);
 }
+
+#[test]
+fn markers_that_are_deleted_under_running_sequencers_come_back() {
+    let bank = Bank::start(&["--no-restart"]);
+    let paid = Paid::new(&bank.client(), bank.issue(5));
+    let markers =
+        ["a", "b", "c"].map(|zone| bank.node(&format!("{zone}-sequencer")).memory_dir.unwrap().join("marker"));
+    std::fs::remove_file(&markers[0]).unwrap();
+    for marker in &markers[1..] {
+        // A write can put the file back between its removal and the folder's.
+        until("the folder to go", || std::fs::remove_dir_all(marker.parent().unwrap()).is_ok());
+    }
+    until("the markers", || markers.iter().all(|marker| marker.metadata().is_ok_and(|file| file.len() > 0)));
+
+    bank.nodes().iter().filter(|node| node.zone == "c").for_each(|node| bank.end(&node.name, Signal::KILL));
+    let mut coins = paid.coins;
+    let _restarted = ["a-sequencer", "b-sequencer"].map(|name| {
+        bank.end(name, Signal::KILL);
+        let command = bank.node(name).command;
+        let node = Process::spawn(Command::new(&command[0]).args(&command[1..]).stderr(Stdio::null())).unwrap();
+        coins = Paid::new(&bank.client(), std::mem::take(&mut coins)).coins;
+        node
+    });
+}
