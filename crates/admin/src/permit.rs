@@ -15,6 +15,16 @@ pub struct Permit {
     pub expires_at: Timestamp,
 }
 
+impl Permit {
+    /// The longest that a permit lasts, in seconds. A machine's record of having used it may be cleared after that.
+    pub const LIFE_MAX: u64 = 30 * 24 * 60 * 60;
+
+    /// Release 0.2.0 wrote permits of any length, and those are cut short too.
+    fn has_expired(&self, now: Timestamp) -> bool {
+        now >= self.expires_at.min(self.issued_at.saturating_add(Self::LIFE_MAX))
+    }
+}
+
 /// What a sequencer's data folder holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FounderDisk {
@@ -70,7 +80,7 @@ impl Founder {
             (FounderDisk::Interrupted, _) => Ok(()),
             _ if self.has_used_permit => Err(Refusal::Used),
             (_, None) => Err(Refusal::NoPermit),
-            (_, Some(permit)) if self.now >= permit.expires_at => Err(Refusal::Expired),
+            (_, Some(permit)) if permit.has_expired(self.now) => Err(Refusal::Expired),
             (_, Some(permit)) if self.now.saturating_add(Self::SKEW_MAX) < permit.issued_at => {
                 Err(Refusal::ClockBehind)
             }
@@ -89,5 +99,12 @@ mod tests {
         let at = |now| Founder { disk: FounderDisk::Empty, permit: Some(permit), has_used_permit: false, now }.check();
         assert_eq!([at(permit.issued_at - 8 * 3600), at(permit.expires_at - 1)], [Ok(()); 2]);
         assert_eq!([at(permit.expires_at), at(0)], [Err(Refusal::Expired), Err(Refusal::ClockBehind)]);
+    }
+
+    #[test]
+    fn no_permit_outlasts_the_record_of_its_use() {
+        let permit = Some(Permit { issued_at: 0, expires_at: 12 * Permit::LIFE_MAX });
+        let at = |now| Founder { disk: FounderDisk::Empty, permit, has_used_permit: false, now }.check();
+        assert_eq!([at(Permit::LIFE_MAX - 1), at(Permit::LIFE_MAX)], [Ok(()), Err(Refusal::Expired)]);
     }
 }

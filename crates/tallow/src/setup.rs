@@ -2,17 +2,18 @@
 
 use crate::cli::Folder;
 use crate::operate::print;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde_json::json;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
+use tallow_admin::Permit;
 use tallow_setup::{BankFolder, Plan, PlannedNode};
 
 #[derive(Debug, clap::Args)]
 pub struct InitOptions {
     #[command(flatten)]
     bank: Folder,
-    /// How long the bundles can create the bank; until then, a stray copy of them could do so a second time
+    /// How long the bundles can create the bank, at most 30 days; until then, a stray copy of them could do so a second time
     #[arg(long, value_name = "TIME", default_value = "3days")]
     start_within: humantime::Duration,
 }
@@ -46,6 +47,10 @@ pub fn targets(folder: &BankFolder) -> Result<()> {
 }
 
 pub fn init(InitOptions { bank, start_within }: InitOptions) -> Result<()> {
+    ensure!(
+        start_within.as_secs() <= Permit::LIFE_MAX,
+        "--start-within can be at most 30days, since a machine may remember no longer that it has created the bank"
+    );
     let folder = bank.open()?;
     create_bank(&folder, *start_within)?;
     print(format_args!(

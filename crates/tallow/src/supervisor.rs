@@ -2,7 +2,7 @@
 
 use crate::node::format::{self, Machine};
 use crate::{logs, node};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -38,6 +38,13 @@ pub fn run(Options { machine, new_bank }: Options) -> Result<()> {
     follow_parent();
     ensure!(!Bundle::paths_in(&machine.bundles)?.is_empty(), "{} holds no bundle", machine.bundles.display());
     let refused = if new_bank { machine.format()? } else { Vec::new() };
+    // A permit that is still there was never used on this machine. If the bank is new, its nodes would only report
+    // that all history is lost.
+    if let Some((name, refusal)) =
+        refused.iter().find(|(_, why)| matches!(why, Refusal::Expired | Refusal::ClockBehind))
+    {
+        bail!(format::explain(name, *refusal));
+    }
     logs::start("supervisor", LevelFilter::INFO);
     for (name, refusal) in refused {
         match refusal {

@@ -11,8 +11,8 @@ use tallow_setup::Bundle;
 
 /// Is in the data folder from before the permit is used until the log is whole, so that a second run can finish.
 const UNFINISHED: &str = "formatting";
-/// Every user can write there, and it outlasts a reboot. Systems clear it of files a month old, by which time the
-/// permit has expired.
+/// Every user can write there, and it outlasts a reboot. Systems clear it of files a month old, by which time every
+/// permit [has expired](tallow_admin::Permit::LIFE_MAX).
 pub const USED_PERMITS: &str = "/var/tmp";
 
 #[derive(Debug, clap::Args)]
@@ -52,8 +52,8 @@ pub fn explain(name: &str, refusal: Refusal) -> String {
         return format!("{cause} Mend the clock that is wrong. If it is that computer's, run `tallow init` anew.");
     }
     format!(
-        "{cause}\nIf it has ever run, the bank is not new: just start the node. An empty disk is refilled from the other \
-         zones, or by `tallow recover`.\nIf the bank has never run, it holds no money: run `tallow init` in a new folder \
+        "{cause}\nIf it has ever run, the bank is not new: start the node without --new-bank. An empty disk is refilled \
+         from the other zones, or by `tallow recover`.\nIf the bank has never run, it holds no money: run `tallow init` in a new folder \
          with a copy of bank.toml, empty the data folders, and start from the new bundles."
     )
 }

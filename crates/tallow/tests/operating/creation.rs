@@ -195,10 +195,12 @@ fn an_operator_who_comes_too_late_makes_the_bank_anew() {
     let site = Site::init(&["--start-within=0s"]);
     site.refuses_format("has expired");
     site.refuses_format("run `tallow init` in a new folder");
+    fail(&site.path("a"), &["start", "--new-bank", "bundles", "--used-permits=used"], "has expired");
 
     fs::rename(site.operator(), site.path("late")).and_then(|()| fs::create_dir(site.operator())).unwrap();
     fs::copy(site.path("late/bank.toml"), site.operator().join("bank.toml")).unwrap();
-    succeed(&site.operator(), &["init"]);
+    fail(&site.operator(), &["init", "--start-within=1year"], "at most 30days");
+    succeed(&site.operator(), &["init", "--start-within=30days"]);
     site.deliver(&site.operator());
     let running = site.start_all();
     site.pay();
