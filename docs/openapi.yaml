@@ -295,6 +295,28 @@ paths:
         "403": { $ref: "#/components/responses/Unauthorized" }
         "503": { $ref: "#/components/responses/Unknown" }
 
+  /v1/treasury/cancel:
+    post:
+      operationId: cancel
+      summary: For the core system, end a deposit that has not been minted.
+      description: It is refused with 20002 if the deposit has been minted, and gets a 503 with the reason `unpaid` if none has been reported.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [request, expiry, signature]
+              properties:
+                request: { type: string, description: The request as it was reported. }
+                expiry: { type: integer, minimum: 0, description: "Seconds since 1970, judged by log time." }
+                signature: { $ref: "#/components/schemas/Schnorr" }
+      responses:
+        "200": { $ref: "#/components/responses/Recorded" }
+        "400": { $ref: "#/components/responses/Refused" }
+        "403": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unknown" }
+
   /v1/treasury/deposits:
     post:
       operationId: deposits
@@ -403,6 +425,7 @@ components:
               amount_paid: { type: integer, minimum: 0 }
               amount_issued: { type: integer, minimum: 0 }
               state: { enum: [UNPAID, PAID, ISSUED] }
+              cancelled: { const: true, description: "Present if the deposit was cancelled. The state is then ISSUED." }
               expiry: { type: "null" }
               pubkey: { anyOf: [{ $ref: "#/components/schemas/Point" }, { type: "null" }] }
     MeltQuote:

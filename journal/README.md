@@ -21,6 +21,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Locked coins](locks.md)
 - [Deposits and payouts](deposits-and-payouts.md)
 - [The deposit feed, and what a core system is told](deposit-feed.md)
+- [Mending deposits, and cancelling them](mending-deposits.md)
 
 ## The log
 

@@ -1,5 +1,6 @@
 //! The books, as reports show them.
 
+use crate::{LostPayouts, loss};
 use serde::Serialize;
 use std::fmt;
 use tallow_protocol::{Epoch, EpochNumber, EpochState, Ledger, Timestamp, Totals};
@@ -15,16 +16,22 @@ pub struct Money {
     pub expired: u128,
     /// Deposits that are paid and not yet minted.
     pub deposits_owed: u128,
+    /// Deposits that the treasury has cancelled.
+    pub deposits_cancelled: u128,
     /// Payouts that the treasury has not acknowledged.
     pub payouts_owed: u128,
     /// Payouts that it has.
     pub paid_out: u128,
     /// Fees taken.
     pub fees: u128,
-    /// The losses that operators have accepted in recoveries.
+    /// How far operators have allowed the keysets to be overdrawn after losses.
     pub loss_accepted: u128,
     /// How much of that has shown, as keysets that took back more than they issued.
     pub overdrawn: u128,
+    /// Whether some loss was of unknown size, so that the books lack spends and no figure here shows them.
+    pub has_unknown_loss: bool,
+    /// The payouts that such losses took.
+    pub lost_payouts: Vec<LostPayouts>,
 }
 
 impl Money {
@@ -34,11 +41,14 @@ impl Money {
             outstanding: EpochStatus::all(ledger).map(|epoch| epoch.outstanding).sum(),
             expired: EpochStatus::all(ledger).map(|epoch| epoch.expired).sum(),
             deposits_owed: ledger.deposits_owed(),
+            deposits_cancelled: ledger.deposits_cancelled(),
             payouts_owed: ledger.payouts.owed_value(),
             paid_out: ledger.payouts.total_value().saturating_sub(ledger.payouts.owed_value()),
             fees: ledger.fees,
             loss_accepted: ledger.losses_accepted(),
             overdrawn: ledger.overdraft(),
+            has_unknown_loss: ledger.losses.iter().any(|loss| loss.bound.is_none()),
+            lost_payouts: LostPayouts::list(ledger.losses.iter().map(|loss| loss.payout_gap)),
         }
     }
 }
@@ -49,13 +59,20 @@ impl fmt::Display for Money {
         let rest = [
             (self.expired, "expired"),
             (self.deposits_owed, "deposited and not minted"),
+            (self.deposits_cancelled, "deposited and cancelled"),
             (self.payouts_owed, "to be paid out"),
             (self.paid_out, "paid out"),
             (self.fees, "in fees"),
             (self.loss_accepted, "accepted as lost"),
             (self.overdrawn, "overdrawn"),
         ];
-        rest.iter().filter(|(amount, _)| *amount > 0).try_for_each(|(amount, what)| write!(f, ", {amount} {what}"))
+        rest.iter().filter(|(amount, _)| *amount > 0).try_for_each(|(amount, what)| write!(f, ", {amount} {what}"))?;
+        if self.has_unknown_loss {
+            let (accepted, unit) = (self.loss_accepted, &self.unit);
+            write!(f, "\nThe bank has had a loss of unknown size, for which {accepted} {unit} was accepted. ")?;
+            f.write_str(&loss::describe_uncovered(&self.lost_payouts))?;
+        }
+        Ok(())
     }
 }
 

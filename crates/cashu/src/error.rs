@@ -39,7 +39,7 @@ pub enum Code {
     KeysetInactive = 12002,
     /// The keyset's coins have expired.
     KeysetExpired = 12003,
-    /// Another request has minted the quote.
+    /// Another request has minted the quote, or cancelled its deposit.
     QuoteIssued = 20002,
     /// Another request has paid the quote.
     QuotePaid = 20006,

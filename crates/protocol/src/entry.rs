@@ -46,4 +46,6 @@ pub enum Command {
     Rewind(Timestamp),
     /// Replaces what the log remembers about the sequencers' clocks. The view stays as it is.
     Timekeeping(Box<Timekeeping>),
+    /// Raises the sum of all accepted losses to this much, if it is less. The view stays as it is.
+    RaiseLoss(u128),
 }

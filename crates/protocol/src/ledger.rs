@@ -1,8 +1,8 @@
 //! The books: how much each keyset has issued and taken back.
 
 use crate::{
-    BOOKS, Claim, Command, DEPOSIT_FEED, Entry, Epoch, EpochNumber, EpochState, Kind, Loss, PayoutStep, Payouts,
-    Position, Recovery, Timekeeping, Turnover, View, Write,
+    BOOKS, CANCELLED, Claim, Command, DEPOSIT_FEED, Entry, Epoch, EpochNumber, EpochState, Kind, Loss, PayoutGap,
+    PayoutStep, Payouts, Position, Recovery, Timekeeping, Turnover, View, Write,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
@@ -148,7 +148,8 @@ impl Ledger {
             }
             let latest = if write.kind == Kind::Output { EpochState::Issuing } else { EpochState::Retired };
             let allows = |epoch: &Epoch| epoch.state <= latest && !epoch.frozen;
-            if write.epoch != BOOKS && !self.view.epoch(write.epoch).is_some_and(allows) {
+            let is_booked = write.epoch == BOOKS || (write.epoch, write.kind) == (CANCELLED, Kind::Output);
+            if !is_booked && !self.view.epoch(write.epoch).is_some_and(allows) {
                 return Err(Objection::Epoch(write.epoch));
             }
             if write.kind == Kind::Coin {
@@ -212,7 +213,7 @@ impl Ledger {
     pub fn apply_recovery(&mut self, position: Position, recovery: &Recovery) {
         (self.view.generation, self.view.version) = (recovery.term.generation, position);
         if let Some(loss) = &recovery.loss {
-            self.payouts.last = self.payouts.last.max(loss.last_payout);
+            self.payouts.last = self.payouts.last.max(loss.payout_gap.last);
             self.skip_deposit_numbers(if loss.bound.is_some() { 0 } else { Loss::NUMBERS_SKIPPED });
             self.losses.push(loss.clone());
         }
@@ -221,8 +222,26 @@ impl Ledger {
     /// Applies the command that the log holds at `position`.
     pub fn apply_command(&mut self, position: Position, command: &Command) {
         self.view.apply(position, command);
-        if let Command::Timekeeping(timekeeping) = command {
-            self.timekeeping.clone_from(timekeeping);
+        match command {
+            Command::Timekeeping(timekeeping) => self.timekeeping.clone_from(timekeeping),
+            Command::RaiseLoss(sum) => self.raise_loss(sum.saturating_sub(self.losses_accepted())),
+            _ => {}
+        }
+    }
+
+    fn raise_loss(&mut self, by: u128) {
+        match self.losses.last_mut() {
+            Some(latest) => latest.accepted += by,
+            // No recovery noticed this loss, so it gives up no record and no number.
+            None => self.losses.push(Loss {
+                generation: self.view.generation,
+                accepted: by,
+                bound: Some(0),
+                intact: Position::MAX,
+                unrecorded: BTreeMap::new(),
+                uncounted_through: None,
+                payout_gap: PayoutGap::default(),
+            }),
         }
     }
 
@@ -301,8 +320,8 @@ mod tests {
     fn an_accepted_loss_lets_the_keysets_together_be_overdrawn_by_that_much() {
         let (mut ledger, generation) = (funded(), Default::default());
         let (unrecorded, uncounted_through) = (BTreeMap::new(), None);
-        let loss =
-            Loss { generation, accepted: 6, bound: None, intact: 0, unrecorded, uncounted_through, last_payout: 7 };
+        let payout_gap = PayoutGap { after: Some(0), last: 7 };
+        let loss = Loss { generation, accepted: 6, bound: None, intact: 0, unrecorded, uncounted_through, payout_gap };
         let recovery = Recovery { term: Default::default(), voters: Vec::new(), sources: None, loss: Some(loss) };
         ledger.apply_recovery(2, &recovery);
         let over = claim([write(Coin, 1, 3, 8), write(Coin, 1, 4, 4)]);
@@ -311,6 +330,13 @@ mod tests {
         let more = |amount| ledger.check(&claim([write(Coin, 2, 5, amount)]));
         assert_eq!([2, 4].map(more), [Ok(()), Err(Objection::Overdraft(2))]);
         assert_eq!((ledger.overdraft(), ledger.payouts.last()), (4, 7));
+
+        for (position, sum) in [(3, 8), (4, 8), (5, 1)] {
+            ledger.apply_command(position, &Command::RaiseLoss(sum));
+            let more = |amount| ledger.check(&claim([write(Coin, 2, 5, amount)]));
+            assert_eq!([4, 8].map(more), [Ok(()), Err(Objection::Overdraft(2))]);
+            assert_eq!((ledger.losses.len(), ledger.losses_accepted()), (1, 8));
+        }
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::VecDeque;
+use std::io;
 use tallow_cashu::treasury::{MeltQuote, PAGE_ITEMS_MAX, Payout, PayoutPage};
 
 /// What a claim does to the payouts.
@@ -11,6 +12,35 @@ pub enum PayoutStep {
     Owe(MeltQuote),
     /// Forgets those up to this number.
     Acknowledge(u64),
+}
+
+/// The numbers that a recovery passes over. Any payouts that had them are lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PayoutGap {
+    /// The last number that the books had reached. Format version 2 did not record it.
+    pub after: Option<u64>,
+    /// Payouts go on after this number. It is zero if the books lack none.
+    pub last: u64,
+}
+
+/// Set in the encoding of [`PayoutGap::last`] if `after` follows it. Version 2 had that number alone, and never this bit.
+const AFTER_FOLLOWS: u64 = 1 << 63;
+
+impl BorshSerialize for PayoutGap {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self.after {
+            Some(after) => (self.last | AFTER_FOLLOWS, after).serialize(writer),
+            None => self.last.serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for PayoutGap {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let head = u64::deserialize_reader(reader)?;
+        let after = (head & AFTER_FOLLOWS != 0).then(|| u64::deserialize_reader(reader)).transpose()?;
+        Ok(Self { after, last: head & !AFTER_FOLLOWS })
+    }
 }
 
 /// The payout feed.
@@ -79,6 +109,13 @@ impl Payouts {
 mod tests {
     use super::*;
     use tallow_cashu::Hex;
+
+    #[test]
+    fn a_gap_of_version_2_keeps_its_encoding() {
+        let [old, new] = [None, Some(3)].map(|after| PayoutGap { after, last: 7 });
+        assert_eq!(borsh::to_vec(&old).unwrap(), 7u64.to_le_bytes());
+        assert_eq!(borsh::from_slice::<[PayoutGap; 2]>(&borsh::to_vec(&[new, old]).unwrap()).unwrap(), [new, old]);
+    }
 
     #[test]
     fn a_number_keeps_its_payout_whatever_is_acknowledged() {

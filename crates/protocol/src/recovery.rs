@@ -1,6 +1,6 @@
 //! The entry with which `tallow recover` begins a generation, and the loss that an operator may accept with it.
 
-use crate::{EpochNumber, Generation, History, Mark, NodeId, Position, SlotSet, Term, Totals};
+use crate::{EpochNumber, Generation, History, Mark, NodeId, PayoutGap, Position, SlotSet, Term, Totals};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 
@@ -43,7 +43,7 @@ impl Source {
 pub struct Loss {
     /// The generation that began with it.
     pub generation: Generation,
-    /// The value by which the keysets together may be overdrawn, so that the bank bears the loss and no holder does.
+    /// The value by which the keysets together may be overdrawn. It covers nothing that the books have forgotten.
     pub accepted: u128,
     /// The most that the coins of those spends were worth, if that is known.
     pub bound: Option<u128>,
@@ -54,8 +54,8 @@ pub struct Loss {
     /// Present if the books were taken from another position than the records: the last epoch whose records can
     /// therefore exceed them.
     pub uncounted_through: Option<EpochNumber>,
-    /// Payouts go on after this number, because the core system may have seen lower ones that were lost.
-    pub last_payout: u64,
+    /// The payout numbers that are passed over, because the core system may have seen them.
+    pub payout_gap: PayoutGap,
 }
 
 impl Loss {

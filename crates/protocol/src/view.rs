@@ -127,7 +127,7 @@ impl View {
     /// Applies the command that the log holds at `position`.
     pub fn apply(&mut self, position: Position, command: &Command) {
         match command {
-            Command::Audit | Command::Timekeeping(_) => return,
+            Command::Audit | Command::Timekeeping(_) | Command::RaiseLoss(_) => return,
             Command::Rewind(time) => self.time = self.time.min(*time),
             Command::Time(time) => {
                 self.time = self.time.max(*time);

@@ -11,6 +11,8 @@ pub(crate) const MEMORY: Duration = Duration::from_secs(600);
 pub(crate) struct BooksAlarm {
     /// Stolen keys stay stolen, so these do not clear with time.
     overdrawn: BTreeSet<EpochNumber>,
+    /// The sum of the accepted losses under which those were refused.
+    accepted: u128,
     /// The latest objection of any other kind, and when it was made.
     latest: Option<(Objection, Duration)>,
 }
@@ -28,6 +30,14 @@ impl BooksAlarm {
 
     pub fn expire(&mut self, now: Duration) {
         self.latest.take_if(|(_, at)| now - *at >= MEMORY);
+    }
+
+    /// Forgets the overdrafts that were refused before an operator allowed more. One that is refused again is news.
+    pub fn allow(&mut self, accepted: u128) {
+        if std::mem::replace(&mut self.accepted, accepted) < accepted {
+            self.overdrawn.clear();
+            self.latest.take_if(|(objection, _)| matches!(objection, Objection::Overdraft(_)));
+        }
     }
 
     /// An overdraft is a danger only while the coins of its epoch can be spent.
@@ -60,6 +70,9 @@ mod tests {
             assert_eq!(alarm.objection(&view).is_some(), frozen);
             view.apply(position, &Command::Freeze { epoch: 1, frozen });
         }
+        alarm.allow(0);
         assert_eq!(alarm.objection(&view), Some(Objection::Overdraft(1)));
+        alarm.allow(1);
+        assert_eq!(alarm.objection(&view), None);
     }
 }

@@ -32,6 +32,7 @@ impl Vitals {
     }
 
     pub fn watch(&mut self, group: &Group, objections: impl Iterator<Item = (NodeId, Objection)>, cx: &Context) {
+        self.books.allow(group.state().ledger.losses_accepted());
         for (signer, objection) in objections {
             if self.books.note(objection, group.state().view(), cx.now) {
                 tracing::error!(%signer, %objection, "the books do not allow a claim");
@@ -86,6 +87,7 @@ impl Sequencer {
             replicas: membership::replicas(&state.membership).into_iter().map(replica).collect(),
             stores: self.trimmer.stores(now),
             ledger: state.ledger.clone(),
+            has_refused_overdraft: matches!(self.vitals.books.objection(state.view()), Some(Objection::Overdraft(_))),
             alarms: self.alarms().into_iter().filter_map(|(_, text)| text).collect(),
         }
     }

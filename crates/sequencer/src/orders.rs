@@ -74,7 +74,11 @@ fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), 
         Command::Enrol(enrolment) => view.registry.check_enrolment(enrolment),
         Command::Authorities(authorities) => view.registry.check_authorities(authorities),
         Command::Place(placement) => check_placement(placement, view),
-        Command::Reseed(_) | Command::Freeze { .. } | Command::TreasuryKeys(_) | Command::Audit => Ok(()),
+        Command::Reseed(_)
+        | Command::Freeze { .. }
+        | Command::TreasuryKeys(_)
+        | Command::Audit
+        | Command::RaiseLoss(_) => Ok(()),
     }
 }
 

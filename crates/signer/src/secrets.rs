@@ -82,6 +82,11 @@ impl Secrets {
         Key(truncate(blake3::keyed_hash(&self.payment_hasher, payment.as_bytes()).as_bytes()))
     }
 
+    /// The key under which a deposit request, given by its digest, is listed.
+    pub(crate) fn request_key(&self, subject: &Digest) -> Key {
+        Key(truncate(blake3::keyed_hash(&self.book_hasher, &subject.0).as_bytes()))
+    }
+
     /// Turns a value that is unique into one that also cannot be guessed.
     pub(crate) fn nonce(&self, unique: [u64; 2]) -> Hex<16> {
         Hex(truncate(blake3::keyed_hash(&self.nonces, unique.map(u64::to_le_bytes).as_flattened()).as_bytes()))

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use tallow_cashu::Hex;
-use tallow_cashu::treasury::{DepositRequest, PAGE_ITEMS_MAX};
+use tallow_cashu::treasury::{MintQuote, PAGE_ITEMS_MAX, QuoteVersion};
 use tallow_setup::BankFolder;
 use tallow_wallet::{Client, CoreSystem, random};
 
@@ -21,7 +21,9 @@ fn main() -> Result<()> {
     let path = std::env::args_os().nth(1).map(PathBuf::from).context("name the folder of a running `tallow dev`")?;
     let (client, folder) = (Client::new(&tallow::Cluster::read(&path)?.gateways, None)?, BankFolder::new(&path)?);
     let core = &CoreSystem { client: &client, key: &folder.treasury_key()?, bank: folder.receipt_key()? };
-    let report = |_| core.deposit(DepositRequest { amount: AMOUNT, quote: Hex(random()) }, &Hex(random()).to_string());
+    let nonce = || Hex(*random().first_chunk().expect("there are 32 random bytes"));
+    let quote = || MintQuote { version: QuoteVersion::V2, amount: AMOUNT, nonce: nonce(), pubkey: None };
+    let report = |_| core.deposit(quote().request(), &Hex(random()).to_string());
 
     println!("| Deposits | Recorded a second | Full page, median ms | Empty page, median ms |\n|--:|--:|--:|--:|");
     let mut count = 0;

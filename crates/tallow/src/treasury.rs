@@ -25,6 +25,14 @@ pub enum Order {
         /// Your own id for the payment, which no other payment may ever have
         payment: String,
     },
+    /// End a deposit that has not been minted, such as one that was reported for a mistyped request
+    ///
+    /// Its payment id stays used, so report the payment for the right request under a new one. Exit status 3 means that
+    /// the deposit has been minted, and stands. A request for which no deposit has been reported gets status 4.
+    Cancel {
+        /// The request, as it was reported
+        request: DepositRequest,
+    },
     /// Print the deposits that the bank has recorded, one JSON object a line
     Deposits {
         /// The number of the last deposit that you have, or 0
@@ -58,6 +66,9 @@ pub fn run(folder: &BankFolder, order: Order) -> Result<ExitCode> {
         (Some(Failure::Refused(refused)), Order::Deposit { .. }) if !refused.is(Code::QuotePaid) => {
             bail!("the report must be corrected: {refused}")
         }
+        (Some(Failure::Refused(refused)), Order::Cancel { .. }) if !refused.is(Code::QuoteIssued) => {
+            bail!("the request must be corrected: {refused}")
+        }
         (Some(Failure::Refused(_)), _) => EXIT_REFUSED,
         (None, _) => return Err(error),
     };
@@ -68,6 +79,7 @@ pub fn run(folder: &BankFolder, order: Order) -> Result<ExitCode> {
 fn carry_out(core: &CoreSystem, order: &Order) -> Result<()> {
     match *order {
         Order::Deposit { request, ref payment } => Ok(core.deposit(request, payment).into_result()?),
+        Order::Cancel { request } => Ok(core.cancel(request).into_result()?),
         Order::Deposits { after } => print_deposits(core, after),
         Order::Payouts { after } => print_payouts(core, after),
         Order::Acknowledge { through } => Ok(core.acknowledge(through).into_result()?),

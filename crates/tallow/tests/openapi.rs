@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 use tallow::LocalBank;
-use tallow_cashu::treasury::{Acknowledgement, Deposit, DepositQuery, PayoutQuery};
+use tallow_cashu::treasury::{Acknowledgement, Cancellation, Deposit, DepositQuery, PayoutQuery};
 use tallow_cashu::{Hex, SwapResponse};
 use tallow_setup::BankFolder;
 use tallow_wallet::{Client, Output, Swap, random, serial, unix_now};
@@ -115,6 +115,17 @@ fn the_bank_does_what_its_description_says() {
         api.call(path, "", Some(json!({ "after": 1, "expiry": expiry, "through": 1, "signature": signature })), 403);
     }
     api.get("/v1/mint/quote/treasury/{quote}", quote["quote"].as_str().unwrap());
+
+    let quote = api.post("/v1/mint/quote/treasury", json!({ "amount": 2, "unit": "sat" }));
+    let request = serde_json::from_value(quote["request"].clone()).unwrap();
+    api.call("/v1/treasury/cancel", "", Some(json!(Cancellation { request, expiry, signature })), 403);
+    let cancel =
+        json!(Cancellation { request, expiry, signature: sign(Cancellation::digest(&pubkey, &request, expiry)) });
+    api.call("/v1/treasury/cancel", "", Some(cancel.clone()), 503);
+    let signature = sign(Deposit::digest(&pubkey, &request, "3"));
+    api.post("/v1/treasury/deposit", json!(Deposit { request, payment: "3".into(), signature }));
+    api.post("/v1/treasury/cancel", cancel);
+    assert_eq!(api.get("/v1/mint/quote/treasury/{quote}", quote["quote"].as_str().unwrap())["cancelled"], true);
 
     let operations = |(path, item): (&String, &Value)| -> Vec<String> {
         item.as_object().unwrap().keys().map(|method| format!("{method} {path}")).collect()

@@ -1,16 +1,16 @@
-//! The calls by which a bank's core system reports and lists deposits, and collects payouts.
+//! The calls by which a bank's core system reports, cancels and lists deposits, and collects payouts.
 
 use crate::call::to_json;
 use crate::{Client, Outcome, Refused, unix_now};
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use std::time::Duration;
-use tallow_cashu::treasury::{Acknowledgement, Deposit, DepositPage, DepositQuery, DepositRequest};
+use tallow_cashu::treasury::{Acknowledgement, Cancellation, Deposit, DepositPage, DepositQuery, DepositRequest};
 use tallow_cashu::treasury::{PayoutPage, PayoutQuery, SignedPage};
-use tallow_cashu::{Code, Digest, Hex, Point, Signature};
+use tallow_cashu::{Code, Digest, Hex, Point, Reason, Signature, Unanswered};
 use tallow_curve::schnorr;
 
-/// How long someone who captures a query of a feed could replay it. It allows for clocks that differ.
+/// How long someone who captures a query of a feed, or a cancellation, could replay it. It allows for clocks that differ.
 const QUERY_LIFE: Duration = Duration::from_secs(300);
 
 /// Signs and sends the treasury's calls. Each is safe to make again.
@@ -35,6 +35,16 @@ impl CoreSystem<'_> {
         let signature = self.sign(Deposit::digest(&self.bank, &request, payment));
         let deposit = Deposit { request, payment: payment.to_owned(), signature };
         self.post("/v1/treasury/deposit", &deposit).map(|IgnoredAny| ())
+    }
+
+    /// Ends a deposit that has not been minted. Its payment id stays used, so report the payment again under a new one.
+    ///
+    /// It is refused with [`Code::QuoteIssued`] if the deposit has been minted. If there is none yet, the outcome is
+    /// [`Outcome::Unknown`].
+    pub fn cancel(&self, request: DepositRequest) -> Outcome<()> {
+        let expiry = unix_now() + QUERY_LIFE.as_secs();
+        let signature = self.sign(Cancellation::digest(&self.bank, &request, expiry));
+        self.post("/v1/treasury/cancel", &Cancellation { request, expiry, signature }).map(|IgnoredAny| ())
     }
 
     /// The next deposits after a number. A page that the bank has not signed is no answer.
@@ -77,15 +87,19 @@ impl CoreSystem<'_> {
         })
     }
 
-    /// Like [`Client::post`], but gives up at once on bad credentials, since sending the same signature again cannot help.
+    /// Like [`Client::post`], but gives up at once where only the caller can help: on bad credentials, and on a
+    /// cancellation of a deposit that it has not reported.
     fn post<T: DeserializeOwned>(&self, path: &str, call: &impl Serialize) -> Outcome<T> {
-        let read = |status, body: &[u8]| match serde_json::from_slice::<Refused>(body) {
-            Ok(unauthorized) if unauthorized.is(Code::SignatureInvalid) => Outcome::Cleared(Err(unauthorized)),
-            _ => Outcome::from_http(status, body).map(Ok),
+        let read = |status, body: &[u8]| {
+            if let Some(why) = serde_json::from_slice::<Refused>(body).ok().filter(|it| it.is(Code::SignatureInvalid)) {
+                return Outcome::Cleared(Err(format!("bad credentials, so mend them and send it again: {why}")));
+            }
+            if serde_json::from_slice::<Unanswered>(body).is_ok_and(|it| it.reason == Reason::Unpaid) {
+                return Outcome::Cleared(Err("no deposit has been reported for this request; check it".into()));
+            }
+            Outcome::from_http(status, body).map(Ok)
         };
-        self.client.insist(path, Some(&to_json(call)), read).and_then(|answer| match answer {
-            Ok(value) => Outcome::Cleared(value),
-            Err(why) => Outcome::Unknown(format!("bad credentials, so mend them and send it again: {why}")),
-        })
+        let answer = self.client.insist(path, Some(&to_json(call)), read);
+        answer.and_then(|answer| answer.map_or_else(Outcome::Unknown, Outcome::Cleared))
     }
 }

@@ -6,7 +6,7 @@ use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt;
 use tallow_protocol::message::store_admin::{RangeCount, RecountState};
-use tallow_protocol::{BOOKS, DEPOSIT_FEED, EpochNumber, EpochState, Ledger, Position, Range, Totals};
+use tallow_protocol::{BOOKS, CANCELLED, DEPOSIT_FEED, EpochNumber, EpochState, Ledger, Position, Range, Totals};
 
 /// What an audit shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -126,7 +126,9 @@ impl AuditReport {
 
     fn compare_books(&mut self, ledger: &Ledger, mut recounted: Option<BTreeMap<EpochNumber, Totals>>) {
         let mut all = Totals::default();
-        for number in [BOOKS, DEPOSIT_FEED].into_iter().chain(ledger.view.epochs.iter().map(|epoch| epoch.number)) {
+        for number in
+            [BOOKS, CANCELLED, DEPOSIT_FEED].into_iter().chain(ledger.view.epochs.iter().map(|epoch| epoch.number))
+        {
             let (epoch, books) = (ledger.view.epoch(number), ledger.totals.get(&number).copied().unwrap_or_default());
             let recount = recounted.as_mut().filter(|_| epoch.is_none_or(|epoch| epoch.state != EpochState::Archived));
             let recount = recount.map(|sums| sums.remove(&number).unwrap_or_default());
@@ -159,10 +161,9 @@ fn is_explained(epoch: EpochNumber, recount: Totals, ledger: &Ledger) -> bool {
     let books = ledger.totals.get(&epoch).copied().unwrap_or_default();
     let mut recount_max = recount;
     ledger.losses.iter().filter_map(|loss| loss.unrecorded.get(&epoch)).for_each(|lost| recount_max += *lost);
-    let may_exceed = ledger
-        .losses
-        .iter()
-        .any(|loss| loss.uncounted_through.is_some_and(|last| epoch <= last || epoch == DEPOSIT_FEED));
+    let may_exceed = ledger.losses.iter().any(|loss| {
+        loss.uncounted_through.is_some_and(|last| epoch <= last || [CANCELLED, DEPOSIT_FEED].contains(&epoch))
+    });
     books.since(&recount_max) == Totals::default() && (may_exceed || recount.since(&books) == Totals::default())
 }
 

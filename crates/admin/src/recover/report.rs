@@ -1,8 +1,11 @@
 //! What `tallow recover` found and did.
 
+use crate::{LostPayouts, Raised, loss};
 use serde::Serialize;
 use std::fmt;
 use tallow_protocol::message::sequencer_admin::Status;
+
+const SEND_AGAIN: &str = "Have your core system send again each recent deposit and cancellation that got a 200.";
 
 /// What may have been lost: spends that were answered and are not on record, so that their coins can be spent again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -93,6 +96,10 @@ pub struct RecoveryReport {
     pub refilling: Vec<String>,
     /// After an unknown loss, the number after which payouts go on.
     pub last_payout: Option<u64>,
+    /// The payouts that an unknown loss takes.
+    pub lost_payouts: Vec<LostPayouts>,
+    /// What came of `--accept-loss` on a bank that was running.
+    pub accepted: Option<Raised>,
     /// The bank's unit.
     pub unit: String,
 }
@@ -113,6 +120,8 @@ impl RecoveryReport {
             silent: Vec::new(),
             refilling: Vec::new(),
             last_payout: None,
+            lost_payouts: Vec::new(),
+            accepted: None,
             unit: status.ledger.view.charter.unit.clone(),
         }
     }
@@ -133,10 +142,13 @@ impl fmt::Display for RecoveryReport {
             silent,
             refilling,
             last_payout,
+            lost_payouts,
+            accepted,
             unit,
         } = self;
         if *ending == Ending::Healthy {
-            return write!(f, "The bank is running, at position {position}. There is nothing to recover.");
+            write!(f, "The bank is running, at position {position}. There is nothing to recover.")?;
+            return accepted.iter().try_for_each(|raised| write!(f, "\n{raised}"));
         }
         let time = tallow_protocol::format_time(*time);
         writeln!(f, "The furthest history is on {origin}, at position {position}. Its newest entry is of {time}.")?;
@@ -165,6 +177,7 @@ impl fmt::Display for RecoveryReport {
                     f,
                     "Coins may be spent again, and payouts that your core system has not yet read may be gone."
                 )?;
+                writeln!(f, "{}", loss::describe_uncovered(lost_payouts))?;
             }
         }
         if *may_be_restored && *ending == Ending::Declined {
@@ -183,10 +196,11 @@ impl fmt::Display for RecoveryReport {
             }
             (Ending::Declined, ..) => f.write_str(
                 "The bank stays stopped. Start any node that is down, or run `tallow recover --accept-loss AMOUNT` with the \
-                 most that the bank will bear. Add `--last-payout NUMBER`, the last that your core system has saved, or \
+                 most by which keysets may be overdrawn. Add `--last-payout NUMBER`, the last that your core system has saved, or \
                  payout numbers will jump ahead.",
             ),
-            (Ending::Recovered, _, Some(last)) => write!(f, "Payments clear again. Payouts go on after number {last}. Your own last changes may be lost too, so run any recent `freeze`, `rotate` or `apply` again."),
+            (Ending::Recovered, _, Some(last)) => write!(f, "Payments clear again. Payouts go on after number {last}. Your own last changes may be lost too, so run any recent `freeze`, `rotate` or `apply` again. {SEND_AGAIN}"),
+            (Ending::Recovered, Exposure::AtMost(_), _) => write!(f, "Payments clear again. {SEND_AGAIN}"),
             (Ending::Recovered | Ending::Resumed, ..) => f.write_str("Payments clear again."),
             _ => f.write_str("Nothing was changed. Run it again without `--dry-run`."),
         }

@@ -1,7 +1,7 @@
-//! The core system's report of a deposit, and the feed in which it can read them all back.
+//! The core system's report of a deposit, its cancellation, and the feed in which it can read them all back.
 
 use super::{DepositRequest, digest};
-use crate::{Digest, Point, Signature};
+use crate::{Digest, Point, Signature, SpendId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,31 @@ impl Deposit {
     /// The hash to sign.
     pub fn digest(bank: &Point, request: &DepositRequest, payment: &str) -> Digest {
         digest("Tallow_Deposit_v1", &(bank, request, payment))
+    }
+}
+
+/// Ends a deposit that has not been minted, so that it never can be.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Cancellation {
+    /// The request, as it was reported.
+    pub request: DepositRequest,
+    /// When, in seconds since 1970, this order stops being good. One that came before the deposit could otherwise be
+    /// replayed long after it.
+    pub expiry: u64,
+    /// Over [`Cancellation::digest`].
+    #[serde(default = "super::no_signature", deserialize_with = "super::read_signature")]
+    pub signature: Signature,
+}
+
+impl Cancellation {
+    /// The hash to sign.
+    pub fn digest(bank: &Point, request: &DepositRequest, expiry: u64) -> Digest {
+        digest("Tallow_Cancel_v1", &(bank, request, expiry))
+    }
+
+    /// The spend id of every cancellation of a request.
+    pub fn spend_id(request: &DepositRequest) -> SpendId {
+        SpendId::new(&request.digest(), &digest("Tallow_Cancelled_v1", &()))
     }
 }
 

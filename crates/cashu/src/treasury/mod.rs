@@ -1,7 +1,8 @@
 //! Money in and out through the `treasury` payment method (NUT-04, NUT-05 and NUT-20).
 //!
 //! In: a wallet takes a [`MintQuote`] and pays its [`DepositRequest`] outside the bank. The core system reports that
-//! with a signed [`Deposit`], which adds a [`RecordedDeposit`] to a numbered feed, and the wallet mints. Out: a wallet melts
+//! with a signed [`Deposit`], which adds a [`RecordedDeposit`] to a numbered feed, and the wallet mints, unless the core system
+//! sends a [`Cancellation`] first. Out: a wallet melts
 //! coins against a [`MeltQuote`], which adds a [`Payout`] to another feed. The core system reads that, pays, and
 //! acknowledges.
 //!
@@ -13,7 +14,7 @@ mod payouts;
 mod quote;
 mod request;
 
-pub use deposits::{Deposit, DepositPage, DepositQuery, Gap, PAYMENT_BYTES_MAX, RecordedDeposit};
+pub use deposits::{Cancellation, Deposit, DepositPage, DepositQuery, Gap, PAYMENT_BYTES_MAX, RecordedDeposit};
 pub use payouts::{Acknowledgement, Payout, PayoutPage, PayoutQuery};
 pub use quote::{DESTINATION_BYTES_MAX, MeltQuote, MintQuote, QuoteVersion, Unreadable};
 pub use request::DepositRequest;
@@ -51,6 +52,8 @@ pub enum Call {
     Payouts(PayoutQuery),
     /// `POST /v1/treasury/acknowledge`
     Acknowledge(Acknowledgement),
+    /// `POST /v1/treasury/cancel`
+    Cancel(Cancellation),
 }
 
 /// The answer to a [`Call`] other than a mint, which is answered like a swap. As JSON it is the body of the reply.
@@ -65,7 +68,7 @@ pub enum Answer {
     Payouts(SignedPage<PayoutPage>),
     /// Part of the deposit feed.
     Deposits(SignedPage<DepositPage>),
-    /// The deposit or acknowledgement is committed.
+    /// The deposit, cancellation or acknowledgement is committed.
     Recorded {},
 }
 
@@ -131,7 +134,7 @@ pub enum QuoteState {
     Unpaid,
     /// The bank owes the deposit to the wallet, or the payout to its destination.
     Paid,
-    /// The deposit has been minted.
+    /// The deposit has been minted or cancelled, so nothing is left to mint.
     Issued,
 }
 
@@ -156,6 +159,9 @@ pub struct MintQuoteResponse {
     pub expiry: Option<u64>,
     /// The key that it is locked to.
     pub pubkey: Option<Point>,
+    /// Whether the core system cancelled the deposit. NUT-04 has no state for that, so the state is then `ISSUED`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cancelled: bool,
 }
 
 impl MintQuoteResponse {
@@ -171,6 +177,7 @@ impl MintQuoteResponse {
             state,
             expiry: None,
             pubkey: quote.pubkey,
+            cancelled: false,
             quote,
         }
     }

@@ -44,10 +44,15 @@ impl DepositRequest {
         digest("Tallow_DepositRequest_v1", self)
     }
 
+    /// Whether it has the marker and a right checksum, as every request has that release 0.1.0 did not hand out.
+    pub fn has_checksum(&self) -> bool {
+        *self == Self::with_checksum(self.amount, &self.quote.0[MARKER.len()..])
+    }
+
     fn is_mistyped(&self) -> bool {
         let differences = MARKER.iter().zip(self.quote.0).map(|(expected, byte)| expected ^ byte);
         let typos = differences.flat_map(|bits| [bits >> 4, bits & 15]).filter(|digit| *digit != 0).count();
-        typos <= MARKER_TYPOS_MAX && *self != Self::with_checksum(self.amount, &self.quote.0[MARKER.len()..])
+        typos <= MARKER_TYPOS_MAX && !self.has_checksum()
     }
 }
 

@@ -17,19 +17,19 @@ pub struct Deposits {
     pub after: u64,
     #[serde(skip)]
     pub expiry: u64,
-    deposits: Vec<Deposit>,
+    pub deposits: Vec<Deposit>,
     missing: Vec<Gap>,
-    last: u64,
+    pub last: u64,
     pub signature: Schnorr,
 }
 
 #[derive(PartialEq, Deserialize)]
-struct Deposit {
-    number: u64,
+pub struct Deposit {
+    pub number: u64,
     time: u64,
     amount: u64,
-    request: String,
-    payment: String,
+    pub request: String,
+    pub payment: String,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -39,6 +39,12 @@ struct Gap {
 }
 
 impl Deposits {
+    /// The last number that it accounts for.
+    pub fn end(&self) -> u64 {
+        let numbers = self.deposits.iter().map(|it| it.number).chain(self.missing.iter().map(|gap| gap.last));
+        numbers.max().unwrap_or(self.after)
+    }
+
     /// What the bank signs.
     pub fn message(&self) -> Digest {
         let length = |count: usize| (count as u32).to_le_bytes();

@@ -78,6 +78,8 @@ pub enum Ticket {
     Deposit(String),
     Mint(String),
     Melt(String),
+    /// The cancellation of a deposit request.
+    Cancel(String),
 }
 
 /// What one request offered as proof that it may spend an input.
@@ -130,6 +132,7 @@ pub struct Quote {
     pub request: String,
     pub amount: u64,
     pub state: QuoteState,
+    pub is_cancelled: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Deserialize)]

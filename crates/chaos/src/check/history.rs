@@ -61,6 +61,8 @@ pub struct History {
     pub restores: Vec<(When, Reply, Restore)>,
     /// What each quote was made for.
     pub quotes: HashMap<Ticket, (u64, String)>,
+    /// The mint quote of each deposit request.
+    pub mint_quotes: HashMap<String, Ticket>,
     pub quote_states: Vec<(When, Quote)>,
     pub deposits: Vec<(When, super::deposits::Deposits)>,
     pub payouts: Vec<(When, Payouts)>,
@@ -113,7 +115,9 @@ impl History {
 
     pub fn add(&mut self, entry: Entry, report: &mut Report) {
         match entry {
-            Entry::Call { when, fact, .. } if let Some(census) = &mut self.census => census.add(when, fact),
+            Entry::Call { when, reply, fact, .. } if let Some(census) = &mut self.census => {
+                census.add(when, reply, fact)
+            }
             Entry::Call { when, hasty, reply, fact } => {
                 report.count_reply(reply);
                 self.calls.extend((!hasty).then_some((when, reply == Reply::Failed)));
@@ -151,6 +155,9 @@ impl History {
             Fact::Status(status) => self.statuses.push((when, status)),
             Fact::Quote(Some(quote)) => {
                 self.quotes.entry(quote.ticket.clone()).or_insert_with(|| (quote.amount, quote.request.clone()));
+                if matches!(quote.ticket, Ticket::Mint(_)) {
+                    self.mint_quotes.entry(quote.request.clone()).or_insert_with(|| quote.ticket.clone());
+                }
                 self.quote_states.push((when, quote));
             }
             Fact::Deposits(page) => self.deposits.extend(page.map(|page| (when, page))),

@@ -3,8 +3,9 @@
 //! The calls after [`Loss`] are a census of what the bank still knows. They are kept from the other rules, which
 //! allow no loss at all.
 
-use super::fact::{Fact, When};
+use super::fact::{Fact, Reply, When};
 use super::history::History;
+use super::mending::Mending;
 use super::report::{Report, Rule};
 use crate::crypto::{KeysetId, Point};
 use crate::record::Loss;
@@ -16,26 +17,28 @@ pub struct Census {
     states: HashMap<(Option<KeysetId>, Point), (bool, When)>,
     /// The number of the last payout, after which the bank will number the next.
     last_payout: Option<(u64, When)>,
+    mending: Mending,
 }
 
 impl Census {
     pub fn new(loss: Loss) -> Self {
-        Self { loss, states: HashMap::new(), last_payout: None }
+        Self { loss, states: HashMap::new(), last_payout: None, mending: Mending::default() }
     }
 
-    pub fn add(&mut self, when: When, fact: Fact) {
+    pub fn add(&mut self, when: When, reply: Reply, fact: Fact) {
         match fact {
             Fact::Status(status) => {
                 self.states.extend(status.states.iter().map(|it| ((status.keyset, it.y), (it.is_spent, when))));
             }
             Fact::Payouts(Some(page)) => self.last_payout = Some((page.last, when)),
-            _ => {}
+            fact => self.mending.add(when, reply, fact),
         }
     }
 }
 
 pub fn check(history: &History, report: &mut Report) {
-    let Some(Census { loss, states, last_payout }) = &history.census else { return };
+    let Some(Census { loss, states, last_payout, mending }) = &history.census else { return };
+    mending.check(history, report);
     let mut lost = 0;
     for (spend, shown) in history.spends.iter().filter_map(|spend| Some((spend, spend.shown?))) {
         for input in &spend.terms.inputs {

@@ -10,6 +10,7 @@ mod fact;
 mod history;
 mod lock;
 mod loss;
+mod mending;
 mod parse;
 mod queries;
 mod refusals;

@@ -101,6 +101,7 @@ fn fact(header: &Header, path: &str, request: Request, body: Option<&str>) -> Re
         ["keys", _] => Fact::Keysets(body.map(keysets).transpose()?.unwrap_or_default()),
         ["swap"] => spend(header, None, request, body)?,
         ["treasury", "deposit"] => spend(header, Some(Ticket::Deposit(request.request.clone())), request, body)?,
+        ["treasury", "cancel"] => spend(header, Some(Ticket::Cancel(request.request.clone())), request, body)?,
         ["mint", "treasury"] => spend(header, Some(Ticket::Mint(request.quote.clone())), request, body)?,
         ["melt", "treasury"] => {
             let quote = body.map(|body| quote("melt", &request, body)).transpose()?;
@@ -256,10 +257,12 @@ fn quote(kind: &str, asked: &Request, body: &str) -> Result<Quote> {
         request: String,
         amount: u64,
         state: QuoteState,
+        #[serde(default)]
+        cancelled: bool,
     }
-    let Page { quote, request, amount, state } = serde_json::from_str(body)?;
+    let Page { quote, request, amount, state, cancelled } = serde_json::from_str(body)?;
     ensure!(asked.amount.is_none_or(|asked| asked == amount), "the quote is for another amount");
     ensure!(asked.request.is_empty() || asked.request == request, "the quote is for another destination");
     let ticket = if kind == "mint" { Ticket::Mint(quote) } else { Ticket::Melt(quote) };
-    Ok(Quote { ticket, request, amount, state })
+    Ok(Quote { ticket, request, amount, state, is_cancelled: cancelled })
 }

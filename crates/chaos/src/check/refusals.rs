@@ -68,9 +68,14 @@ fn has_grounds(history: &History, spend: &Spend, attempt: &Attempt, code: u32) -
         (12001, _) => terms.inputs.iter().chain(&terms.outputs).any(|item| !history.keysets.contains_key(&item.keyset)),
         (RETIRED, _) => terms.outputs.iter().any(has_successor),
         (EXPIRED, _) => terms.inputs.iter().any(|input| history.may_be_expired(input.keyset, time)),
-        (20002, Some(ticket @ Ticket::Mint(_))) | (20006, Some(ticket @ (Ticket::Deposit(_) | Ticket::Melt(_)))) => {
-            is_taken(Slot::Ticket(ticket.clone()))
+        (20002, Some(ticket @ Ticket::Mint(_))) => {
+            let cancellation = history.quotes.get(ticket).map(|(_, request)| Ticket::Cancel(request.clone()));
+            [ticket.clone()].into_iter().chain(cancellation).any(|ticket| is_taken(Slot::Ticket(ticket)))
         }
+        (20002, Some(Ticket::Cancel(request))) => {
+            history.mint_quotes.get(request).is_some_and(|mint| is_taken(Slot::Ticket(mint.clone())))
+        }
+        (20006, Some(ticket @ (Ticket::Deposit(_) | Ticket::Melt(_)))) => is_taken(Slot::Ticket(ticket.clone())),
         (90001, _) => terms.payment.clone().is_some_and(|payment| is_taken(Slot::Payment(payment))),
         _ => false,
     }

@@ -57,7 +57,7 @@ pub fn balances(history: &History, spend: &Spend) -> bool {
     let (inputs, outputs) = (worth(&spend.terms.inputs), worth(&spend.terms.outputs));
     let quoted = |ticket| history.quotes.get(ticket).map(|(amount, _)| u128::from(*amount));
     match &spend.terms.ticket {
-        None | Some(Ticket::Deposit(_)) => inputs == outputs,
+        None | Some(Ticket::Deposit(_) | Ticket::Cancel(_)) => inputs == outputs,
         Some(ticket @ Ticket::Mint(_)) => quoted(ticket) == Some(outputs),
         Some(ticket @ Ticket::Melt(_)) => quoted(ticket) == Some(inputs),
     }

@@ -8,30 +8,35 @@ use std::collections::HashMap;
 
 pub fn check(history: &History, report: &mut Report) {
     for (when, quote) in &history.quote_states {
+        let is_paid = quote.state >= QuoteState::Paid;
         let steps = match &quote.ticket {
             Ticket::Mint(_) => {
+                let is_closed = quote.state == QuoteState::Issued;
                 vec![
-                    (QuoteState::Paid, Ticket::Deposit(quote.request.clone())),
-                    (QuoteState::Issued, quote.ticket.clone()),
+                    (is_paid, Ticket::Deposit(quote.request.clone())),
+                    (is_closed && !quote.is_cancelled, quote.ticket.clone()),
+                    (is_closed && quote.is_cancelled, Ticket::Cancel(quote.request.clone())),
                 ]
             }
-            ticket => vec![(QuoteState::Paid, ticket.clone())],
+            ticket => vec![(is_paid, ticket.clone())],
         };
-        for (state, ticket) in steps {
-            if quote.state >= state && !may_be_used(history, &ticket, when.done) {
+        for (has_happened, ticket) in steps {
+            if has_happened && !may_be_used(history, &ticket, when.done) {
                 report.breach(Rule::Treasury, &[*when], "a quote's state is ahead of what was sent");
-            } else if let Some(used) =
-                used(history, &ticket).filter(|used| quote.state < state && used.done < when.sent)
-            {
+            } else if let Some(used) = used(history, &ticket).filter(|used| !has_happened && used.done < when.sent) {
                 report.breach(Rule::Treasury, &[used, *when], "a quote's state went back");
             }
         }
     }
     for (ticket, (_, request)) in history.quotes.iter().filter(|(ticket, _)| matches!(ticket, Ticket::Mint(_))) {
-        let Some(minted) = used(history, ticket) else { continue };
-        report.count("mints");
-        if !may_be_used(history, &Ticket::Deposit(request.clone()), minted.done) {
-            report.breach(Rule::Value, &[minted], "a quote was minted without a deposit");
+        let (minted, cancelled) = (used(history, ticket), used(history, &Ticket::Cancel(request.clone())));
+        if let (Some(minted), Some(cancelled)) = (minted, cancelled) {
+            report.breach(Rule::Once, &[minted, cancelled], "a deposit was both minted and cancelled");
+        }
+        let Some(closed) = minted.or(cancelled) else { continue };
+        report.count(if minted.is_some() { "mints" } else { "cancellations" });
+        if !may_be_used(history, &Ticket::Deposit(request.clone()), closed.done) {
+            report.breach(Rule::Value, &[closed], "a quote was minted or cancelled without a deposit");
         }
     }
     check_feed(history, report);

@@ -92,6 +92,7 @@ impl Client {
     pub fn send_as(&mut self, deal: &Deal, body: String) -> Reply {
         let reply = self.call(deal.path, body);
         deal.settled.fetch_or(reply.is_last_word(), Ordering::Relaxed);
+        deal.cleared.fetch_or(reply.status == Some(200), Ordering::Relaxed);
         reply
     }
 

@@ -6,6 +6,9 @@ use serde_json::{Value, json};
 use std::sync::atomic::AtomicBool;
 
 pub const SWAP: &str = "/v1/swap";
+pub const DEPOSIT: &str = "/v1/treasury/deposit";
+pub const CANCEL: &str = "/v1/treasury/cancel";
+pub const MINT: &str = "/v1/mint/treasury";
 
 /// Something to spend.
 #[derive(Clone)]
@@ -64,7 +67,7 @@ impl Blank {
     }
 }
 
-/// A swap, a deposit, a mint or a melt. It is kept until the end, to be sent again.
+/// A swap, a deposit, a cancellation, a mint or a melt. It is kept until the end, to be sent again.
 pub struct Deal {
     pub path: &'static str,
     pub inputs: Vec<Coin>,
@@ -73,11 +76,13 @@ pub struct Deal {
     pub fields: Value,
     /// Whether it has had its last word.
     pub settled: AtomicBool,
+    /// Whether it has had a 200.
+    pub cleared: AtomicBool,
 }
 
 impl Deal {
     pub fn new(path: &'static str, inputs: Vec<Coin>, outputs: Vec<Blank>, fields: Value) -> Self {
-        Self { path, inputs, outputs, fields, settled: AtomicBool::new(false) }
+        Self { path, inputs, outputs, fields, settled: AtomicBool::new(false), cleared: AtomicBool::new(false) }
     }
 
     pub fn swap(inputs: Vec<Coin>, outputs: Vec<Blank>) -> Self {

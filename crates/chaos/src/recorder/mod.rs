@@ -45,7 +45,7 @@ pub struct Target {
     pub retry_window: Duration,
     /// The number of the last payout from before the record.
     pub payouts_before: u64,
-    /// Whether the bank may be of release 0.1.0, from which less can be asked.
+    /// Whether the bank may be of an earlier release, from which less can be asked.
     pub may_be_old: bool,
 }
 
@@ -71,6 +71,7 @@ struct Shared {
     keysets: Keysets,
     feed: Feed,
     has_deposit_feed: bool,
+    can_cancel: bool,
     /// Every deal so far, oldest first.
     book: RwLock<Vec<Arc<Deal>>>,
     /// The coins that are being offered again and again.
@@ -238,8 +239,10 @@ impl Shared {
         let (url, info) = urls.fold(first, |got, url| got.or_else(|_| get(url)))?;
         let bank = serde_json::from_str::<Info>(&info).with_context(|| format!("{url} gives no `pubkey`"))?.pubkey;
 
-        let deposits = url.replace("/v1/info", "/v1/treasury/deposits");
-        let has_deposit_feed = !target.may_be_old || http.call(&deposits, "{}", FULL_PATIENCE)?.0 != 404;
+        let has = |path| -> Result<bool> {
+            Ok(!target.may_be_old || http.call(&url.replace("/v1/info", path), "{}", FULL_PATIENCE)?.0 != 404)
+        };
+        let (has_deposit_feed, can_cancel) = (has("/v1/treasury/deposits")?, has(deal::CANCEL)?);
 
         let factor = Hex(random_key().to_secret_bytes());
         let header = Header {
@@ -260,6 +263,7 @@ impl Shared {
             blinding: Blinding::new(factor).expect("it is a key"),
             keysets: Keysets::default(),
             has_deposit_feed,
+            can_cancel,
             feed: Feed::after(target.payouts_before),
             book: RwLock::default(),
             at_risk: RwLock::default(),

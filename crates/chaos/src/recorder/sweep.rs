@@ -4,7 +4,7 @@
 
 use super::Shared;
 use super::client::Client;
-use super::deal::{Blank, Deal};
+use super::deal::{Blank, CANCEL, DEPOSIT, Deal, MINT};
 use crate::crypto::{KeysetId, Point};
 use crate::parallel;
 use crate::record::Event;
@@ -22,6 +22,7 @@ enum Query<'a> {
     Status(Option<KeysetId>, &'a [Point]),
     Restore(&'a [&'a Blank]),
     Retry(&'a Deal),
+    MintQuote(&'a str),
     Payouts,
 }
 
@@ -57,7 +58,7 @@ pub fn run(shared: &Arc<Shared>, deadline: Instant) {
     exhaust(shared, queries, deadline);
 }
 
-/// Asks about every coin that was ever offered, and for the end of the payout feed. It spends nothing.
+/// Asks about every coin that was ever offered, and for the end of the payout feed. It spends no coin.
 pub fn census(shared: &Arc<Shared>, deadline: Instant) {
     let mut coins = BTreeMap::<_, Vec<_>>::new();
     for coin in shared.book.read().expect("no wallet panics").iter().flat_map(|deal| &deal.inputs) {
@@ -65,6 +66,22 @@ pub fn census(shared: &Arc<Shared>, deadline: Instant) {
     }
     let statuses = coins.iter().flat_map(|(keyset, ys)| ys.chunks(BATCH).map(|ys| Query::Status(Some(*keyset), ys)));
     exhaust(shared, statuses.chain([Query::Payouts]).collect(), deadline);
+    if shared.has_deposit_feed {
+        mend(shared, deadline);
+    }
+}
+
+/// Does what a core system is told to do after a loss, and asks what came of it.
+fn mend(shared: &Arc<Shared>, deadline: Instant) {
+    let book = shared.book.read().expect("no wallet panics").clone();
+    for path in [DEPOSIT, CANCEL] {
+        let cleared = book.iter().filter(|deal| deal.path == path && deal.cleared.load(Ordering::Relaxed));
+        exhaust(shared, cleared.map(|deal| Query::Retry(deal)).collect(), deadline);
+    }
+    let mints = book.iter().filter(|deal| deal.path == MINT);
+    let quotes: BTreeSet<_> = mints.filter_map(|deal| deal.fields["quote"].as_str()).collect();
+    shared.feed.rewind_deposits();
+    exhaust(shared, quotes.into_iter().map(Query::MintQuote).chain([Query::Payouts]).collect(), deadline);
 }
 
 /// Repeats the queries until each has had a last word, and says whether they all did.
@@ -87,6 +104,7 @@ fn ask(client: &mut Client, query: &Query) -> bool {
         Query::Status(keyset, ys) => client.status(ys, *keyset, false).is_last_word(),
         Query::Restore(blanks) => client.restore(blanks.iter().copied()).is_last_word(),
         Query::Retry(deal) => client.send_as(deal, deal.body()).is_last_word(),
+        Query::MintQuote(id) => client.call(&format!("/v1/mint/quote/treasury/{id}"), String::new()).is_last_word(),
         Query::Payouts => client.shared.clone().feed.follow(client).is_some(),
     }
 }

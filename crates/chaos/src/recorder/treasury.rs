@@ -2,7 +2,7 @@
 
 use super::Shared;
 use super::client::Client;
-use super::deal::{Deal, random_text, worth};
+use super::deal::{CANCEL, DEPOSIT, Deal, MINT, random_text, worth};
 use super::wallet::Wallet;
 use crate::crypto::{Schnorr, sha256, sign};
 use crate::record::SECOND;
@@ -24,16 +24,27 @@ impl Shared {
 
     /// The report that `payment` has paid `request`.
     fn payment_of(&self, request: &str, amount: u64, payment: &str) -> Option<Deal> {
-        let hash = const_hex::decode(request.rsplit('-').next()?).ok()?;
-        let length = (payment.len() as u32).to_le_bytes();
+        let (hash, length) = (hash_of(request)?, (payment.len() as u32).to_le_bytes());
         let signature = self.order("Tallow_Deposit_v1", &[&amount.to_le_bytes(), &hash, &length, payment.as_bytes()]);
         let fields = json!({ "request": request, "payment": payment, "signature": signature });
-        Some(Deal::new("/v1/treasury/deposit", Vec::new(), Vec::new(), fields))
+        Some(Deal::new(DEPOSIT, Vec::new(), Vec::new(), fields))
+    }
+
+    fn cancellation_of(&self, request: &str, amount: u64) -> Option<Deal> {
+        let (hash, expiry) = (hash_of(request)?, u64::MAX);
+        let signature = self.order("Tallow_Cancel_v1", &[&amount.to_le_bytes(), &hash, &expiry.to_le_bytes()]);
+        let fields = json!({ "request": request, "expiry": expiry, "signature": signature });
+        Some(Deal::new(CANCEL, Vec::new(), Vec::new(), fields))
     }
 }
 
+fn hash_of(request: &str) -> Option<Vec<u8>> {
+    const_hex::decode(request.rsplit('-').next()?).ok()
+}
+
 impl Wallet {
-    /// A mint that comes too early, two payments that are each reported for two requests, and two mints of one request.
+    /// A mint that comes too early, two payments that are each reported for two requests, and two mints of one request,
+    /// which sometimes race its cancellation.
     pub fn deposit(&mut self) {
         let (amount, shared) = (fastrand::u64(1..64), self.client.shared.clone());
         let asked = json!({ "amount": amount, "unit": "sat" }).to_string();
@@ -43,7 +54,7 @@ impl Wallet {
         let reports = [(&request, &one), (&request, &two), (&other.request, &one), (&other.request, &two)];
         let reports = reports.map(|(request, payment)| shared.payment_of(request, amount, payment));
         let [Some(first), Some(second), Some(reused), Some(late)] = reports else { return };
-        let mint = || Deal::new("/v1/mint/treasury", Vec::new(), self.blanks(amount, 1), json!({ "quote": quote }));
+        let mint = || Deal::new(MINT, Vec::new(), self.blanks(amount, 1), json!({ "quote": quote }));
         let [first, second, mint, rival] = [first, second, mint(), mint()].map(|deal| shared.enter(deal));
         self.client.send(&mint);
         if shared.has_deposit_feed {
@@ -53,7 +64,11 @@ impl Wallet {
             self.race([first, second]);
         }
         Self::ask_about(&mut self.client, &mint);
-        self.race([mint, rival]);
+        match shared.cancellation_of(&request, amount).filter(|_| shared.can_cancel && fastrand::bool()) {
+            Some(cancellation) => self.race([shared.enter(cancellation), mint.clone(), rival]),
+            None => self.race([mint.clone(), rival]),
+        }
+        Self::ask_about(&mut self.client, &mint);
     }
 
     /// A melt, against a swap of its coins or another melt of its quote.
@@ -79,6 +94,11 @@ pub struct Feed {
 impl Feed {
     pub fn after(number: u64) -> Self {
         Self { read: number.into(), acknowledged: number.into(), deposits: DepositFeed::default() }
+    }
+
+    /// Has the next reading of deposits begin where the record did.
+    pub fn rewind_deposits(&self) {
+        self.deposits.read.store(0, Relaxed);
     }
 
     pub fn last_read(&self) -> u64 {

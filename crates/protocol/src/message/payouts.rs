@@ -31,12 +31,14 @@ pub struct PayoutsReply {
 pub struct DepositNumbers {
     /// It has reached this one.
     pub last: u64,
+    /// Its items up to this one are in format version 2.
+    pub last_v2: u64,
     /// It has skipped these, which are in order.
     pub gaps: Vec<Gap>,
 }
 
 impl From<&Ledger> for DepositNumbers {
     fn from(ledger: &Ledger) -> Self {
-        Self { last: ledger.last_deposit(), gaps: ledger.deposit_gaps.clone() }
+        Self { last: ledger.last_deposit(), last_v2: ledger.last_v2_deposit(), gaps: ledger.deposit_gaps.clone() }
     }
 }

@@ -128,6 +128,8 @@ pub struct Status {
     pub stores: Vec<StoreProgress>,
     /// The books as of `committed`.
     pub ledger: Ledger,
+    /// Whether its alarm is raised for a spend that would have overdrawn the books.
+    pub has_refused_overdraft: bool,
     /// What an operator should look into.
     pub alarms: Vec<String>,
 }

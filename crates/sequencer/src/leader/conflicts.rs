@@ -20,6 +20,8 @@ impl Subject {
     fn of(command: &Command) -> Option<Self> {
         match command {
             Command::Time(_) | Command::Rewind(_) | Command::Timekeeping(_) | Command::Audit => None,
+            // It names the sum to reach, so a second copy changes nothing.
+            Command::RaiseLoss(_) => None,
             Command::Freeze { .. } => Some(Self::Freezes),
             Command::TreasuryKeys(_) => Some(Self::TreasuryKeys),
             _ => Some(Self::Configuration),

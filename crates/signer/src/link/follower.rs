@@ -21,6 +21,8 @@ pub(crate) struct Follower {
     pub position: Position,
     /// Whether any sequencer has answered since the start. Until then the view is that of a new bank.
     pub synced: bool,
+    /// Whether the bank was created in format version 1.
+    pub is_v1_bank: bool,
     pub marks: Marks,
     /// The leader's last [`ViewReply::present`].
     pub present: Option<u64>,
@@ -37,9 +39,10 @@ pub(crate) struct Follower {
 }
 
 impl Follower {
-    pub fn new(view: View) -> Self {
+    pub fn new(genesis: View) -> Self {
         Self {
-            view,
+            is_v1_bank: genesis.registry.last_id.is_none(),
+            view: genesis,
             position: 0,
             synced: false,
             marks: Marks::default(),

@@ -1,27 +1,39 @@
 //! A deposit: the core system reports that one of its payments has paid a request.
 //!
-//! It writes a note and an output into the books, for a mint to spend, and an item and a payment id into the
+//! It writes a note and an output into the books, for a mint to spend, and a listing into the
 //! [deposit feed](tallow_protocol::deposits). The core system gives a customer's money back on one of the refusals, so
 //! their order matters.
+//!
+//! If an accepted loss has left any record of the deposit, the books still count it and a mint finds it paid. A report that
+//! is sent again then writes only the listing, if that was lost.
 
-use super::deal::{self, Booking};
 use super::survey::Survey;
+use super::traces::{Traces, booking};
 use super::{Claimed, Known, Need, Progress, Setting, Stop, terms, treasury};
 use crate::work::Check;
-use tallow_cashu::treasury::{self as api, PAYMENT_BYTES_MAX};
+use tallow_cashu::treasury::{self as api, PAYMENT_BYTES_MAX, Unreadable};
 use tallow_cashu::{Code, Digest, Refusal, SpendId};
 use tallow_protocol::message::operation::Doubt;
 use tallow_protocol::message::read::Answer;
-use tallow_protocol::{Claim, Generation, Kind, Position, Write, deposits};
+use tallow_protocol::{Claim, Kind, Position, deposits};
 
 pub(super) struct Deposit {
     /// What the treasury signs.
     digest: Digest,
     spend: SpendId,
-    /// Looks up the request's notes, and then the payment id.
+    /// Looks up the payment id in both of its formats, and then the request's [`Traces`].
     survey: Survey,
     /// The position of the view under whose treasury keys the signature was checked.
     checked_at: Position,
+}
+
+/// What the survey has found so far.
+struct Found {
+    /// The report that the payment id is listed for.
+    payment: Option<SpendId>,
+    /// Whether the payment id was recorded in format version 2, which does not say for which request.
+    has_v2_payment: bool,
+    request: Traces,
 }
 
 impl Deposit {
@@ -36,9 +48,10 @@ impl Deposit {
         match progress {
             Progress::Checked(results) => {
                 treasury::authorized(&results)?;
-                self.judge(report)?;
+                let found = self.found(report);
+                self.judge(report, &found, known)?;
                 // Dating the claim no later than the check makes the leader send it back if the key has been replaced.
-                Ok(Need::Claim(self.survey.absent_at.min(self.checked_at), self.claim(report, known)))
+                Ok(Need::Claim(self.survey.absent_at.min(self.checked_at), self.claim(report, &found, known)))
             }
             Progress::Claimed(Claimed::Committed) => Ok(treasury::reply(api::Answer::Recorded {})),
             Progress::Claimed(Claimed::ReadAgain(_)) => {
@@ -49,9 +62,8 @@ impl Deposit {
             Progress::Claimed(Claimed::Alarm) => Err(Doubt::Alarm.into()),
             progress => {
                 let need = self.survey.advance(progress);
-                // A retry is recognised first. Its key may have been replaced since, and if release 0.1.0 recorded it, its
-                // payment id may be too long or may have funded other requests.
-                if self.notes().any(|note| matches!(note, Answer::Found(note) if note.spend == Some(self.spend))) {
+                // A retry is recognised first, since its key may have been replaced.
+                if self.is_recorded(report, need.is_none(), known) {
                     return Ok(treasury::reply(api::Answer::Recorded {}));
                 }
                 self.checked_at = known.position;
@@ -61,46 +73,70 @@ impl Deposit {
         }
     }
 
-    fn notes(&self) -> impl Iterator<Item = &Answer> {
-        self.survey.answers.iter().rev().skip(1)
-    }
-
-    /// Refuses a report that is no retry, if there are grounds.
-    fn judge(&self, report: &api::Deposit) -> Result<(), Refusal> {
-        if !(1..=PAYMENT_BYTES_MAX).contains(&report.payment.len()) {
-            return Err(Refusal::new(
-                Code::Malformed,
-                format!("a payment id must have 1 to {PAYMENT_BYTES_MAX} bytes"),
-            ));
-        }
-        match self.survey.answers[..] {
-            // This comes first even if the request is paid too, or the core system would return money that was credited.
-            [.., Answer::Found(_)] => Err(Refusal::new(Code::PaymentReused, "this payment has funded another request")),
-            _ if self.notes().any(|note| matches!(note, Answer::Found(_))) => {
-                Err(Refusal::new(Code::QuotePaid, "another payment has paid this request"))
-            }
-            _ => Ok(()),
+    fn found(&self, report: &api::Deposit) -> Found {
+        let [payment, v2_payment, request @ ..] = &self.survey.answers[..] else { unreachable!("it looked these up") };
+        Found {
+            payment: if let Answer::Found(record) = payment { record.spend } else { None },
+            has_v2_payment: matches!(v2_payment, Answer::Found(_)),
+            request: Traces::read(&report.request, request),
         }
     }
 
-    fn claim(&self, report: &api::Deposit, known: &Known) -> Claim {
-        let money = [Kind::Note, Kind::Output].into_iter().flat_map(|kind| booking(report, kind).writes(known));
-        let writes = [deposits::item_write(report)].into_iter().chain(money).chain([payment_write(report, known)]);
-        Claim { spend: self.spend, writes: writes.collect(), payout: None }
+    /// Whether this report was recorded before, and has nothing to mend. With `is_final`, what is not found is absent.
+    fn is_recorded(&self, report: &api::Deposit, is_final: bool, known: &Known) -> bool {
+        let Found { payment, has_v2_payment, request } = self.found(report);
+        if payment == Some(self.spend) {
+            return true;
+        }
+        if request.paid_by == Some(self.spend) {
+            // Release 0.1.0 listed nothing, and took payment ids that are too long or have funded other requests.
+            let is_listable = payment.is_none() && !request.is_listed && has_valid_id(report);
+            return !known.may_have_lost_records() || has_v2_payment || is_final && !is_listable;
+        }
+        // In version 2 only the notes tie a payment to its request. If they are lost, the two are taken to belong together.
+        is_final && has_v2_payment && request.is_paid && request.paid_by.is_none() && !request.is_listed
     }
+
+    /// Refuses a report that is not [recorded](Self::is_recorded), if there are grounds.
+    fn judge(&self, report: &api::Deposit, found: &Found, known: &Known) -> Result<(), Refusal> {
+        if !has_valid_id(report) {
+            let detail = format!("a payment id must have 1 to {PAYMENT_BYTES_MAX} bytes");
+            return Err(Refusal::new(Code::Malformed, detail));
+        }
+        // Release 0.2.0 booked requests without a checksum at any bank, and its answers about them stand.
+        if !known.is_v1_bank && !found.request.is_paid && !report.request.has_checksum() {
+            return Err(Refusal::new(Code::Malformed, Unreadable::Mistyped.to_string()));
+        }
+        // This comes first even if the request is paid too, or the core system would return money that was credited.
+        if found.payment.is_some() || found.has_v2_payment {
+            return Err(Refusal::new(Code::PaymentReused, "this payment has funded another request"));
+        }
+        if found.request.is_listed || found.request.paid_by.is_some_and(|payer| payer != self.spend) {
+            return Err(Refusal::new(Code::QuotePaid, "another payment has paid this request"));
+        }
+        Ok(())
+    }
+
+    fn claim(&self, report: &api::Deposit, found: &Found, known: &Known) -> Claim {
+        let (request, secrets) = (&report.request, known.secrets);
+        let listing =
+            deposits::listing(report, secrets.payment_key(&report.payment), secrets.request_key(&request.digest()));
+        let mut claim = Claim { spend: self.spend, writes: listing.into_iter().collect(), payout: None };
+        if !found.request.is_paid {
+            claim
+                .writes
+                .extend([Kind::Note, Kind::Output].into_iter().flat_map(|kind| booking(request, kind).writes(known)));
+        }
+        claim
+    }
+}
+
+fn has_valid_id(report: &api::Deposit) -> bool {
+    (1..=PAYMENT_BYTES_MAX).contains(&report.payment.len())
 }
 
 fn look_up(report: &api::Deposit, confirmed: Option<Position>, known: &Known) -> (Survey, Need) {
-    // One note tells of all, unless a recovery has lost some. The rest must then not be written anew for another payment.
-    let count = if known.view.generation == Generation::default() { 1 } else { usize::MAX };
-    let notes = booking(report, Kind::Note).writes(known).take(count);
-    Survey::start(notes.chain([payment_write(report, known)]).map(|write| deal::lookup(&write)).collect(), confirmed)
-}
-
-fn booking(report: &api::Deposit, kind: Kind) -> Booking {
-    Booking { subject: report.request.digest(), kind, amount: report.request.amount }
-}
-
-fn payment_write(report: &api::Deposit, known: &Known) -> Write {
-    deposits::payment_write(known.secrets.payment_key(&report.payment))
+    let key = known.secrets.payment_key(&report.payment);
+    let payment = [deposits::payment_lookup(key), deposits::v2_payment_lookup(key)];
+    Survey::start(payment.into_iter().chain(Traces::lookups(&report.request, known)).collect(), confirmed)
 }

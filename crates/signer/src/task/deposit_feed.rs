@@ -34,8 +34,9 @@ impl DepositFeed {
                 (Self::Confirmed(position), Need::Feeds(u64::MAX, position))
             }
             (Self::Confirmed(_), Progress::Feeds { deposits: feed, .. }) => {
+                let lookup = |number| deposits::item_lookup(number, feed.last_v2);
                 // The numbers may be newer than our confirmed position, so an item is missing only as of a later one.
-                let (survey, need) = Survey::start(numbers(query, &feed).map(deposits::lookup).collect(), None);
+                let (survey, need) = Survey::start(numbers(query, &feed).map(lookup).collect(), None);
                 (Self::Reading { feed, survey }, need)
             }
             (Self::Reading { feed, mut survey }, progress) => match survey.advance(progress) {

@@ -1,6 +1,7 @@
 //! A spend: read, verify, claim, sign.
 
 use super::deal::{self, Deal};
+use super::traces::Traces;
 use super::{Claimed, Need, Progress, Reading, Setting, Stop, blind_signature, on_curve, terms, unexpected, witnesses};
 use crate::keyring::KeyName;
 use crate::work::{Check, Checked, Decoded, Raw};
@@ -123,7 +124,7 @@ impl Spend {
 
     /// Looks up every key that it will write, and then its prerequisite.
     fn read(&self, position_min: Position, deal: Deal, setting: &Setting) -> Need {
-        let prerequisite = deal.prerequisite().map(|booking| booking.lookup(setting.known));
+        let prerequisite = deal.prerequisite().into_iter().flat_map(|request| Traces::lookups(&request, setting.known));
         Need::Read(self.claim.writes.iter().map(deal::lookup).chain(prerequisite).collect(), position_min)
     }
 
@@ -164,8 +165,14 @@ impl Spend {
         if let Some((_, outcome)) = self.barred.take() {
             return Err(Stop::Reply(outcome));
         }
-        if !prerequisite.iter().all(is_found) {
-            return Err(Stop::Unsure(Outcome::Unknown(Doubt::NotPaid)));
+        if let Some(traces) = deal.prerequisite().map(|request| Traces::read(&request, prerequisite)) {
+            // A recovery may have lost the inputs of a cancellation, and kept its outputs.
+            if traces.is_cancelled {
+                return Err(deal.input_taken().into());
+            }
+            if !traces.is_paid {
+                return Err(Stop::Unsure(Outcome::Unknown(Doubt::NotPaid)));
+            }
         }
 
         self.absent_at = reading.absent_at;

@@ -2,6 +2,7 @@
 
 use super::deal::Booking;
 use super::survey::Survey;
+use super::traces::Traces;
 use super::{Claimed, Known, Need, Progress, Stop, terms, unexpected};
 use crate::work::{Check, Checked};
 use tallow_cashu::treasury::{Acknowledgement, Answer, Call, MeltQuote, MeltQuoteResponse, MintQuote};
@@ -23,8 +24,7 @@ impl Treasury {
     pub fn start(call: &Call, unique: [u64; 2], known: &Known) -> Result<(Self, Need), Stop> {
         let unit = &known.view.charter.unit;
         let mut task = Self::default();
-        let mut survey = |subject, amount, kinds: &[Kind]| {
-            let lookups = kinds.iter().map(|&kind| Booking { subject, kind, amount }.lookup(known)).collect();
+        let mut survey = |lookups: Vec<_>| {
             let need;
             (task.survey, need) = Survey::start(lookups, None);
             need
@@ -46,11 +46,15 @@ impl Treasury {
                 let quote = MeltQuote { amount: request.amount, nonce, destination: request.request.clone() };
                 reply(Answer::MeltQuote(MeltQuoteResponse::new(quote, unit, QuoteState::Unpaid)))
             }
-            Call::MintQuote(quote) => survey(quote.request().digest(), quote.amount, &[Kind::Output, Kind::Coin]),
-            Call::MeltQuote(quote) => survey(quote.digest(), quote.amount, &[Kind::Output]),
+            Call::MintQuote(quote) => survey(Traces::lookups(&quote.request(), known)),
+            Call::MeltQuote(quote) => {
+                // An amount of zero has no records to look up, and is never booked.
+                let payout = Booking { subject: quote.digest(), kind: Kind::Output, amount: quote.amount.max(1) };
+                survey(payout.lookups(known).collect())
+            }
             // These are judged by the treasury keys and the time as they are now.
             Call::Payouts(_) | Call::Acknowledge(_) => Need::Refresh,
-            Call::Deposit(_) | Call::Deposits(_) | Call::Mint(_) | Call::Melt(_) => {
+            Call::Deposit(_) | Call::Cancel(_) | Call::Deposits(_) | Call::Mint(_) | Call::Melt(_) => {
                 unreachable!("that has its own task")
             }
         };
@@ -60,12 +64,21 @@ impl Treasury {
     pub fn advance(&mut self, progress: Progress, call: &Call, known: &Known) -> Result<Need, Stop> {
         let (view, bank) = (known.view, &known.view.charter.receipt_key);
         match (call, progress) {
-            (Call::MintQuote(quote), progress) => Ok(self.survey.advance(progress).unwrap_or_else(|| {
-                reply(Answer::MintQuote(MintQuoteResponse::new(*quote, &view.charter.unit, self.state())))
-            })),
-            (Call::MeltQuote(quote), progress) => Ok(self.survey.advance(progress).unwrap_or_else(|| {
-                reply(Answer::MeltQuote(MeltQuoteResponse::new(quote.clone(), &view.charter.unit, self.state())))
-            })),
+            // A quote's last state is final, so it does not wait to learn that the other records are absent.
+            (Call::MintQuote(quote), progress) => {
+                let need = self.survey.advance(progress);
+                let traces = Traces::read(&quote.request(), &self.survey.answers);
+                let response = MintQuoteResponse::new(*quote, &view.charter.unit, traces.state());
+                let answer = Answer::MintQuote(MintQuoteResponse { cancelled: traces.is_cancelled, ..response });
+                Ok(need.filter(|_| traces.state() != QuoteState::Issued).unwrap_or_else(|| reply(answer)))
+            }
+            (Call::MeltQuote(quote), progress) => {
+                let need = self.survey.advance(progress);
+                let is_paid = self.survey.answers.iter().any(|answer| matches!(answer, read::Answer::Found(_)));
+                let state = if is_paid { QuoteState::Paid } else { QuoteState::Unpaid };
+                let answer = Answer::MeltQuote(MeltQuoteResponse::new(quote.clone(), &view.charter.unit, state));
+                Ok(need.filter(|_| !is_paid).unwrap_or_else(|| reply(answer)))
+            }
 
             (Call::Payouts(query), Progress::Refreshed(position)) => {
                 self.confirmed = position;
@@ -101,14 +114,6 @@ impl Treasury {
         }
     }
 
-    fn state(&self) -> QuoteState {
-        match self.survey.answers[..] {
-            [_, read::Answer::Found(_)] => QuoteState::Issued,
-            [read::Answer::Found(_), ..] => QuoteState::Paid,
-            _ => QuoteState::Unpaid,
-        }
-    }
-
     fn acknowledge(&self, through: u64, page: &PayoutPage) -> Result<Need, Stop> {
         if through > page.last {
             return Err(Refusal::new(Code::Malformed, format!("the last payout is number {}", page.last)).into());
@@ -128,10 +133,10 @@ fn quotable(amount: u64, unit: &str, ours: &str) -> Result<(), Refusal> {
     terms::positive(amount)
 }
 
-/// Asks for the check of a query's signature, unless the query has expired. The view must be fresh.
+/// Asks for the check of a query's or a cancellation's signature, unless it has expired. The view must be fresh.
 pub(super) fn check_query(digest: Digest, expiry: Timestamp, signature: Signature, view: &View) -> Result<Need, Stop> {
     if view.time >= expiry {
-        let detail = format!("the query has expired, since log time is {}; check your clock", view.time);
+        let detail = format!("the call has expired, since log time is {}; check your clock", view.time);
         return Err(Stop::Reply(Outcome::Unauthorized(detail)));
     }
     Ok(Need::Check(vec![Check::treasury(view, digest, signature)]))

@@ -1,7 +1,7 @@
 //! What the clients sent and what they were told.
 
 use std::time::Duration;
-use tallow_cashu::treasury::{Deposit, DepositPage, MeltQuote, MintQuote, PayoutPage, QuoteState};
+use tallow_cashu::treasury::{Cancellation, Deposit, DepositPage, MeltQuote, MintQuote, PayoutPage, QuoteState};
 use tallow_cashu::{BlindSignature, BlindedMessage, Digest, Hex, KeysetId, Point, Proof, RestoreResponse};
 use tallow_cashu::{SpendId, Spent, StatusRequest, side_digest};
 use tallow_wallet::Refused;
@@ -37,7 +37,7 @@ pub(super) struct Spend {
     pub collected: bool,
 }
 
-/// What kind of spend it is. Deposits and mints have no coins for inputs; deposits and melts have no outputs.
+/// What kind of spend it is. Only swaps and melts have coins for inputs, and only swaps and mints have outputs.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Form {
     Swap,
@@ -48,6 +48,7 @@ pub(super) enum Form {
         digest: Digest,
     },
     Mint(MintQuote),
+    Cancel(MintQuote, Cancellation),
     Melt(MeltQuote),
 }
 
@@ -55,6 +56,7 @@ pub(super) enum Form {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Booking {
     Paid(Digest),
+    /// Minted or cancelled.
     Minted(Digest),
     Melted(Digest),
 }
@@ -147,7 +149,7 @@ impl Form {
         match self {
             Self::Swap => None,
             Self::Deposit { quote, .. } => Some(Booking::Paid(quote.request().digest())),
-            Self::Mint(quote) => Some(Booking::Minted(quote.request().digest())),
+            Self::Mint(quote) | Self::Cancel(quote, _) => Some(Booking::Minted(quote.request().digest())),
             Self::Melt(quote) => Some(Booking::Melted(quote.digest())),
         }
     }
@@ -161,6 +163,7 @@ impl Spend {
             Form::Swap => SpendId::new(&coins, &blinded),
             Form::Deposit { quote, digest, .. } => SpendId::new(&quote.request().digest(), digest),
             Form::Mint(quote) => SpendId::new(&quote.request().digest(), &blinded),
+            Form::Cancel(_, order) => Cancellation::spend_id(&order.request),
             Form::Melt(quote) => SpendId::new(&coins, &quote.digest()),
         };
         if repeats(inputs.iter().map(Input::name)) || repeats(outputs.iter().map(|output| output.message.b)) {

@@ -63,6 +63,10 @@ pub struct Crowd {
     has_all_payouts: bool,
     /// How many of the bank's setbacks the thieves have answered.
     setbacks: u32,
+    /// How many accepted losses the core system has answered.
+    losses: usize,
+    /// When the faults were over.
+    healed_at: Duration,
 }
 
 struct Open {
@@ -96,6 +100,8 @@ impl Crowd {
             payouts_read: 0,
             has_all_payouts: false,
             setbacks: 0,
+            losses: 0,
+            healed_at: Duration::MAX,
         }
     }
 
@@ -150,6 +156,9 @@ impl Crowd {
                         self.purse.extend(place.map(|place| (*spend, place, *signature)));
                     }
                     self.follow_up(world, *spend);
+                }
+                Answer::Cleared(_) if self.phase == Phase::Healed && self.spends[*spend].form.report().is_some() => {
+                    self.ask(world, Question::Quote(*spend), true);
                 }
                 Answer::Refused(_) if open.insist => self.take_back(*spend),
                 _ => {}
@@ -211,6 +220,7 @@ impl Scenario for Crowd {
                 if std::mem::replace(&mut self.setbacks, world.setbacks) < world.setbacks {
                     self.spend_again(world);
                 }
+                self.answer_losses(world);
                 let moves = world.random.u32(1..=self.burst_max);
                 // Faults may go on for long after the quota is met, and more spends would only cost time.
                 let pace = if world.log().spends().len() < SPENDS_MIN { 60 } else { 180 };
@@ -239,7 +249,9 @@ impl Scenario for Crowd {
     fn enter(&mut self, phase: Phase, world: &mut World) {
         (self.phase, self.phase_start) = (phase, self.spends.len());
         if phase == Phase::Healed {
+            self.healed_at = world.now();
             self.settle(world);
+            self.mend_deposits(world);
         }
     }
 

@@ -67,6 +67,9 @@ impl Crowd {
         }
         if let Form::Deposit { quote, .. } = self.spends[spend].form {
             (0..world.random.pick(&[0, 1, 1, 1, 2])).for_each(|_| _ = self.mint(world, quote));
+            if world.random.percent(35) {
+                self.cancel(world, quote);
+            }
         }
         match world.random.u8(..12) {
             0 | 1 => self.query_status(world, spend),

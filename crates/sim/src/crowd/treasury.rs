@@ -1,18 +1,18 @@
-//! Money in and out: customers who deposit, mint and melt, and the core system that reads both feeds.
+//! Money in and out: customers who deposit, mint and melt, and the core system that cancels, mends and reads both feeds.
 
 use super::Crowd;
 use super::history::{Form, Output, Question, Spend, Standing};
 use super::moves::new_secret;
 use crate::{Call, Dice, World};
-use tallow_cashu::treasury::{Acknowledgement, Deposit, DepositPage, DepositQuery, MeltQuote, MintQuote};
+use tallow_cashu::treasury::{Acknowledgement, Cancellation, Deposit, DepositPage, DepositQuery, MeltQuote, MintQuote};
 use tallow_cashu::treasury::{PayoutPage, PayoutQuery, QuoteVersion};
 use tallow_cashu::{Denomination, Digest, Hex, Point, Signature};
 
 impl Crowd {
-    /// Reports a payment for a new quote. Sometimes the quote is paid twice, or minted before it is paid, and sometimes a
+    /// Reports a payment for a new quote. Sometimes the quote is paid twice, or minted or cancelled before it is paid, and sometimes a
     /// recent payment is reported again for another request.
     pub(super) fn deposit(&mut self, world: &mut World) {
-        let version = world.random.pick(&[QuoteVersion::V1, QuoteVersion::V2]);
+        let version = if world.random.percent(10) { QuoteVersion::V1 } else { QuoteVersion::V2 };
         let quote = MintQuote { version, amount: world.random.u64(1..24), nonce: nonce(world), pubkey: None };
         for _ in 0..world.random.pick(&[1, 1, 2]) {
             let reports = self.spends.iter().rev().filter_map(|spend| spend.form.report()).take(3);
@@ -30,10 +30,52 @@ impl Crowd {
             let (digest, key) = (Deposit::digest(&bank(world), &request, &payment), world.treasury_key());
             let order = Deposit { request, payment, signature: Hex(key.sign(&digest.0)) };
             let form = Form::Deposit { quote, order, digest };
-            self.submit(world, Spend::new(form, Vec::new(), Vec::new(), Standing::Note(Hex(key.public()))));
+            let standing = match version {
+                QuoteVersion::V1 => Standing::Fraud("its request has no checksum"),
+                QuoteVersion::V2 => Standing::Note(Hex(key.public())),
+            };
+            self.submit(world, Spend::new(form, Vec::new(), Vec::new(), standing));
         }
         if world.random.percent(30) {
             self.mint(world, quote);
+        }
+        if world.random.percent(10) {
+            self.cancel(world, quote);
+        }
+    }
+
+    pub(super) fn cancel(&mut self, world: &mut World, quote: MintQuote) {
+        let (request, expiry, key) = (quote.request(), u64::MAX, world.treasury_key());
+        let signature = Hex(key.sign(&Cancellation::digest(&bank(world), &request, expiry).0));
+        let form = Form::Cancel(quote, Cancellation { request, expiry, signature });
+        self.submit(world, Spend::new(form, Vec::new(), Vec::new(), Standing::Note(Hex(key.public()))));
+    }
+
+    /// The reports that got a 200, with their quotes.
+    fn recorded_deposits(&self) -> Vec<(usize, MintQuote)> {
+        let recorded = self.spends.iter().enumerate().filter(|(_, spend)| spend.collected);
+        recorded
+            .filter_map(
+                |(index, it)| if let Form::Deposit { quote, .. } = it.form { Some((index, quote)) } else { None },
+            )
+            .collect()
+    }
+
+    /// After each accepted loss, the core system sends its latest reports again, and their customers try to mint again.
+    pub(super) fn answer_losses(&mut self, world: &mut World) {
+        let losses = world.log().ledger().losses.len();
+        if std::mem::replace(&mut self.losses, losses) < losses {
+            for (spend, quote) in self.recorded_deposits().into_iter().rev().take(12) {
+                self.send_spend(world, spend, true);
+                self.mint(world, quote);
+            }
+        }
+    }
+
+    /// Once the faults are over, it sends every report again if there was a loss.
+    pub(super) fn mend_deposits(&mut self, world: &mut World) {
+        if !world.log().ledger().losses.is_empty() {
+            self.recorded_deposits().into_iter().for_each(|(spend, _)| self.send_spend(world, spend, true));
         }
     }
 
@@ -123,7 +165,9 @@ pub(super) fn acknowledge_call(through: u64, key: &mut Point, world: &World) -> 
 /// Asks for the state of the quote that a spend is about.
 pub(super) fn quote_call(form: &Form) -> Call {
     match form {
-        Form::Deposit { quote, .. } | Form::Mint(quote) => Call::get(format!("/v1/mint/quote/treasury/{quote}")),
+        Form::Deposit { quote, .. } | Form::Mint(quote) | Form::Cancel(quote, _) => {
+            Call::get(format!("/v1/mint/quote/treasury/{quote}"))
+        }
         Form::Melt(quote) => Call::get(format!("/v1/melt/quote/treasury/{quote}")),
         Form::Swap => unreachable!("a swap has no quote"),
     }

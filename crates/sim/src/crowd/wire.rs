@@ -44,6 +44,7 @@ fn spend_call(spend: &Spend, spoiled: bool, sent: &mut Vec<BlindedMessage>, worl
     match spend.form.clone() {
         Form::Swap => Call::post("/v1/swap", &SwapRequest { inputs, outputs }),
         Form::Deposit { order, .. } => Call::post("/v1/treasury/deposit", &order),
+        Form::Cancel(_, order) => Call::post("/v1/treasury/cancel", &order),
         Form::Mint(quote) => Call::post("/v1/mint/treasury", &MintRequest { quote, outputs, signature: None }),
         Form::Melt(quote) => Call::post("/v1/melt/treasury", &MeltRequest { quote, inputs, outputs: None }),
     }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_cashu::SpendId;
 use tallow_protocol::message::peer::Payload;
-use tallow_protocol::{BOOKS, DEPOSIT_FEED};
+use tallow_protocol::{BOOKS, CANCELLED, DEPOSIT_FEED};
 use tallow_protocol::{Claim, Command, Entry, EpochState, Key, Ledger, Map, Mark, Position, Record, Recovery, View};
 
 /// Where a spend is in the log, and when a leader first said that it was committed.
@@ -112,6 +112,16 @@ impl Log {
     /// Whether the books count a spend of which some record is lost.
     pub(crate) fn has_unrecorded_spends(&self) -> bool {
         !self.unrecorded.is_empty()
+    }
+
+    /// Whether some record that the spend wrote about a deposit's money stands at a position.
+    pub(crate) fn has_booked_record(&self, spend: &SpendId, position: Position) -> bool {
+        let mut own = self.records.values().flatten().filter(|written| written.spend == *spend);
+        own.any(|written| [BOOKS, CANCELLED].contains(&written.record.epoch) && written.stands_at(position))
+    }
+
+    pub(crate) fn has_foreign_records(&self) -> bool {
+        self.has_foreign_source
     }
 
     pub(crate) fn head(&self) -> Mark {
@@ -234,22 +244,16 @@ impl Log {
         }
         for record in claim.clone().into_records() {
             let same_key = self.records.entry(record.key).or_default();
-            // One record of a deposit tells of all. If that one is lost, the rest are written again, unchanged.
-            let is_remnant = |other: &Written| {
-                other.record == record
-                    && [BOOKS, DEPOSIT_FEED].contains(&record.epoch)
-                    && self.unrecorded.contains(&other.spend)
-            };
-            let clashes = |other: &&Written| {
-                other.record.shelf() == record.shelf() && other.stands_at(position) && !is_remnant(other)
-            };
+            let clashes = |other: &&Written| other.record.shelf() == record.shelf() && other.stands_at(position);
             if let Some(Written { position: earlier, .. }) = same_key.iter().find(clashes) {
                 return Err(Breach::BadEntry.because(format!("entries {earlier} and {position} both write {record:?}")));
             }
             same_key.push(Written { position, record, spend: claim.spend, lost_at: None });
         }
         self.ledger.apply_claim(claim);
-        let times = 1 + self.spends.get(&claim.spend).map_or(0, |earlier| earlier.times);
+        // A report that only lists its deposit again moves no money.
+        let is_booked = claim.writes.iter().any(|write| write.epoch != DEPOSIT_FEED);
+        let times = u64::from(is_booked) + self.spends.get(&claim.spend).map_or(0, |earlier| earlier.times);
         self.spends.insert(claim.spend, Committed { position, at: now, times });
         Ok(())
     }

@@ -139,6 +139,7 @@ impl Log {
                 replicas: SEQUENCERS.map(|node| Replica { node, voter: true, matched: None }).into(),
                 stores: Vec::new(),
                 ledger: self.ledgers[committed as usize].clone(),
+                has_refused_overdraft: false,
                 alarms: Vec::new(),
             })),
             Action::Propose { version, .. } if version != self.ledger().view.version => Outcome::Stale(version),

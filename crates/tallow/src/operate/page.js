@@ -45,10 +45,13 @@ function drawEpoch(epoch) {
   return element("tr", "", ...cells.map((cell) => element("td", "", cell)));
 }
 
+const span = ({ first, last, is_exact }) => `${is_exact ? "" : "any of "}${first ?? "?"} to ${last}`;
+
 function draw(report) {
   const figures = {
     Outstanding: `${number(report.outstanding)} ${report.unit}`,
     ...(report.payouts_owed ? { "To be paid out": `${number(report.payouts_owed)} ${report.unit}` } : {}),
+    ...(report.has_unknown_loss ? { "Lost payouts, in no total": report.lost_payouts.map(span).join(", ") || "none saved" } : {}),
     Leader: report.leader ?? "none",
     "Log position": number(report.position),
     Ranges: report.ranges + (report.ranges_moving ? `, ${report.ranges_moving} moving` : ""),

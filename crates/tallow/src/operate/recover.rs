@@ -4,7 +4,7 @@ use super::{Operator, print};
 use crate::cli::Folder;
 use anyhow::Result;
 use std::process::ExitCode;
-use tallow_admin::{Ending, Recover, RecoverOptions};
+use tallow_admin::{Ending, RaiseLoss, Recover, RecoverOptions};
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -13,7 +13,11 @@ pub struct Options {
     /// Only say what would be done, and what may have been lost
     #[arg(long)]
     dry_run: bool,
-    /// Go on although spends may be lost. Their coins can be spent again, and the bank bears up to this much
+    /// Go on although spends may be lost, and let keysets take back up to this much more than they issued
+    ///
+    /// The coins of lost spends can be spent again. The amount is no limit on what that costs: it does not cover lost payouts
+    /// that your core system has paid. On a running bank that has had a loss, it raises the sum of all accepted losses to
+    /// this much.
     #[arg(long, value_name = "AMOUNT")]
     accept_loss: Option<u64>,
     /// The last payout that the core system has saved. Without it, numbers jump ahead after an unknown loss
@@ -30,7 +34,11 @@ pub struct Options {
 pub fn run(Options { bank, dry_run, accept_loss, last_payout, disks_are_current, json }: Options) -> Result<ExitCode> {
     let options =
         RecoverOptions { dry_run, accepted_loss: accept_loss.map(u128::from), last_payout, disks_are_current };
-    let report = Operator { is_dry_run: dry_run, ..Operator::open(bank.open()?)? }.run(Recover::new(options))?;
+    let operator = Operator { is_dry_run: dry_run, ..Operator::open(bank.open()?)? };
+    let mut report = operator.run(Recover::new(options))?;
+    if let (Ending::Healthy, Some(sum)) = (report.ending, options.accepted_loss) {
+        report.accepted = Some(operator.run(RaiseLoss::new(sum, dry_run))?);
+    }
     print(if json { serde_json::to_string_pretty(&report)? } else { report.to_string() })?;
     Ok(if report.ending == Ending::Declined { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }

@@ -8,6 +8,7 @@ mod creation;
 mod dev;
 mod keys;
 mod logging;
+mod losses;
 mod machines;
 mod monitoring;
 mod names;

@@ -5,24 +5,25 @@ use serde_json::{Value, json};
 use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::path::Path;
+use std::time::Duration;
 use tallow_cashu::token::Coin;
 use tallow_cashu::treasury::{DepositQuery, PayoutQuery};
 use tallow_cashu::{Hex, SwapResponse};
 use tallow_setup::BankFolder;
-use tallow_wallet::{Client, CoreSystem, Output, Swap, random};
+use tallow_wallet::{Client, CoreSystem, Outcome, Output, Swap, random};
 use tempfile::TempDir;
 
 /// A new quote, as the bank describes it.
-fn quote(bank: &Bank, amount: u64) -> Value {
+pub fn quote(bank: &Bank, amount: u64) -> Value {
     bank.client().post("/v1/mint/quote/treasury", &json!({ "amount": amount, "unit": "sat" })).into_result().unwrap()
 }
 
-fn text(value: &Value) -> &str {
+pub fn text(value: &Value) -> &str {
     value.as_str().unwrap()
 }
 
 /// The exit status of a report.
-fn report(folder: &Path, request: &str, payment: &str) -> i32 {
+pub fn report(folder: &Path, request: &str, payment: &str) -> i32 {
     tallow(folder, &["treasury", "deposit", request, payment]).status.code().unwrap()
 }
 
@@ -31,13 +32,30 @@ fn feed(bank: &Bank, after: u64) -> Vec<Value> {
     printed.lines().map(|line| line.parse().unwrap()).collect()
 }
 
+pub fn money(bank: &Bank) -> Value {
+    bank.run(&["audit", "--json"]).parse::<Value>().unwrap()["money"].take()
+}
+
 fn mint(bank: &Bank, quote: &Value) {
+    try_mint(bank, quote).unwrap();
+}
+
+/// Mints to new outputs, and gives the code of a refusal.
+pub fn try_mint(bank: &Bank, quote: &Value) -> Result<(), u32> {
     let (client, amount) = (bank.client(), quote["amount"].as_u64().unwrap());
     let keyset = client.active_keyset().into_result().unwrap();
     let swap = Swap { inputs: Vec::new(), outputs: Output::split(keyset.info.id, amount, random) };
     let request = json!({ "quote": quote["quote"], "outputs": swap.request().outputs });
-    let signed: SwapResponse = client.post("/v1/mint/treasury", &request).into_result().unwrap();
-    swap.finish(&keyset, &signed.signatures).unwrap();
+    match client.with_patience(Duration::from_secs(20)).post::<SwapResponse>("/v1/mint/treasury", &request) {
+        Outcome::Cleared(signed) => swap.finish(&keyset, &signed.signatures).map(drop).map_err(|why| panic!("{why}")),
+        Outcome::Refused(refused) => Err(refused.code),
+        Outcome::Unknown(why) => panic!("{why}"),
+    }
+}
+
+/// The exit status of a cancellation.
+fn cancel(bank: &Bank, request: &str) -> i32 {
+    tallow(bank.dir(), &["treasury", "cancel", request]).status.code().unwrap()
 }
 
 /// A gateway that gives this answer to the first request.
@@ -86,9 +104,54 @@ fn a_request_survives_a_reference_field_but_not_a_typo() {
         let output = tallow(bank.dir(), &["treasury", "deposit", &typo, "a"]);
         assert!(output.status.code() == Some(2) && String::from_utf8_lossy(&output.stderr).contains("mistyped"));
     }
+    // These have no marker, and so could be requests of release 0.1.0, which this bank never ran.
+    let (head, hash) = request.split_at(request.len() - 64);
+    for typo in [format!("{head}{}{}", &hash[1..41], &hash[40..]), format!("{head}{}", "ab".repeat(32))] {
+        fail(bank.dir(), &["treasury", "deposit", &typo, "a"], "mistyped");
+    }
     assert_eq!(report(bank.dir(), &format!(" {}\r\n{end} ", start.to_uppercase()), "a"), 0);
     assert_eq!(feed(&bank, 0)[0]["request"], request);
     mint(&bank, &quote);
+}
+
+#[test]
+fn a_deposit_for_the_wrong_request_is_cancelled_and_its_payment_reported_anew() {
+    let mut bank = Bank::start(&[]);
+    let [wrong, right] = [(); 2].map(|()| quote(&bank, 1250));
+    let [mistake, request] = [&wrong, &right].map(|quote| text(&quote["request"]));
+    assert_eq!(cancel(&bank, mistake), 4);
+    assert_eq!([report(bank.dir(), mistake, "a"), report(bank.dir(), request, "a")], [0, 5]);
+    let before = feed(&bank, 0);
+    assert_eq!([cancel(&bank, mistake), cancel(&bank, mistake), report(bank.dir(), request, "a again")], [0; 3]);
+
+    bank.restart(&[]);
+    assert_eq!([try_mint(&bank, &wrong), try_mint(&bank, &right)], [Err(20002), Ok(())]);
+    assert_eq!([report(bank.dir(), mistake, "a"), report(bank.dir(), request, "a"), cancel(&bank, request)], [0, 5, 3]);
+    let after = feed(&bank, 0);
+    assert!(after.len() == 2 && after.starts_with(&before));
+    let books = money(&bank);
+    let figures = ["outstanding", "deposits_cancelled", "deposits_owed", "fees"].map(|name| books[name].as_u64());
+    assert_eq!(figures, [1250, 1250, 0, 0].map(Some));
+    assert!(bank.run(&["status", "--wait=2min"]).contains("1250 deposited and cancelled"));
+}
+
+#[test]
+fn of_a_mint_and_a_cancellation_that_race_exactly_one_wins() {
+    let bank = Bank::start(&[]);
+    let mut minted = 0;
+    for round in 0..40 {
+        let quote = quote(&bank, 7);
+        assert_eq!(report(bank.dir(), text(&quote["request"]), &round.to_string()), 0);
+        let outcomes = std::thread::scope(|scope| {
+            let cancellation = scope.spawn(|| cancel(&bank, text(&quote["request"])));
+            std::thread::sleep(Duration::from_micros(500 * round));
+            (try_mint(&bank, &quote), cancellation.join().unwrap())
+        });
+        assert!(matches!(outcomes, (Ok(()), 3) | (Err(20002), 0)), "{outcomes:?}");
+        minted += u64::from(outcomes.0.is_ok());
+    }
+    let books = money(&bank);
+    assert_eq!([&books["outstanding"], &books["deposits_cancelled"]], [7 * minted, 7 * (40 - minted)]);
 }
 
 #[test]
@@ -136,7 +199,7 @@ fn the_deposits_and_requests_of_the_first_release_still_work() {
     assert!(tar.current_dir(&scratch).status().unwrap().success());
     let old: [Value; 5] =
         serde_json::from_slice(&std::fs::read(scratch.path().join("deposits.json")).unwrap()).unwrap();
-    let bank = Bank::start_in(scratch, &[]);
+    let mut bank = Bank::start_in(scratch, &[]);
     for paid in &old[..4] {
         let statuses = [text(&paid["payment"]), "second"].map(|id| report(bank.dir(), text(&paid["request"]), id));
         assert_eq!(statuses, [0, 3]);
@@ -145,6 +208,13 @@ fn the_deposits_and_requests_of_the_first_release_still_work() {
     assert_eq!(report(bank.dir(), &text(&old[4]["request"]).to_uppercase(), "new"), 0);
     let [item] = &feed(&bank, 0)[..] else { panic!("the feed starts at the upgrade") };
     assert_eq!((&item["number"], &item["request"]), (&json!(1), &old[4]["request"]));
+    // Such a request has no checksum, so a typo is booked. It is cancelled, and the payment is reported under a new id.
+    let (start, last) = text(&old[4]["request"]).split_at(text(&old[4]["request"]).len() - 1);
+    let typo = format!("{start}{}", if last == "0" { 1 } else { 0 });
+    bank.run(&["bundles"]);
+    bank.restart(&[]);
+    assert_eq!([report(bank.dir(), &typo, "slip"), cancel(&bank, &typo), report(bank.dir(), &typo, "slip")], [0; 3]);
+    assert_eq!(money(&bank)["deposits_cancelled"], old[4]["amount"]);
     for quote in &old {
         let path = format!("/v1/mint/quote/treasury/{}", text(&quote["quote"]));
         assert_eq!(bank.client().call::<Value>(&path, None).into_result().unwrap()["request"], quote["request"]);

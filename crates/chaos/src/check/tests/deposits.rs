@@ -1,10 +1,10 @@
-use super::story::{Story, key};
-use super::{allows, breaks};
+use super::story::{Story, key, signatures};
+use super::{C, allows, breaks};
 use crate::check::deposits::Deposits;
 use crate::check::report::Rule;
 use crate::crypto::{Hex, sign};
-use crate::record::Event;
-use serde_json::json;
+use crate::record::{Event, Loss};
+use serde_json::{Value, json};
 
 /// The requests `a`, `b` and `c` are quoted, and the payments `p` and `q` have paid the first two.
 fn deposited() -> Story {
@@ -19,8 +19,7 @@ fn deposited() -> Story {
 }
 
 fn report(story: &mut Story, request: &str, payment: &str, code: Option<u32>) {
-    let (status, answer) = code.map_or((200, json!({})), |code| (400, json!({ "code": code, "detail": "" })));
-    story.call("/v1/treasury/deposit", json!({ "request": request, "payment": payment }), Some(status), answer);
+    call(story, "/v1/treasury/deposit", json!({ "request": request, "payment": payment }), code);
 }
 
 fn page(story: &mut Story, after: u64, items: &[(u64, &str, &str)], last: u64) {
@@ -85,4 +84,61 @@ fn numbers_are_skipped_only_after_an_accepted_loss_and_hide_no_deposit() {
         it.events.push(Event::Closing(it.now));
         page_with_gaps(it, 0, &[first], &[(2, far.0)], far.0);
     });
+}
+
+fn call(story: &mut Story, path: &str, request: Value, code: Option<u32>) {
+    let (status, answer) = code.map_or((200, json!({})), |code| (400, json!({ "code": code, "detail": "" })));
+    story.call(path, request, Some(status), answer);
+}
+
+fn cancel(story: &mut Story, request: &str, code: Option<u32>) {
+    call(story, "/v1/treasury/cancel", json!({ "request": request }), code);
+}
+
+fn state(story: &mut Story, request: &str, state: &str, cancelled: bool) {
+    let quote = json!({ "quote": request, "request": request, "amount": 2, "state": state, "cancelled": cancelled });
+    story.ok("/v1/mint/quote/treasury", json!({}), quote);
+}
+
+#[test]
+fn a_deposit_is_cancelled_or_minted_but_not_both() {
+    let mint = json!({ "quote": "a", "outputs": [C.output()] });
+    let refuse_mint = |it: &mut Story| call(it, "/v1/mint/treasury", mint.clone(), Some(20002));
+    let sign_mint =
+        |it: &mut Story| _ = it.ok("/v1/mint/treasury", mint.clone(), json!({ "signatures": signatures(&[C]) }));
+    let cancelled = allows(&deposited(), |it| cancel(it, "a", None));
+    allows(&cancelled, refuse_mint);
+    allows(&cancelled, |it| state(it, "a", "ISSUED", true));
+    allows(&allows(&deposited(), sign_mint), |it| cancel(it, "a", Some(20002)));
+    breaks(Rule::Once, &cancelled, sign_mint);
+    breaks(Rule::Treasury, &cancelled, |it| state(it, "a", "PAID", false));
+    breaks(Rule::Treasury, &cancelled, |it| state(it, "a", "ISSUED", false));
+    breaks(Rule::Grounds, &deposited(), refuse_mint);
+    breaks(Rule::Grounds, &deposited(), |it| cancel(it, "a", Some(20002)));
+    breaks(Rule::Value, &deposited(), |it| cancel(it, "c", None));
+}
+
+#[test]
+fn after_a_loss_each_report_that_is_sent_again_is_paid_and_listed_once() {
+    let lost = allows(&deposited(), |it| {
+        cancel(it, "b", None);
+        it.events.push(Event::Loss(Loss { since: 0, stated: None }));
+    });
+    let mend = |code, items: &'static [_], paid, cancelled| {
+        move |it: &mut Story| {
+            report(it, "a", "p", code);
+            report(it, "b", "q", None);
+            cancel(it, "b", None);
+            state(it, "a", paid, false);
+            state(it, "b", "ISSUED", cancelled);
+            page(it, 0, items, items.len() as u64);
+        }
+    };
+    const ITEMS: &[(u64, &str, &str)] = &[(1, "b", "q"), (2, "a", "p"), (3, "b", "q")];
+    allows(&lost, mend(None, &ITEMS[..2], "PAID", true));
+    breaks(Rule::Final, &lost, mend(Some(90001), &ITEMS[..2], "PAID", true));
+    breaks(Rule::Treasury, &lost, mend(None, ITEMS, "PAID", true));
+    breaks(Rule::Treasury, &lost, mend(None, &ITEMS[..1], "PAID", true));
+    breaks(Rule::Treasury, &lost, mend(None, &ITEMS[..2], "UNPAID", true));
+    breaks(Rule::Treasury, &lost, mend(None, &ITEMS[..2], "PAID", false));
 }

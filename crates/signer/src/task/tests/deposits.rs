@@ -15,18 +15,34 @@ pub fn deposit(rig: &Rig, quote: &MintQuote, payment: &str, key: &schnorr::Secre
     call(Call::Deposit(api::Deposit { request: quote.request(), payment: payment.into(), signature }))
 }
 
-fn quote(n: u64) -> MintQuote {
+pub fn quote(n: u64) -> MintQuote {
     MintQuote { version: QuoteVersion::V2, amount: 5, nonce: Hex(u128::from(n).to_le_bytes()), pubkey: None }
 }
 
-fn recorded() -> Outcome {
+pub fn recorded() -> Outcome {
     Outcome::Treasury(Box::new(api::Answer::Recorded {}))
 }
 
 impl Rig {
     /// Reports that a payment has paid the `n`th quote.
-    fn report(&mut self, n: u64, payment: &str) -> Outcome {
+    pub fn report(&mut self, n: u64, payment: &str) -> Outcome {
         self.run(deposit(self, &quote(n), payment, &self.treasury))
+    }
+
+    fn cancellation(&self, quote: &MintQuote, expiry: u64) -> Operation {
+        let (bank, request) = (&self.view.charter.receipt_key, quote.request());
+        let signature = Hex(self.treasury.sign(&Cancellation::digest(bank, &request, expiry).0));
+        call(Call::Cancel(Cancellation { request, expiry, signature }))
+    }
+
+    pub fn cancel(&mut self, n: u64) -> Outcome {
+        self.run(self.cancellation(&quote(n), u64::MAX))
+    }
+
+    /// Mints the `n`th quote, to outputs that follow from `secret`.
+    pub fn mint(&mut self, n: u64, secret: &str) -> Outcome {
+        let outputs = vec![self.output(secret, 4), self.output(&secret.repeat(2), 1)];
+        self.run(call(Call::Mint(api::MintRequest { quote: quote(n), outputs, signature: None })))
     }
 
     fn query(&self, after: u64, expiry: u64) -> Operation {
@@ -35,7 +51,7 @@ impl Rig {
     }
 
     #[track_caller]
-    fn page(&mut self, after: u64) -> DepositPage {
+    pub fn page(&mut self, after: u64) -> DepositPage {
         let Outcome::Treasury(answer) = self.run(self.query(after, u64::MAX)) else { panic!("there is no page") };
         let api::Answer::Deposits(api::SignedPage { page, signature }) = *answer else { panic!("{answer:?}") };
         assert!(schnorr::verify(&self.view.charter.receipt_key.0, &page.digest(after, u64::MAX).0, &signature.0));
@@ -63,8 +79,9 @@ fn a_lagging_store_changes_no_answer() {
         let need = rig.give(&mut task, rig.read(&read, lagging));
         rig.finish(&mut task, need)
     };
-    assert_eq!(answer(1, &[0]), recorded(), "a retry whose payment id is seen before its note");
-    assert_eq!(code(answer(2, &[1])), Code::PaymentReused, "a paid request, with the payment id not seen yet");
+    assert_eq!(answer(1, &[2, 3, 4]), recorded(), "a retry whose payment id is seen before its request");
+    assert_eq!(answer(1, &[0, 3]), recorded(), "a retry whose request is seen before anything that names the payment");
+    assert_eq!(code(answer(2, &[0])), Code::PaymentReused, "a paid request, with the payment id not seen yet");
 }
 
 #[test]
@@ -87,7 +104,7 @@ fn a_replaced_key_gets_no_verdict_on_a_deposit_but_can_retry_one() {
 fn a_claim_is_dated_no_later_than_the_keys_that_checked_it() {
     let rig = Rig::new();
     let (mut task, read) = rig.start(deposit(&rig, &quote(1), "a", &rig.treasury));
-    let ahead = Reading { answers: vec![Answer::Absent; 2], absent_at: NOW + 5, found_by: 0 };
+    let ahead = Reading { answers: vec![Answer::Absent; 7], absent_at: NOW + 5, found_by: 0 };
     assert!(matches!((read, rig.give(&mut task, Progress::Read(ahead))), (Need::Read(..), Need::Refresh)));
     assert!(matches!(rig.give(&mut task, Progress::Refreshed(NOW)), Need::Claim(NOW, _)));
 }
@@ -114,7 +131,7 @@ fn a_page_resumes_anywhere_and_names_what_is_lost() {
             assert_eq!((item.number, item.request, item.payment), (n, quote(n).request(), format!("payment {n}")));
         }
     }
-    let lost = [1001, 1002].map(|number| (DEPOSIT_FEED, deposits::lookup(number).key));
+    let lost = [1001, 1002].map(|number| (DEPOSIT_FEED, deposits::item_lookup(number, 0).key));
     rig.records.retain(|record| !lost.contains(&(record.epoch, record.key)));
     let page = rig.page(999);
     assert_eq!((page.deposits.len(), page.end(), page.missing), (1, Some(1002), vec![Gap { first: 1001, last: 1002 }]));
@@ -135,4 +152,51 @@ fn one_page_passes_over_any_number_of_skipped_numbers() {
     let gap = |first| vec![Gap { first, last: SKIPPED + 1 }];
     assert_eq!([0, 1, 7].map(&mut read), [(vec![1], gap(2)), (vec![], gap(2)), (vec![], gap(8))]);
     assert_eq!(read(SKIPPED + 1), (vec![SKIPPED + 2], vec![]));
+}
+
+#[test]
+fn only_a_bank_of_the_first_release_takes_a_request_without_a_checksum() {
+    let mut rig = Rig::new();
+    let [old, older] = [1, 2].map(|n| MintQuote { version: QuoteVersion::V1, ..quote(n) });
+    let report = |rig: &mut Rig, quote, payment| rig.run(deposit(rig, quote, payment, &rig.treasury));
+    assert_eq!((code(report(&mut rig, &old, "a")), rig.records.len()), (Code::Malformed, 0));
+    rig.is_v1_bank = true;
+    assert_eq!(report(&mut rig, &old, "a"), recorded());
+
+    // Release 0.2.0 would have booked it at any bank.
+    rig.is_v1_bank = false;
+    assert_eq!(report(&mut rig, &old, "a"), recorded());
+    assert_eq!([&old, &older].map(|quote| code(report(&mut rig, quote, "b"))), [Code::QuotePaid, Code::Malformed]);
+    assert_eq!(rig.run(rig.cancellation(&old, u64::MAX)), recorded());
+}
+
+#[test]
+fn a_cancellation_and_a_mint_exclude_each_other_and_earlier_answers_stand() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.cancel(1), Outcome::Unknown(Doubt::NotPaid));
+    assert_eq!([rig.report(1, "a"), rig.report(2, "b")], [recorded(), recorded()]);
+    let feed = rig.page(0);
+    assert!(matches!(rig.mint(2, "x"), Outcome::Swapped(_)));
+    assert_eq!([rig.cancel(1), rig.cancel(1), rig.report(1, "a")], [(); 3].map(|()| recorded()));
+    let refusals = [rig.cancel(2), rig.mint(1, "y"), rig.report(1, "c"), rig.report(3, "a")].map(code);
+    assert_eq!(refusals, [Code::QuoteIssued, Code::QuoteIssued, Code::QuotePaid, Code::PaymentReused]);
+    assert_eq!(rig.page(0), feed);
+    let cancelled = [1, 2].map(|n| match rig.run(call(Call::MintQuote(quote(n)))) {
+        Outcome::Treasury(ref answer) if let api::Answer::MintQuote(quote) = &**answer => {
+            (quote.state, quote.cancelled)
+        }
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(cancelled, [true, false].map(|cancelled| (api::QuoteState::Issued, cancelled)));
+}
+
+#[test]
+fn a_cancellation_needs_the_present_key_and_expires_unless_it_is_a_retry() {
+    let mut rig = Rig::new();
+    assert_eq!([rig.report(1, "a"), rig.report(2, "b"), rig.cancel(1)], [(); 3].map(|()| recorded()));
+    assert!(matches!(rig.run(rig.cancellation(&quote(2), fixture::START)), Outcome::Unauthorized(_)));
+    assert_eq!(rig.run(rig.cancellation(&quote(1), fixture::START)), recorded());
+    rig.apply(2, &Command::TreasuryKeys(Vec::new()));
+    assert!([2, 3].iter().all(|n| matches!(rig.cancel(*n), Outcome::Unauthorized(_))));
+    assert_eq!(rig.cancel(1), recorded());
 }

@@ -1,6 +1,7 @@
 //! Scripted cases for each rule. The rig does the cryptography, and each test plays the stores and the leader.
 
 mod deposits;
+mod losses;
 mod queries;
 mod spends;
 mod treasury;
@@ -19,6 +20,7 @@ const NOW: Position = 100;
 struct Rig {
     view: View,
     clock: Timestamp,
+    is_v1_bank: bool,
     tools: Tools,
     treasury: schnorr::SecretKey,
     records: Vec<Record>,
@@ -38,6 +40,7 @@ impl Rig {
             deposits: Ledger::new(view.clone()),
             view,
             clock: fixture::START,
+            is_v1_bank: false,
             tools,
             treasury,
             records: Vec::new(),
@@ -58,7 +61,7 @@ impl Rig {
 
     fn known(&self) -> Known<'_> {
         let Tools { keyring, secrets, .. } = &self.tools;
-        Known { view: &self.view, position: NOW, clock: self.clock, keyring, secrets }
+        Known { view: &self.view, position: NOW, clock: self.clock, is_v1_bank: self.is_v1_bank, keyring, secrets }
     }
 
     fn keyset(&self, epoch: EpochNumber) -> KeysetId {

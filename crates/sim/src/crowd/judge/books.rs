@@ -22,7 +22,7 @@ impl Judge<'_> {
             require!(
                 !is_unpaid || self.lost.touches(self.spend(*index)),
                 ValueCreated,
-                "spend {index} minted a quote that nobody paid"
+                "spend {index} minted or cancelled a quote that nobody paid"
             );
         }
         let pages = self.crowd.exchanges.iter().filter_map(|exchange| match &exchange.answer {
@@ -99,7 +99,7 @@ impl Judge<'_> {
         for &index in &self.committed {
             given += self.spend(index).inputs.iter().map(|input| input.proof.amount).sum::<u64>();
             match &self.spend(index).form {
-                Form::Swap | Form::Mint(_) => {}
+                Form::Swap | Form::Mint(_) | Form::Cancel(..) => {}
                 Form::Deposit { quote, .. } => deposited += quote.amount,
                 Form::Melt(quote) => {
                     let is_excused = self.lost.reuses_numbers || self.lost.touches(self.spend(index));
@@ -120,6 +120,10 @@ impl Judge<'_> {
         let books = (totals().map(|it| it.spent + it.notes).sum(), totals().map(|it| it.issued).sum());
         let ours = self.committed.iter().map(|&index| self.booked(index)).fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1));
         require!(books == ours, Burned, "the books have {books:?} in and out, and the clients {ours:?}");
+        let cancellations = self.committed.iter().filter(|&&index| matches!(self.spend(index).form, Form::Cancel(..)));
+        let ours: u128 = cancellations.map(|&index| self.booked(index).0).sum();
+        let books = self.world.log().ledger().deposits_cancelled();
+        require!(books == ours, Burned, "the books have {books} cancelled, and the core system {ours}");
         Ok(())
     }
 
@@ -130,7 +134,7 @@ impl Judge<'_> {
         let outputs: u64 = spend.outputs.iter().map(|output| output.message.amount).sum();
         let (taken, issued) = match &spend.form {
             Form::Swap => (coins, outputs),
-            Form::Deposit { quote, .. } => (quote.amount, quote.amount),
+            Form::Deposit { quote, .. } | Form::Cancel(quote, _) => (quote.amount, quote.amount),
             Form::Mint(quote) => (quote.amount, outputs),
             Form::Melt(quote) => (coins, quote.amount),
         };

@@ -6,6 +6,7 @@
 mod books;
 mod deposits;
 mod lost;
+mod mending;
 
 use super::Crowd;
 use super::history::{Answer, Booking, Exchange, Name, Question, Spend, Standing};
@@ -78,7 +79,8 @@ pub(super) fn judge(crowd: &Crowd, world: &World, complete: bool) -> Result<(), 
         let call = exchange.call;
         judge.check(exchange).map_err(|found| found.breach.because(format!("call {call}: {}", found.detail)))?;
     }
-    if complete { judge.balance() } else { Ok(()) }
+    judge.check_closings()?;
+    if complete { judge.check_mending().and_then(|()| judge.balance()) } else { Ok(()) }
 }
 
 impl Judge<'_> {

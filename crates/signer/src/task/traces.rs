@@ -1,0 +1,62 @@
+//! What the records say of a deposit request.
+//!
+//! A deposit, its mint and its cancellation each write several records, in different ranges. An accepted loss can take any
+//! of them, so each step counts as done if any one of its records is left.
+
+use super::Known;
+use super::deal::{self, Booking};
+use tallow_cashu::SpendId;
+use tallow_cashu::treasury::{Cancellation, DepositRequest, QuoteState};
+use tallow_protocol::message::read::{Answer, Lookup};
+use tallow_protocol::{BOOKS, CANCELLED, DEPOSIT_FEED, Kind, deposits};
+
+#[derive(Default)]
+pub(super) struct Traces {
+    /// Whether the books count a deposit for the request, as any record of it shows.
+    pub is_paid: bool,
+    /// The report that paid it, if a record that names one is left.
+    pub paid_by: Option<SpendId>,
+    /// Whether the feed has an item for it. Items of format version 2 do not show here.
+    pub is_listed: bool,
+    pub is_minted: bool,
+    pub is_cancelled: bool,
+}
+
+impl Traces {
+    pub fn lookups(request: &DepositRequest, known: &Known) -> Vec<Lookup> {
+        let listing = deposits::request_lookup(known.secrets.request_key(&request.digest()));
+        let books = [Kind::Note, Kind::Output, Kind::Coin].map(|kind| booking(request, kind).lookups(known));
+        let cancelled = deal::telling(booking(request, Kind::Output).cancelled(known), known);
+        [listing].into_iter().chain(books.into_iter().flatten()).chain(cancelled).collect()
+    }
+
+    /// Takes the answers to [`Traces::lookups`].
+    pub fn read(request: &DepositRequest, answers: &[Answer]) -> Self {
+        let (mut traces, cancellation) = (Self::default(), Cancellation::spend_id(request));
+        for answer in answers {
+            let Answer::Found(record) = answer else { continue };
+            traces.is_paid = true;
+            match (record.epoch, record.kind) {
+                (DEPOSIT_FEED, _) => traces.is_listed = true,
+                (BOOKS, Kind::Note) => traces.paid_by = record.spend,
+                (BOOKS, Kind::Coin) if record.spend != Some(cancellation) => traces.is_minted = true,
+                (BOOKS, Kind::Coin) | (CANCELLED, _) => traces.is_cancelled = true,
+                _ => {}
+            }
+        }
+        traces
+    }
+
+    pub fn state(&self) -> QuoteState {
+        match self {
+            Self { is_minted: true, .. } | Self { is_cancelled: true, .. } => QuoteState::Issued,
+            Self { is_paid: true, .. } => QuoteState::Paid,
+            _ => QuoteState::Unpaid,
+        }
+    }
+}
+
+/// The request's amount in the books. A deposit writes it as notes and as outputs; a mint or a cancellation, as coins.
+pub(super) fn booking(request: &DepositRequest, kind: Kind) -> Booking {
+    Booking { subject: request.digest(), kind, amount: request.amount }
+}

@@ -1,0 +1,196 @@
+//! The books and the deposits after `tallow recover --accept-loss`.
+
+use crate::bank::{Bank, PATIENCE, copy_folder, exchange, tallow, until};
+use crate::treasury::{money, quote, report, text, try_mint};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use std::fs;
+use std::process::{Command, Stdio};
+use tallow::{ClusterNode, Process};
+use tallow_cashu::token::Coin;
+use tallow_wallet::{Swap, random};
+use tempfile::TempDir;
+
+/// Some nodes of a bank that does not restart them, and a backup of their disks.
+struct Victims {
+    nodes: Vec<ClusterNode>,
+    backups: TempDir,
+    processes: Vec<Process>,
+}
+
+impl Victims {
+    fn back_up(bank: &Bank, is_victim: impl Fn(&ClusterNode) -> bool) -> Self {
+        let nodes = bank.nodes().into_iter().filter(is_victim).collect();
+        let mut victims = Self { nodes, backups: TempDir::new().unwrap(), processes: Vec::new() };
+        victims.nodes.iter().for_each(|node| bank.end(&node.name, Signal::TERM));
+        victims.nodes.iter().for_each(|node| copy_folder(&node.data_dir, &victims.backups.path().join(&node.name)));
+        victims.start();
+        bank.await_health();
+        victims
+    }
+
+    fn start(&mut self) {
+        let spawn = |node: &ClusterNode| {
+            Process::spawn(Command::new(&node.command[0]).args(&node.command[1..]).stderr(Stdio::null())).unwrap()
+        };
+        self.processes = self.nodes.iter().map(spawn).collect();
+    }
+
+    /// Reboots them on their backups.
+    fn restore(&mut self) {
+        self.processes.clear();
+        for node in &self.nodes {
+            fs::remove_dir_all(&node.data_dir).unwrap();
+            node.memory_dir.iter().for_each(|folder| _ = fs::remove_dir_all(folder));
+            copy_folder(&self.backups.path().join(&node.name), &node.data_dir);
+        }
+        self.start();
+    }
+}
+
+/// What a command printed, whatever its exit status.
+fn said(bank: &Bank, arguments: &[&str]) -> String {
+    String::from_utf8(tallow(bank.dir(), arguments).stdout).unwrap()
+}
+
+fn feed(bank: &Bank) -> Vec<Value> {
+    said(bank, &["treasury", "deposits", "--after=0"]).lines().map(|line| line.parse().unwrap()).collect()
+}
+
+/// Makes 60 deposits, of which the logs and all replicas of half the ranges then lose every record. Returns how many items
+/// the feed kept.
+fn deposits_are_mended(lost_stores: &str) -> usize {
+    let bank = Bank::start(&["--stores=2", "--no-restart"]);
+    let mut victims = Victims::back_up(&bank, |node| node.role == "sequencer" || node.name.ends_with(lost_stores));
+    assert_eq!(victims.nodes.len(), 6);
+    let quotes: Vec<_> = (1..=60).map(|amount| quote(&bank, amount)).collect();
+    let report_all = || {
+        for quote in &quotes {
+            assert_eq!(report(bank.dir(), text(&quote["request"]), &format!("payment {}", quote["amount"])), 0);
+        }
+    };
+    report_all();
+    bank.run(&["audit"]);
+    victims.restore();
+    until("the loss to be stated", || said(&bank, &["recover"]).contains("at most"));
+    bank.run(&["recover", "--accept-loss=100000"]);
+
+    let kept = feed(&bank);
+    (0..2).for_each(|_| report_all());
+    let listed = feed(&bank);
+    assert!(listed.starts_with(&kept));
+    let mut requests: Vec<_> = listed.iter().map(|item| (item["amount"].as_u64(), &item["request"])).collect();
+    requests.sort_by_key(|(amount, _)| *amount);
+    assert!(requests.iter().map(|(_, request)| *request).eq(quotes.iter().map(|quote| &quote["request"])));
+    for quote in &quotes {
+        assert_eq!([(); 2].map(|()| try_mint(&bank, quote)), [Ok(()), Err(20002)]);
+        assert_eq!(report(bank.dir(), text(&quote["request"]), "another"), 3);
+    }
+    bank.await_health();
+    assert_eq!(money(&bank)["outstanding"], (1..=60).sum::<u64>());
+    kept.len()
+}
+
+#[test]
+fn each_deposit_is_minted_once_and_listed_once_whichever_ranges_are_lost() {
+    let mut kept = ["store", "store-2"].map(deposits_are_mended);
+    kept.sort_unstable();
+    assert_eq!(kept, [0, 60]);
+}
+
+fn melt(bank: &Bank, coins: &[Coin]) {
+    let post = |path, body: Value| bank.client().post::<Value>(path, &body).into_result().unwrap();
+    let amount: u64 = coins.iter().map(|coin| coin.amount).sum();
+    let quote = post("/v1/melt/quote/treasury", json!({ "amount": amount, "unit": "sat", "request": "customer" }));
+    let inputs: Vec<_> = coins.iter().map(Coin::to_input).collect();
+    post("/v1/melt/treasury", json!({ "quote": quote["quote"], "inputs": inputs }));
+}
+
+/// Every disk goes back, and only the operator's folder and the signers know that there was more.
+fn roll_back(bank: &Bank, victims: &mut Victims) {
+    bank.await_health();
+    victims.restore();
+    until("the loss to be stated", || said(bank, &["recover"]).contains("The loss is unknown"));
+}
+
+fn has_disk(node: &ClusterNode) -> bool {
+    ["sequencer", "store"].contains(&node.role.as_str())
+}
+
+/// Whether the books keep these coins from being spent.
+fn is_overdraft(bank: &Bank, coins: &[Coin]) -> bool {
+    let (client, amount) = (bank.client(), coins.iter().map(|coin| coin.amount).sum());
+    let swap = Swap::exchange(coins, client.active_keyset().into_result().unwrap().info.id, amount, random);
+    let (request, mut answer) = (serde_json::to_vec(&swap.request()).unwrap(), None);
+    until("an answer", || {
+        let (status, body) = client.attempt("/v1/swap", Some(&request), PATIENCE).unwrap();
+        let is_books = String::from_utf8(body).unwrap().contains("\"books\"");
+        answer = (status == 200 || is_books).then_some(is_books);
+        answer.is_some()
+    });
+    answer.unwrap()
+}
+
+#[test]
+fn a_loss_that_was_accepted_too_small_is_raised_on_the_running_bank() {
+    let bank = Bank::start(&["--no-restart"]);
+    assert!(bank.run(&["recover", "--accept-loss=500"]).contains("no loss"));
+    assert_eq!(money(&bank)["loss_accepted"], 0);
+    let mut victims = Victims::back_up(&bank, has_disk);
+    let coins = bank.issue(100);
+    roll_back(&bank, &mut victims);
+    bank.run(&["recover", "--accept-loss=10"]);
+    assert!(is_overdraft(&bank, &coins));
+
+    assert!(bank.run(&["recover", "--accept-loss=100", "--dry-run"]).contains("would be raised from 10 to 100"));
+    assert!(bank.run(&["recover", "--accept-loss=99"]).contains("is raised from 10 to 99"));
+    assert!(is_overdraft(&bank, &coins));
+    for amount in ["100", "100", "10"] {
+        bank.run(&["recover", "--accept-loss", amount]);
+    }
+    exchange(&bank.client(), &coins).into_result().unwrap();
+    bank.await_health();
+    assert_eq!(money(&bank)["loss_accepted"], 100);
+}
+
+#[test]
+fn a_loss_that_no_recovery_noticed_is_accepted_once_it_shows_as_an_overdraft() {
+    let mut bank = Bank::start(&[]);
+    let backup = TempDir::new().unwrap();
+    bank.stop();
+    copy_folder(bank.dir(), backup.path());
+    bank.restart(&[]);
+    let coins = bank.issue(100);
+    drop(bank);
+
+    let bank = Bank::start_in(backup, &[]);
+    assert!(is_overdraft(&bank, &coins));
+    assert!(bank.run(&["recover", "--accept-loss=100"]).contains("is raised from 0 to 100"));
+    assert!(!is_overdraft(&bank, &coins));
+    bank.await_health();
+    assert_eq!(money(&bank)["loss_accepted"], 100);
+}
+
+#[test]
+fn every_report_names_the_lost_payouts_and_says_that_the_amount_does_not_cover_them() {
+    let jump = "Lost payouts: any with a number from 2 to 1000000000.";
+    for (flags, named, last) in
+        [(&["--last-payout=3"][..], "Lost payouts: numbers 2 to 3.", 3), (&[], jump, 1_000_000_000)]
+    {
+        let bank = Bank::start(&["--no-restart"]);
+        let coins = [(); 3].map(|()| bank.issue(100));
+        melt(&bank, &coins[0]);
+        let mut victims = Victims::back_up(&bank, has_disk);
+        coins[1..].iter().for_each(|coins| melt(&bank, coins));
+        roll_back(&bank, &mut victims);
+
+        let recover = [&["recover", "--accept-loss=0"], flags].concat();
+        let dry_run = [&recover[..], &["--dry-run"]].concat();
+        for command in [&dry_run[..], &recover, &["status", "--wait=2min"], &["audit"]] {
+            let printed = bank.run(command);
+            assert!(printed.contains("does not cover lost payouts") && printed.contains(named), "{printed}");
+        }
+        let lost = json!([{ "first": 2, "last": last, "is_exact": !flags.is_empty() }]);
+        assert_eq!([&money(&bank)["lost_payouts"], &bank.status()["lost_payouts"]], [&lost; 2]);
+    }
+}
