@@ -275,7 +275,7 @@ impl Stream {
             after,
             stamp: Stamp { mark: self.sent, ..group.stamp() },
             committed: state.position(),
-            has_leader: group.has_leader(),
+            has_leader: group.trusts_leader(),
             items,
             books: (self.wants_books && self.sent == state.mark()).then(|| Box::new(state.ledger.clone())),
         };

@@ -166,6 +166,8 @@ impl Sequencer {
         for (name, help, value) in gauges {
             metrics.gauge(name, help, value as f64);
         }
+        let help = "How long a leader may be silent before this sequencer stands.";
+        metrics.gauge("sequencer_election_timeout_seconds", help, group.election_timeout().as_secs_f64());
         let counters = [
             ("sequencer_terms_led", "Terms in which it has led.", vitals.terms_led),
             ("sequencer_barriers", "Read barriers answered.", vitals.barriers),

@@ -1,10 +1,11 @@
-//! The disk work that a sequencer hands to other threads.
+//! The work that a sequencer hands to other threads.
 
 use crate::Error;
+use crate::leader::Table;
 use crate::log::{Load, Loaded, Tail, Tidied, Tidy, Write};
 use tallow_protocol::Pool;
 
-/// Some disk work. At most one write, one tidying and a few loads are under way at once.
+/// Some slow work. At most one write, one tidying and a few loads are under way at once.
 #[derive(Debug)]
 pub struct Job(pub(crate) Work);
 
@@ -17,6 +18,8 @@ pub(crate) enum Work {
     Write(Box<Write>),
     Load(Load),
     Tidy(Tidy),
+    /// Prepares a table of recent writes of this many bytes.
+    Table(usize),
 }
 
 #[derive(Debug)]
@@ -24,6 +27,7 @@ pub(crate) enum Finished {
     Write(Result<Tail, Error>),
     Load(Loaded),
     Tidy(Tidied),
+    Table(Table),
 }
 
 impl tallow_protocol::Job for Job {
@@ -32,7 +36,7 @@ impl tallow_protocol::Job for Job {
     fn pool(&self) -> Pool {
         match self.0 {
             Work::Write(_) => Pool::Disk,
-            Work::Load(_) | Work::Tidy(_) => Pool::Background,
+            Work::Load(_) | Work::Tidy(_) | Work::Table(_) => Pool::Background,
         }
     }
 
@@ -41,6 +45,7 @@ impl tallow_protocol::Job for Job {
             Work::Write(write) => Finished::Write(write.run()),
             Work::Load(load) => Finished::Load(load.run()),
             Work::Tidy(tidy) => Finished::Tidy(tidy.run()),
+            Work::Table(bytes) => Finished::Table(Table::resident(bytes)),
         })
     }
 }

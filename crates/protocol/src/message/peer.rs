@@ -117,11 +117,13 @@ pub enum Step {
         committed: Position,
         /// The latest round of read barriers.
         round: u64,
+        /// For how long the leader has not heard from a quorum.
+        unheard_millis: u16,
     },
     /// The follower is alive, and was still in this term after the round began.
     HeartbeatReply(u64),
     /// A candidate asks for a vote.
-    Canvass {
+    RequestVote {
         /// Whether this is a pre-vote, which changes nobody's term.
         trial: bool,
         /// Whether the leader asked it to stand.
@@ -133,7 +135,7 @@ pub enum Step {
     },
     /// The answer to a candidate.
     Vote {
-        /// From the canvass.
+        /// From the request.
         trial: bool,
         /// Whether it has the vote.
         granted: bool,
@@ -143,7 +145,16 @@ pub enum Step {
     /// The leader replaces the log of a follower that is too far behind with this encoded state.
     Snapshot(Bytes),
     /// The leader asks the receiver to stand at once.
-    TakeOver,
+    TimeoutNow,
+    /// A follower times the round trip to another voter. This is no part of Raft itself.
+    Ping {
+        /// By the sender's own clock.
+        sent_micros: u64,
+        /// Whether the receiver leads, and has been much slower to answer than the other follower.
+        complains: bool,
+    },
+    /// The answer to a ping, with its time and under its term.
+    Pong(u64),
 }
 
 impl Step {
@@ -153,9 +164,10 @@ impl Step {
             Self::Append { after: LogId { position, .. }, .. }
             | Self::Appended(position)
             | Self::Heartbeat { committed: position, .. }
-            | Self::Canvass { committed: LogId { position, .. }, .. }
+            | Self::RequestVote { committed: LogId { position, .. }, .. }
             | Self::Vote { committed: LogId { position, .. }, .. } => Some(position),
-            Self::Mismatch { .. } | Self::HeartbeatReply(_) | Self::Snapshot(_) | Self::TakeOver => None,
+            Self::Mismatch { .. } | Self::HeartbeatReply(_) | Self::Snapshot(_) | Self::TimeoutNow => None,
+            Self::Ping { .. } | Self::Pong(_) => None,
         }
     }
 }

@@ -3,6 +3,7 @@
 //! We never tick the Raft library: its timeouts come from a generator that no seed replays, and it cannot tell a
 //! silent leader from a stall of our own. None of these timers bears on safety.
 
+use super::silence::{Silences, TIMEOUT_MAX};
 use super::{Group, membership};
 use crate::Context;
 use raft::StateRole;
@@ -12,21 +13,18 @@ use std::time::Duration;
 use tallow_protocol::NodeId;
 use tallow_protocol::message::peer::{LogId, Step};
 
-const HEARTBEAT: Duration = Duration::from_millis(40);
-/// The longest that a sequencer asks to sleep.
-const NAP: Duration = Duration::from_millis(50);
+/// Also the longest that a sequencer asks to sleep.
+pub(super) const HEARTBEAT: Duration = Duration::from_millis(15);
 /// A longer gap between turns means that we were stalled ourselves, and the rest of it is held against nobody.
-const GAP_MAX: Duration = Duration::from_millis(75);
-/// How long the leader is silent before a follower stands, in milliseconds.
-const SILENCE: Range<u64> = 300..350;
-/// How long it is silent before a follower will hear out a candidate.
-const LOYALTY: Duration = Duration::from_millis(220);
+const GAP_MAX: Duration = Duration::from_millis(30);
+/// How long after the election time-out a follower stands, in milliseconds.
+const JITTER: Range<u64> = 0..8;
 /// How long after its connection to the leader breaks a follower stands, in milliseconds.
 const BREAK: Range<u64> = 10..25;
 /// For this long after the break, what still arrives from the leader is taken for its last words.
 const LAST_WORDS: Duration = Duration::from_millis(8);
-/// The wait between trial elections, in milliseconds.
-const RETRY: Range<u64> = 50..100;
+/// The wait between pre-votes, in milliseconds.
+const RETRY: Range<u64> = 15..30;
 /// How long a real election is given. It doubles with each that fails, since slow disks may be the cause.
 const PATIENCE: Range<Duration> = Duration::from_millis(150)..Duration::from_secs(3);
 /// How long a follower is silent before the leader counts it as gone.
@@ -39,6 +37,8 @@ pub(super) struct Timers {
     /// How long this process has been able to run.
     awake: Duration,
     turn_at: Duration,
+    silences: Silences,
+    /// When the leader was last known to be running, and hearing from a quorum.
     leader_heard_at: Option<Duration>,
     suspect_until: Duration,
     stand_at: Duration,
@@ -57,9 +57,10 @@ impl Timers {
         Self {
             awake: Duration::ZERO,
             turn_at: cx.now,
+            silences: Silences::new(),
             leader_heard_at: None,
             suspect_until: Duration::ZERO,
-            stand_at: draw(SILENCE, cx),
+            stand_at: TIMEOUT_MAX + draw(JITTER, cx),
             patience: PATIENCE.start,
             has_broken_tie: false,
             heard_at: BTreeMap::new(),
@@ -70,15 +71,18 @@ impl Timers {
     }
 
     pub fn advance(&mut self, now: Duration) {
-        self.awake += (now - self.turn_at).min(GAP_MAX);
-        self.turn_at = now;
+        let gap = now - std::mem::replace(&mut self.turn_at, now);
+        self.awake += gap.min(GAP_MAX);
+        if gap > GAP_MAX {
+            self.silences.note_own_stall(gap, self.awake);
+        }
     }
 
     pub fn awake(&self) -> Duration {
         self.awake
     }
 
-    /// Has it stand soon. If there is a leader, the others are loyal to it.
+    /// Has it stand soon. If there is a leader, the others stick to it.
     pub fn look_for_leader(&mut self, cx: &mut Context) {
         self.wait_for_leader(cx);
         self.stand_at = self.awake + draw(RETRY, cx);
@@ -86,7 +90,7 @@ impl Timers {
 
     /// Starts the wait for a leader afresh.
     pub fn wait_for_leader(&mut self, cx: &mut Context) {
-        self.stand_at = self.awake + draw(SILENCE, cx);
+        self.stand_at = self.awake + self.silences.timeout(self.awake) + draw(JITTER, cx);
         (self.patience, self.has_broken_tie) = (PATIENCE.start, false);
     }
 
@@ -102,10 +106,32 @@ fn draw(millis: Range<u64>, cx: &mut Context) -> Duration {
 }
 
 impl Group {
-    /// Whether it leads, or has heard from the leader lately.
+    pub fn election_timeout(&self) -> Duration {
+        self.timers.silences.timeout(self.timers.awake)
+    }
+
+    /// Whether it leads, or has heard from the leader lately. A short silence does not change this.
     pub fn has_leader(&self) -> bool {
-        let is_recent = self.timers.leader_heard_at.is_some_and(|at| self.timers.awake < at + LOYALTY);
-        self.is_elected() || (self.leader().is_some() && is_recent)
+        self.is_elected() || self.has_heard_leader_within(TIMEOUT_MAX)
+    }
+
+    /// Whether the leader, which may be this node, shows no sign of needing to be replaced.
+    pub fn trusts_leader(&self) -> bool {
+        let limit = self.timers.silences.stickiness(self.timers.awake);
+        if self.is_elected() { self.unheard_for() < limit } else { self.has_heard_leader_within(limit) }
+    }
+
+    fn has_heard_leader_within(&self, limit: Duration) -> bool {
+        self.leader().is_some() && self.timers.leader_heard_at.is_some_and(|at| self.timers.awake < at + limit)
+    }
+
+    /// For how long this leader has not heard from a quorum.
+    pub(super) fn unheard_for(&self) -> Duration {
+        let Timers { awake, heard_at, elected: (term, elected_at), .. } = &self.timers;
+        let heard_at =
+            |voter| if voter == self.id { *awake } else { heard_at.get(&voter).copied().unwrap_or_default() };
+        let elected_at = if *term == self.term() { *elected_at } else { *awake };
+        *awake - membership::quorum_value(&self.state.membership, heard_at).max(elected_at)
     }
 
     /// Whether this is us, or a peer that has taken part in Raft lately.
@@ -117,7 +143,9 @@ impl Group {
     pub fn hand_over(&mut self) -> bool {
         let voters = self.state.membership.voters.iter().copied();
         let heirs = voters.filter(|&voter| voter != self.id && self.is_in_contact(voter));
-        let Some(heir) = heirs.max_by_key(|&heir| self.matched(heir)).filter(|_| self.is_elected()) else {
+        let Some(heir) =
+            heirs.max_by_key(|heir| (self.matched(*heir), self.timers.heard_at[heir])).filter(|_| self.is_elected())
+        else {
             return false;
         };
         if !self.node.is_handing_over() {
@@ -130,8 +158,9 @@ impl Group {
 
     /// The peer's process seems to have died. If it led, there is no need to sit out its silence.
     ///
-    /// A false hint costs nothing unless the other follower gets one too, for it stays loyal.
+    /// A false hint costs nothing unless the other follower gets one too, for it sticks to the leader.
     pub(super) fn suspect(&mut self, node: NodeId, cx: &mut Context) {
+        self.timers.silences.forget(node);
         if self.leader() == Some(node) && self.timers.leader_heard_at.take().is_some() {
             self.timers.suspect_until = self.timers.awake + LAST_WORDS;
             self.timers.stand_at = self.timers.awake + draw(BREAK, cx);
@@ -140,19 +169,33 @@ impl Group {
 
     /// Notes a message in the timers, and says whether Raft should see it.
     pub(super) fn admits(&mut self, from: NodeId, term: u64, step: &Step, cx: &mut Context) -> bool {
-        self.timers.heard_at.insert(from, self.timers.awake);
+        let awake = self.timers.awake;
+        let deafness = self.timers.silences.note(from, step, awake);
+        if matches!(step, Step::Ping { .. }) {
+            return true;
+        }
+        self.timers.heard_at.insert(from, awake);
         match *step {
+            // A deaf leader's messages would call off the election that replaces it. The answer may show that it hears.
+            _ if term == self.term() && deafness >= self.timers.silences.stickiness(awake) => {
+                if let Step::Heartbeat { round, .. } = *step {
+                    cx.send(from, self.envelope(term, Step::HeartbeatReply(round), None));
+                }
+                false
+            }
             Step::Append { .. } | Step::Heartbeat { .. } | Step::Snapshot(_) if term >= self.term() => {
-                if self.timers.awake >= self.timers.suspect_until || term > self.term() {
-                    self.timers.leader_heard_at = Some(self.timers.awake);
+                if awake >= self.timers.suspect_until || term > self.term() {
+                    // A leader that hears no quorum is as good as silent, and has been since it last heard one.
+                    self.timers.leader_heard_at = Some(awake.saturating_sub(deafness));
                     self.timers.wait_for_leader(cx);
+                    self.timers.stand_at = self.timers.stand_at.saturating_sub(deafness);
                 }
                 true
             }
-            Step::Canvass { last, .. } if !self.may_vote_for(last) => false,
-            Step::Canvass { invited: false, .. } if self.has_leader() => false,
-            Step::Canvass { trial: true, last, .. } => self.yields_to(from, last, cx),
-            Step::TakeOver => self.may_stand(),
+            Step::RequestVote { last, .. } if !self.may_vote_for(last) => false,
+            Step::RequestVote { invited: false, .. } if self.is_elected() || self.trusts_leader() => false,
+            Step::RequestVote { trial: true, last, .. } => self.yields_to(from, last, cx),
+            Step::TimeoutNow => self.may_stand(),
             _ => true,
         }
     }
@@ -184,11 +227,13 @@ impl Group {
 
     pub(super) fn run_timers(&mut self, cx: &mut Context) {
         if self.is_elected() {
-            self.run_leader_timers(cx);
-        } else if self.timers.awake >= self.timers.stand_at {
+            return self.run_leader_timers(cx);
+        }
+        self.ping(cx);
+        if self.timers.awake >= self.timers.stand_at {
             self.timers.stand_at = self.timers.awake + draw(RETRY, cx);
             // While our own vote is still being synced, the election that it belongs to has not had its chance.
-            if self.may_stand() && !self.is_syncing() {
+            if self.may_stand() && !self.trusts_leader() && !self.is_syncing() {
                 self.node.campaign();
             }
         }
@@ -200,8 +245,7 @@ impl Group {
         if self.timers.elected.0 != self.term() {
             self.timers.elected = (self.term(), awake);
         }
-        let has_quorum = membership::quorum_value(&self.state.membership, |voter| self.is_in_contact(voter));
-        if !self.node.is_voter() || (!has_quorum && awake >= self.timers.elected.1 + CONTACT) {
+        if !self.node.is_voter() || self.unheard_for() >= CONTACT {
             tracing::warn!(term = self.term(), "stepping down: no quorum follows this leader");
             return self.step_down();
         }
@@ -217,6 +261,6 @@ impl Group {
     /// When the timers next need a turn.
     pub fn deadline(&self, now: Duration) -> Duration {
         let due = if self.is_elected() { self.timers.heartbeat_at } else { self.timers.stand_at };
-        now + due.saturating_sub(self.timers.awake).min(NAP)
+        now + due.saturating_sub(self.timers.awake).min(HEARTBEAT)
     }
 }

@@ -41,7 +41,9 @@ impl Group {
                 return Finding::Amnesia;
             }
             Step::Heartbeat { committed, .. } if !agrees => *committed = 0,
-            Step::Canvass { committed, .. } | Step::Vote { committed, .. } if !agrees => *committed = LogId::default(),
+            Step::RequestVote { committed, .. } | Step::Vote { committed, .. } if !agrees => {
+                *committed = LogId::default()
+            }
             Step::Snapshot(state) if borsh::from_slice(state).is_ok_and(|state| self.forks_from(&state)) => {
                 return Finding::Fork;
             }

@@ -211,6 +211,9 @@ impl Group {
         ready.take_entries().into_iter().for_each(|entry| self.take_entry(entry));
         for message in ready.take_messages() {
             let mut message = Outgoing::new(message, self.log());
+            if let Step::Heartbeat { unheard_millis, .. } = &mut message.step {
+                *unheard_millis = self.unheard_for().as_millis().try_into().unwrap_or(u16::MAX);
+            }
             self.replication.note_sent(message.to, message.term, &mut message.step);
             self.output.free.push(message);
         }
@@ -218,7 +221,7 @@ impl Group {
             let message = Outgoing::new(message, self.log());
             match message.step {
                 // These promise nothing, so a slow disk need not make us look dead or hold up read barriers.
-                Step::HeartbeatReply(_) | Step::Canvass { trial: true, .. } | Step::Vote { trial: true, .. } => {
+                Step::HeartbeatReply(_) | Step::RequestVote { trial: true, .. } | Step::Vote { trial: true, .. } => {
                     self.output.free.push(message);
                 }
                 _ => self.output.held.push_back((ready.number(), message)),
@@ -266,11 +269,13 @@ impl Group {
 
     fn send(&mut self, cx: &mut Context) {
         drop_superseded(&mut self.output.free);
-        let generation = self.generation();
-        for Outgoing { to, term, step, hash } in self.output.free.drain(..) {
-            let incarnations = self.sessions.known.clone();
-            cx.send(to, peer::Raft { incarnations, generation, term, step, hash });
+        for Outgoing { to, term, step, hash } in std::mem::take(&mut self.output.free) {
+            cx.send(to, self.envelope(term, step, hash));
         }
+    }
+
+    pub(super) fn envelope(&self, term: u64, step: Step, hash: Option<ChainHash>) -> peer::Raft {
+        peer::Raft { incarnations: self.sessions.known.clone(), generation: self.generation(), term, step, hash }
     }
 }
 

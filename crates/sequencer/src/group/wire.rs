@@ -78,16 +78,16 @@ pub(super) fn step_from_raft(mut message: Message, log: &Log) -> Step {
             Step::Mismatch { position: id.position, hint: LogId { term: id.term, position: message.reject_hint } }
         }
         Type::MsgAppendResponse => Step::Appended(id.position),
-        Type::MsgHeartbeat => Step::Heartbeat { committed: committed.position, round },
+        Type::MsgHeartbeat => Step::Heartbeat { committed: committed.position, round, unheard_millis: 0 },
         Type::MsgHeartbeatResponse => Step::HeartbeatReply(round),
         Type::MsgRequestPreVote | Type::MsgRequestVote => {
-            Step::Canvass { trial, invited: message.context == raft::CAMPAIGN_TRANSFER, last: id, committed }
+            Step::RequestVote { trial, invited: message.context == raft::CAMPAIGN_TRANSFER, last: id, committed }
         }
         Type::MsgRequestPreVoteResponse | Type::MsgRequestVoteResponse => {
             Step::Vote { trial, granted: !message.reject, committed }
         }
         Type::MsgSnapshot => Step::Snapshot(message.take_snapshot().data),
-        Type::MsgTimeoutNow => Step::TakeOver,
+        Type::MsgTimeoutNow => Step::TimeoutNow,
         other => unreachable!("only a leader proposes, reads or hands over, so none forwards a {other:?}"),
     }
 }
@@ -110,12 +110,12 @@ pub(super) fn step_to_raft(from: NodeId, to: NodeId, term: u64, step: Step) -> O
             (m.reject, m.index, m.log_term, m.reject_hint) = (true, position, hint.term, hint.position);
             Type::MsgAppendResponse
         }
-        Step::Heartbeat { committed, round } => {
+        Step::Heartbeat { committed, round, .. } => {
             (m.commit, m.context) = (committed, round.to_le_bytes().to_vec().into());
             Type::MsgHeartbeat
         }
-        Step::HeartbeatReply(_) => return None,
-        Step::Canvass { trial, invited, last, committed } => {
+        Step::HeartbeatReply(_) | Step::Ping { .. } | Step::Pong(_) => return None,
+        Step::RequestVote { trial, invited, last, committed } => {
             (m.log_term, m.index) = (last.term, last.position);
             (m.commit_term, m.commit) = (committed.term, committed.position);
             m.context = Bytes::from_static(if invited { raft::CAMPAIGN_TRANSFER } else { b"" });
@@ -129,7 +129,7 @@ pub(super) fn step_to_raft(from: NodeId, to: NodeId, term: u64, step: Step) -> O
             m.set_snapshot(snapshot(state, m.to)?);
             Type::MsgSnapshot
         }
-        Step::TakeOver => Type::MsgTimeoutNow,
+        Step::TimeoutNow => Type::MsgTimeoutNow,
     };
     // The library takes a message without a term for one of its own.
     (term != 0).then_some(m)

@@ -12,6 +12,7 @@ pub(crate) mod time;
 mod timekeeper;
 mod verdicts;
 
+pub(crate) use recent::Table;
 pub(crate) use verdicts::Outbox;
 
 use crate::group::Group;
@@ -72,13 +73,13 @@ enum Waiter {
 
 impl Leader {
     /// It knows nothing of earlier terms' writes, so it sends back every claim read before its own first entry.
-    pub fn new(config: &Config, group: &Group, cx: &Context) -> Self {
+    pub fn new(config: &Config, table: Table, group: &Group, cx: &Context) -> Self {
         let first = group.state().position();
         assert!(group.leads() && group.last().position == first, "nothing is appended before a leader is ready");
         Self {
             term: group.term(),
             ledger: group.state().ledger.clone(),
-            recent: Recent::new(config.recent_bytes, first),
+            recent: Recent::new(table, first),
             recent_bytes: config.recent_bytes,
             read_min: first,
             chunk: Chunk::default(),
@@ -176,7 +177,7 @@ impl Leader {
 
     fn accept(&mut self, claim: &Claim, bytes: &[u8], position: Position, from: Peer, run: VerdictRun) {
         if !self.recent.reaches(position) {
-            self.recent = Recent::new(self.recent_bytes, position - 1);
+            self.recent = Recent::new(Table::new(self.recent_bytes), position - 1);
         }
         claim.writes.iter().for_each(|write| self.recent.record(&write.key, position));
         self.ledger.apply_claim(claim);

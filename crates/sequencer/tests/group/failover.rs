@@ -26,13 +26,13 @@ fn a_killed_leader_is_replaced_at_once() {
 
 #[test]
 fn a_silent_leader_is_replaced_after_one_timeout() {
-    assert!(worst_gap(|rig, old| rig.node(old).is_paused = true) < ms(370));
-    assert!(worst_gap(Rig::isolate) < ms(370));
+    assert!(worst_gap(|rig, old| rig.node(old).is_paused = true) < ms(120));
+    assert!(worst_gap(Rig::isolate) < ms(120));
 }
 
 #[test]
 fn a_leader_that_hears_nobody_makes_way() {
-    assert!(worst_gap(|rig, old| rig.cuts.extend(VOTERS.map(|id| (id, old)))) < ms(1100));
+    assert!(worst_gap(|rig, old| rig.cuts.extend(VOTERS.map(|id| (id, old)))) < ms(120));
 }
 
 #[test]
@@ -69,6 +69,108 @@ fn followers_that_stall_or_flap_depose_nobody() {
     rig.start(two);
     rig.commit(1..2);
     assert_eq!((rig.leader(), rig.status(leader).term), (leader, term));
+}
+
+/// Pauses the leader now and then, and returns how many of the pauses it survived.
+fn survived(rig: &mut Rig, pauses: &[u64]) -> usize {
+    let survives = |&&pause: &&u64| {
+        let leader = rig.leader();
+        rig.node(leader).is_paused = true;
+        rig.run(ms(pause));
+        rig.node(leader).is_paused = false;
+        rig.run(ms(5000));
+        rig.leader() == leader
+    };
+    pauses.iter().filter(survives).count()
+}
+
+#[test]
+fn the_timeout_follows_the_silences_that_leaders_come_back_from() {
+    let mut rig = Rig::new(6);
+    assert_eq!(survived(&mut rig, &[40, 70, 120, 160, 160]), 5);
+    rig.run(ms(90_000));
+    assert_eq!(survived(&mut rig, &[160]), 0, "quiet machines get a short time-out again");
+    assert_eq!(survived(&mut rig, &[160; 5]), 5, "a needless election is not repeated");
+}
+
+#[test]
+fn an_outage_does_not_lengthen_the_timeout() {
+    let mut rig = Rig::new(7);
+    let [_, follower, _] = rig.roles();
+    rig.isolate(follower);
+    rig.run(ms(1000));
+    rig.cuts.clear();
+    assert_eq!(survived(&mut rig, &[1000, 1000, 130]), 0);
+}
+
+#[test]
+fn a_leader_that_misses_its_only_follower_for_a_moment_carries_on() {
+    let mut rig = Rig::new(8);
+    let [leader, follower, dead] = rig.roles();
+    let term = rig.status(leader).term;
+    rig.kill(dead);
+    rig.cuts.insert((follower, leader));
+    rig.run(ms(400));
+    rig.cuts.clear();
+    rig.commit(0..1);
+    rig.run(ms(1000));
+    assert_eq!((rig.leader(), rig.status(leader).term), (leader, term));
+}
+
+/// Runs for 100 ms, in which these nodes run for only 10. Their pauses are too short for any time-out.
+fn run_a_tenth(rig: &mut Rig, slow: &[u32]) {
+    for (is_paused, millis) in [(true, 45), (false, 5), (true, 45), (false, 5)] {
+        slow.iter().for_each(|&id| rig.node(id).is_paused = is_paused);
+        rig.run(ms(millis));
+    }
+}
+
+#[test]
+fn the_lead_leaves_a_slow_node_within_two_seconds_and_stays_away() {
+    let delayed: fn(&mut Rig, u32) = |rig, slow| {
+        rig.node(slow).delay = ms(60);
+        rig.run(ms(100));
+    };
+    for (seed, run) in (0..20).zip([delayed, |rig, slow| run_a_tenth(rig, &[slow])].into_iter().cycle()) {
+        let mut rig = Rig::new(seed);
+        rig.run(ms(200 * seed));
+        // The second time shows that one hand-over does not use the rule up.
+        for _ in 0..2 {
+            let slow = rig.leader();
+            (0..20).for_each(|_| run(&mut rig, slow));
+            let leader = rig.find_leader().filter(|&leader| leader != slow).expect("another leads");
+            let term = rig.status(leader).term;
+            (0..100).for_each(|_| run(&mut rig, slow));
+            assert_eq!(rig.status(leader).term, term);
+            rig.node(slow).delay = Duration::ZERO;
+            rig.run(ms(2000));
+        }
+    }
+}
+
+#[test]
+fn the_lead_stays_when_a_follower_or_every_node_is_slow() {
+    let mut rig = Rig::new(9);
+    let [leader, follower, _] = rig.roles();
+    let term = rig.status(leader).term;
+    (0..100).for_each(|_| run_a_tenth(&mut rig, &[follower]));
+    (0..100).for_each(|_| run_a_tenth(&mut rig, &VOTERS));
+    VOTERS.into_iter().for_each(|id| rig.node(id).delay = ms(25));
+    rig.run(ms(10_000));
+    assert_eq!(rig.status(leader).term, term);
+}
+
+#[test]
+fn slowness_that_follows_the_lead_moves_it_only_once() {
+    let mut rig = Rig::new(10);
+    let first = rig.leader();
+    let term = rig.status(first).term;
+    for _ in 0..600 {
+        let leader = rig.leader();
+        VOTERS.into_iter().for_each(|id| rig.node(id).delay = ms(if id == leader { 30 } else { 0 }));
+        rig.run(ms(100));
+    }
+    assert_eq!(rig.status(first).term, term + 1);
 }
 
 #[test]

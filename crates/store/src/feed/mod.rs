@@ -14,11 +14,13 @@ use tallow_protocol::message::view::ViewReply;
 use tallow_protocol::{ChainHash, Ledger, Mark, Metrics, NodeId, Position, SlotSet};
 
 /// How often the source is asked for a sign of life.
-const HEARTBEAT: Duration = Duration::from_millis(50);
+const HEARTBEAT: Duration = Duration::from_millis(20);
 /// How long a source may be silent. It is below an election's length, so a lost leader costs only the election.
-const SILENCE_MIN: Duration = Duration::from_millis(150);
+const SILENCE_MIN: Duration = Duration::from_millis(75);
 /// The limit doubles up to this while no source answers, or a slow network would never let a stream open.
 const SILENCE_MAX: Duration = Duration::from_millis(2400);
+/// For how long the sequencers are probed often, after a reason for doubt. It outlasts the slowest election.
+const WORRY: Duration = Duration::from_millis(300);
 /// A store that has not caught up with its source for this long is not ready.
 const STALE: Duration = Duration::from_secs(3);
 
@@ -37,6 +39,9 @@ struct Stream {
     books: Option<(Mark, Box<Ledger>)>,
     unacknowledged: usize,
     heard_at: Duration,
+    /// For how long the source has been silent while this store was able to run, as of `turn_at`.
+    silence: Duration,
+    turn_at: Duration,
     follow_at: Duration,
 }
 
@@ -59,10 +64,10 @@ impl Feed {
         let Some(stream) = self.stream.as_mut().filter(|it| (it.source, it.attempt) == (from, span.attempt)) else {
             return;
         };
-        (stream.heard_at, self.silences) = (cx.now, 0);
+        (stream.heard_at, stream.silence, stream.turn_at, self.silences) = (cx.now, Duration::ZERO, cx.now, 0);
         stream.committed = stream.committed.max(Some(span.committed));
         if !span.has_leader {
-            self.worried_until = cx.now + SILENCE_MIN;
+            self.worried_until = cx.now + WORRY;
         }
         let Some(repeated) = stream.received.position.checked_sub(span.after) else {
             (stream.attempt, stream.follow_at) = (cx.random.u64(..), cx.now);
@@ -96,7 +101,8 @@ impl Feed {
     }
 
     pub(crate) fn handle_view(&mut self, from: NodeId, reply: &ViewReply, position: Position, now: Duration) {
-        self.sources.handle_reply(from, reply, now);
+        let is_busy = self.stream.as_ref().is_some_and(|it| it.source == from && it.exhausted().is_none());
+        self.sources.handle_reply(from, reply, is_busy, now);
         if self
             .stream
             .as_ref()
@@ -116,7 +122,7 @@ impl Feed {
 
     /// Says that a signer knows of a position that did not arrive in time.
     pub(crate) fn worry(&mut self, now: Duration) {
-        self.worried_until = now + SILENCE_MIN;
+        self.worried_until = now + WORRY;
     }
 
     /// Has the sequencers hear from us at once.
@@ -174,9 +180,10 @@ impl Feed {
     ) -> Duration {
         let (now, position) = (cx.now, replica.position());
         self.sources.probe(now < self.worried_until, position, seen, directory, cx);
-        if let Some(stream) = &self.stream {
+        if let Some(stream) = &mut self.stream {
+            stream.silence += (now - std::mem::replace(&mut stream.turn_at, now)).min(2 * HEARTBEAT);
             let silence_max = SILENCE_MAX.min(SILENCE_MIN * (1 << (self.silences / 3).min(8)));
-            if now >= stream.heard_at + silence_max {
+            if stream.silence >= silence_max {
                 self.silences += u32::from(stream.committed.is_none());
                 self.abandon(now);
             } else if stream.exhausted().is_some_and(|committed| self.sources.is_behind(committed, now)) {
@@ -186,7 +193,7 @@ impl Feed {
 
         let best = self.sources.best(position, directory, now);
         let better = |stream: &Stream, best: NodeId| {
-            self.sources.distance(best, directory) < self.sources.distance(stream.source, directory)
+            self.sources.distance(best, directory, now) < self.sources.distance(stream.source, directory, now)
                 && self.sources.is_sound(best, position, now)
         };
         if let Some(best) = best.filter(|best| self.stream.as_ref().is_none_or(|stream| better(stream, *best))) {
@@ -208,7 +215,7 @@ impl Feed {
             cx.send(stream.source, Follow { bank, stream: 0, attempt, slots, after, seen, wants_books });
         }
         let alert = self.sources.is_challenged() || now > stream.heard_at + HEARTBEAT;
-        stream.follow_at.min(now + if alert { HEARTBEAT / 5 } else { HEARTBEAT })
+        stream.follow_at.min(now + if alert { HEARTBEAT / 4 } else { HEARTBEAT })
     }
 
     fn abandon(&mut self, now: Duration) {
@@ -244,6 +251,8 @@ impl Stream {
             books: None,
             unacknowledged: 0,
             heard_at: now,
+            silence: Duration::ZERO,
+            turn_at: now,
             follow_at: now,
         }
     }

@@ -1,8 +1,8 @@
 //! Choosing the sequencer to follow.
 //!
 //! The one in the store's own zone is best, but any will do, since all serve only committed entries. A source can
-//! fail by falling silent, or by answering promptly while it is cut off from the leader. Only the others can show
-//! the latter, so all are probed: seldom while things go well, and often when there is reason for doubt.
+//! fail by falling silent, by being slow, or by answering promptly while it is cut off from the leader. Only the others
+//! can show the last two, so all are probed: seldom while things go well, and often when there is reason for doubt.
 
 use crate::Context;
 use crate::directory::Directory;
@@ -10,21 +10,27 @@ use crate::seen::SeenFile;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_protocol::message::view::{ViewQuery, ViewReply};
-use tallow_protocol::{NodeId, Position};
+use tallow_protocol::{NodeId, Position, Waits, late_after};
 
 const PROBE_CALM: Duration = Duration::from_millis(500);
-const PROBE_WORRIED: Duration = Duration::from_millis(50);
+const PROBE_WORRIED: Duration = Duration::from_millis(15);
 /// A sequencer that has not answered a probe for this long is taken to be down.
 const DOWN: Duration = Duration::from_millis(1200);
 /// How long a source may stay behind what another sequencer has shown to be committed.
-const LAG_MAX: Duration = Duration::from_millis(100);
+const LAG_MAX: Duration = Duration::from_millis(50);
+/// The longest wait for a probe's answer that counts in full. It keeps a store away for three seconds.
+const WAIT_MAX: Duration = Duration::from_millis(100);
+const HALF_LIFE: Duration = Duration::from_secs(1);
 /// How long a sequencer that failed as a source is passed over.
 const SHUN: Duration = Duration::from_secs(1);
 /// How long we believe that a sequencer lacks the entries that we need.
 const TRIMMED: Duration = Duration::from_secs(10);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Sequencer {
+    /// When we sent the first probe that it has not answered.
+    asked_at: Option<Duration>,
+    waits: Waits,
     down_at: Duration,
     position: Position,
     leads: bool,
@@ -32,6 +38,21 @@ struct Sequencer {
     shunned_until: Duration,
     /// The lowest position from which it can serve, and until when to believe that.
     trimmed: (Position, Duration),
+}
+
+impl Default for Sequencer {
+    fn default() -> Self {
+        Self {
+            asked_at: None,
+            waits: Waits::new(HALF_LIFE),
+            down_at: Duration::ZERO,
+            position: 0,
+            leads: false,
+            is_crowded: false,
+            shunned_until: Duration::ZERO,
+            trimmed: Default::default(),
+        }
+    }
 }
 
 impl Sequencer {
@@ -72,13 +93,18 @@ impl Sources {
         for id in directory.sequencers() {
             // A newcomer is presumed up, or a store that has just started would give up on the log too early.
             let new = Sequencer { down_at: cx.now + DOWN, ..Sequencer::default() };
-            self.sequencers.insert(id, before.get(&id).copied().unwrap_or(new));
+            let known = before.get(&id).copied().unwrap_or(new);
+            self.sequencers.insert(id, Sequencer { asked_at: known.asked_at.or(Some(cx.now)), ..known });
             cx.send(id, ViewQuery { edition: directory.view().edition(), seen: seen.seen() });
         }
     }
 
-    pub(super) fn handle_reply(&mut self, from: NodeId, reply: &ViewReply, now: Duration) {
+    /// `is_busy` is whether the store is catching up from this sequencer, whose answer has then waited behind the log.
+    pub(super) fn handle_reply(&mut self, from: NodeId, reply: &ViewReply, is_busy: bool, now: Duration) {
         let Some(sequencer) = self.sequencers.get_mut(&from) else { return };
+        if let Some(asked_at) = sequencer.asked_at.take().filter(|&at| !is_busy && now < at + DOWN) {
+            sequencer.waits.note(WAIT_MAX.min(now - asked_at), now);
+        }
         (sequencer.down_at, sequencer.position, sequencer.leads) = (now + DOWN, reply.stamp.mark.position, reply.leads);
         sequencer.is_crowded = reply.is_crowded;
     }
@@ -127,7 +153,7 @@ impl Sources {
                 shunned,
                 now >= it.down_at,
                 behind,
-                self.distance(**id, directory),
+                self.distance(**id, directory, now),
                 it.leads,
                 favour,
             )
@@ -135,9 +161,11 @@ impl Sources {
         self.sequencers.iter().min_by_key(rank).map(|(id, _)| *id)
     }
 
-    /// Orders the sequencers as sources: our own zone's first, and a crowded leader last wherever it is.
-    pub(super) fn distance(&self, id: NodeId, directory: &Directory) -> (bool, bool) {
-        (self.sequencers.get(&id).is_some_and(|it| it.is_crowded), !directory.is_near(id))
+    /// Orders the sequencers as sources: our own zone's first, then a crowded leader, and a slow one last.
+    pub(super) fn distance(&self, id: NodeId, directory: &Directory, now: Duration) -> (bool, bool, bool) {
+        let limit = late_after(self.sequencers.values().filter(|it| now < it.down_at).map(|it| it.waits.longest(now)));
+        let sequencer = self.sequencers.get(&id).copied().unwrap_or_default();
+        (sequencer.waits.longest(now) > limit, sequencer.is_crowded, !directory.is_near(id))
     }
 
     /// Whether this sequencer is up, current and not under suspicion.

@@ -15,7 +15,7 @@ impl<M: Machine> Machine for Rigged<M> {
 
     fn handle(&mut self, event: Event<<M::Job as Job>::Done>, cx: &mut Context<M::Job>) {
         match event {
-            Event::Message(from, Message::Raft(Raft { step: Step::Canvass { .. }, .. }))
+            Event::Message(from, Message::Raft(Raft { step: Step::RequestVote { .. }, .. }))
                 if from.node != NodeId(1) && cx.wall_clock < self.until => {}
             event => self.sequencer.handle(event, cx),
         }

@@ -1,0 +1,101 @@
+//! Moves the lead away from a leader that is alive but slow.
+//!
+//! Each follower times pings to the leader and to the other follower. If both find the leader late beside the other,
+//! they would commit sooner between themselves, and the leader hands over. When every node is slow, nobody is late.
+
+use super::{Group, membership};
+use crate::Context;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+use tallow_protocol::message::peer::Step;
+use tallow_protocol::{NodeId, Peer, late_after};
+
+const PERIOD: Duration = Duration::from_millis(30);
+/// A peer is judged by the median of this many round trips, so it takes 0.7 s of delays to be found slow.
+const SAMPLES: usize = 48;
+/// How long a follower's complaint counts at the leader.
+const COMPLAINT_LIFE: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Default)]
+pub(super) struct Pings {
+    term: u64,
+    due_at: Duration,
+    /// The latest of this term, for each peer.
+    round_trips: BTreeMap<NodeId, VecDeque<Duration>>,
+    is_complaining: bool,
+    /// Whether it complained of an earlier leader, and has found none prompt since. The cause is then the work of
+    /// leading, which another hand-over would only take along.
+    is_resting: bool,
+    /// At the leader, when each follower last complained.
+    complaints: BTreeMap<NodeId, Duration>,
+}
+
+impl Pings {
+    fn follow_term(&mut self, term: u64) {
+        if self.term != term {
+            *self = Self { term, is_resting: self.is_resting || self.is_complaining, ..Self::default() };
+        }
+    }
+
+    fn median(&self, node: NodeId) -> Option<Duration> {
+        let mut samples: Vec<_> = self.round_trips.get(&node).filter(|it| it.len() == SAMPLES)?.clone().into();
+        Some(*samples.select_nth_unstable(SAMPLES / 2).1)
+    }
+
+    fn judge(&mut self, leader: NodeId, peers: &[NodeId]) {
+        let medians: Option<Vec<_>> = peers.iter().map(|&peer| self.median(peer)).collect();
+        if let Some((medians, leaders)) = medians.zip(self.median(leader)) {
+            let is_late = leaders > late_after(medians);
+            self.is_resting &= is_late;
+            self.is_complaining = is_late && !self.is_resting;
+        }
+    }
+}
+
+impl Group {
+    /// The voters other than this node.
+    fn other_voters(&self) -> Vec<NodeId> {
+        membership::voters(&self.state.membership).into_iter().filter(|&voter| voter != self.id).collect()
+    }
+
+    /// Pings the other voters, if that is due. One that could not take over has no reason to.
+    pub(super) fn ping(&mut self, cx: &mut Context) {
+        self.pings.follow_term(self.term());
+        let Some(leader) = self.leader().filter(|_| cx.now >= self.pings.due_at && self.may_stand()) else { return };
+        let peers = self.other_voters();
+        self.pings.due_at = cx.now + PERIOD;
+        self.pings.judge(leader, &peers);
+        for peer in peers {
+            let complains = self.pings.is_complaining && peer == leader;
+            cx.send(
+                peer,
+                self.envelope(self.term(), Step::Ping { sent_micros: cx.now.as_micros() as u64, complains }, None),
+            );
+        }
+    }
+
+    /// The answer goes back over the connection that the ping came on, where it waits behind no appends.
+    pub(super) fn handle_ping(&mut self, from: Peer, term: u64, sent_micros: u64, complains: bool, cx: &mut Context) {
+        cx.reply(from, self.envelope(term, Step::Pong(sent_micros), None));
+        self.pings.follow_term(self.term());
+        if !complains || term != self.term() || !self.may_append() {
+            return;
+        }
+        self.pings.complaints.insert(from.node, cx.now);
+        let has_complained = |voter| self.pings.complaints.get(&voter).is_some_and(|&at| cx.now < at + COMPLAINT_LIFE);
+        if self.other_voters().into_iter().all(has_complained) {
+            tracing::warn!("the followers answer each other much sooner than this leader answers them");
+            self.hand_over();
+        }
+    }
+
+    pub(super) fn handle_pong(&mut self, from: NodeId, term: u64, sent_micros: u64, now: Duration) {
+        if term == self.pings.term {
+            let samples = self.pings.round_trips.entry(from).or_default();
+            if samples.len() == SAMPLES {
+                samples.pop_front();
+            }
+            samples.push_back(now.saturating_sub(Duration::from_micros(sent_micros)));
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! How long a leader may be silent: the election time-out, which follows the silences that leaders come back from.
+//!
+//! Healthy machines fall silent too, for anything from 20 to 160 ms depending on what else they run. No fixed time-out
+//! is both quick on quiet machines and safe on noisy ones. All times are on the scale of [`Timers::awake`].
+//!
+//! [`Timers::awake`]: super::election::Timers::awake
+
+use super::election::HEARTBEAT;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tallow_protocol::message::peer::Step;
+use tallow_protocol::{NodeId, Waits};
+
+/// The time-out on the quietest machines. An election adds about 30 ms, and a payment should wait 150 at most.
+const TIMEOUT_MIN: Duration = Duration::from_millis(90);
+/// The time-out on the noisiest. A longer silence is a fault, and says nothing about the next one.
+pub(super) const TIMEOUT_MAX: Duration = Duration::from_millis(240);
+const HALF_LIFE: Duration = Duration::from_secs(30);
+
+#[derive(Debug)]
+pub(super) struct Silences {
+    waits: Waits,
+    /// The peers whose last message was a leader's. One that has been deposed stays until it speaks again, so a
+    /// needless election raises the time-out.
+    leaders: BTreeMap<NodeId, Heard>,
+    /// Whatever stalled this process may have stalled the leader too, so until then it gets the longest time-out.
+    excused_until: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Heard {
+    at: Duration,
+    /// For how long it had not heard from a quorum, by its last heartbeat.
+    deafness: Duration,
+}
+
+impl Silences {
+    pub fn new() -> Self {
+        Self { waits: Waits::new(HALF_LIFE), leaders: BTreeMap::new(), excused_until: Duration::ZERO }
+    }
+
+    pub fn timeout(&self, now: Duration) -> Duration {
+        self.waits.late_after(now).clamp(TIMEOUT_MIN, TIMEOUT_MAX)
+    }
+
+    /// For how long after the leader's last sign of life a follower ignores candidates, and does not stand.
+    ///
+    /// It is a heartbeat short of the time-out, since the candidate may have heard one fewer.
+    pub fn stickiness(&self, now: Duration) -> Duration {
+        (if now < self.excused_until { TIMEOUT_MAX } else { self.timeout(now) }) - HEARTBEAT
+    }
+
+    pub fn note_own_stall(&mut self, stall: Duration, now: Duration) {
+        self.excused_until = self.excused_until.max(now + stall.min(TIMEOUT_MAX));
+    }
+
+    /// Takes in any message from a peer. For a leader's, returns how long that leader has been deaf to a quorum.
+    pub fn note(&mut self, from: NodeId, step: &Step, now: Duration) -> Duration {
+        let before = self.leaders.remove(&from);
+        let deafness = match *step {
+            // The answer to the last heartbeat or two may well be on its way.
+            Step::Heartbeat { unheard_millis, .. } => Some(Duration::from_millis(unheard_millis.into()))
+                .map(|unheard| if unheard > 2 * HEARTBEAT { unheard } else { Duration::ZERO }),
+            Step::Append { .. } | Step::Snapshot(_) => Some(before.map_or(Duration::ZERO, |heard| heard.deafness)),
+            _ => None,
+        };
+        self.leaders.extend(deafness.map(|deafness| (from, Heard { at: now, deafness })));
+        let deafness = deafness.unwrap_or_default();
+        if let Some(before) = before {
+            // Deafness counts only once it is over, or the time-out would run ahead of a leader that stays deaf.
+            let silence = now - before.at + if deafness < before.deafness { before.deafness } else { Duration::ZERO };
+            if silence < TIMEOUT_MAX {
+                self.waits.note(silence, now);
+            }
+        }
+        deafness
+    }
+
+    /// The peer's process has died, so its silence is no measure of a healthy one.
+    pub fn forget(&mut self, node: NodeId) {
+        self.leaders.remove(&node);
+    }
+}
