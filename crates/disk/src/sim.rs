@@ -25,6 +25,7 @@ struct Device {
     synced_names: Names,
     unsynced_names: Vec<NameChange>,
     writes: u64,
+    bytes_written: u64,
     writes_max: u64,
     capacity: Option<u64>,
     cached_percent: u8,
@@ -68,6 +69,7 @@ impl SimDisk {
             names,
             unsynced_names: Vec::new(),
             writes: 0,
+            bytes_written: 0,
             writes_max: u64::MAX,
             capacity: None,
             cached_percent: 50,
@@ -122,6 +124,11 @@ impl SimDisk {
     /// How many writes have been attempted.
     pub fn writes(&self) -> u64 {
         lock(&self.0).writes
+    }
+
+    /// How many bytes have been written to files.
+    pub fn bytes_written(&self) -> u64 {
+        lock(&self.0).bytes_written
     }
 
     /// Limits the total size of the files. Growth past it fails with [`ErrorKind::StorageFull`].
@@ -316,10 +323,13 @@ struct Handle {
 
 impl Handle {
     fn change(&self, change: Change) -> io::Result<()> {
-        let device = self.mount.for_writing()?;
+        let mut device = self.mount.for_writing()?;
         let growth = change.end().saturating_sub(lock(&self.inode).current.len()) as u64;
         if growth > 0 && device.capacity.is_some_and(|capacity| device.used() + growth > capacity) {
             return Err(ErrorKind::StorageFull.into());
+        }
+        if let Change::Write(_, bytes) = &change {
+            device.bytes_written += bytes.len() as u64;
         }
         let mut contents = lock(&self.inode);
         change.apply(Arc::make_mut(&mut contents.current));

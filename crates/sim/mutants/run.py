@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Shows that the simulator can fail.
 
-Breaks each rule in rules.toml and market.toml in a scratch copy of the source, and runs seeds from zero until one
+Breaks each rule in the .toml files beside it in a scratch copy of the source, and runs seeds from zero until one
 fails. Prints a Markdown table, and exits with 0 only if every break was caught by a seed that passes without it.
 """
 
@@ -19,7 +19,7 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[2]
 SCRATCH = ROOT / "target" / "mutants"
 # Each file of rules, and the simulator's options for hunting them.
-TABLES = {"rules.toml": [], "market.toml": ["--market"]}
+TABLES = {"rules.toml": [], "market.toml": ["--market"], "load.toml": []}
 FAILURE = re.compile(r"^seed (\d+) failed at \S+: (\w+):", re.MULTILINE)
 
 
@@ -32,8 +32,13 @@ class Rule:
     """Each is a path under crates/, some text that occurs once in that file, and what replaces it."""
     disaster: str | None = None
     """The disaster to give every seed, if seeds that draw their own would take too long to find the break."""
+    trial: str | None = None
+    """The trial under load that finds the break. A seed that only misses a bound on time is passed over."""
     needs_harm: bool = False
     """Whether to pass over seeds that only get stuck or crash, which say little about safety."""
+
+    def passes_over(self, breach: str) -> bool:
+        return breach == "Slow" or (self.needs_harm and breach in {"Stuck", "Crashed"})
 
     def broken(self, root: Path) -> dict[Path, str]:
         """The new contents of each file that breaking the rule changes."""
@@ -80,6 +85,8 @@ def first_failure(binary: Path, rule: Rule, seeds: str, threads: int) -> tuple[i
     command = [str(binary), seeds, *rule.options, "--fail-fast", "--threads", str(threads)]
     if rule.disaster:
         command += ["--disaster", rule.disaster]
+    if rule.trial:
+        command += ["--load", rule.trial]
     result = subprocess.run(command, capture_output=True, text=True, check=False)
     failures = [(int(seed), breach) for seed, breach in FAILURE.findall(result.stdout)]
     if result.returncode != 0 and not failures:
@@ -95,7 +102,7 @@ def hunt(rule: Rule, tree: Path, seeds: int, threads: int) -> tuple[int, str] | 
             path.write_text(source)
         binary = build(tree, threads)
         failure = first_failure(binary, rule, f"0..{seeds}", threads)
-        while failure and rule.needs_harm and failure[1] in {"Stuck", "Crashed"}:
+        while failure and rule.passes_over(failure[1]):
             rest = failure[0] + 1
             failure = first_failure(binary, rule, f"{rest}..{seeds}", threads) if rest < seeds else None
         return failure
@@ -141,13 +148,15 @@ def main() -> int:
             print(f"| `{rule.name}` | {rule.text} | its edits do not compile | |", flush=True)
             missed += 1
             continue
-        if failure and first_failure(sound, rule, str(failure[0]), 1):
+        own = failure and first_failure(sound, rule, str(failure[0]), 1)
+        if failure and own and not rule.passes_over(own[1]):
             print(f"| `{rule.name}` | {rule.text} | seed {failure[0]} fails even with no rule broken | |", flush=True)
             missed += 1
             continue
         missed += failure is None
         found = f"{failure[0] + 1} | `{failure[1]}`" if failure else f"not caught in {options.seeds} | "
-        text = f"{rule.text} With `--disaster {rule.disaster}`." if rule.disaster else rule.text
+        flag = f"--disaster {rule.disaster}" if rule.disaster else rule.trial and f"--load {rule.trial}"
+        text = f"{rule.text} With `{flag}`." if flag else rule.text
         print(f"| `{rule.name}` | {text} | {found} |", flush=True)
     return bool(missed)
 

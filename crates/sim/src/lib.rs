@@ -12,6 +12,7 @@
 //! | `observer` | Rebuilds the committed log from the wire, and checks what nodes tell each other against it. |
 //! | [`Scenario`] | The clients. [`Crowd`] is the standard one, and judges the promises from what it was told. [`Market`] runs real wallets. |
 //! | [`run`] | Takes a world through each [`Phase`], then audits it. |
+//! | [`Trial`] | A run of another kind, which times the bank under load. |
 //!
 //! ```
 //! let report = tallow_sim::run(1, tallow_sim::Crowd::new);
@@ -21,6 +22,7 @@
 mod crowd;
 mod dice;
 mod faults;
+mod load;
 mod market;
 mod observer;
 mod report;
@@ -31,6 +33,7 @@ mod world;
 pub use crowd::Crowd;
 pub use dice::Dice;
 pub use faults::Disaster;
+pub use load::Trial;
 pub use market::Market;
 pub use observer::{Committed, Log};
 pub use report::{Breach, Coverage, Report, Violation};

@@ -1,6 +1,6 @@
 //! Runs a range of seeds, or traces one.
 
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::ops::Range;
@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
-use tallow_sim::{Crowd, Disaster, Market, Report, Setup, run_with};
+use tallow_sim::{Crowd, Disaster, Market, Report, Setup, Trial, run_with};
 use tracing::Level;
 
 /// Runs the bank's real logic under simulated faults. Exits with 0 only if every seed passes.
@@ -23,6 +23,9 @@ struct Options {
     /// Gives every seed this disaster, in place of the one that it would draw.
     #[arg(long, conflicts_with = "market")]
     disaster: Option<Disaster>,
+    /// Times the bank under load, in these trials by turns [default: all]. Prints what each seed measured.
+    #[arg(long, value_name = "TRIAL", num_args = 0.., value_delimiter = ',', conflicts_with_all = ["market", "disaster"])]
+    load: Option<Vec<Trial>>,
     /// How many seeds to run at once [default: one for each core].
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -63,6 +66,7 @@ impl Tally {
         self.spends += report.spends;
         self.faults += report.faults;
         self.elapsed += report.elapsed;
+        report.figures.iter().for_each(|figures| println!("seed {seed}: {figures}"));
         if let Some(violation) = report.violation {
             self.failed += 1;
             println!("seed {seed} failed at {:.3?}: {violation}", report.elapsed);
@@ -96,6 +100,10 @@ fn main() -> ExitCode {
         next.fetch_update(Ordering::Relaxed, Ordering::Relaxed, advance).ok()
     };
     let play = |seed| {
+        if let Some(named) = &options.load {
+            let trials = if named.is_empty() { Trial::value_variants() } else { named };
+            return trials[seed as usize % trials.len()].run(seed);
+        }
         if options.market {
             return run_with(Market::setup(seed), Market::new);
         }
@@ -105,7 +113,7 @@ fn main() -> ExitCode {
     std::thread::scope(|scope| {
         let (sender, reports) = mpsc::sync_channel(threads);
         for sender in std::iter::repeat_n(sender, threads) {
-            scope.spawn(move || std::iter::from_fn(take_seed).try_for_each(|seed| sender.send((seed, play(seed)))));
+            scope.spawn(move || std::iter::from_fn(take_seed).all(|seed| sender.send((seed, play(seed))).is_ok()));
         }
         for (seed, report) in reports {
             tally.add(seed, report);

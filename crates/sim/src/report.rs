@@ -16,6 +16,8 @@ pub struct Report {
     pub spends: usize,
     /// How many faults struck.
     pub faults: usize,
+    /// What a run under load measured.
+    pub figures: Option<String>,
     /// What the run reached.
     pub coverage: Coverage,
 }
@@ -69,6 +71,10 @@ pub enum Breach {
     Crashed,
     /// The bank made no progress once it should have.
     Stuck,
+    /// Under load, it cleared less than half of what it can, or a node never caught up.
+    Collapsed,
+    /// Under load, it missed a bound on time.
+    Slow,
 }
 
 impl Breach {

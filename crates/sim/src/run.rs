@@ -55,27 +55,35 @@ pub fn run_with<S: Scenario>(setup: Setup, clients: impl FnOnce(&mut World) -> S
     tracing::info!("{setup:?}");
     let mut world = World::new(setup);
     let mut run = Run { nemesis: Nemesis::new(&mut world), scenario: clients(&mut world), world };
-    let result = catch_unwind(AssertUnwindSafe(|| match run.play() {
+    let violation = guard(|| match run.play() {
         Ok(()) => run.scenario.judge(&run.world, true),
         // A wrong answer is the more useful finding, if there was one.
         Err(stuck) if stuck.breach == Breach::Stuck => run.scenario.judge(&run.world, false).and(Err(stuck)),
         Err(violation) => Err(violation),
-    }));
-    let violation = result.map_or_else(
+    });
+    Report { faults: run.nemesis.strikes, ..report(run.world, violation) }
+}
+
+/// Plays a run, in which a panic is a violation like any other.
+pub(crate) fn guard(play: impl FnOnce() -> Result<(), Violation>) -> Option<Violation> {
+    catch_unwind(AssertUnwindSafe(play)).map_or_else(
         |panic| {
             let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
             Some(Breach::Crashed.because(format!("panic: {}", text.unwrap_or_default())))
         },
         Result::err,
-    );
-    let Run { mut world, nemesis, .. } = run;
+    )
+}
+
+pub(crate) fn report(mut world: World, violation: Option<Violation>) -> Report {
     world.coverage.add("log: entry lost with its leader", world.observer.tree.entries_lost() as u64);
     Report {
         violation,
         fingerprint: world.fingerprint,
         elapsed: world.now(),
         spends: world.log().spends().len(),
-        faults: nemesis.strikes,
+        faults: 0,
+        figures: None,
         coverage: world.coverage,
     }
 }

@@ -37,7 +37,7 @@ pub struct Setup {
     pub hint_percent: u8,
     /// The longest that a healthy machine takes over a job that has no cost by its size, such as a sync.
     pub job_time_max: Duration,
-    /// How many times its cost any other job takes.
+    /// How many times slower than an ordinary one each machine and link is, at work that has a size.
     pub slowness: u32,
     /// The longest that an event waits for its turn. Longer waits make larger batches.
     pub turn_delay_max: Duration,
@@ -49,6 +49,8 @@ pub struct Setup {
     pub fault_time_max: Duration,
     /// Whether nodes get tiny buffers and budgets.
     pub cramped: bool,
+    /// Whether the run measures time, so that nodes get their usual settings in place of random ones.
+    pub is_timed: bool,
     /// Whether the sequencers share a time server, which may set their wall clocks wrong together.
     pub has_time_server: bool,
     /// How many seconds the clock of the computer that creates the bank is ahead.
@@ -125,6 +127,7 @@ impl Setup {
             fault_gap_max: random.millis(200, 2500),
             fault_time_max: random.millis(500, 4000),
             cramped: random.percent(75),
+            is_timed: false,
             seed: random.u64(..),
             has_time_server: random.percent(15),
             genesis_error: if random.percent(5) { random.pick(&[8 * 3600, 20, -5]) } else { 0 },

@@ -2,7 +2,7 @@
 
 use super::node::{Clock, Death, Node, Running, Threads};
 use super::process::{Process, Runner};
-use super::{Action, World};
+use super::{Action, Speed, World};
 use crate::observer::Inquiry;
 use crate::setup::SKEW_MAX;
 use crate::{Breach, Dice};
@@ -32,6 +32,7 @@ impl World {
             running: None,
             down_until: Duration::ZERO,
             retired: false,
+            speed: Speed::slower_by(self.setup.slowness),
             sluggish: Duration::ZERO,
             doom: None,
             is_full: false,
@@ -111,7 +112,8 @@ impl World {
 
     /// Puts a process on the machine, which takes itself to have run for `age`.
     pub(super) fn load(&mut self, id: NodeId, process: Box<dyn Process>, age: Duration) {
-        let pools = [2, 4, 2].map(|most| Threads { idle: self.random.usize(1..=most), queue: Default::default() });
+        let threads = if self.setup.is_timed { [1, 4, 2] } else { [2, 4, 2].map(|most| self.random.usize(1..=most)) };
+        let pools = threads.map(|idle| Threads { idle, queue: Default::default() });
         let now = self.now;
         let node = self.node(id);
         node.life += 1;
@@ -121,6 +123,8 @@ impl World {
             age_at_start: age,
             directory: node.contacts.clone(),
             inbox: Vec::new(),
+            inbox_time: Duration::ZERO,
+            busy_until: now,
             turn_at: Duration::MAX,
             pools,
             paused: None,
@@ -194,6 +198,13 @@ impl World {
 
     pub(crate) fn is_ready(&self, id: NodeId) -> bool {
         self.nodes[&id].running.as_ref().is_some_and(|running| running.process.is_ready())
+    }
+
+    /// One of the process's own figures, if it is running.
+    pub(crate) fn figure(&self, id: NodeId, name: &str) -> Option<f64> {
+        let mut metrics = Metrics::default();
+        self.nodes[&id].running.as_ref()?.process.report(&mut metrics);
+        Some(metrics.samples.iter().find(|sample| sample.name == name).expect("its role has that figure").value)
     }
 
     /// Reads the process's own figures, and checks that it holds what it has said was saved.

@@ -1,5 +1,6 @@
 //! The nodes of a bank and all that lies between them, advanced one event at a time.
 
+mod capacity;
 mod disks;
 mod image;
 mod lives;
@@ -10,6 +11,7 @@ mod public;
 mod reach;
 mod roles;
 
+pub(crate) use capacity::Speed;
 pub(crate) use disks::Backup;
 use image::Image;
 pub(crate) use network::Cut;
@@ -33,8 +35,6 @@ use tallow_protocol::{Halt, Map, Member, NodeId, Pool, View};
 const SLEEP_MAX: Duration = Duration::from_secs(60);
 /// A turn takes some time, even if the machine wants the next at once.
 const TURN_TIME: Duration = Duration::from_micros(50);
-/// The longest that it takes to wake a thread for a job, and to hear back from it.
-const HAND_OVER_MAX: Duration = Duration::from_micros(100);
 
 /// A simulated bank.
 pub struct World {
@@ -178,7 +178,10 @@ impl World {
 
     /// Queues an input for the node's next turn, if the node is up.
     pub(crate) fn give(&mut self, id: NodeId, input: Input) {
-        let Some(running) = self.running(id) else { return };
+        let Node { running: Some(running), speed, .. } = self.node(id) else { return };
+        if let Input::Call(..) = input {
+            running.inbox_time += speed.call_time();
+        }
         running.inbox.push(input);
         let at = self.now + self.random.span(Duration::ZERO, self.setup.turn_delay_max);
         self.request_turn(id, at);
@@ -190,7 +193,9 @@ impl World {
     }
 
     fn request_turn(&mut self, id: NodeId, at: Duration) {
-        if let Some(running) = self.running(id).filter(|running| at < running.turn_at) {
+        let Some(running) = self.running(id) else { return };
+        let at = at.max(running.busy_until);
+        if at < running.turn_at {
             running.turn_at = at;
             self.schedule_work(at, id, Work::Turn);
         }
@@ -198,7 +203,7 @@ impl World {
 
     fn work(&mut self, id: NodeId, work: Work) {
         let (now, life) = (self.now, self.nodes[&id].life);
-        let Some(running) = self.running(id) else { return };
+        let Node { running: Some(running), disk, .. } = self.node(id) else { return };
         if let Some(held) = &mut running.paused {
             return held.push(Action::Work(id, life, work));
         }
@@ -207,9 +212,11 @@ impl World {
             Work::Turn if running.turn_at <= now => self.turn(id),
             Work::Turn => {}
             Work::RunJob(job) => {
+                let written_before = disk.bytes_written();
                 running.process.run_job(job.id);
+                let written = disk.bytes_written() - written_before;
                 if !self.meets_doom(id) {
-                    let at = now + self.job_time(id, job);
+                    let at = now + self.half_job_time(id, job) + self.write_time(id, written);
                     self.schedule_work(at, id, Work::FinishJob(job));
                 }
             }
@@ -226,6 +233,7 @@ impl World {
         let Node { running: Some(running), clock, .. } = self.node(id) else { return };
         let own_time = clock.steady(now) - running.started_at + running.age_at_start;
         running.turn_at = Duration::MAX;
+        running.busy_until = now + std::mem::take(&mut running.inbox_time);
         let mut met = Vec::new();
         for input in &running.inbox {
             if let Input::Message(from, message) = input {
@@ -265,18 +273,8 @@ impl World {
         let Some(threads) = self.running(id).map(|running| &mut running.pools[pool as usize]) else { return };
         if let Some(job) = threads.queue.pop_front_if(|_| threads.idle > 0) {
             threads.idle -= 1;
-            let at = self.now + self.job_time(id, job);
+            let at = self.now + self.half_job_time(id, job);
             self.schedule_work(at, id, Work::RunJob(job));
         }
-    }
-
-    /// Half of the time that a job takes. A job with a cost takes that long, and one that syncs a disk a random time.
-    fn job_time(&mut self, id: NodeId, job: Spawned) -> Duration {
-        let (work, wait_max) = match job.cost {
-            Some(cost) => (cost * self.setup.slowness, HAND_OVER_MAX),
-            None => (Duration::ZERO, self.setup.job_time_max * if job.pool == Pool::Background { 4 } else { 1 }),
-        };
-        let longest = wait_max.max(self.nodes[&id].sluggish) / 2;
-        work / 2 + self.random.span(longest / 32, longest)
     }
 }

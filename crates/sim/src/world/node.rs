@@ -1,7 +1,7 @@
 //! A machine in a rack: its disk, its clocks, and the process that it may be running.
 
-use super::Action;
 use super::process::{Input, Process, Spawned};
+use super::{Action, Speed};
 use std::collections::VecDeque;
 use std::time::Duration;
 use tallow_disk::SimDisk;
@@ -24,6 +24,7 @@ pub(crate) struct Node {
     pub down_until: Duration,
     /// It has been taken out of the bank for good.
     pub retired: bool,
+    pub speed: Speed,
     /// Its jobs take up to this long, if that is more than usual.
     pub sluggish: Duration,
     /// How it dies as soon as a write has failed. Without this, the process sees the error.
@@ -50,6 +51,10 @@ pub(crate) struct Running {
     /// The members that it can dial and will admit.
     pub directory: Vec<Member>,
     pub inbox: Vec<Input>,
+    /// How long its next turn will take to read the inbox.
+    pub inbox_time: Duration,
+    /// When its main thread will have finished its last turn.
+    pub busy_until: Duration,
     /// When its next turn is scheduled. Turns scheduled for any other time are stale.
     pub turn_at: Duration,
     pub pools: [Threads; 3],

@@ -37,10 +37,11 @@ impl World {
             Role::Signer => {
                 // Both back ends give the same bytes, so a seed runs alike on a processor that has only one.
                 // The library is far slower, so one signer in six uses it.
-                let is_slow = self.random.u8(..6) == 0;
+                let is_slow = self.random.u8(..6) == 0 && !self.setup.is_timed;
+                let threads = if self.setup.is_timed { 1 } else { self.random.usize(1..=2) };
                 let backend = Backend::ifma().filter(|_| !is_slow).unwrap_or_else(Backend::library);
                 let genesis = View { members: node.contacts.clone(), ..self.genesis.clone() };
-                let config = tallow_signer::Config { id, genesis, threads: self.random.usize(1..=2), backend };
+                let config = tallow_signer::Config { id, genesis, threads, backend };
                 let mut cx = self.context(id);
                 Runner::boxed(Signer::new(config, self.setup.secrets(self.seeds), &*disk, &mut cx)?, cx)
             }
@@ -64,7 +65,9 @@ impl World {
     fn sequencer_config(&mut self, id: NodeId) -> tallow_sequencer::Config {
         let mut config = tallow_sequencer::Config::new(self.nodes[&id].member.id, self.genesis.clone());
         (config.segment_bytes, config.recent_bytes) = (256 << 10, 64 << 10);
-        if self.setup.cramped {
+        if self.setup.is_timed {
+            (config.segment_bytes, config.recent_bytes) = (4 << 20, 1 << 20);
+        } else if self.setup.cramped {
             config.segment_bytes = self.random.pick(&[16 << 10, 32 << 10, 64 << 10]);
             config.slack_bytes = self.random.pick(&[0, 64 << 10, 256 << 10]);
             config.budget_bytes = self.random.pick(&[0, 128 << 10, 1 << 20]);
@@ -75,6 +78,11 @@ impl World {
     }
 
     fn store_config(&mut self, id: NodeId) -> tallow_store::Config {
+        if self.setup.is_timed {
+            let mut config = tallow_store::Config::new(id, self.genesis.clone());
+            config.engine.memtable_bytes = 4 << 20;
+            return config;
+        }
         let mut config = tallow_store::Config::tiny(id, self.genesis.clone());
         config.contacts.clone_from(&self.nodes[&id].contacts);
         config.checkpoint_interval = self.random.millis(100, if self.setup.cramped { 1000 } else { 10_000 });

@@ -1,0 +1,195 @@
+//! Clients that pay at a given rate, whatever the bank does, and note how long each payment took.
+
+use super::millis;
+use crate::report::require;
+use crate::{Breach, Call, CallId, ClientEvent, Dice, Violation, World};
+use serde::Deserialize;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+use tallow_cashu::{BlindedMessage, KeysetId, Point, SpendId, StatusRequest, SwapRequest, SwapResponse, side_digest};
+use tallow_gateway::Response;
+use tallow_protocol::NodeId;
+use tallow_wallet::{KeysetInfo, note, serial};
+
+/// A payment turns a treasury note into this many outputs.
+const OUTPUTS: u64 = 4;
+/// How long a steady client waits after a 503.
+const RETRY_AFTER: Duration = millis(100);
+
+// Timers. Any other token is the id of a call to repeat.
+pub(super) const NOTHING: u64 = u64::MAX;
+const TICK: u64 = u64::MAX - 1;
+
+/// What is offered.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Load {
+    /// Payments a second that are sent again until they clear.
+    pub steady: u64,
+    /// Payments a second that are sent once.
+    pub burst: u64,
+    /// Payments that are sent once, and replaced by another as soon as they end.
+    pub in_flight: usize,
+    /// Status queries a second.
+    pub polls: u64,
+}
+
+pub(super) struct Clients {
+    pub load: Load,
+    gateways: Vec<NodeId>,
+    keyset: Option<KeysetId>,
+    /// By call, and with its gateway. A payment that is waiting to be repeated stays under its old id.
+    open: BTreeMap<CallId, (NodeId, Payment)>,
+    /// The serial of the last payment that cleared, and the status queries that have asked about such a one.
+    spent: Option<Point>,
+    polls: BTreeMap<CallId, Point>,
+    /// When each payment cleared.
+    cleared: Vec<(Duration, SpendId)>,
+    /// When each steady payment that has cleared fell due, and how long it took.
+    waits: Vec<(Duration, Duration)>,
+}
+
+struct Payment {
+    call: Call,
+    spend: SpendId,
+    y: Point,
+    due_at: Duration,
+    is_steady: bool,
+}
+
+#[derive(Deserialize)]
+struct Keysets {
+    keysets: Vec<KeysetInfo>,
+}
+
+impl Clients {
+    pub fn new(world: &mut World) -> Self {
+        let (load, keyset, open, spent, polls, cleared, waits) = Default::default();
+        Self { load, gateways: world.gateways(), keyset, open, spent, polls, cleared, waits }
+    }
+
+    pub fn start(&mut self, world: &mut World) {
+        world.wake_after(Duration::ZERO, TICK);
+    }
+
+    /// Stops using the gateways among these nodes, and sends their calls elsewhere, as a load balancer would.
+    pub fn avoid(&mut self, nodes: &[NodeId], world: &mut World) {
+        self.gateways.retain(|gateway| !nodes.contains(gateway));
+        let moved: Vec<_> = self.open.extract_if(.., |_, (gateway, _)| nodes.contains(gateway)).collect();
+        moved.into_iter().for_each(|(_, (_, payment))| self.send(payment, world));
+    }
+
+    pub fn handle(&mut self, event: ClientEvent, world: &mut World) -> Result<(), Violation> {
+        match event {
+            ClientEvent::Wake(NOTHING) => {}
+            ClientEvent::Wake(TICK) => self.tick(world),
+            ClientEvent::Wake(id) => {
+                self.open.remove(&CallId(id)).into_iter().for_each(|(_, payment)| self.send(payment, world))
+            }
+            ClientEvent::Reply(id, response) => return self.receive(id, response, world),
+        }
+        Ok(())
+    }
+
+    /// Sends what falls due in this millisecond.
+    fn tick(&mut self, world: &mut World) {
+        let Some(keyset) = self.keyset else {
+            world.call(self.gateways[0], Call::get("/v1/keysets"), millis(100));
+            return world.wake_after(millis(100), TICK);
+        };
+        world.wake_after(millis(1), TICK);
+        let Load { steady, burst, in_flight, polls } = self.load;
+        let [steady, burst, polls] = [steady, burst, polls].map(|rate| (rate + world.random.u64(..1000)) / 1000);
+        let single = burst + in_flight.saturating_sub(self.open.len()) as u64;
+        for is_steady in (0..steady + single).map(|index| index < steady) {
+            self.send(Payment::new(keyset, is_steady, world), world);
+        }
+        for y in (0..polls).filter_map(|_| self.spent) {
+            let query = StatusRequest { ys: vec![y, serial("unspent")], keyset: None, receipts: false };
+            let gateway = world.random.pick(&self.gateways);
+            self.polls.insert(world.call(gateway, Call::post("/v1/checkstate", &query), millis(2000)), y);
+        }
+    }
+
+    fn send(&mut self, payment: Payment, world: &mut World) {
+        let (gateway, patience) = (world.random.pick(&self.gateways), millis(world.random.u64(2000..10_000)));
+        self.open.insert(world.call(gateway, payment.call.clone(), patience), (gateway, payment));
+    }
+
+    fn receive(&mut self, id: CallId, response: Option<Response>, world: &mut World) -> Result<(), Violation> {
+        let status = response.as_ref().map_or(503, |response| response.status);
+        require!([200, 503].contains(&status), WrongAnswer, "an honest request got {response:?}");
+        let body = response.filter(|_| status == 200).map(|response| response.body);
+        match (self.open.remove(&id), self.polls.remove(&id), body) {
+            (Some((_, payment)), _, Some(body)) => {
+                let SwapResponse { signatures } = parse(&body)?;
+                require!(signatures.len() as u64 == OUTPUTS, Burned, "a payment got {signatures:?}");
+                self.spent = Some(payment.y);
+                self.cleared.push((world.now(), payment.spend));
+                self.waits.extend(payment.is_steady.then(|| (payment.due_at, world.now() - payment.due_at)));
+            }
+            (Some(open), _, None) if open.1.is_steady => {
+                world.wake_after(RETRY_AFTER, id.0);
+                self.open.insert(id, open);
+            }
+            (_, Some(y), Some(body)) => {
+                let states = &parse::<serde_json::Value>(&body)?["states"];
+                let is_true = states[0]["state"] == "SPENT" && states[1]["state"] == "UNSPENT";
+                require!(is_true, Forgotten, "a query about {y}, which is spent, and about another got {states}");
+            }
+            (None, None, Some(body)) if self.keyset.is_none() => {
+                self.keyset = parse::<Keysets>(&body)?.keysets.iter().find(|info| info.active).map(|info| info.id);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// The log must hold each payment that had cleared by a time. The observer learns of a commit a little later.
+    pub fn check_saved(&self, by: Duration, world: &World) -> Result<(), Violation> {
+        let unsaved = self.cleared.iter().find(|(at, spend)| *at <= by && !world.log().spends().contains_key(spend));
+        require!(unsaved.is_none(), NotSaved, "a client saw {unsaved:?}, which the log lacks");
+        Ok(())
+    }
+
+    /// Payments cleared a second.
+    pub fn rate(&self, span: &Range<Duration>) -> u64 {
+        let count = self.cleared.iter().filter(|(at, _)| span.contains(at)).count();
+        count as u64 * 1000 / (span.end - span.start).as_millis() as u64
+    }
+
+    /// The longest time in which no payment cleared.
+    pub fn longest_pause(&self, span: &Range<Duration>) -> Duration {
+        let within = self.cleared.iter().map(|(at, _)| *at).filter(|at| span.contains(at));
+        let times: Vec<_> = [span.start].into_iter().chain(within).chain([span.end]).collect();
+        times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default()
+    }
+
+    /// A percentile of the waits of the steady payments that fell due in the span. An open one counts until `now`.
+    pub fn wait(&self, percent: usize, span: &Range<Duration>, now: Duration) -> Duration {
+        let open = self.open.values().filter(|(_, it)| it.is_steady).map(|(_, it)| (it.due_at, now - it.due_at));
+        let all = self.waits.iter().copied().chain(open).filter(|(due_at, _)| span.contains(due_at));
+        let mut waits: Vec<_> = all.map(|(_, wait)| wait).collect();
+        waits.sort_unstable();
+        waits[(waits.len() - 1) * percent / 100]
+    }
+}
+
+impl Payment {
+    fn new(id: KeysetId, is_steady: bool, world: &mut World) -> Self {
+        let treasury = world.treasury_key();
+        let mut secret = || format!("{:032x}", world.random.u128(..));
+        let input = note(&treasury, id, OUTPUTS, secret());
+        // Nobody spends these outputs, so any points will do.
+        let outputs: Vec<_> = (0..OUTPUTS).map(|_| BlindedMessage { id, amount: 1, b: serial(&secret()) }).collect();
+        let y = serial(&input.secret);
+        let blinded = side_digest(outputs.iter().map(|output| (id, output.amount, output.b)));
+        let spend = SpendId::new(&side_digest([(id, OUTPUTS, y)]), &blinded);
+        let call = Call::post("/v1/swap", &SwapRequest { inputs: vec![input], outputs });
+        Self { call, spend, y, due_at: world.now(), is_steady }
+    }
+}
+
+fn parse<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Violation> {
+    serde_json::from_slice(body).map_err(|error| Breach::WrongAnswer.because(error.to_string()))
+}

@@ -1,0 +1,168 @@
+//! Trials that time the bank under load, in simulated time.
+//!
+//! Each starts a healthy bank whose zones are about 2 ms apart, does one thing to it, and holds what its clients
+//! waited against a bound. The observer checks every message meanwhile, as in any run.
+
+mod clients;
+mod failure;
+mod overload;
+mod slow;
+
+use crate::run::{guard, report};
+use crate::world::Death;
+use crate::{Breach, Report, Setup, Violation, Weather, World};
+use clients::{Clients, Load};
+use std::time::Duration;
+use tallow_protocol::{NodeId, Role, Schedule};
+
+/// What is done to a bank under load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Trial {
+    /// The signers are the limit, and 3 or 10 times that is offered.
+    StarvedSigners,
+    /// The same with the stores.
+    StarvedStores,
+    /// The same with the sequencers' processors.
+    StarvedSequencers,
+    /// The same with the sequencers' disks.
+    StarvedDisks,
+    /// The same with the links between nodes.
+    StarvedLinks,
+    /// The leader is killed, paused, cut off or deafened, and comes back.
+    FailedLeader,
+    /// The same with a follower.
+    FailedFollower,
+    /// The same with a signer.
+    FailedSigner,
+    /// The same with a store.
+    FailedStore,
+    /// The same with a whole zone.
+    FailedZone,
+    /// A follower is paused, and must catch up over a narrow link that loses and reorders messages.
+    CatchUp,
+    /// All that the leader sends is 60 ms late.
+    DistantLeader,
+    /// A sequencer, signer or store runs a tenth of the time.
+    ThrottledNode,
+    /// Syncs take 100 ms on two sequencers.
+    SlowSyncs,
+}
+
+impl Trial {
+    /// Runs it. The seed decides the details that it leaves open.
+    pub fn run(self, seed: u64) -> Report {
+        let mut world = World::new(setup(seed));
+        let mut bench = Bench { clients: Clients::new(&mut world), world, figures: format!("{self:?}") };
+        let violation = guard(|| {
+            bench.start()?;
+            let timed = self.play(&mut bench);
+            // A wrong answer is the more useful finding, if there was one.
+            if timed.as_ref().err().is_none_or(|missed| missed.breach == Breach::Slow) {
+                bench.finish()?;
+            }
+            timed
+        });
+        Report { faults: 1, figures: Some(bench.figures), ..report(bench.world, violation) }
+    }
+
+    fn play(self, bench: &mut Bench) -> Result<(), Violation> {
+        use Trial::*;
+        match self {
+            StarvedSigners | StarvedStores | StarvedSequencers | StarvedDisks | StarvedLinks => {
+                overload::play(self, bench)
+            }
+            FailedLeader | FailedFollower | FailedSigner | FailedStore | FailedZone => failure::play(self, bench),
+            CatchUp => failure::catch_up(bench),
+            DistantLeader | ThrottledNode => slow::slow_node(self, bench),
+            SlowSyncs => slow::slow_syncs(bench),
+        }
+    }
+}
+
+fn setup(seed: u64) -> Setup {
+    let drawn = Setup::new(seed);
+    let weather = Weather { latency_max: millis(2), ..drawn.inside.calm() };
+    Setup {
+        schedule: Schedule::default(),
+        fee_ppk: 0,
+        inside: weather,
+        outside: weather,
+        hint_percent: 100,
+        job_time_max: millis(2),
+        slowness: 1,
+        turn_delay_max: Duration::from_micros(100),
+        is_timed: true,
+        has_time_server: false,
+        genesis_error: 0,
+        disaster: None,
+        ..drawn
+    }
+}
+
+const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// A bank, its clients, and what has been measured so far.
+struct Bench {
+    world: World,
+    clients: Clients,
+    figures: String,
+}
+
+impl Bench {
+    /// Waits until the new bank clears payments at every gateway.
+    fn start(&mut self) -> Result<(), Violation> {
+        self.pass(millis(1500))?;
+        self.clients.start(&mut self.world);
+        self.pass(millis(500)).map(drop)
+    }
+
+    fn finish(&mut self) -> Result<(), Violation> {
+        self.clients.load = Load::default();
+        let rest = self.pass(millis(2000))?;
+        self.clients.check_saved(rest.start, &self.world)
+    }
+
+    /// Lets time pass, and returns the span.
+    fn pass(&mut self, time: Duration) -> Result<std::ops::Range<Duration>, Violation> {
+        let span = self.world.now()..self.world.now() + time;
+        self.world.wake_after(time, clients::NOTHING);
+        while self.world.now() < span.end {
+            if let Some(event) = self.world.step() {
+                self.clients.handle(event, &mut self.world)?;
+            }
+            self.world.violation.take().map_or(Ok(()), Err)?;
+            self.world.observer.tree.check_single_history()?;
+        }
+        Ok(span)
+    }
+
+    fn note(&mut self, what: impl std::fmt::Display) {
+        tracing::info!("at {:?}: {what}", self.world.now());
+        self.figures += &format!("; {what}");
+    }
+
+    fn leader(&self) -> NodeId {
+        self.world.observer.leader().expect("payments have cleared")
+    }
+
+    /// A node with this role that does not lead.
+    fn any(&mut self, role: Role) -> NodeId {
+        let leader = self.leader();
+        let others = self.world.ids(|member| member.role == role && member.id != leader);
+        self.world.random.choice(others).expect("a bank has each role in each zone")
+    }
+
+    fn zone_of(&self, id: NodeId) -> Vec<NodeId> {
+        self.world.ids(|member| member.zone == self.world.nodes[&id].member.zone)
+    }
+
+    /// Ends the nodes' processes, and keeps them down until they are revived.
+    fn kill(&mut self, ids: &[NodeId]) {
+        for &id in ids {
+            self.world.end(id, Death::Kill);
+            self.world.node(id).down_until = Duration::MAX;
+        }
+    }
+}
