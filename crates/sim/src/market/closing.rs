@@ -90,10 +90,9 @@ impl Market {
 
     /// Returns whether any wallet still listed a payment.
     fn settle_listed(&mut self) -> bool {
-        let shut: Vec<_> = self.payments.iter().filter(|it| it.outlasts_run).map(|it| it.invoice().id()).collect();
         for user in &mut self.users {
             let listed = user.wallet.iter().flat_map(|wallet| wallet.balance().unsettled.into_keys());
-            user.errands.extend(listed.filter(|id| !shut.contains(id)).map(|id| Errand::new(Job::SettleListed(id))));
+            user.errands.extend(listed.map(|id| Errand::new(Job::SettleListed(id))));
         }
         self.users.iter().any(|user| !user.errands.is_empty())
     }

@@ -162,12 +162,6 @@ impl Market {
     fn send(&mut self, caller: Caller, call: Call, world: &mut World) {
         let gateways = world.gateways();
         let (gateway, patience) = (world.random.pick(&gateways), world.random.millis(100, 1000));
-        // A scan asks about a thousand outputs at once, which takes a slow bank seconds. A real client waits for ten.
-        let patience = match (&call, self.phase) {
-            (Call::Restore(_), Phase::Healed) => Duration::from_secs(10),
-            (Call::Restore(_), _) => 3 * patience,
-            _ => patience,
-        };
         let id = world.call(gateway, crate::Call { path: call.path(), body: call.body().map(Into::into) }, patience);
         self.calls.insert(id, (caller, call));
     }
@@ -220,15 +214,11 @@ impl Market {
         outcome: Outcome<Answer>,
         world: &mut World,
     ) -> Result<(), Violation> {
-        if let Outcome::Refused(refused) = &outcome {
-            tracing::debug!("user {user} is refused {ticket:?}: {refused}");
-        }
         let now = self.users[user].now(world);
         let Some(wallet) = self.users[user].wallet_in(life) else { return Ok(()) };
         match wallet.handle(ticket, outcome, now) {
             Ok(None) => _ = self.users[user].asking.remove(&ticket),
-            Ok(Some(doubt)) => {
-                tracing::debug!("user {user} is in doubt about {ticket:?}: {doubt}");
+            Ok(Some(_)) => {
                 self.repeat(Caller::Wallet { user, life, ticket }, world);
                 return Ok(());
             }
@@ -286,7 +276,8 @@ impl Market {
             self.rescan_after_late_swaps(world);
         }
         if may_advance(self, world) {
-            self.end_mishaps(world);
+            // A `send` that is run again makes a new token, so the closing proof needs wallets that stay alive.
+            self.users.iter_mut().for_each(User::stay_alive);
             self.advance(world)?;
         }
         let glances_between_commands = if self.has_expiry { 4 } else { 10 };
@@ -314,11 +305,6 @@ impl Market {
         Ok(())
     }
 
-    fn end_mishaps(&mut self, world: &mut World) {
-        world.outside = WEATHER.calm();
-        self.users.iter_mut().for_each(User::stay_alive);
-    }
-
     fn kill(&mut self, user: usize, world: &mut World) {
         if self.users[user].die(world) {
             world.coverage.hit("market: wallet died");
@@ -338,6 +324,10 @@ impl Scenario for Market {
             ClientEvent::Reply(id, response) => {
                 let (caller, call) = self.calls.remove(&id).expect("each call ends once");
                 let outcome = response.map(|response| call.read(response.status, &response.body));
+                if let Caller::Wallet { user, ticket, .. } = caller {
+                    let ending = || outcome.clone().map(|outcome| outcome.map(drop));
+                    tracing::debug!("user {user} asked {} for {:?}: {:?}", call.path(), ticket.deal, ending());
+                }
                 if let (Call::Swap(swap), Some(Outcome::Refused(refusal))) = (&call, &outcome)
                     && refusal.is(Code::KeysetInactive)
                 {
@@ -348,18 +338,12 @@ impl Scenario for Market {
         }
     }
 
-    /// The links to the bank stay bad until the lost zone is back. After that the wallets have a minute for their scans,
-    /// and a few seconds for the last tenth of a coin's life, which bad luck alone could use up. A run with neither must
-    /// finish its trade on bad links.
+    /// The links stay bad to the end.
     fn enter(&mut self, phase: Phase, world: &mut World) {
         (self.phase, world.outside) = (phase, WEATHER);
         if phase == Phase::Healed {
             let settled = self.payments.iter().filter(|payment| payment.first_report(true).is_some()).count();
             world.coverage.add("market: payments settled while the links were bad", settled as u64);
-            let scans = |user: &User| user.is_upgraded || !user.losses.is_empty() || !user.losses_due.is_empty();
-            if self.has_expiry || self.users.iter().any(scans) {
-                self.end_mishaps(world);
-            }
         }
     }
 

@@ -20,8 +20,6 @@ pub struct Payment {
     pub kind: Kind,
     /// The token is never delivered, and its payer never thinks of it again.
     pub is_abandoned: bool,
-    /// Its lock opens after the run, so its payer cannot settle it.
-    pub outlasts_run: bool,
     pub invoice: Option<Invoice>,
     /// The bank's time when the payer set out to pay.
     pub begun_at: Option<u64>,
@@ -93,7 +91,7 @@ impl Payment {
 
     /// Whether its payer still waits to hear how it ends.
     pub fn is_open(&self) -> bool {
-        let is_over = self.kind == Kind::Replayed || self.outlasts_run || self.is_abandoned && self.token.is_some();
+        let is_over = self.kind == Kind::Replayed || self.is_abandoned && self.token.is_some();
         !is_over && self.first_report(true).is_none()
     }
 }
@@ -118,7 +116,6 @@ pub fn draw_payments(look_after_coins: impl Fn(usize) -> bool, world: &mut World
             amount: random.u64(1..=amount_max),
             kind,
             is_abandoned: kind != Kind::Replayed && look_after_coins(payer) && random.percent(abandoned_percent),
-            outlasts_run: false,
             invoice: None,
             begun_at: None,
             token: None,

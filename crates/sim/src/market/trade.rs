@@ -1,7 +1,7 @@
 //! What users do with their wallets' answers, and the checks that they can make on the spot.
 
 use super::errand::{Errand, Job, Progress};
-use super::plan::{Kind, Payment, Report};
+use super::plan::{Kind, Report};
 use super::{Later, Market, WEATHER};
 use crate::report::require;
 use crate::{Breach, Dice, Violation, World};
@@ -18,10 +18,8 @@ const ABANDON_UNTIL: Duration = Duration::from_secs(18);
 const LOCK_SLACK_SECONDS: u64 = 30;
 /// How far ahead the bank's measure of the present may be: as long as a message between sequencers can be held up.
 const LOCK_EXCESS_SECONDS: u64 = 8;
-/// Sequencers that have all rebooted cannot tell a fast time server from an outage, and believe in one of up to a week.
-const OUTAGE_SECONDS_MAX: u64 = 7 * 86_400;
-/// The run waits for a lock that opens within this time.
-const LOCK_WAIT_SECONDS_MAX: u64 = 40;
+/// Sequencers that have all rebooted must believe their shared time server, and may be this much further ahead.
+const TIME_SERVER_EXCESS_SECONDS: u64 = 60;
 
 impl Market {
     pub(super) fn conclude(
@@ -122,19 +120,26 @@ impl Market {
         } else {
             self.past_payees.see(payment.payer, &token)?;
             world.coverage.hit("market: token made");
-            payment.outlasts_run = check_lock(index, payment, &token, world)?;
+            if let (Kind::Locked(seconds), Some(begun_at)) = (payment.kind, payment.begun_at) {
+                let excess = LOCK_EXCESS_SECONDS + TIME_SERVER_EXCESS_SECONDS * u64::from(world.setup.has_time_server);
+                let times = begun_at - LOCK_SLACK_SECONDS..=world.wall_clock().as_secs() + excess;
+                for coin in &token.coins {
+                    let locktime = Condition::parse(&coin.secret).ok().flatten().and_then(|lock| lock.locktime);
+                    let from = locktime.map(|locktime| locktime - u64::from(seconds));
+                    let is_right = from.is_some_and(|from| times.contains(&from));
+                    require!(is_right, WrongAnswer, "the lock of payment {index} runs from {from:?}, not {times:?}");
+                }
+            }
             payment.token = Some((token, id));
-            payment.is_abandoned &= world.now() < ABANDON_UNTIL && !payment.outlasts_run;
+            payment.is_abandoned &= world.now() < ABANDON_UNTIL;
         }
         if !payment.is_abandoned {
-            let (payer, payee, can_settle) = (payment.payer, payment.payee, !payment.outlasts_run);
+            let (payer, payee) = (payment.payer, payment.payee);
             self.post(Duration::ZERO, payee, Job::Receive(index), world);
             // The payer settles in its own time, whatever became of the token, so the two often race.
             let soonest = world.random.pick(&[10, 1500]);
             let patience = world.random.millis(soonest, 6000);
-            if can_settle {
-                self.after(patience, Later::Errand(payer, Job::Settle(index)), world);
-            }
+            self.after(patience, Later::Errand(payer, Job::Settle(index)), world);
         }
         Ok(())
     }
@@ -199,23 +204,6 @@ impl Market {
         let copies = WEATHER.fate(&mut world.random);
         copies.map(|(delay, _)| self.after(sent_after + delay, Later::Errand(to, job.clone()), world)).count() > 0
     }
-}
-
-/// A lock must run from the bank's time. Returns whether it will still be shut when the run ends.
-fn check_lock(index: usize, payment: &Payment, token: &Token, world: &mut World) -> Result<bool, Violation> {
-    let (Kind::Locked(seconds), Some(begun_at)) = (payment.kind, payment.begun_at) else { return Ok(false) };
-    let excess = if world.setup.has_time_server { OUTAGE_SECONDS_MAX } else { LOCK_EXCESS_SECONDS };
-    let (now, mut outlasts_run) = (world.wall_clock().as_secs(), false);
-    let times = begun_at - LOCK_SLACK_SECONDS..=now + excess;
-    for coin in &token.coins {
-        let locktime = Condition::parse(&coin.secret).ok().flatten().and_then(|lock| lock.locktime);
-        let from = locktime.map(|locktime| locktime - u64::from(seconds));
-        let is_right = from.is_some_and(|from| times.contains(&from));
-        require!(is_right, WrongAnswer, "the lock of payment {index} runs from {from:?}, not {times:?}");
-        outlasts_run |= locktime > Some(now + LOCK_WAIT_SECONDS_MAX);
-    }
-    world.coverage.add("market: lock dated by a fast time server", outlasts_run.into());
-    Ok(outlasts_run)
 }
 
 fn ending(is_payers: bool, closing: &Closing) -> String {

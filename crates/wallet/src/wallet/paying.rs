@@ -26,7 +26,7 @@ impl Wallet {
         }
         let time = self.check_ready()?;
         check_lock(invoice.lock.as_ref().map(|lock| lock.seconds))?;
-        if self.state.purse.keysets.get(&invoice.keyset).is_none_or(|entry| entry.expired) {
+        if !self.state.purse.keysets.contains_key(&invoice.keyset) {
             self.listing = None;
             return Err(Error::Invoice("it is for another bank, or very old"));
         }
