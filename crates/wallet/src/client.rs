@@ -1,11 +1,13 @@
 //! A blocking HTTP and HTTPS client that retries across gateways.
 
 use crate::call::{read_keys, read_keysets, read_status, to_json};
+use crate::hedge::Hedging;
 use crate::{Answer, Call, Keyset, KeysetInfo, Outcome, Swap, backoff, tls};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use tallow_cashu::token::{Coin, Token};
 use tallow_cashu::{Point, Spent, StatusRequest, SwapResponse};
@@ -13,8 +15,11 @@ use tallow_curve::schnorr;
 use ureq::http::Uri;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
-/// A gateway that is silent for this long is given up for the next. The request is safe to repeat.
+/// A gateway that is silent for this long is given up. The request is safe to repeat.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A reply's status and bytes, or why there is none.
+type Reply = Result<(u16, Vec<u8>), String>;
 
 /// Secret random bytes from the operating system.
 pub fn random() -> [u8; 32] {
@@ -47,8 +52,9 @@ pub enum ClientError {
 pub struct Client {
     agent: ureq::Agent,
     gateways: Vec<String>,
-    /// Counts up to the gateway to use. It moves on when one fails.
+    /// The gateway to use. It moves on when one fails.
     current: AtomicUsize,
+    hedging: Hedging,
     patience: Duration,
 }
 
@@ -78,6 +84,7 @@ impl Client {
             agent: config.build().into(),
             gateways: gateways.iter().map(|url| url.trim_end_matches('/').to_owned()).collect(),
             current: AtomicUsize::new(seeded().usize(..gateways.len())),
+            hedging: Hedging::new(),
             patience: Duration::from_secs(60),
         })
     }
@@ -93,25 +100,74 @@ impl Client {
     }
 
     /// Makes one attempt, a POST if there is a body, and returns the reply's status and bytes.
-    pub fn attempt(&self, path: &str, body: Option<&[u8]>, timeout: Duration) -> Result<(u16, Vec<u8>), String> {
-        let url = format!("{}{path}", self.gateways[self.current.load(Ordering::Relaxed) % self.gateways.len()]);
-        let timeout = Some(timeout.min(ATTEMPT_TIMEOUT));
-        let sent = match body {
-            Some(body) => self
-                .agent
-                .post(&url)
-                .content_type("application/json")
-                .config()
-                .timeout_global(timeout)
-                .build()
-                .send(body),
-            None => self.agent.get(&url).config().timeout_global(timeout).build().call(),
-        };
-        let reply = sent.and_then(|mut reply| Ok((reply.status().as_u16(), reply.body_mut().read_to_vec()?)));
-        if !matches!(reply, Ok((200 | 400, _))) {
-            self.current.fetch_add(1, Ordering::Relaxed);
+    pub fn attempt(&self, path: &str, body: Option<&[u8]>, timeout: Duration) -> Reply {
+        let gateway = self.current.load(Ordering::Relaxed);
+        let reply = exchange(&self.agent, &self.url(gateway, path), body, timeout.min(ATTEMPT_TIMEOUT));
+        if !is_answer(&reply) {
+            self.move_on(gateway, gateway + 1);
         }
-        reply.map_err(|error| format!("{url}: {error}"))
+        reply
+    }
+
+    /// The same, but while gateways are silent it tries further ones too, and takes the first answer. A gateway whose
+    /// zone is cut off holds a request for as long as it may.
+    fn hedged_attempt(&self, path: &str, body: Option<&[u8]>) -> Reply {
+        if self.gateways.len() == 1 {
+            return self.attempt(path, body, ATTEMPT_TIMEOUT);
+        }
+        let ((sender, replies), body) = (mpsc::channel(), body.map(Arc::<[u8]>::from));
+        let send = |gateway: usize| {
+            let (agent, url, body, sender) =
+                (self.agent.clone(), self.url(gateway, path), body.clone(), sender.clone());
+            std::thread::spawn(move || {
+                let began = Instant::now();
+                _ = sender.send((gateway, exchange(&agent, &url, body.as_deref(), ATTEMPT_TIMEOUT), began.elapsed()));
+            });
+        };
+        let first = self.current.load(Ordering::Relaxed);
+        let (mut tried, mut failed) = (vec![first], 0);
+        send(first);
+        loop {
+            match replies.recv_timeout(self.hedging.wait()) {
+                Ok((gateway, reply, latency)) if is_answer(&reply) => {
+                    self.hedging.note_answer(latency);
+                    self.move_on(first, gateway);
+                    return reply;
+                }
+                Ok((_, reply, _)) if failed + 1 == tried.len() => {
+                    self.move_on(first, first + 1);
+                    return reply;
+                }
+                Ok(_) => failed += 1,
+                Err(_) => {
+                    if let Some(gateway) = self.hedge_target(&tried) {
+                        send(gateway);
+                        tried.push(gateway);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Where else to send a request that is late, if anywhere.
+    fn hedge_target(&self, tried: &[usize]) -> Option<usize> {
+        let untried: Vec<_> = (0..self.gateways.len()).filter(|gateway| !tried.contains(gateway)).collect();
+        let current = self.current.load(Ordering::Relaxed);
+        // Another thread has found a gateway that answers, and following it costs that gateway no duplicate.
+        if untried.contains(&current) {
+            return Some(current);
+        }
+        // Successive hedges go to different gateways, since several may share the zone that is cut off.
+        (!untried.is_empty()).then(|| self.hedging.spend()).flatten().map(|count| untried[count % untried.len()])
+    }
+
+    fn url(&self, gateway: usize, path: &str) -> String {
+        format!("{}{path}", self.gateways[gateway])
+    }
+
+    /// Changes the gateway in use, unless another thread has done so.
+    fn move_on(&self, from: usize, to: usize) {
+        _ = self.current.compare_exchange(from, to % self.gateways.len(), Ordering::Relaxed, Ordering::Relaxed);
     }
 
     /// Repeats a request until it has a final answer or patience runs out.
@@ -129,7 +185,7 @@ impl Client {
         let mut jitter = seeded();
         let mut failures = 0;
         loop {
-            let outcome = match self.attempt(path, body, ATTEMPT_TIMEOUT) {
+            let outcome = match self.hedged_attempt(path, body) {
                 Ok((status, reply)) => read(status, &reply),
                 Err(reason) => Outcome::Unknown(reason),
             };
@@ -161,7 +217,8 @@ impl Client {
         let outcome = self.ask(call, |status, body| call.read(status, body));
         // That gateway is cut off from the rest of the bank.
         if matches!(outcome, Outcome::Cleared(Answer::OldTime(_))) {
-            self.current.fetch_add(1, Ordering::Relaxed);
+            let gateway = self.current.load(Ordering::Relaxed);
+            self.move_on(gateway, gateway + 1);
         }
         outcome
     }
@@ -208,4 +265,20 @@ impl Client {
             coins.map(|coins| Token { mint: self.gateways[0].clone(), unit: keyset.info.unit, memo: None, coins })
         })
     }
+}
+
+fn exchange(agent: &ureq::Agent, url: &str, body: Option<&[u8]>, timeout: Duration) -> Reply {
+    let timeout = Some(timeout);
+    let sent = match body {
+        Some(body) => {
+            agent.post(url).content_type("application/json").config().timeout_global(timeout).build().send(body)
+        }
+        None => agent.get(url).config().timeout_global(timeout).build().call(),
+    };
+    let reply = sent.and_then(|mut reply| Ok((reply.status().as_u16(), reply.body_mut().read_to_vec()?)));
+    reply.map_err(|error| format!("{url}: {error}"))
+}
+
+fn is_answer(reply: &Reply) -> bool {
+    matches!(reply, Ok((200 | 400, _)))
 }

@@ -54,6 +54,9 @@ pub struct Counters {
     /// The counters of refused swaps. They are used again once every later one is free too.
     #[serde(default)]
     free: BTreeSet<u64>,
+    /// Covers the counters that only a scan showed to be signed.
+    #[serde(default)]
+    found: Range<u64>,
 }
 
 impl Counters {
@@ -126,6 +129,20 @@ impl Counters {
         }
     }
 
+    pub fn found_by_scans(&self) -> Range<u64> {
+        self.found.clone()
+    }
+
+    /// Notes a signed counter that a scan has found.
+    pub fn note_found(&mut self, counter: u64) {
+        if self.is_unsigned(counter) {
+            let is_first = self.found.is_empty() || self.found.end <= HIGH_START && counter >= HIGH_START;
+            let Range { start, end } = if is_first { counter..counter } else { self.found.clone() };
+            self.found = start.min(counter)..end.max(counter + 1);
+        }
+        self.note_signed(counter);
+    }
+
     pub fn note_signed(&mut self, counter: u64) {
         self.unsigned.remove(&counter);
         self.signed_end = self.signed_end.max(counter + 1);
@@ -133,7 +150,8 @@ impl Counters {
         self.free = self.free.split_off(&self.signed_end);
     }
 
-    /// Keeps new invoices off every counter that a lost wallet's invoices can have used.
+    /// Keeps new invoices off every counter that a lost wallet's invoices can have used. A payer who held two invoices
+    /// with the same outputs could show one payment as evidence for both.
     pub fn avoid_lost_invoices(&mut self) {
         self.invoices_from = self.signed_end + INVOICE_REACH;
     }

@@ -2,6 +2,7 @@
 //!
 //! Both end where their own encoding says, so the words that follow one do no harm even though lines are joined.
 
+use crate::invoice::VERSIONS;
 use crate::{Invoice, InvoiceError};
 use base64::Engine;
 use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
@@ -30,7 +31,10 @@ pub fn find_token(text: &str) -> Result<Token, TokenError> {
 /// The one invoice in `text`. It may appear more than once.
 pub fn find_invoice(text: &str) -> Result<Invoice, InvoiceError> {
     let text = unwrapped(text);
-    let invoices = text.split("tallowinvoiceA").skip(1).map(|body| Invoice::read(&mut &decode_start(body)[..]));
+    let invoices = text.split("tallowinvoice").skip(1).filter_map(|rest| {
+        let version = rest.chars().next().filter(|letter| VERSIONS.contains(letter))?;
+        Some(Invoice::read(version, &mut &decode_start(&rest[1..])[..]))
+    });
     only(invoices.collect(), InvoiceError::Several).unwrap_or_else(|| text.parse())
 }
 
@@ -121,7 +125,7 @@ pub(crate) mod tests {
         #[test]
         fn an_invoice_is_found_however_it_is_forwarded(memo: Option<String>) {
             let (keyset, outputs) = (KeysetId::V2(Hex([1; 33])), Hex([2; 32]));
-            let invoice = Invoice { mint: "bank".into(), keyset, amount: 1, memo, outputs, lock: None };
+            let invoice = Invoice { mint: "bank".into(), keyset, amount: 1, memo, outputs, lock: None, nonce: None };
             for form in forms(&invoice.to_string()) {
                 assert_eq!(find_invoice(&form), Ok(invoice.clone()), "{form}");
             }

@@ -11,7 +11,8 @@ use tallow_cashu::{Digest, Hex, KeysetId, Point, Signature};
 use tallow_curve::schnorr;
 
 const PREFIX: &str = "tallowinvoice";
-const VERSION: char = 'A';
+/// The letters that can follow the prefix.
+pub(crate) const VERSIONS: [char; 2] = ['A', 'B'];
 const CHECKSUM_BYTES: usize = 4;
 /// The longest that an invoice may keep a payer from taking its coins back: a week.
 pub const LOCK_SECONDS_MAX: u32 = 7 * 24 * 3600;
@@ -28,8 +29,7 @@ pub(crate) fn id_of(parts: &[&[u8]]) -> Id {
 /// A request for payment. `Display` writes it as one word.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Invoice {
-    /// The bank's URL, for people: wallets go by `keyset`. Its fragment is a nonce that makes the invoice unique, kept
-    /// there so that wallets of version 0.1.0 can read and pay the invoice.
+    /// The bank's URL, for people: wallets go by `keyset`.
     pub mint: String,
     /// The keyset of the payee's outputs. The invoice can be paid for as long as that keyset issues.
     pub keyset: KeysetId,
@@ -41,6 +41,10 @@ pub struct Invoice {
     pub outputs: Digest,
     /// Present if the coins are to be locked to the payee.
     pub lock: Option<Lock>,
+    /// Makes the invoice unique. One of version A, which earlier releases wrote, has none.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub nonce: Option<Id>,
 }
 
 /// How to lock the coins, and who asks for that.
@@ -63,7 +67,7 @@ pub enum InvoiceError {
     #[error("this holds no invoice: one starts with \"{PREFIX}\"")]
     NotAnInvoice,
     /// It is from a newer wallet.
-    #[error("this invoice's version, {0:?}, is unknown; only {VERSION:?} can be read")]
+    #[error("this invoice's version, {0:?}, is unknown; only 'A' and 'B' can be read")]
     Version(char),
     /// The checksum or the signature is wrong.
     #[error("the invoice is damaged or cut short")]
@@ -76,19 +80,25 @@ pub enum InvoiceError {
 impl Invoice {
     /// Its name, which is also the name of its payment.
     pub fn id(&self) -> Id {
-        let nonce = self.mint.rsplit_once('#').map_or("", |(_, nonce)| nonce);
-        id_of(&[b"invoice", &self.outputs.0, nonce.as_bytes()])
+        // Release 0.2.0 kept its nonce in the fragment of the URL.
+        let fragment = self.mint.rsplit_once('#').map_or("", |(_, nonce)| nonce);
+        id_of(&[b"invoice", &self.outputs.0, self.nonce.as_ref().map_or(fragment.as_bytes(), |nonce| &nonce.0)])
     }
 
-    /// The name that a payer of version 0.1.0 gives it, which leaves out the nonce.
-    pub(crate) fn legacy_id(&self) -> Id {
-        id_of(&[b"invoice", &self.outputs.0])
+    /// The name under which release 0.1.0 may have paid an invoice of version A.
+    pub(crate) fn legacy_id(&self) -> Option<Id> {
+        self.nonce.is_none().then(|| id_of(&[b"invoice", &self.outputs.0]))
     }
 
     /// Reads the invoice that `bytes` begin with, and leaves what follows it.
-    pub(crate) fn read(bytes: &mut &[u8]) -> Result<Self, InvoiceError> {
+    pub(crate) fn read(version: char, bytes: &mut &[u8]) -> Result<Self, InvoiceError> {
         let whole = *bytes;
-        let invoice: Self = BorshDeserialize::deserialize(bytes).map_err(|_| InvoiceError::Damaged)?;
+        let invoice = match version {
+            'A' => BorshDeserialize::deserialize(bytes),
+            'B' => BorshDeserialize::deserialize(bytes).map(|(rest, nonce)| Self { nonce: Some(nonce), ..rest }),
+            _ => return Err(InvoiceError::Version(version)),
+        };
+        let invoice = invoice.map_err(|_| InvoiceError::Damaged)?;
         let hash = Sha256::digest(&whole[..whole.len() - bytes.len()]);
         *bytes = bytes.strip_prefix(&hash[..CHECKSUM_BYTES]).ok_or(InvoiceError::Damaged)?;
         invoice.is_genuine().then_some(invoice).ok_or(InvoiceError::Damaged)
@@ -109,19 +119,21 @@ impl Invoice {
 
     fn digest(&self, key: &Point, seconds: u32) -> [u8; 32] {
         let terms = (&self.mint, self.keyset, self.amount, &self.memo, self.outputs, key, seconds);
-        Sha256::new_with_prefix("Tallow_Invoice_v1").chain_update(to_bytes(&terms)).finalize().into()
+        Sha256::new_with_prefix("Tallow_Invoice_v1").chain_update(self.with_nonce(&terms)).finalize().into()
     }
-}
 
-fn to_bytes(value: &impl BorshSerialize) -> Vec<u8> {
-    borsh::to_vec(value).expect("writing to memory cannot fail")
+    fn with_nonce(&self, value: &impl BorshSerialize) -> Vec<u8> {
+        let mut bytes = borsh::to_vec(value).expect("writing to memory cannot fail");
+        bytes.extend(self.nonce.iter().flat_map(|nonce| nonce.0));
+        bytes
+    }
 }
 
 impl fmt::Display for Invoice {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = to_bytes(self);
+        let (version, mut bytes) = (if self.nonce.is_some() { 'B' } else { 'A' }, self.with_nonce(self));
         bytes.extend_from_slice(&Sha256::digest(&bytes)[..CHECKSUM_BYTES]);
-        write!(f, "{PREFIX}{VERSION}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
+        write!(f, "{PREFIX}{version}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
     }
 }
 
@@ -132,12 +144,13 @@ impl FromStr for Invoice {
     fn from_str(text: &str) -> Result<Self, InvoiceError> {
         let text: String = text.split_whitespace().collect();
         let mut letters = text.strip_prefix(PREFIX).ok_or(InvoiceError::NotAnInvoice)?.chars();
-        if let Some(version) = letters.next().filter(|version| *version != VERSION) {
+        let version = letters.next().ok_or(InvoiceError::Damaged)?;
+        if !VERSIONS.contains(&version) {
             return Err(InvoiceError::Version(version));
         }
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(letters.as_str()).map_err(|_| InvoiceError::Damaged)?;
         let mut rest = &bytes[..];
-        let invoice = Self::read(&mut rest)?;
+        let invoice = Self::read(version, &mut rest)?;
         rest.is_empty().then_some(invoice).ok_or(InvoiceError::Damaged)
     }
 }
@@ -148,8 +161,8 @@ mod tests {
 
     fn invoice(amount: u64, memo: Option<String>) -> Invoice {
         let keyset = KeysetId::V2(Hex([1; 33]));
-        let plain =
-            Invoice { mint: "https://bank.example".into(), keyset, amount, memo, outputs: Hex([2; 32]), lock: None };
+        let (mint, nonce) = ("https://bank.example".into(), amount.is_multiple_of(2).then_some(Hex([5; 12])));
+        let plain = Invoice { mint, keyset, amount, memo, outputs: Hex([2; 32]), lock: None, nonce };
         plain.locked(Hex([3; 33]), 60, &schnorr::SecretKey::new(&[4; 32]).unwrap())
     }
 
@@ -167,9 +180,10 @@ mod tests {
 
     #[test]
     fn changed_terms_break_the_signature() {
-        assert_eq!(
-            Invoice { amount: 2, ..invoice(1, None) }.to_string().parse::<Invoice>(),
-            Err(InvoiceError::Damaged)
-        );
+        let signed = || invoice(2, None);
+        let nonces = [None, Some(Hex([6; 12]))].map(|nonce| Invoice { nonce, ..signed() });
+        for changed in nonces.into_iter().chain([Invoice { amount: 4, ..signed() }]) {
+            assert_eq!(changed.to_string().parse::<Invoice>(), Err(InvoiceError::Damaged));
+        }
     }
 }

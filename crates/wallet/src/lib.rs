@@ -14,6 +14,7 @@ mod error;
 mod evidence;
 mod files;
 mod forwarded;
+mod hedge;
 mod invoice;
 mod keyset;
 mod online;

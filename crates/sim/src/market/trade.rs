@@ -30,6 +30,9 @@ impl Market {
         world: &mut World,
     ) -> Result<(), Violation> {
         use {Progress::*, Standing::*};
+        if let Reached(id, Closed(Closing::Refused { .. })) = &progress {
+            self.check_received_by_copy(user, *id, &job, world)?;
+        }
         match (&job, progress) {
             (Job::Fund(_) | Job::Rescan, Reached(_, Closed(Closing::Cleared { .. }))) => {}
             // The wallet that was destroyed had cleared the token already. The final count shows whether that is so.
@@ -77,6 +80,20 @@ impl Market {
             (_, Rejected(error)) => require!(false, Burned, "user {user}: {job:?} was rejected: {error}"),
             (_, Waiting | Done) => unreachable!("such an errand has a deal, and waits for it"),
         }
+        Ok(())
+    }
+
+    /// A wallet may call a spent token its own only if it is, and credit it to no invoice but the one that it paid.
+    fn check_received_by_copy(&self, user: usize, id: Id, job: &Job, world: &mut World) -> Result<(), Violation> {
+        let (Job::Receive(index) | Job::ReceiveAgain { earlier: index, .. }) = *job else { return Ok(()) };
+        let wallet = self.users[user].wallet.as_ref().expect("it has just answered");
+        let Ok(Some((amount, received))) = wallet.received_by_copy(id) else { return Ok(()) };
+        let payment = &self.payments[index];
+        let is_right = self.swaps.committed(world).is_taken_by(user, payment.token())
+            && amount == payment.amount
+            && (received.invoice.is_none() || received.invoice == payment.invoice);
+        require!(is_right, WrongAnswer, "user {user} says of payment {index} that a copy had it: {received:?}");
+        world.coverage.hit("market: token of a lost copy called a repeat");
         Ok(())
     }
 

@@ -177,7 +177,7 @@ impl User {
                 self.disk = self.copy.take().expect("a copy is made before each such loss");
                 let opened = Wallet::open(self.disk.mount(), world.random.bytes());
                 opened.and_then(|mut wallet| match backup {
-                    Backup::Copy => wallet.rescan(gap).map(|()| wallet),
+                    Backup::Copy => wallet.rescan_copy(gap).map(|()| wallet),
                     _ => Ok(wallet),
                 })
             }

@@ -125,7 +125,7 @@ fn evidence_and_results_are_synced_before_the_command_ends() {
         calls.iter().zip(expected).all(|(call, (name, file))| call.starts_with(name) && call.contains(file)),
         "{calls:?}"
     );
-    assert!(payer.ok(&["settle", &invoice, "--evidence", "/dev/stdout"]).starts_with(r#"{"version":1,"#));
+    assert!(payer.ok(&["settle", &invoice, "--evidence", "/dev/stdout"]).starts_with(r#"{"version":3,"#));
 }
 
 #[test]
@@ -212,6 +212,54 @@ fn a_shop_collects_invoices_that_it_wrote_before_the_bank_changed_its_seed() {
         assert_eq!(settled.remarks.contains("replaced the invoice's keyset"), lock.is_empty());
     }
     assert_eq!([payer.ok(&["balance"]), town.restore("shop", &[]).out], ["16 sat", "cleared: 184 sat"]);
+}
+
+#[test]
+fn an_old_copy_calls_a_token_whose_money_it_holds_a_repeat() {
+    let town = Town::start(&[]);
+    let (payer, shop, copy) = (town.user("payer"), town.user("shop"), User::new(town.path("copy")));
+    let [known, unpaid] = [(); 2].map(|()| shop.ok(&["invoice", "21"]));
+    copy_folder(&shop, &copy);
+    let tokens = [payer.ok(&["pay", &known]), payer.ok(&["pay", &shop.ok(&["invoice", "21"])]), town.issue(21)];
+    tokens.iter().for_each(|token| _ = shop.ok(&["receive", token]));
+    for token in &tokens {
+        let repeat = copy.once(&["receive", token]);
+        assert_eq!((repeat.status, repeat.out.as_str()), (5, "cleared: 21 sat"), "{repeat:?}");
+    }
+    assert_eq!(copy.once(&["receive", &tokens[0], "--invoice", &known]).status, 5);
+    assert_eq!(copy.once(&["receive", &tokens[2], "--invoice", &unpaid]).status, 3);
+    assert_eq!(copy.ok(&["balance"]), "163 sat");
+}
+
+#[test]
+fn a_wallet_moves_to_new_gateways_of_its_own_bank_only() {
+    let (town, other) = (Town::start(&[]), Town::start(&[]));
+    let user = User::new(town.path("user"));
+    user.init(&link::proxy_without(&town.url, "/v1/swap"));
+    let token = town.issue(100);
+    assert_eq!(user.once(&["receive", &token, "--patience=0s"]).status, 4);
+
+    let refused = user.once(&["gateways", "--url", &format!("{},{}", town.url, other.url)]);
+    assert!(refused.status == 1 && refused.remarks.contains("is another bank"), "{refused:?}");
+    assert_eq!(user.once(&["receive", &token, "--patience=0s"]).status, 4);
+
+    user.ok(&["gateways", "--url", &town.url]);
+    let received = user.once(&["receive", &token]);
+    assert_eq!((received.status, received.remarks.as_str()), (0, ""));
+    assert_eq!(tallow_wallet::find_token(&user.ok(&["send", "1"])).unwrap().mint, town.url);
+}
+
+#[test]
+fn a_client_does_not_wait_with_a_gateway_that_is_silent() {
+    let town = Town::start(&[]);
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let silent = format!("http://{}", silent.local_addr().unwrap());
+    // With no patience there is no second attempt, so only a request to another gateway meanwhile can succeed.
+    for _ in 0..10 {
+        let client = tallow_wallet::Client::new(&[silent.clone(), silent.clone(), town.url.clone()], None).unwrap();
+        let client = client.with_patience(Duration::ZERO);
+        std::thread::scope(|scope| (0..8).for_each(|_| _ = scope.spawn(|| client.keysets().into_result().unwrap())));
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
-//! Wallets that version 0.1.0 wrote must open whole, and be safe from what it showed their payees.
+//! Wallets that earlier releases wrote must open whole, and be safe from what 0.1.0 showed their payees.
 //!
-//! `fixtures/write.py` made the archive with that release, and says what each wallet in it has done. Never remove one.
+//! `fixtures/write.py` made each archive with its release, and says what each wallet in it has done. Never remove one.
 
 use crate::user::{PROGRAM, User, issue};
 use serde_json::{Value, json};
@@ -13,6 +13,8 @@ use tallow_cashu::{Hex, RestoreResponse};
 use tallow_wallet::{Client, Output, Swap, random};
 use tempfile::TempDir;
 
+const RELEASES: [&str; 2] = ["0.1.0", "0.2.0"];
+
 struct Fixture {
     _bank: LocalBank,
     client: Client,
@@ -20,9 +22,9 @@ struct Fixture {
 }
 
 impl Fixture {
-    fn open() -> Self {
+    fn open(release: &str) -> Self {
         let folder = TempDir::new().unwrap();
-        let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/payments/fixtures/wallets-0.1.0.tar.gz");
+        let archive = &format!("{}/tests/payments/fixtures/wallets-{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
         let tar = Command::new("tar").args(["--no-same-owner", "-xzpf", archive, "-C"]).arg(folder.path()).status();
         assert!(tar.unwrap().success());
         let bank = LocalBank::start(Path::new(PROGRAM), &folder.path().join("bank"), &[]).unwrap();
@@ -33,7 +35,7 @@ impl Fixture {
         self.folder.path().join(name).display().to_string()
     }
 
-    /// One of the wallets, told where the bank listens now.
+    /// One of the wallets, told where the bank listens now. Unpacking has made it a copy, which 0.2.0 can tell.
     fn user(&self, name: &str) -> User {
         let line = self.folder.path().join(name).join("line.json");
         if line.exists() {
@@ -90,7 +92,10 @@ fn first_counter_unused(user: &User) -> u64 {
 
 #[test]
 fn an_ordinary_wallet_carries_on_where_it_was() {
-    let fixture = Fixture::open();
+    RELEASES.into_iter().map(Fixture::open).for_each(|fixture| carry_on(&fixture));
+}
+
+fn carry_on(fixture: &Fixture) {
     let (user, bob) = (fixture.user("ordinary"), fixture.user("bob"));
     let balance = user.ok(&["balance"]);
     assert!(balance.starts_with("90 sat\n") && balance.contains("\n7 sat in unsettled payment"), "{balance}");
@@ -104,7 +109,7 @@ fn an_ordinary_wallet_carries_on_where_it_was() {
 
 #[test]
 fn a_past_payee_can_take_nothing_from_a_wallet_that_is_upgraded_restored_or_put_back() {
-    let fixture = Fixture::open();
+    let fixture = Fixture::open("0.1.0");
     let (restored, _) = fixture.restore("lost", &[]);
     let users = [
         ("payer", fixture.user("payer"), 0),
@@ -124,7 +129,7 @@ fn a_past_payee_can_take_nothing_from_a_wallet_that_is_upgraded_restored_or_put_
 
 #[test]
 fn an_upgrade_has_a_counter_signed_past_the_leaked_ones_so_that_no_other_wallets_restore_uses_them() {
-    let fixture = Fixture::open();
+    let fixture = Fixture::open("0.1.0");
     let saver = fixture.user("saver");
     assert_eq!(first_counter_unused(&saver), 3);
     assert!(saver.ok(&["balance"]).starts_with("64 sat\n"));
@@ -135,12 +140,12 @@ fn an_upgrade_has_a_counter_signed_past_the_leaked_ones_so_that_no_other_wallets
 /// Shows that the theft above is tried in earnest.
 #[test]
 fn a_past_payee_can_rob_a_wallet_that_the_old_release_restored_until_it_is_upgraded() {
-    assert_eq!(Fixture::open().loot("exposed"), 448);
+    assert_eq!(Fixture::open("0.1.0").loot("exposed"), 448);
 }
 
 #[test]
 fn a_plain_restore_crosses_the_gaps_that_the_old_release_left_and_an_upgrade_closes_them() {
-    let fixture = Fixture::open();
+    let fixture = Fixture::open("0.1.0");
     assert_eq!(fixture.restore("lost-shop", &[]).1, "cleared: 5003 sat");
     let (bob, idle, busy) = (fixture.user("bob"), fixture.user("idle-shop"), fixture.user("busy-shop"));
     fixture.fund(&idle, 5000);
@@ -152,7 +157,10 @@ fn a_plain_restore_crosses_the_gaps_that_the_old_release_left_and_an_upgrade_clo
 
 #[test]
 fn a_command_that_was_killed_at_any_write_can_be_run_again_after_the_upgrade() {
-    let fixture = Fixture::open();
+    RELEASES.into_iter().map(Fixture::open).for_each(|fixture| run_killed_commands_again(&fixture));
+}
+
+fn run_killed_commands_again(fixture: &Fixture) {
     let bob = fixture.user("bob");
     for (path, user) in fixture.killed_in("pay") {
         let invoice = format!("{path}.invoice");
@@ -175,5 +183,28 @@ fn a_command_that_was_killed_at_any_write_can_be_run_again_after_the_upgrade() {
     for (path, user) in fixture.killed_in("restore") {
         let restore = ["restore", &format!("{path}.words"), "--url", &fixture.client.gateways()[0], "--gap=1"];
         assert_eq!(user.ok(&restore), "cleared: 100 sat");
+    }
+}
+
+#[test]
+fn invoices_that_are_out_are_paid_once() {
+    let fixture = Fixture::open("0.2.0");
+    let [shop, payer] = ["shop", "old-payer"].map(|name| fixture.user(name));
+    let [unpaid, invoice, token] = ["shop.unpaid", "shop.invoice", "shop.token"].map(|name| fixture.path(name));
+    assert_eq!(payer.ok(&["pay", &invoice]), fs::read_to_string(&token).unwrap());
+    for (invoice, token) in [(&invoice, token.clone()), (&unpaid, payer.ok(&["pay", &unpaid]))] {
+        assert_eq!([(); 2].map(|()| shop.once(&["receive", &token]).status), [0, 5]);
+        assert_eq!(shop.once(&["receive", &token, "--invoice", invoice]).status, 5);
+        assert!(payer.ok(&["settle", invoice]).ends_with("by the invoice's own spend"));
+    }
+    assert_eq!([&shop, &payer].map(|user| user.ok(&["balance"])), ["26 sat", "74 sat"]);
+}
+
+#[test]
+fn the_counters_of_swaps_that_were_refused_are_used_again() {
+    let fixture = Fixture::open("0.2.0");
+    for name in ["refused", "waiting"] {
+        fixture.fund(&fixture.user(name), 1000);
+        assert_eq!(fixture.restore(name, &["--gap=300"]).1, "cleared: 1045 sat", "{name}");
     }
 }

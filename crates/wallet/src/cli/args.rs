@@ -101,6 +101,8 @@ pub enum Command {
         #[arg(long, value_name = "HEX")]
         bank_key: Point,
     },
+    /// Use these gateways from now on, once each has shown the key of the wallet's bank.
+    Gateways(Line),
     /// Print the wallet's public key, which signs its locked invoices, and the bank's.
     Keys,
 }

@@ -42,6 +42,26 @@ impl Folder<'_> {
     }
 
     pub fn open(&self) -> Result<Online> {
+        let (_, wallet, line) = self.open_wallet()?;
+        Ok(Online::new(wallet, Client::new(&line.urls, line.ca.as_deref())?, self.patience))
+    }
+
+    /// Replaces the wallet's gateways. It asks each of the new ones and none of the old, which may be gone.
+    pub fn change_line(&self, line: &Line) -> Result<()> {
+        let (disk, mut wallet, _) = self.open_wallet()?;
+        let urls = Client::new(&line.urls, line.ca.as_deref())?.gateways().to_vec();
+        for url in &urls {
+            let client = Client::new(std::slice::from_ref(url), line.ca.as_deref())?.with_patience(self.patience);
+            let key = client.receipt_key().into_result();
+            let key = key.with_context(|| format!("nothing was changed, since {url} did not give its bank's key"))?;
+            let ours = wallet.settings().receipt_key;
+            ensure!(key == ours, "nothing was changed, since {url} is another bank: its key is {key}, not {ours}");
+        }
+        wallet.set_mint(&urls[0])?;
+        self.write_line(&*disk, line)
+    }
+
+    fn open_wallet(&self) -> Result<(Arc<dyn Disk>, Wallet, Line)> {
         let hint = || format!("there is no wallet in {}; make one with `tallow wallet init`", self.path.display());
         ensure!(self.path.is_dir(), hint());
         let disk = self.disk()?;
@@ -52,11 +72,11 @@ impl Folder<'_> {
             // A folder of version 1 has no stamp, and is scanned anyway.
             if recorded.is_some() || wallet.scan_gap().is_none() {
                 eprintln!("This folder may be an old copy, so its coins will be checked against the bank.");
-                wallet.rescan(GAP)?;
+                wallet.rescan_copy(GAP)?;
             }
             files::write(&*disk, "stamp", &stamp)?;
         }
-        Ok(Online::new(wallet, Client::new(&line.urls, line.ca.as_deref())?, self.patience))
+        Ok((disk, wallet, line))
     }
 
     fn disk(&self) -> Result<Arc<dyn Disk>> {
@@ -72,13 +92,17 @@ impl Folder<'_> {
         let unit = client.active_keyset().into_result().context("cannot reach the bank")?.info.unit;
         let receipt_key = client.receipt_key().into_result().context("cannot read the bank's key")?;
         std::fs::set_permissions(self.path, std::fs::Permissions::from_mode(0o700))?;
-        let ca = line.ca.as_ref().map(std::path::absolute).transpose()?;
-        files::write(disk, "line", &Line { ca, ..line.clone() })?;
-        files::write(disk, "stamp", &self.stamp()?)?;
+        self.write_line(disk, line)?;
         Ok(Settings { mint: client.gateways()[0].clone(), unit, receipt_key, seed: Seed(Hex(words.to_seed(""))) })
     }
 
-    /// When the status of a file that is never rewritten last changed. No tool that copies files can preserve that.
+    fn write_line(&self, disk: &dyn Disk, line: &Line) -> Result<()> {
+        let ca = line.ca.as_ref().map(std::path::absolute).transpose()?;
+        files::write(disk, "line", &Line { ca, ..line.clone() })?;
+        Ok(files::write(disk, "stamp", &self.stamp()?)?)
+    }
+
+    /// When the status of the file of gateways last changed. No tool that copies files can preserve that.
     fn stamp(&self) -> Result<(i64, i64)> {
         let file = self.path.join("line.json").metadata()?;
         Ok((file.ctime(), file.ctime_nsec()))

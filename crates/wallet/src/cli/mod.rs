@@ -85,6 +85,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             Session::new(online).settle(id, *wait, evidence.as_deref())
         }
         Command::Verify { evidence, bank_key } => verify(evidence, bank_key).map(|()| ExitCode::SUCCESS),
+        Command::Gateways(line) => folder.change_line(line).map(|()| ExitCode::SUCCESS),
         Command::Keys => {
             let online = folder.open()?;
             let Settings { seed, receipt_key, .. } = online.wallet.settings();

@@ -12,6 +12,9 @@ use tallow_cashu::{Code, Refusal};
 /// By how much two gateways' readings of the bank's time may differ.
 const TIME_SLACK_SECONDS: u64 = 5;
 
+/// Stored refusals are recognised by these words.
+const RECEIVED_BY_A_COPY: &str = "another copy of this wallet has received these coins";
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Receive {
     pub coins: Vec<Coin>,
@@ -66,15 +69,18 @@ impl ShortLock {
     /// A payee cannot see when a token was made. It knows that this was after `written_at`, when it wrote the invoice,
     /// and it allows half of the lock for the token's journey.
     pub(crate) fn of(coins: &[Coin], lock: &Lock, written_at: u64, time: u64) -> Option<Self> {
-        let locktime = |coin: &Coin| match Condition::parse(&coin.secret) {
-            Ok(Some(found)) if found.payee == Signers::one(lock.key) => found.locktime.unwrap_or(u64::MAX),
-            _ => 0,
-        };
+        let locktime = |coin: &Coin| locktime(coin, lock).unwrap_or(0);
         let (locktime, asked) = (coins.iter().map(locktime).min()?, u64::from(lock.seconds));
         let due = written_at.saturating_add(asked).max(time.saturating_add(asked / 2));
         (locktime.saturating_add(TIME_SLACK_SECONDS) < due)
             .then_some(Self { asked: lock.seconds, left: locktime.saturating_sub(time) })
     }
+}
+
+/// Until when a coin is locked to an invoice's key alone, if it is.
+fn locktime(coin: &Coin, lock: &Lock) -> Option<u64> {
+    let found = Condition::parse(&coin.secret).ok()??;
+    (found.payee == Signers::one(lock.key)).then(|| found.locktime.unwrap_or(u64::MAX))
 }
 
 impl Receive {
@@ -99,6 +105,15 @@ impl Receive {
     /// The same, if its swap has the invoice's own outputs.
     pub fn invoice_of_outputs(&self) -> Option<Id> {
         self.own_invoice().filter(|_| !self.is_redirected)
+    }
+
+    pub fn is_locked_to(&self, lock: &Lock) -> bool {
+        self.coins.iter().all(|coin| locktime(coin, lock).is_some())
+    }
+
+    /// Whether a deal was refused because its swap repeated that of another copy of the wallet.
+    pub fn is_repeat_of_a_copy(refusal: &Refused) -> bool {
+        refusal.is(Code::AlreadySpent) && refusal.detail == RECEIVED_BY_A_COPY
     }
 
     pub fn plan(&mut self, means: &mut Means) -> Result<Move, Error> {
@@ -137,7 +152,7 @@ impl Receive {
         match reply {
             // The lost copy may have written another invoice on these outputs, so the token cannot count for this one.
             Reply::Swapped(coins) if self.was_spent && invoice.is_some() => {
-                let refusal = Refusal::new(Code::AlreadySpent, "another copy of this wallet has received these coins");
+                let refusal = Refusal::new(Code::AlreadySpent, RECEIVED_BY_A_COPY);
                 let evidence = Evidence { invoice, coins: Vec::new() };
                 self.closing = Some(Closing::Refused { refusal: refusal.into(), evidence });
                 purse.add(coins);

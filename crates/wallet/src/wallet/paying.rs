@@ -7,7 +7,7 @@ use crate::{Error, Evidence, Id, Invoice};
 impl Wallet {
     /// The payment that this wallet has made for an invoice, if any.
     pub fn payment_for(&self, invoice: &Invoice) -> Result<Option<Id>, Error> {
-        for id in [invoice.id(), invoice.legacy_id()] {
+        for id in [invoice.id()].into_iter().chain(invoice.legacy_id()) {
             let at_rest = self.at_rest(id)?;
             let Some(deal) = self.state.deals.get(&id).or(at_rest.as_ref()) else { continue };
             if matches!(&deal.task, Task::Pay(payment) if payment.invoice.as_ref() == Some(invoice)) {

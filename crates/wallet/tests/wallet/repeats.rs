@@ -64,7 +64,7 @@ fn a_restored_or_copied_payee_never_repeats_an_invoice() {
 }
 
 #[test]
-fn a_restored_payee_does_not_repeat_outputs_either_since_old_payers_go_by_them() {
+fn a_restored_payee_does_not_repeat_outputs_either_since_evidence_goes_by_them() {
     let (mut bank, _, mut lost) = world(0);
     let earlier: Vec<_> = (0..300).map(|_| lost.wallet.invoice(1, None, None).unwrap().outputs).collect();
     let mut restored = User::restore(&mut bank, 2, Origin::Current, GAP);
@@ -140,4 +140,33 @@ fn a_wallet_that_was_rolled_back_calls_an_old_token_without_an_invoice_a_repeat(
     let (mut copy, token) = (lost.copy(&mut bank), bank.issue(21));
     assert_eq!([&mut lost, &mut copy].map(|shop| sell(shop, &mut bank, &token)), [Some(true), Some(false)]);
     assert_eq!(copy.available(), 21);
+}
+
+/// What a shop says of a token that is refused as spent: whether a copy had it, and if so whether that paid an invoice.
+fn recognise(shop: &mut User, bank: &mut Bank, token: &Token) -> Option<bool> {
+    let id = shop.wallet.receive(token).unwrap();
+    assert!(is_refused(&closed(shop.finish(bank, id).unwrap()), Code::AlreadySpent));
+    let (amount, received) = shop.wallet.received_by_copy(id).unwrap()?;
+    assert!(u128::from(amount) == token.amount() && received.is_repeat);
+    Some(received.invoice.is_some())
+}
+
+#[test]
+fn a_copy_recognises_the_tokens_that_the_lost_wallet_received_and_no_others() {
+    let (mut bank, mut payer, mut lost) = world(0);
+    let [plain, locked] = [None, Some(60)].map(|lock| lost.wallet.invoice(21, None, lock).unwrap());
+    let [mut copy, mut snapshot] = [(); 2].map(|()| lost.copy(&mut bank));
+    let later = lost.wallet.invoice(21, None, None).unwrap();
+    let [plain, locked, later] = [plain, locked, later].map(|invoice| payer.pay(&mut bank, &invoice).unwrap());
+    let (tokens, strangers) = ([plain, locked, later, bank.issue(21)], bank.issue(21));
+    tokens.iter().for_each(|token| assert_eq!(sell(&mut lost, &mut bank, token), Some(true)));
+    payer.receive(&mut bank, &strangers).unwrap();
+
+    copy.wallet.rescan_copy(GAP).unwrap();
+    let mut restored = User::restore(&mut bank, 2, Origin::Current, GAP);
+    let credits = [[true, true, false, false], [false, true, false, false], [false; 4]];
+    for (shop, credits) in [&mut copy, &mut snapshot, &mut restored].into_iter().zip(credits) {
+        assert_eq!(tokens.each_ref().map(|token| recognise(shop, &mut bank, token)), credits.map(Some));
+        assert_eq!((recognise(shop, &mut bank, &strangers), shop.available()), (None, 84));
+    }
 }

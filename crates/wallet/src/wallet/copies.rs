@@ -1,0 +1,74 @@
+//! Recognising a spent token as one that another copy of the wallet received.
+
+use super::Wallet;
+use crate::deal::{Deal, Receive, Task};
+use crate::{Closing, Error, Evidence, Id, Invoice, Output, Received, serial};
+use tallow_cashu::{Code, Denomination, SpendId, side_digest};
+
+/// How many of the latest counters that scans have found are searched, since anybody can hand in a spent token.
+const SEARCHED_MAX: u64 = 20_000;
+
+impl Wallet {
+    /// Starts the scan for a folder that has been copied since it was last used. Unlike [`rescan`](Self::rescan), it
+    /// tells the wallet that all of its invoices are older than the copy.
+    pub fn rescan_copy(&mut self, gap: u64) -> Result<(), Error> {
+        self.state.copied_at = self.state.next_serial();
+        self.rescan(gap)
+    }
+
+    /// If a token was refused as spent because another copy of this wallet had received it: its value, and what there
+    /// is to tell of it. That names an invoice only if the token is certain to have paid it.
+    pub fn received_by_copy(&self, id: Id) -> Result<Option<(u64, Received)>, Error> {
+        let Some(Deal { task: Task::Receive(receive), closing: Some(Closing::Refused { refusal, evidence }), .. }) =
+            self.at_rest(id)?.filter(|_| !self.is_open(id))
+        else {
+            return Ok(None);
+        };
+        let amount = self.state.purse.net(&receive.coins)?;
+        let is_whole = evidence.coins.len() == receive.coins.len();
+        let is_ours = Receive::is_repeat_of_a_copy(&refusal)
+            || refusal.is(Code::AlreadySpent) && is_whole && self.went_to_own_outputs(&evidence, amount);
+        if !is_ours {
+            return Ok(None);
+        }
+        let mut received = Received { is_repeat: true, short_lock: None, ..receive.received() };
+        if let Some(invoice) = received.invoice.take() {
+            let has_its_outputs = Receive::is_repeat_of_a_copy(&refusal) && !receive.is_redirected;
+            received.invoice = self.was_paid_by(&invoice, &receive, has_its_outputs)?.then_some(invoice);
+        }
+        Ok(Some((amount, received)))
+    }
+
+    /// A wallet that was rolled back unawares writes new invoices on the outputs of paid ones, and a memo can be changed.
+    /// So outputs name an invoice only if that is older than the copy. A lock always does.
+    fn was_paid_by(&self, invoice: &Invoice, receive: &Receive, has_its_outputs: bool) -> Result<bool, Error> {
+        let is_older = self.written(invoice.id())?.is_some_and(|written| written.serial < self.state.copied_at);
+        Ok(has_its_outputs && is_older || invoice.lock.as_ref().is_some_and(|lock| receive.is_locked_to(lock)))
+    }
+
+    /// Whether the spend in the receipts bought `amount` in outputs that a scan has found, or had this wallet's signature.
+    fn went_to_own_outputs(&self, evidence: &Evidence, amount: u64) -> bool {
+        let finding = evidence.finding();
+        if finding.to_payee > 0 && finding.to_payer + finding.to_other == 0 {
+            return true;
+        }
+        let Some(receipt) = evidence.coins.first().map(|coin| &coin.receipt) else { return false };
+        let inputs =
+            side_digest(evidence.coins.iter().map(|it| (it.receipt.id, it.receipt.amount, serial(&it.secret))));
+        let amounts: Vec<_> = Denomination::split(amount).map(Denomination::amount).collect();
+        let is_the_spend = |outputs: &[Output]| {
+            let outputs = outputs.iter().zip(&amounts).map(|(it, &amount)| (it.message.id, amount, it.message.b));
+            SpendId::new(&inputs, &side_digest(outputs)).spent_by(&receipt.y) == receipt.spent_by
+        };
+        let mut keysets: Vec<_> = self.state.purse.keysets.values().collect();
+        keysets.sort_by_key(|entry| std::cmp::Reverse(entry.expiry()));
+        let mut budget = SEARCHED_MAX;
+        keysets.into_iter().any(|entry| {
+            let found = entry.counters.found_by_scans();
+            let counters = found.start.max(found.end.saturating_sub(budget))..found.end;
+            budget -= counters.end - counters.start;
+            let outputs = self.settings.seed.outputs(entry.info.id, counters.map(|counter| (counter, 1)));
+            outputs.windows(amounts.len()).any(is_the_spend)
+        })
+    }
+}
