@@ -22,8 +22,8 @@ const INVOICE_REACH: u64 = 200;
 /// own swaps after that.
 const CONTESTED_REACH: u64 = INVOICE_REACH + 64;
 
-/// So many unsigned counters are remembered for [`Counters::first_of_a_copy`], whose counters must fit in one request.
-const UNSIGNED_MAX: usize = 700;
+/// So many unsigned counters are remembered for [`Counters::first_of_a_copy`].
+const UNSIGNED_MAX: usize = 750;
 
 /// What outputs are for, which says how likely they are to stay unsigned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,9 +109,9 @@ impl Counters {
         self.next = self.next.max(next);
     }
 
-    /// The counters among which another copy of the wallet would have had its first output signed.
+    /// The counters among which another copy of the wallet would have had its first output signed, in order.
     pub fn first_of_a_copy(&self) -> impl Iterator<Item = u64> {
-        self.unsigned.range(..self.next).rev().take(UNSIGNED_MAX).copied().chain(self.next..=self.next + GAP_CROSSED)
+        self.unsigned.range(..self.next).copied().chain(self.next..=self.next + GAP_CROSSED)
     }
 
     /// Whether one of [`Counters::first_of_a_copy`] is still not known to be signed.

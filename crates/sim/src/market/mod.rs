@@ -33,8 +33,12 @@ const GLANCE_EVERY: Duration = Duration::from_millis(250);
 const CLOCK_ERRORS_SECONDS: [i64; 4] = [0, 1200, 86_400, 3 * 365 * 86_400];
 /// Coins last 36 to 42 s under it, so that the last tenth of their life comes after the bank's faults.
 const SHORT_LIVED: Schedule = Schedule { active: 6, spendable: 36, retry_window: 600 };
+/// Under this one the last tenth lasts 8 s or more, which is too long for bad links alone to use up.
+const LONGER_LIVED: Schedule = Schedule { active: 10, spendable: 80, retry_window: 600 };
 /// A zone stays lost until trade has ended, or until this time.
 const HEAL_BY: Duration = Duration::from_secs(30);
+/// The same with longer-lived coins, so that they expire within the minute that follows.
+const LONGER_HEAL_BY: Duration = Duration::from_secs(70);
 
 /// The mishaps are drawn independently, so these shares leave just under 70% of messages untouched.
 const WEATHER: Weather = Weather {
@@ -100,10 +104,13 @@ impl Market {
         let random = &mut fastrand::Rng::with_seed(setup.seed);
         let rotating = Schedule { active: 5 * setup.schedule.active, ..Schedule::default() };
         // Coins that are worth less than their fee cannot be refreshed, so there is no fee if coins expire.
-        let (schedule, fee_ppk) =
-            if random.percent(20) { (SHORT_LIVED, 0) } else { (rotating, random.pick(&[0, 0, 100, 2000])) };
+        let (schedule, fee_ppk) = match random.u8(..100) {
+            0..20 => (SHORT_LIVED, 0),
+            20..30 => (LONGER_LIVED, 0),
+            _ => (rotating, random.pick(&[0, 0, 100, 2000])),
+        };
         // Keysets that were dated by a clock which was hours ahead would outlive the run.
-        let genesis_error = if schedule == SHORT_LIVED { 0 } else { setup.genesis_error };
+        let genesis_error = if expires_in_a_run(schedule) { 0 } else { setup.genesis_error };
         Setup { schedule, fee_ppk, genesis_error, outside: WEATHER, faults_for: TRADING_TIME * 3 / 2, ..setup }
     }
 
@@ -121,7 +128,7 @@ impl Market {
             invoice_ids: BTreeSet::new(),
             swaps: Swaps::default(),
             expiries: Expiries::new(),
-            has_expiry: world.setup.schedule == SHORT_LIVED,
+            has_expiry: expires_in_a_run(world.setup.schedule),
             gap,
             later: BTreeMap::new(),
             timers_set: 0,
@@ -314,6 +321,10 @@ impl Market {
     }
 }
 
+fn expires_in_a_run(schedule: Schedule) -> bool {
+    [SHORT_LIVED, LONGER_LIVED].contains(&schedule)
+}
+
 impl Scenario for Market {
     fn handle(&mut self, event: ClientEvent, world: &mut World) -> Result<(), Violation> {
         match event {
@@ -338,18 +349,26 @@ impl Scenario for Market {
         }
     }
 
-    /// The links stay bad to the end.
+    /// The links stay bad to the end, unless coins are short-lived. The last tenth of their life is under 4 s, which
+    /// five lost messages in a row use up whatever a wallet does.
     fn enter(&mut self, phase: Phase, world: &mut World) {
         (self.phase, world.outside) = (phase, WEATHER);
         if phase == Phase::Healed {
             let settled = self.payments.iter().filter(|payment| payment.first_report(true).is_some()).count();
             world.coverage.add("market: payments settled while the links were bad", settled as u64);
+            if world.setup.schedule == SHORT_LIVED {
+                world.outside = WEATHER.calm();
+                self.users.iter_mut().for_each(User::stay_alive);
+            }
         }
     }
 
     fn unfinished(&self, world: &World) -> Option<String> {
         match self.phase {
             Phase::Faults => None,
+            Phase::Majority if world.setup.schedule == LONGER_LIVED => {
+                self.lack(world).filter(|_| world.now() < LONGER_HEAL_BY)
+            }
             Phase::Majority => self.lack(world).filter(|_| world.now() < HEAL_BY),
             Phase::Healed => (self.stage != Stage::Over)
                 .then(|| format!("while {:?}, {}", self.stage, self.lack(world).unwrap_or_default())),

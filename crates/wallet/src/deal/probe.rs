@@ -3,22 +3,44 @@
 //! A folder that was rolled back finds out when it uses those counters again, but after a rotation it never would. The
 //! look waits until then since it shows the bank outputs: ones that were still to be used would link the wallet's swaps.
 
-use super::{Closing, Means, Move, Question};
+use super::{Batch, Closing, Means, Move, Question};
 use serde::{Deserialize, Serialize};
 use tallow_cashu::KeysetId;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Probe {
     pub keyset: KeysetId,
-    pub is_answered: bool,
+    is_answered: bool,
+    /// The bank has answered for the counters below this.
+    #[serde(default)]
+    next: u64,
+    /// The first counter that the open question leaves out, if any.
+    #[serde(default)]
+    rest: Option<u64>,
+    #[serde(default)]
+    pub(super) batch: Batch,
 }
 
 impl Probe {
-    pub fn plan(&self, Means { purse, seed, .. }: &mut Means) -> Move {
-        if self.is_answered {
+    pub fn new(keyset: KeysetId) -> Self {
+        Self { keyset, is_answered: false, next: 0, rest: None, batch: Batch::default() }
+    }
+
+    pub fn plan(&mut self, Means { purse, seed, .. }: &mut Means) -> Move {
+        let mut counters = purse.keysets[&self.keyset].counters.first_of_a_copy().filter(|it| *it >= self.next);
+        let batch: Vec<_> = counters.by_ref().take(self.batch.size()).map(|counter| (counter, 1)).collect();
+        if self.is_answered || batch.is_empty() {
             return Move::Close(Closing::Cleared { amount: 0 });
         }
-        let counters = purse.keysets[&self.keyset].counters.first_of_a_copy();
-        Move::Ask(Question::Restore(seed.outputs(self.keyset, counters.map(|counter| (counter, 1)))))
+        self.rest = counters.next();
+        Move::Ask(Question::Restore(seed.outputs(self.keyset, batch.into_iter())))
+    }
+
+    pub fn hear(&mut self) {
+        self.batch.grow();
+        match self.rest {
+            Some(rest) => self.next = rest,
+            None => self.is_answered = true,
+        }
     }
 }

@@ -10,7 +10,7 @@ impl Wallet {
     /// Makes the wallet ask for the bank's keysets and its time again. It also does so when opened, and when they turn
     /// out stale.
     pub fn look_for_new_keysets(&mut self) {
-        (self.listing, self.time) = (None, None);
+        (self.listing, self.is_time_due) = (None, true);
     }
 
     pub(super) fn unfetched(&self) -> impl Iterator<Item = &KeysetInfo> {
@@ -18,7 +18,7 @@ impl Wallet {
     }
 
     pub(crate) fn is_informed(&self) -> bool {
-        self.time.is_some() && self.listing.is_some() && self.unfetched().next().is_none()
+        !self.is_time_due && self.listing.is_some() && self.unfetched().next().is_none()
     }
 
     pub(super) fn take_listing(&mut self, mut listing: Vec<KeysetInfo>) -> Option<String> {
