@@ -120,7 +120,8 @@ fn a_copy_made_between_the_look_and_the_swap_looks_again() {
     let (mut bank, mut payer, mut lost, _, token) = paid(None);
     lost.wallet.receive(&token).unwrap();
     let look = lost.wallet.requests().unwrap().remove(0);
-    lost.wallet.look_for_new_keysets();
+    // A wallet that has just been opened makes no swap until it has the keysets.
+    lost.wallet = Wallet::open(lost.disk.mount(), random()).unwrap();
     lost.wallet.handle(look.ticket, bank.answer(&look.call), bank.now).unwrap();
     let disk = lost.copy_of_disk();
     assert_eq!(sell(&mut lost, &mut bank, &token), Some(true));
