@@ -28,10 +28,13 @@ enum Command {
         #[command(flatten)]
         bank: Folder,
         /// Its value, in the bank's unit
-        #[arg(value_parser = clap::value_parser!(u64).range(1..))]
-        amount: u64,
+        #[arg(required_unless_present = "uncollected", value_parser = clap::value_parser!(u64).range(1..))]
+        amount: Option<u64>,
+        /// Issue nothing, but print again each token that nobody has collected, one a line
+        #[arg(long, conflicts_with = "amount")]
+        uncollected: bool,
     },
-    /// Act as the core system: report deposits and collect payouts
+    /// Act as the core system: report and cancel deposits, and collect payouts
     ///
     /// Exit status: 0 done, 1 error, 3 refused for good, 4 not known yet, 5 a payment id was used before. After 4, run
     /// the same command again.
@@ -131,7 +134,8 @@ impl Cli {
         match self.command {
             Command::Demo => demo::run()?,
             Command::Dev(options) => dev::run(options)?,
-            Command::Issue { bank, amount } => issue::run(&bank.open()?, amount)?,
+            Command::Issue { bank, amount: Some(amount), .. } => issue::run(&bank.open()?, amount)?,
+            Command::Issue { bank, amount: None, .. } => issue::print_uncollected(&bank.open()?)?,
             Command::Treasury { bank, order } => {
                 let folder = bank.open()?;
                 let status = treasury::run(&folder, order)?;

@@ -1,19 +1,43 @@
-//! `tallow issue`. The swap is saved before it is sent, so a run that is interrupted loses no money.
+//! `tallow issue`. The swap is saved before it is sent and the token before it is printed, so no money is lost to a run that
+//! is interrupted, or to a reader that drops the token.
 
 use crate::operate::print;
 use crate::treasury::client;
 use anyhow::{Context, Result};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
-use tallow_cashu::Code;
-use tallow_cashu::token::Token;
+use tallow_cashu::token::{Coin, Token};
+use tallow_cashu::{Code, StatusRequest};
 use tallow_setup::{BankFolder, write_atomically};
-use tallow_wallet::{Client, Failure, Keyset, Swap, random};
+use tallow_wallet::{Client, Failure, Keyset, Swap, random, serial, unix_now};
 
 /// How long a gateway may go on listing a keyset after the bank has moved to a new seed.
 const KEYSET_LAG_MAX: Duration = Duration::from_secs(10);
+
+/// The folder in `treasury/` that has a file for each token, until it is known to be collected.
+const ISSUED: &str = "issued";
+
+#[derive(Serialize, Deserialize)]
+struct Issued {
+    /// Seconds since 1970.
+    time: u64,
+    unit: String,
+    coins: Vec<Coin>,
+}
+
+impl Issued {
+    fn amount(&self) -> u64 {
+        self.coins.iter().map(|coin| coin.amount).sum()
+    }
+
+    fn into_token(self, client: &Client) -> Token {
+        Token { mint: client.gateways()[0].clone(), unit: self.unit, memo: None, coins: self.coins }
+    }
+}
 
 /// Prints a token worth `amount`: the one that an earlier run for that amount left unfinished, or else a new one.
 pub fn run(folder: &BankFolder, amount: u64) -> Result<()> {
@@ -31,35 +55,32 @@ pub fn run(folder: &BankFolder, amount: u64) -> Result<()> {
 }
 
 fn attempt(folder: &BankFolder, amount: u64) -> Result<()> {
-    let (client, key, key_path) = (client(folder)?, folder.treasury_key()?, folder.treasury_key_path());
-    // Runs take turns, or one would mistake another's file for unfinished work and print the same token.
-    let turn = File::open(key_path.parent().context("the treasury's key is in no folder")?)?;
-    turn.lock()?;
-    let path = key_path.with_file_name(format!("issuing-{amount}.json"));
-    let saved = match fs::read(&path) {
-        Ok(bytes) => {
+    let (client, key, turn) = (client(folder)?, folder.treasury_key()?, take_turn(folder)?);
+    let path = unfinished_path(folder, amount);
+    let saved = match read(&path)? {
+        Some(saved) => {
             eprintln!("finishing an earlier run for this amount, saved in {}", path.display());
-            serde_json::from_slice(&bytes).with_context(|| format!("cannot read {}", path.display()))?
+            saved
         }
-        Err(error) if error.kind() == ErrorKind::NotFound => {
+        None => {
             let keyset = client.active_keyset().into_result()?;
             let saved = (Swap::issue(&key, keyset.info.id, amount, random), keyset);
             write_atomically(&path, &serde_json::to_vec(&saved)?)?;
             saved
         }
-        Err(error) => return Err(error).with_context(|| format!("cannot read {}", path.display())),
     };
-    finish(&client, saved, &path)?;
+    finish(&client, saved, &path, folder)?;
     crate::setup::withdraw_permits(folder);
     Ok(turn.sync_all()?)
 }
 
-fn finish(client: &Client, (swap, keyset): (Swap, Keyset), path: &Path) -> Result<()> {
+fn finish(client: &Client, (swap, keyset): (Swap, Keyset), path: &Path, folder: &BankFolder) -> Result<()> {
     let again = "run the same command again to finish";
     match client.swap(&swap, &keyset).into_result() {
         Ok(coins) => {
-            let token = Token { mint: client.gateways()[0].clone(), unit: keyset.info.unit, memo: None, coins };
-            print(token).context(again)?;
+            let issued = Issued { time: unix_now(), unit: keyset.info.unit, coins };
+            write_atomically(&issued_path(folder, &swap)?, &serde_json::to_vec(&issued)?).context(again)?;
+            print(issued.into_token(client)).context(again)?;
             Ok(fs::remove_file(path)?)
         }
         Err(refusal @ Failure::Refused(_)) => {
@@ -68,4 +89,69 @@ fn finish(client: &Client, (swap, keyset): (Swap, Keyset), path: &Path) -> Resul
         }
         Err(doubt) => Err(doubt).context(again),
     }
+}
+
+/// Prints again what is unspent of each token that was issued, oldest first, and forgets the tokens that are spent.
+pub fn print_uncollected(folder: &BankFolder) -> Result<()> {
+    let (client, turn) = (client(folder)?, take_turn(folder)?);
+    let (kept, mut tokens) = (folder.treasury_key_path().with_file_name(ISSUED), Vec::new());
+    for entry in kept.exists().then(|| fs::read_dir(&kept)).transpose()?.into_iter().flatten() {
+        let path = entry?.path();
+        // A write that was interrupted leaves a file without this ending.
+        if path.extension().is_some_and(|it| it == "json") {
+            tokens.extend(read::<Issued>(&path)?.map(|issued| (issued, path)));
+        }
+    }
+    tokens.sort_by_key(|(issued, _)| issued.time);
+    for (mut issued, path) in tokens {
+        let (amount, ys) = (issued.amount(), issued.coins.iter().map(|coin| serial(&coin.secret)).collect());
+        let states = client.status(&StatusRequest { ys, keyset: None, receipts: false }).into_result()?;
+        issued.coins =
+            issued.coins.into_iter().zip(states).filter(|(_, spent)| spent.is_none()).map(|it| it.0).collect();
+        let is_collected = issued.coins.is_empty();
+        if !is_collected {
+            let (unspent, time) = (issued.amount(), tallow_protocol::format_time(issued.time));
+            eprintln!("{unspent} of the {amount} {} issued at {time} is not collected:", issued.unit);
+            print(issued.into_token(&client))?;
+        }
+        // If its own run could not print it, the next run for that amount must not print it once more.
+        let unfinished = unfinished_path(folder, amount);
+        if let Some((swap, _)) = read::<(Swap, Keyset)>(&unfinished)?
+            && issued_path(folder, &swap)? == path
+        {
+            fs::remove_file(unfinished)?;
+        }
+        if is_collected {
+            fs::remove_file(path)?;
+        }
+    }
+    Ok(turn.sync_all()?)
+}
+
+/// Runs take turns, or one would mistake another's file for unfinished work and print the same token.
+fn take_turn(folder: &BankFolder) -> Result<File> {
+    let key_path = folder.treasury_key_path();
+    let treasury = key_path.parent().context("the treasury's key is in no folder")?;
+    let turn = File::open(treasury).with_context(|| format!("cannot open {}", treasury.display()))?;
+    turn.lock()?;
+    Ok(turn)
+}
+
+fn unfinished_path(folder: &BankFolder, amount: u64) -> PathBuf {
+    folder.treasury_key_path().with_file_name(format!("issuing-{amount}.json"))
+}
+
+/// The name follows from the swap, so a run that is finished twice keeps one file.
+fn issued_path(folder: &BankFolder, swap: &Swap) -> Result<PathBuf> {
+    let output = swap.outputs.first().context("the saved swap has no output")?;
+    Ok(folder.treasury_key_path().with_file_name(ISSUED).join(format!("{}.json", output.message.b)))
+}
+
+fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    let parsed = match fs::read(path) {
+        Ok(bytes) => serde_json::from_slice(&bytes).map(Some).map_err(anyhow::Error::from),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(error.into()),
+    };
+    parsed.with_context(|| format!("cannot read {}", path.display()))
 }
