@@ -1,6 +1,6 @@
 //! What `tallow treasury` promises to a core system.
 
-use crate::bank::{Bank, copy_folder, fail, tallow};
+use crate::bank::{Bank, copy_folder, exchange, fail, read_token, tallow};
 use serde_json::{Value, json};
 use std::io::{Read, Write};
 use std::net::TcpListener;
@@ -189,14 +189,19 @@ fn the_feed_lists_racing_deposits_once_each_and_outlives_a_restart() {
     bank.run(&["audit"]);
 }
 
+fn unpack(release: &str) -> TempDir {
+    let (scratch, archive) = (TempDir::new().unwrap(), format!("tests/operating/deposits-{release}.tar.gz"));
+    let mut tar = std::process::Command::new("tar");
+    tar.args(["--no-same-owner", "-xzpf"]).arg(Path::new(env!("CARGO_MANIFEST_DIR")).join(archive));
+    assert!(tar.current_dir(&scratch).status().unwrap().success());
+    scratch
+}
+
 /// Release 0.1.0 wrote the fixture. It made five quotes and recorded four deposits: two by one payment, and one whose id
 /// is now too long. Two sequencers were restarted in between, so each replays from another position.
 #[test]
 fn the_deposits_and_requests_of_the_first_release_still_work() {
-    let (scratch, archive) = (TempDir::new().unwrap(), "tests/operating/deposits-0.1.0.tar.gz");
-    let mut tar = std::process::Command::new("tar");
-    tar.args(["--no-same-owner", "-xzpf"]).arg(Path::new(env!("CARGO_MANIFEST_DIR")).join(archive));
-    assert!(tar.current_dir(&scratch).status().unwrap().success());
+    let scratch = unpack("0.1.0");
     let old: [Value; 5] =
         serde_json::from_slice(&std::fs::read(scratch.path().join("deposits.json")).unwrap()).unwrap();
     let mut bank = Bank::start_in(scratch, &[]);
@@ -223,6 +228,30 @@ fn the_deposits_and_requests_of_the_first_release_still_work() {
     bank.run(&["audit"]);
 }
 
+/// `deposits-0.2.0.sh` says what the fixture holds.
+#[test]
+fn the_feed_the_loss_and_the_typo_of_the_second_release_still_stand() {
+    let bank = Bank::start_in(unpack("0.2.0"), &[]);
+    let read = |name| std::fs::read_to_string(bank.dir().join(name)).unwrap();
+    let quotes: Vec<Value> = read("quotes.jsonl").lines().map(|line| line.parse().unwrap()).collect();
+    let ([one, two, three, four], typo) = ([0, 1, 2, 3].map(|it| text(&quotes[it]["request"])), read("typo.txt"));
+    let reports = [(one, "a"), (two, "b"), (&typo, "c"), (three, "c"), (four, "a"), (one, "x"), (&typo, "x")];
+    assert_eq!(reports.map(|(request, payment)| report(bank.dir(), request, payment)), [0, 0, 0, 5, 5, 3, 3]);
+    fail(bank.dir(), &["treasury", "deposit", &typo.replace("-33-", "-34-"), "x"], "mistyped");
+    assert_eq!([cancel(&bank, &typo), report(bank.dir(), three, "c again"), report(bank.dir(), four, "d")], [0; 3]);
+
+    let printed = String::from_utf8(tallow(bank.dir(), &["treasury", "deposits", "--after=0"]).stdout).unwrap();
+    let items = printed.lines().map(|line| line.parse::<Value>().unwrap());
+    let items: Vec<_> = items.map(|item| format!("{} {}", item["number"], text(&item["payment"]))).collect();
+    assert_eq!(items, ["1 a", "1000000002 b", "1000000003 c", "1000000004 c again", "1000000005 d"]);
+    quotes.iter().for_each(|quote| mint(&bank, quote));
+
+    assert!(bank.run(&["recover", "--accept-loss=6"]).contains("raised from 5 to 6"));
+    let books = money(&bank);
+    assert_eq!([&books["outstanding"], &books["deposits_cancelled"], &books["deposits_owed"]], [110, 33, 0]);
+    assert_eq!(books["lost_payouts"], json!([{ "first": null, "last": 2, "is_exact": false }]));
+}
+
 #[test]
 fn a_gateway_cannot_hide_a_deposit_behind_an_old_page() {
     let bank = Bank::start(&[]);
@@ -242,9 +271,35 @@ fn an_issue_whose_token_was_never_seen_is_finished_by_the_next() {
     unseen.args(["issue", "8", "--dir"]).arg(bank.dir()).stdout(std::fs::File::create("/dev/full").unwrap());
     assert!(!unseen.output().unwrap().status.success());
     let (finished, next) = (bank.issue(8), bank.issue(8));
-    assert!(crate::bank::exchange(&bank.client(), &[finished, next].concat()).into_result().is_ok());
+    assert!(exchange(&bank.client(), &[finished, next].concat()).into_result().is_ok());
     let audit: Value = serde_json::from_str(&bank.run(&["audit", "--json"])).unwrap();
     assert_eq!(audit["money"]["outstanding"].to_string().trim_matches('"'), "16", "{audit}");
+}
+
+#[test]
+fn a_token_that_nobody_collected_is_printed_again() {
+    let bank = Bank::start(&[]);
+    let uncollected = || -> Vec<Vec<Coin>> {
+        let printed = bank.run(&["issue", "--uncollected"]);
+        let mut tokens: Vec<_> = printed.split_inclusive('\n').map(|it| read_token(&bank.client(), it).coins).collect();
+        tokens.sort_by_key(Vec::len);
+        tokens
+    };
+    assert!(uncollected().is_empty());
+    let [dropped, half_spent, spent] = [888, 3, 5].map(|amount| bank.issue(amount));
+    let spend = |coins: &[Coin]| _ = exchange(&bank.client(), coins).into_result().unwrap();
+    [&half_spent[..1], &spent].into_iter().for_each(spend);
+    let mut unseen = std::process::Command::new(env!("CARGO_BIN_EXE_tallow"));
+    unseen.args(["issue", "7", "--dir"]).arg(bank.dir()).stdout(std::fs::File::create("/dev/full").unwrap());
+    assert!(!unseen.output().unwrap().status.success());
+
+    let tokens = uncollected();
+    assert!(tokens.len() == 3 && tokens[0] == half_spent[1..] && tokens[2] == dropped && tokens == uncollected());
+    tokens.iter().for_each(|coins| spend(coins));
+    assert!(uncollected().is_empty());
+    assert_eq!(std::fs::read_dir(bank.dir().join("treasury/issued")).unwrap().count(), 0);
+    spend(&bank.issue(7));
+    assert_eq!(money(&bank)["outstanding"], 888 + 3 + 5 + 7 + 7);
 }
 
 #[test]

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Writes vault-0.1.0.tar.gz into the current folder. Usage: vault-0.1.0.sh TALLOW-0.1.0 FIRST-PORT
+# Has a released `tallow` write a bank for `old_vaults/upgraded.rs`. Usage: vault.sh TALLOW FIRST-PORT ARCHIVE
 #
 # The bank has a new seed and a new authority, has had a signer added and removed, and was killed. backups/ holds
 # copies of its folders from the start, from after the second step of the rotation, and from while it had that signer.
 set -euo pipefail
-tallow=$1 port=$2 archive=$PWD/vault-0.1.0.tar.gz scratch=$(mktemp -d)
+tallow=$1 port=$2 archive=$(realpath "$3") scratch=$(mktemp -d)
 cd "$scratch"
 "$tallow" dev --dir . --port "$port" --signer-threads 1 --gateway-threads 1 &
 dev=$!

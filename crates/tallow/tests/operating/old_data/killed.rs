@@ -1,4 +1,4 @@
-//! A bank that release 0.1.0 was running when it was killed under load opens by starting its nodes, as after any outage.
+//! A bank that an earlier release was running when it was killed under load opens by starting its nodes, as after any outage.
 
 use super::unpacked::{Call, Unpacked};
 use crate::bank::{Paid, confirm_time, read_token, tallow, until};
@@ -11,8 +11,12 @@ use tallow_wallet::{CoreSystem, serial};
 
 pub const SEQUENCERS: [&str; 3] = ["a-sequencer", "b-sequencer", "c-sequencer"];
 
-pub fn unpack() -> Unpacked {
-    Unpacked::new(&super::fixtures().join("killed-0.1.0.tar.gz"))
+/// The fixture of each release in turn.
+pub fn each_release() -> impl Iterator<Item = Unpacked> {
+    ["0.1.0", "0.2.0"].into_iter().map(|release| {
+        println!("the fixture of {release}");
+        Unpacked::new(&super::fixtures().join(format!("killed-{release}.tar.gz")))
+    })
 }
 
 fn json(text: &str) -> Value {
@@ -122,67 +126,72 @@ pub fn is_whole(bank: &mut Unpacked) {
 
 #[test]
 fn the_record_holds_each_kind_of_spend() {
-    let record = Call::read(unpack().dir());
-    let cleared = |path, word| {
-        record.iter().filter(|it| it.path == path && it.status == Some(200) && it.request.contains(word)).count()
-    };
-    assert!(cleared("/v1/swap", "") > 200 && cleared("/v1/swap", "witness") > 0);
-    assert!(
-        ["/v1/treasury/deposit", "/v1/mint/treasury", "/v1/melt/treasury"].iter().all(|path| cleared(path, "") > 0)
-    );
-    assert!(record.iter().any(|call| call.path == "/v1/swap" && call.status.is_none()));
+    for record in each_release().map(|bank| Call::read(bank.dir())) {
+        let cleared = |path, word| {
+            record.iter().filter(|it| it.path == path && it.status == Some(200) && it.request.contains(word)).count()
+        };
+        assert!(cleared("/v1/swap", "") > 200 && cleared("/v1/swap", "witness") > 0);
+        assert!(
+            ["/v1/treasury/deposit", "/v1/mint/treasury", "/v1/melt/treasury"].iter().all(|path| cleared(path, "") > 0)
+        );
+        assert!(record.iter().any(|call| call.path == "/v1/swap" && call.status.is_none()));
+    }
 }
 
 #[test]
 fn it_opens_with_its_wallets_and_its_vault() {
-    let mut bank = unpack();
-    is_whole(&mut bank);
+    for mut bank in each_release() {
+        is_whole(&mut bank);
 
-    // Bob's swap was under way at the kill.
-    let wallet = |name, arguments: &[&str]| bank.run(&[&["wallet", "-w", name], arguments].concat());
-    assert!(wallet("bob", &["receive", "token.txt"]).starts_with("cleared: 21 sat"));
-    assert!(wallet("alice", &["settle", "invoice.txt"]).starts_with("taken: 21"));
-    let rest = wallet("alice", &["send", "979"]);
-    wallet("bob", &["receive", rest.trim()]);
-    assert!(wallet("bob", &["balance"]).contains("1000 sat"));
+        // Bob's swap was under way at the kill.
+        let wallet = |name, arguments: &[&str]| bank.run(&[&["wallet", "-w", name], arguments].concat());
+        assert!(wallet("bob", &["receive", "token.txt"]).starts_with("cleared: 21 sat"));
+        assert!(wallet("alice", &["settle", "invoice.txt"]).starts_with("taken: 21"));
+        let rest = wallet("alice", &["send", "979"]);
+        wallet("bob", &["receive", rest.trim()]);
+        assert!(wallet("bob", &["balance"]).contains("1000 sat"));
 
-    for command in [&["bundles"][..], &["rotate", "seed"], &["rotate", "certificates"]] {
-        bank.run(command);
+        for command in [&["bundles"][..], &["rotate", "seed"], &["rotate", "certificates"]] {
+            bank.run(command);
+        }
+        is_whole(&mut bank);
     }
-    is_whole(&mut bank);
 }
 
 #[test]
 fn it_opens_after_a_power_cut() {
-    let mut bank = unpack();
-    bank.cut_power();
-    is_whole(&mut bank);
+    for mut bank in each_release() {
+        bank.cut_power();
+        is_whole(&mut bank);
+    }
 }
 
 #[test]
 fn it_waits_for_no_dead_store_or_signer() {
     // The first store is the furthest ahead, and the last the furthest behind.
     for (dead, is_power_cut) in [(["a-store", "b-signer"], true), (["c-store", "c-signer"], false)] {
-        let mut bank = unpack();
-        if is_power_cut {
-            bank.cut_power();
+        for mut bank in each_release() {
+            if is_power_cut {
+                bank.cut_power();
+            }
+            bank.start_all_but(&dead);
+            keeps_its_word(&bank);
+            let paid = pay(&bank);
+            is_whole(&mut bank);
+            paid.still_stands(&bank.gateways);
         }
-        bank.start_all_but(&dead);
-        keeps_its_word(&bank);
-        let paid = pay(&bank);
-        is_whole(&mut bank);
-        paid.still_stands(&bank.gateways);
     }
 }
 
 #[test]
 fn it_opens_though_sequencers_are_killed_as_they_start() {
-    let mut bank = unpack();
-    for round in 0..18 {
-        bank.start_all_but(&[]);
-        sleep(Duration::from_millis(2 * round * round));
-        // The round's bits go through every set of the three.
-        (0..3).filter(|bit| (round % 7 + 1) >> bit & 1 == 1).for_each(|bit| bank.kill(SEQUENCERS[bit]));
+    for mut bank in each_release() {
+        for round in 0..18 {
+            bank.start_all_but(&[]);
+            sleep(Duration::from_millis(2 * round * round));
+            // The round's bits go through every set of the three.
+            (0..3).filter(|bit| (round % 7 + 1) >> bit & 1 == 1).for_each(|bit| bank.kill(SEQUENCERS[bit]));
+        }
+        is_whole(&mut bank);
     }
-    is_whole(&mut bank);
 }

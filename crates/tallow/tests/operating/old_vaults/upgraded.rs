@@ -1,13 +1,13 @@
-//! The same for a bank of release 0.1.0, whose log recorded neither its authorities nor its removed ids.
+//! The same for the banks of earlier releases. The log of 0.1.0 recorded neither its authorities nor its removed ids.
 
 use super::*;
 use crate::bank::{confirm_time, read_token};
 
 const OLD: &str = "vault/ is older than the bank";
 
-/// The bank that `vault-0.1.0.sh` describes.
-fn upgraded() -> TempDir {
-    let (scratch, archive) = (TempDir::new().unwrap(), "tests/operating/vault-0.1.0.tar.gz");
+/// The bank that `vault.sh` describes, as a release wrote it.
+fn upgraded(release: &str) -> TempDir {
+    let (scratch, archive) = (TempDir::new().unwrap(), format!("tests/operating/vault-{release}.tar.gz"));
     let mut tar = Command::new("tar");
     tar.arg("-xzpf").arg(Path::new(env!("CARGO_MANIFEST_DIR")).join(archive)).arg("--no-same-owner");
     assert!(tar.current_dir(&scratch).status().unwrap().success());
@@ -16,7 +16,7 @@ fn upgraded() -> TempDir {
 
 #[test]
 fn an_upgraded_bank_refuses_its_old_vaults_and_skips_its_old_ids() {
-    let bank = Bank::start_in(upgraded(), &[]);
+    let bank = Bank::start_in(upgraded("0.1.0"), &[]);
     let token = read_token(&bank.client(), &fs::read_to_string(bank.dir().join("token")).unwrap());
     let backup = |name: &str, parts: &[&str]| {
         let copy = copy_of(bank.dir(), &[]);
@@ -43,6 +43,30 @@ fn an_upgraded_bank_refuses_its_old_vaults_and_skips_its_old_ids() {
     Paid::new(&bank.client(), token.coins);
 }
 
+#[test]
+fn a_bank_of_the_second_release_keeps_its_vault_its_authority_and_its_revocations() {
+    let bank = Bank::start_in(upgraded("0.2.0"), &[]);
+    let token = read_token(&bank.client(), &fs::read_to_string(bank.dir().join("token")).unwrap());
+    let removed = signer_of(&bank.dir().join("backups/with-x"), "x");
+    bank.under_load(&bank.gateways(), || {
+        let first = copy_of(bank.dir(), &["admin"]);
+        restore(&bank.dir().join("backups/first"), first.path(), &["vault"]);
+        refuses_every_command(first.path(), OLD);
+        restore(&bank.dir().join("backups/first"), first.path(), &["admin"]);
+        is_shut_out(first.path());
+        is_turned_away(&bank, &removed);
+
+        bank.run(&["bundles"]);
+        add_signer(bank.dir(), "y");
+        bank.run(&["apply"]);
+        assert!(signer_of(bank.dir(), "y").member.id > removed.member.id);
+        rotate_certificates(&bank);
+    });
+    Paid::new(&bank.client(), token.coins);
+    bank.run(&["rotate", "seed"]);
+    bank.issue(1);
+}
+
 fn rotate_certificates_from(folder: &Path, bank: &Bank) {
     for step in 1..=3 {
         assert!(succeed(folder, &["rotate", "certificates"]).starts_with(&format!("Step {step} of 3")));
@@ -52,10 +76,14 @@ fn rotate_certificates_from(folder: &Path, bank: &Bank) {
 
 #[test]
 fn an_upgraded_banks_old_bundles_revive_no_authority_and_create_no_bank() {
-    let folder = upgraded();
+    ["0.1.0", "0.2.0"].into_iter().for_each(old_bundles_revive_nothing);
+}
+
+fn old_bundles_revive_nothing(release: &str) {
+    let folder = upgraded(release);
     let dir = folder.path();
     let mut bank = Bank::start_in(copy_of(dir, &["vault", "admin", "machines", "treasury", "data"]), &[]);
-    // No command has had the log record anything yet, so each node goes by the bundle that it first ran with.
+    // After 0.1.0, no command has had the log record anything yet, so each node goes by the bundle that it first ran with.
     let mut old = contents(&dir.join("backups/step-2/machines"));
     old.retain(|path, _| path.ends_with("authorities.pem"));
     for (path, bytes) in old {
