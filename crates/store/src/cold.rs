@@ -1,18 +1,13 @@
 //! Look-ups that wait for the disk.
-//!
-//! The queue is bounded by delay, and served newest first. Signers ask another store when one is slow, and then ask
-//! again. A deep first-in, first-out queue would spend the whole disk on answers that nobody is waiting for any more,
-//! and the repeats would keep it deep for ever.
 
 use crate::Context;
 use crate::job::Work;
+use crate::priority::PriorityQueue;
 use std::collections::VecDeque;
 use std::time::Duration;
-use tallow_protocol::Metrics;
+use tallow_protocol::{Class, Metrics};
 use tallow_runs::{ColdAnswer, ColdRead, Origin};
 
-/// A look-up that has not reached the disk by then is unavailable. It is less than a signer waits.
-const QUEUED_MAX: Duration = Duration::from_millis(200);
 /// Look-ups made in one job: enough to spread its cost, and few enough to keep many threads busy.
 const BATCH: usize = 8;
 
@@ -49,8 +44,7 @@ impl Batch {
 
 #[derive(Default)]
 pub(crate) struct Cold {
-    /// Oldest first.
-    queue: VecDeque<Batch>,
+    queue: PriorityQueue<Batch>,
     jobs: usize,
     lookups: u64,
     shed: u64,
@@ -63,6 +57,7 @@ impl Cold {
     pub(crate) fn push(
         &mut self,
         ticket: u64,
+        class: Class,
         reads: Vec<(Origin, ColdRead)>,
         expires_at: Duration,
         now: Duration,
@@ -75,67 +70,61 @@ impl Cold {
                 None => sizes.push(spend.len()),
             }
         }
-        self.enqueue(ticket, reads.into_iter(), &sizes, expires_at, now)
+        self.enqueue(ticket, class, reads.into_iter(), &sizes, expires_at, now)
     }
 
     /// Takes back a batch that has run, and returns how many batches its remaining look-ups make.
     ///
     /// Those are the rest of a large spend that is no retry, so they are spread over the threads.
-    pub(crate) fn finish(&mut self, batch: &mut Batch, now: Duration) -> usize {
+    pub(crate) fn finish(&mut self, batch: &mut Batch, class: Class, now: Duration) -> usize {
         self.jobs -= 1;
         let sizes = vec![BATCH; batch.reads.len().div_ceil(BATCH)];
-        self.enqueue(batch.ticket, batch.reads.drain(..), &sizes, batch.expires_at, now)
+        self.enqueue(batch.ticket, class, batch.reads.drain(..), &sizes, batch.expires_at, now)
     }
 
     fn enqueue(
         &mut self,
         ticket: u64,
+        class: Class,
         mut reads: impl Iterator<Item = (Origin, ColdRead)>,
         sizes: &[usize],
         expires_at: Duration,
         now: Duration,
     ) -> usize {
-        self.queue.extend(sizes.iter().map(|size| {
-            let reads = reads.by_ref().take(*size).collect();
-            Batch { ticket, queued_at: now, expires_at, reads, answers: Vec::new(), spared: 0 }
-        }));
+        for &size in sizes {
+            let reads = reads.by_ref().take(size).collect();
+            let batch = Batch { ticket, queued_at: now, expires_at, reads, answers: Vec::new(), spared: 0 };
+            self.queue.push(class, size.min(BATCH), batch);
+        }
         sizes.len()
     }
 
-    /// Gives up a batch that is overdue or unwanted, or the oldest if memory `is_short`. Returns its ticket.
-    pub(crate) fn shed(&mut self, is_short: bool, now: Duration) -> Option<u64> {
-        let oldest = self.queue.pop_front_if(|batch| is_short || now >= batch.deadline());
-        let batch = oldest.or_else(|| self.queue.pop_back_if(|batch| now >= batch.deadline()))?;
-        self.shed += batch.reads.len() as u64;
-        Some(batch.ticket)
+    /// Starts batches while threads are free, until it has to give one up. It then returns that batch's ticket.
+    ///
+    /// A batch is given up if it has expired, or if memory `is_short`, in which case payments are the last to go.
+    pub(crate) fn spawn_or_shed(&mut self, jobs_max: usize, is_short: bool, cx: &mut Context) -> Option<u64> {
+        let unwanted = loop {
+            match self.queue.pop(|_| self.jobs < jobs_max) {
+                Some(batch) if cx.now >= batch.expires_at => break batch,
+                Some(batch) => {
+                    self.jobs += 1;
+                    cx.spawn(Work::Cold(batch).into());
+                }
+                None if is_short => break self.queue.pop_last()?,
+                None => return None,
+            }
+        };
+        self.shed += unwanted.reads.len() as u64;
+        Some(unwanted.ticket)
     }
 
-    /// Starts the newest batch if a thread is free, and says whether it did.
-    pub(crate) fn spawn(&mut self, jobs_max: usize, cx: &mut Context) -> bool {
-        let Some(batch) = self.queue.pop_back_if(|_| self.jobs < jobs_max) else { return false };
-        self.jobs += 1;
-        cx.spawn(Work::Cold(batch).into());
-        true
-    }
-
-    /// Since when the oldest batch has been waiting.
-    pub(crate) fn oldest(&self) -> Option<Duration> {
-        self.queue.front().map(|batch| batch.queued_at)
-    }
-
-    /// When the oldest batch will be overdue.
-    pub(crate) fn due_at(&self) -> Duration {
-        self.queue.front().map_or(Duration::MAX, Batch::deadline)
+    /// Since when the oldest batch of a class has been waiting.
+    pub(crate) fn oldest(&self, class: Class) -> Option<Duration> {
+        self.queue.front(class).map(|batch| batch.queued_at)
     }
 
     pub(crate) fn report(&self, metrics: &mut Metrics) {
         metrics.counter("store_lookups_cold", "Look-ups that needed the disk.", self.lookups);
         metrics.counter("store_lookups_shed", "Look-ups given up because the disk was too busy.", self.shed);
-    }
-}
-
-impl Batch {
-    fn deadline(&self) -> Duration {
-        self.expires_at.min(self.queued_at + QUEUED_MAX)
     }
 }

@@ -14,12 +14,12 @@
 mod cold;
 mod config;
 mod copy;
-mod credit;
 mod directory;
 mod feed;
 mod job;
 mod note;
 mod pace;
+mod priority;
 mod queue;
 mod reads;
 mod recount;

@@ -3,15 +3,16 @@
 use std::time::Duration;
 use tallow_protocol::message::BYTES_MAX;
 use tallow_protocol::message::read::{Answer, ReadReply};
-use tallow_protocol::{Map, Peer};
+use tallow_protocol::{Class, Map, Peer};
 
-/// How many answers may be held back. Past that, the oldest look-ups that wait for the disk make room.
+/// How many answers may be held back. Past that, look-ups that wait for the disk make room.
 const ANSWERS_MAX: usize = 1 << 16;
 /// The same for the bytes of their witnesses.
 const WITNESS_BYTES_MAX: usize = BYTES_MAX / 2;
 
 pub(crate) struct Held {
     pub(crate) to: Peer,
+    pub(crate) class: Class,
     pub(crate) reply: ReadReply,
     pub(crate) expires_at: Duration,
     /// How many answers are unavailable only because they were not needed.
@@ -31,10 +32,10 @@ pub(crate) struct Replies {
 
 impl Replies {
     /// Holds a reply back for so many parts, and returns its ticket.
-    pub(crate) fn hold(&mut self, to: Peer, reply: ReadReply, parts: usize, expires_at: Duration) -> u64 {
+    pub(crate) fn hold(&mut self, to: Peer, class: Class, reply: ReadReply, parts: usize, expires_at: Duration) -> u64 {
         self.last_ticket += 1;
         self.answers += reply.answers.len();
-        self.held.insert(self.last_ticket, Held { to, reply, expires_at, spared: 0, parts, witness_bytes: 0 });
+        self.held.insert(self.last_ticket, Held { to, class, reply, expires_at, spared: 0, parts, witness_bytes: 0 });
         self.last_ticket
     }
 

@@ -1,7 +1,7 @@
 //! One operation on its way to an outcome.
 
 use super::lane::{Lane, Size};
-use super::signer::Signer;
+use super::signers::Signers;
 use crate::Caller;
 use crate::fair::Place;
 use crate::screen::Fingerprint;
@@ -10,10 +10,6 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallow_protocol::NodeId;
 use tallow_protocol::message::operation::Operation;
-
-/// An operation is overdue after this long, plus a millisecond for each unit of work. It doubles with each hedge.
-const OVERDUE_AFTER: Duration = Duration::from_millis(400);
-const OVERDUE_DOUBLINGS_MAX: u32 = 3;
 
 /// What is known of where an operation came from. The gateway's own queries have the default.
 #[derive(Clone, Copy, Default)]
@@ -30,7 +26,6 @@ pub(super) struct Flight {
     pub(super) stage: Stage,
     /// The signers that may hold it, the latest last.
     pub(super) tried: SmallVec<[NodeId; 2]>,
-    pub(super) hedges: u32,
     pub(super) rebuffs: u32,
 }
 
@@ -40,39 +35,30 @@ pub(super) enum Stage {
     Queued(Place),
     /// In the window of the last signer tried.
     Sent { at: Duration },
-    /// To be sent again once this time has come and the budget for hedges allows.
-    Overdue { at: Duration },
+    /// At that signer still, but late. It is repeated to the same signer at `repeat_at`, in case a message was lost.
+    Late { sent_at: Duration, repeat_at: Duration },
+    /// Signers have turned it down, and it is tried again at this time.
+    Resting { until: Duration },
     /// To be sent again ahead of its lane's queue.
     Again,
 }
 
 impl Flight {
     pub(super) fn queued(operation: Arc<Operation>, lane: Lane, origin: Origin, size: Size, place: Place) -> Self {
-        Self {
-            operation,
-            lane,
-            origin,
-            size,
-            stage: Stage::Queued(place),
-            tried: SmallVec::new(),
-            hedges: 0,
-            rebuffs: 0,
-        }
+        Self { operation, lane, origin, size, stage: Stage::Queued(place), tried: SmallVec::new(), rebuffs: 0 }
     }
 
-    /// Whether it is in this signer's window.
+    /// Whether this signer is working on it.
     pub(super) fn is_with(&self, signer: NodeId) -> bool {
-        matches!(self.stage, Stage::Sent { .. }) && self.tried.last() == Some(&signer)
+        matches!(self.stage, Stage::Sent { .. } | Stage::Late { .. }) && self.tried.last() == Some(&signer)
     }
 
-    pub(super) fn leave_window(&self, signers: &mut [Signer]) {
-        if let Some(signer) = signers.iter_mut().find(|signer| self.is_with(signer.id)) {
-            signer.work[self.lane as usize] -= self.size.work;
+    /// Moves it to another stage, and out of its window if it was in one.
+    pub(super) fn enter(&mut self, stage: Stage, signers: &mut Signers) {
+        if let Stage::Sent { .. } = std::mem::replace(&mut self.stage, stage)
+            && let Some(signer) = self.tried.last().and_then(|&id| signers.get_mut(id))
+        {
+            signer.windows[self.lane as usize].release(self.size.work);
         }
-    }
-
-    /// How long a signer may have it before it is overdue.
-    pub(super) fn patience(&self) -> Duration {
-        (OVERDUE_AFTER + Duration::from_millis(self.size.work.into())) * (1 << self.hedges.min(OVERDUE_DOUBLINGS_MAX))
     }
 }

@@ -3,6 +3,8 @@
 //! Wallets take errors badly, so a queue holds whatever it can serve soon, and more after an outage. Past that it
 //! turns newcomers away, which costs least. Clients are served by turns, and a newcomer is judged by the work that it
 //! would wait for, so the client that filled the queue is turned away and the others are not.
+//!
+//! A queue must also be shorter than its clients' patience, or each would leave just as its turn came.
 
 use super::lane::{Lane, Size};
 use crate::Caller;
@@ -17,6 +19,8 @@ const ROOM_SECONDS_MAX: f64 = 2.0;
 const ROOM_SECONDS_MIN: f64 = 0.3;
 /// How far the room moves between the two in each period.
 const ROOM_SECONDS_STEP: f64 = 0.1;
+/// The queue is too long if the work that clients give up is more than this share of what is finished.
+const ABANDONED_SHARE_MAX: f64 = 0.25;
 const ROOM_WORK_MIN: f64 = 256.0;
 /// The work a second that is assumed until it has been measured: a small bank's.
 const RATE_AT_START: f64 = 5000.0;
@@ -26,16 +30,18 @@ const STANDING_AFTER: Duration = Duration::from_millis(100);
 /// The operations of one lane that no signer has been given yet.
 pub(super) struct Queue {
     lane: Lane,
-    waiting: FairQueue<(RequestId, Size)>,
+    waiting: FairQueue<RequestId>,
     /// When it was last empty.
     standing_since: Duration,
-    bytes: usize,
+    /// The size of the lane's operations that have no outcome yet, whether or not they are still waiting here.
+    pub(super) bytes: usize,
     /// Work that it may start ahead of waiting payments. A large operation overdraws it.
-    pub(super) credit: f64,
+    pub(super) allowance: f64,
     /// Work a second that signers finish for it when it has enough to give them.
     rate: f64,
     room_seconds: f64,
     finished_work: f64,
+    abandoned_work: f64,
     /// The backlog left by an outage. It is no sign of overload, so it is kept on top of the usual room.
     excused_work: f64,
     pub(super) shed: u64,
@@ -49,10 +55,11 @@ impl Queue {
             waiting: FairQueue::default(),
             standing_since: Duration::ZERO,
             bytes: 0,
-            credit: 0.0,
+            allowance: 0.0,
             rate: RATE_AT_START,
             room_seconds: ROOM_SECONDS_MAX,
             finished_work: 0.0,
+            abandoned_work: 0.0,
             excused_work: 0.0,
             shed: 0,
             shed_before_period: 0,
@@ -79,7 +86,7 @@ impl Queue {
         let room = self.excused_work + (self.rate * self.room_seconds).max(ROOM_WORK_MIN);
         let is_full_at = |share: f64| {
             share * self.bytes as f64 > self.lane.bytes_max() as f64
-                || share * self.work() > room && now - self.standing_since >= STANDING_AFTER
+                || share * self.work() > room && self.standing(now) >= STANDING_AFTER
         };
         // The first test spares a queue that has room the cost of the second.
         let is_full = is_full_at(1.0) && is_full_at(self.waiting.share_ahead_of(caller));
@@ -92,26 +99,38 @@ impl Queue {
             self.standing_since = now;
         }
         self.bytes += size.bytes;
-        self.waiting.push(caller, size.work.into(), (id, size))
+        self.waiting.push(caller, size.work.into(), id)
     }
 
     pub(super) fn remove(&mut self, place: Place) {
-        self.bytes -= self.waiting.remove(place).map_or(0, |(_, size)| size.bytes);
+        self.waiting.remove(place);
     }
 
     /// Takes the operation whose turn it is.
     pub(super) fn pop(&mut self) -> Option<RequestId> {
-        let (id, size) = self.waiting.pop()?;
-        self.bytes -= size.bytes;
-        Some(id)
+        self.waiting.pop()
+    }
+
+    /// For how long it has not been empty.
+    pub(super) fn standing(&self, now: Duration) -> Duration {
+        if self.is_empty() { Duration::ZERO } else { now - self.standing_since }
     }
 
     pub(super) fn finished(&mut self, work: u32) {
         self.finished_work += f64::from(work);
     }
 
+    /// Counts an operation whose clients have left, at whatever stage.
+    pub(super) fn abandoned(&mut self, work: u32) {
+        self.abandoned_work += f64::from(work);
+    }
+
     /// Ends a period of measurement.
     pub(super) fn measure(&mut self, period: Duration, stalled: bool) {
+        let is_too_long = std::mem::take(&mut self.abandoned_work) > ABANDONED_SHARE_MAX * self.finished_work;
+        if is_too_long && !stalled && !self.is_empty() {
+            (self.room_seconds, self.excused_work) = (self.room_seconds.min(self.work() / self.rate) / 2.0, 0.0);
+        }
         let rate = std::mem::take(&mut self.finished_work) / period.as_secs_f64();
         if rate > self.rate {
             self.rate += (rate - self.rate) / 2.0;

@@ -165,11 +165,28 @@ fn a_flood_from_the_payers_own_address_or_connection_is_judged_by_itself() {
 }
 
 #[test]
-fn hedges_stay_within_their_budget_when_nothing_finishes() {
+fn no_work_is_done_twice_when_nothing_finishes() {
     let mut load = Load::new();
     load.rig.signers.iter_mut().for_each(|signer| signer.items_per_step = 0);
     load.offer(5000, 1, |_| {});
     load.rig.run(10_000);
-    let started: usize = load.rig.signers.iter().map(|signer| signer.started.len()).sum();
-    assert!(started <= 5000 + 1000 + 10 * 100, "{started} started");
+    assert_eq!(load.rig.signers.iter().map(|signer| signer.started.len()).sum::<usize>(), 5000);
+}
+
+#[test]
+fn clients_that_leave_after_a_second_do_not_waste_the_signers_time() {
+    let (mut load, mut waiting) = (Load::new(), std::collections::VecDeque::new());
+    let (mut cleared, mut left) = (0, 0);
+    for _ in 0..8000 {
+        waiting.extend(load.offer(CAPACITY + 2, 1, |_| {}));
+        let now = load.rig.now();
+        while let Some((sent, ticket)) = waiting.pop_front_if(|(sent, _)| now >= *sent + 1000) {
+            let is_cleared = load.rig.responses.contains_key(&ticket);
+            if !is_cleared {
+                load.rig.cancel(ticket);
+            }
+            *if is_cleared { &mut cleared } else { &mut left } += u64::from(sent >= 3000);
+        }
+    }
+    assert!(left == 0 && cleared >= 4000 * CAPACITY * 95 / 100, "{cleared} cleared, and {left} left");
 }

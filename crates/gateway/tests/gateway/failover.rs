@@ -2,6 +2,7 @@
 
 use crate::rig::{Rig, body, payment, point};
 use serde_json::json;
+use std::time::Duration;
 use tallow_gateway::{Answer, Gateway};
 use tallow_protocol::message::operation::{Doubt, Outcome, Replies};
 use tallow_protocol::{Command, Event, Halt, Machine, NodeId, Peer, Role};
@@ -44,8 +45,51 @@ fn a_killed_signer_costs_a_round_trip() {
 }
 
 #[test]
-fn a_paused_signer_costs_under_200_ms() {
-    assert!(delay_after(|rig| rig.signers[0].silent = true) < 200);
+fn a_paused_or_deaf_signer_costs_two_rounds_of_pings() {
+    assert!(delay_after(|rig| rig.signers[0].silent = true) < 60);
+}
+
+/// Offers a payment in each step, while `is_paused` says which signers run. Returns how long each took.
+fn pay_while(rig: &mut Rig, steps: u64, is_paused: impl Fn(usize, u64) -> bool) -> Vec<u64> {
+    let mut payments = Vec::new();
+    for _ in 0..steps {
+        let now = rig.now();
+        rig.signers.iter_mut().enumerate().for_each(|(index, signer)| signer.paused = is_paused(index, now));
+        payments.push((now, rig.start("/v1/swap", payment(now))));
+        rig.run(1);
+    }
+    payments.iter().filter_map(|(sent, ticket)| Some(rig.responses.get(ticket)?.0 - sent)).collect()
+}
+
+#[test]
+fn a_signer_that_runs_a_tenth_of_the_time_is_left_alone_until_it_is_well() {
+    for period in [50, 100, 300, 1000] {
+        let mut rig = Rig::new();
+        let is_paused = |index, now: u64| index == 0 && now % period >= period / 10;
+        assert!(pay_while(&mut rig, 1000, is_paused).iter().all(|&wait| wait < 150));
+        let waits = pay_while(&mut rig, 5000, is_paused);
+        assert!(waits.len() >= 4995 && waits.iter().all(|&wait| wait <= 2), "with a period of {period} ms");
+        pay_while(&mut rig, 1000, |_, _| false);
+        rig.signers[0].started.clear();
+        pay_while(&mut rig, 100, |_, _| false);
+        assert_eq!(rig.signers[0].started.len(), 100);
+    }
+}
+
+#[test]
+fn nothing_moves_when_every_signer_stalls_alike_though_not_in_step() {
+    let mut rig = Rig::new();
+    let is_paused = |index: usize, now: u64| (now + 37 * index as u64) % 110 < 60;
+    pay_while(&mut rig, 1000, is_paused);
+    rig.signers.iter_mut().for_each(|signer| signer.started.clear());
+    pay_while(&mut rig, 10_000, is_paused);
+    assert_eq!(rig.signers[1].started.len() + rig.signers[2].started.len(), 0);
+}
+
+#[test]
+fn a_signer_that_the_leader_or_the_stores_leave_waiting_gives_way() {
+    let stall = |rig: &mut Rig| (rig.signers[0].items_per_step, rig.signers[0].stall) = (0, Duration::from_millis(20));
+    assert!(delay_after(stall) < 100);
 }
 
 #[test]
@@ -59,7 +103,7 @@ fn a_restarted_signer_is_noticed_at_the_next_ping() {
 
 #[test]
 fn a_signer_without_a_leader_gives_way_to_one_with() {
-    assert!(delay_after(|rig| rig.signers[0].ready = false) < 200);
+    assert!(delay_after(|rig| rig.signers[0].ready = false) < 100);
 }
 
 #[test]
@@ -71,19 +115,55 @@ fn a_signer_that_declines_costs_a_round_trip() {
 
 #[test]
 fn a_lost_message_is_sent_again() {
-    assert!(delay_after(|rig| rig.signers[0].queue.clear()) <= 550);
+    assert!(delay_after(|rig| rig.signers[0].queue.clear()) <= 110);
 }
 
 #[test]
 fn requests_are_held_through_a_long_outage_and_all_succeed() {
     let mut rig = Rig::new();
-    rig.signers.iter_mut().for_each(|signer| (signer.silent, signer.items_per_step) = (true, 1));
+    rig.signers.iter_mut().for_each(|signer| signer.items_per_step = 1);
     for n in 0..9000 {
-        rig.signers.iter_mut().for_each(|signer| signer.silent = n < 6000);
+        rig.signers.iter_mut().for_each(|signer| signer.ready = n >= 6000);
         rig.start("/v1/swap", payment(n));
         rig.run(5);
     }
     assert_eq!(rig.responses.values().filter(|(_, response)| response.status == 200).count(), 9000);
+}
+
+#[test]
+fn a_gateway_that_cannot_commit_says_so_within_a_second() {
+    let faults: [fn(&mut crate::rig::Signer); 2] = [|signer| signer.silent = true, |signer| signer.ready = false];
+    for (fault, steps) in faults.into_iter().zip([760, 260]) {
+        for phase in (0..250).step_by(25) {
+            let mut rig = Rig::new();
+            rig.run(phase);
+            rig.signers.iter_mut().for_each(fault);
+            rig.run(steps);
+            assert!(!rig.gateway.is_ready());
+        }
+    }
+}
+
+#[test]
+fn a_gateway_whose_zone_is_cut_off_rides_out_a_short_cut_and_then_lets_new_payments_go() {
+    for (cut_for, status) in [(2500, 200), (20_000, 503)] {
+        let mut rig = Rig::new();
+        rig.signers[0].items_per_step = 0;
+        let earlier = rig.start("/v1/swap", payment(1));
+        rig.run(50);
+        let cut = |rig: &mut Rig, is_cut: bool| {
+            (rig.signers[0].ready, rig.signers[1].silent, rig.signers[2].silent) = (!is_cut, is_cut, is_cut);
+        };
+        cut(&mut rig, true);
+        rig.signers[0].items_per_step = 100;
+        let (sent, later) = (rig.now(), rig.start("/v1/swap", payment(2)));
+        rig.run(cut_for);
+        cut(&mut rig, false);
+        rig.run(100);
+        let (answered, response) = &rig.responses[&later];
+        assert!(response.status == status && answered - sent <= 3300);
+        assert_eq!(rig.responses[&earlier].1.status, 200, "one that may have committed is held");
+    }
 }
 
 #[test]
@@ -139,10 +219,10 @@ fn a_gateway_whose_signers_were_all_replaced_asks_the_sequencers() {
 }
 
 #[test]
-fn an_idle_gateway_pings_once_a_second() {
+fn an_idle_gateway_pings_four_times_a_second() {
     let mut rig = Rig::new();
     rig.run(9990);
-    assert_eq!(rig.signers.each_ref().map(|signer| signer.pings), [10; 3]);
+    assert_eq!(rig.signers.each_ref().map(|signer| signer.pings), [40; 3]);
 }
 
 #[test]
@@ -167,20 +247,38 @@ fn a_request_that_joins_another_late_is_not_told_what_held_before_it_came() {
         let first = rig.start("/v1/swap", payment(1));
         rig.run(5);
         let late = rig.start("/v1/swap", payment(1));
-        let id = rig.signers[0].queue[0].0;
-        rig.event(Event::Message(Peer::dialled(NodeId(4)), Replies(vec![(id, Outcome::Unknown(doubt))]).into()));
-        rig.run(2);
+        let id = rig.signers[0].queue.remove(0).unwrap().0;
+        for _ in 0..2 {
+            rig.event(Event::Message(Peer::dialled(NodeId(4)), Replies(vec![(id, Outcome::Unknown(doubt))]).into()));
+        }
+        rig.signers[0].items_per_step = 100;
+        rig.run(3);
         assert_eq!(body(&rig.responses[&first].1)["reason"], reason);
-        assert_eq!(body(&rig.responses[&late].1)["reason"], "unavailable");
+        assert_eq!(rig.responses[&late].1.status, 200);
     }
 }
 
 #[test]
-fn identical_swaps_of_locked_coins_are_each_asked() {
+fn simultaneous_spends_of_a_frozen_keyset_all_hear_so_and_the_second_run_ends_with_its_clients() {
     let mut rig = Rig::new();
-    for _ in 0..2 {
-        rig.start("/v1/swap", payment(1).replace(r#""secret":"1""#, r#""secret":"[P2PK]""#));
-    }
+    rig.signers[0].always = Some(Outcome::Unknown(Doubt::Frozen));
+    let spend_thrice = |rig: &mut Rig| {
+        rig.signers[0].items_per_step = 0;
+        let tickets = [(); 3].map(|()| (rig.start("/v1/swap", payment(1)), rig.run(1)).0);
+        rig.signers[0].items_per_step = 100;
+        tickets
+    };
+    let tickets = spend_thrice(&mut rig);
     rig.run(5);
+    assert!(tickets.iter().all(|ticket| body(&rig.responses[ticket].1)["reason"] == "frozen"));
     assert_eq!(rig.signers[0].started.len(), 2);
+
+    let [_, second, third] = spend_thrice(&mut rig);
+    rig.run(1);
+    rig.signers[0].items_per_step = 0;
+    rig.run(2);
+    assert_eq!(rig.signers[0].queue.len(), 1);
+    [second, third].into_iter().for_each(|ticket| rig.cancel(ticket));
+    rig.run(2);
+    assert!(rig.signers[0].queue.is_empty() && rig.responses.len() == 4);
 }

@@ -1,6 +1,6 @@
 //! Between a signer and a store: look-ups.
 
-use crate::{Fingerprint, Key, Mark, Position, Record, Shelf};
+use crate::{Class, Fingerprint, Key, Mark, Position, Record, Shelf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::ops::Range;
 use std::time::Duration;
@@ -8,11 +8,8 @@ use std::time::Duration;
 /// The most look-ups in one read.
 pub const LOOKUPS_MAX: usize = 4096;
 
-/// The least credit that a store gives, and what a signer has before the store's first reply.
-pub const CREDIT_MIN: u32 = 64;
-
-/// The most credit that a store gives.
-pub const CREDIT_MAX: u32 = 16_384;
+/// How long a store waits to reach [`Read::position_min`]. The position may have been lost with a leader, and never come.
+pub const POSITION_WAIT: Duration = Duration::from_millis(40);
 
 /// Some look-ups. A read with none asks only whether the store is alive, and where it is in the log.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -21,6 +18,8 @@ pub struct Read {
     pub id: u64,
     /// The fingerprint of the secret under which the keys were hashed.
     pub bank: Fingerprint,
+    /// Whose look-ups they are.
+    pub class: Class,
     /// The store waits briefly to reach this position. If it cannot, it answers from where it is.
     pub position_min: Position,
     /// How long after the read's arrival the signer still wants an answer.
@@ -34,7 +33,7 @@ pub struct Read {
 impl Read {
     /// A read whose look-ups are all wanted, however long they take.
     pub fn new(id: u64, bank: Fingerprint, position_min: Position, lookups: Vec<Lookup>) -> Self {
-        Self { id, bank, position_min, patience_millis: u32::MAX, lookups, spends: Vec::new() }
+        Self { id, bank, class: Class::Payment, position_min, patience_millis: u32::MAX, lookups, spends: Vec::new() }
     }
 
     /// How long after the read's arrival the signer still wants an answer.
@@ -104,9 +103,8 @@ pub struct ReadReply {
     pub mark: Mark,
     /// A committed position, taken after the look-ups: every record found was written at or before it.
     pub position_after: Position,
-    /// How many look-ups this signer may have outstanding at this store, from [`CREDIT_MIN`] to [`CREDIT_MAX`].
-    /// A signer with none outstanding may always send one read.
-    pub credit: u32,
+    /// How long the store's oldest waiting look-up of the read's class has waited, in microseconds.
+    pub queue_delay_micros: u32,
     /// One for each look-up, in order. A read that expired unserved has none.
     pub answers: Vec<Answer>,
 }

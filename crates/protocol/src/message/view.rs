@@ -51,8 +51,6 @@ pub struct ViewReply {
     pub leads: bool,
     /// Whether it leads under such a load that even the stores of its own zone should follow another sequencer.
     pub is_crowded: bool,
-    /// If it leads, the size of the claims that one signer may have outstanding.
-    pub credit_bytes: u32,
     /// Its mark is the last committed entry that the sequencer has applied.
     pub stamp: Stamp,
     /// The incarnations that it knows of.

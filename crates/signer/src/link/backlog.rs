@@ -1,10 +1,10 @@
-//! Look-ups that have not been sent, in one line for each set of replicas.
+//! Look-ups that have not been sent, in one line for each class and set of replicas.
 
 use super::rounds::{Indexes, Round, RoundId};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::time::Duration;
-use tallow_protocol::{NodeId, Placement};
+use tallow_protocol::{Class, NodeId, Placement};
 
 /// Those look-ups of one round that the same stores can answer.
 pub(super) struct Part {
@@ -20,33 +20,31 @@ pub(super) enum Turn {
     /// It has waited once already.
     First,
     Next,
-    /// It is a repeat that the budget does not cover, so it takes only credit that nothing else wants.
-    Spare,
 }
 
-#[derive(Default)]
 pub(super) struct Line {
+    pub class: Class,
     pub replicas: Vec<NodeId>,
     parts: VecDeque<Part>,
-    spare: VecDeque<Part>,
 }
 
 #[derive(Default)]
 pub(super) struct Backlog {
     pub lines: Vec<Line>,
-    /// The last slot of each range, and the index of its line.
+    /// The last slot of each range, and the index of its line for payments. The other classes follow that one.
     ranges: Vec<(u16, usize)>,
 }
 
 impl Backlog {
     /// Starts afresh for this placement, and gives back what was waiting.
     pub fn follow(&mut self, placement: &Placement) -> Vec<Part> {
-        let waiting = self.lines.drain(..).flat_map(|line| line.parts.into_iter().chain(line.spare)).collect();
+        let waiting = self.lines.drain(..).flat_map(|line| line.parts).collect();
         self.ranges.clear();
         for range in &placement.ranges {
             let line = self.lines.iter().position(|line| line.replicas == range.replicas).unwrap_or_else(|| {
-                self.lines.push(Line { replicas: range.replicas.clone(), ..Line::default() });
-                self.lines.len() - 1
+                let line = |class| Line { class, replicas: range.replicas.clone(), parts: VecDeque::new() };
+                self.lines.extend(Class::ALL.map(line));
+                self.lines.len() - Class::ALL.len()
             });
             self.ranges.push((range.slots.last, line));
         }
@@ -58,7 +56,8 @@ impl Backlog {
         let mut parts = SmallVec::<[(usize, Indexes); 2]>::new();
         for index in indexes.into_iter().filter(|index| round.is_open(*index)) {
             let slot = round.query.lookups[usize::from(index)].key.slot();
-            let line = self.ranges[self.ranges.partition_point(|(last, _)| *last < slot)].1;
+            let line =
+                self.ranges[self.ranges.partition_point(|(last, _)| *last < slot)].1 + round.query.class as usize;
             match parts.iter_mut().find(|(other, _)| *other == line) {
                 Some((_, indexes)) => indexes.push(index),
                 None => parts.push((line, Indexes::from_slice(&[index]))),
@@ -69,7 +68,6 @@ impl Backlog {
             match turn {
                 Turn::First => line.parts.push_front(part),
                 Turn::Next => line.parts.push_back(part),
-                Turn::Spare => line.spare.push_back(part),
             }
         }
     }
@@ -77,7 +75,6 @@ impl Backlog {
     pub fn retain(&mut self, is_wanted: impl Fn(RoundId) -> bool) {
         for line in &mut self.lines {
             line.parts.retain(|part| is_wanted(part.round));
-            line.spare.retain(|part| is_wanted(part.round));
         }
     }
 }
@@ -85,10 +82,10 @@ impl Backlog {
 impl Line {
     /// When the next part began to wait.
     pub fn waiting_since(&self) -> Option<Duration> {
-        self.parts.front().or(self.spare.front()).map(|part| part.since)
+        self.parts.front().map(|part| part.since)
     }
 
     pub fn pop(&mut self) -> Option<Part> {
-        self.parts.pop_front().or_else(|| self.spare.pop_front())
+        self.parts.pop_front()
     }
 }

@@ -17,6 +17,8 @@ pub(crate) struct Barriers {
     sent: Option<(Duration, (NodeId, u64))>,
     /// An answer that is waiting for the view to catch up with it.
     reply: Option<BarrierReply>,
+    /// The latest barrier to have been answered.
+    answered: Option<u64>,
 }
 
 struct Waiting {
@@ -28,7 +30,7 @@ struct Waiting {
 
 impl Barriers {
     pub fn new(random: &mut fastrand::Rng) -> Self {
-        Self { next_id: super::first_id(random), waiting: VecDeque::new(), sent: None, reply: None }
+        Self { next_id: super::first_id(random), waiting: VecDeque::new(), sent: None, reply: None, answered: None }
     }
 
     pub fn push(&mut self, task: TaskId, now: Duration) {
@@ -37,6 +39,15 @@ impl Barriers {
 
     pub fn waiting_since(&self) -> Option<Duration> {
         self.waiting.front().map(|waiting| waiting.since)
+    }
+
+    pub fn next_id(&self) -> u64 {
+        self.next_id
+    }
+
+    /// Whether this barrier or a later one has been answered.
+    pub fn is_answered(&self, id: u64) -> bool {
+        self.answered >= Some(id)
     }
 
     pub fn retain(&mut self, is_alive: impl Fn(TaskId) -> bool) {
@@ -48,6 +59,7 @@ impl Barriers {
         if (id_min..self.next_id).contains(&reply.id) {
             self.reply = Some(reply);
         }
+        self.answered = self.answered.max(Some(reply.id).filter(|&id| id < self.next_id));
         self.sent.take_if(|_| reply.id == self.next_id.wrapping_sub(1));
     }
 
@@ -59,11 +71,10 @@ impl Barriers {
         }
     }
 
-    /// While tasks wait, the follower's polls bring the turns that resending needs.
-    pub fn flush(&mut self, follower: &Follower, cx: &mut Context) {
-        let Some(leader) = follower.leader().filter(|_| !self.waiting.is_empty() && self.reply.is_none()) else {
-            return;
-        };
+    /// Sends a barrier if tasks wait for one, or a verdict is late. The follower's polls bring the turns for resending.
+    pub fn flush(&mut self, follower: &Follower, is_verdict_late: bool, cx: &mut Context) {
+        let is_wanted = is_verdict_late || !self.waiting.is_empty() && self.reply.is_none();
+        let Some(leader) = follower.leader().filter(|_| is_wanted) else { return };
         if self.sent.is_none_or(|(at, to)| to != leader || cx.now - at >= RESEND_AFTER) {
             cx.send(leader.0, Barrier { id: self.next_id, marks: follower.marks.list() });
             self.next_id += 1;

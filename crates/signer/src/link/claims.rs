@@ -1,21 +1,20 @@
 //! Sends claims to the leader. A claim whose fate is unclear is never sent again as it is: its task reads again.
 //!
-//! The leader gives each signer a share of the uncommitted log as credit, so it need not turn claims away.
+//! A claim goes as soon as there is a leader. It rests on a read, so any queue here would let it go stale, and it would
+//! be sent back to wait in the same queue again.
+//!
+//! A verdict that is late may be lost, or the leader may only be slow, and a slow leader must not be given every claim
+//! twice. So the signer asks for a barrier, which is answered once all that came before it has committed. Only the
+//! claims that have no verdict even then are given up.
 
-use super::Follower;
+use super::{Barriers, Follower};
 use crate::task::{Claimed, Progress};
 use crate::{Context, TaskId};
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::time::Duration;
 use tallow_protocol::message::claim::{self, Verdict, Verdicts};
 use tallow_protocol::{Claim, NodeId, Position};
 
-/// A verdict is overdue at three times the wait for the last commit, within these bounds. A slow leader is thus not
-/// given every claim twice.
-const VERDICT_TIMEOUT: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(5);
-/// How long a leader that said it was busy is left alone.
-const BUSY_PAUSE: Duration = Duration::from_millis(5);
 /// With the longest witnesses, this keeps a message to a few megabytes.
 const MESSAGE_WRITES_MAX: usize = 2048;
 
@@ -23,20 +22,15 @@ pub(crate) struct Claims {
     unsent: VecDeque<Unsent>,
     /// One for each tag from `first_tag`.
     sent: VecDeque<Sent>,
-    /// The size of those that have no verdict yet.
-    outstanding_bytes: usize,
-    /// When the oldest claim that is waiting for credit began to wait.
-    blocked_since: Option<Duration>,
-    timeout: Duration,
     first_tag: u64,
     /// The leader, and its term, that all of `sent` went to.
     sent_to: Option<(NodeId, u64)>,
-    paused_until: Duration,
 }
 
 struct Sent {
     at: Duration,
-    bytes: usize,
+    /// The first barrier to follow it.
+    barrier: u64,
     /// It is gone once it has a verdict.
     task: Option<TaskId>,
 }
@@ -50,17 +44,7 @@ struct Unsent {
 
 impl Claims {
     pub fn new(random: &mut fastrand::Rng) -> Self {
-        let first_tag = super::first_id(random);
-        Self {
-            unsent: VecDeque::new(),
-            sent: VecDeque::new(),
-            outstanding_bytes: 0,
-            blocked_since: None,
-            timeout: VERDICT_TIMEOUT.start,
-            first_tag,
-            sent_to: None,
-            paused_until: Duration::ZERO,
-        }
+        Self { unsent: VecDeque::new(), sent: VecDeque::new(), first_tag: super::first_id(random), sent_to: None }
     }
 
     pub fn push(&mut self, task: TaskId, absent_at: Position, claim: Claim, now: Duration) {
@@ -71,9 +55,9 @@ impl Claims {
         self.sent.front().map(|sent| sent.at).or(self.unsent.front().map(|unsent| unsent.since))
     }
 
-    /// How long the oldest claim has waited because the leader is busy.
-    pub fn delay(&self, now: Duration) -> Duration {
-        self.blocked_since.map_or(Duration::ZERO, |since| now - since)
+    /// Whether the oldest verdict is late, so that a barrier is needed.
+    pub fn is_late(&self, follower: &Follower, now: Duration) -> bool {
+        self.sent.front().is_some_and(|sent| now >= follower.late_at(sent.at))
     }
 
     pub fn retain(&mut self, is_alive: impl Fn(TaskId) -> bool) {
@@ -97,8 +81,7 @@ impl Claims {
             }
             let claimed = match if is_reliable { run.verdict } else { Verdict::NotLeader } {
                 Verdict::Committed => {
-                    let wait = now - self.sent[indexes.start].at;
-                    self.timeout = (3 * wait).clamp(VERDICT_TIMEOUT.start, VERDICT_TIMEOUT.end);
+                    follower.note_commit(now - self.sent[indexes.start].at, now);
                     Claimed::Committed
                 }
                 Verdict::Alarm(_) => Claimed::Alarm,
@@ -111,51 +94,51 @@ impl Claims {
                     follower.lose(from);
                     Claimed::ReadAgain(0)
                 }
-                Verdict::Busy => {
-                    self.paused_until = now + BUSY_PAUSE;
-                    Claimed::ReadAgain(0)
-                }
+                // It is treated as lost, so it comes back once the leader's backlog has committed.
+                Verdict::Busy => continue,
             };
             for sent in self.sent.range_mut(indexes) {
-                self.outstanding_bytes -= std::mem::take(&mut sent.bytes);
                 ready.extend(sent.task.take().map(|task| (task, Progress::Claimed(claimed))));
             }
         }
     }
 
-    /// Gives up on verdicts that are overdue, or that were to come from a leader that has gone.
-    pub fn expire(&mut self, follower: &Follower, now: Duration, ready: &mut Vec<(TaskId, Progress)>) {
+    /// Gives up on late verdicts that a barrier has overtaken, or that were to come from a leader that has gone.
+    pub fn expire(
+        &mut self,
+        follower: &Follower,
+        barriers: &Barriers,
+        now: Duration,
+        ready: &mut Vec<(TaskId, Progress)>,
+    ) {
         let leader_gone = follower.leader() != self.sent_to;
-        let settled = |sent: &mut Sent| leader_gone || sent.task.is_none() || now - sent.at >= self.timeout;
-        while let Some(Sent { bytes, task, .. }) = self.sent.pop_front_if(settled) {
-            self.outstanding_bytes -= bytes;
+        let is_lost = |sent: &Sent| barriers.is_answered(sent.barrier) && now >= follower.late_at(sent.at);
+        let settled = |sent: &mut Sent| leader_gone || sent.task.is_none() || is_lost(sent);
+        while let Some(Sent { task, .. }) = self.sent.pop_front_if(settled) {
             self.first_tag += 1;
             ready.extend(task.map(|task| (task, Progress::Claimed(Claimed::ReadAgain(0)))));
         }
     }
 
-    /// Follows [`Claims::expire`]. While claims wait, the follower's polls bring the turns that timeouts need.
-    pub fn flush(&mut self, follower: &Follower, is_alive: impl Fn(TaskId) -> bool, cx: &mut Context) {
-        self.blocked_since = None;
+    /// Follows [`Claims::expire`]. While claims wait, the follower's polls bring the turns that lateness needs.
+    pub fn flush(
+        &mut self,
+        follower: &Follower,
+        barriers: &Barriers,
+        is_alive: impl Fn(TaskId) -> bool,
+        cx: &mut Context,
+    ) {
         // A claim sent to a leader that is out of reach could commit long after its client has gone.
-        let reachable = follower.hears_leader(cx.now) && cx.now >= self.paused_until;
-        let Some(leader) = follower.leader().filter(|_| reachable) else { return };
+        let Some(leader) = follower.leader().filter(|_| follower.hears_leader(cx.now)) else { return };
         self.sent_to = Some(leader);
-        // The last claim to go may overdraw the credit, so that none is too large ever to.
-        let has_credit = |outstanding_bytes| outstanding_bytes < follower.credit_bytes.max(1);
-        while !self.unsent.is_empty() && has_credit(self.outstanding_bytes) {
+        while !self.unsent.is_empty() {
             let first_tag = self.first_tag + self.sent.len() as u64;
             let (mut claims, mut writes) = (claim::ClaimList::default(), 0);
-            while let Some(unsent) =
-                self.unsent.pop_front_if(|_| writes < MESSAGE_WRITES_MAX && has_credit(self.outstanding_bytes))
-            {
+            while let Some(unsent) = self.unsent.pop_front_if(|_| writes < MESSAGE_WRITES_MAX) {
                 if is_alive(unsent.task) {
                     writes += unsent.claim.writes.len();
-                    let bytes_before = claims.bytes().len();
                     claims.push(unsent.absent_at, &unsent.claim);
-                    let bytes = claims.bytes().len() - bytes_before;
-                    self.outstanding_bytes += bytes;
-                    self.sent.push_back(Sent { at: cx.now, bytes, task: Some(unsent.task) });
+                    self.sent.push_back(Sent { at: cx.now, barrier: barriers.next_id(), task: Some(unsent.task) });
                 }
             }
             if claims.count() > 0 {
@@ -163,6 +146,5 @@ impl Claims {
                 cx.send(leader.0, claim::Claims { bank, marks, first_tag, claims });
             }
         }
-        self.blocked_since = self.unsent.front().map(|unsent| unsent.since);
     }
 }

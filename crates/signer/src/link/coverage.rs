@@ -9,18 +9,27 @@ use std::time::Duration;
 use tallow_protocol::message::store_admin::{StoreQuery, StoreStatus};
 use tallow_protocol::{NodeId, Position, Role, SlotSet, View};
 
-const POLL_COVERED: Duration = Duration::from_secs(1);
-const POLL_UNCOVERED: Duration = Duration::from_millis(100);
-/// An answer counts for this long after its question. A store that lags by more than this counts as absent.
-const ANSWER_LIFE: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A store that has answered none of so many polls counts as absent. Counting polls, and not time, means that a signer
+/// that was itself paused does not blame every store.
+const POLLS_UNANSWERED_MAX: u64 = 2;
+/// So does a store that lags the log by more than this.
+const LAG_MAX: Duration = Duration::from_secs(3);
 
 pub(crate) struct Coverage {
     last_id: u64,
     /// When each poll whose answers still count was sent, and the committed position that we knew of then.
     polls: BTreeMap<u64, (Duration, Position)>,
-    /// The slots that each store holds, and the time of the latest poll whose position it is known to have reached.
-    stores: BTreeMap<NodeId, (SlotSet, Duration)>,
+    stores: BTreeMap<NodeId, Store>,
     is_complete: bool,
+}
+
+struct Store {
+    slots: SlotSet,
+    /// The time of the latest poll whose position it is known to have reached.
+    current_at: Duration,
+    /// The latest poll that had been sent when it last answered.
+    heard_in: u64,
 }
 
 impl Coverage {
@@ -39,30 +48,31 @@ impl Coverage {
         }
         let mut polls = self.polls.range(..=status.id).rev().map(|(_, poll)| poll);
         if let Some(&(asked_at, _)) = polls.find(|(_, position)| status.position >= *position) {
-            self.stores.insert(from, (status.complete, asked_at));
+            self.stores.insert(from, Store { slots: status.complete, current_at: asked_at, heard_in: self.last_id });
         }
         self.is_complete = self.is_complete || self.covers(view);
     }
 
     /// Polls the stores if that is due, and returns when it next is. `position` is the latest commit that we know of.
     pub fn flush(&mut self, view: &View, position: Position, cx: &mut Context) -> Duration {
-        let period = if self.is_complete { POLL_COVERED } else { POLL_UNCOVERED };
-        let due = self.polls.last_key_value().map_or(cx.now, |(_, (asked_at, _))| *asked_at + period);
+        let due = self.polls.last_key_value().map_or(cx.now, |(_, (asked_at, _))| *asked_at + POLL_INTERVAL);
         if cx.now < due {
             return due;
         }
-        self.polls.retain(|_, (asked_at, _)| cx.now < *asked_at + ANSWER_LIFE);
-        self.stores.retain(|_, (_, asked_at)| cx.now < *asked_at + ANSWER_LIFE);
+        self.polls.retain(|_, (asked_at, _)| cx.now < *asked_at + LAG_MAX);
+        self.stores.retain(|_, store| {
+            cx.now < store.current_at + LAG_MAX && self.last_id < store.heard_in + POLLS_UNANSWERED_MAX
+        });
         self.is_complete = self.covers(view);
         self.last_id += 1;
         self.polls.insert(self.last_id, (cx.now, position));
         view.members_with(Role::Store).for_each(|store| cx.send(store.id, StoreQuery { id: self.last_id }));
-        cx.now + POLL_UNCOVERED
+        cx.now + POLL_INTERVAL
     }
 
     fn covers(&self, view: &View) -> bool {
         view.placement.ranges.iter().all(|range| {
-            range.replicas.iter().filter_map(|id| self.stores.get(id)).any(|(held, _)| held.covers(range.slots))
+            range.replicas.iter().filter_map(|id| self.stores.get(id)).any(|store| store.slots.covers(range.slots))
         })
     }
 }

@@ -5,15 +5,16 @@ use crate::Context;
 use std::time::Duration;
 use tallow_protocol::message::claim::BarrierReply;
 use tallow_protocol::message::view::{ViewQuery, ViewReply};
-use tallow_protocol::{NodeId, Position, Role, View};
+use tallow_protocol::{NodeId, Position, Role, View, Waits};
 
 const POLL_CALM: Duration = Duration::from_millis(250);
-/// While work waits on a leader that is missing or slow.
-const POLL_WAITING: Duration = Duration::from_millis(20);
+/// While the leader is missing or late.
+const POLL_WAITING: Duration = Duration::from_millis(10);
 /// After a sign that the view or the leader has changed.
 const POLL_PROMPTED: Duration = Duration::from_millis(2);
 /// A leader that leaves a poll unanswered for this long is taken to be out of reach.
 const SILENCE_MAX: Duration = Duration::from_millis(200);
+const HALF_LIFE: Duration = Duration::from_millis(400);
 
 pub(crate) struct Follower {
     pub view: View,
@@ -26,8 +27,8 @@ pub(crate) struct Follower {
     pub marks: Marks,
     /// The leader's last [`ViewReply::present`].
     pub present: Option<u64>,
-    /// The leader's last [`ViewReply::credit_bytes`].
-    pub credit_bytes: usize,
+    /// How long commits have lately taken.
+    commits: Waits,
     leader: Option<NodeId>,
     /// Whether the last leader that it heard of was one of a rival generation.
     is_outvoted: bool,
@@ -47,7 +48,7 @@ impl Follower {
             synced: false,
             marks: Marks::default(),
             present: None,
-            credit_bytes: 0,
+            commits: Waits::new(HALF_LIFE),
             leader: None,
             is_outvoted: false,
             term: 0,
@@ -63,7 +64,27 @@ impl Follower {
     }
 
     pub fn hears_leader(&self, now: Duration) -> bool {
-        self.leader.is_some() && self.unanswered_since.is_none_or(|since| now - since < SILENCE_MAX)
+        self.leader.is_some() && self.silence(now) < SILENCE_MAX
+    }
+
+    /// How long our polls have gone without an answer from a leader.
+    pub fn silence(&self, now: Duration) -> Duration {
+        self.unanswered_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// Takes in how long a claim took to commit.
+    pub fn note_commit(&mut self, wait: Duration, now: Duration) {
+        self.commits.note(wait, now);
+    }
+
+    /// The longest that a claim has lately taken to commit.
+    pub fn commit_wait(&self, now: Duration) -> Duration {
+        self.commits.longest(now)
+    }
+
+    /// When the leader's answer to what was sent at this time is late.
+    pub fn late_at(&self, sent_at: Duration) -> Duration {
+        sent_at + self.commits.late_after(sent_at)
     }
 
     /// Asks for a poll soon.
@@ -105,7 +126,7 @@ impl Follower {
         if reply.leads && (reply.term >= self.term || !self.hears_leader(now)) {
             (self.leader, self.term, self.unanswered_since) = (Some(from), reply.term, None);
             self.is_outvoted = false;
-            (self.present, self.credit_bytes) = (reply.present, reply.credit_bytes as usize);
+            self.present = reply.present;
         } else if !reply.leads && reply.term >= self.term {
             self.lose(from);
         }
@@ -146,7 +167,7 @@ impl Follower {
             match waiting_since {
                 _ if follower.prompted => polled_at + POLL_PROMPTED,
                 _ if follower.leader.is_none() => polled_at + POLL_WAITING,
-                Some(since) => calm.min(since.max(polled_at) + POLL_WAITING),
+                Some(since) => calm.min(follower.late_at(since).max(polled_at + POLL_WAITING)),
                 None => calm,
             }
         };

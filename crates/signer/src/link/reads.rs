@@ -1,21 +1,20 @@
-//! Sends look-ups to stores in batches, and never more than a store has given credit for.
+//! Sends look-ups to stores in batches, and never more than fit in a store's window.
 //!
 //! What does not fit waits here, where it is dropped for nothing if its client goes away, and where its age tells the
-//! gateways to admit less. A read that is overdue is sent again, usually to another replica. Such hedges, and the
-//! reads that tasks repeat, come out of one budget that only answers refill. So a slow store never gets more work for
-//! being slow.
+//! gateways to admit less. A read that is late is sent once more, usually to another replica. The first copy keeps its
+//! place in the window and the second needs one too, so a slow store never gets more work for being slow.
 
 use super::Follower;
 use super::backlog::{Backlog, Part, Turn};
 use super::commits::Commits;
-use super::rounds::{Query, Rounds, Sequel};
+use super::rounds::{Query, Rounds};
 use super::stores::Stores;
 use crate::task::{Progress, Reading};
 use crate::{Context, TaskId};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tallow_protocol::message::read::{LOOKUPS_MAX, Lookup, Read, ReadReply, SpendLookups};
-use tallow_protocol::{Bucket, Metrics, NodeId, Position, View};
+use tallow_protocol::message::read::{LOOKUPS_MAX, Lookup, POSITION_WAIT, Read, ReadReply, SpendLookups};
+use tallow_protocol::{Class, Metrics, NodeId, Position, View};
 
 /// A store drops a read that it has had for this long.
 const PATIENCE: Duration = Duration::from_millis(800);
@@ -23,14 +22,7 @@ const PATIENCE: Duration = Duration::from_millis(800);
 const LOST_AFTER: Duration = Duration::from_secs(1);
 /// The answer to a read that was given up on still counts for this long, or a slow link would never get one through.
 const FORGET_AFTER: Duration = Duration::from_secs(5);
-/// How much longer a read may take if it asks the store to wait for a position.
-const POSITION_WAIT: Duration = Duration::from_millis(40);
-/// Hedges and repeats may add this share to the look-ups answered, and this many a second besides.
-const BUDGET_SHARE: f64 = 0.1;
-const BUDGET_PER_SECOND: usize = 500;
-/// Enough to move all that is outstanding when a store or a leader fails at peak.
-const BUDGET_MAX: usize = 16_384;
-/// How soon it looks again while look-ups are waiting for a store or for the budget.
+/// How soon it looks again while look-ups are waiting for a store.
 const RECHECK: Duration = Duration::from_millis(10);
 
 pub(crate) struct Reads {
@@ -38,23 +30,23 @@ pub(crate) struct Reads {
     rounds: Rounds,
     backlog: Backlog,
     commits: Commits,
-    budget: Bucket,
     next_id: u64,
-    /// Reads that count against a store's credit, in the order in which they were sent.
+    /// Reads that count against a store's window, in the order in which they were sent.
     sent: BTreeMap<u64, Sent>,
     /// Probes, and reads that were taken for lost.
     late: BTreeMap<u64, Sent>,
-    /// When the oldest look-up that is waiting for the credit of a working store began to.
-    blocked_since: Option<Duration>,
+    /// For each class, when the oldest look-up that is waiting for room at a working store began to.
+    blocked_since: [Option<Duration>; Class::ALL.len()],
     counts: Counts,
 }
 
 struct Sent {
     store: NodeId,
+    class: Class,
     at: Duration,
     position_min: Position,
     parts: Vec<Part>,
-    count: usize,
+    count: u32,
     /// When to send it again, unless that has been done.
     hedge_at: Option<Duration>,
 }
@@ -63,12 +55,12 @@ struct Sent {
 struct Counts {
     lookups: u64,
     hedges: u64,
-    repeats: u64,
 }
 
 /// A read that is being filled.
 #[derive(Default)]
 struct Draft {
+    class: Class,
     position_min: Position,
     parts: Vec<Part>,
     lookups: Vec<Lookup>,
@@ -82,11 +74,10 @@ impl Reads {
             rounds: Rounds::default(),
             backlog: Backlog::default(),
             commits: Commits::default(),
-            budget: Bucket::new(BUDGET_PER_SECOND, BUDGET_MAX),
             next_id: super::first_id(random),
             sent: BTreeMap::new(),
             late: BTreeMap::new(),
-            blocked_since: None,
+            blocked_since: Default::default(),
             counts: Counts::default(),
         }
     }
@@ -98,9 +89,14 @@ impl Reads {
         }
     }
 
-    /// How long the oldest look-up has waited because the stores are busy.
-    pub fn delay(&self, now: Duration) -> Duration {
-        self.blocked_since.map_or(Duration::ZERO, |since| now - since)
+    /// How long the oldest look-up of a class has waited because the stores are busy.
+    pub fn delay(&self, class: Class, now: Duration) -> Duration {
+        self.blocked_since[class as usize].map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// The longest that all the replicas of some range have left us waiting for any word.
+    pub fn silence(&self, now: Duration) -> Duration {
+        self.backlog.lines.iter().map(|line| self.stores.silence(&line.replicas, now)).max().unwrap_or_default()
     }
 
     pub fn push(&mut self, query: Query, now: Duration, ready: &mut Vec<(TaskId, Progress)>) {
@@ -108,10 +104,8 @@ impl Reads {
             let reading = Reading { answers: Vec::new(), absent_at: Position::MAX, found_by: 0 };
             return ready.push((query.task, Progress::Read(reading)));
         }
-        self.counts.repeats += u64::from(query.is_repeat);
-        let is_covered = !query.is_repeat || self.budget.take(query.lookups.len(), now);
         let (round, indexes) = self.rounds.begin(query);
-        self.queue(Part { round, indexes, since: now }, if is_covered { Turn::Next } else { Turn::Spare });
+        self.queue(Part { round, indexes, since: now }, Turn::Next);
     }
 
     fn queue(&mut self, part: Part, turn: Turn) {
@@ -136,36 +130,34 @@ impl Reads {
         let (positions, mut answers) = ((reply.mark.position, reply.position_after), reply.answers.into_iter());
         let mut is_lacking = false;
         for part in &sent.parts {
-            match self.rounds.fill(part.round, part.indexes.iter().copied().zip(&mut answers), positions) {
-                Sequel::Ready(task, progress) => ready.push((task, progress)),
-                Sequel::Ask(indexes) => self.queue(Part { round: part.round, indexes, since: now }, Turn::First),
-                Sequel::Nothing => {
-                    let round = self.rounds.get(part.round);
-                    is_lacking |= round.is_some_and(|round| part.indexes.iter().any(|index| round.is_open(*index)));
-                }
-            }
+            ready.extend(self.rounds.fill(part.round, part.indexes.iter().copied().zip(&mut answers), positions));
+            let round = self.rounds.get(part.round);
+            is_lacking |= round.is_some_and(|round| part.indexes.iter().any(|index| round.is_open(*index)));
         }
-        if !is_lacking {
-            self.budget.add(BUDGET_SHARE * sent.count as f64);
-        } else if sent.hedge_at.is_some() {
+        if is_lacking && sent.hedge_at.is_some() {
             self.queue_again(&sent.parts, now);
         }
         let Some(store) = self.stores.get(sent.store) else { return };
         // A position that is asked for may have been lost with a leader, which is no fault of the store's.
-        let (round_trip, as_of) = if sent.position_min > 0 { (None, now) } else { (Some(now - sent.at), sent.at) };
-        let has_reached = sent.position_min > 0 && reply.mark.position >= sent.position_min;
-        let staleness = self.commits.staleness(reply.mark.position, if has_reached { sent.at } else { as_of });
-        store.note_reply(round_trip, staleness, reply.credit, now);
+        let waited = if sent.position_min > 0 { POSITION_WAIT } else { Duration::ZERO };
+        let as_of = if reply.mark.position >= sent.position_min { sent.at } else { now };
+        let round_trip = (now - sent.at).saturating_sub(waited);
+        store.note_reply(sent.class, round_trip, self.commits.staleness(reply.mark.position, as_of), now);
+        if sent.count > 0 {
+            let window = store.window(sent.class);
+            window.record(sent.at, now);
+            window.steer(Duration::from_micros(reply.queue_delay_micros.into()), now);
+        }
         if is_lacking {
             store.note_failure(now);
         }
     }
 
-    /// Stops counting a read against its store's credit.
+    /// Stops counting a read against its store's window.
     fn settle(&mut self, id: u64) -> Option<Sent> {
         let sent = self.sent.remove(&id)?;
         if let Some(store) = self.stores.get(sent.store) {
-            store.outstanding -= sent.count;
+            store.window(sent.class).release(sent.count);
         }
         Some(sent)
     }
@@ -188,13 +180,10 @@ impl Reads {
         }
     }
 
-    /// Sends overdue reads again, oldest first, as far as the budget goes.
+    /// Sends late reads again.
     fn hedge(&mut self, now: Duration) {
         let mut sent = std::mem::take(&mut self.sent);
-        for overdue in sent.values_mut().filter(|sent| sent.hedge_at.is_some_and(|at| now >= at)) {
-            if !self.budget.take(overdue.count, now) {
-                break;
-            }
+        for overdue in sent.values_mut().rev().filter(|sent| sent.hedge_at.is_some_and(|at| now >= at)) {
             overdue.hedge_at = None;
             self.counts.hedges += 1;
             self.queue_again(&overdue.parts, now);
@@ -214,8 +203,7 @@ impl Reads {
         let is_waiting = self.send_backlog(follower, is_alive, cx);
         let (probes, probe_at) = self.stores.probes(now);
         probes.into_iter().for_each(|store| self.send(store, Draft::default(), &follower.view, cx));
-        let due =
-            |sent: &Sent| sent.hedge_at.map_or(sent.at + LOST_AFTER, |at| if at > now { at } else { now + RECHECK });
+        let due = |sent: &Sent| sent.hedge_at.unwrap_or(sent.at + LOST_AFTER);
         self.sent.values().map(due).fold(probe_at, Duration::min).min(if is_waiting {
             now + RECHECK
         } else {
@@ -223,40 +211,40 @@ impl Reads {
         })
     }
 
-    /// Sends as much as there is credit for, and returns whether any is left.
+    /// Sends as much as there is room for, and returns whether any is left.
     fn send_backlog(&mut self, follower: &mut Follower, is_alive: impl Fn(TaskId) -> bool, cx: &mut Context) -> bool {
         // Look-ups that must wait for a position travel apart from those that need not.
-        let (mut drafts, mut full) = (BTreeMap::<(NodeId, bool), Draft>::new(), Vec::new());
+        let (mut drafts, mut full) = (BTreeMap::<(Class, NodeId, bool), Draft>::new(), Vec::new());
         let mut lines: Vec<_> = self.backlog.lines.iter_mut().filter(|line| line.waiting_since().is_some()).collect();
         lines.sort_by_key(|line| line.waiting_since());
-        self.blocked_since = None;
+        self.blocked_since = Default::default();
         for line in &mut lines {
             let choices = self.stores.choices(&line.replicas, cx.now);
             let mut is_answering = false;
             for &id in &choices {
                 let store = self.stores.get(id).expect("only known stores are chosen");
                 is_answering |= store.is_answering(cx.now);
-                while let Some(part) = store.has_room().then(|| line.pop()).flatten() {
+                while let Some(part) = store.window(line.class).has_room().then(|| line.pop()).flatten() {
                     let Some(round) = self.rounds.get(part.round).filter(|it| is_alive(it.query.task)) else {
                         continue;
                     };
-                    let draft = drafts.entry((id, round.query.position_min > 0)).or_default();
+                    let draft = drafts.entry((line.class, id, round.query.position_min > 0)).or_default();
                     if draft.lookups.len() + part.indexes.len() > LOOKUPS_MAX {
                         full.push((id, std::mem::take(draft)));
                     }
-                    store.outstanding += part.indexes.len();
+                    store.window(line.class).take(part.indexes.len() as u32);
                     draft.add(part, &round.query);
                 }
             }
             match line.waiting_since() {
-                Some(since) if is_answering => _ = self.blocked_since.get_or_insert(since),
+                Some(since) if is_answering => _ = self.blocked_since[line.class as usize].get_or_insert(since),
                 // No replica will answer. The range may have moved.
                 Some(_) => follower.prompt(),
                 None => {}
             }
         }
         let is_waiting = lines.iter().any(|line| line.waiting_since().is_some());
-        for (store, draft) in full.into_iter().chain(drafts.into_iter().map(|((store, _), draft)| (store, draft))) {
+        for (store, draft) in full.into_iter().chain(drafts.into_iter().map(|((_, store, _), draft)| (store, draft))) {
             self.send(store, draft, &follower.view, cx);
         }
         is_waiting
@@ -264,25 +252,25 @@ impl Reads {
 
     /// A draft with no look-ups is a probe.
     fn send(&mut self, to: NodeId, draft: Draft, view: &View, cx: &mut Context) {
-        let (Draft { position_min, parts, lookups, spends }, id) = (draft, self.next_id);
+        let (Draft { class, position_min, parts, lookups, spends }, id) = (draft, self.next_id);
         let store = self.stores.get(to).expect("only known stores are chosen");
         store.note_sent(cx.now);
-        let hedge_at = cx.now + store.overdue_after() + if position_min > 0 { POSITION_WAIT } else { Duration::ZERO };
-        let sent = Sent { store: to, at: cx.now, position_min, parts, count: lookups.len(), hedge_at: Some(hedge_at) };
+        let hedge_at = store.late_at(class, cx.now) + if position_min > 0 { POSITION_WAIT } else { Duration::ZERO };
+        let count = lookups.len() as u32;
+        let sent = Sent { store: to, class, at: cx.now, position_min, parts, count, hedge_at: Some(hedge_at) };
         if lookups.is_empty() { &mut self.late } else { &mut self.sent }.insert(id, sent);
         self.next_id += 1;
         self.counts.lookups += lookups.len() as u64;
         let (bank, patience_millis) = (view.charter.bank, PATIENCE.as_millis() as u32);
-        cx.send(to, Read { id, bank, position_min, patience_millis, lookups, spends });
+        cx.send(to, Read { id, bank, class, position_min, patience_millis, lookups, spends });
     }
 
     pub fn report(&self, now: Duration, metrics: &mut Metrics) {
-        let Counts { lookups, hedges, repeats } = self.counts;
+        let Counts { lookups, hedges } = self.counts;
         metrics.counter("signer_lookups", "Look-ups sent to stores.", lookups);
         metrics.counter("signer_hedged_reads", "Reads sent again to another replica.", hedges);
-        metrics.counter("signer_repeated_reads", "Times that an operation had to read again.", repeats);
-        let (delay, doubted) = (self.delay(now).as_secs_f64(), self.stores.doubted_count(now) as f64);
-        metrics.gauge("signer_read_delay_seconds", "How long the oldest look-up has waited for credit.", delay);
+        let (delay, doubted) = (self.delay(Class::Payment, now).as_secs_f64(), self.stores.doubted_count(now) as f64);
+        metrics.gauge("signer_read_delay_seconds", "How long a payment has waited for room at a store.", delay);
         metrics.gauge("signer_stores_shunned", "Stores that are slow, behind or down.", doubted);
     }
 }
@@ -295,7 +283,7 @@ impl Draft {
             self.spends.push(SpendLookups { start, inputs, count });
         }
         self.lookups.extend(part.indexes.iter().map(|index| query.lookups[usize::from(*index)]));
-        self.position_min = self.position_min.max(query.position_min);
+        (self.class, self.position_min) = (query.class, self.position_min.max(query.position_min));
         self.parts.push(part);
     }
 }

@@ -100,7 +100,6 @@ impl Log {
                         incarnations,
                         lineage: Default::default(),
                         is_reliable,
-                        credit_bytes: 0,
                         time,
                         present: None,
                         version,

@@ -2,8 +2,9 @@
 
 use crate::rig::Rig;
 use std::ops::Range;
-use tallow_protocol::message::read::{Answer, CREDIT_MAX, LOOKUPS_MAX, Lookup, Read, Scope, SpendLookups};
-use tallow_protocol::{Pool, Shelf, Table, fixture};
+use std::time::Duration;
+use tallow_protocol::message::read::{Answer, LOOKUPS_MAX, Lookup, Read, Scope, SpendLookups};
+use tallow_protocol::{Class, Pool, Shelf, Table, Window, WindowLimits, fixture};
 
 /// Starts a bank with so many payments, which store 10 has in its memtable. No more follow.
 fn stocked(seed: u64, payments: usize) -> (Rig, Vec<Lookup>) {
@@ -93,18 +94,17 @@ fn a_large_read_sees_one_position() {
 }
 
 #[test]
-fn an_expired_read_is_not_served_but_returns_its_credit() {
+fn an_expired_read_is_not_served_but_gets_a_reply() {
     let (mut rig, spent) = stocked(5, LOOKUPS_MAX);
     rig.run(1000);
     rig.disks_stalled = true;
     let begun = rig.send_read(10, Read { patience_millis: 100, ..rig.new_read(0, spent.clone()) });
     rig.run(5);
     let queued = rig.send_read(10, Read { patience_millis: 50, ..rig.new_read(0, spent) });
-    rig.run(65);
-    assert_eq!(rig.reply(queued).unwrap().answers, []);
-    rig.run(50);
+    rig.run(115);
     rig.disks_stalled = false;
     rig.run(20);
+    assert_eq!(rig.reply(queued).unwrap().answers, []);
     let found = rig.reply(begun).unwrap().answers.iter().filter(|answer| is_found(answer)).count();
     assert_eq!((found, rig.metric(10, "runs_lookups")), (3 * 256, 3.0 * 256.0));
 }
@@ -137,47 +137,55 @@ fn a_flood_of_reads_neither_holds_up_the_log_nor_fills_memory() {
     assert!(rig.metric(10, "store_lookups_queued") + rig.metric(10, "store_lookups_held") < 300_000.0);
 }
 
-/// Keeps reads of these look-ups outstanding at store 10 up to its credit, as so many signers would.
-/// Calls `answered` with how long each took, and returns the last credit.
-fn use_all_credit(
-    rig: &mut Rig,
-    (signers, lookups): (usize, &[Lookup]),
-    millis: u64,
-    mut answered: impl FnMut(&mut Rig, u64, u64),
-) -> u32 {
-    let (mut outstanding, mut credit) = (Vec::new(), rig.metric(10, "store_credit") as u32);
-    for _ in 0..millis {
-        while outstanding.len() < signers * credit as usize / lookups.len() {
-            outstanding.push((rig.send_read(10, rig.new_read(0, lookups.to_vec())), rig.now));
-        }
-        rig.run(1);
-        for (id, sent_at) in outstanding.extract_if(.., |(id, _)| rig.reply(*id).is_some()).collect::<Vec<_>>() {
-            credit = rig.reply(id).expect("it was answered").credit;
-            answered(rig, id, rig.now - sent_at);
-        }
-    }
-    credit
-}
-
 #[test]
-fn credit_keeps_threads_and_disks_busy_with_a_short_queue() {
+fn the_reported_delay_lets_signers_keep_threads_and_disks_busy_with_a_short_queue() {
+    const LIMITS: WindowLimits =
+        WindowLimits { min: 64, start: 1024, max: 16_384, latency_slack: Duration::from_millis(150) };
     // The rig's jobs take 4.5 ms on average. A store has three of 256 look-ups, or four of 8 on its disk.
     for (cached_percent, capacity_per_second) in [(100, 3.0 * 256.0 / 0.0045), (0, 4.0 * 8.0 / 0.0045)] {
         let (mut rig, spent) = stocked(7, 32);
         rig.run(1000);
         rig.disk(10).set_cached_percent(cached_percent);
+        let mut signers = [(); 2].map(|()| (Window::new(&LIMITS), Vec::new()));
         let (settled_at, mut waits, mut found) = (rig.now + 1500, Vec::new(), 0);
-        let credit = use_all_credit(&mut rig, (2, &spent), 2500, |rig, id, wait| {
-            if rig.now > settled_at {
-                waits.push(wait);
-                found += rig.reply(id).unwrap().answers.iter().filter(|answer| is_found(answer)).count();
+        for _ in 0..2500 {
+            for (window, outstanding) in &mut signers {
+                outstanding.retain(|&(id, sent_at)| {
+                    let Some(reply) = rig.reply(id) else { return true };
+                    window.release(32);
+                    window.record(Duration::from_millis(sent_at), Duration::from_millis(rig.now));
+                    window
+                        .steer(Duration::from_micros(reply.queue_delay_micros.into()), Duration::from_millis(rig.now));
+                    if rig.now > settled_at {
+                        waits.push(rig.now - sent_at);
+                        found += reply.answers.iter().filter(|answer| is_found(answer)).count();
+                    }
+                    false
+                });
+                while window.has_room() {
+                    window.take(32);
+                    outstanding.push((rig.send_read(10, rig.new_read(0, spent.clone())), rig.now));
+                }
             }
-        });
+            rig.run(1);
+        }
         let mean_wait = waits.iter().sum::<u64>() / waits.len() as u64;
         assert!(found as f64 > 0.9 * capacity_per_second && mean_wait < 35, "{found} after {mean_wait} ms");
-        assert!(credit < CREDIT_MAX / 4);
-        rig.run(1200);
-        assert_eq!(rig.metric(10, "store_credit"), f64::from(CREDIT_MAX));
+    }
+}
+
+#[test]
+fn a_payment_overtakes_bulk_reads_wherever_they_wait() {
+    for cached_percent in [100, 0] {
+        let (mut rig, spent) = stocked(10, LOOKUPS_MAX);
+        rig.run(1000);
+        rig.disk(10).set_cached_percent(cached_percent);
+        let bulk = [(); 12].map(|()| rig.send_read(10, Read { class: Class::Bulk, ..rig.new_read(0, spent.clone()) }));
+        rig.run(20);
+        let start = rig.now;
+        let reply = rig.read(10, rig.new_read(0, spent[..10].to_vec()));
+        assert!(reply.answers.iter().all(is_found) && rig.now - start < 30, "it took {} ms", rig.now - start);
+        assert!(reply.queue_delay_micros < 10_000 && rig.reply(bulk[11]).is_none());
     }
 }
 

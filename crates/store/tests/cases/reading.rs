@@ -1,8 +1,8 @@
 //! The rules for answering a read.
 
 use crate::rig::Rig;
-use tallow_protocol::message::read::{Answer, LOOKUPS_MAX, Lookup, Scope};
-use tallow_protocol::{NodeId, Shelf, Table, fixture};
+use tallow_protocol::message::read::{Answer, LOOKUPS_MAX, Lookup, Read, Scope};
+use tallow_protocol::{Class, NodeId, Shelf, Table, fixture};
 
 #[test]
 fn only_the_owner_of_a_key_answers_for_it() {
@@ -58,18 +58,18 @@ fn a_cold_read_holds_up_no_other() {
 }
 
 #[test]
-fn a_flood_of_cold_reads_is_shed_so_that_the_newest_are_answered_in_time() {
+fn a_flood_of_cold_bulk_reads_is_shed_and_a_payment_is_answered_in_time() {
     let mut rig = Rig::new(6, 1);
     let old = rig.pay();
     rig.run(2000);
     rig.disk(10).set_cached_percent(0);
     // About ten times what the disk can do.
     for _ in 0..100 {
-        rig.send_read(10, rig.new_read(0, vec![old; 800]));
+        rig.send_read(10, Read { class: Class::Bulk, patience_millis: 200, ..rig.new_read(0, vec![old; 800]) });
         rig.run(10);
     }
     let (start, last) = (rig.now, rig.send_read(10, rig.new_read(0, vec![old])));
-    rig.run_until("the newest read is answered", |rig| rig.reply(last).is_some());
+    rig.run_until("the payment is answered", |rig| rig.reply(last).is_some());
     assert!(matches!(rig.reply(last).unwrap().answers[..], [Answer::Found(_)]) && rig.now - start < 30);
     rig.run(250);
     assert!(rig.metric(10, "store_lookups_shed") > 50_000.0 && rig.metric(10, "store_lookups_held") < 10.0);

@@ -1,0 +1,161 @@
+//! Pings the signers in rounds, judges them against each other, and chooses the one to use.
+//!
+//! The signers that are in use are pinged often, and so is one more to compare them with. A signer is passed over when
+//! it is [late](late_after) beside the best of those, so nothing moves while all are equally busy.
+
+use super::lane::Lane;
+use super::signer::{Distance, Health, Signer};
+use std::ops::{Deref, DerefMut};
+use std::time::Duration;
+use tallow_protocol::message::operation::Ping;
+use tallow_protocol::{Context, Edition, Member, NoJob, NodeId, Role, Stoppage, late_after};
+
+/// The time between rounds while the gateway has work, or is waiting for a signer that can take it.
+pub(super) const ROUND_BUSY: Duration = Duration::from_millis(25);
+/// Every signer is pinged at least this often, so that `/ready` tells the truth within a second.
+const ROUND_IDLE: Duration = Duration::from_millis(250);
+
+/// The signers, nearest first.
+pub(super) struct Signers {
+    signers: Vec<Signer>,
+    /// When the last round began.
+    round_at: Option<Duration>,
+}
+
+impl Deref for Signers {
+    type Target = [Signer];
+
+    fn deref(&self) -> &[Signer] {
+        &self.signers
+    }
+}
+
+impl DerefMut for Signers {
+    fn deref_mut(&mut self) -> &mut [Signer] {
+        &mut self.signers
+    }
+}
+
+impl Signers {
+    pub(super) fn new() -> Self {
+        Self { signers: Vec::new(), round_at: None }
+    }
+
+    /// Follows a list of members, and returns the signers that are no longer on it.
+    pub(super) fn set_members(&mut self, gateway: Option<&Member>, members: &[Member]) -> Vec<NodeId> {
+        let listed = || members.iter().filter(|member| member.role == Role::Signer);
+        let gone = self.signers.extract_if(.., |signer| listed().all(|member| member.id != signer.id));
+        let gone = gone.map(|signer| signer.id).collect();
+        for member in listed() {
+            if self.get_mut(member.id).is_none() {
+                let distance = gateway.map_or(Distance::Far, |own| Distance::between(own, member));
+                self.signers.push(Signer::new(member.id, distance));
+                self.round_at = None;
+            }
+        }
+        self.signers.sort_by_key(|signer| signer.distance);
+        gone
+    }
+
+    pub(super) fn get_mut(&mut self, id: NodeId) -> Option<&mut Signer> {
+        self.signers.iter_mut().find(|signer| signer.id == id)
+    }
+
+    pub(super) fn has_ready(&self) -> bool {
+        self.iter().any(Signer::is_ready)
+    }
+
+    /// What stops payments through one ready signer, if they are stopped through every one.
+    pub(super) fn stoppage(&self) -> Option<Stoppage> {
+        self.iter().filter(|signer| signer.is_ready()).map(|signer| signer.stoppage).reduce(Option::and).flatten()
+    }
+
+    /// Whether no signer can commit, and those of other zones are out of reach. Another gateway may then do better.
+    pub(super) fn is_cut_off(&self) -> bool {
+        !self.has_ready() && self.iter().all(|signer| signer.distance < Distance::Far || signer.health == Health::Down)
+    }
+
+    /// The best signer with room in a lane: among the healthiest, one tried least recently, nearest, and least full.
+    pub(super) fn choose(&self, lane: Lane, tried: &[NodeId], may_be_slow: bool) -> Option<usize> {
+        let best = self.iter().map(|signer| signer.health).min().filter(|&best| best != Health::Down)?;
+        let worst = if may_be_slow { best.max(Health::Slow) } else { best };
+        let rank = |(_, signer): &(usize, &Signer)| {
+            let window = &signer.windows[lane as usize];
+            let fullness = 1024 * window.outstanding() / window.size();
+            (signer.health, tried.iter().position(|&node| node == signer.id), signer.distance, fullness)
+        };
+        let is_open =
+            |(_, signer): &(usize, &Signer)| signer.health <= worst && signer.windows[lane as usize].has_room();
+        self.iter().enumerate().filter(is_open).min_by_key(rank).map(|(index, _)| index)
+    }
+
+    /// Makes room at the other signers for this one's work. Their windows would take several round trips to grow.
+    pub(super) fn share_windows(&mut self, index: usize) {
+        let sizes = self[index].windows.each_ref().map(|window| window.outstanding());
+        for signer in self.iter_mut() {
+            signer.windows.iter_mut().zip(sizes).for_each(|(window, size)| window.widen(size));
+        }
+    }
+
+    /// Holds a round if one is due, and returns when the next is. A ping's id is `id_base` plus the time in microseconds.
+    pub(super) fn ping(
+        &mut self,
+        need: Need,
+        catalogue: Option<Edition>,
+        id_base: u64,
+        cx: &mut Context<NoJob>,
+    ) -> Duration {
+        let is_calm = need == Need::Nothing && self.has_ready() && self.stoppage().is_none();
+        let interval = if is_calm { ROUND_IDLE } else { ROUND_BUSY };
+        if let Some(last) = self.round_at {
+            if cx.now < last + interval {
+                return last + interval;
+            }
+            // A round counts for no more than it should have lasted, so a gateway that was paused blames nobody.
+            self.judge(last, (cx.now - last).min(interval), cx.now);
+        }
+        self.round_at = Some(cx.now);
+        let mut well_count = 0;
+        for signer in &mut self.signers {
+            signer.is_watched = well_count < 2 || signer.is_busy() || need == Need::News || is_calm;
+            well_count += usize::from(signer.health == Health::Well);
+            if signer.is_watched || signer.pinged_at.is_none_or(|at| cx.now >= at + ROUND_IDLE) {
+                signer.note_ping(cx.now);
+                cx.send(signer.id, Ping { id: id_base + cx.now.as_micros() as u64, catalogue });
+            }
+        }
+        cx.now + interval
+    }
+
+    /// Judges the signers that were pinged in the round that began at `began`.
+    fn judge(&mut self, began: Duration, elapsed: Duration, now: Duration) {
+        self.iter_mut().for_each(|signer| signer.note_round(elapsed));
+        let was_pinged = |signer: &Signer| signer.pinged_at == Some(began);
+        // One that is pinged only now and then has had less chance to show a long wait, so it is no yardstick.
+        let compared = || self.iter().filter(|signer| signer.is_watched && signer.health != Health::Down);
+        let limit = late_after(compared().map(|signer| signer.wait(now)));
+        let stalls = compared().filter(|signer| signer.health < Health::Silent).map(|signer| signer.stall);
+        let stall_limit = late_after(stalls).max(limit);
+        self.iter_mut().filter(|signer| was_pinged(signer)).for_each(|signer| signer.judge(limit, stall_limit));
+
+        let best = self.iter().map(|signer| signer.health).min().unwrap_or(Health::Down);
+        for signer in &mut self.signers {
+            // Signers lose and find a leader a few milliseconds apart, which is no reason to move their work. So a
+            // stalled one keeps it until another has been better for two rounds.
+            let is_outdone = signer.health == Health::Stalled && best < Health::Stalled;
+            let was_outdone = std::mem::replace(&mut signer.is_outdone, is_outdone);
+            signer.must_hand_over |=
+                is_outdone && was_outdone || signer.health == Health::Silent && best < Health::Silent;
+        }
+    }
+}
+
+/// What the gateway wants from its pings.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Need {
+    Nothing,
+    /// It has work, and must know soon if a signer fails.
+    Health,
+    /// A client is waiting on the next pong.
+    News,
+}

@@ -1,0 +1,219 @@
+//! How much work one peer is given at a time. Gateways keep windows for signers, and signers for stores.
+//!
+//! A window keeps the peer busy and its queue short, so that any backlog stands at the sender, where it can be
+//! overtaken and cancelled for nothing. No capacity is configured. The window follows the queueing delay that the peer
+//! reports, and grows only while it is what holds work back. A peer cannot see what waits in its sockets or further
+//! on, so the window also shrinks while answers take far longer than usual.
+
+use std::time::Duration;
+
+/// The queue to aim for. It keeps the peer busy while its answers travel and the next work comes back.
+const DELAY_TARGET: Duration = Duration::from_millis(10);
+/// The most that a window grows or shrinks by in one round trip.
+const FACTOR_MAX: f64 = 2.0;
+/// The least that it shrinks by.
+const BACKOFF: f64 = 0.8;
+
+/// The bounds of a [`Window`], in the sender's units of work.
+#[derive(Debug)]
+pub struct WindowLimits {
+    /// The smallest size. Half of it is added in each round trip, so senders that share a peer converge on shares
+    /// in proportion to it.
+    pub min: u32,
+    /// The size before anything is known of the peer.
+    pub start: u32,
+    /// The largest size.
+    pub max: u32,
+    /// How much longer than twice their usual time answers may take. A peer that has become slower, and not fuller,
+    /// needs a larger window, so this must cover such things as a slow disk.
+    pub latency_slack: Duration,
+}
+
+/// The work that a peer has been given, and how much it may be.
+#[derive(Debug)]
+pub struct Window {
+    limits: &'static WindowLimits,
+    size: f64,
+    outstanding: u32,
+    /// The most that has been outstanding in this round trip.
+    used: u32,
+    latency_sum: Duration,
+    latency_count: u32,
+    /// The mean time to an answer when the sender causes no queue.
+    latency_usual: Option<Duration>,
+    steered_at: Duration,
+}
+
+impl Window {
+    /// An empty window.
+    pub fn new(limits: &'static WindowLimits) -> Self {
+        Self {
+            limits,
+            size: limits.start.into(),
+            outstanding: 0,
+            used: 0,
+            latency_sum: Duration::ZERO,
+            latency_count: 0,
+            latency_usual: None,
+            steered_at: Duration::ZERO,
+        }
+    }
+
+    /// How much may be outstanding.
+    pub fn size(&self) -> u32 {
+        self.size as u32
+    }
+
+    /// How much is.
+    pub fn outstanding(&self) -> u32 {
+        self.outstanding
+    }
+
+    /// Whether more may be sent. The last item may overdraw the window, so that none is too large ever to go.
+    pub fn has_room(&self) -> bool {
+        self.outstanding < self.size()
+    }
+
+    /// Whether it can shrink no further.
+    pub fn is_smallest(&self) -> bool {
+        self.size() <= self.limits.min
+    }
+
+    /// Counts work that is sent.
+    pub fn take(&mut self, work: u32) {
+        self.outstanding += work;
+        self.used = self.used.max(self.outstanding);
+    }
+
+    /// Stops counting work that has been answered or given up.
+    pub fn release(&mut self, work: u32) {
+        self.outstanding -= work;
+    }
+
+    /// Takes in an answer. Only work that was sent since the last change shows what that change has done.
+    pub fn record(&mut self, sent_at: Duration, now: Duration) {
+        if sent_at >= self.steered_at {
+            self.latency_sum += now - sent_at;
+            self.latency_count += 1;
+        }
+    }
+
+    /// Makes it at least this large, for a peer that takes over another's work.
+    pub fn widen(&mut self, size: u32) {
+        self.size = self.size.max(size.min(self.limits.max).into());
+    }
+
+    /// Acts on the queueing delay that the peer has just reported, at most once in a round trip.
+    pub fn steer(&mut self, delay: Duration, now: Duration) {
+        let latency = match self.latency_sum.checked_div(self.latency_count) {
+            Some(latency) => latency,
+            // A peer with a long queue of older work may answer nothing new for a long time.
+            None if self.used > 0 && delay.min(now - self.steered_at) > self.limits.latency_slack => delay,
+            None => return,
+        };
+        (self.latency_sum, self.latency_count) = (Duration::ZERO, 0);
+        let used = f64::from(std::mem::replace(&mut self.used, self.outstanding));
+        self.steered_at = now;
+        let headroom = self.latency_allowed(latency).div_duration_f64(latency);
+        let (min, max) = (f64::from(self.limits.min), f64::from(self.limits.max));
+        let size = if delay > DELAY_TARGET || headroom < 1.0 {
+            // This is the share of a round trip that is left once the excess queue is gone. It applies to what was
+            // used, or a window that has grown far past that would take several round trips to bite.
+            let useful = 1.0 - delay.saturating_sub(DELAY_TARGET).div_duration_f64(latency.max(delay));
+            self.size.min(used) * useful.min(headroom).clamp(FACTOR_MAX.recip(), BACKOFF)
+        } else if used >= self.size.floor() {
+            // The first answers after a rise do not show it yet, so each rise takes half of the headroom.
+            self.size * if delay < DELAY_TARGET / 4 { headroom.sqrt().min(FACTOR_MAX) } else { 1.0 } + min / 2.0
+        } else {
+            self.size
+        };
+        self.size = size.clamp(min, max);
+    }
+
+    fn latency_allowed(&mut self, latency: Duration) -> Duration {
+        let is_smallest = self.is_smallest();
+        let usual = self.latency_usual.get_or_insert(latency);
+        if latency < *usual {
+            *usual -= (*usual - latency) / 8;
+        } else if is_smallest {
+            // The smallest window has not helped, so the peer has become slower, not fuller.
+            *usual = latency;
+        }
+        2 * *usual + self.limits.latency_slack
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::VecDeque;
+
+    const LIMITS: WindowLimits =
+        WindowLimits { min: 16, start: 256, max: 16_384, latency_slack: Duration::from_millis(300) };
+
+    /// A sender with endless work, and a peer that does `speed` units a millisecond and answers `transit` later.
+    struct Link {
+        window: Window,
+        millis: u64,
+        queue: VecDeque<u64>,
+        answers: VecDeque<(u64, u64)>,
+    }
+
+    impl Link {
+        fn new() -> Self {
+            Self { window: Window::new(&LIMITS), millis: 0, queue: VecDeque::new(), answers: VecDeque::new() }
+        }
+
+        /// Returns the share of the peer's capacity that was used, and the longest latency.
+        fn run(&mut self, millis: u64, speed: usize, transit: u64, reports_queue: bool) -> (f64, u64) {
+            let (mut answered, mut slowest) = (0, 0);
+            for _ in 0..millis {
+                self.millis += 1;
+                while self.window.has_room() {
+                    self.window.take(1);
+                    self.queue.push_back(self.millis);
+                }
+                let done = self.queue.drain(..speed.min(self.queue.len()));
+                self.answers.extend(done.map(|sent| (sent, self.millis + transit)));
+                while let Some((sent, _)) = self.answers.pop_front_if(|(_, due)| *due <= self.millis) {
+                    self.window.release(1);
+                    self.window.record(Duration::from_millis(sent), Duration::from_millis(self.millis));
+                    (answered, slowest) = (answered + 1, slowest.max(self.millis - sent));
+                }
+                let delay = self.queue.front().filter(|_| reports_queue).map_or(0, |sent| self.millis - sent);
+                self.window.steer(Duration::from_millis(delay), Duration::from_millis(self.millis));
+            }
+            (f64::from(answered) / (millis * speed as u64) as f64, slowest)
+        }
+    }
+
+    #[test]
+    fn it_keeps_a_peer_of_any_speed_busy_with_a_short_queue() {
+        let mut link = Link::new();
+        for speed in [500, 5, 100] {
+            link.run(4000, speed, 5, true);
+            let (used, slowest) = link.run(2000, speed, 5, true);
+            assert!(used > 0.98 && slowest <= 30, "{used} of {speed} used, with waits of {slowest} ms");
+        }
+    }
+
+    #[test]
+    fn it_bounds_a_queue_that_the_peer_cannot_see() {
+        let mut link = Link::new();
+        link.run(1000, 100, 5, true);
+        link.run(2000, 5, 5, false);
+        let (used, slowest) = link.run(20_000, 5, 5, false);
+        assert!(used > 0.98 && slowest <= 400, "{used} used, with waits of {slowest} ms");
+    }
+
+    #[test]
+    fn it_grows_for_a_peer_that_has_become_slower_and_not_fuller() {
+        for (transit, settling) in [(200, 2000), (1000, 30_000)] {
+            let mut link = Link::new();
+            link.run(1000, 10, 5, true);
+            link.run(settling, 10, transit, false);
+            let (used, _) = link.run(10_000, 10, transit, false);
+            assert!(used > 0.85, "{used} used at {transit} ms");
+        }
+    }
+}
