@@ -170,7 +170,7 @@ impl Group {
     /// Notes a message in the timers, and says whether Raft should see it.
     pub(super) fn admits(&mut self, from: NodeId, term: u64, step: &Step, cx: &mut Context) -> bool {
         let awake = self.timers.awake;
-        let deafness = self.timers.silences.note(from, step, awake);
+        let deafness = self.timers.silences.note(from, step, term < self.node.term(), awake);
         if matches!(step, Step::Ping { .. }) {
             return true;
         }

@@ -55,20 +55,23 @@ impl Silences {
     }
 
     /// Takes in any message from a peer. For a leader's, returns how long that leader has been deaf to a quorum.
-    pub fn note(&mut self, from: NodeId, step: &Step, now: Duration) -> Duration {
-        let before = self.leaders.remove(&from);
+    pub fn note(&mut self, from: NodeId, step: &Step, is_of_old_term: bool, now: Duration) -> Duration {
+        let before = self.leaders.remove(&from).filter(|before| now - before.at < TIMEOUT_MAX);
         let deafness = match *step {
-            // The answer to the last heartbeat or two may well be on its way.
+            // The answers to the last heartbeats may well be on their way.
             Step::Heartbeat { unheard_millis, .. } => Some(Duration::from_millis(unheard_millis.into()))
-                .map(|unheard| if unheard > 2 * HEARTBEAT { unheard } else { Duration::ZERO }),
+                .map(|unheard| if unheard > 3 * HEARTBEAT { unheard } else { Duration::ZERO }),
             Step::Append { .. } | Step::Snapshot(_) => Some(before.map_or(Duration::ZERO, |heard| heard.deafness)),
             _ => None,
         };
-        self.leaders.extend(deafness.map(|deafness| (from, Heard { at: now, deafness })));
+        // A deposed leader that speaks again has ended its silence, unless it is still deaf.
+        let is_watched = |deafness: &Duration| !is_of_old_term || before.is_some() && !deafness.is_zero();
+        self.leaders.extend(deafness.filter(is_watched).map(|deafness| (from, Heard { at: now, deafness })));
         let deafness = deafness.unwrap_or_default();
         if let Some(before) = before {
             // Deafness counts only once it is over, or the time-out would run ahead of a leader that stays deaf.
-            let silence = now - before.at + if deafness < before.deafness { before.deafness } else { Duration::ZERO };
+            let ended = if deafness < before.deafness { before.deafness } else { Duration::ZERO };
+            let silence = now - before.at + ended;
             if silence < TIMEOUT_MAX {
                 self.waits.note(silence, now);
             }

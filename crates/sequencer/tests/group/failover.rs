@@ -104,6 +104,23 @@ fn an_outage_does_not_lengthen_the_timeout() {
 }
 
 #[test]
+fn a_deposed_leader_that_is_slow_to_find_its_successor_does_not_lengthen_the_timeout() {
+    let mut rig = Rig::new(11);
+    let old = rig.leader();
+    rig.node(old).is_paused = true;
+    rig.cuts.extend(VOTERS.map(|id| (id, old)));
+    rig.run(ms(2000));
+    // It sends heartbeats of its old term, and then its connections are made anew.
+    rig.node(old).is_paused = false;
+    rig.run(ms(2));
+    rig.isolate(old);
+    rig.run(ms(150));
+    rig.cuts.clear();
+    rig.run(ms(1000));
+    assert_eq!(survived(&mut rig, &[130]), 0);
+}
+
+#[test]
 fn a_leader_that_misses_its_only_follower_for_a_moment_carries_on() {
     let mut rig = Rig::new(8);
     let [leader, follower, dead] = rig.roles();
