@@ -66,6 +66,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Counters that payees have seen](leaked-counters.md)
 - [Invoices that nobody pays, and invoices that repeat](invoices-and-restore.md)
 - [A wallet that has been rolled back](old-wallet-copies.md)
+- [A wallet at a slow bank](slow-bank.md)
 - [Which clock a wallet goes by](wallet-time.md)
 - [Can one list of keysets serve three wallets?](stock-wallets-and-rotation.md)
 - [A load generator that is not the bottleneck](load-generator.md)

@@ -20,7 +20,20 @@ derivation bounds the search. Something must be signed nearby, either before the
 | **Counters within 200 of a signed one, and random outputs beyond** | Chosen. Only a sale after about 40 unpaid invoices needs the second swap, which brings counters within reach again. |
 
 Swaps of strangers' coins had the same fault in another form. Refused counters were given back only if they were the newest, so many
-forged tokens in flight together left a gap. They now have a reach too, of 2,000.
+forged tokens in flight together left a gap. We first gave them a reach of 2,000, which our own restore crosses and no other does. It
+needed no forger: 32 locked payments that were settled early and then collected left 320 counters unsigned. With 42, cdk-cli restored 42
+of 1,042. The recipe stops after three empty batches of 100, so 299 is the longest gap that it crosses wherever the batches begin.
+
+| Option | Why not |
+|---|---|
+| Give a settle no counters until its lock opens | It mends that case only. Forged tokens and payments in flight leave the same gap. |
+| One reach for everything, and random outputs beyond | The swap that moves random coins to counters needs counters itself, and words would not restore an uncollected token. |
+| **Three reaches: 200 for invoices, 264 for swaps that another may win, and a start within 299 for the wallet's own** | Chosen. The wallet's own swaps wait instead of going random. Each is soon signed or refused, so they never wait for a stranger. |
+
+A refused swap's counters are remembered, and come back once all later ones have. A folder of 0.2.0 gets back every unsigned counter
+beyond the invoices' reach when it is opened. A gap that it has already signed beyond stays: the folder does not say which of the counters
+in it belong to open invoices. No counter that a payee has seen is ever given back, since a token is shown only once it is signed and
+[locked coins use none](leaked-counters.md).
 
 cashu-ts and cdk-cli restore a shop whole after 700 unpaid invoices. Nutshell stops at 50 by default. We did not shrink the reach to
 suit it, since a shop with ten open invoices would then pay second fees.
@@ -38,10 +51,26 @@ of 100,000. Deriving outputs in batches made that affordable. Medians on one loa
 A wallet whose disk was rolled back cannot know it, so only randomness keeps its invoices apart. The outputs have none to spare: they
 must be NUT-13. So an invoice has a nonce, and its id covers that.
 
-A new version of the format would have stopped every payer of 0.1.0 from paying an upgraded shop. The nonce is therefore the fragment of
-the bank's URL, a field that wallets carry and sign but do not read. Such a payer still names the invoice by its outputs, so the payee
-files it under both names. For those payers' sake, a wallet that knows it was restored also keeps its invoices off every counter that
-the lost wallet's can have had, unless that was of 0.1.0 and left a longer gap.
+Release 0.2.0 hid the nonce in the fragment of the bank's URL and filed each invoice under two names, so that payers of 0.1.0 could still
+pay. That was code for old programs, and is gone: version B of the format has a field for it. Invoices of version A, and the files of
+names that are already there, are still read. A wallet that knows it was restored still keeps its invoices off every counter that the
+lost wallet's can have had. We had kept that for the old payers, and nearly deleted it with them. But a payer who holds two invoices with
+the same outputs can show one payment as evidence for both.
+
+## An invoice whose keyset has stopped issuing
+
+The payee used to be refused, so that no payment ever went by a spend that its invoice does not name. After `rotate seed` that hit every
+open invoice at once, and a locked payment then belonged to nobody for up to a week.
+
+| Option | Why not |
+|---|---|
+| Refuse `pay` once the keyset is inactive | It does nothing for tokens that are out, and refuses an invoice that was written a second before an ordinary rotation. |
+| Put the blinded outputs in the invoice, so that the payer can work out the spend under any keyset | Whoever sees the invoice can have them signed first. Spare random ones avoid that, but cost a second fee and 33 bytes a coin, and the payer's answer would depend on its list of keysets being fresh. |
+| **The payee collects with new outputs, once the bank has refused the invoice's** | Chosen. |
+
+The price is that the payer of an unlocked invoice then learns only that another spend has the coins. `settle` says why that may be the
+payee. A lock still proves it. The bank can no longer hold an invoice to one payment either, so the wallet lets one token at a time take
+this path, and none after one has cleared.
 
 ## A token that comes twice
 

@@ -35,6 +35,17 @@ has scanned.
   are not listed, and asks for the list again once a gateway has answered it.
 - The query after a rotation took the wallet's own swaps in flight for a copy's, and began scans that had no cause.
 
+## A token that the lost wallet received
+
+A copy's swap of such a token is refused, or answered as a retry, and both ended as "refused" though the money was in the purse. The
+receipts name the spend, which is a hash of its inputs and outputs. So the wallet tries each run of the counters that only a scan showed
+to be signed, and calls the token a repeat if one fits. It searches the latest 20,000, since anybody can hand in a spent token.
+
+With `--invoice`, a repeat says that the invoice is paid, and outputs alone cannot show that: a snapshot writes a new invoice on those
+of a paid one. So the wallet says it only of a token that is locked to the invoice, or of an invoice that the folder held when it was
+found to be a copy. That is wrong for a snapshot that wrote such an invoice and was then copied before anything gave it away. It then
+gives status 5 for that invoice, and never 0.
+
 ## What is left
 
 A snapshot's balance is the snapshot's until one of those signs appears, or its owner runs `rescan`. A scan cannot tell the coins of

@@ -25,7 +25,7 @@ These were decided by argument, not built twice.
 
 | Question | Rejected | Why |
 |---|---|---|
-| The invoice's keyset stops issuing before the token comes | The payee swaps for new outputs | It would be paid while the payer saw "not the invoice's spend". So the payee is refused, and the payer takes the coins back. With 90-day epochs that is rare. With epochs of 6 to 12 s on three seeds in five, it hit about one simulated payment in eight overall. |
+| The invoice's keyset stops issuing before the token comes | The payee swaps for new outputs | It would be paid while the payer saw "not the invoice's spend". So the payee was refused, until [a new seed showed the cost](invoices-and-restore.md#an-invoice-whose-keyset-has-stopped-issuing). With 90-day epochs it is rare. With epochs of 6 to 12 s on three seeds in five, it hit about one simulated payment in eight overall. |
 | Which key to lock to | The payee's lasting key | The bank sees every lock, and could link all of a payee's income. But a one-time key can be disowned. So the lasting key signs the invoice that names the one-time key. |
 | When a locktime has passed, or a coin expired | The wallet's clock | A wrong clock would then lose money. The wallet sends the swap and lets the bank say "not yet" or "expired". Its clock only decides when to refresh. |
 | Storage | One file for everything | Each payment would rewrite the whole history. The live state is one file, and a finished deal moves to its own. |

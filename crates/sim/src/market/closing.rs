@@ -24,7 +24,7 @@ impl Market {
     pub(super) fn lack(&self, world: &World) -> Option<String> {
         let is_busy = |user: &usize| {
             let user = &self.users[*user];
-            let is_asking = user.is_refresh_due || user.asking.iter().any(|ticket| ticket.deal.is_some());
+            let is_asking = user.is_refresh_due || !user.asking.is_empty();
             let is_asking = is_asking && self.stage > Stage::Trading;
             user.wallet.is_none() || !user.errands.is_empty() || !user.losses_due.is_empty() || is_asking
         };
