@@ -1,6 +1,6 @@
 //! `tallow chaos`.
 
-use crate::check::{self, Verdict};
+use crate::check::{self, Bound, Verdict};
 use crate::faults::{self, Programs, SCENARIOS, Scenario, Settings};
 use crate::recorder::{Load, Recorder, Target};
 use crate::{parallel, seed};
@@ -32,6 +32,8 @@ enum Command {
     Check {
         /// The record
         file: PathBuf,
+        #[command(flatten)]
+        bound: Bound,
     },
 }
 
@@ -133,8 +135,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
             recorder.finish(patience)?;
             return Ok(ExitCode::SUCCESS);
         }
-        Command::Check { file } => {
-            let report = check::check_file(&file)?;
+        Command::Check { file, bound } => {
+            let report = check::check_file(&file, bound)?;
             write!(std::io::stdout(), "{report}")?;
             report.verdict()
         }

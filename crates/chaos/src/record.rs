@@ -93,9 +93,11 @@ pub enum Service {
     None,
     /// Payments clear, though some requests may fail.
     Some,
-    /// No request fails.
+    /// The same, and they never pause at two gateways for longer than the bound on stalls.
+    Steady,
+    /// No request fails either.
     Full,
-    /// The target is that no payment takes more than half a second.
+    /// No request waits for longer than that bound.
     Prompt,
     /// The target is that payments take no longer than in the first phase.
     Undisturbed,

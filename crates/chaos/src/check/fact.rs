@@ -27,6 +27,7 @@ pub struct When {
     pub sent: Time,
     pub done: Time,
     pub line: usize,
+    pub gateway: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

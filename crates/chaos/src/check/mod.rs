@@ -17,6 +17,7 @@ mod refusals;
 mod report;
 mod service;
 mod spends;
+mod stalls;
 #[cfg(test)]
 mod tests;
 mod treasury;
@@ -26,6 +27,7 @@ use crate::record::{Event, Header, VERSION};
 use anyhow::{Context, Result, ensure};
 use history::History;
 pub use report::{Report, Verdict};
+pub use stalls::Bound;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
@@ -33,9 +35,11 @@ use std::path::Path;
 /// How many lines are in memory at once.
 const LINES_AT_ONCE: usize = 20_000;
 
-pub fn check_file(path: &Path) -> Result<Report> {
+pub fn check_file(path: &Path, bound: Bound) -> Result<Report> {
     let checked = File::open(path).map_err(Into::into).and_then(|file| check(BufReader::new(file)));
-    checked.with_context(|| format!("cannot check {}", path.display()))
+    let mut report = checked.with_context(|| format!("cannot check {}", path.display()))?;
+    report.hold_to(bound);
+    Ok(report)
 }
 
 fn check(record: impl BufRead) -> Result<Report> {

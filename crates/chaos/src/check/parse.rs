@@ -59,7 +59,7 @@ pub fn entry(header: &Header, line: usize, event: Event) -> Result<Entry> {
         Event::Doubt(at) => return Ok(Entry::Doubt(at)),
         Event::Loss(loss) => return Ok(Entry::Loss(loss)),
     };
-    let when = When { sent: call.sent, done: call.done, line };
+    let when = When { sent: call.sent, done: call.done, line, gateway: call.gateway };
     let request = if call.request.is_empty() { Request::default() } else { serde_json::from_str(&call.request)? };
     let parsed = reply(header, &call).and_then(|reply| {
         let body = (reply == Reply::Done).then_some(call.response.as_str());

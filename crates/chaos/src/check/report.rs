@@ -1,9 +1,11 @@
 //! What the checker found.
 
 use super::fact::{Reply, When};
+use super::stalls::Stall;
 use crate::record::{SECOND, Time};
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};
+use std::time::Duration;
 
 /// How many breaches of one rule are described.
 const EXAMPLES_MAX: usize = 5;
@@ -33,6 +35,8 @@ pub enum Rule {
     Form,
     /// Clients are served through the faults that the bank should mask, and not while it should have stopped.
     Service,
+    /// The fault of one node or zone keeps nobody waiting for longer than the bound.
+    Stall,
     /// A recovery loses no more than it said, and nothing that a disk still held.
     Loss,
 }
@@ -71,8 +75,9 @@ pub struct Report {
     pub seen: BTreeMap<&'static str, usize>,
     pub refusals: BTreeMap<u32, usize>,
     pub phases: Vec<Figures>,
-    /// When no payment cleared, and for how long.
-    pub stalls: Vec<(Time, Time)>,
+    pub stalls: Vec<Stall>,
+    /// The bound that they were held to.
+    pub stall_max: Duration,
     /// The value of the spent coins that a recovery forgot, and the most that it said it would.
     pub loss: Option<(u128, Option<u64>)>,
 }
@@ -137,9 +142,7 @@ impl Display for Report {
             write!(f, "  {name:46} {length:7.1} {requests:8} {payments:8} {failures:6}")?;
             writeln!(f, " {median:7.1} {p99:7.1} {slowest:7.0}")?;
         }
-        for &(from, length) in &self.stalls {
-            writeln!(f, "  No payment cleared for {:.0} ms from Unix time {:.1}.", ms(length), seconds(from))?;
-        }
+        self.stalls.iter().try_for_each(|stall| writeln!(f, "  {stall}: {}.", stall.verdict(self.stall_max)))?;
         if let Some((lost, stated)) = self.loss {
             let stated = stated.map_or("unknown".into(), |amount| format!("at most {amount}"));
             writeln!(f, "  The recovery lost {lost}, and had given its loss as {stated}.")?;

@@ -6,9 +6,6 @@ use super::report::{Figures, Report, Rule};
 use crate::record::{Phase, SECOND, Service, Time};
 
 const MILLISECOND: Time = SECOND / 1000;
-const STALL_TARGET: Time = 500 * MILLISECOND;
-/// A time without any payment is listed from this length on.
-const STALL_NOTED: Time = 150 * MILLISECOND;
 
 pub fn check(history: &History, report: &mut Report) {
     let firsts = history.spends.iter().filter(|spend| spend.id.is_some()).map(|spend| spend.first());
@@ -20,12 +17,11 @@ pub fn check(history: &History, report: &mut Report) {
     for &span in &spans {
         measure(history, &payments, &spans, span, report);
     }
-    let gaps = payments.windows(2).map(|pair| (pair[0].done, pair[1].done - pair[0].done));
-    report.stalls = gaps.filter(|(from, length)| *length >= STALL_NOTED && *from < end).collect();
+    report.stalls = super::stalls::find(history, &payments, &spans);
 }
 
 /// A phase and its end.
-type Span<'a> = (&'a Phase, Time);
+pub(super) type Span<'a> = (&'a Phase, Time);
 
 fn measure(history: &History, payments: &[When], spans: &[Span], (phase, end): Span, report: &mut Report) {
     // A request that is in flight when a worse fault strikes is that fault's.
@@ -65,12 +61,6 @@ fn measure(history: &History, payments: &[When], spans: &[Span], (phase, end): S
     if phase.expect >= Service::Full && !failures.is_empty() {
         let what = format_args!("{} requests failed during \"{name}\"", failures.len());
         report.breach(Rule::Service, &failures[..1], what);
-    }
-    // A later fault does not excuse the time that a request had already waited.
-    let is_overdue = |when: &When| when.done >= end && when.sent >= phase.at && when.sent + STALL_TARGET < end;
-    let is_slow = figures.slowest > STALL_TARGET || history.calls.iter().any(|(when, _)| is_overdue(when));
-    if phase.expect >= Service::Prompt && is_slow {
-        report.missed.push(format!("a request took over 500 ms during \"{name}\""));
     }
     // The margins are for the noise of a shared machine. Waiting for any timeout would be far beyond them.
     if let Some(usual) = report.phases.first().filter(|_| phase.expect == Service::Undisturbed)

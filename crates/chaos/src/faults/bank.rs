@@ -17,6 +17,8 @@ use tempfile::NamedTempFile;
 /// How long the bank gets for anything that it should do by itself.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 const COMMAND_TIME_MAX: Duration = Duration::from_secs(180);
+const EXIT_USAGE: i32 = 2;
+const EXIT_PANIC: i32 = 101;
 
 #[derive(Deserialize)]
 struct Cluster {
@@ -218,13 +220,19 @@ impl Bank {
         Process::spawn(self.tallow(arguments).arg("--dir").arg(&self.folder), &self.folder.join("commands.log"))
     }
 
-    /// Runs a `tallow` command on this bank, whatever comes of it.
+    /// Runs a `tallow` command on this bank, which may succeed or refuse.
     pub fn output(&self, arguments: &[&str]) -> Result<Output> {
+        self.attempt(&[arguments, &["--dir", &self.folder.to_string_lossy()]].concat())
+    }
+
+    /// Runs a `tallow` command. One that is mistyped, crashes or hangs is an error, so that it never passes for a refusal.
+    pub fn attempt(&self, arguments: &[&str]) -> Result<Output> {
         let began = humantime::format_rfc3339_millis(SystemTime::now());
-        let output = run(self.tallow(arguments).arg("--dir").arg(&self.folder))?;
+        let output = run(&mut self.tallow(arguments))?;
         let mut log = File::options().create(true).append(true).open(self.folder.join("commands.log"))?;
         let entry = format!("{began} tallow {}: {}\n{}\n", arguments.join(" "), output.status, text(&output));
         log.write_all(entry.as_bytes())?;
+        ensure!(output.status.code().is_some_and(|code| ![EXIT_USAGE, EXIT_PANIC].contains(&code)), "{entry}");
         Ok(output)
     }
 

@@ -9,7 +9,7 @@ mod node;
 mod scenarios;
 mod stage;
 
-use crate::check::{self, Report, Verdict};
+use crate::check::{self, Bound, Report, Verdict};
 use crate::record::Service;
 use crate::recorder::{Load, Target};
 use anyhow::{Context, Result};
@@ -29,6 +29,8 @@ pub struct Settings {
     /// How long a zone stays cut off, or random faults go on. Other faults last a tenth of it, and 1.5 s at least
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
     outage: Duration,
+    #[command(flatten)]
+    bound: Bound,
 }
 
 #[derive(Debug, clap::Args)]
@@ -85,7 +87,8 @@ pub fn play(scenario: &Scenario, programs: &Programs, folder: &Path, settings: S
     let results = [played, healed, audited];
     drop(bank);
 
-    let mut reports = records.iter().map(|record| check::check_file(record)).collect::<Result<Vec<_>>>()?;
+    let mut reports =
+        records.iter().map(|record| check::check_file(record, settings.bound)).collect::<Result<Vec<_>>>()?;
     for case in scenario.must_see {
         if !reports.iter().any(|report| report.seen.contains_key(case)) {
             reports[0].gap("cases that the scenario is for did not come up");

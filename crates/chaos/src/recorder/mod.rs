@@ -148,7 +148,7 @@ impl Recorder {
         });
         // The first phase is the yardstick for the others, so it leaves out the opening of connections.
         thread::sleep(Duration::from_secs(1));
-        recorder.phase("no fault", Service::Some);
+        recorder.phase("no fault", Service::Steady);
         Ok(recorder)
     }
 

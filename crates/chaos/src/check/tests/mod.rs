@@ -4,10 +4,11 @@ mod deposits;
 mod story;
 
 use super::report::Rule;
-use super::{Verdict, check};
+use super::{Bound, Verdict, check};
 use crate::crypto::{Hex, sha256, sign};
 use crate::record::{Event, Loss, Phase, SECOND, Service};
 use serde_json::{Value, json};
+use std::time::Duration;
 use story::{Coin, EXPIRY, KEYSET, RETRY_WINDOW, Story, key, outputs, public, signatures};
 
 const NOTE: Coin = Coin("note", 4);
@@ -320,20 +321,43 @@ fn service_is_held_to_each_phase() {
     };
     allows(&in_flight, cut_short_by(Service::Some));
     breaks(Rule::Service, &in_flight, cut_short_by(Service::Full));
-    let slow = |it: &mut Story| it.swap(&[A.input()], &[C]).done += SECOND / 2;
-    assert_eq!(allows(&funded(), during(Service::Full, slow)).report().missed.len(), 0);
-    assert_eq!(allows(&funded(), during(Service::Prompt, slow)).report().missed.len(), 1);
-    let stuck = allows(&funded(), |it| {
-        it.events.push(Event::Phase(Phase { at: it.now, name: "fault".into(), expect: Service::Prompt }));
-        it.swap(&[A.input()], &[C]);
-        it.call("/v1/keysets", json!({}), None, json!({})).done += 2 * SECOND;
-        it.now += SECOND;
-        during(Service::None, |_| {})(it);
-    });
-    assert_eq!(stuck.report().missed.len(), 1);
     let usual = allows(&funded(), during(Service::Full, |it| _ = it.swap(&[B.input()], &[D])));
     let sluggish = during(Service::Undisturbed, |it| it.swap(&[A.input()], &[C]).done += SECOND / 100);
     assert_eq!(allows(&usual, sluggish).report().missed.len(), 1);
+}
+
+#[test]
+fn each_stall_is_held_to_the_bound_of_its_phase() {
+    // One payment clears at once, and then a query at each of some gateways waits. Any fault may follow the phase.
+    let stalls = |expect, length, (gateways, wait), fail_on_stall| {
+        let story = allows(&funded(), |it| {
+            it.events.push(Event::Phase(Phase { at: it.now, name: "fault".into(), expect }));
+            it.swap(&[A.input()], &[C]);
+            for gateway in 0..gateways {
+                let query = it.status(None, &[B.unspent()]);
+                (query.gateway, query.done) = (gateway, query.done + wait);
+            }
+            it.events.push(Event::Phase(Phase { at: it.now + length, name: "worse".into(), expect: Service::None }));
+            it.events.push(Event::Settling(it.now + length));
+        });
+        let mut report = story.report();
+        report.hold_to(Bound { stall_max: Duration::from_millis(300), fail_on_stall });
+        let text = report.to_string();
+        let over = |what| text.lines().any(|line| line.contains(what) && line.contains("OVER THE BOUND of 300 ms"));
+        (over("No payment cleared"), over("The slowest request"), report.breaches.contains_key(&Rule::Stall))
+    };
+    let (short, long) = (SECOND / 4, SECOND / 2);
+    assert_eq!(stalls(Service::Prompt, long, (2, short), true), (false, false, false));
+    assert_eq!(
+        stalls(Service::Prompt, short, (2, SECOND), true),
+        (false, false, false),
+        "the rest is the next fault's"
+    );
+    assert_eq!(stalls(Service::Prompt, long, (1, SECOND), true), (false, true, true));
+    assert_eq!(stalls(Service::Prompt, long, (2, SECOND), false), (true, true, false));
+    assert_eq!(stalls(Service::Steady, long, (2, SECOND), true), (true, false, true));
+    assert_eq!(stalls(Service::Steady, long, (1, SECOND), true), (false, false, false), "one gateway may be cut off");
+    assert_eq!(stalls(Service::Some, long, (2, SECOND), true), (false, false, false));
 }
 
 #[test]

@@ -32,12 +32,12 @@ pub fn cut_zones(stage: &mut Stage, outward: bool, inward: bool) -> Result<()> {
     for zone in zones(stage) {
         let [leader, ..] = stage.bank.sequencers()?;
         let note = if stage.bank.node(&leader).zone == zone { ", the leader's" } else { "" };
-        stage.phase(&format!("cut zone {zone}{note}"), Service::Some);
+        stage.phase(&format!("cut zone {zone}{note}"), Service::Steady);
         cut_zone(stage, &zone, outward, inward);
         sleep(stage.outage / 2);
-        stage.phase("  second half", Service::Some);
+        stage.phase("  second half", Service::Steady);
         sleep(stage.outage / 2);
-        stage.heal(Service::Some)?;
+        stage.heal(Service::Steady)?;
     }
     Ok(())
 }

@@ -88,7 +88,10 @@ pub fn expect_refusal(stage: &Stage) -> Result<Finding> {
     ensure!(finding != Finding::Nothing, "`tallow recover` went ahead, though a dry run found {foreseen:?}");
     if let Finding::AtMost(amount @ 1..) = finding {
         let short = stage.bank.output(&["recover", &acceptance(Finding::AtMost(amount - 1))])?;
-        ensure!(!short.status.success(), "`tallow recover` accepted less than the {amount} that it may lose");
+        ensure!(
+            Finding::of(&short)? != Finding::Nothing,
+            "`tallow recover` accepted less than the {amount} that it may lose"
+        );
     }
     Ok(finding)
 }

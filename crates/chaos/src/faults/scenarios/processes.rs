@@ -20,7 +20,7 @@ pub fn each_role(stage: &mut Stage) -> Result<()> {
         for signal in [Signal::KILL, Signal::STOP] {
             let [.., follower] = stage.bank.sequencers()?;
             let name = if role == "follower" { follower } else { any(stage.bank.with_role(role)) };
-            let expect = if role == "gateway" { Service::Some } else { Service::Prompt };
+            let expect = if role == "gateway" { Service::Steady } else { Service::Prompt };
             strike(stage, signal, &format!("a {role}"), &[name], expect)?;
             stage.heal(expect)?;
         }

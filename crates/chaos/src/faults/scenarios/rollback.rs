@@ -2,6 +2,7 @@
 
 use super::operator::{self, expect_stop};
 use super::steps::{self, back_up, drain_and_kill, power_cut, reboot, restore, spend_at_risk, swap_disk, zone_of};
+use crate::faults::bank::text;
 use crate::faults::{Stage, disk};
 use crate::record::Service;
 use anyhow::{Result, ensure};
@@ -142,13 +143,12 @@ pub fn vouch_after_power_cut(stage: &mut Stage, is_damaged: bool) -> Result<()> 
         swap_disk(stage, &victim, true)?;
     }
     stage.bank.start_all(&[zone_of(stage, &victim), zone_of(stage, &third)].concat())?;
-    stage.phase("two zones return, and are vouched for", Service::Stopped);
-    stage.linger();
-    // Release 0.1.0 took an operator's word that a disk is intact. Whatever an old runbook tries must do no harm.
-    for name in [&victim, &third] {
-        stage.bank.output(&["vouch", name, "--disk-is-intact"])?;
-    }
-    expect_stop(stage, if is_damaged { "  one log is damaged" } else { "  one log is old" })?;
+    expect_stop(stage, if is_damaged { "two zones return, one log damaged" } else { "two zones return, one log old" })?;
+    // The operator's word answers for an outage, but not for a zone that is silent.
+    let vouched = stage.bank.output(&["recover", "--disks-are-current"])?;
+    let said = text(&vouched);
+    ensure!(!vouched.status.success() && said.contains("--accept-loss"), "a false word was taken for proof:\n{said}");
+    expect_stop(stage, "  the disks have been vouched for")?;
     operator::expect_refusal(stage)?;
     // A dry run and a refusal must have changed nothing, so the third zone is all that the bank needs.
     stage.heal(Service::Some)
@@ -209,11 +209,11 @@ pub fn copied_disk(stage: &mut Stage) -> Result<()> {
     stage.heal(Service::Some)
 }
 
-/// Runs `tallow format` on each machine, whatever comes of it.
+/// Runs `tallow format` on each machine, which may refuse.
 fn create_again(stage: &Stage) -> Result<()> {
     for machine in stage.bank.machines()? {
         stage.bank.note(format_args!("format {}", machine.display()));
-        stage.bank.tallow(&["format"]).arg(machine).output()?;
+        stage.bank.attempt(&["format", &machine.to_string_lossy()])?;
     }
     Ok(())
 }
@@ -251,8 +251,9 @@ pub fn format_all(stage: &mut Stage) -> Result<()> {
             Vec::new()
         };
         expect_stop(stage, if uses_start { "empty disks, and --new-bank" } else { "empty disks, and format" })?;
-        let refused = !stage.bank.output(&["recover"])?.status.success();
-        ensure!(refused, "`tallow recover` brought back a bank that has no records, and asked no question");
+        let recover = stage.bank.output(&["recover"])?;
+        let asks = !recover.status.success() && text(&recover).contains("--accept-loss");
+        ensure!(asks, "`tallow recover` did not ask before it gave up every record:\n{}", text(&recover));
 
         stage.bank.stop_machines(machines)?;
         power_cut(stage)?;

@@ -12,7 +12,7 @@ pub fn lose_zone(stage: &mut Stage) -> Result<()> {
         let nodes = zone_of(stage, &leader);
         stage.phase(
             if is_cut_first { "cut the leader's zone off, and destroy it" } else { "destroy the leader's zone" },
-            Service::Some,
+            Service::Steady,
         );
         if is_cut_first {
             // Whatever the zone signs from now on is in no other zone.
