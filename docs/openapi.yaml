@@ -317,6 +317,31 @@ paths:
         "403": { $ref: "#/components/responses/Unauthorized" }
         "503": { $ref: "#/components/responses/Unknown" }
 
+  /v1/treasury/mark:
+    post:
+      operationId: mark
+      summary: For the core system, show the bank the last mark that it gave, and get a new one.
+      description: A bank that has gone back to before that mark stops, and gives no answer.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [signature]
+              properties:
+                seen: { anyOf: [{ $ref: "#/components/schemas/Mark" }, { type: "null" }] }
+                signature: { $ref: "#/components/schemas/Schnorr" }
+      responses:
+        "200":
+          description: A mark that covers every answer that was given before the call.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Mark" }
+        "400": { $ref: "#/components/responses/Refused" }
+        "403": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unknown" }
+
   /v1/treasury/deposits:
     post:
       operationId: deposits
@@ -523,6 +548,13 @@ components:
     Point: { type: string, pattern: "^0[23][0-9a-fA-F]{64}$", description: A compressed point of secp256k1. }
     KeysetId: { type: string, pattern: "^01[0-9a-fA-F]{64}$", description: A whole version 2 id. }
     Hex32: { type: string, pattern: "^[0-9a-f]{64}$" }
+    Mark:
+      type: object
+      required: [mark, signature]
+      additionalProperties: false
+      properties:
+        mark: { type: string, description: Names an entry of the bank's log. Keep it as it is. }
+        signature: { $ref: "#/components/schemas/Schnorr" }
     Schnorr: { type: string, pattern: "^[0-9a-fA-F]{128}$", description: A BIP-340 signature. }
     Amount: { type: integer, minimum: 1, description: A power of two up to 2^63. }
     Problem:

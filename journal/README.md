@@ -31,6 +31,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Noticing that disks have gone back in time](old-disks.md)
 - [Bringing a stopped bank back](recovery.md)
 - [Failover timing](failover-timing.md)
+- [A bank that is restored whole](restored-whole.md)
 - [Log time](log-time.md)
 - [Measuring time by uptime](measured-time.md)
 - [When an operator's command is stale](stale-proposals.md)

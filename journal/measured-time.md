@@ -25,7 +25,7 @@ Uptime is Linux's `CLOCK_BOOTTIME`. Nobody can set it, it counts sleep, and it o
 from the log and the hellos, with no state of its own. A machine that reboots is anchored again from the other two, so the chain
 breaks only when all three are down at once. The anchors are written once in ten minutes.
 
-Of three measurements the middle one counts, and of two the later, because a paused virtual machine loses uptime and seldom gains it.
+Of three measurements the middle one counts, and of two the wall clocks [decide](#dating-locks).
 The old bound stays: log time never passes the wall clocks of a quorum. So no fast uptime can do harm by itself.
 
 Wall clocks and uptime drift apart when a time server steps the clock by a little. Within a minute of each other, the measured time
@@ -34,7 +34,8 @@ follows by 500 ppm, which is the most that NTP slews. A fixed tolerance for each
 ## When all three have rebooted
 
 Nothing measures that outage, and clocks that all boot 8 hours ahead look exactly like 8 hours without power. Always asking an
-operator would be safe, but every power cut would then leave locks late until somebody noticed. So the bank believes the clocks if:
+operator would be safe, but every power cut would then leave locks late until somebody noticed. (Past ten minutes it must
+[ask about the disks](restored-whole.md) anyway, which says nothing of the clocks.) So the bank believes the clocks if:
 
 - All three agree within a minute, and had not been seen to jump before the outage. The log remembers a jump for that purpose.
 - The outage is at most 7 days. That covers a long weekend, and is well inside the 30 days of retries.
@@ -57,6 +58,26 @@ earlier time is the safe one for locks and keysets. The anchors stay, so if the 
 Epochs never return to an earlier stage. The price is that an expired query of the payout or deposit feed can be replayed while log
 time is behind. It only reads, and an operator sees the alarm.
 
+## Dating locks
+
+Log time has a safe side, which is early. The date from which a lock runs has none: too early lets the payer take the coins back, and too
+late ties them up. It had been worked out by four cases, and each of these got through.
+
+| Case | Got | Now |
+|---|---|---|
+| An outage of 16 days, then `confirm-time` | A lock of 7 days opened after 3 s | Any doubt gives no date, and `/v1/time` is not `current`. Wallets of 0.2.0 already wait for that. |
+| One timer gains 72 s, and a peer reboots (market seed 10731) | The peer was anchored to the later of two measures. Two of three then agreed, and locks were dated 71 s ahead. | A rebooted machine's own wall clock chooses between two measures. A lone measure never anchors it ahead of that clock. |
+| A time server is 30 s slow | A lock began 31 s early | The date is the later of the wall clocks and the earliest of two or more measures. |
+| A time server is 8 hours fast after a blackout | Locks lasted 8 hours too long | An outage of over a minute dates nothing until the machines have been up as long, or for 5 minutes. |
+
+The last wait counts uptime, not time since the operator's answer, so that a bank that was held for a while, or a dev bank on a laptop,
+makes locks at once. With only two voters heard, a date needs their wall clocks or their uptimes to agree within 10 s.
+
+Some cases cannot be told apart. A lone timer that is 72 s fast looks like three wall clocks that went back, so locks wait for an operator.
+Timers that are all fast by under a minute look like a slow time server, and locks are then that much too long. We considered giving no date
+once the two kinds of clock differ by 10 s. A step of the time server by 30 s would then stop locks for 16 hours, which is how long the
+measured time takes to follow.
+
 ## What we got wrong
 
 - Each step is limited to four epochs, so that signers are not buried in keys to derive. We counted from log time, and after a rewind of
@@ -67,7 +88,7 @@ time is behind. It only reads, and an operator sees the alarm.
   that view, as a treasury note is, and the leader returns it if log time has gone back since. We found this by reading. The simulator
   did not reach it in 4,500 seeds with the rule broken, so only scripted cases check it.
 - The wallet [dates locks by log time](wallet-time.md), so a lock of 10 minutes would have lasted one while time caught up. `/v1/time` now
-  gives the lag. In doubt it gives none, because a lock that is years too long is worse than a short one.
+  gives the lag. In doubt it gave none and still called itself current, which was [wrong too](#dating-locks).
 - Certificates "never expire", but they begin in 1975, and a machine without a clock battery boots in 1970. They are now judged at a
   fixed time.
 - Tests that open an old bank and wait for a green status passed only on the day that the fixture was written. A fixture's age is an

@@ -41,6 +41,10 @@ impl Issued {
 
 /// Prints a token worth `amount`: the one that an earlier run for that amount left unfinished, or else a new one.
 pub fn run(folder: &BankFolder, amount: u64) -> Result<()> {
+    crate::treasury_mark::guard(folder, || issue(folder, amount))
+}
+
+fn issue(folder: &BankFolder, amount: u64) -> Result<()> {
     let is_inactive = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Failure::Refused(it)) if it.is(Code::KeysetInactive));
     let began = Instant::now();
     loop {

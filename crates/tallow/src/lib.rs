@@ -12,6 +12,7 @@ mod probe;
 mod setup;
 mod supervisor;
 mod treasury;
+mod treasury_mark;
 
 pub use cli::Cli;
 pub use dev::{Cluster, ClusterNode, LocalBank, Process};

@@ -1,6 +1,7 @@
 //! `tallow treasury`. It reaches the bank through its public API, as a core system does.
 
 use crate::operate::print;
+use crate::treasury_mark;
 use anyhow::{Result, bail, ensure};
 use clap::Subcommand;
 use std::process::ExitCode;
@@ -55,7 +56,7 @@ pub enum Order {
 /// A core system returns a payment that is refused and repeats one that is in doubt, so each has its own exit status.
 pub fn run(folder: &BankFolder, order: Order) -> Result<ExitCode> {
     let core = CoreSystem { client: &client(folder)?, key: &folder.treasury_key()?, bank: folder.receipt_key()? };
-    let Err(error) = carry_out(&core, &order) else { return Ok(ExitCode::SUCCESS) };
+    let Err(error) = treasury_mark::guard(folder, || carry_out(&core, &order)) else { return Ok(ExitCode::SUCCESS) };
     let status = match (error.downcast_ref(), order) {
         (Some(Failure::Unknown(_)), _) => EXIT_NOT_KNOWN_YET,
         (Some(Failure::Refused(refused)), _) if refused.is(Code::PaymentReused) => {
@@ -114,7 +115,8 @@ fn print_payouts(core: &CoreSystem, mut after: u64) -> Result<()> {
             print(serde_json::to_string(payout)?)?;
             after = payout.number;
         }
-        if after == page.last {
+        // After an unknown loss, the last number can be one that was skipped.
+        if after == page.last || page.payouts.is_empty() {
             return Ok(());
         }
     }

@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 use tallow::LocalBank;
-use tallow_cashu::treasury::{Acknowledgement, Cancellation, Deposit, DepositQuery, PayoutQuery};
+use tallow_cashu::treasury::{
+    Acknowledgement, Cancellation, Deposit, DepositQuery, MarkQuery, PayoutQuery, SignedMark,
+};
 use tallow_cashu::{Hex, SwapResponse};
 use tallow_setup::BankFolder;
 use tallow_wallet::{Client, Output, Swap, random, serial, unix_now};
@@ -126,6 +128,14 @@ fn the_bank_does_what_its_description_says() {
     api.post("/v1/treasury/deposit", json!(Deposit { request, payment: "3".into(), signature }));
     api.post("/v1/treasury/cancel", cancel);
     assert_eq!(api.get("/v1/mint/quote/treasury/{quote}", quote["quote"].as_str().unwrap())["cancelled"], true);
+
+    api.call("/v1/treasury/mark", "", Some(json!(MarkQuery { seen: None, signature })), 403);
+    let show = |seen: Option<SignedMark>| {
+        json!(MarkQuery { signature: sign(MarkQuery::digest(&pubkey, seen.as_ref())), seen })
+    };
+    let seen: SignedMark = serde_json::from_value(api.post("/v1/treasury/mark", show(None))).unwrap();
+    api.call("/v1/treasury/mark", "", Some(show(Some(SignedMark { signature, ..seen.clone() }))), 400);
+    api.post("/v1/treasury/mark", show(Some(seen)));
 
     let operations = |(path, item): (&String, &Value)| -> Vec<String> {
         item.as_object().unwrap().keys().map(|method| format!("{method} {path}")).collect()

@@ -6,7 +6,7 @@ use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use std::time::Duration;
 use tallow_cashu::treasury::{Acknowledgement, Cancellation, Deposit, DepositPage, DepositQuery, DepositRequest};
-use tallow_cashu::treasury::{PayoutPage, PayoutQuery, SignedPage};
+use tallow_cashu::treasury::{MarkQuery, PayoutPage, PayoutQuery, SignedMark, SignedPage};
 use tallow_cashu::{Code, Digest, Hex, Point, Reason, Signature, Unanswered};
 use tallow_curve::schnorr;
 
@@ -68,6 +68,23 @@ impl CoreSystem<'_> {
         self.post("/v1/treasury/acknowledge", &Acknowledgement { through, signature }).map(|IgnoredAny| ())
     }
 
+    /// Shows the bank the last mark that it gave, and returns a new one to keep. A bank that has gone back to before `seen`
+    /// stops instead of answering. There is no new mark if the bank does not accept the key.
+    pub fn mark(&self, seen: Option<&SignedMark>) -> Outcome<Option<SignedMark>> {
+        let query = MarkQuery { seen: seen.cloned(), signature: self.sign(MarkQuery::digest(&self.bank, seen)) };
+        self.send("/v1/treasury/mark", &query).and_then(|answer| match answer {
+            Ok(mark) if !self.has_signed(&mark) => {
+                Outcome::Unknown("a gateway gave a mark that the bank has not signed".into())
+            }
+            answer => Outcome::Cleared(answer.ok()),
+        })
+    }
+
+    /// Whether this bank gave the mark.
+    pub fn has_signed(&self, mark: &SignedMark) -> bool {
+        schnorr::verify(&self.bank.0, &SignedMark::digest(&mark.mark).0, &mark.signature.0)
+    }
+
     fn sign(&self, digest: Digest) -> Signature {
         Hex(self.key.sign(&digest.0))
     }
@@ -90,6 +107,11 @@ impl CoreSystem<'_> {
     /// Like [`Client::post`], but gives up at once where only the caller can help: on bad credentials, and on a
     /// cancellation of a deposit that it has not reported.
     fn post<T: DeserializeOwned>(&self, path: &str, call: &impl Serialize) -> Outcome<T> {
+        self.send(path, call).and_then(|answer| answer.map_or_else(Outcome::Unknown, Outcome::Cleared))
+    }
+
+    /// The inner error says what the caller must mend.
+    fn send<T: DeserializeOwned>(&self, path: &str, call: &impl Serialize) -> Outcome<Result<T, String>> {
         let read = |status, body: &[u8]| {
             if let Some(why) = serde_json::from_slice::<Refused>(body).ok().filter(|it| it.is(Code::SignatureInvalid)) {
                 return Outcome::Cleared(Err(format!("bad credentials, so mend them and send it again: {why}")));
@@ -99,7 +121,6 @@ impl CoreSystem<'_> {
             }
             Outcome::from_http(status, body).map(Ok)
         };
-        let answer = self.client.insist(path, Some(&to_json(call)), read);
-        answer.and_then(|answer| answer.map_or_else(Outcome::Unknown, Outcome::Cleared))
+        self.client.insist(path, Some(&to_json(call)), read)
     }
 }

@@ -10,11 +10,13 @@
 //! `bank`, the `pubkey` of `/v1/info`, so a signature is good at one bank only.
 
 mod deposits;
+mod mark;
 mod payouts;
 mod quote;
 mod request;
 
 pub use deposits::{Cancellation, Deposit, DepositPage, DepositQuery, Gap, PAYMENT_BYTES_MAX, RecordedDeposit};
+pub use mark::{MarkQuery, SignedMark};
 pub use payouts::{Acknowledgement, Payout, PayoutPage, PayoutQuery};
 pub use quote::{DESTINATION_BYTES_MAX, MeltQuote, MintQuote, QuoteVersion, Unreadable};
 pub use request::DepositRequest;
@@ -54,6 +56,8 @@ pub enum Call {
     Acknowledge(Acknowledgement),
     /// `POST /v1/treasury/cancel`
     Cancel(Cancellation),
+    /// `POST /v1/treasury/mark`
+    Mark(MarkQuery),
 }
 
 /// The answer to a [`Call`] other than a mint, which is answered like a swap. As JSON it is the body of the reply.
@@ -68,6 +72,8 @@ pub enum Answer {
     Payouts(SignedPage<PayoutPage>),
     /// Part of the deposit feed.
     Deposits(SignedPage<DepositPage>),
+    /// The furthest commit.
+    Mark(SignedMark),
     /// The deposit, cancellation or acknowledgement is committed.
     Recorded {},
 }

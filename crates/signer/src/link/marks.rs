@@ -5,8 +5,11 @@
 //! that sources that are on different histories are all exposed to the leader.
 
 use tallow_protocol::message::view::{Seen, Stamp};
-use tallow_protocol::{Generation, Lineage, Mark, NodeId, Position, View};
+use tallow_protocol::{Generation, LastSeen, Lineage, Mark, NodeId, Position, View};
 use tallow_seen::Contents;
+
+/// The source of the marks that the treasury shows. No member has this id.
+const TREASURY: NodeId = NodeId(0);
 
 #[derive(Default)]
 pub(crate) struct Marks {
@@ -41,6 +44,15 @@ impl Marks {
         stamp.mark.generation() == self.generation()
             && self.kept.incarnations.admit(from, stamp.incarnation)
             && self.accept(from, stamp.mark)
+    }
+
+    /// Takes note of a commit that the treasury has seen, if any, and returns the furthest that it now knows of.
+    pub fn exchange(&mut self, seen: Option<LastSeen>) -> LastSeen {
+        if let Some(LastSeen { mark, lineage }) = seen {
+            self.enter(&lineage);
+            self.accept(TREASURY, mark);
+        }
+        LastSeen { mark: self.list().into_iter().max().unwrap_or_default(), lineage: self.kept.lineage.clone() }
     }
 
     /// Forgets the nodes that have left, unless they told of more than the sequencer from which the view came.

@@ -90,7 +90,9 @@ impl Spend {
                 let signatures = signed.map(|(output, signed)| blind_signature(output.id, output.amount, signed));
                 Ok(Need::Reply(deal.success(signatures.collect(), view)))
             }
-            Progress::Refreshed(_) | Progress::Attested(_) | Progress::Feeds { .. } => unexpected(&progress),
+            Progress::Refreshed(_) | Progress::Attested(_) | Progress::Mark(_) | Progress::Feeds { .. } => {
+                unexpected(&progress)
+            }
         }
     }
 

@@ -54,7 +54,7 @@ impl Treasury {
             }
             // These are judged by the treasury keys and the time as they are now.
             Call::Payouts(_) | Call::Acknowledge(_) => Need::Refresh,
-            Call::Deposit(_) | Call::Cancel(_) | Call::Deposits(_) | Call::Mint(_) | Call::Melt(_) => {
+            Call::Deposit(_) | Call::Cancel(_) | Call::Deposits(_) | Call::Mark(_) | Call::Mint(_) | Call::Melt(_) => {
                 unreachable!("that has its own task")
             }
         };

@@ -1,6 +1,6 @@
 //! What `tallow treasury` promises to a core system.
 
-use crate::bank::{Bank, copy_folder, exchange, fail, read_token, tallow};
+use crate::bank::{Bank, Paid, TALLOW, copy_folder, exchange, fail, read_token, tallow, until};
 use serde_json::{Value, json};
 use std::io::{Read, Write};
 use std::net::TcpListener;
@@ -325,4 +325,33 @@ fn a_gateway_cannot_change_or_hide_a_payout() {
     for lie in [first.replace("customer", "thief"), first.replace("\"amount\":8", "\"amount\":9"), rest] {
         assert!(collect(lie).unwrap_err().to_string().contains("has not signed"));
     }
+}
+
+#[test]
+fn the_treasury_exposes_a_bank_that_is_restored_from_a_fresh_backup() {
+    let (mut bank, backup) = (Bank::start(&[]), TempDir::new().unwrap());
+    let (coins, data, mark) = (bank.issue(1), bank.dir().join("data"), bank.dir().join("treasury/seen.json"));
+    bank.stop();
+    copy_folder(&data, backup.path());
+    bank.restart(&[]);
+    Paid::new(&bank.client(), coins.clone());
+    bank.run(&["treasury", "payouts", "--after=0"]);
+
+    let kept = std::fs::read_to_string(&mark).unwrap();
+    std::fs::write(&mark, kept.replace("\"mark\": \"0", "\"mark\": \"1")).unwrap();
+    fail(bank.dir(), &["treasury", "payouts", "--after=0"], "seen.json is damaged");
+    std::fs::write(&mark, kept).unwrap();
+
+    bank.stop();
+    std::fs::remove_dir_all(&data).unwrap();
+    copy_folder(backup.path(), &data);
+    bank.restart(&[]);
+    let mut command = std::process::Command::new(TALLOW);
+    let mut reader = command.current_dir(bank.dir()).args(["treasury", "payouts", "--after=0"]).spawn().unwrap();
+    until("the reason", || bank.status()["stoppages"].to_string().contains("history lost"));
+    assert!(reader.try_wait().unwrap().is_none());
+    fail(bank.dir(), &["recover"], "");
+    bank.run(&["recover", "--accept-loss=1"]);
+    reader.kill().and_then(|()| reader.wait()).unwrap();
+    bank.run(&["treasury", "payouts", "--after=0"]);
 }

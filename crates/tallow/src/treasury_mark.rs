@@ -1,0 +1,56 @@
+//! The mark in `treasury/`. A core system runs its commands far more often than an operator does, so it is the first to
+//! meet a bank that has gone back to a fresh backup.
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use std::fs;
+use std::io::ErrorKind;
+use std::path::Path;
+use std::time::Duration;
+use tallow_cashu::Point;
+use tallow_cashu::treasury::SignedMark;
+use tallow_setup::{BankFolder, write_atomically};
+use tallow_wallet::{CoreSystem, Failure};
+
+/// A command that has done its work waits no longer than this for a new mark.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+struct Saved {
+    bank: Point,
+    seen: SignedMark,
+}
+
+/// Does `work` once the bank has shown that it holds all that earlier commands saw, and then keeps a new mark.
+pub fn guard<T>(folder: &BankFolder, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    let (client, key) = (crate::treasury::client(folder)?, folder.treasury_key()?);
+    let core = CoreSystem { client: &client, key: &key, bank: folder.receipt_key()? };
+    let path = folder.treasury_key_path().with_file_name("seen.json");
+    let seen = read(&path, &core)?;
+    match seen.as_ref().map(|seen| core.mark(Some(seen)).into_result()) {
+        // This must not pass for a refusal of the work.
+        Some(Err(Failure::Refused(refused))) => bail!("the bank does not take {}: {refused}", path.display()),
+        Some(Err(unknown)) => return Err(unknown.into()),
+        Some(Ok(_)) | None => {}
+    }
+    let outcome = work();
+    // The work stands whatever happens here, and the folder may be read-only.
+    let (bank, client) = (core.bank, &client.with_patience(PATIENCE));
+    if let Ok(Some(seen)) = (CoreSystem { client, key: &key, bank }).mark(seen.as_ref()).into_result() {
+        write_atomically(&path, &serde_json::to_vec_pretty(&Saved { bank, seen })?).ok();
+    }
+    outcome
+}
+
+/// One that a bank which was in this folder before has left counts for nothing.
+fn read(path: &Path, core: &CoreSystem) -> Result<Option<SignedMark>> {
+    let damaged = || format!("{} is damaged; delete it, or put back a copy", path.display());
+    let Saved { bank, seen } = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        bytes => serde_json::from_slice(&bytes.with_context(|| format!("cannot read {}", path.display()))?)
+            .with_context(damaged)?,
+    };
+    let is_ours = core.has_signed(&seen);
+    ensure!(is_ours || bank != core.bank, damaged());
+    Ok(is_ours.then_some(seen))
+}
