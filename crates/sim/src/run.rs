@@ -121,7 +121,8 @@ impl<S: Scenario> Run<S> {
         self.until(PATIENCE, |run| {
             let unready = run.world.ids(|member| !run.world.is_ready(member.id));
             let unready = (!unready.is_empty()).then(|| format!("nodes {unready:?} are not ready"));
-            unready.or_else(|| run.nemesis.rescuer.unfinished())
+            let undated = (!run.world.observer.dates.is_given).then(|| "the leader dates no locks".into());
+            unready.or(undated).or_else(|| run.nemesis.rescuer.unfinished())
         })?;
         self.nemesis.operator.order_last_audit();
         self.until(PATIENCE, |run| run.nemesis.operator.unfinished())?;
