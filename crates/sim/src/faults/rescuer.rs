@@ -101,7 +101,7 @@ impl Rescuer {
         }
         self.looks_at = now + LOOK_EVERY;
         // A bank that is held adds to its log, and serves nobody.
-        let is_held = world.observer.outage.has_struck && !world.is_any_signer_ready();
+        let is_held = world.may_doubt_outage() && !world.is_any_signer_ready();
         if !is_held
             && world.is_every_range_served()
             && !world.may_have_forked_voter(outcast)
