@@ -35,6 +35,7 @@ pub(super) async fn keep_link(transport: Rc<Transport>, peer: Peer, link: Rc<Lin
             match connect(&transport, identity, &address, &mut attempts).await.and_then(|it| it.checked(&transport)) {
                 Ok(session) => {
                     attempts = JoinSet::new();
+                    transport.rejections.borrow_mut().remove(&member.name);
                     if last_complaint.take().is_some() {
                         tracing::info!(peer = member.name, "connected again");
                     }
@@ -42,9 +43,7 @@ pub(super) async fn keep_link(transport: Rc<Transport>, peer: Peer, link: Rc<Lin
                 }
                 Err(error) => error,
             };
-        if let LinkError::Version(conflict) = error {
-            transport.version_conflict.set(Some(conflict));
-        }
+        transport.rejections.borrow_mut().extend(error.rejection().map(|why| (member.name.clone(), why)));
         let complaint = error.to_string();
         if last_complaint.as_ref() != Some(&complaint) {
             tracing::warn!(peer = member.name, address, error = complaint, "cannot reach a peer");

@@ -17,6 +17,7 @@ use directory::Directory;
 pub use greeting::VersionConflict;
 pub use listener::listen;
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
 use std::time::Duration;
@@ -72,6 +73,33 @@ impl From<io::Error> for LinkError {
     }
 }
 
+/// Why a peer that is running and within reach would not talk.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Rejection {
+    /// It runs another release.
+    Version(VersionConflict),
+    /// One side does not accept the other's certificate.
+    Certificate,
+}
+
+/// The peers whose last connection ended in a [`Rejection`], by name.
+pub type Rejections = Rc<RefCell<BTreeMap<String, Rejection>>>;
+
+impl LinkError {
+    fn rejection(&self) -> Option<Rejection> {
+        use rustls::Error::{AlertReceived, InvalidCertificate};
+        let tls = |error: &io::Error| error.get_ref().and_then(|cause| cause.downcast_ref::<rustls::Error>()).cloned();
+        match self {
+            Self::Version(conflict) => Some(Rejection::Version(*conflict)),
+            Self::Untrusted(_) | Self::Refused => Some(Rejection::Certificate),
+            Self::Io(error) if matches!(tls(error), Some(InvalidCertificate(_) | AlertReceived(_))) => {
+                Some(Rejection::Certificate)
+            }
+            _ => None,
+        }
+    }
+}
+
 /// The frames that are waiting for one peer.
 #[derive(Default)]
 struct Link {
@@ -103,8 +131,7 @@ pub(crate) struct Transport {
     wake: Rc<Notify>,
     tasks: RefCell<JoinSet<()>>,
     counts: RefCell<Counts>,
-    /// The latest that kept us from a peer that we dialled.
-    pub version_conflict: Rc<Cell<Option<VersionConflict>>>,
+    pub rejections: Rejections,
     started: Instant,
 }
 
@@ -127,7 +154,7 @@ impl Transport {
             wake,
             tasks: RefCell::default(),
             counts: RefCell::default(),
-            version_conflict: Rc::default(),
+            rejections: Rc::default(),
             started: Instant::now(),
         })
     }

@@ -8,14 +8,14 @@ pub mod status;
 pub mod time;
 pub mod vault;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use std::fmt::Display;
 use std::io::Write;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 use tallow_admin::{Admin, Audit, Procedure, Progress, Verdict};
-use tallow_protocol::{Machine, Member};
-use tallow_runtime::{Driver, Settings, block_on, new_context};
+use tallow_protocol::{Machine, Member, Role};
+use tallow_runtime::{Driver, Rejection, Settings, block_on, new_context};
 use tallow_setup::{BankFolder, Plan};
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -45,23 +45,17 @@ impl Operator {
 
     /// Runs a procedure, and shows its progress on standard error.
     pub fn run<P: Procedure + 'static>(&self, procedure: P) -> Result<P::Output> {
-        self.run_as(self.folder.admin(&self.plan)?, procedure)
+        self.drive(None, procedure, show_progress())
     }
 
-    /// Like [`Self::run`], with other credentials and members than those in `admin/`.
+    /// Like [`Self::run`], with other credentials and members than those in `admin/`. Nodes that refuse those
+    /// credentials count as silent, since only the caller can say why they might.
     pub fn run_as<P: Procedure + 'static>(&self, settings: Settings, procedure: P) -> Result<P::Output> {
-        let (mut shown, mut shown_at) = (Progress::default(), Instant::now());
-        let show = move |progress: &Progress| {
-            if *progress != shown && shown_at.elapsed() >= PROGRESS_EVERY {
-                eprintln!("  {progress}");
-                (shown, shown_at) = (progress.clone(), Instant::now());
-            }
-        };
-        Ok(self.drive(settings, procedure, show)?.finish()?)
+        self.drive(Some(settings), procedure, show_progress())
     }
 
     pub fn quietly<P: Procedure + 'static>(&self, procedure: P) -> Result<P::Output> {
-        Ok(self.drive(self.folder.admin(&self.plan)?, procedure, |_| {})?.finish()?)
+        self.drive(None, procedure, |_| {})
     }
 
     /// The members that have a bundle.
@@ -71,27 +65,37 @@ impl Operator {
 
     fn drive<P: Procedure + 'static>(
         &self,
-        settings: Settings,
+        other_settings: Option<Settings>,
         procedure: P,
         mut show: impl FnMut(&Progress) + 'static,
-    ) -> Result<Admin<P>> {
+    ) -> Result<P::Output> {
+        let is_own_certificate = other_settings.is_none();
+        let settings = other_settings.map_or_else(|| self.folder.admin(&self.plan), Ok)?;
         let settings = block_on(async {
             settings.look_up_members().await;
             settings
         })?;
         let seen = self.folder.last_seen()?;
         let admin = Admin::new(procedure, settings.members.clone()).with_patience(self.patience).with_mark(seen);
+        let sequencers = settings.members.iter().filter(|member| member.role == Role::Sequencer);
+        let sequencers: Vec<_> = sequencers.map(|member| member.name.clone()).collect();
         let driver = Driver::new(admin, new_context(), settings);
-        let (handle, version_conflict) = (driver.handle(), driver.version_conflict());
-        let handle = block_on(async move {
+        let (handle, rejections) = (driver.handle(), driver.rejections());
+        let majority = sequencers.len() / 2 + 1;
+        let rejecting = move || -> Vec<_> {
+            let all = sequencers.iter().filter_map(|name| Some((name.clone(), *rejections.borrow().get(name)?)));
+            all.filter(|(_, why)| is_own_certificate || *why != Rejection::Certificate).collect()
+        };
+        let (handle, rejecting) = block_on(async move {
             let watch = async {
-                loop {
+                // Without most of the sequencers there is no leader to wait for.
+                while rejecting().len() < majority {
                     tokio::time::sleep(PROGRESS_EVERY / 4).await;
                     handle.peek(|admin| show(admin.progress()));
                 }
             };
             tokio::select! { _ = driver.run() => {}, () = watch => {} }
-            handle
+            (handle, rejecting())
         })?;
         let admin = handle.into_machine().expect("the driver has ended");
         if admin.is_ready() && !self.is_dry_run {
@@ -101,11 +105,32 @@ impl Operator {
         if let Some(mark) = admin.new_mark().filter(|_| !self.is_dry_run) {
             self.folder.save_last_seen(mark).ok();
         }
-        match version_conflict.get() {
-            Some(conflict) if !admin.has_heard_a_sequencer() => Err(conflict.into()),
-            _ => Ok(admin),
+        let cause = explain(&rejecting).filter(|_| rejecting.len() >= majority || !admin.has_heard_a_sequencer());
+        cause.map_or_else(|| Ok(admin.finish()?), Err)
+    }
+}
+
+fn show_progress() -> impl FnMut(&Progress) {
+    let (mut shown, mut shown_at) = (Progress::default(), Instant::now());
+    move |progress: &Progress| {
+        if *progress != shown && shown_at.elapsed() >= PROGRESS_EVERY {
+            eprintln!("  {progress}");
+            (shown, shown_at) = (progress.clone(), Instant::now());
         }
     }
+}
+
+/// Why nodes that are running have turned a command away, if any has.
+fn explain(rejections: &[(String, Rejection)]) -> Option<anyhow::Error> {
+    let refusing = rejections.iter().filter(|(_, why)| *why == Rejection::Certificate).map(|(name, _)| name.as_str());
+    Some(match rejections.first()?.1 {
+        Rejection::Version(conflict) => conflict.into(),
+        Rejection::Certificate => anyhow!(
+            "your certificate was refused by {}, or theirs is from an authority that admin/ does not know. If the \
+             certificates were rotated, copy admin/ from whoever did that, or run `tallow bundles` beside the vault",
+            refusing.collect::<Vec<_>>().join(", ")
+        ),
+    })
 }
 
 pub fn load(args: &tallow_load::Args) -> Result<()> {

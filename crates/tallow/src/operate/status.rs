@@ -53,7 +53,7 @@ pub fn look(operator: &Operator) -> Result<StatusReport> {
     };
     let gateways = gateways.iter().map(|node| node.name.clone()).zip(readiness.into_iter().map(health));
     operator.quietly(Status::new().with_gateways(gateways.collect())).map_err(|error| match error.downcast_ref() {
-        Some(Error::Stalled(_)) => anyhow!("no sequencer answers: the bank is down or out of reach, or admin/ is old"),
+        Some(Error::Stalled(_)) => anyhow!("no sequencer answers: the bank is down or out of reach"),
         _ => error,
     })
 }

@@ -25,7 +25,7 @@ fn certificates_are_replaced_without_a_restart_or_a_failed_payment() {
         bank.run(&["rotate", "certificates"]);
     });
     bank.await_health();
-    fail(old.path(), &["status"], "no sequencer answers");
+    fail(old.path(), &["status"], "your certificate was refused");
 }
 
 #[test]

@@ -1,0 +1,34 @@
+//! `tallow recover` on a healthy bank, from an `admin/` that is damaged or out of date.
+
+use crate::bank::{Bank, Paid, copy_folder, fail, tallow};
+use std::fs;
+use tempfile::TempDir;
+
+#[test]
+fn a_damaged_mark_is_refused_by_name_and_stops_nothing() {
+    let bank = Bank::start(&["--no-restart"]);
+    bank.await_health();
+    let path = bank.dir().join("admin/seen.json");
+    let good = fs::read_to_string(&path).unwrap();
+    fs::write(&path, good.replace("\"position\": ", "\"position\": 9")).unwrap();
+    for command in [&["recover", "--dry-run"][..], &["status"]] {
+        fail(bank.dir(), command, "seen.json: it is damaged");
+    }
+    fs::remove_file(&path).unwrap();
+    assert!(bank.run(&["recover", "--dry-run"]).contains("nothing to recover"));
+    Paid::new(&bank.client(), bank.issue(3));
+}
+
+#[test]
+fn a_refused_certificate_is_named_and_nobody_is_told_to_empty_a_disk() {
+    let (bank, old) = (Bank::start(&["--no-restart"]), TempDir::new().unwrap());
+    fs::copy(bank.dir().join("bank.toml"), old.path().join("bank.toml")).unwrap();
+    copy_folder(&bank.dir().join("admin"), &old.path().join("admin"));
+    (0..4).for_each(|_| _ = bank.run(&["rotate", "certificates"]));
+    for command in [&["recover"][..], &["freeze", "1"], &["audit"], &["status"]] {
+        let output = tallow(old.path(), command);
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && said.contains("your certificate was refused"), "{command:?}: {said}");
+        assert!(said.contains("tallow bundles") && !said.contains("disk") && !said.contains("leader"), "{said}");
+    }
+}
