@@ -1,6 +1,7 @@
 //! The faults. Each scenario starts on a healthy bank under load, and leaves it healthy.
 
 mod disks;
+mod generations;
 mod links;
 mod members;
 mod operator;
@@ -57,6 +58,16 @@ pub const SCENARIOS: &[Scenario] = &[
         "sudden-loss",
         "Loses every log at once, with spends that only signers know of",
         recovery::sudden_loss,
+    )),
+    lossy(plain(
+        "rival-generation",
+        "Recovers from backups without a zone that is two recoveries further, and then starts it",
+        generations::rival,
+    )),
+    lossy(plain(
+        "signers-remember",
+        "Restores every log and store, and restarts the signers",
+        generations::signers_remember,
     )),
     plain("recover-raced", "Runs `tallow recover` twice at once", recovery::raced),
     plain("recover-undone", "Puts back disks from before a recovery", recovery::undone),
