@@ -6,6 +6,7 @@
 use super::Group;
 use std::collections::BTreeMap;
 use std::time::Duration;
+use tallow_protocol::message::peer::Report;
 use tallow_protocol::{Generation, History, Lineage, Mark, NodeId};
 
 /// How long a rival is remembered after it was last heard. Every node speaks to each sequencer several times as often.
@@ -47,8 +48,21 @@ impl Group {
     ///
     /// A recovery that was abandoned need not have been met, since a log then holds nothing of it but its first entry.
     pub(super) fn may_leave_for(&self, later: &Lineage) -> bool {
-        let settled = || self.outline().settled_generation();
-        later.overrules(self.generation()) || later.generation > self.generation() && later.overrules(settled())
+        let knows_a_commit = || self.missing.marks().iter().any(|mark| mark.generation() == self.generation());
+        let is_abandoned = || !knows_a_commit() && later.overrules(self.outline().settled_generation());
+        later.overrules(self.generation()) || later.generation > self.generation() && is_abandoned()
+    }
+
+    /// Whether to follow a peer into its generation.
+    ///
+    /// Commits that the generation lacks were given up by its recovery, unless disks have gone back since and a majority
+    /// has run on from before it. So they are dropped only once the generation is seen to have a majority without us.
+    pub(super) fn should_follow(&self, peer: NodeId, report: &Report) -> bool {
+        let drops_commits = self.is_serving() && !report.history.covers(&self.state.mark());
+        let mut others = self.sessions.reports().filter(|(node, _)| *node != peer);
+        report.committed.is_some()
+            && self.may_leave_for(&report.lineage)
+            && (!drops_commits || others.any(|(_, other)| other.lineage.includes(report.lineage.generation)))
     }
 
     /// The outline of its whole log.

@@ -106,3 +106,28 @@ fn a_sequencer_that_holds_nothing_of_an_abandoned_generation_follows_one_that_ne
     rig.settle();
     assert_eq!(rig.keys(3), keys_of(0..2));
 }
+
+#[test]
+fn a_majority_that_ran_on_from_before_a_recovery_stops_instead_of_dropping_its_commits() {
+    let mut rig = Rig::new(22);
+    rig.commit(0..1);
+    rig.settle();
+    let backups = VOTERS.map(|id| rig.node(id).disk.copy());
+    rig.recover_into(&lineage(1, &[]), 1, [1, 2]);
+    rig.commit(1..2);
+    rig.settle();
+    rig.cut_power(3);
+    let [one, two, three] = backups;
+    let recovered = std::mem::replace(&mut rig.node(3).disk, three);
+    restore(&mut rig, &[one, two]);
+    rig.start(3);
+    rig.commit(2..3);
+    rig.settle();
+
+    rig.cut_power(3);
+    rig.node(3).disk = recovered;
+    rig.start(3);
+    rig.run(ms(10_000));
+    assert_eq!(rig.find_leader(), None);
+    [1, 2].into_iter().for_each(|id| assert_eq!(rig.keys(id), [keys_of(0..1), keys_of(2..3)].concat()));
+}

@@ -71,6 +71,11 @@ impl Rescuer {
         self.is_hasty = world.random.percent(60);
     }
 
+    /// The operator will step in while faults go on.
+    pub fn hurry(&mut self) {
+        self.is_hasty = true;
+    }
+
     /// What is still to be done, if anything.
     pub fn unfinished(&self) -> Option<String> {
         (self.case.is_some() || !self.commands.is_empty()).then(|| "the operator is still recovering the bank".into())
@@ -106,6 +111,7 @@ impl Rescuer {
             && world.is_every_range_served()
             && !world.may_have_forked_voter(outcast)
             && !world.has_fenced_voter(outcast)
+            && !world.has_rivals(outcast)
         {
             self.served_at = now;
         }

@@ -41,7 +41,7 @@ impl Nemesis {
             StaggeredDisks | LoneZone => (&[follower], &[]),
             ThreeOldDisks | EveryDiskOld => (&course.cast, &[]),
             OldAndEmpty => (&[leader], &[follower]),
-            TwoDisksLost => (&[], &[leader, follower]),
+            TwoDisksLost | RivalGeneration => (&[], &[leader, follower]),
             ThreeDisksLost | CreatedAgain => (&[], &course.cast),
             _ => (&[], &[]),
         };
@@ -79,6 +79,11 @@ impl Nemesis {
             LoneZone => zone_of(follower, world).into_iter().for_each(|id| world.end(id, Death::PowerLoss)),
             ZoneAndReboot => world.end(follower, Death::PowerLoss),
             _ => {}
+        }
+        if kind == RivalGeneration {
+            world.setbacks += 1;
+            self.disaster = Some(course);
+            return self.await_first_recovery(world);
         }
         self.roll_stores_back(&course, world);
 

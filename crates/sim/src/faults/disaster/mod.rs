@@ -5,6 +5,7 @@
 
 mod blow;
 mod outage;
+mod rival;
 mod scripts;
 
 use super::strike::{cast, cut_both_ways};
@@ -64,6 +65,8 @@ pub enum Disaster {
     LongOutage,
     /// The same, and meanwhile every disk is put back from its backup.
     RestoredWhole,
+    /// Two disks are lost. Once the bank is recovered, two zones get their backups back while the third is away.
+    RivalGeneration,
 }
 
 impl Disaster {
@@ -80,6 +83,8 @@ pub(super) struct Course {
     backups: BTreeMap<NodeId, Backup>,
     spends_before: usize,
     began_at: Duration,
+    /// How many recoveries came before the latest blow.
+    recoveries_before: usize,
     lagging: Vec<NodeId>,
     absent: Vec<NodeId>,
     twin: Option<NodeId>,
@@ -99,6 +104,8 @@ pub(super) enum Act {
     Blow,
     /// The power returns after a long outage.
     Dawn,
+    /// Waits until this time for a recovery, and then undoes it in two zones.
+    Relapse(Duration),
     /// The twin and its original each keep one of the other sequencers, so that both have a majority.
     Split,
     /// The absent nodes return at this time, or as soon as the bank has been recovered.
@@ -132,6 +139,7 @@ impl Nemesis {
             }
             (Act::Blow, Some(_)) => self.blow(world),
             (Act::Dawn, Some(_)) => self.dawn(world),
+            (Act::Relapse(deadline), Some(_)) => self.relapse(deadline, world),
             (Act::Ripen, Some(course)) => {
                 let is_early = world.log().spends().len() < course.spends_before + SPENDS_AT_STAKE;
                 if is_early && now < course.began_at + PRELUDE_MAX {
@@ -149,7 +157,7 @@ impl Nemesis {
                 cut_both_ways(vec![peers[0], original], vec![peers[1], twin], until, world);
             }
             (Act::Split, Some(_)) => {}
-            (Act::End(at), Some(_)) if now < at && self.rescuer.recoveries == 0 => {
+            (Act::End(at), Some(course)) if now < at && self.rescuer.recoveries <= course.recoveries_before => {
                 self.plan(at.min(now + world.random.millis(20, 2000)), Later::Disaster(Act::End(at)));
             }
             (Act::End(_), Some(_)) => self.end_disaster(world),
@@ -174,8 +182,18 @@ impl Nemesis {
         }
         let (backups, lagging, absent, twin) = Default::default();
         let (spends_before, is_alone) = (world.log().spends().len(), world.random.percent(60));
-        self.disaster =
-            Some(Course { kind, cast, backups, spends_before, began_at: world.now(), lagging, absent, twin, is_alone });
+        self.disaster = Some(Course {
+            kind,
+            cast,
+            backups,
+            spends_before,
+            began_at: world.now(),
+            recoveries_before: 0,
+            lagging,
+            absent,
+            twin,
+            is_alone,
+        });
     }
 
     /// The absent nodes return. Someone may also put back a backup from before the recovery.
