@@ -33,6 +33,7 @@ Each was found by asking what else could go unanswered, or in the trace of a fai
 | The status of a token that it was taking back | Swaps without it, if the coins are stale. That question only saves work. |
 | A new list of keysets, which it asks for before every command | Carries on with the old. A swap for an outdated keyset is refused and made again. |
 | A restore of 500 or 1,000 outputs, which a slow bank never answered in time | Halves the request at each silence, down to 31, and doubles it at each answer |
+| 3,000 unused counters in every keyset, after a sign of a copy | Stops at 300, unless an earlier release has had the folder |
 | A gateway whose zone is cut off, for 10 s | Asks another after three times the usual wait, within a budget of one request in ten |
 
 In seed 59 the large restores were all that was left: sixteen wallets repeated them 80 times a second, and for 50 s the bank answered

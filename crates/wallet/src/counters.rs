@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-/// How many unsigned counters in a row end a scan. This wallet never leaves so many.
+/// How many unsigned counters in a row end a scan. Version 0.2.0 could leave 2,000.
 pub const GAP: u64 = 3000;
 /// The same for a seed that version 0.1.0 may have used, which left a few counters unsigned for every unpaid invoice.
 pub const GAP_LEGACY: u64 = 100_000;
@@ -15,7 +15,7 @@ pub const GAP_LEGACY: u64 = 100_000;
 pub const HIGH_START: u64 = 1 << 30;
 
 /// The longest gap that NUT-13's recipe always crosses. It stops after three empty batches of 100.
-const GAP_CROSSED: u64 = 299;
+pub const GAP_CROSSED: u64 = 299;
 /// How far past the last signed counter an invoice's outputs may lie.
 const INVOICE_REACH: u64 = 200;
 /// The same for a swap that another may win. It leaves room for any one token after the invoices, and for the wallet's
