@@ -9,8 +9,9 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+KEYS = {"p256": "ec -pkeyopt ec_paramgen_curve:P-256", "rsa2048": "rsa:2048", "rsa4096": "rsa:4096"}
 SELF_SIGNED = (
-    "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout public.key -out public.pem "
+    "openssl req -x509 -newkey {key} -nodes -keyout public.key -out public.pem "
     "-subj /CN=bench -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=critical,CA:FALSE"
 )
 
@@ -55,7 +56,9 @@ def running(command: list[str], is_ready: Callable[[], bool], env: dict[str, str
 
 
 @contextlib.contextmanager
-def dev_bank(command: list[str], folder: Path, tls: bool, port: int = 0, proxy: str | None = None) -> Iterator[None]:
+def dev_bank(
+    command: list[str], folder: Path, tls: bool, port: int = 0, proxy: str | None = None, key: str = "p256"
+) -> Iterator[None]:
     """Runs a command that ends in `tallow dev` and its flags. `proxy` is the address of a proxy to trust."""
     command = [*command, f"--dir={folder}", f"--port={port}", "--no-restart"]
     is_ready = (folder / "cluster.json").exists
@@ -63,7 +66,7 @@ def dev_bank(command: list[str], folder: Path, tls: bool, port: int = 0, proxy: 
         public = "proxy = true"
         with running(command, is_ready):
             if tls:
-                subprocess.run(shlex.split(SELF_SIGNED), cwd=folder, check=True, capture_output=True)
+                subprocess.run(shlex.split(SELF_SIGNED.format(key=KEYS[key])), cwd=folder, check=True, capture_output=True)
                 public = f"certificate = '{folder}/public.pem'\nkey = '{folder}/public.key'\nauthority = 'public.pem'"
         if proxy:
             public += f"\ntrusted_proxies = ['{proxy}']"

@@ -1,0 +1,105 @@
+#!/usr/bin/env python3
+"""Offers one gateway more phones than it can shake hands with, while merchants pay on 200 kept connections.
+
+Each phone opens a TLS connection from an address of its own, gives up after 2 to 10 s, and tries again until 10 s have
+passed. The gateway's best is what it clears just before, from phones that wait their turn. Every run has a new bank,
+and the exit status is 0 only if every run of the first program met every target.
+"""
+
+import argparse
+import itertools
+import math
+import sys
+from pathlib import Path
+
+import one_gateway
+from banks import KEYS
+from one_gateway import Gateway, Report, failures, per_second, row, sleep_until, sockets_each, start_for
+
+KEPT = "--rate=400 --connections=200 --threads=1"
+PHONES = "--phones=1 --threads=1"
+# More than a thread can shake hands with.
+RATE_ABOVE_BEST = {"p256": 14_000, "rsa2048": 4000, "rsa4096": 1000}
+BEST_SECONDS = 5
+PATIENCE_SECONDS = 10
+# The last phones to arrive may be trying for twice their patience.
+AFTER_SECONDS = 2 * PATIENCE_SECONDS + 4
+SHARE_MIN = 0.9
+P99_MS_MAX = 200
+RECOVERY_SECONDS_MAX = 2
+
+
+def best_rate(gateway: Gateway, key: str, threads: int) -> float:
+    rate, processes = RATE_ABOVE_BEST[key] // 2, 2 * threads
+    when = f"--start-at={start_for(rate * processes * BEST_SECONDS)} --duration={BEST_SECONDS}s"
+    kept = gateway.load(f"{KEPT} {when}")
+    loads = [gateway.load(f"{PHONES} {when} --rate={rate} --patience=1s", sockets=128) for _ in range(processes)]
+    kept.report()
+    return per_second([load.report() for load in loads], "cleared", range(1, BEST_SECONDS))
+
+
+def recovery_seconds(crowd: list[Report], probe: Report, best: float, last: int) -> float:
+    """From the last second in which the crowd had half the best rate of attempts end, until new phones are prompt for good."""
+
+    def is_busy(second: int) -> bool:
+        return sum(per_second(crowd, field, range(second, second + 1)) for field in ("cleared", "failed")) >= best / 2
+
+    def is_slow(second: int) -> bool:
+        return bool(probe["tally"]["seconds"][str(second)]["latency"]["p99_ms"] >= P99_MS_MAX)
+
+    ended, calm = (max(filter(test, range(last)), default=0) for test in (is_busy, is_slow))
+    return math.inf if calm == last - 1 else max(0.0, calm - ended)
+
+
+def measure(options: argparse.Namespace, gateway: Gateway, key: str, times: float, leave: str) -> list[object]:
+    """Returns the cells of one row. The last names the targets that were missed."""
+    best, seconds = best_rate(gateway, key, options.threads), options.seconds
+    rate = times * best
+    # A phone that vanishes takes the generator two descriptors, and its socket must stay open for a while.
+    sockets = rate * PATIENCE_SECONDS * (2 if leave == "vanish" else 1)
+    processes = max(2 * options.threads, math.ceil(sockets / sockets_each()))
+    start = start_for(rate * seconds)
+    flags = f"{PHONES} --start-at={start} --patience={PATIENCE_SECONDS}s --phones-leave={leave}"
+    crowd = [gateway.load(f"{flags} --rate={rate / processes:.0f} --duration={seconds}s") for _ in range(processes)]
+    throughout = f"--start-at={start} --duration={seconds + AFTER_SECONDS}s"
+    kept, probe = gateway.load(f"{KEPT} {throughout}"), gateway.load(f"{PHONES} --rate=50 {throughout}")
+    sleep_until(start + seconds - 1)
+    is_shown = gateway.metric("http_crowded") > 0
+    reports, merchants = [load.report() for load in crowd], kept.report()
+
+    storm = range(2, seconds)
+    paid, dialled = (per_second(reports, field, storm) for field in ("cleared", "sent"))
+    worst = min(per_second(reports, "cleared", range(second, second + 1)) for second in storm)
+    recovery = recovery_seconds(reports, probe.report(), best, seconds + AFTER_SECONDS)
+    targets = {
+        "paid": paid >= SHARE_MIN * best,
+        "kept": failures(merchants) == 0 and merchants["p99_ms"] < P99_MS_MAX,
+        "recovery": recovery <= RECOVERY_SECONDS_MAX,
+        "shown": is_shown,
+    }
+    missed = ", ".join(name for name, is_met in targets.items() if not is_met)
+    shares = [f"{dialled / best:.1f}", 100 * paid / best, 100 * worst / best]
+    return [best, *shares, merchants["p99_ms"], failures(merchants), recovery, one_gateway.memory_mib(gateway.pid), missed]
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    one_gateway.add_options(parser)
+    parser.add_argument("--keys", nargs="+", choices=KEYS, default=["p256", "rsa2048"])
+    parser.add_argument("--times", nargs="+", type=float, default=[1.3, 3, 10], help="new phones, over the best rate")
+    parser.add_argument("--leave", nargs="+", choices=["close", "vanish"], default=["close", "vanish"])
+    parser.add_argument("--seconds", type=int, default=15, help="how long new phones keep coming")
+    options = parser.parse_args()
+    results = ["Best/s", "Dialled, times", "Paid, %", "Worst second, %", "Kept p99, ms", "Kept failed", "Recovery, s"]
+    one_gateway.table("Bank", "Key", "Times", "Leave", *results, "MiB", "Missed")
+    misses, banks = 0, [options.tallow, *options.banks]
+    for key, times, leave, _, bank in itertools.product(options.keys, options.times, options.leave, range(options.runs), banks):
+        with one_gateway.gateway(options, bank, key) as gateway:
+            cells = measure(options, gateway, key, times, leave)
+        row(Path(bank).name, key, str(times), leave, *cells)
+        misses += bool(cells[-1]) and bank == options.tallow
+    return int(misses > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,144 @@
+"""A bank on loopback whose first gateway has cores of its own, and the load generators that call on it."""
+
+import argparse
+import contextlib
+import json
+import os
+import re
+import resource
+import subprocess
+import tempfile
+import time
+import urllib.request
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from banks import dev_bank
+
+Report = dict[str, Any]
+# The load generator keeps this many descriptors back, and a few for each thread.
+SPARE_FILES = 310
+# A slow machine funds about this many payments a second.
+FUNDING_RATE = 30_000
+
+
+def cores(text: str) -> list[int]:
+    first, _, last = text.partition("-")
+    return list(range(int(first), int(last or first) + 1))
+
+
+def add_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("tallow", help="the program, built with --release")
+    parser.add_argument("--banks", nargs="+", default=[], help="other releases, which take turns with it as the bank")
+    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--threads", type=int, default=1, help="the gateway's threads, each with a core")
+    parser.add_argument("--cores", type=cores, default=sorted(os.sched_getaffinity(0)), help="the gateway takes the last")
+
+
+def pin(pid: int, allowed: list[int]) -> None:
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        os.sched_setaffinity(int(task.name), allowed)
+
+
+def cpu_seconds(pid: int) -> float:
+    return sum(int((task / "schedstat").read_text().split()[0]) for task in Path(f"/proc/{pid}/task").iterdir()) / 1e9
+
+
+def memory_mib(pid: int, field: str = "VmHWM") -> float:
+    return int(re.findall(rf"{field}:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) / 1024
+
+
+def sleep_until(when: float) -> None:
+    time.sleep(max(0, when - time.time()))
+
+
+def start_for(payments: float) -> int:
+    """A time by which generators will have the coins for so many payments."""
+    return int(time.time() + 4 + payments / FUNDING_RATE)
+
+
+@dataclass
+class Load:
+    process: subprocess.Popen[str]
+    path: Path
+
+    def report(self) -> Report:
+        """Waits for the end. Requests may go unanswered, but no answer may be wrong."""
+        said = self.process.communicate()[0]
+        if not self.path.exists() or not self.path.read_text():
+            raise RuntimeError(said)
+        report: Report = json.loads(self.path.read_text())
+        if report["tally"]["broken"]:
+            raise RuntimeError(said)
+        return report
+
+
+@dataclass
+class Gateway:
+    tallow: str
+    folder: Path
+    url: str
+    pid: int
+    metrics_url: str
+    own_cores: list[int]
+    stack: contextlib.ExitStack
+    loads: int = 0
+
+    def metric(self, name: str) -> float:
+        with urllib.request.urlopen(self.metrics_url, timeout=30) as page:
+            return sum(map(float, re.findall(rf"^tallow_{name}(?:{{.*}})? (\S+)", page.read().decode(), re.MULTILINE)))
+
+    def load(self, flags: str, sockets: int | None = None, url: str | None = None) -> Load:
+        """Starts `tallow load run`. With `sockets`, no more phones than that call at once."""
+        self.loads += 1
+        path = self.folder / f"load-{self.loads}.json"
+        where = [f"--dir={self.folder}", f"--url={url or self.url}", f"--json={path}"]
+        command = [self.tallow, "load", "run", *where, *flags.split()]
+        if sockets:
+            command = ["prlimit", f"--nofile={sockets + SPARE_FILES}", *command]
+        process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        self.stack.callback(process.wait)
+        self.stack.callback(process.kill)
+        return Load(process, path)
+
+
+def sockets_each() -> int:
+    """How many sockets one generator can hold."""
+    return min(resource.getrlimit(resource.RLIMIT_NOFILE)[1], 20_000) - SPARE_FILES
+
+
+@contextlib.contextmanager
+def gateway(options: argparse.Namespace, bank: str, key: str | None) -> Iterator[Gateway]:
+    """Runs a new bank with the program `bank`. Without a `key` its gateways speak plain HTTP."""
+    others, own = options.cores[: -options.threads], options.cores[-options.threads :]
+    os.sched_setaffinity(0, others)
+    with contextlib.ExitStack() as stack:
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        command = [bank, "dev", f"--gateway-threads={options.threads}", "--signer-threads=2"]
+        stack.enter_context(dev_bank(command, folder, key is not None, key=key or "p256"))
+        cluster = json.loads((folder / "cluster.json").read_text())
+        node = next(node for node in cluster["nodes"] if node["name"] == "a-gateway")
+        pin(node["pid"], own)
+        url = cluster["gateways"][0].replace("http:", "https:" if key else "http:")
+        yield Gateway(options.tallow, folder, url, node["pid"], node["metrics_url"], own, stack)
+
+
+def per_second(reports: list[Report], field: str, seconds: range) -> float:
+    """The mean of a count over these seconds of the timed phase, for all the generators together."""
+    counts = (report["tally"]["seconds"].get(str(second), {}).get(field, 0) for report in reports for second in seconds)
+    return float(sum(counts)) / len(seconds)
+
+
+def failures(report: Report) -> int:
+    return int(sum(report["tally"]["failures"].values()))
+
+
+def table(*columns: str) -> None:
+    row(*columns)
+    print("|---" * len(columns) + "|", flush=True)
+
+
+def row(*cells: object) -> None:
+    print("| " + " | ".join(f"{cell:.0f}" if isinstance(cell, float) else str(cell) for cell in cells) + " |", flush=True)
