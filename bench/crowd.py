@@ -64,7 +64,7 @@ def measure(options: argparse.Namespace, gateway: Gateway, key: str, times: floa
     throughout = f"--start-at={start} --duration={seconds + AFTER_SECONDS}s"
     kept, probe = gateway.load(f"{KEPT} {throughout}"), gateway.load(f"{PHONES} --rate=50 {throughout}")
     sleep_until(start + seconds - 1)
-    is_shown = gateway.metric("http_crowded") > 0
+    is_shown = gateway.metric("http_overloaded") > 0
     reports, merchants = [load.report() for load in crowd], kept.report()
 
     storm = range(2, seconds)

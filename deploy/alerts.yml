@@ -26,6 +26,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "No gateway is ready, so no payment could clear."}
 
+      - alert: TallowCertificateInvalid
+        expr: max by (node) (tallow_http_certificate_alarm{state="invalid"}) == 1
+        labels: {severity: critical}
+        annotations: {summary: "The public certificate of {{ $labels.node }} is out of date, so no wallet can connect."}
+
       - alert: TallowBooks
         expr: tallow_sequencer_alarm{alarm="books"} == 1
         labels: {severity: critical}
@@ -74,6 +79,17 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "The slowest 1% of payments take over 50 ms."}
+
+      - alert: TallowGatewayOverloaded
+        expr: max by (node, cause) (avg_over_time(tallow_http_overloaded[2m])) > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} is offered more {{ $labels.cause }} than it can take."}
+
+      - alert: TallowCertificateExpiring
+        expr: max by (node) (tallow_http_certificate_alarm{state="expiring"}) == 1
+        labels: {severity: warning}
+        annotations: {summary: "The public certificate of {{ $labels.node }} is overdue for renewal."}
 
       - alert: TallowLeaderUnstable
         expr: max(changes(tallow_sequencer_term[15m])) > 5

@@ -395,7 +395,10 @@ paths:
       responses:
         "101": { description: The connection is now a WebSocket. }
         "426":
-          description: The request was not a WebSocket handshake over HTTP/1.1.
+          description: The request was not a WebSocket handshake. `Upgrade` names the protocol.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Problem" } } }
+        "505":
+          description: The request came over HTTP/2, which has no `Upgrade`.
           content: { application/json: { schema: { $ref: "#/components/schemas/Problem" } } }
 
 components:

@@ -22,12 +22,14 @@ pub(crate) enum Line {
 }
 
 impl Line {
-    /// Each line, and the most time that it gets in a round.
-    pub(crate) const ROUND: [(Self, Duration); 3] = [
-        (Self::Front, Duration::from_millis(4)),
-        (Self::Door, Duration::from_millis(1)),
-        (Self::Back, Duration::from_micros(500)),
-    ];
+    /// The most that it gets in a round, but for the step that overruns it.
+    pub(crate) fn time(self) -> Duration {
+        match self {
+            Self::Front => Duration::from_millis(4),
+            Self::Door => Duration::from_millis(1),
+            Self::Back => Duration::from_micros(500),
+        }
+    }
 }
 
 /// Where something waits.
@@ -80,6 +82,10 @@ impl<T> Lines<T> {
 
     pub(crate) fn is_empty(&self) -> bool {
         self.front.is_empty() && self.door.is_empty() && self.back.is_empty()
+    }
+
+    pub(crate) fn has_any_at_back(&self) -> bool {
+        !self.back.is_empty()
     }
 
     /// How many wait at the door.

@@ -16,6 +16,7 @@ use std::task::{Context, Wake, Waker};
 use std::time::Instant;
 use tallow_gateway::{Caller, Credits};
 use tokio::sync::Notify;
+use tokio::task::yield_now;
 
 /// What a step costs in credit, besides the bytes that it reads.
 const STEP_COST: usize = 256;
@@ -206,21 +207,31 @@ impl Tasks {
     }
 
     /// Gives each line its time.
-    pub(crate) fn run_round(&self, lender: &impl Lender) {
+    pub(crate) async fn run_round(&self, lender: &impl Lender) {
+        self.serve(Line::Front, lender);
+        self.serve(Line::Door, lender);
+        if self.lines.borrow().has_any_at_back() {
+            // A flood's step can be long. So the gateway first sends on what the front has brought, and afterwards it
+            // hears the signers' answers in time for the next round.
+            yield_now().await;
+            self.serve(Line::Back, lender);
+            yield_now().await;
+        }
+    }
+
+    fn serve(&self, line: Line, lender: &impl Lender) {
         self.now.set(Instant::now());
         lender.credits(|credits| self.line_up(credits));
-        for (line, time) in Line::ROUND {
-            let end = self.now() + time;
-            while self.now() < end {
-                let Some(id) = self.lines.borrow_mut().pop(line) else { break };
-                let stepped =
-                    lender.credits(|credits| self.begin_step(id, line, credits)).and_then(|work| self.step(id, work));
-                lender.credits(|credits| {
-                    stepped.inspect(|&(caller, cost)| credits.charge(caller, cost));
-                    self.line_up(credits);
-                });
-                self.now.set(Instant::now());
-            }
+        let end = self.now() + line.time();
+        while self.now() < end {
+            let Some(id) = self.lines.borrow_mut().pop(line) else { break };
+            let stepped =
+                lender.credits(|credits| self.begin_step(id, line, credits)).and_then(|work| self.step(id, work));
+            lender.credits(|credits| {
+                stepped.inspect(|&(caller, cost)| credits.charge(caller, cost));
+                self.line_up(credits);
+            });
+            self.now.set(Instant::now());
         }
     }
 

@@ -5,6 +5,8 @@
 pub struct Metrics {
     /// In the order in which they were added.
     pub samples: Vec<Sample>,
+    /// What an operator should look into, in words. `/ready` lists these under its verdict.
+    pub concerns: Vec<String>,
 }
 
 /// One number.

@@ -5,36 +5,79 @@
 use crate::prometheus::Exposition;
 use crate::web::{self, Page, StatusCode};
 use crate::{Remote, Report};
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 use tallow_protocol::Metrics;
 use tokio::net::TcpListener;
+use tokio::time::Instant;
 
 /// How `/ready` begins if the node is in good order but no payment could clear through it.
 pub const STOPPED: &str = "no payment could clear: ";
 
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(2);
 
+/// The same page as `/ready`, for operators' commands. A node does not take those who ask it for load balancers.
+pub const CONDITION: &str = "/condition";
+
+/// A load balancer is taken to ask at least this often,
+const BALANCER_SILENCE_MAX: Duration = Duration::from_millis(2500);
+/// and to give a node up within this long. With its defaults, HAProxy needs three checks that are 2 s apart.
+const BALANCER_DELAY_MAX: Duration = Duration::from_secs(7);
+
+/// What a node knows of the load balancers that ask its `/ready`. Clones share it.
+#[derive(Clone, Default)]
+pub struct Balancers {
+    asked_at: Rc<Cell<Option<Instant>>>,
+    is_leaving: Rc<Cell<bool>>,
+}
+
+impl Balancers {
+    /// Makes `/ready` fail, and waits until any balancer has had time to see that and send its clients elsewhere.
+    pub async fn take_leave(&self) {
+        self.is_leaving.set(true);
+        let end = Instant::now() + BALANCER_DELAY_MAX;
+        while let Some(due) = self.asked_at.get().map(|at| end.min(at + BALANCER_SILENCE_MAX))
+            && due > Instant::now()
+        {
+            tokio::time::sleep_until(due).await;
+        }
+    }
+}
+
 /// Serves the pages of a node with these drivers, until it is dropped. `report` adds the numbers of the process.
-pub async fn serve(listener: TcpListener, drivers: Remote, report: impl Fn(&mut Metrics) + 'static) {
+pub async fn serve(
+    listener: TcpListener,
+    drivers: Remote,
+    balancers: Balancers,
+    report: impl Fn(&mut Metrics) + 'static,
+) {
     web::serve(listener, async move |path: &str| {
-        if !["/metrics", "/health", "/ready"].contains(&path) {
+        if !["/metrics", "/health", "/ready", CONDITION].contains(&path) {
             return Page::text(StatusCode::NOT_FOUND, "try /metrics, /health or /ready\n");
+        }
+        if path == "/ready" {
+            balancers.asked_at.set(Some(Instant::now()));
         }
         let Ok(Some(reports)) = tokio::time::timeout(ANSWER_TIME_MAX, drivers.reports()).await else {
             return Page::text(StatusCode::SERVICE_UNAVAILABLE, "starting, stuck or stopping\n");
         };
-        let ready = reports.iter().all(|report| report.ready);
+        let ready = !balancers.is_leaving.get() && reports.iter().all(|report| report.ready);
         let stoppage = reports.iter().find_map(|report| report.stoppage);
-        match (path, stoppage) {
-            ("/metrics", _) => Page {
-                status: StatusCode::OK,
-                content_type: "text/plain; version=0.0.4; charset=utf-8",
-                body: exposition(&report, ready && stoppage.is_none(), reports).to_string(),
-            },
-            ("/ready", _) if !ready => Page::text(StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
-            ("/ready", Some(cause)) => Page::text(StatusCode::SERVICE_UNAVAILABLE, format!("{STOPPED}{cause}\n")),
-            _ => Page::text(StatusCode::OK, "ok\n"),
-        }
+        let (status, verdict) = match (path, stoppage) {
+            ("/metrics", _) => {
+                let body = exposition(&report, ready && stoppage.is_none(), reports).to_string();
+                return Page { status: StatusCode::OK, content_type: "text/plain; version=0.0.4; charset=utf-8", body };
+            }
+            ("/health", _) => return Page::text(StatusCode::OK, "ok\n"),
+            _ if !ready => (StatusCode::SERVICE_UNAVAILABLE, "not ready".into()),
+            (_, Some(cause)) => (StatusCode::SERVICE_UNAVAILABLE, format!("{STOPPED}{cause}")),
+            (_, None) => (StatusCode::OK, "ok".into()),
+        };
+        // Threads of one node mostly have the same concerns.
+        let concerns: BTreeSet<_> = reports.into_iter().flat_map(|report| report.metrics.concerns).collect();
+        Page::text(status, [verdict].into_iter().chain(concerns).map(|line| line + "\n").collect::<String>())
     })
     .await;
 }

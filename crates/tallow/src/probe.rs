@@ -1,6 +1,7 @@
 //! Asks nodes how they are, over their metrics ports.
 
 use std::time::Duration;
+use tallow_runtime::monitor;
 use tallow_wallet::Client;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -28,13 +29,16 @@ pub enum Readiness {
     Silent,
 }
 
-/// For each `host:port`, whether its node is ready.
-pub fn readiness<'a>(addresses: impl IntoIterator<Item = &'a str>) -> Vec<Readiness> {
-    let read = |page: Option<(u16, String)>| match page {
-        Some((200, _)) => Readiness::Ready,
-        Some((_, text)) if text.starts_with(tallow_runtime::monitor::STOPPED) => Readiness::Stopped,
-        Some(_) => Readiness::Unready,
-        None => Readiness::Silent,
+/// For each `host:port`, whether its node is ready, and what it says that an operator should look into.
+pub fn readiness<'a>(addresses: impl IntoIterator<Item = &'a str>) -> Vec<(Readiness, Vec<String>)> {
+    let read = |page: Option<(u16, String)>| {
+        let Some((status, text)) = page else { return (Readiness::Silent, Vec::new()) };
+        let readiness = match status {
+            200 => Readiness::Ready,
+            _ if text.starts_with(monitor::STOPPED) => Readiness::Stopped,
+            _ => Readiness::Unready,
+        };
+        (readiness, text.lines().skip(1).map(String::from).collect())
     };
-    ask(addresses, "/ready").into_iter().map(read).collect()
+    ask(addresses, monitor::CONDITION).into_iter().map(read).collect()
 }

@@ -16,6 +16,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tallow_cashu::limits::ARRAY_ITEMS_MAX;
 use tallow_cashu::{Point, StatusRequest};
+use tallow_curve::Backend;
 use tallow_protocol::message::operation::{Outcome, RequestId};
 use tallow_protocol::message::watch::{COINS_MAX, Hint};
 use tallow_protocol::{Context, Map, NoJob, NodeId};
@@ -159,7 +160,7 @@ impl Watch {
         let ys: Result<Vec<Point>, _> = filters.iter().map(|y| parse::hex(y, "each filter")).collect();
         let ys = ys.map_err(|refusal| (BAD_PARAMETERS, refusal.detail))?;
         // One bad point would have the signer refuse a whole query, with other subscribers' coins in it.
-        if ys.iter().any(|y| tallow_curve::Point::parse(&y.0).is_none()) {
+        if Backend::fastest().parse(&ys.iter().map(|y| y.0).collect::<Vec<_>>()).iter().any(Option::is_none) {
             return Err((BAD_PARAMETERS, "a filter is not a point on the curve".into()));
         }
         evicted.iter().for_each(|other| self.close(*other));

@@ -172,9 +172,9 @@ fn answers(supervisor: &Supervisor, began: Instant) -> bool {
     let addresses: Vec<_> = supervisor.nodes().map(|node| node.bundle.settings.metrics_listen.to_string()).collect();
     let mut ready = probe::readiness(addresses.iter().map(String::as_str)).into_iter().zip(supervisor.nodes());
     if began.elapsed() < STRAGGLER_TIME {
-        !addresses.is_empty() && ready.all(|(ready, _)| ready == Readiness::Ready)
+        !addresses.is_empty() && ready.all(|((ready, _), _)| ready == Readiness::Ready)
     } else {
-        ready.any(|(ready, node)| {
+        ready.any(|((ready, _), node)| {
             matches!(ready, Readiness::Ready | Readiness::Stopped) && node.bundle.member.role == Role::Gateway
         })
     }

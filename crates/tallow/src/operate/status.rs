@@ -51,8 +51,15 @@ pub fn look(operator: &Operator) -> Result<StatusReport> {
         Readiness::Unready => Health::Degraded,
         Readiness::Silent => Health::Down,
     };
-    let gateways = gateways.iter().map(|node| node.name.clone()).zip(readiness.into_iter().map(health));
-    operator.quietly(Status::new().with_gateways(gateways.collect())).map_err(|error| match error.downcast_ref() {
+    let nodes = || gateways.iter().map(|node| &node.name).zip(&readiness);
+    let status =
+        Status::new().with_gateways(nodes().map(|(name, (ready, _))| (name.clone(), health(*ready))).collect());
+    let concerns = nodes().flat_map(|(name, (_, concerns))| concerns.iter().map(move |it| format!("{name}: {it}")));
+    let with_concerns = |mut report: StatusReport| {
+        report.alarms.extend(concerns);
+        report
+    };
+    operator.quietly(status).map(with_concerns).map_err(|error| match error.downcast_ref() {
         Some(Error::Stalled(_)) => anyhow!("no sequencer answers: the bank is down or out of reach"),
         _ => error,
     })

@@ -15,6 +15,7 @@ mod names;
 mod old_data;
 mod old_vaults;
 mod page;
+mod public;
 mod recover;
 mod restarts;
 mod status;

@@ -1,0 +1,164 @@
+//! The public side as operators set it up: behind the proxies of `deploy/`, and with a certificate that runs out.
+
+use crate::bank::{Bank, PATIENCE, exchange, free_ports, page, until};
+use crate::monitoring::{Tool, read};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use std::fs;
+use std::net::TcpStream;
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
+use tallow_cashu::Hex;
+use tallow_wallet::{Client, Output, Swap, random, serial};
+use tokio_tungstenite::tungstenite;
+
+const DAY: Duration = Duration::from_secs(86_400);
+
+/// Writes a certificate for 90 days, which began so many days ago.
+fn write_certificate(folder: &Path, age_days: u32) {
+    let (key, mut params) =
+        (rcgen::KeyPair::generate().unwrap(), rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap());
+    let from = SystemTime::now() - age_days * DAY;
+    (params.not_before, params.not_after) = (from.into(), (from + 90 * DAY).into());
+    let (chain, key) = (params.self_signed(&key).unwrap().pem(), key.serialize_pem());
+    for (name, text) in [("public-and-key.pem", chain.clone() + &key), ("public.pem", chain), ("public.key", key)] {
+        fs::write(folder.join(name), text).unwrap();
+    }
+}
+
+/// A proxy in front of a bank's gateways.
+struct Proxy {
+    _tool: Tool,
+    port: u16,
+    client: Client,
+}
+
+impl Proxy {
+    /// Takes a configuration from `deploy/`, and changes only its addresses and paths.
+    fn start(bank: &Bank, program: &str, mut config: String) -> Self {
+        let ([port], folder) = (free_ports(), bank.dir().to_str().unwrap());
+        write_certificate(bank.dir(), 1);
+        for (index, (zone, url)) in ["a", "b", "c"].into_iter().zip(bank.gateways()).enumerate() {
+            let metrics = bank.node(&format!("{zone}-gateway")).metrics_url.replace("/metrics", "");
+            let (example, address) = (format!("10.0.{index}.1:3338"), url.trim_start_matches("http://"));
+            let checked = format!("{address} port {}", metrics.rsplit(':').next().unwrap());
+            config = config.replace(&format!("{example} port 3339"), &checked).replace(&example, address);
+        }
+        let listen = format!(" 127.0.0.1:{port} ");
+        let config = config.replace("/etc/tallow", folder).replace(" :443 ", &listen).replace(" 443 ", &listen);
+        let (flag, config) = match program {
+            "nginx" => {
+                let own = format!("daemon off; master_process off; pid {folder}/nginx.pid; error_log stderr;");
+                let temporary =
+                    ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(|it| format!("{it}_temp_path {folder};"));
+                ("-c", format!("{own} events {{}} http {{ {}\n{config} }}", temporary.concat()))
+            }
+            _ => ("-f", config),
+        };
+        let path = bank.dir().join("proxy.conf");
+        fs::write(&path, config).unwrap();
+        let _tool = Tool(Command::new(program).arg(flag).arg(path).spawn().unwrap());
+        let client = Client::new(&[format!("https://127.0.0.1:{port}")], Some(&bank.dir().join("public.pem"))).unwrap();
+        until("the proxy", || client.attempt("/v1/info", None, PATIENCE).is_ok_and(|(status, _)| status == 200));
+        Self { _tool, port, client: client.with_patience(Duration::ZERO) }
+    }
+
+    fn websocket(
+        &self,
+        bank: &Bank,
+    ) -> tungstenite::WebSocket<rustls::StreamOwned<rustls::ClientConnection, TcpStream>> {
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add_parsable_certificates(tallow_wallet::tls::read_authority(&bank.dir().join("public.pem")).unwrap());
+        let config = rustls::ClientConfig::builder_with_provider(tallow_wallet::tls::provider());
+        let config = config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
+        let session =
+            rustls::ClientConnection::new(Arc::new(config.with_no_client_auth()), "127.0.0.1".try_into().unwrap());
+        let socket = TcpStream::connect(("127.0.0.1", self.port)).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        tungstenite::client("wss://127.0.0.1/v1/ws", rustls::StreamOwned::new(session.unwrap(), socket)).unwrap().0
+    }
+}
+
+#[test]
+#[ignore = "needs nginx and HAProxy"]
+fn each_proxy_carries_large_payments_and_subscriptions() {
+    let bank = Bank::start(&[]);
+    for (program, file) in [("nginx", "deploy/nginx.conf"), ("haproxy", "deploy/haproxy.cfg")] {
+        let proxy = Proxy::start(&bank, program, read(file));
+        let (client, coins, mut socket) = (&proxy.client, bank.issue(1000), proxy.websocket(&bank));
+        let params = json!({ "kind": "proof_state", "subId": "a", "filters": [serial(&coins[0].secret)] });
+        socket
+            .send(json!({ "jsonrpc": "2.0", "id": 0, "method": "subscribe", "params": params }).to_string().into())
+            .unwrap();
+        let mut expect = |pointer, expected: &str| {
+            let message = std::iter::repeat_with(|| socket.read().unwrap()).find(|message| message.is_text()).unwrap();
+            let message: Value = serde_json::from_slice(&message.into_data()).unwrap();
+            assert_eq!(message.pointer(pointer).unwrap(), expected, "through {program}");
+        };
+        expect("/result/status", "OK");
+        expect("/params/payload/state", "UNSPENT");
+
+        let keyset = client.active_keyset().into_result().unwrap();
+        let outputs =
+            |secret: fn() -> String| (0..1000).map(|_| Output::new(keyset.info.id, 1, secret(), random())).collect();
+        let long = Swap::unlocking(&coins, outputs(|| Hex(random()).to_string().repeat(15)), &[]).unwrap();
+        let coins = client.swap(&long, &keyset).into_result().unwrap();
+        expect("/params/payload/state", "SPENT");
+        let large = Swap::unlocking(&coins, outputs(|| Hex(random()).to_string()), &[]).unwrap();
+        assert!(serde_json::to_vec(&large.request()).unwrap().len() > 1_200_000);
+        assert_eq!(client.swap(&large, &keyset).into_result().unwrap().len(), 1000);
+    }
+}
+
+#[test]
+#[ignore = "needs HAProxy"]
+fn a_gateway_that_stops_behind_haproxy_fails_no_payment() {
+    let bank = Bank::start(&["--no-restart"]);
+    // HAProxy's own defaults, which check slowly and never try another gateway.
+    let config = read("deploy/haproxy.cfg").replace(" inter 1s fall 2 rise 2", "");
+    let config = config.lines().filter(|line| !line.contains("retry-on") && !line.contains("redispatch"));
+    let proxy = Proxy::start(&bank, "haproxy", config.map(|line| format!("{line}\n")).collect());
+    let is_over = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        for mut coins in [(); 4].map(|()| bank.issue(1)) {
+            let (client, is_over) = (&proxy.client, &is_over);
+            scope.spawn(move || {
+                while !is_over.load(Relaxed) {
+                    coins = exchange(client, &coins).into_result().unwrap();
+                }
+            });
+        }
+        // Time for the checks of every gateway to begin.
+        std::thread::sleep(Duration::from_secs(3));
+        bank.end("a-gateway", Signal::TERM);
+        is_over.store(true, Relaxed);
+    });
+}
+
+#[test]
+fn a_public_certificate_that_is_running_out_shows_in_status_readiness_and_metrics() {
+    let mut bank = Bank::start(&[]);
+    bank.stop();
+    write_certificate(bank.dir(), 1);
+    let (certificate, key) = (bank.dir().join("public.pem"), bank.dir().join("public.key"));
+    let public = format!("certificate = {certificate:?}\nkey = {key:?}\nauthority = 'public.pem'");
+    bank.edit_plan(|plan| plan.replace("proxy = true", &public));
+    bank.restart(&[]);
+    let gateway = bank.node("a-gateway");
+    for (age_days, state, words, is_ready) in
+        [(80, "expiring", "expires at", true), (91, "invalid", "expired at", false)]
+    {
+        bank.await_health();
+        write_certificate(bank.dir(), age_days);
+        let words = format!("a-gateway: the public certificate {words}");
+        until(&words, || bank.status()["alarms"].to_string().contains(&words));
+        assert_eq!(page(&gateway, "/ready").is_some(), is_ready);
+        let alarm = format!("tallow_http_certificate_alarm{{state=\"{state}\",thread=\"0\"}} 1");
+        assert!(page(&gateway, "/metrics").unwrap().contains(&alarm));
+        write_certificate(bank.dir(), 1);
+        until("the renewal", || page(&gateway, "/ready").is_some_and(|page| page == "ok\n"));
+    }
+}
