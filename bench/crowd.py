@@ -14,7 +14,7 @@ from pathlib import Path
 
 import one_gateway
 from banks import KEYS
-from one_gateway import Gateway, Report, failures, per_second, row, sleep_until, sockets_each, start_for
+from one_gateway import Gateway, Report, cpu_seconds, failures, per_second, row, sleep_until, sockets_each, start_for
 
 KEPT = "--rate=400 --connections=200 --threads=1"
 PHONES = "--phones=1 --threads=1"
@@ -63,11 +63,14 @@ def measure(options: argparse.Namespace, gateway: Gateway, key: str, times: floa
     crowd = [gateway.load(f"{flags} --rate={rate / processes:.0f} --duration={seconds}s") for _ in range(processes)]
     throughout = f"--start-at={start} --duration={seconds + AFTER_SECONDS}s"
     kept, probe = gateway.load(f"{KEPT} {throughout}"), gateway.load(f"{PHONES} --rate=50 {throughout}")
-    sleep_until(start + seconds - 1)
+    storm, readings = range(2, seconds), []
+    for second in (storm.start, storm.stop):
+        sleep_until(start + second)
+        readings.append((cpu_seconds(gateway.pid), gateway.metric("http_accepted_total")))
     is_shown = gateway.metric("http_overloaded") > 0
+    busy, accepted = ((after - before) / len(storm) for before, after in zip(*readings, strict=True))
     reports, merchants = [load.report() for load in crowd], kept.report()
 
-    storm = range(2, seconds)
     paid, dialled = (per_second(reports, field, storm) for field in ("cleared", "sent"))
     worst = min(per_second(reports, "cleared", range(second, second + 1)) for second in storm)
     recovery = recovery_seconds(reports, probe.report(), best, seconds + AFTER_SECONDS)
@@ -78,7 +81,8 @@ def measure(options: argparse.Namespace, gateway: Gateway, key: str, times: floa
         "shown": is_shown,
     }
     missed = ", ".join(name for name, is_met in targets.items() if not is_met)
-    shares = [f"{dialled / best:.1f}", 100 * paid / best, 100 * worst / best]
+    shares = [f"{dialled / best:.1f}", 100 * paid / best, 100 * worst / best, 100 * busy / options.threads]
+    shares.append(100 * paid / max(accepted, 1))
     return [best, *shares, merchants["p99_ms"], failures(merchants), recovery, one_gateway.memory_mib(gateway.pid), missed]
 
 
@@ -90,7 +94,8 @@ def main() -> int:
     parser.add_argument("--leave", nargs="+", choices=["close", "vanish"], default=["close", "vanish"])
     parser.add_argument("--seconds", type=int, default=15, help="how long new phones keep coming")
     options = parser.parse_args()
-    results = ["Best/s", "Dialled, times", "Paid, %", "Worst second, %", "Kept p99, ms", "Kept failed", "Recovery, s"]
+    results = ["Best/s", "Dialled, times", "Paid, %", "Worst second, %", "Busy, %", "Paid of accepted, %"]
+    results += ["Kept p99, ms", "Kept failed", "Recovery, s"]
     one_gateway.table("Bank", "Key", "Times", "Leave", *results, "MiB", "Missed")
     misses, banks = 0, [options.tallow, *options.banks]
     for key, times, leave, _, bank in itertools.product(options.keys, options.times, options.leave, range(options.runs), banks):
