@@ -129,7 +129,7 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=30_000, help="payments a second, for kept")
     parser.add_argument("--count", type=int, default=16_384, help="connections for each thread, for idle")
     options = parser.parse_args()
-    modes[options.mode](options, [options.tallow, *options.banks])
+    modes[options.mode](options, options.banks or [options.tallow])
 
 
 if __name__ == "__main__":

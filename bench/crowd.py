@@ -3,7 +3,7 @@
 
 Each phone opens a TLS connection from an address of its own, gives up after 2 to 10 s, and tries again until 10 s have
 passed. The gateway's best is what it clears just before, from phones that wait their turn. Every run has a new bank,
-and the exit status is 0 only if every run of the first program met every target.
+and the exit status is 0 only if every run met every target.
 """
 
 import argparse
@@ -16,7 +16,7 @@ import one_gateway
 from banks import KEYS
 from one_gateway import Gateway, Report, cpu_seconds, failures, per_second, row, sleep_until, sockets_each, start_for
 
-KEPT = "--rate=400 --connections=200 --threads=1"
+KEPT = "--rate=400 --connections=200 --threads=1 --patience=5s"
 PHONES = "--phones=1 --threads=1"
 # More than a thread can shake hands with.
 RATE_ABOVE_BEST = {"p256": 14_000, "rsa2048": 4000, "rsa4096": 1000}
@@ -62,7 +62,7 @@ def measure(options: argparse.Namespace, gateway: Gateway, key: str, times: floa
     flags = f"{PHONES} --start-at={start} --patience={PATIENCE_SECONDS}s --phones-leave={leave}"
     crowd = [gateway.load(f"{flags} --rate={rate / processes:.0f} --duration={seconds}s") for _ in range(processes)]
     throughout = f"--start-at={start} --duration={seconds + AFTER_SECONDS}s"
-    kept, probe = gateway.load(f"{KEPT} {throughout}"), gateway.load(f"{PHONES} --rate=50 {throughout}")
+    kept, probe = gateway.load(f"{KEPT} {throughout}"), gateway.load(f"{PHONES} --rate=50 --patience=5s {throughout}")
     storm, readings = range(2, seconds), []
     for second in (storm.start, storm.stop):
         sleep_until(start + second)
@@ -97,12 +97,12 @@ def main() -> int:
     results = ["Best/s", "Dialled, times", "Paid, %", "Worst second, %", "Busy, %", "Paid of accepted, %"]
     results += ["Kept p99, ms", "Kept failed", "Recovery, s"]
     one_gateway.table("Bank", "Key", "Times", "Leave", *results, "MiB", "Missed")
-    misses, banks = 0, [options.tallow, *options.banks]
+    misses, banks = 0, options.banks or [options.tallow]
     for key, times, leave, _, bank in itertools.product(options.keys, options.times, options.leave, range(options.runs), banks):
         with one_gateway.gateway(options, bank, key) as gateway:
             cells = measure(options, gateway, key, times, leave)
         row(Path(bank).name, key, str(times), leave, *cells)
-        misses += bool(cells[-1]) and bank == options.tallow
+        misses += bool(cells[-1])
     return int(misses > 0)
 
 

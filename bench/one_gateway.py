@@ -20,18 +20,19 @@ from banks import dev_bank
 Report = dict[str, Any]
 # The load generator keeps this many descriptors back, and a few for each thread.
 SPARE_FILES = 310
-# A slow machine funds about this many payments a second.
-FUNDING_RATE = 30_000
+# A slow core funds about this many payments a second.
+FUNDING_RATE = 3500
 
 
 def cores(text: str) -> list[int]:
-    first, _, last = text.partition("-")
-    return list(range(int(first), int(last or first) + 1))
+    """Reads a list such as 0-5,7."""
+    ranges = (part.partition("-") for part in text.split(","))
+    return [core for first, _, last in ranges for core in range(int(first), int(last or first) + 1)]
 
 
 def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("tallow", help="the program, built with --release")
-    parser.add_argument("--banks", nargs="+", default=[], help="other releases, which take turns with it as the bank")
+    parser.add_argument("--banks", nargs="+", default=[], help="releases that take turns as the bank, in its place")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--threads", type=int, default=1, help="the gateway's threads, each with a core")
     parser.add_argument("--cores", type=cores, default=sorted(os.sched_getaffinity(0)), help="the gateway takes the last")
@@ -56,7 +57,7 @@ def sleep_until(when: float) -> None:
 
 def start_for(payments: float) -> int:
     """A time by which generators will have the coins for so many payments."""
-    return int(time.time() + 4 + payments / FUNDING_RATE)
+    return int(time.time() + 4 + payments / FUNDING_RATE / min(len(os.sched_getaffinity(0)), 16))
 
 
 @dataclass
