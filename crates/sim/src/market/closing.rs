@@ -47,6 +47,20 @@ impl Market {
         if self.has_expiry { expiries.fold(world.genesis.epochs[0].expires_at, u64::max) } else { 0 }
     }
 
+    /// After trade, wallets are left alone so that they can be counted at rest. If that takes long, a user who looks after
+    /// coins still runs the wallet for those that are near their end.
+    pub(super) fn has_coins_to_look_after(&mut self, user: usize, world: &World) -> bool {
+        let (person, time) = (&mut self.users[user], world.log().view().time);
+        let is_due =
+            self.has_expiry && person.looks_after_coins && [Stage::Returning, Stage::Settling].contains(&self.stage);
+        let Some(wallet) = person.wallet.as_mut().filter(|_| is_due) else { return false };
+        let last_third = time + 1..time + world.setup.schedule.spendable / 3;
+        let is_overdue =
+            |id, wallet: &mut Wallet| matches!(wallet.deadline(id), Ok(Some(deadline)) if deadline <= time);
+        wallet.coins().iter().any(|coin| last_third.contains(&self.expiries[&coin.id]))
+            || wallet.balance().unsettled.into_keys().any(|id| is_overdue(id, wallet))
+    }
+
     /// Begins the next stage. Nothing may be lacking.
     pub(super) fn advance(&mut self, world: &mut World) -> Result<(), Violation> {
         let stage = self.stage;
