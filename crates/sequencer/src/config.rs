@@ -1,8 +1,9 @@
 //! What a sequencer is told when it starts.
 
+use std::time::Duration;
 use tallow_protocol::{NodeId, View};
 
-/// A sequencer's identity and sizes. No size affects safety.
+/// A sequencer's identity, sizes and patience. Only its identity affects safety.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// This node.
@@ -19,6 +20,8 @@ pub struct Config {
     pub recent_bytes: usize,
     /// Past this much uncommitted log the leader answers claims with `Busy`.
     pub uncommitted_bytes_max: usize,
+    /// How long a voter is silent before the leader takes its vote away.
+    pub demote_after: Duration,
 }
 
 impl Config {
@@ -32,6 +35,7 @@ impl Config {
             budget_bytes: 16 << 30,
             recent_bytes: 32 << 20,
             uncommitted_bytes_max: 16 << 20,
+            demote_after: Duration::from_secs(60),
         }
     }
 }

@@ -155,6 +155,7 @@ impl Sequencer {
             ("sequencer_leads", "Whether this sequencer leads.", group.leads().into()),
             ("sequencer_has_leader", "Whether it leads or hears from a leader.", group.has_leader().into()),
             ("sequencer_generation", "The generation that it has entered.", group.generation().number.into()),
+            ("sequencer_voters", "Sequencers that vote.", state.membership.voters.len() as u64),
             ("sequencer_term", "Its Raft term.", group.term()),
             ("sequencer_committed_position", "The committed position that it has applied.", state.position()),
             ("sequencer_last_position", "The end of its log.", group.last().position),

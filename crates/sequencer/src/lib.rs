@@ -27,6 +27,7 @@ mod packed;
 mod sequencer;
 mod state;
 mod trim;
+mod voters;
 
 pub use config::Config;
 pub use error::Error;

@@ -1,15 +1,12 @@
 //! The operator's orders that change the bank, and the checks on them.
 
 use crate::Context;
-use crate::group::{Group, check_zones, membership};
+use crate::group::{Group, membership};
 use crate::leader::{Leader, time};
 use std::collections::BTreeSet;
 use tallow_protocol::message::peer::Membership;
 use tallow_protocol::message::sequencer_admin::Outcome;
 use tallow_protocol::{Command, Member, NodeId, Peer, Placement, Position, Role, Timestamp, View};
-
-/// How many entries a learner may be behind when it gets its vote.
-const LEARNER_LAG_MAX: Position = 1024;
 
 /// Appends an operator's command if it passes its checks, in which case `order` is answered when it commits.
 /// The caller has checked [`Group::may_append`].
@@ -93,10 +90,14 @@ fn check_members(members: &[Member], view: &View, membership: &Membership) -> Re
         }
     }
     view.registry.check_ids(members, &view.members)?;
+    let has_sequencer = |zone| members.iter().any(|member| member.role == Role::Sequencer && member.zone == zone);
     let stores = view.placement.ranges.iter().flat_map(|range| range.stores());
     match membership::voters(membership).into_iter().chain(stores).find(|id| !ids.contains(id)) {
         Some(id) => Err(format!("node {id} still votes or holds a range; replace it first")),
-        None => Ok(()),
+        None => match membership::vacant_zone_members(membership, view).find(|old| !has_sequencer(old.zone.as_str())) {
+            Some(old) => Err(format!("node {} is the only sequencer of its zone; replace it first", old.id)),
+            None => Ok(()),
+        },
     }
 }
 
@@ -125,48 +126,4 @@ fn check_placement(placement: &Placement, view: &View) -> Result<(), String> {
         }
     }
     if next.is_none() { Ok(()) } else { Err("the ranges do not cover every key".into()) }
-}
-
-/// Takes the next step in replacing a voter. The caller has checked [`Group::may_append`].
-pub(crate) fn replace_voter(old: NodeId, new: NodeId, leader: &Leader, group: &mut Group) -> Outcome {
-    let current = group.state().membership.clone();
-    if !current.outgoing.is_empty() || !group.may_change_membership() || !group.is_membership_synced() {
-        return Outcome::Pending("a change of voters is being committed".into());
-    }
-    if !current.voters.contains(&old) {
-        let is_done = current.voters.contains(&new);
-        return if is_done { Outcome::Done } else { Outcome::Refused(format!("node {old} is not a voter")) };
-    }
-    if current.voters.contains(&new) {
-        return Outcome::Refused(format!("node {new} is a voter already"));
-    }
-    let voters: Vec<NodeId> = current.voters.iter().map(|&voter| if voter == old { new } else { voter }).collect();
-    if let Err(reason) = check_zones(&voters, leader.view()) {
-        return Outcome::Refused(reason);
-    }
-    if current.learner != Some(new) {
-        // The library makes one change at a time, so an abandoned learner leaves first.
-        group.change_membership(&Membership { learner: current.learner.xor(Some(new)), ..current });
-        return Outcome::Pending(format!("node {new} is being added as a learner"));
-    }
-    let (matched, committed) = (group.matched(new).unwrap_or(0), group.state().position());
-    let needed = group.state().membership_since.max(committed.saturating_sub(LEARNER_LAG_MAX));
-    if matched < needed || !group.is_in_contact(new) {
-        return Outcome::Pending(format!("node {new} has {matched} of {committed} entries"));
-    }
-    if old == group.id() {
-        group.hand_over();
-        return Outcome::Pending(format!("node {old} is handing over leadership"));
-    }
-    group.change_membership(&Membership { voters, outgoing: current.voters, learner: None });
-    Outcome::Pending(format!("node {new} is taking over the vote"))
-}
-
-/// Finishes what no order is needed for: leaves a joint configuration, and drops a learner that was unlisted.
-pub(crate) fn settle_membership(leader: &Leader, group: &mut Group) {
-    let Membership { voters, outgoing, learner } = &group.state().membership;
-    let is_due = !outgoing.is_empty() || learner.is_some_and(|learner| leader.view().member(learner).is_none());
-    if is_due && group.may_change_membership() {
-        group.change_membership(&Membership { voters: voters.clone(), outgoing: Vec::new(), learner: None });
-    }
 }

@@ -2,6 +2,7 @@
 
 mod clearing;
 mod report;
+mod restarts;
 
 pub use report::{Health, NodeStatus, StatusReport, ZoneStatus};
 
@@ -85,6 +86,7 @@ impl Look<'_> {
             zones: zones.into_iter().map(|zone| self.zone(zone)).collect(),
             epochs: EpochStatus::all(ledger).filter(|epoch| !epoch.archived).collect(),
             stoppages: self.stoppages(ledger),
+            restart_risk: self.restart_risk(),
             alarms: alarms.collect(),
         }
     }

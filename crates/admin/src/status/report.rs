@@ -31,6 +31,8 @@ pub struct StatusReport {
     pub epochs: Vec<EpochStatus>,
     /// Every reason why no payment could clear. It is empty if one could.
     pub stoppages: Vec<String>,
+    /// Which restart of a sequencer would stop payments, while some node is down.
+    pub restart_risk: Option<String>,
     /// What an operator should look into.
     pub alarms: Vec<String>,
 }
@@ -122,6 +124,7 @@ impl fmt::Display for StatusReport {
                 false => write!(f, "\nThe bank would STOP without {}: {}.", zone.name, zone.lacking.join("; "))?,
             }
         }
+        self.restart_risk.iter().try_for_each(|risk| write!(f, "\n{risk}."))?;
         self.alarms.iter().try_for_each(|alarm| write!(f, "\nALARM: {alarm}"))
     }
 }

@@ -238,9 +238,9 @@ pub enum Payload {
 /// Who holds the log.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Membership {
-    /// The voters.
+    /// Three, or two while one is demoted.
     pub voters: Vec<NodeId>,
-    /// While a voter is being replaced, the voters from before. A quorum then needs a majority of each list.
+    /// While the voters change, the voters from before. A quorum then needs a majority of each list.
     pub outgoing: Vec<NodeId>,
     /// A sequencer that is catching up to become a voter.
     pub learner: Option<NodeId>,

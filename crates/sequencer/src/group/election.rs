@@ -139,6 +139,12 @@ impl Group {
         node == self.id || self.timers.heard_at.get(&node).is_some_and(|&at| self.timers.awake < at + CONTACT)
     }
 
+    /// Whether this peer has answered neither Raft's messages nor pings for so long, all while this process ran.
+    pub fn is_silent_for(&self, node: NodeId, time: Duration) -> bool {
+        let heard_at = self.timers.heard_at.get(&node).copied().unwrap_or_default();
+        node != self.id && self.timers.awake >= heard_at + time
+    }
+
     /// Asks the voter that is furthest along to take over. Returns whether there is one.
     pub fn hand_over(&mut self) -> bool {
         let voters = self.state.membership.voters.iter().copied();
@@ -170,6 +176,10 @@ impl Group {
     /// Notes a message in the timers, and says whether Raft should see it.
     pub(super) fn admits(&mut self, from: NodeId, term: u64, step: &Step, cx: &mut Context) -> bool {
         let awake = self.timers.awake;
+        if matches!(step, Step::Pong(_)) {
+            self.timers.heard_at.insert(from, awake);
+            return true;
+        }
         let deafness = self.timers.silences.note(from, step, term < self.node.term(), awake);
         if matches!(step, Step::Ping { .. }) {
             return true;

@@ -6,7 +6,10 @@
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState};
 use std::collections::BTreeSet;
 use tallow_protocol::message::peer::Membership;
-use tallow_protocol::{NodeId, Role, View};
+use tallow_protocol::{Member, NodeId, Role, View};
+
+/// How many voters a bank has while none is demoted.
+pub(crate) const VOTERS: usize = 3;
 
 /// Everyone whose vote counts.
 pub(crate) fn voters(membership: &Membership) -> BTreeSet<NodeId> {
@@ -20,6 +23,14 @@ pub(crate) fn is_voter(membership: &Membership, node: NodeId) -> bool {
 /// Everyone who is sent the log.
 pub(crate) fn replicas(membership: &Membership) -> BTreeSet<NodeId> {
     voters(membership).into_iter().chain(membership.learner).collect()
+}
+
+/// The sequencers of the zone whose voter has been demoted, if there is one.
+pub(crate) fn vacant_zone_members<'a>(membership: &'a Membership, view: &'a View) -> impl Iterator<Item = &'a Member> {
+    let has_voter =
+        |zone: &str| membership.voters.iter().any(|&voter| view.member(voter).is_some_and(|it| it.zone == zone));
+    let is_short = membership.voters.len() < VOTERS;
+    view.members_with(Role::Sequencer).filter(move |member| is_short && !has_voter(&member.zone))
 }
 
 /// Whether it has voters, and names no node twice in one part. The library panics on any other.
@@ -53,7 +64,7 @@ pub(crate) fn check_zones(voters: &[NodeId], view: &View) -> Result<(), String> 
             return Err(format!("zone {zone:?} would have two voters, so it could commit a spend by itself"));
         }
     }
-    if voters.len() == 3 { Ok(()) } else { Err(format!("a bank has three voters, not {}", voters.len())) }
+    if voters.len() == VOTERS { Ok(()) } else { Err(format!("a bank has three voters, not {}", voters.len())) }
 }
 
 pub(super) fn conf_state(membership: &Membership) -> ConfState {

@@ -3,7 +3,8 @@
 //! An old disk has valid checksums, and Raft would let it vote as if it had never promised anything. So a starting
 //! sequencer stays out of Raft until one of these holds:
 //!
-//! - **Every other voter is proven.** Whatever it helped to commit is then on one of them.
+//! - **Every other voter is proven.** Whatever it helped to commit is then on one of them. While a silent voter is
+//!   [demoted](crate::voters), there is only one other.
 //! - **Every other voter has reported,** at most one knows that it lost entries, and the furthest log holds every
 //!   commit that the [roll call](super::roll) turns up.
 //! - **Its marker vouches for its disk,** and some log holds every commit that the roll call turns up.

@@ -20,7 +20,7 @@ pub fn replacement(old: u32, new: u32) -> Action {
     Action::ReplaceVoter { old: NodeId(old), new: NodeId(new) }
 }
 
-fn replace(rig: &mut Rig, old: u32, new: u32) {
+pub fn replace(rig: &mut Rig, old: u32, new: u32) {
     let is_done = (0..500).any(|_| {
         let leader = rig.leader();
         rig.order(leader, replacement(old, new)) == Outcome::Done

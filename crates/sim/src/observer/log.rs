@@ -6,7 +6,7 @@ use crate::{Breach, Coverage, Violation};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_cashu::SpendId;
-use tallow_protocol::message::peer::Payload;
+use tallow_protocol::message::peer::{Membership, Payload};
 use tallow_protocol::{BOOKS, CANCELLED, DEPOSIT_FEED};
 use tallow_protocol::{Claim, Command, Entry, EpochState, Key, Ledger, Map, Mark, Position, Record, Recovery, View};
 
@@ -187,6 +187,10 @@ impl Log {
             Payload::Entry(bytes) => entry = Some(borsh::from_slice(bytes).expect("a leader sends what it encoded")),
             Payload::Membership(membership) => {
                 coverage.hit("log: change of voters");
+                if membership.voters.len() < membership.outgoing.len() {
+                    coverage.hit("log: a voter is demoted");
+                }
+                require!(membership.voters.len() >= 2, BadEntry, "one zone could commit by itself in {membership:?}");
                 self.check_zones(&membership.voters)?;
                 self.check_zones(&membership.outgoing)?;
             }
@@ -204,6 +208,12 @@ impl Log {
         }
         self.entries.push(Logged { mark, payload, entry, at: now });
         Ok(())
+    }
+
+    /// The membership in the entry at this position, if it holds one.
+    pub(crate) fn membership_set_at(&self, position: Position) -> Option<&Membership> {
+        let logged = self.entries.get((position as usize).checked_sub(1)?)?;
+        if let Payload::Membership(membership) = &logged.payload { Some(membership) } else { None }
     }
 
     fn check_zones(&self, voters: &[tallow_protocol::NodeId]) -> Result<(), Violation> {

@@ -59,7 +59,8 @@ function draw(report) {
   };
   const drawFigure = ([name, value]) => element("div", "", element("dt", "", name), element("dd", "", value));
   document.title = byId("name").textContent = report.name;
-  byId("alarms").replaceChildren(...report.alarms.map((alarm) => element("li", "", alarm)));
+  const warnings = [report.restart_risk, ...report.alarms].filter(Boolean);
+  byId("alarms").replaceChildren(...warnings.map((warning) => element("li", "", warning)));
   byId("figures").replaceChildren(...Object.entries(figures).map(drawFigure));
   byId("zones").replaceChildren(...report.zones.map((zone) => drawZone(zone, report.nodes)));
   byId("epochs").replaceChildren(...report.epochs.map(drawEpoch));

@@ -3,6 +3,7 @@
 use crate::bank::{Bank, Paid, exchange, fail, page, until};
 use rustix::process::Signal;
 use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 use tallow::Process;
 use tallow_wallet::Client;
 
@@ -68,7 +69,7 @@ fn empty_disks_are_never_taken_for_a_new_bank() {
     let _dev = Process::spawn(command).unwrap();
     until("every sequencer's alarm", || bank.status().to_string().matches("have all lost entries").count() == 3);
     let urls = tallow_setup::Plan::read(&bank.dir().join("bank.toml")).unwrap().urls;
-    let client = Client::new(&urls, None).unwrap().with_patience(std::time::Duration::ZERO);
+    let client = Client::new(&urls, None).unwrap().with_patience(Duration::ZERO);
     assert!(matches!(exchange(&client, &paid.coins), tallow_wallet::Outcome::Unknown(_)));
     assert!(bank.status()["leader"].is_null());
 
@@ -100,6 +101,35 @@ fn a_recovery_lets_a_rebooted_sequencer_back_while_a_zone_is_down() {
     assert!(bank.run(&["recover", "--accept-loss", "0"]).contains("The loss is unknown"));
     paid.still_stands(&bank.gateways());
     Paid::new(&bank.client(), paid.coins);
+}
+
+#[test]
+fn status_names_the_restarts_that_would_stop_the_bank_until_a_silent_voter_is_demoted() {
+    let bank = Bank::start(&["--no-restart"]);
+    let paid = Paid::new(&bank.client(), bank.issue(5));
+    assert!(bank.status()["restart_risk"].is_null());
+    let warns = |text: &str| until(text, || bank.status()["restart_risk"].to_string().contains(text));
+    bank.end("c-signer", Signal::KILL);
+    warns("would add 5 s, to wait for c-signer");
+    let lost_at = Instant::now();
+    ["c-sequencer", "c-store", "c-gateway"].iter().for_each(|name| bank.end(name, Signal::KILL));
+    warns("Rebooting the machine of a-sequencer or b-sequencer would STOP the bank until c-sequencer is back");
+    bank.end("b-store", Signal::KILL);
+    warns("Restarting a-sequencer or b-sequencer would STOP the bank");
+    std::thread::sleep(Duration::from_secs(60).saturating_sub(lost_at.elapsed()));
+    warns("Restarting two sequencers at once");
+
+    let mut coins = paid.coins;
+    let _restarted = [("a-sequencer", true), ("b-sequencer", false)].map(|(name, reboots)| {
+        let node = bank.node(name);
+        bank.end(name, Signal::KILL);
+        if reboots {
+            std::fs::remove_dir_all(node.memory_dir.unwrap()).unwrap();
+        }
+        let node = Process::spawn(Command::new(&node.command[0]).args(&node.command[1..]).stderr(Stdio::null()));
+        coins = Paid::new(&bank.client(), std::mem::take(&mut coins)).coins;
+        node.unwrap()
+    });
 }
 
 #[test]
