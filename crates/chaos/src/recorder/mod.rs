@@ -168,6 +168,11 @@ impl Recorder {
         self.shared.record.now()
     }
 
+    /// Whether release 0.1.0, which alone has no deposit feed, ran the bank when the record began.
+    pub fn began_on_first_release(&self) -> bool {
+        !self.shared.has_deposit_feed
+    }
+
     /// The number of the last payout that the core system has read.
     pub fn last_payout(&self) -> u64 {
         self.shared.feed.last_read()

@@ -95,8 +95,8 @@ pub fn old_logs(stage: &mut Stage, is_before: bool) -> Result<()> {
     restore(stage, restored)?;
     stage.bank.lift_faults()?;
     expect_stop(stage, &format!("{} logs of the earlier release", restored.len()))?;
-    if is_before {
-        // Stores that the earlier release wrote have every spend, but not the totals or the payouts that are owed.
+    if is_before && stage.recorder.began_on_first_release() {
+        // Stores that release 0.1.0 wrote have every spend, but not the totals or the payouts that are owed.
         operator::recover_with_loss(stage, stage.recorder.now())?;
     } else {
         operator::recover(stage)?;
