@@ -32,7 +32,8 @@ pub(super) fn play(trial: Trial, bench: &mut Bench) -> Result<(), Violation> {
     let usual = bench.clients.wait(99, &before, before.end);
 
     let (times, term) = (bench.world.random.pick(&[3, 10]), bench.world.log().head().term);
-    bench.clients.load = Load { burst: times * best - steady.steady, ..steady };
+    // Shed payments are given up. If they came back, the load would stay above capacity whatever the bank did.
+    bench.clients.load = Load { steady: 0, burst: times * best, ..steady };
     let overload = bench.pass(OVERLOAD_TIME)?;
     bench.clients.load = steady;
     bench.pass(RECOVERY_MAX)?;
