@@ -42,7 +42,8 @@ impl Survey {
             _ => unexpected(&progress),
         }
         if !self.answers.contains(&Answer::Absent) {
-            return None;
+            // A zone that was cut off through a recovery may have archived an epoch that the bank still spends.
+            return (self.confirmed.is_none() && self.answers.contains(&Answer::Archived)).then_some(Need::Refresh);
         }
         let Some(confirmed) = self.confirmed else { return Some(Need::Refresh) };
         let position_min = confirmed.max(self.found_by);

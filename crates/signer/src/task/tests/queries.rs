@@ -20,6 +20,16 @@ fn unspent_needs_a_read_at_a_confirmed_position() {
 }
 
 #[test]
+fn unspent_needs_a_leader_even_in_an_archived_epoch() {
+    let rig = Rig::new();
+    let (mut task, _) = rig.start(status("a", false));
+    let reading = Reading { answers: vec![Answer::Archived], absent_at: NOW, found_by: 0 };
+    assert!(matches!(rig.give(&mut task, Progress::Read(reading)), Need::Refresh));
+    let reply = rig.give(&mut task, Progress::Refreshed(NOW));
+    assert!(matches!(reply, Need::Reply(Outcome::Status(states)) if states == [None]));
+}
+
+#[test]
 fn spent_needs_no_leader_and_its_receipt_verifies() {
     let mut rig = Rig::new();
     rig.run(Operation::Swap(rig.swap("a", "b")));
