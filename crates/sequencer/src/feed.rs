@@ -266,13 +266,14 @@ impl Stream {
     }
 
     fn send(&mut self, group: &Group, cx: &mut Context) {
-        let (after, items) = (self.sent.position, self.items.take().unwrap_or_default());
+        let (after, after_hash, items) = (self.sent.position, self.sent.hash, self.items.take().unwrap_or_default());
         self.sent = items.iter().fold(self.sent, |mark, (hash, item)| mark.next(item.opens(), *hash));
         let state = group.state();
         let span = Span {
             stream: self.number,
             attempt: self.attempt,
             after,
+            after_hash,
             stamp: Stamp { mark: self.sent, ..group.stamp() },
             committed: state.position(),
             has_leader: group.trusts_leader(),

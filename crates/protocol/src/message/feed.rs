@@ -51,6 +51,8 @@ pub struct Span {
     pub attempt: u64,
     /// Where the previous span ended.
     pub after: Position,
+    /// The hash of that entry. A copy of a running sequencer can take over a stream, and have other entries.
+    pub after_hash: ChainHash,
     /// Its mark is where this one ends.
     pub stamp: Stamp,
     /// The last position that this sequencer knows to be committed. It may be behind the store's.

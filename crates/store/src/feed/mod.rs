@@ -74,10 +74,11 @@ impl Feed {
             self.gaps += 1;
             return;
         };
-        span.items.drain(..span.items.len().min(repeated as usize));
+        let shared = span.items.drain(..span.items.len().min(repeated as usize)).next_back();
+        let follows_on = shared.map_or(span.after_hash, |(hash, _)| hash) == stream.received.hash;
         if !span.items.is_empty() {
             let end = span.items.iter().fold(stream.received, |mark, (hash, item)| mark.next(item.opens(), *hash));
-            if end != span.stamp.mark {
+            if !follows_on || end != span.stamp.mark {
                 // The source has changed its history under the stream, so it must admit us anew.
                 return self.restart();
             }

@@ -90,3 +90,14 @@ fn a_store_that_is_stopped_starts_where_it_was() {
     rig.start(10);
     assert!(rig.store(10).position() >= position);
 }
+
+#[test]
+fn entries_that_follow_another_entry_than_its_last_are_not_applied() {
+    let mut rig = Rig::new(4, 1);
+    rig.run(700);
+    rig.log.claimed_hash = [1; 16];
+    rig.run(50);
+    let position = rig.store(10).position();
+    rig.run(500);
+    assert!(rig.store(10).position() == position && rig.log.end() > position);
+}

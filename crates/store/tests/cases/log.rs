@@ -31,6 +31,8 @@ pub struct Log {
     /// A store to which the feed gives one record with this change.
     pub misled: Option<(NodeId, Key, Garble)>,
     pub is_crowded: bool,
+    /// The hash that spans give for the entry before them. Every entry's true one is zero.
+    pub claimed_hash: ChainHash,
 }
 
 impl Log {
@@ -45,6 +47,7 @@ impl Log {
             cheated: None,
             misled: None,
             is_crowded: false,
+            claimed_hash: ChainHash::default(),
         }
     }
 
@@ -190,7 +193,18 @@ impl Log {
         let items = (after + 1..=through).map(|position| (ChainHash::default(), item(position))).collect();
         let has_leader = stuck_at.is_none();
         self.sequencer(id.0).streams.entry(store).and_modify(|follow| follow.after = stamp(through).mark);
-        Span { stream, attempt, after, stamp: stamp(through), committed, has_leader, items, books: None }.into()
+        Span {
+            stream,
+            attempt,
+            after,
+            after_hash: self.claimed_hash,
+            stamp: stamp(through),
+            committed,
+            has_leader,
+            items,
+            books: None,
+        }
+        .into()
     }
 }
 
