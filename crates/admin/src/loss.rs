@@ -3,7 +3,7 @@
 use crate::{Error, Procedure, Step, Survey};
 use serde::Serialize;
 use std::fmt;
-use tallow_protocol::{Command, Context, Loss, NoJob, PayoutGap};
+use tallow_protocol::{Command, Context, FeedGap, Loss, NoJob};
 
 /// Payout numbers that a recovery passed over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -18,11 +18,11 @@ pub struct LostPayouts {
 
 impl LostPayouts {
     /// Leaves out the gaps that have no number.
-    pub(crate) fn list(gaps: impl Iterator<Item = PayoutGap>) -> Vec<Self> {
-        let lost = |PayoutGap { after, last }| Self {
+    pub(crate) fn list(gaps: impl Iterator<Item = FeedGap>) -> Vec<Self> {
+        let lost = |FeedGap { after, last, .. }| Self {
             first: after.map(|after| after + 1),
             last,
-            is_exact: after.is_some_and(|after| last - after < Loss::NUMBERS_SKIPPED / 2),
+            is_exact: after.is_some() && !last.is_multiple_of(Loss::NUMBERS_PER_SECOND),
         };
         gaps.filter(|gap| gap.last > gap.after.unwrap_or(0)).map(lost).collect()
     }
@@ -123,7 +123,7 @@ mod tests {
     #[test]
     fn lost_payouts_are_named_as_exactly_as_they_are_known() {
         let gaps = [(None, 0), (Some(4), 4), (Some(4), 5), (Some(5), 9), (Some(9), 1_000_000_000), (None, 12)];
-        let lost = LostPayouts::list(gaps.into_iter().map(|(after, last)| PayoutGap { after, last }));
+        let lost = LostPayouts::list(gaps.into_iter().map(|(after, last)| FeedGap { after, last, last_deposit: 0 }));
         let names = [
             "number 5",
             "numbers 6 to 9",

@@ -48,7 +48,7 @@ impl Money {
             loss_accepted: ledger.losses_accepted(),
             overdrawn: ledger.overdraft(),
             has_unknown_loss: ledger.losses.iter().any(|loss| loss.bound.is_none()),
-            lost_payouts: LostPayouts::list(ledger.losses.iter().map(|loss| loss.payout_gap)),
+            lost_payouts: LostPayouts::list(ledger.losses.iter().map(|loss| loss.feed_gap)),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The books: how much each keyset has issued and taken back.
 
 use crate::{
-    BOOKS, CANCELLED, Claim, Command, DEPOSIT_FEED, Entry, Epoch, EpochNumber, EpochState, Kind, Loss, PayoutGap,
+    BOOKS, CANCELLED, Claim, Command, DEPOSIT_FEED, Entry, Epoch, EpochNumber, EpochState, FeedGap, Kind, Loss,
     PayoutStep, Payouts, Position, Recovery, Timekeeping, Turnover, View, Write,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -213,8 +213,11 @@ impl Ledger {
     pub fn apply_recovery(&mut self, position: Position, recovery: &Recovery) {
         (self.view.generation, self.view.version) = (recovery.term.generation, position);
         if let Some(loss) = &recovery.loss {
-            self.payouts.last = self.payouts.last.max(loss.payout_gap.last);
-            self.skip_deposit_numbers(if loss.bound.is_some() { 0 } else { Loss::NUMBERS_SKIPPED });
+            self.payouts.last = self.payouts.last.max(loss.feed_gap.last);
+            self.skip_deposit_numbers(match (loss.feed_gap.after, loss.bound) {
+                (None, None) => Loss::NUMBERS_SKIPPED,
+                _ => loss.feed_gap.last_deposit.saturating_sub(self.last_deposit()),
+            });
             self.losses.push(loss.clone());
         }
     }
@@ -240,7 +243,7 @@ impl Ledger {
                 intact: Position::MAX,
                 unrecorded: BTreeMap::new(),
                 uncounted_through: None,
-                payout_gap: PayoutGap::default(),
+                feed_gap: FeedGap::default(),
             }),
         }
     }
@@ -320,8 +323,8 @@ mod tests {
     fn an_accepted_loss_lets_the_keysets_together_be_overdrawn_by_that_much() {
         let (mut ledger, generation) = (funded(), Default::default());
         let (unrecorded, uncounted_through) = (BTreeMap::new(), None);
-        let payout_gap = PayoutGap { after: Some(0), last: 7 };
-        let loss = Loss { generation, accepted: 6, bound: None, intact: 0, unrecorded, uncounted_through, payout_gap };
+        let feed_gap = FeedGap { after: Some(0), last: 7, last_deposit: 9 };
+        let loss = Loss { generation, accepted: 6, bound: None, intact: 0, unrecorded, uncounted_through, feed_gap };
         let recovery = Recovery { term: Default::default(), voters: Vec::new(), sources: None, loss: Some(loss) };
         ledger.apply_recovery(2, &recovery);
         let over = claim([write(Coin, 1, 3, 8), write(Coin, 1, 4, 4)]);
@@ -329,7 +332,7 @@ mod tests {
         ledger.apply_claim(&over);
         let more = |amount| ledger.check(&claim([write(Coin, 2, 5, amount)]));
         assert_eq!([2, 4].map(more), [Ok(()), Err(Objection::Overdraft(2))]);
-        assert_eq!((ledger.overdraft(), ledger.payouts.last()), (4, 7));
+        assert_eq!((ledger.overdraft(), ledger.payouts.last(), ledger.last_deposit()), (4, 7, 9));
 
         for (position, sum) in [(3, 8), (4, 8), (5, 1)] {
             ledger.apply_command(position, &Command::RaiseLoss(sum));

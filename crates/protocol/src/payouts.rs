@@ -14,32 +14,35 @@ pub enum PayoutStep {
     Acknowledge(u64),
 }
 
-/// The numbers that a recovery passes over. Any payouts that had them are lost.
+/// The numbers that a recovery passes over. Any payouts or deposits that had them are lost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct PayoutGap {
-    /// The last number that the books had reached. Format version 2 did not record it.
+pub struct FeedGap {
+    /// The last payout number that the books had reached. Format version 2 did not record it.
     pub after: Option<u64>,
     /// Payouts go on after this number. It is zero if the books lack none.
     pub last: u64,
+    /// The same for deposits. Format version 2 passed over a fixed count of them instead.
+    pub last_deposit: u64,
 }
 
-/// Set in the encoding of [`PayoutGap::last`] if `after` follows it. Version 2 had that number alone, and never this bit.
+/// Set in the encoding of [`FeedGap::last`] if the rest follows it. Version 2 had that number alone, and never this bit.
 const AFTER_FOLLOWS: u64 = 1 << 63;
 
-impl BorshSerialize for PayoutGap {
+impl BorshSerialize for FeedGap {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         match self.after {
-            Some(after) => (self.last | AFTER_FOLLOWS, after).serialize(writer),
+            Some(after) => (self.last | AFTER_FOLLOWS, after, self.last_deposit).serialize(writer),
             None => self.last.serialize(writer),
         }
     }
 }
 
-impl BorshDeserialize for PayoutGap {
+impl BorshDeserialize for FeedGap {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let head = u64::deserialize_reader(reader)?;
-        let after = (head & AFTER_FOLLOWS != 0).then(|| u64::deserialize_reader(reader)).transpose()?;
-        Ok(Self { after, last: head & !AFTER_FOLLOWS })
+        let rest = (head & AFTER_FOLLOWS != 0).then(|| <(u64, u64)>::deserialize_reader(reader)).transpose()?;
+        let (after, last_deposit) = rest.unzip();
+        Ok(Self { after, last: head & !AFTER_FOLLOWS, last_deposit: last_deposit.unwrap_or(0) })
     }
 }
 
@@ -112,9 +115,9 @@ mod tests {
 
     #[test]
     fn a_gap_of_version_2_keeps_its_encoding() {
-        let [old, new] = [None, Some(3)].map(|after| PayoutGap { after, last: 7 });
+        let [old, new] = [None, Some(3)].map(|after| FeedGap { after, last: 7, last_deposit: after.map_or(0, |_| 9) });
         assert_eq!(borsh::to_vec(&old).unwrap(), 7u64.to_le_bytes());
-        assert_eq!(borsh::from_slice::<[PayoutGap; 2]>(&borsh::to_vec(&[new, old]).unwrap()).unwrap(), [new, old]);
+        assert_eq!(borsh::from_slice::<[FeedGap; 2]>(&borsh::to_vec(&[new, old]).unwrap()).unwrap(), [new, old]);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! The entry with which `tallow recover` begins a generation, and the loss that an operator may accept with it.
 
-use crate::{EpochNumber, Generation, History, Mark, NodeId, PayoutGap, Position, SlotSet, Term, Totals};
+use crate::{EpochNumber, FeedGap, Generation, History, Mark, NodeId, Position, SlotSet, Term, Timestamp, Totals};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 
@@ -54,13 +54,27 @@ pub struct Loss {
     /// Present if the books were taken from another position than the records: the last epoch whose records can
     /// therefore exceed them.
     pub uncounted_through: Option<EpochNumber>,
-    /// The payout numbers that are passed over, because the core system may have seen them.
-    pub payout_gap: PayoutGap,
+    /// The numbers that are passed over, because the core system may have seen them.
+    pub feed_gap: FeedGap,
 }
 
 impl Loss {
-    /// About how far a feed's numbers jump after an unknown loss. No lost history can have used so many.
+    /// About how far a feed's numbers jump after an unknown loss if the clock is no help, as they always did in format
+    /// version 2.
     pub const NUMBERS_SKIPPED: u64 = 1_000_000_000;
+    /// No feed grows this fast. Every jump ends at a multiple of it.
+    pub const NUMBERS_PER_SECOND: u64 = 1_000_000;
+
+    /// The number after which a feed goes on after an unknown loss, if the books have reached `last` at log time `then`.
+    ///
+    /// The history that is lost may have had such a jump of its own, as when one backup is restored twice. Nothing of it
+    /// is left to count from, so the numbers follow the operator's clock, unless that is plainly wrong.
+    pub fn jump(last: u64, then: Timestamp, now: Timestamp) -> u64 {
+        let by_clock = now.saturating_mul(Self::NUMBERS_PER_SECOND);
+        // Readers hold numbers in doubles, so the jump must leave room below 2^53.
+        let is_plausible = now >= then && (last + 1..1 << 52).contains(&by_clock);
+        if is_plausible { by_clock } else { (last + Self::NUMBERS_SKIPPED / 2).next_multiple_of(Self::NUMBERS_SKIPPED) }
+    }
 }
 
 impl History {
@@ -70,5 +84,24 @@ impl History {
     pub fn descends_from(&self, head: &Mark, losses: &[Loss]) -> bool {
         let strands = |loss: &Loss| loss.generation > head.generation() && head.position > loss.intact;
         self.covers(head) && !losses.iter().any(strands)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::START;
+
+    #[test]
+    fn a_second_restore_of_one_backup_passes_the_numbers_that_followed_the_first() {
+        let first = Loss::jump(7, START, START + 60);
+        assert!(Loss::jump(7, START, START + 61) >= first + Loss::NUMBERS_PER_SECOND);
+    }
+
+    #[test]
+    fn a_clock_that_is_plainly_wrong_costs_a_fixed_jump() {
+        assert_eq!([0, START - 1, u64::MAX].map(|now| Loss::jump(7, START, now)), [1_000_000_000; 3]);
+        let ahead = Loss::jump(7, START, START + 5000);
+        assert!(Loss::jump(ahead + 1, START, START + 10) > ahead + 500_000_000);
     }
 }

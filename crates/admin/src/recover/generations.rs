@@ -13,6 +13,8 @@ pub(super) struct Rival {
     pub position: Position,
     /// Its last payout, if a copy of its books is in reach.
     pub last_payout: Option<u64>,
+    /// Its last deposit, as far as is known.
+    pub last_deposit: u64,
 }
 
 /// A log or a store's records, with the latest generation of which it may hold a commit.
@@ -65,16 +67,17 @@ impl<'a> Inventory<'a> {
     /// The generations that a recovery from `chosen` would be the first to give up.
     pub fn rivals(&self, chosen: &Lineage) -> BTreeMap<Generation, Rival> {
         let mut rivals = BTreeMap::<Generation, Rival>::new();
-        let mut note = |generation, node: Option<NodeId>, position: Position, last_payout: Option<u64>| {
+        let mut note = |generation, node: Option<NodeId>, position: Position, books: Option<&Ledger>| {
             if !chosen.includes(generation) {
                 let rival = rivals.entry(generation).or_default();
                 rival.holders.extend(node);
-                (rival.position, rival.last_payout) =
-                    (rival.position.max(position), rival.last_payout.max(last_payout));
+                rival.position = rival.position.max(position);
+                rival.last_payout = rival.last_payout.max(books.map(|books| books.payouts.last()));
+                rival.last_deposit = rival.last_deposit.max(books.map_or(0, Ledger::last_deposit));
             }
         };
         for Holding { node, settled, history, ledger } in self.holdings() {
-            note(settled, Some(node), history.head().position, Some(ledger.payouts.last()));
+            note(settled, Some(node), history.head().position, Some(ledger));
         }
         let seen = self.answers.iter().flat_map(|(node, it)| it.seen.marks.iter().map(|mark| (Some(*node), *mark)));
         for (node, mark) in seen.chain(self.own_mark.map(|seen| (None, seen.mark))) {

@@ -173,10 +173,8 @@ fn a_loss_that_no_recovery_noticed_is_accepted_once_it_shows_as_an_overdraft() {
 
 #[test]
 fn every_report_names_the_lost_payouts_and_says_that_the_amount_does_not_cover_them() {
-    let jump = "Lost payouts: any with a number from 2 to 1000000000.";
-    for (flags, named, last) in
-        [(&["--last-payout=3"][..], "Lost payouts: numbers 2 to 3.", 3), (&[], jump, 1_000_000_000)]
-    {
+    let jump = "Lost payouts: any with a number from 2 to ";
+    for (flags, named) in [(&["--last-payout=3"][..], "Lost payouts: numbers 2 to 3."), (&[], jump)] {
         let bank = Bank::start(&["--no-restart"]);
         let coins = [(); 3].map(|()| bank.issue(100));
         melt(&bank, &coins[0]);
@@ -184,12 +182,16 @@ fn every_report_names_the_lost_payouts_and_says_that_the_amount_does_not_cover_t
         coins[1..].iter().for_each(|coins| melt(&bank, coins));
         roll_back(&bank, &mut victims);
 
+        let micros = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() * 1_000_000;
+        let began = micros();
         let recover = [&["recover", "--accept-loss=0"], flags].concat();
         let dry_run = [&recover[..], &["--dry-run"]].concat();
         for command in [&dry_run[..], &recover, &["status", "--wait=2min"], &["audit"]] {
             let printed = bank.run(command);
             assert!(printed.contains("does not cover lost payouts") && printed.contains(named), "{printed}");
         }
+        let last = money(&bank)["lost_payouts"][0]["last"].as_u64().unwrap();
+        assert!(if flags.is_empty() { began..=micros() } else { 3..=3 }.contains(&last), "{last}");
         let lost = json!([{ "first": 2, "last": last, "is_exact": !flags.is_empty() }]);
         assert_eq!([&money(&bank)["lost_payouts"], &bank.status()["lost_payouts"]], [&lost; 2]);
     }
