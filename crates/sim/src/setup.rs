@@ -131,9 +131,7 @@ impl Setup {
             seed: random.u64(..),
             has_time_server: random.percent(15),
             genesis_error: if random.percent(5) { random.pick(&[8 * 3600, 20, -5]) } else { 0 },
-            disaster: random.choice(Disaster::value_variants()).copied().filter(|kind| {
-                !kind.needs_process_image() && *kind != Disaster::RivalGeneration && random.percent(DISASTER_PERCENT)
-            }),
+            disaster: random.choice(Disaster::value_variants()).copied().filter(|_| random.percent(DISASTER_PERCENT)),
             slowness: random.pick(&[1, 1, 4, 16]),
         }
     }

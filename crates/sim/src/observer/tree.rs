@@ -8,9 +8,10 @@ use super::log::{Log, Logged};
 use crate::report::require;
 use crate::{Breach, Coverage, Violation};
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 use tallow_protocol::message::peer::{LogEntry, LogId, Payload};
-use tallow_protocol::{Command, Entry, Epoch, Generation, Map, Mark, NodeId, Position, View};
+use tallow_protocol::{Command, Entry, Epoch, EpochState, Generation, Map, Mark, NodeId, Position, View};
 
 /// How many generations were planned before this one.
 pub(crate) type Era = usize;
@@ -95,10 +96,28 @@ impl Tree {
                 if after.version == mark.position && (!self.log().holds(*mark) || self.branches.iter().any(lacks)) {
                     let has_moved = |epoch: &&Epoch| before.epoch(epoch.number).map(|it| it.state) != Some(epoch.state);
                     steps.extend(after.epochs.iter().filter(has_moved).map(|epoch| (*epoch, *at)));
+                    // A leap in log time can open an epoch and retire it in one entry.
+                    let opened = after.epochs.iter().filter(|epoch| before.epoch(epoch.number).is_none());
+                    steps.extend(opened.map(|epoch| (Epoch { state: EpochState::Issuing, ..*epoch }, *at)));
                 }
             }
         }
         steps
+    }
+
+    /// Whether, at some time in `during`, the bank also ran on a fork of one generation that lacked this entry of its log.
+    ///
+    /// That lasts from the fork's first commit until a recovery chooses between the two.
+    pub fn ran_without(&self, position: Position, during: RangeInclusive<Duration>) -> bool {
+        let mut later = self.log().entries(position - 1, self.log().position()).iter();
+        let Some(Logged { mark, .. }) = later.next() else { return false };
+        let is_settled = later.any(|it| it.mark.generation() != mark.generation() && it.at < *during.start());
+        let has_forked = |branch: &Log| {
+            let mut own = branch.entries(0, branch.position()).iter().filter(|it| !self.log().holds(it.mark));
+            let first = own.next().filter(|it| it.mark.generation() == mark.generation());
+            first.is_some_and(|it| it.mark.position <= position && it.at <= *during.end())
+        };
+        !is_settled && self.branches.iter().any(has_forked)
     }
 
     pub fn log(&self) -> &Log {

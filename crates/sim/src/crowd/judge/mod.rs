@@ -139,6 +139,14 @@ impl Judge<'_> {
     fn check(&mut self, exchange: &Exchange) -> Result<(), Violation> {
         let Testimony { shown, denied } = self.hear(exchange)?;
         for spend in denied {
+            // While an image runs beside its original, each side denies what the other has committed since they parted.
+            let is_on_other_side = |it: &Committed| {
+                self.world.observer.tree.ran_without(it.position, exchange.sent_at..=exchange.answered_at)
+            };
+            let committed = self.world.log().spends().get(&self.spend(spend).id);
+            if self.world.observer.excuses.has_image() && committed.is_some_and(is_on_other_side) {
+                continue;
+            }
             let seen_at = self.seen_at.get(&spend).filter(|seen_at| **seen_at <= exchange.sent_at);
             require!(seen_at.is_none(), Forgotten, "spend {spend} is denied, but was seen at {seen_at:?}");
             // This is more than the third promise asks, but the barrier gives it, and it needs no lucky witness.
