@@ -30,6 +30,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Rejoining, the marker and the operator's vouch](rejoin-and-marker.md)
 - [Noticing that disks have gone back in time](old-disks.md)
 - [Bringing a stopped bank back](recovery.md)
+- [Generations that know nothing of each other](rival-generations.md)
 - [Failover timing](failover-timing.md)
 - [A bank that is restored whole](restored-whole.md)
 - [Log time](log-time.md)
