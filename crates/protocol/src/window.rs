@@ -3,7 +3,7 @@
 //! A window keeps the peer busy and its queue short, so that any backlog stands at the sender, where it can be
 //! overtaken and cancelled for nothing. No capacity is configured. The window follows the queueing delay that the peer
 //! reports, and grows only while it is what holds work back. A peer cannot see what waits in its sockets or further
-//! on, so the window also shrinks while answers take far longer than usual.
+//! on, so the window also shrinks while answers take too long.
 
 use std::time::Duration;
 
@@ -13,6 +13,11 @@ const DELAY_TARGET: Duration = Duration::from_millis(10);
 const FACTOR_MAX: f64 = 2.0;
 /// The least that it shrinks by.
 const BACKOFF: f64 = 0.8;
+/// A window shrinks towards this many times what is used. One that is far larger would let a storm straight through.
+const SPARE_FACTOR: f64 = 4.0;
+const SPARE_HALF_LIFE: Duration = Duration::from_millis(500);
+/// After so many slow round trips at the smallest size, the peer has become slower, and not fuller.
+const FUTILE_ROUNDS_MAX: u32 = 4;
 
 /// The bounds of a [`Window`], in the sender's units of work.
 #[derive(Debug)]
@@ -24,9 +29,9 @@ pub struct WindowLimits {
     pub start: u32,
     /// The largest size.
     pub max: u32,
-    /// How much longer than twice their usual time answers may take. A peer that has become slower, and not fuller,
-    /// needs a larger window, so this must cover such things as a slow disk.
-    pub latency_slack: Duration,
+    /// How long answers may take. A peer that is slow and not full needs a larger window, so this must cover such
+    /// things as a slow disk.
+    pub latency_max: Duration,
 }
 
 /// The work that a peer has been given, and how much it may be.
@@ -39,9 +44,12 @@ pub struct Window {
     used: u32,
     latency_sum: Duration,
     latency_count: u32,
-    /// The mean time to an answer when the sender causes no queue.
-    latency_usual: Option<Duration>,
+    /// What is added to `latency_max` for a peer that is slower than that even with the smallest window.
+    latency_extra: Duration,
+    futile_rounds: u32,
     steered_at: Duration,
+    /// The latest answer to work that was sent since then. Until there is one, the last change cannot show.
+    fresh_latency: Option<Duration>,
 }
 
 impl Window {
@@ -54,8 +62,10 @@ impl Window {
             used: 0,
             latency_sum: Duration::ZERO,
             latency_count: 0,
-            latency_usual: None,
+            latency_extra: Duration::ZERO,
+            futile_rounds: 0,
             steered_at: Duration::ZERO,
+            fresh_latency: None,
         }
     }
 
@@ -90,11 +100,12 @@ impl Window {
         self.outstanding -= work;
     }
 
-    /// Takes in an answer. Only work that was sent since the last change shows what that change has done.
+    /// Takes in an answer.
     pub fn record(&mut self, sent_at: Duration, now: Duration) {
+        self.latency_sum += now - sent_at;
+        self.latency_count += 1;
         if sent_at >= self.steered_at {
-            self.latency_sum += now - sent_at;
-            self.latency_count += 1;
+            self.fresh_latency = Some(now - sent_at);
         }
     }
 
@@ -105,41 +116,42 @@ impl Window {
 
     /// Acts on the queueing delay that the peer has just reported, at most once in a round trip.
     pub fn steer(&mut self, delay: Duration, now: Duration) {
-        let latency = match self.latency_sum.checked_div(self.latency_count) {
-            Some(latency) => latency,
+        let elapsed = now - self.steered_at;
+        let latency = match self.fresh_latency.take() {
+            Some(fresh) => fresh.max(self.latency_sum / self.latency_count),
+            None if self.used == 0 => Duration::ZERO,
             // A peer with a long queue of older work may answer nothing new for a long time.
-            None if self.used > 0 && delay.min(now - self.steered_at) > self.limits.latency_slack => delay,
+            None if delay.min(elapsed) > self.limits.latency_max => delay,
             None => return,
         };
-        (self.latency_sum, self.latency_count) = (Duration::ZERO, 0);
+        (self.latency_sum, self.latency_count, self.steered_at) = (Duration::ZERO, 0, now);
         let used = f64::from(std::mem::replace(&mut self.used, self.outstanding));
-        self.steered_at = now;
         let headroom = self.latency_allowed(latency).div_duration_f64(latency);
-        let (min, max) = (f64::from(self.limits.min), f64::from(self.limits.max));
-        let size = if delay > DELAY_TARGET || headroom < 1.0 {
+        let [min, start, max] = [self.limits.min, self.limits.start, self.limits.max].map(f64::from);
+        let size = if used > 0.0 && (delay > DELAY_TARGET || headroom < 1.0) {
             // This is the share of a round trip that is left once the excess queue is gone. It applies to what was
-            // used, or a window that has grown far past that would take several round trips to bite.
+            // used, or a window that is far larger than that would take several round trips to bite.
             let useful = 1.0 - delay.saturating_sub(DELAY_TARGET).div_duration_f64(latency.max(delay));
             self.size.min(used) * useful.min(headroom).clamp(FACTOR_MAX.recip(), BACKOFF)
         } else if used >= self.size.floor() {
             // The first answers after a rise do not show it yet, so each rise takes half of the headroom.
             self.size * if delay < DELAY_TARGET / 4 { headroom.sqrt().min(FACTOR_MAX) } else { 1.0 } + min / 2.0
         } else {
-            self.size
+            let faded = self.size * (-elapsed.div_duration_f64(SPARE_HALF_LIFE)).exp2();
+            self.size.min(faded.max(start).max(SPARE_FACTOR * used))
         };
         self.size = size.clamp(min, max);
     }
 
     fn latency_allowed(&mut self, latency: Duration) -> Duration {
-        let is_smallest = self.is_smallest();
-        let usual = self.latency_usual.get_or_insert(latency);
-        if latency < *usual {
-            *usual -= (*usual - latency) / 8;
-        } else if is_smallest {
-            // The smallest window has not helped, so the peer has become slower, not fuller.
-            *usual = latency;
+        let is_futile = self.is_smallest() && latency > self.limits.latency_max + self.latency_extra;
+        self.futile_rounds = if is_futile { self.futile_rounds + 1 } else { 0 };
+        if self.futile_rounds >= FUTILE_ROUNDS_MAX {
+            self.latency_extra = 2 * latency;
+        } else if latency < self.limits.latency_max {
+            self.latency_extra = Duration::ZERO;
         }
-        2 * *usual + self.limits.latency_slack
+        self.limits.latency_max + self.latency_extra
     }
 }
 
@@ -149,7 +161,7 @@ mod tests {
     use std::collections::VecDeque;
 
     const LIMITS: WindowLimits =
-        WindowLimits { min: 16, start: 256, max: 16_384, latency_slack: Duration::from_millis(300) };
+        WindowLimits { min: 16, start: 256, max: 16_384, latency_max: Duration::from_millis(300) };
 
     /// A sender with endless work, and a peer that does `speed` units a millisecond and answers `transit` later.
     struct Link {

@@ -33,10 +33,8 @@ pub(super) struct Flight {
 pub(super) enum Stage {
     /// In its lane's queue.
     Queued(Place),
-    /// In the window of the last signer tried.
-    Sent { at: Duration },
-    /// At that signer still, but late. It is repeated to the same signer at `repeat_at`, in case a message was lost.
-    Late { sent_at: Duration, repeat_at: Duration },
+    /// At the last signer tried. Once it is late it is repeated to that signer, in case a message was lost.
+    Sent { at: Duration, repeated_at: Option<Duration>, is_in_window: bool },
     /// Signers have turned it down, and it is tried again at this time.
     Resting { until: Duration },
     /// To be sent again ahead of its lane's queue.
@@ -50,12 +48,18 @@ impl Flight {
 
     /// Whether this signer is working on it.
     pub(super) fn is_with(&self, signer: NodeId) -> bool {
-        matches!(self.stage, Stage::Sent { .. } | Stage::Late { .. }) && self.tried.last() == Some(&signer)
+        matches!(self.stage, Stage::Sent { .. }) && self.tried.last() == Some(&signer)
     }
 
     /// Moves it to another stage, and out of its window if it was in one.
     pub(super) fn enter(&mut self, stage: Stage, signers: &mut Signers) {
-        if let Stage::Sent { .. } = std::mem::replace(&mut self.stage, stage)
+        self.leave_window(signers);
+        self.stage = stage;
+    }
+
+    pub(super) fn leave_window(&mut self, signers: &mut Signers) {
+        if let Stage::Sent { is_in_window, .. } = &mut self.stage
+            && std::mem::take(is_in_window)
             && let Some(signer) = self.tried.last().and_then(|&id| signers.get_mut(id))
         {
             signer.windows[self.lane as usize].release(self.size.work);

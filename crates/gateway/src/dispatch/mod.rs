@@ -12,6 +12,7 @@ mod lane;
 mod queue;
 mod signer;
 mod signers;
+mod timing;
 
 pub(crate) use flight::Origin;
 pub(crate) use lane::is_spend;
@@ -29,7 +30,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallow_cashu::StatusRequest;
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome, Pong, RequestId};
-use tallow_protocol::{Context, Edition, Map, Member, Metrics, NoJob, NodeId, Stoppage, Waits};
+use tallow_protocol::{Context, Edition, Map, Member, Metrics, NoJob, NodeId, Stoppage};
+use timing::Timing;
 
 /// How often rates are measured and late operations looked for.
 const TICK: Duration = Duration::from_millis(100);
@@ -37,8 +39,9 @@ const TICK: Duration = Duration::from_millis(100);
 const REST_STEP: Duration = Duration::from_millis(100);
 /// The longest rest, and the longest time between repeats of a late operation.
 const PAUSE_MAX: Duration = Duration::from_secs(2);
-const HALF_LIFE: Duration = Duration::from_millis(400);
-/// With no outcome for this long the bank is down, not overloaded.
+/// With no signer able to commit for this long there is an outage, and not just a failover or a busy leader.
+const OUTAGE_AFTER: Duration = Duration::from_secs(1);
+/// With no outcome for this long, and for longer than payments have been taking, the bank is down, not overloaded.
 const STALLED_AFTER: Duration = Duration::from_millis(300);
 /// One signer is given up to this much work before the next is chosen, so that batches stay whole.
 const BATCH_WORK: u32 = 64;
@@ -49,10 +52,7 @@ pub(crate) struct Dispatcher {
     flights: Map<RequestId, Flight>,
     queues: [Queue; Lane::ALL.len()],
     again: [BTreeSet<RequestId>; Lane::ALL.len()],
-    /// How long each lane's operations have lately taken at a signer.
-    waits: [Waits; Lane::ALL.len()],
-    /// The longest of those since the last tick.
-    longest: [Duration; Lane::ALL.len()],
+    timings: [Timing; Lane::ALL.len()],
     /// Random, so that an answer to an earlier life matches nothing.
     id_base: u64,
     submitted: u64,
@@ -73,8 +73,7 @@ impl Dispatcher {
             flights: Map::default(),
             queues: Lane::ALL.map(Queue::new),
             again: Default::default(),
-            waits: [Waits::new(HALF_LIFE); _],
-            longest: Default::default(),
+            timings: Lane::ALL.map(|_| Timing::new()),
             id_base: Context::<NoJob>::new(seed).random.u64(..1 << 63),
             submitted: 0,
             ticked: Duration::ZERO,
@@ -159,6 +158,10 @@ impl Dispatcher {
     pub(crate) fn cancel(&mut self, id: RequestId) {
         if let Some(flight) = self.remove(id, None) {
             self.queues[flight.lane as usize].abandoned(flight.size.work);
+            // Nothing has an outcome if every client leaves just too soon, and that must not pass for an outage.
+            if self.able_at + STALLED_AFTER > self.ticked {
+                self.progressed = self.progressed.max(self.ticked);
+            }
         }
     }
 
@@ -171,7 +174,7 @@ impl Dispatcher {
         }
         let sent_at =
             self.flights.get(&id).filter(|flight| flight.is_with(from)).and_then(|flight| match flight.stage {
-                Stage::Sent { at } | Stage::Late { sent_at: at, .. } => Some(at),
+                Stage::Sent { at, .. } => Some(at),
                 _ => None,
             });
         let Some(flight) = self.remove(id, Some(from)) else { return false };
@@ -179,8 +182,7 @@ impl Dispatcher {
         self.queues[flight.lane as usize].finished(flight.size.work);
         if let (Some(at), Some(signer)) = (sent_at, self.signers.get_mut(from)) {
             signer.windows[flight.lane as usize].record(at, now);
-            let longest = &mut self.longest[flight.lane as usize];
-            *longest = (now - at).max(*longest);
+            self.timings[flight.lane as usize].record(at, now);
         }
         true
     }
@@ -189,7 +191,7 @@ impl Dispatcher {
     pub(crate) fn handle_pong(&mut self, from: NodeId, pong: &Pong, now: Duration) -> Option<Duration> {
         let asked = pong.id.checked_sub(self.id_base).map(Duration::from_micros).filter(|&asked| asked <= now)?;
         self.signers.get_mut(from)?.handle_pong(pong, now - asked, now);
-        if pong.ready {
+        if pong.ready && pong.stoppage != Some(Stoppage::NoStore) {
             self.able_at = self.able_at.max(asked.saturating_sub(Duration::from_micros(pong.stall_micros.into())));
         }
         Some(asked)
@@ -213,6 +215,7 @@ impl Dispatcher {
             false => Need::Health,
         };
         let due = self.signers.ping(need, catalogue, self.id_base, cx);
+        self.signers.rescue(self.timings[Lane::Payment as usize].limit / 2, cx.now);
         for index in 0..self.signers.len() {
             let signer = &mut self.signers[index];
             if std::mem::take(&mut signer.must_hand_over) && std::mem::take(&mut signer.has_work) {
@@ -270,7 +273,11 @@ impl Dispatcher {
     }
 
     fn is_stalled(&self, now: Duration) -> bool {
-        now - self.progressed >= STALLED_AFTER || !self.has_ready_signer()
+        now - self.progressed >= self.timings[Lane::Payment as usize].limit.max(STALLED_AFTER) || self.is_outage(now)
+    }
+
+    fn is_outage(&self, now: Duration) -> bool {
+        now - self.able_at >= OUTAGE_AFTER
     }
 
     /// Forgets an operation, and tells every signer that may hold it to do so, but for the one that answered.
@@ -318,33 +325,31 @@ impl Dispatcher {
     fn tick(&mut self, cx: &mut Context<NoJob>) {
         let now = cx.now;
         let (period, stalled) = (now - std::mem::replace(&mut self.ticked, now), self.is_stalled(now));
-        self.queues.iter_mut().for_each(|queue| queue.measure(period, stalled));
-        let limits = Lane::ALL.map(|lane| {
-            let waits = &mut self.waits[lane as usize];
-            waits.note(std::mem::take(&mut self.longest[lane as usize]), now);
-            waits.late_after(now)
-        });
+        self.queues.iter_mut().for_each(|queue| queue.measure(period, stalled, now));
+        self.timings.iter_mut().for_each(|timing| timing.update(now));
+        let is_outage = self.is_outage(now);
         for (&id, flight) in &mut self.flights {
-            let sent_at = match flight.stage {
-                Stage::Sent { at } if now - at > limits[flight.lane as usize] => {
-                    // The next to be sent get longer, so that an outage does not drain the queue into the signers.
-                    let longest = &mut self.longest[flight.lane as usize];
-                    *longest = (now - at).max(*longest);
-                    at
+            let Timing { limit, latest_answered, .. } = self.timings[flight.lane as usize];
+            match &mut flight.stage {
+                Stage::Sent { at, repeated_at, .. } if now - *at > limit => {
+                    let is_overtaken = latest_answered > *at + limit;
+                    let is_due = repeated_at.is_none_or(|last| now - last >= (last - *at).min(PAUSE_MAX));
+                    if is_due && let Some(signer) = flight.tried.last().and_then(|&node| self.signers.get_mut(node)) {
+                        *repeated_at = Some(now);
+                        signer.post(id, flight, cx);
+                        self.hedges += 1;
+                    }
+                    // It is stuck, and must not block those that can be answered. One that is only behind a long
+                    // queue keeps its place, or that queue would grow without bound.
+                    if is_overtaken || is_outage {
+                        flight.leave_window(&mut self.signers);
+                    }
                 }
-                Stage::Late { sent_at, repeat_at } if now >= repeat_at => sent_at,
-                Stage::Resting { until } if now >= until => {
+                Stage::Resting { until } if now >= *until => {
                     flight.stage = Stage::Again;
                     self.again[flight.lane as usize].insert(id);
-                    continue;
                 }
-                _ => continue,
-            };
-            // It leaves its window, or a few stuck operations would block all the others.
-            flight.enter(Stage::Late { sent_at, repeat_at: now + (now - sent_at).min(PAUSE_MAX) }, &mut self.signers);
-            if let Some(signer) = flight.tried.last().and_then(|&node| self.signers.get_mut(node)) {
-                signer.post(id, flight, cx);
-                self.hedges += 1;
+                _ => {}
             }
         }
     }
@@ -408,7 +413,7 @@ impl Dispatcher {
     /// Gives an operation to a signer, and returns its work.
     fn send(&mut self, id: RequestId, index: usize, cx: &mut Context<NoJob>) -> u32 {
         let (flight, signer) = (self.flights.get_mut(&id).expect("only flights are queued"), &mut self.signers[index]);
-        flight.stage = Stage::Sent { at: cx.now };
+        flight.stage = Stage::Sent { at: cx.now, repeated_at: None, is_in_window: true };
         flight.tried.retain(|node| *node != signer.id);
         flight.tried.push(signer.id);
         signer.windows[flight.lane as usize].take(flight.size.work);

@@ -22,10 +22,10 @@ const ROOM_SECONDS_STEP: f64 = 0.1;
 /// The queue is too long if the work that clients give up is more than this share of what is finished.
 const ABANDONED_SHARE_MAX: f64 = 0.25;
 const ROOM_WORK_MIN: f64 = 256.0;
-/// The work a second that is assumed until it has been measured: a small bank's.
-const RATE_AT_START: f64 = 5000.0;
-/// Nothing is turned away until the queue has stood for this long. A quiet bank has yet to learn what it can do.
-const STANDING_AFTER: Duration = Duration::from_millis(100);
+/// Nothing is turned away until the queue has been served for this long. A quiet bank has yet to learn what it can do.
+const MEASURED_AFTER: Duration = Duration::from_millis(200);
+/// The mean rate follows a change within about this long.
+const RATE_MEMORY: Duration = Duration::from_secs(2);
 
 /// The operations of one lane that no signer has been given yet.
 pub(super) struct Queue {
@@ -37,8 +37,10 @@ pub(super) struct Queue {
     pub(super) bytes: usize,
     /// Work that it may start ahead of waiting payments. A large operation overdraws it.
     pub(super) allowance: f64,
-    /// Work a second that signers finish for it when it has enough to give them.
-    rate: f64,
+    /// The work that signers have finished since a time from which they have had all that they could do.
+    served: (f64, Duration),
+    /// The work a second that they have lately finished.
+    mean_rate: f64,
     room_seconds: f64,
     finished_work: f64,
     abandoned_work: f64,
@@ -56,7 +58,8 @@ impl Queue {
             standing_since: Duration::ZERO,
             bytes: 0,
             allowance: 0.0,
-            rate: RATE_AT_START,
+            served: (0.0, Duration::ZERO),
+            mean_rate: 0.0,
             room_seconds: ROOM_SECONDS_MAX,
             finished_work: 0.0,
             abandoned_work: 0.0,
@@ -81,12 +84,12 @@ impl Queue {
     /// Whether a newcomer may join. While the bank is `stalled`, only memory is a reason why not.
     pub(super) fn admits(&mut self, caller: Caller, stalled: bool, now: Duration) -> bool {
         if stalled {
-            self.excused_work = self.work();
+            (self.excused_work, self.served) = (self.work(), (0.0, now));
         }
-        let room = self.excused_work + (self.rate * self.room_seconds).max(ROOM_WORK_MIN);
+        let room = self.excused_work + (self.rate(now) * self.room_seconds).max(ROOM_WORK_MIN);
         let is_full_at = |share: f64| {
             share * self.bytes as f64 > self.lane.bytes_max() as f64
-                || share * self.work() > room && self.standing(now) >= STANDING_AFTER
+                || share * self.work() > room && now - self.served.1 >= MEASURED_AFTER
         };
         // The first test spares a queue that has room the cost of the second.
         let is_full = is_full_at(1.0) && is_full_at(self.waiting.share_ahead_of(caller));
@@ -96,7 +99,7 @@ impl Queue {
 
     pub(super) fn push(&mut self, id: RequestId, caller: Caller, size: Size, now: Duration) -> Place {
         if self.is_empty() {
-            self.standing_since = now;
+            (self.standing_since, self.served) = (now, (0.0, now));
         }
         self.bytes += size.bytes;
         self.waiting.push(caller, size.work.into(), id)
@@ -118,6 +121,14 @@ impl Queue {
 
     pub(super) fn finished(&mut self, work: u32) {
         self.finished_work += f64::from(work);
+        self.served.0 += f64::from(work);
+    }
+
+    /// The work a second that signers can finish for it. The mean understates that until they have been kept busy for
+    /// a while, and the time since the queue formed does if it formed because of a failover.
+    fn rate(&self, now: Duration) -> f64 {
+        let (work, time) = (self.served.0, (now - self.served.1).max(MEASURED_AFTER));
+        if time < RATE_MEMORY { self.mean_rate.max(work / time.as_secs_f64()) } else { self.mean_rate }
     }
 
     /// Counts an operation whose clients have left, at whatever stage.
@@ -126,23 +137,20 @@ impl Queue {
     }
 
     /// Ends a period of measurement.
-    pub(super) fn measure(&mut self, period: Duration, stalled: bool) {
-        let is_too_long = std::mem::take(&mut self.abandoned_work) > ABANDONED_SHARE_MAX * self.finished_work;
-        if is_too_long && !stalled && !self.is_empty() {
-            (self.room_seconds, self.excused_work) = (self.room_seconds.min(self.work() / self.rate) / 2.0, 0.0);
+    pub(super) fn measure(&mut self, period: Duration, stalled: bool, now: Duration) {
+        let [abandoned, finished] = [&mut self.abandoned_work, &mut self.finished_work].map(std::mem::take);
+        if !stalled {
+            let gain = period.div_duration_f64(RATE_MEMORY / 3).min(1.0);
+            self.mean_rate += gain * (finished / period.as_secs_f64() - self.mean_rate);
         }
-        let rate = std::mem::take(&mut self.finished_work) / period.as_secs_f64();
-        if rate > self.rate {
-            self.rate += (rate - self.rate) / 2.0;
-        } else if !stalled && !self.is_empty() {
-            // A low rate says nothing of capacity if there was no more to do, or if the bank was down. It may also
-            // be the start of an outage, so it is believed slowly.
-            self.rate += (rate - self.rate) / 16.0;
+        let rate = self.rate(now);
+        if abandoned > ABANDONED_SHARE_MAX * finished && !stalled && self.work() > 2.0 * ROOM_SECONDS_MIN * rate {
+            (self.room_seconds, self.excused_work) = (self.room_seconds.min(self.work() / rate) / 2.0, 0.0);
         }
         let has_shed = std::mem::replace(&mut self.shed_before_period, self.shed) < self.shed;
         let step = if has_shed { -ROOM_SECONDS_STEP } else { ROOM_SECONDS_STEP };
         self.room_seconds = (self.room_seconds + step).clamp(ROOM_SECONDS_MIN, ROOM_SECONDS_MAX);
         // If arrivals keep the backlog from shrinking, that is overload after all, and the excuse runs out.
-        self.excused_work = (self.excused_work - self.rate * period.as_secs_f64() / 10.0).clamp(0.0, self.work());
+        self.excused_work = (self.excused_work - rate * period.as_secs_f64() / 10.0).clamp(0.0, self.work());
     }
 }

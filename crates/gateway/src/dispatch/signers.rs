@@ -137,15 +137,17 @@ impl Signers {
         let stalls = compared().filter(|signer| signer.health < Health::Silent).map(|signer| signer.stall);
         let stall_limit = late_after(stalls).max(limit);
         self.iter_mut().filter(|signer| was_pinged(signer)).for_each(|signer| signer.judge(limit, stall_limit));
+    }
 
+    /// Has the work of a signer moved if another is doing better. `usual` is how long payments have been taking.
+    pub(super) fn rescue(&mut self, usual: Duration, now: Duration) {
         let best = self.iter().map(|signer| signer.health).min().unwrap_or(Health::Down);
         for signer in &mut self.signers {
-            // Signers lose and find a leader a few milliseconds apart, which is no reason to move their work. So a
-            // stalled one keeps it until another has been better for two rounds.
+            // Signers lose and find a leader at slightly different times, which is no reason to do their work twice.
             let is_outdone = signer.health == Health::Stalled && best < Health::Stalled;
-            let was_outdone = std::mem::replace(&mut signer.is_outdone, is_outdone);
-            signer.must_hand_over |=
-                is_outdone && was_outdone || signer.health == Health::Silent && best < Health::Silent;
+            signer.outdone_since = signer.outdone_since.or(Some(now)).filter(|_| is_outdone);
+            let is_stuck = signer.outdone_since.is_some_and(|since| now - since >= usual.max(ROUND_BUSY));
+            signer.must_hand_over |= is_stuck || signer.health == Health::Silent && best < Health::Silent;
         }
     }
 }

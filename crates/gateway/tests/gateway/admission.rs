@@ -165,12 +165,13 @@ fn a_flood_from_the_payers_own_address_or_connection_is_judged_by_itself() {
 }
 
 #[test]
-fn no_work_is_done_twice_when_nothing_finishes() {
+fn signers_get_no_more_work_while_nothing_finishes() {
     let mut load = Load::new();
     load.rig.signers.iter_mut().for_each(|signer| signer.items_per_step = 0);
     load.offer(5000, 1, |_| {});
     load.rig.run(10_000);
-    assert_eq!(load.rig.signers.iter().map(|signer| signer.started.len()).sum::<usize>(), 5000);
+    let started = load.rig.signers.each_ref().map(|signer| signer.started.len());
+    assert_eq!(started, [128; 3], "each signer has one window of payments, once");
 }
 
 #[test]

@@ -2,18 +2,20 @@
 
 use super::Marks;
 use crate::Context;
+use std::ops::Range;
 use std::time::Duration;
 use tallow_protocol::message::claim::BarrierReply;
 use tallow_protocol::message::view::{ViewQuery, ViewReply};
 use tallow_protocol::{NodeId, Position, Role, View, Waits};
 
 const POLL_CALM: Duration = Duration::from_millis(250);
-/// While the leader is missing or late.
-const POLL_WAITING: Duration = Duration::from_millis(10);
+/// While the leader is missing or late. The longer that lasts the less often it polls, since the leader may be busy.
+const POLL_WAITING: Range<Duration> = Duration::from_millis(10)..Duration::from_millis(40);
 /// After a sign that the view or the leader has changed.
 const POLL_PROMPTED: Duration = Duration::from_millis(2);
-/// A leader that leaves a poll unanswered for this long is taken to be out of reach.
-const SILENCE_MAX: Duration = Duration::from_millis(200);
+/// A leader is out of reach once its answer to a poll is late, within these bounds. The signer is then not ready, which
+/// a load balancer acts on, so a hiccup must not count. Gateways move work sooner, by [`Follower::stall`].
+const SILENCE_MAX: Range<Duration> = Duration::from_millis(200)..Duration::from_millis(500);
 const HALF_LIFE: Duration = Duration::from_millis(400);
 
 pub(crate) struct Follower {
@@ -64,12 +66,13 @@ impl Follower {
     }
 
     pub fn hears_leader(&self, now: Duration) -> bool {
-        self.leader.is_some() && self.silence(now) < SILENCE_MAX
+        let limit = |since| (self.late_at(since) - since).clamp(SILENCE_MAX.start, SILENCE_MAX.end);
+        self.leader.is_some() && self.unanswered_since.is_none_or(|since| now - since < limit(since))
     }
 
-    /// How long our polls have gone without an answer from a leader.
-    pub fn silence(&self, now: Duration) -> Duration {
-        self.unanswered_since.map_or(Duration::ZERO, |since| now - since)
+    /// For how much longer than a commit takes our polls have gone without an answer from a leader.
+    pub fn stall(&self, now: Duration) -> Duration {
+        self.unanswered_since.map_or(Duration::ZERO, |since| (now - since).saturating_sub(self.commit_wait(since)))
     }
 
     /// Takes in how long a claim took to commit.
@@ -164,10 +167,13 @@ impl Follower {
         let due = |follower: &Self| {
             let Some(polled_at) = follower.polled_at else { return Duration::ZERO };
             let calm = polled_at + POLL_CALM;
+            let waited = polled_at.saturating_sub(waiting_since.or(follower.unanswered_since).unwrap_or(polled_at));
+            let interval = (waited / 8).clamp(POLL_WAITING.start, POLL_WAITING.end);
+            let soon = calm.min(polled_at + interval.max(follower.commit_wait(polled_at) / 4));
             match waiting_since {
                 _ if follower.prompted => polled_at + POLL_PROMPTED,
-                _ if follower.leader.is_none() => polled_at + POLL_WAITING,
-                Some(since) => calm.min(follower.late_at(since).max(polled_at + POLL_WAITING)),
+                _ if follower.leader.is_none() => soon,
+                Some(since) => calm.min(follower.late_at(since).max(soon)),
                 None => calm,
             }
         };

@@ -94,9 +94,9 @@ impl Reads {
         self.blocked_since[class as usize].map_or(Duration::ZERO, |since| now - since)
     }
 
-    /// The longest that all the replicas of some range have left us waiting for any word.
-    pub fn silence(&self, now: Duration) -> Duration {
-        self.backlog.lines.iter().map(|line| self.stores.silence(&line.replicas, now)).max().unwrap_or_default()
+    /// The longest that all the replicas of some range have been silent, beyond their usual waits.
+    pub fn stall(&self, now: Duration) -> Duration {
+        self.backlog.lines.iter().map(|line| self.stores.stall(&line.replicas, now)).max().unwrap_or_default()
     }
 
     pub fn push(&mut self, query: Query, now: Duration, ready: &mut Vec<(TaskId, Progress)>) {

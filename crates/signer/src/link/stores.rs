@@ -17,7 +17,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(10);
 const PROBE_PERIOD: std::ops::Range<Duration> = Duration::from_millis(20)..Duration::from_millis(250);
 /// In look-ups, for each class of read.
 const WINDOW: WindowLimits =
-    WindowLimits { min: 64, start: 1024, max: 16_384, latency_slack: Duration::from_millis(150) };
+    WindowLimits { min: 64, start: 1024, max: 16_384, latency_max: Duration::from_millis(100) };
 
 #[derive(Default)]
 pub(super) struct Stores {
@@ -65,9 +65,11 @@ impl Stores {
         choices.into_iter().map(|(id, ..)| id).collect()
     }
 
-    /// How long all of these replicas have left us waiting for any word.
-    pub fn silence(&self, replicas: &[NodeId], now: Duration) -> Duration {
-        replicas.iter().filter_map(|id| self.stores.get(id)).map(|store| store.silence(now)).min().unwrap_or_default()
+    /// For how much longer than usual all of these replicas have been silent.
+    pub fn stall(&self, replicas: &[NodeId], now: Duration) -> Duration {
+        let stall =
+            |store: &Store| store.silence(now).saturating_sub(store.waits[Class::Payment as usize].longest(now));
+        replicas.iter().filter_map(|id| self.stores.get(id)).map(stall).min().unwrap_or_default()
     }
 
     /// The stores that are due for a probe, and when the next may be.
