@@ -1,0 +1,156 @@
+"""Starves one part of a bank until it is the limit, and offers three and ten times that limit.
+
+    unshare --net python3 bench/starve.py target/release/tallow
+
+It needs root, 8 cores, `tc` and a C compiler. A steady load of half the limit runs throughout, and bursts come on top.
+Every answer is checked. It prints a row for each run, and exits with 0 only if all met every target.
+"""
+
+import argparse
+import contextlib
+import math
+import re
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from rig import Bank, Load, new_bank, pin, sleep_until, slow_disks
+
+SHARE_MIN = 0.9
+PAUSE_MAX = 1.0
+RECOVERY_MAX = 2
+LEAD_SECONDS = 4
+BURST_SECONDS = 6
+CALM_SECONDS = 5
+# Few enough that none is shed, and enough to keep a starved bank full.
+IN_FLIGHT = 1536
+CONNECTIONS = 24
+SAMPLE_SECONDS = 0.1
+
+# So many busy loops share one core with all the nodes of the role.
+BUSY_LOOPS = {"gateway": 36, "signer": 24, "store": 72, "sequencer": 120}
+DISK_BYTES_PER_SECOND = {"log-disk": 1_000_000, "store-disk": 2_000_000}
+LINK_RATE = "50mbit"
+PARTS = [*BUSY_LOOPS, *DISK_BYTES_PER_SECOND, "link"]
+
+
+@contextlib.contextmanager
+def starved(bank: Bank, part: str) -> Iterator[None]:
+    with contextlib.ExitStack() as undo:
+        if part in BUSY_LOOPS:
+            for node in bank.nodes:
+                pin(node["pid"], bank.cores[:1] if node["role"] == part else bank.cores[1:5])
+                undo.callback(pin, node["pid"], bank.cores[:5])
+            for _ in range(BUSY_LOOPS[part]):
+                loop = subprocess.Popen(["taskset", "-c", str(bank.cores[0]), "sh", "-c", "while :; do :; done"])
+                undo.callback(loop.wait)
+                undo.callback(loop.kill)
+        elif part in DISK_BYTES_PER_SECOND:
+            nodes = bank.with_role("sequencer" if part == "log-disk" else "store")
+            undo.enter_context(slow_disks(bank, nodes, DISK_BYTES_PER_SECOND[part], 0))
+        else:
+            listening = subprocess.run(["ss", "-Hltnp"], capture_output=True, text=True, check=True).stdout
+            rules = [
+                "qdisc add dev lo root handle 1: htb",
+                f"class add dev lo parent 1: classid 1:1 htb rate {LINK_RATE} quantum 65536",
+            ]
+            for node in bank.with_role("signer"):
+                for port in re.findall(rf":(\d+) .*pid={node['pid']},", listening):
+                    match = "filter add dev lo parent 1: protocol ip u32 match ip"
+                    rules += [f"{match} {end} {port} 0xffff flowid 1:1" for end in ["sport", "dport"]]
+            subprocess.run(["tc", "-batch", "-"], input="\n".join(rules) + "\n", text=True, check=True)
+            undo.callback(subprocess.run, ["tc", "qdisc", "del", "dev", "lo", "root"], check=True)
+        yield
+
+
+def find_limit(args: argparse.Namespace, bank: Bank, part: str) -> float:
+    """What the starved bank clears when it is kept full and nothing is shed."""
+    start = int(time.time()) + args.prepare // 3
+    bounded = ["--http2", f"--connections={CONNECTIONS}", f"--streams={IN_FLIGHT // CONNECTIONS}"]
+    load = Load(args.load, bank, start, 4, 10_000, *bounded)
+    sleep_until(start - 1)
+    with starved(bank, part):
+        sleep_until(start + 1)
+        before, began = bank.cleared(), time.time()
+        sleep_until(start + 6)
+        limit = (bank.cleared() - before) / (time.time() - began)
+    load.finish()
+    return limit
+
+
+def measure(args: argparse.Namespace, bank: Bank, part: str) -> tuple[str, bool]:
+    limit = find_limit(args, bank, part)
+    start = int(time.time()) + args.prepare
+    bursts = {times: start + LEAD_SECONDS + turn * (BURST_SECONDS + CALM_SECONDS) for turn, times in enumerate([3, 10])}
+    end = bursts[10] + BURST_SECONDS + CALM_SECONDS
+    # A payment that is shed is soon given up, or its retries would be a second burst.
+    flags = ["--http2", "--streams=4096", "--patience=100ms"]
+    steady = Load(args.load, bank, start, end - start, limit / 2, "--connections=6", "--threads=1", *flags)
+    loads = [
+        Load(args.load, bank, at, BURST_SECONDS, (times - 0.5) * limit, f"--connections={CONNECTIONS}", *flags)
+        for times, at in bursts.items()
+    ]
+    sleep_until(start - 1)
+    samples = []
+    with starved(bank, part):
+        sleep_until(start + 1)
+        while time.time() < end:
+            samples.append((bank.cleared(), time.time()))
+            time.sleep(SAMPLE_SECONDS)
+    seconds = steady.finish()
+    for load in loads:
+        load.finish()
+
+    def rate(begin: int) -> float:
+        inside = [sample for sample in samples if begin <= sample[1] <= begin + BURST_SECONDS]
+        return (inside[-1][0] - inside[0][0]) / (inside[-1][1] - inside[0][1])
+
+    def p99(second: int) -> float:
+        return math.inf if seconds[second]["failed"] else float(seconds[second]["latency"]["p99_ms"])
+
+    # The bank has recovered once p99 stays within 50 ms, or twice what it was in the starved bank before the bursts.
+    usual = max(p99(second) for second in range(start + 1, bursts[3] - 1))
+    best = max(limit, *map(rate, bursts.values()))
+    first_seen = dict(reversed(samples))
+    pause = max(at - first_seen[count] for count, at in samples)
+    cells, is_met = [f"{best:,.0f}", f"{usual:.0f}"], pause < PAUSE_MAX
+    for at in bursts.values():
+        calm = range(at + BURST_SECONDS, at + BURST_SECONDS + CALM_SECONDS - 1)
+        recovery = max((second + 1 - calm.start for second in calm if p99(second) > max(50, 2 * usual)), default=0)
+        cells += [f"{rate(at) / best:.0%}", f"{recovery}{'+' if recovery == len(calm) else ''}"]
+        is_met &= rate(at) >= SHARE_MIN * best and recovery <= RECOVERY_MAX
+    if args.verbose:
+        print("limit", round(limit), "p99", *(f"{p99(second):.0f}" for second in range(start, end)), file=sys.stderr)
+        counts = [min(samples, key=lambda sample: abs(sample[1] - second))[0] for second in range(start, end)]
+        print("cleared", *(round(after - before) for before, after in zip(counts, counts[1:])), file=sys.stderr)
+    return " | ".join([*cells, f"{pause:.1f}", "met" if is_met else "MISSED"]), is_met
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("tallow", nargs="+", help="binaries, which take turns")
+    parser.add_argument("--load", help="the binary that makes the load [default: the first]")
+    parser.add_argument("--part", nargs="+", choices=PARTS, default=PARTS)
+    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--prepare", type=int, default=27, help="seconds in which the loads must build their requests")
+    parser.add_argument("--verbose", action="store_true", help="also print each second's figures")
+    args = parser.parse_args()
+    args.load = args.load or args.tallow[0]
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    print("| Starved | Build | Best | p99 before, ms | 3 times | Recovery, s | 10 times | Recovery, s | Pause, s | |")
+    print("|---|---|--:|--:|--:|--:|--:|--:|--:|---|")
+    all_met = True
+    for part in args.part:
+        for tallow in args.tallow * args.runs:
+            # Small memtables bring many flushes into a short run.
+            with new_bank(tallow, ["--store-memory=96MiB"] if part == "store-disk" else []) as bank:
+                row, is_met = measure(args, bank, part)
+            print(f"| {part} | {Path(tallow).name} | {row} |", flush=True)
+            all_met &= is_met
+    return 0 if all_met else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
