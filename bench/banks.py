@@ -66,7 +66,9 @@ def dev_bank(
         public = "proxy = true"
         with running(command, is_ready):
             if tls:
-                subprocess.run(shlex.split(SELF_SIGNED.format(key=KEYS[key])), cwd=folder, check=True, capture_output=True)
+                subprocess.run(
+                    shlex.split(SELF_SIGNED.format(key=KEYS[key])), cwd=folder, check=True, capture_output=True
+                )
                 public = f"certificate = '{folder}/public.pem'\nkey = '{folder}/public.key'\nauthority = 'public.pem'"
         if proxy:
             public += f"\ntrusted_proxies = ['{proxy}']"

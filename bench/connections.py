@@ -1,25 +1,28 @@
 #!/usr/bin/env python3
-"""Measures what connections cost one gateway. Every run has a new bank, and releases take turns.
+"""Measures what connections cost one gateway. Every run has a new bank.
 
 new     CPU for a payment on a new TLS connection, beside nginx returning a fixed reply on one
 kept    CPU for a payment on one of many kept connections, without TLS
 idle    memory for idle connections of each kind over TLS, and whether so many are held
 linger  what is cut when phones leave their connections open, beside payers and subscribers
+
+For CPU, all servers run at the same time on the same core. That makes each cost larger, but a virtual machine's speed
+drifts too much for turns to be compared.
 """
 
 import argparse
 import contextlib
 import itertools
 import socket
-import time
 from collections.abc import Iterator
+from dataclasses import dataclass
 from pathlib import Path
 
 import one_gateway
 from banks import KEYS, running
-from one_gateway import Gateway, cpu_seconds, failures, memory_mib, per_second, row, sleep_until, start_for, table
+from one_gateway import Gateway, begin, cpu_seconds, failures, memory_mib, per_second, row, sleep_until, table
 
-SECONDS = 6
+SECONDS = 8
 # CPU is read over these seconds of the timed phase, when every connection is open.
 MEASURED = range(2, SECONDS)
 # Funding comes from 127.0.0.1 and reaches the gateway. Phones come from other addresses, and get 300 fixed bytes.
@@ -41,17 +44,34 @@ http {{
 """
 
 
-def cpu_us(gateway: Gateway, pid: int, rate: int, flags: str, field: str, url: str | None = None) -> list[float]:
-    """Runs two generators, and returns the process's CPU for each request counted in `field`, and their rate."""
-    start = start_for(rate * SECONDS)
-    flags += f" --rate={rate // 2} --start-at={start} --duration={SECONDS}s --threads=1"
-    loads = [gateway.load(flags, 128 if "--phones" in flags else None, url) for _ in range(2)]
-    sleep_until(start + MEASURED.start)
-    before = cpu_seconds(pid)
-    sleep_until(start + MEASURED.stop)
-    used = cpu_seconds(pid) - before
-    count = per_second([load.report() for load in loads], field, MEASURED)
-    return [1e6 * used / len(MEASURED) / count, count]
+@dataclass
+class Server:
+    name: str
+    gateway: Gateway
+    pid: int
+    # The count in a generator's report that its replies add to.
+    counted_as: str = "cleared"
+    url: str | None = None
+
+
+def compare(servers: list[Server], flags: str, *cells: str) -> None:
+    """Loads the servers at the same time, and prints each one's CPU for a request."""
+    flags += f" --duration={SECONDS}s --threads=1"
+    loads = [it.gateway.load(flags, 128 if "--phones" in flags else None, it.url) for it in servers]
+    start, readings = begin(*loads), []
+    for second in (MEASURED.start, MEASURED.stop):
+        sleep_until(start + second)
+        readings.append([cpu_seconds(server.pid) for server in servers])
+    for server, load, before, after in zip(servers, loads, *readings, strict=True):
+        rate = per_second([load.report()], server.counted_as, MEASURED)
+        row(server.name, *cells, f"{1e6 * (after - before) / len(MEASURED) / rate:.1f}", rate)
+
+
+def start_all(
+    stack: contextlib.ExitStack, options: argparse.Namespace, banks: list[str], key: str | None
+) -> list[Server]:
+    gateways = [stack.enter_context(one_gateway.gateway(options, bank, key)) for bank in banks]
+    return [Server(Path(bank).name, gateway, gateway.pid) for bank, gateway in zip(banks, gateways, strict=True)]
 
 
 @contextlib.contextmanager
@@ -70,23 +90,21 @@ def nginx(gateway: Gateway, is_http2: bool) -> Iterator[tuple[int, str]]:
 
 def new(options: argparse.Namespace, banks: list[str]) -> None:
     table("Server", "Key", "HTTP", "CPU, µs", "A second")
-    for key, version, _, bank in itertools.product(options.keys, options.http, range(options.runs), banks):
-        rate = {"p256": 14_000, "rsa2048": 4000, "rsa4096": 1000}[key]
-        flags = "--phones=1 --patience=1s" + " --http2" * (version == "2")
-        with one_gateway.gateway(options, bank, key) as gateway:
-            row(Path(bank).name, key, version, *cpu_us(gateway, gateway.pid, rate, flags, "cleared"))
-            if bank == options.tallow:
-                with nginx(gateway, version == "2") as (pid, url):
-                    row("nginx", key, version, *cpu_us(gateway, pid, rate, flags, "failed", url))
+    for key, version, _ in itertools.product(options.keys, options.http, range(options.runs)):
+        with contextlib.ExitStack() as stack:
+            servers = start_all(stack, options, banks, key)
+            pid, url = stack.enter_context(nginx(servers[0].gateway, version == "2"))
+            rate = {"p256": 5000, "rsa2048": 2000, "rsa4096": 500}[key]
+            flags = f"--phones=1 --rate={rate} --patience=1s" + " --http2" * (version == "2")
+            compare([*servers, Server("nginx", servers[0].gateway, pid, "failed", url)], flags, key, version)
 
 
 def kept(options: argparse.Namespace, banks: list[str]) -> None:
     table("Bank", "HTTP", "CPU, µs", "A second")
-    for version, _, bank in itertools.product(options.http, range(options.runs), banks):
-        flags = "--http2 --connections=16" if version == "2" else "--connections=1000"
-        with one_gateway.gateway(options, bank, None) as gateway:
-            cpu, rate = cpu_us(gateway, gateway.pid, options.rate, flags, "cleared")
-            row(Path(bank).name, version, f"{cpu:.1f}", rate)
+    for version, _ in itertools.product(options.http, range(options.runs)):
+        with contextlib.ExitStack() as stack:
+            flags = "--http2 --connections=16" if version == "2" else "--connections=1000"
+            compare(start_all(stack, options, banks, None), f"{flags} --rate={options.rate}", version)
 
 
 def idle(options: argparse.Namespace, banks: list[str]) -> None:
@@ -95,10 +113,10 @@ def idle(options: argparse.Namespace, banks: list[str]) -> None:
     count = options.count * options.threads
     for (kind, flag), _, bank in itertools.product(kinds.items(), range(options.runs), banks):
         with one_gateway.gateway(options, bank, "p256") as gateway:
-            before, start = memory_mib(gateway.pid, "VmRSS"), int(time.time()) + 10 + options.count // 1000
-            flags = f"{flag.format(options.count)} --rate=100 --connections=4 --start-at={start} --duration={SECONDS}s"
+            before = memory_mib(gateway.pid, "VmRSS")
+            flags = f"{flag.format(options.count)} --rate=100 --connections=4 --duration={SECONDS}s"
             loads = [gateway.load(flags) for _ in range(options.threads)]
-            sleep_until(start + SECONDS - 1)
+            sleep_until(begin(*loads) + SECONDS - 1)
             resident, charged = memory_mib(gateway.pid, "VmRSS") - before, gateway.metric("http_client_bytes") / 2**20
             counts = [load.report()["tally"]["counts"] for load in loads]
             opened, lost = (sum(each.get(name, 0) for each in counts) for name in ("merchants", "merchants_cut"))
@@ -109,14 +127,23 @@ def linger(options: argparse.Namespace, banks: list[str]) -> None:
     table("Bank", "HTTP", "Evicted", "Phones' requests cut", "Kept requests cut", "Kept p99, ms", "Subscribers cut")
     for version, _, bank in itertools.product(options.http, range(options.runs), banks):
         with one_gateway.gateway(options, bank, "p256") as gateway:
-            flags = f"--start-at={start_for(100_000)} --duration=40s --threads=1" + " --http2" * (version == "2")
+            flags = "--duration=40s --threads=1" + " --http2" * (version == "2")
             # A generator closes its oldest sockets once it has no others, so there are enough that none does.
             crowd = [gateway.load(f"{flags} --rate=200 --phones=1 --phones-leave=vanish") for _ in range(4)]
             payers = gateway.load(f"{flags} --rate=1000 --connections=200" + " --streams=1" * (version == "2"))
-            subscribers = gateway.load(f"{flags} --rate=10 --connections=1 --subscribers=1000").report()
+            subscribers = gateway.load(f"{flags} --rate=10 --connections=1 --subscribers=1000")
+            begin(*crowd, payers, subscribers)
             cut = sum(failures(load.report()) for load in crowd)
-            paid, lost = payers.report(), subscribers["tally"]["counts"].get("merchants_cut", 0)
-            row(Path(bank).name, version, gateway.metric("http_evicted_total"), cut, failures(paid), paid["p99_ms"], lost)
+            paid, lost = payers.report(), subscribers.report()["tally"]["counts"].get("merchants_cut", 0)
+            row(
+                Path(bank).name,
+                version,
+                gateway.metric("http_evicted_total"),
+                cut,
+                failures(paid),
+                paid["p99_ms"],
+                lost,
+            )
 
 
 def main() -> None:
@@ -126,7 +153,7 @@ def main() -> None:
     one_gateway.add_options(parser)
     parser.add_argument("--keys", nargs="+", choices=KEYS, default=["p256", "rsa2048"], help="for new")
     parser.add_argument("--http", nargs="+", choices=["1.1", "2"], default=["1.1", "2"])
-    parser.add_argument("--rate", type=int, default=30_000, help="payments a second, for kept")
+    parser.add_argument("--rate", type=int, default=8000, help="payments a second, for kept")
     parser.add_argument("--count", type=int, default=16_384, help="connections for each thread, for idle")
     options = parser.parse_args()
     modes[options.mode](options, options.banks or [options.tallow])

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import one_gateway
 from banks import KEYS
-from one_gateway import Gateway, Report, cpu_seconds, failures, per_second, row, sleep_until, sockets_each, start_for
+from one_gateway import Gateway, Report, begin, cpu_seconds, failures, per_second, row, sleep_until, sockets_each
 
 KEPT = "--rate=400 --connections=200 --threads=1 --patience=5s"
 PHONES = "--phones=1 --threads=1"
@@ -31,15 +31,16 @@ RECOVERY_SECONDS_MAX = 2
 
 def best_rate(gateway: Gateway, key: str, threads: int) -> float:
     rate, processes = RATE_ABOVE_BEST[key] // 2, 2 * threads
-    when = f"--start-at={start_for(rate * processes * BEST_SECONDS)} --duration={BEST_SECONDS}s"
+    when = f"--duration={BEST_SECONDS}s"
     kept = gateway.load(f"{KEPT} {when}")
     loads = [gateway.load(f"{PHONES} {when} --rate={rate} --patience=1s", sockets=128) for _ in range(processes)]
+    begin(kept, *loads)
     kept.report()
     return per_second([load.report() for load in loads], "cleared", range(1, BEST_SECONDS))
 
 
 def recovery_seconds(crowd: list[Report], probe: Report, best: float, last: int) -> float:
-    """From the last second in which the crowd had half the best rate of attempts end, until new phones are prompt for good."""
+    """From the last second in which the crowd ended attempts at half the best rate, until new phones stay prompt."""
 
     def is_busy(second: int) -> bool:
         return sum(per_second(crowd, field, range(second, second + 1)) for field in ("cleared", "failed")) >= best / 2
@@ -58,11 +59,11 @@ def measure(options: argparse.Namespace, gateway: Gateway, key: str, times: floa
     # A phone that vanishes takes the generator two descriptors, and its socket must stay open for a while.
     sockets = rate * PATIENCE_SECONDS * (2 if leave == "vanish" else 1)
     processes = max(2 * options.threads, math.ceil(sockets / sockets_each()))
-    start = start_for(rate * seconds)
-    flags = f"{PHONES} --start-at={start} --patience={PATIENCE_SECONDS}s --phones-leave={leave}"
+    flags = f"{PHONES} --patience={PATIENCE_SECONDS}s --phones-leave={leave}"
     crowd = [gateway.load(f"{flags} --rate={rate / processes:.0f} --duration={seconds}s") for _ in range(processes)]
-    throughout = f"--start-at={start} --duration={seconds + AFTER_SECONDS}s"
+    throughout = f"--duration={seconds + AFTER_SECONDS}s"
     kept, probe = gateway.load(f"{KEPT} {throughout}"), gateway.load(f"{PHONES} --rate=50 --patience=5s {throughout}")
+    start = begin(kept, probe, *crowd)
     storm, readings = range(2, seconds), []
     for second in (storm.start, storm.stop):
         sleep_until(start + second)
@@ -83,7 +84,15 @@ def measure(options: argparse.Namespace, gateway: Gateway, key: str, times: floa
     missed = ", ".join(name for name, is_met in targets.items() if not is_met)
     shares = [f"{dialled / best:.1f}", 100 * paid / best, 100 * worst / best, 100 * busy / options.threads]
     shares.append(100 * paid / max(accepted, 1))
-    return [best, *shares, merchants["p99_ms"], failures(merchants), recovery, one_gateway.memory_mib(gateway.pid), missed]
+    return [
+        best,
+        *shares,
+        merchants["p99_ms"],
+        failures(merchants),
+        recovery,
+        one_gateway.memory_mib(gateway.pid),
+        missed,
+    ]
 
 
 def main() -> int:
@@ -98,7 +107,9 @@ def main() -> int:
     results += ["Kept p99, ms", "Kept failed", "Recovery, s"]
     one_gateway.table("Bank", "Key", "Times", "Leave", *results, "MiB", "Missed")
     misses, banks = 0, options.banks or [options.tallow]
-    for key, times, leave, _, bank in itertools.product(options.keys, options.times, options.leave, range(options.runs), banks):
+    for key, times, leave, _, bank in itertools.product(
+        options.keys, options.times, options.leave, range(options.runs), banks
+    ):
         with one_gateway.gateway(options, bank, key) as gateway:
             cells = measure(options, gateway, key, times, leave)
         row(Path(bank).name, key, str(times), leave, *cells)

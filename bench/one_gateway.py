@@ -20,8 +20,6 @@ from banks import dev_bank
 Report = dict[str, Any]
 # The load generator keeps this many descriptors back, and a few for each thread.
 SPARE_FILES = 310
-# A slow core funds about this many payments a second.
-FUNDING_RATE = 3500
 
 
 def cores(text: str) -> list[int]:
@@ -35,7 +33,9 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--banks", nargs="+", default=[], help="releases that take turns as the bank, in its place")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--threads", type=int, default=1, help="the gateway's threads, each with a core")
-    parser.add_argument("--cores", type=cores, default=sorted(os.sched_getaffinity(0)), help="the gateway takes the last")
+    parser.add_argument(
+        "--cores", type=cores, default=sorted(os.sched_getaffinity(0)), help="the gateway takes the last"
+    )
 
 
 def pin(pid: int, allowed: list[int]) -> None:
@@ -55,11 +55,6 @@ def sleep_until(when: float) -> None:
     time.sleep(max(0, when - time.time()))
 
 
-def start_for(payments: float) -> int:
-    """A time by which generators will have the coins for so many payments."""
-    return int(time.time() + 4 + payments / FUNDING_RATE / min(len(os.sched_getaffinity(0)), 16))
-
-
 @dataclass
 class Load:
     process: subprocess.Popen[str]
@@ -69,11 +64,26 @@ class Load:
         """Waits for the end. Requests may go unanswered, but no answer may be wrong."""
         said = self.process.communicate()[0]
         if not self.path.exists() or not self.path.read_text():
-            raise RuntimeError(said)
+            raise RuntimeError(said.strip())
         report: Report = json.loads(self.path.read_text())
         if report["tally"]["broken"]:
-            raise RuntimeError(said)
+            raise RuntimeError(said.strip())
         return report
+
+
+def begin(*loads: Load) -> int:
+    """Starts the generators together once all have their coins, and returns when their timed phase begins."""
+    for load in loads:
+        assert load.process.stdout is not None
+        said = ""
+        while (line := load.process.stdout.readline()) != "ready\n":
+            said += line
+            if not line:
+                raise RuntimeError(said.strip())
+    start = int(time.time()) + 2
+    for load in loads:
+        print(start, file=load.process.stdin, flush=True)
+    return start
 
 
 @dataclass
@@ -92,14 +102,15 @@ class Gateway:
             return sum(map(float, re.findall(rf"^tallow_{name}(?:{{.*}})? (\S+)", page.read().decode(), re.MULTILINE)))
 
     def load(self, flags: str, sockets: int | None = None, url: str | None = None) -> Load:
-        """Starts `tallow load run`. With `sockets`, no more phones than that call at once."""
+        """Prepares `tallow load run`. With `sockets`, no more phones than that call at once."""
         self.loads += 1
         path = self.folder / f"load-{self.loads}.json"
         where = [f"--dir={self.folder}", f"--url={url or self.url}", f"--json={path}"]
-        command = [self.tallow, "load", "run", *where, *flags.split()]
+        command = [self.tallow, "load", "run", "--wait", *where, *flags.split()]
         if sockets:
             command = ["prlimit", f"--nofile={sockets + SPARE_FILES}", *command]
-        process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        pipe = subprocess.PIPE
+        process = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=subprocess.STDOUT, text=True)
         self.stack.callback(process.wait)
         self.stack.callback(process.kill)
         return Load(process, path)
@@ -142,4 +153,6 @@ def table(*columns: str) -> None:
 
 
 def row(*cells: object) -> None:
-    print("| " + " | ".join(f"{cell:.0f}" if isinstance(cell, float) else str(cell) for cell in cells) + " |", flush=True)
+    print(
+        "| " + " | ".join(f"{cell:.0f}" if isinstance(cell, float) else str(cell) for cell in cells) + " |", flush=True
+    )

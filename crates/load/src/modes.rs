@@ -63,7 +63,10 @@ fn search(load: &Load, p99: Duration, local: Option<OwnBank>) -> Result<()> {
         best: Option<Report>,
         tries: Vec<Report>,
     }
-    ensure!(load.start_at.is_none(), "a search has many timed phases, so it cannot use --start-at");
+    ensure!(
+        load.start_at.is_none() && !load.wait,
+        "a search has many timed phases, so it cannot use --start-at or --wait"
+    );
     let json = JsonFile::create(load.json.as_deref())?;
     let session = Session::new(load, local)?;
     let mut found = Found { version: crate::report::VERSION, best: None, tries: Vec::new() };
