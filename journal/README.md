@@ -57,6 +57,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 
 - [Admission](admission.md)
 - [One client](one-client.md)
+- [A crowd of new connections](crowd.md)
 - [Telling subscribers of a spend](subscriptions.md)
 - [A witness stored once](shared-witnesses.md)
 - [Alarms that clear, and a log that cannot block](alarms-and-logs.md)

@@ -1,5 +1,7 @@
 # One client
 
+Most of these rules were later replaced, because they took [an honest crowd](crowd.md) for a flood.
+
 ## The problem
 
 The gateway protected signers from a crowd, but not the crowd from one of its members. We wrote 20 hostile clients (`tallow load flood`) and ran

@@ -32,9 +32,22 @@ With the hint, a notice came 8 ms after the payer's answer at the 99th percentil
 
 ## What a subscriber can cost
 
-- New and hinted coins share one budget of 10,000 a second, in a queue that is fair between clients. Polls have another.
+- New and hinted coins share one budget of 10,000 a second, in a queue that is fair between clients. Polls had another, [at first](#when-a-signer-comes-back).
 - Signers hear of a coin only when it is first asked about, so subscribing and unsubscribing without pause stays within that budget.
 - Anyone can find a point with the same eight bytes as a coin of their own, subscribe to it, and replay that coin's spend. So a coin whose
   hint proves false gets no more hints. Doing that to another's coin takes 2^64 hashes.
 - When a thread is full, the largest holder loses a socket. A subscription cannot be ended by itself, since NUT-17 has no message for that.
 - One subscriber's point off the curve would have a whole shared query refused, again and again. Points are checked at subscription.
+
+## When a signer comes back
+
+After a signer restarted, or woke having forgotten its lists, a quarter of notices took up to 1.8 s. Busy gateways found it within milliseconds and gave
+it spends. The subscriber's gateway, being idle, pinged it once a second, and learnt that the list was missing only at the renewal after that.
+
+- **Sending the list when the signer is next seen up** leaves the second between pings.
+- **Polling every coin when a signer returns** takes 5 s on a full thread, and every thread would do it at once.
+- **Chosen:** a gateway that watches coins sends a signer that is down an empty change every 25 ms. The signer answers the first with "missed", gets the
+  list, and hints at those of its last 32,768 spent coins that are on it. That covers the spends that came first, whatever the order of events.
+
+Polls and prompt queries had also come to have 10,000 a second each, and the test had been doubled to match. They share 10,000 again. Prompt ones may take
+9,000 of that and never wait for polls, so a flood of subscriptions still leaves polls 1,000.
