@@ -234,8 +234,9 @@ impl Dispatcher {
         due
     }
 
-    pub(crate) fn signers_up(&self) -> impl Iterator<Item = NodeId> {
-        self.signers.iter().filter(|signer| signer.health != Health::Down).map(|signer| signer.id)
+    /// Each signer, and whether it is up.
+    pub(crate) fn signers(&self) -> impl Iterator<Item = (NodeId, bool)> {
+        self.signers.iter().map(|signer| (signer.id, signer.health != Health::Down))
     }
 
     pub(crate) fn has_ready_signer(&self) -> bool {

@@ -1,7 +1,7 @@
 //! Decides when each watched coin is asked about.
 //!
 //! A coin is asked about at once when it is new, and when a signer hints that it has been spent. Hints can be lost, so
-//! it is also polled, less often as it ages. Each of the two kinds of query has a fixed budget.
+//! it is also polled, less often as it ages. The two kinds of query share one budget.
 
 use super::tags::Tags;
 use super::{CoinId, SocketId, SocketMessage};
@@ -18,8 +18,9 @@ use tallow_protocol::message::operation::{Outcome, RequestId};
 use tallow_protocol::message::watch::{Hint, Tag};
 use tallow_protocol::{Map, NodeId};
 
-/// The budget of each kind of query.
+/// The budget of all queries, and the most of it that prompt ones may take. Polls get what those leave.
 const COINS_PER_SECOND: usize = 10_000;
+const PROMPT_COINS_PER_SECOND: usize = 9000;
 const QUERIES_MAX: usize = 4;
 /// Prompt queries are at least this far apart, so that a busy gateway sends signers few messages about its coins.
 const PROMPT_INTERVAL: Duration = Duration::from_millis(5);
@@ -74,14 +75,16 @@ pub(super) struct Coins {
     prompt_at: Duration,
     polls: BTreeSet<(Duration, CoinId)>,
     queries: Map<RequestId, (Haste, Vec<CoinId>)>,
-    budgets: [Bucket; 2],
+    budget: Bucket,
+    prompt_budget: Bucket,
 }
 
 impl Coins {
     pub(super) fn new() -> Self {
         let (coins, tags, prompt, polls, queries) = Default::default();
-        let budgets = [(); 2].map(|()| Bucket::new(COINS_PER_SECOND, COINS_PER_SECOND / 4));
-        Self { coins, added: 0, tags, prompt, prompt_at: Duration::ZERO, polls, queries, budgets }
+        let [budget, prompt_budget] =
+            [COINS_PER_SECOND, PROMPT_COINS_PER_SECOND].map(|rate| Bucket::new(rate, rate / 4));
+        Self { coins, added: 0, tags, prompt, prompt_at: Duration::ZERO, polls, queries, budget, prompt_budget }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -146,8 +149,8 @@ impl Coins {
     }
 
     fn may_ask(&mut self, haste: Haste, now: Duration) -> bool {
-        self.queries.values().filter(|(other, _)| *other == haste).count() < QUERIES_MAX
-            && self.budgets[haste as usize].take(0, now)
+        let has_budget = [&mut self.prompt_budget, &mut self.budget].map(|budget| budget.take(0, now))[haste as usize];
+        has_budget && self.queries.values().filter(|(other, _)| *other == haste).count() < QUERIES_MAX
     }
 
     fn ask(
@@ -157,7 +160,11 @@ impl Coins {
         now: Duration,
         submit: &mut impl FnMut(StatusRequest, Haste) -> RequestId,
     ) {
-        self.budgets[haste as usize].take(ids.len(), now);
+        // A prompt query may overdraw the whole budget, so it never waits for polls.
+        self.budget.add(-(ids.len() as f64));
+        if haste == Haste::Prompt {
+            self.prompt_budget.take(ids.len(), now);
+        }
         let mut ys = Vec::with_capacity(ids.len());
         for id in &ids {
             let coin = self.coins.get_mut(id).expect("only watched coins wait for a query");

@@ -117,7 +117,11 @@ impl Watch {
     }
 
     /// Tells signers which coins are watched. Returns when it should be called again.
-    pub(crate) fn tell(&mut self, signers: impl Iterator<Item = NodeId>, cx: &mut Context<NoJob>) -> Option<Duration> {
+    pub(crate) fn tell(
+        &mut self,
+        signers: impl Iterator<Item = (NodeId, bool)>,
+        cx: &mut Context<NoJob>,
+    ) -> Option<Duration> {
         self.coins.tags.flush(signers, cx)
     }
 

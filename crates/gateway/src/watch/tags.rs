@@ -6,16 +6,27 @@ use std::time::Duration;
 use tallow_protocol::message::watch::{RENEW_INTERVAL, Tag, Watch};
 use tallow_protocol::{Context, Map, NoJob, NodeId};
 
+/// A signer that is down is tried this often. Other gateways give it spends as soon as it is back, and it can hint at
+/// none until it has the list.
+const RETRY_INTERVAL: Duration = Duration::from_millis(25);
+
 #[derive(Default)]
 pub(super) struct Tags {
     coins: BTreeSet<(Tag, CoinId)>,
     changes: Vec<(Tag, bool)>,
     /// Whether signers should hear from us before the next renewal. The end of a watch can wait.
     has_news: bool,
-    number: u64,
-    /// The number of the last whole list that each signer was sent.
-    listed: Map<NodeId, u64>,
+    copies: Map<NodeId, SignerCopy>,
     renew_at: Duration,
+}
+
+/// What one signer has been sent.
+#[derive(Default)]
+struct SignerCopy {
+    /// The number of the last message, and of the last whole list unless it needs another.
+    number: u64,
+    whole: Option<u64>,
+    retry_at: Option<Duration>,
 }
 
 impl Tags {
@@ -39,30 +50,41 @@ impl Tags {
 
     /// A signer has missed a change before this one. A whole list that was sent since then will mend that.
     pub(super) fn handle_missed(&mut self, signer: NodeId, number: u64) {
-        if self.listed.get(&signer).is_some_and(|&listed| listed < number) {
-            self.listed.remove(&signer);
-            self.has_news = true;
+        if let Some(copy) = self.copies.get_mut(&signer) {
+            copy.whole.take_if(|whole| *whole < number);
         }
     }
 
-    /// Sends what is due to the signers that are up, and returns when it next needs to be called.
-    pub(super) fn flush(&mut self, signers: impl Iterator<Item = NodeId>, cx: &mut Context<NoJob>) -> Option<Duration> {
+    /// Sends what is due to each signer, which is up or not, and returns when it next needs to be called.
+    pub(super) fn flush(
+        &mut self,
+        signers: impl Iterator<Item = (NodeId, bool)>,
+        cx: &mut Context<NoJob>,
+    ) -> Option<Duration> {
         if self.coins.is_empty() {
             // Signers forget a list that is not renewed.
             self.changes.clear();
-            self.listed.clear();
+            self.copies.values_mut().for_each(|copy| copy.whole = None);
             return None;
         }
-        if std::mem::take(&mut self.has_news) || cx.now >= self.renew_at {
-            (self.number, self.renew_at) = (self.number + 1, cx.now + RENEW_INTERVAL);
-            for signer in signers {
-                let is_whole = *self.listed.entry(signer).or_insert(self.number) == self.number;
-                let whole = || self.coins.iter().map(|(tag, _)| (*tag, true)).collect();
-                let changes = if is_whole { whole() } else { self.changes.clone() };
-                cx.send(signer, Watch { number: self.number, is_whole, changes });
-            }
-            self.changes.clear();
+        let is_for_all = std::mem::take(&mut self.has_news) || cx.now >= self.renew_at;
+        let changes = if is_for_all { std::mem::take(&mut self.changes) } else { Vec::new() };
+        if is_for_all {
+            self.renew_at = cx.now + RENEW_INTERVAL;
         }
-        Some(self.renew_at)
+        let mut due = self.renew_at;
+        for (signer, is_up) in signers {
+            let copy = self.copies.entry(signer).or_default();
+            let is_retry_due = copy.retry_at.map_or(!is_up, |at| cx.now >= at);
+            if is_for_all || is_retry_due || copy.whole.is_none() {
+                (copy.number, copy.retry_at) = (copy.number + 1, (!is_up).then_some(cx.now + RETRY_INTERVAL));
+                let is_whole = *copy.whole.get_or_insert(copy.number) == copy.number;
+                let whole = || self.coins.iter().map(|(tag, _)| (*tag, true)).collect();
+                let changes = if is_whole { whole() } else { changes.clone() };
+                cx.send(signer, Watch { number: copy.number, is_whole, changes });
+            }
+            due = copy.retry_at.map_or(due, |at| at.min(due));
+        }
+        Some(due)
     }
 }

@@ -64,6 +64,25 @@ fn a_lost_hint_costs_one_poll_and_a_signer_that_forgets_is_told_again() {
 }
 
 #[test]
+fn a_signer_that_is_back_soon_has_the_list_again() {
+    for (was_killed, down_ms) in [(true, 300), (true, 2700), (false, 6300)] {
+        let mut rig = Rig::new();
+        rig.say(1, "subscribe", subscription("a", 1..2));
+        rig.run(60_100);
+        if was_killed {
+            rig.event(Event::Unreachable(Peer::dialled(NodeId(6))));
+        }
+        rig.signers[2].silent = true;
+        rig.run(down_ms);
+        (rig.signers[2].silent, rig.signers[2].watched) = (false, None);
+        rig.run(30);
+        rig.spend(point(1));
+        rig.run(10);
+        assert!(has_heard(&rig, "a", "SPENT"), "after {down_ms} ms");
+    }
+}
+
+#[test]
 fn a_false_hint_is_heeded_once() {
     let mut rig = Rig::new();
     rig.say(1, "subscribe", subscription("a", 1..2));
@@ -121,7 +140,7 @@ fn limits_and_mistakes_get_errors_and_the_budget_holds() {
     let codes: Vec<_> = answers.map(|message| message["error"]["code"].as_i64()).collect();
     assert_eq!(codes, [-32602, -32602, -32000, -32602, -32602, -32601, -32602].map(Some));
     rig.run(3000);
-    assert!((60_000..=66_000).contains(&coins_asked(&rig)), "{}", coins_asked(&rig));
+    assert!((30_000..=34_000).contains(&coins_asked(&rig)), "{}", coins_asked(&rig));
 }
 
 #[test]
