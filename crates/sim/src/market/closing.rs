@@ -37,6 +37,10 @@ impl Market {
         busy.or_else(|| open().map(|index| format!("payment {index} is open")))
             .or_else(|| self.later.values().any(is_pending).then(|| "a message is on its way".into()))
             .or_else(|| (world.log().view().time <= self.last_expiry(world)).then(|| "a keyset has not expired".into()))
+            .or_else(|| {
+                let user = (0..USERS).find(|user| self.has_unseen_expiry(*user, world))?;
+                Some(format!("user {user} has not run its wallet since coins expired"))
+            })
             .or_else(|| self.is_payees_turn.then(|| "past payees have not heard from the bank".into()))
     }
 
@@ -59,6 +63,16 @@ impl Market {
             |id, wallet: &mut Wallet| matches!(wallet.deadline(id), Ok(Some(deadline)) if deadline <= time);
         wallet.coins().iter().any(|coin| last_third.contains(&self.expiries[&coin.id]))
             || wallet.balance().unsettled.into_keys().any(|id| is_overdue(id, wallet))
+    }
+
+    /// Whether a wallet that is about to be counted has coins that have expired since it was last run. A real `balance`
+    /// asks the bank first.
+    pub(super) fn has_unseen_expiry(&self, user: usize, world: &World) -> bool {
+        let person = &self.users[user];
+        let unseen = person.caught_up_at..=world.log().view().time;
+        let mut coins = person.wallet.iter().flat_map(Wallet::coins);
+        [Stage::Returning, Stage::Settling].contains(&self.stage)
+            && coins.any(|it| unseen.contains(&self.expiries[&it.id]))
     }
 
     /// Begins the next stage. Nothing may be lacking.
@@ -99,7 +113,7 @@ impl Market {
                 .contains(&view.active_epoch().starts_at);
             person.errands.push(Errand::new(if will_collide || has_rotated { Job::SendAll } else { Job::Rescan }));
         }
-        person.catch_up();
+        person.catch_up(world);
     }
 
     /// Returns whether any wallet still listed a payment.

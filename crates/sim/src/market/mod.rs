@@ -289,12 +289,12 @@ impl Market {
         }
         let glances_between_commands = if self.has_expiry { 4 } else { 10 };
         for user in 0..USERS {
-            let has_cause = self.has_coins_to_look_after(user, world);
+            let has_cause = self.has_coins_to_look_after(user, world) || self.has_unseen_expiry(user, world);
             let person = &mut self.users[user];
             let waits_for_thaw = person.wallet.as_ref().is_some_and(|wallet| wallet.balance().frozen > 0);
             let is_turn = (self.glances + user).is_multiple_of(glances_between_commands);
             if is_turn && (self.stage == Stage::Trading || waits_for_thaw || has_cause) {
-                person.catch_up();
+                person.catch_up(world);
                 person.is_refresh_due = person.looks_after_coins;
             }
             self.attend(user, world)?;

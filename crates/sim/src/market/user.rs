@@ -25,6 +25,8 @@ pub struct User {
     pub looks_after_coins: bool,
     /// Whether the wallet is due to refresh its coins, once it has heard from the bank.
     pub is_refresh_due: bool,
+    /// The bank's time when the person last had the wallet catch up.
+    pub caught_up_at: u64,
     /// The losses that are due, and wait for the person to finish what is under way.
     pub losses_due: VecDeque<Backup>,
     /// When each earlier wallet was lost, and what took its place.
@@ -60,6 +62,7 @@ impl User {
             asking: BTreeSet::new(),
             looks_after_coins: world.random.percent(85),
             is_refresh_due: false,
+            caught_up_at: 0,
             losses_due: VecDeque::new(),
             losses: Vec::new(),
             rescanned_at: Duration::ZERO,
@@ -123,7 +126,8 @@ impl User {
     }
 
     /// Does what every command begins with: asks the bank for its keysets, and then refreshes old coins.
-    pub fn catch_up(&mut self) {
+    pub fn catch_up(&mut self, world: &World) {
+        self.caught_up_at = world.log().view().time;
         self.wallet.iter_mut().for_each(Wallet::look_for_new_keysets);
         self.is_refresh_due = true;
     }
