@@ -261,7 +261,11 @@ impl Keeper<'_> {
         let (owed, made_up) = (gap.clamp(0, length), trusted_for * CATCH_UP_RATE);
         if made_up >= owed {
             self.timekeeping.outage = None;
-            *measures = self.anchor_at(measured + owed);
+            // Each machine keeps its own measure, so that a fast timer is not copied.
+            self.timekeeping.anchors.iter_mut().for_each(|anchor| anchor.time_millis += unsigned(owed));
+            let Measured { early, late, witnessed, age } = *measures;
+            *measures =
+                Measured { early: early + owed, late: late + owed, witnessed: witnessed.map(|it| it + owed), age };
             return None;
         }
         let doubt = match self.dispute(gap - length) {

@@ -422,3 +422,15 @@ fn a_container_that_restarts_with_the_same_boot_id_and_less_uptime_has_rebooted(
     pass(&mut rig, 200);
     assert!(is_held(&mut rig));
 }
+
+#[test]
+fn a_fast_timer_is_not_copied_when_it_ends_an_outage() {
+    let mut rig = used(22);
+    outage(&mut rig, Rig::cut_power, 20, [0; 3]);
+    pass(&mut rig, 1);
+    [2, 3].into_iter().for_each(|id| rig.cut_power(id));
+    rig.node(1).uptime_gain = Duration::from_secs(50);
+    [2, 3].into_iter().for_each(|id| rig.start(id));
+    pass(&mut rig, 6);
+    dates_rightly(&mut rig);
+}

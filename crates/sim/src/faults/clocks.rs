@@ -7,6 +7,8 @@ use tallow_admin::ConfirmTime;
 use tallow_protocol::{NodeId, Role};
 
 const HOUR_MILLIS: i64 = 60 * 60 * 1000;
+/// No fault is as short as this.
+const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 impl Nemesis {
     /// Steps the wall clocks of all sequencers, or all but one, by the same amount.
@@ -32,11 +34,17 @@ impl Nemesis {
 pub(super) struct Timeteller {
     command: Option<NodeId>,
     rests_until: Duration,
+    looks_at: Duration,
 }
 
 impl Timeteller {
     /// It waits until faults have ended, since the bank takes clocks as true that are up to two minutes off.
     pub fn poll(&mut self, is_healed: bool, world: &mut World) {
+        if world.now() < self.looks_at {
+            return;
+        }
+        self.looks_at = world.now() + LOOK_EVERY;
+        note_clocks(world);
         if let Some(conclusion) = self.command.and_then(|admin| world.conclusions.remove(&admin)) {
             world.coverage.add("operator: confirmed the time", conclusion.is_ok().into());
             (self.command, self.rests_until) = (None, world.now() + world.random.millis(100, 2000));
@@ -45,5 +53,14 @@ impl Timeteller {
         if is_due && world.observer.outage.has_struck && world.is_log_time_behind() {
             self.command = Some(world.administer(ConfirmTime(world.wall_clock().as_secs())));
         }
+    }
+}
+
+/// Tells the observer what has happened to the sequencers' timers.
+fn note_clocks(world: &mut World) {
+    for id in world.ids(|member| member.role == Role::Sequencer) {
+        let clock = &world.nodes[&id].clock;
+        let has_booted = clock.uptime(world.now()).boot > 0 || world.genesis.member(id).is_none();
+        world.observer.dates.note_clock(id, clock.rate_percent() > 100, has_booted);
     }
 }

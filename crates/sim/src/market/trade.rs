@@ -18,8 +18,6 @@ const ABANDON_UNTIL: Duration = Duration::from_secs(18);
 const LOCK_SLACK_SECONDS: u64 = 30;
 /// How far ahead the bank's measure of the present may be: as long as a message between sequencers can be held up.
 const LOCK_EXCESS_SECONDS: u64 = 8;
-/// Sequencers that have all rebooted must believe their shared time server, and may be this much further ahead.
-const TIME_SERVER_EXCESS_SECONDS: u64 = 60;
 
 impl Market {
     pub(super) fn conclude(
@@ -138,7 +136,7 @@ impl Market {
             self.past_payees.see(payment.payer, &token)?;
             world.coverage.hit("market: token made");
             if let (Kind::Locked(seconds), Some(begun_at)) = (payment.kind, payment.begun_at) {
-                let excess = LOCK_EXCESS_SECONDS + TIME_SERVER_EXCESS_SECONDS * u64::from(world.setup.has_time_server);
+                let excess = LOCK_EXCESS_SECONDS + world.observer.dates.excused_seconds().1;
                 let times = begun_at - LOCK_SLACK_SECONDS..=world.wall_clock().as_secs() + excess;
                 for coin in &token.coins {
                     let locktime = Condition::parse(&coin.secret).ok().flatten().and_then(|lock| lock.locktime);
