@@ -32,8 +32,12 @@ impl Nemesis {
     /// Ordinary faults may begin again, so that the question must outlast leaders and further reboots.
     pub(super) fn dawn(&mut self, world: &mut World) {
         self.disaster.iter_mut().for_each(|course| course.is_alone = world.random.percent(30));
+        if world.setup.has_time_server {
+            // The machines boot with wrong clocks, which are still wrong when the operator answers.
+            self.mislead_clocks(world.now() + Duration::from_secs(5), world);
+        }
         world.setbacks += 1;
         self.rescuer.alert(world);
-        self.plan(world.now(), Later::Disaster(Act::End(world.now() + world.random.millis(2000, 9000))));
+        self.plan(world.now(), Later::Disaster(Act::End(world.now() + world.random.millis(2000, 12_000))));
     }
 }
