@@ -71,7 +71,8 @@ late ties them up. It had been worked out by four cases, and each of these got t
 | A time server is 8 hours fast after a blackout | Locks lasted 8 hours too long | An outage of over a minute dates nothing until the machines have been up as long, or for 5 minutes. |
 
 The simulator checks the date in every reply of a leader. With clock faults several times as frequent as usual, 1,000 seeds found one more way for a
-lone timer to be copied: the end of an outage anchored every machine afresh. It now adds the outage to each anchor.
+lone timer to be copied: the end of an outage anchored every machine afresh. It now adds the outage to each anchor. A whole restore
+found another: for its first second, a new leader gave the date that it had worked out on its empty disk.
 
 The last wait counts uptime, not time since the operator's answer, so that a bank that was held for a while, or a dev bank on a laptop,
 makes locks at once. With only two voters heard, a date needs their wall clocks or their uptimes to agree within 10 s.

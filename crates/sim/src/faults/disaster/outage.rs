@@ -15,7 +15,7 @@ impl Nemesis {
         let (is_restore, until) = (course.kind == Disaster::RestoredWhole, world.now() + OUTAGE);
         for id in world.ids(|_| true) {
             world.end(id, Death::PowerLoss);
-            world.node(id).down_until = until + world.random.millis(0, 500);
+            world.node(id).down_until = until + OUTAGE;
             if let Some(backup) = course.backups.get(&id).filter(|_| is_restore) {
                 // Some logs may not have been backed up at all, so that a recovery must start from the stores.
                 let is_lost = world.nodes[&id].member.role == Role::Sequencer && world.random.percent(20);
@@ -31,6 +31,13 @@ impl Nemesis {
 
     /// Ordinary faults may begin again, so that the question must outlast leaders and further reboots.
     pub(super) fn dawn(&mut self, world: &mut World) {
+        let now = world.now();
+        for id in world.ids(|_| true) {
+            if world.node(id).running.is_none() {
+                world.node(id).clock.reboot(now);
+                world.revive(id);
+            }
+        }
         self.disaster.iter_mut().for_each(|course| course.is_alone = world.random.percent(30));
         if world.setup.has_time_server {
             // The machines boot with wrong clocks, which are still wrong when the operator answers.
