@@ -51,10 +51,10 @@ pub(crate) fn confirm_time(
     }
 }
 
-/// The answer to an order that would change a bank that is held. A voter that is not heard yet may end the hold.
+/// The answer to an order that would change a bank that is held. A sequencer that is not heard yet may end the hold.
 pub(crate) fn refuse_while_held(group: &Group, cx: &Context) -> Outcome {
-    let is_heard = |voter| group.clocks(voter, cx).is_some();
-    match membership::voters(&group.state().membership).into_iter().all(is_heard) {
+    let is_heard = |member: &Member| group.clocks(member.id, cx).is_some();
+    match group.state().view().members_with(Role::Sequencer).all(is_heard) {
         true => Outcome::Refused(crate::health::describe_hold(group.state().view().time)),
         false => Outcome::Pending("the bank is held after a reboot of every machine".into()),
     }

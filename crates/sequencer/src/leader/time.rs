@@ -4,7 +4,7 @@ use super::timekeeper::{self, Doubt, Judgement, OUTAGE_MAX, Reading, Readings, S
 use crate::Context;
 use crate::group::{Group, membership};
 use std::time::Duration;
-use tallow_protocol::{Command, Ledger, Timekeeping, Timestamp, View};
+use tallow_protocol::{Command, Ledger, Role, Timekeeping, Timestamp, View};
 
 /// The log grows at least this often, so that every position that anyone waits for is passed in the end.
 const TICK: Duration = Duration::from_secs(1);
@@ -38,8 +38,9 @@ fn read<'a>(group: &'a Group, cx: &Context) -> Option<Readings<'a>> {
 
 /// Whether the bank cannot tell a long outage from a restore, by the clocks that have been heard so far.
 pub(super) fn may_be_restored(ledger: &Ledger, group: &Group, cx: &Context) -> bool {
-    let voters = membership::voters(&group.state().membership).into_iter();
-    ledger.may_be_restored(&voters.filter_map(|node| Some((node, group.clocks(node, cx)?.0))).collect())
+    // A sequencer that has been demoted is as good a witness as a voter.
+    let sequencers = ledger.view.members_with(Role::Sequencer).map(|member| member.id);
+    ledger.may_be_restored(&sequencers.filter_map(|node| Some((node, group.clocks(node, cx)?.0))).collect())
 }
 
 fn judge(ledger: &Ledger, readings: &Readings) -> Judgement {

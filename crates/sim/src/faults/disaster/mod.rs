@@ -116,6 +116,12 @@ impl Nemesis {
     pub(super) fn act(&mut self, act: Act, world: &mut World) {
         let now = world.now();
         match (act, &mut self.disaster) {
+            // A backup from before the bank first ran cannot be told from a new bank.
+            (Act::Begin(kind @ (Disaster::LongOutage | Disaster::RestoredWhole)), _)
+                if world.log().spends().is_empty() =>
+            {
+                self.plan(now + Duration::from_millis(100), Later::Disaster(Act::Begin(kind)));
+            }
             (Act::Begin(kind), _) => match cast(world).filter(|cast| !world.nodes[&cast[0]].retired) {
                 Some(cast) => self.begin(kind, cast, world),
                 None => self.plan(now + Duration::from_millis(100), Later::Disaster(Act::Begin(kind))),
