@@ -1,5 +1,6 @@
 """A bank on five cores, and load generators on the rest, for the benchmarks that slow its parts down."""
 
+import argparse
 import contextlib
 import json
 import os
@@ -13,6 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+BUILD_RATE_HELP = "payments that the loads can surely fund and build in a second; lower it if they start late"
 SWAPS_CLEARED = re.compile(r'^tallow_gateway_responses_total\{(?=.*"swap")(?=.*"200").*\} (\S+)$', re.MULTILINE)
 
 
@@ -90,6 +92,11 @@ class Load:
             raise RuntimeError(output)
         seconds = json.loads(self.report.read_text())["tally"]["seconds"]
         return {self.start_at + int(second): figures for second, figures in seconds.items()}
+
+
+def preparation(args: argparse.Namespace, payments: float) -> int:
+    """The seconds to allow for building so many payments."""
+    return 5 + int(payments / args.build_rate)
 
 
 def sleep_until(moment: float) -> None:

@@ -8,6 +8,7 @@ Every answer is checked. It prints a row for each run, and exits with 0 only if 
 
 import argparse
 import contextlib
+import itertools
 import math
 import re
 import subprocess
@@ -16,7 +17,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from rig import Bank, Load, new_bank, pin, sleep_until, slow_disks
+from rig import BUILD_RATE_HELP, Bank, Load, new_bank, pin, preparation, sleep_until, slow_disks
 
 SHARE_MIN = 0.9
 PAUSE_MAX = 1.0
@@ -30,7 +31,7 @@ CONNECTIONS = 24
 SAMPLE_SECONDS = 0.1
 
 # So many busy loops share one core with all the nodes of the role.
-BUSY_LOOPS = {"gateway": 36, "signer": 24, "store": 72, "sequencer": 120}
+BUSY_LOOPS = {"gateway": 36, "signer": 24, "store": 60, "sequencer": 60}
 DISK_BYTES_PER_SECOND = {"log-disk": 1_000_000, "store-disk": 2_000_000}
 LINK_RATE = "50mbit"
 PARTS = [*BUSY_LOOPS, *DISK_BYTES_PER_SECOND, "link"]
@@ -67,7 +68,7 @@ def starved(bank: Bank, part: str) -> Iterator[None]:
 
 def find_limit(args: argparse.Namespace, bank: Bank, part: str) -> float:
     """What the starved bank clears when it is kept full and nothing is shed."""
-    start = int(time.time()) + args.prepare // 3
+    start = int(time.time()) + preparation(args, 40_000)
     bounded = ["--http2", f"--connections={CONNECTIONS}", f"--streams={IN_FLIGHT // CONNECTIONS}"]
     load = Load(args.load, bank, start, 4, 10_000, *bounded)
     sleep_until(start - 1)
@@ -82,7 +83,7 @@ def find_limit(args: argparse.Namespace, bank: Bank, part: str) -> float:
 
 def measure(args: argparse.Namespace, bank: Bank, part: str) -> tuple[str, bool]:
     limit = find_limit(args, bank, part)
-    start = int(time.time()) + args.prepare
+    start = int(time.time()) + preparation(args, 90 * limit)
     bursts = {times: start + LEAD_SECONDS + turn * (BURST_SECONDS + CALM_SECONDS) for turn, times in enumerate([3, 10])}
     end = bursts[10] + BURST_SECONDS + CALM_SECONDS
     # A payment that is shed is soon given up, or its retries would be a second burst.
@@ -124,7 +125,7 @@ def measure(args: argparse.Namespace, bank: Bank, part: str) -> tuple[str, bool]
     if args.verbose:
         print("limit", round(limit), "p99", *(f"{p99(second):.0f}" for second in range(start, end)), file=sys.stderr)
         counts = [min(samples, key=lambda sample: abs(sample[1] - second))[0] for second in range(start, end)]
-        print("cleared", *(round(after - before) for before, after in zip(counts, counts[1:])), file=sys.stderr)
+        print("cleared", *(round(after - before) for before, after in itertools.pairwise(counts)), file=sys.stderr)
     return " | ".join([*cells, f"{pause:.1f}", "met" if is_met else "MISSED"]), is_met
 
 
@@ -134,7 +135,7 @@ def main() -> int:
     parser.add_argument("--load", help="the binary that makes the load [default: the first]")
     parser.add_argument("--part", nargs="+", choices=PARTS, default=PARTS)
     parser.add_argument("--runs", type=int, default=3)
-    parser.add_argument("--prepare", type=int, default=27, help="seconds in which the loads must build their requests")
+    parser.add_argument("--build-rate", type=int, default=15_000, help=BUILD_RATE_HELP)
     parser.add_argument("--verbose", action="store_true", help="also print each second's figures")
     args = parser.parse_args()
     args.load = args.load or args.tallow[0]
