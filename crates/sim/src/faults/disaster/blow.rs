@@ -42,7 +42,7 @@ impl Nemesis {
             ThreeOldDisks | EveryDiskOld => (&course.cast, &[]),
             OldAndEmpty => (&[leader], &[follower]),
             TwoDisksLost | RivalGeneration => (&[], &[leader, follower]),
-            ThreeDisksLost | CreatedAgain => (&[], &course.cast),
+            ThreeDisksLost | CreatedAgain | ShortRange => (&[], &course.cast),
             _ => (&[], &[]),
         };
         for &id in old {
@@ -106,6 +106,11 @@ impl Nemesis {
             _ => world.random.u8(..10),
         };
         match choice {
+            _ if course.kind == Disaster::ShortRange => {
+                let ranges = world.log().view().placement.ranges.clone();
+                let range = world.random.choice(ranges).expect("the ranges cover every key");
+                stores.retain(|id| range.replicas.contains(id));
+            }
             0 => stores.retain(|id| zone_of(course.cast[1], world).contains(id)),
             1 | 2 => stores.retain(|_| world.random.percent(60)),
             3 => {}

@@ -67,6 +67,8 @@ pub enum Disaster {
     RestoredWhole,
     /// Two disks are lost. Once the bank is recovered, two zones get their backups back while the third is away.
     RivalGeneration,
+    /// Every log is lost, and every replica of one range gets its backup back, so that spends lose some of their records.
+    ShortRange,
 }
 
 impl Disaster {
