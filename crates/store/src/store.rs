@@ -136,7 +136,7 @@ impl Store {
             Message::StoreQuery(query) => cx.reply(from, StoreStatus { id: query.id, ..self.status() }),
             Message::Inspect(inspect) => cx.reply(from, self.inspect(inspect)),
             Message::StoreStatus(status) => self.peers.handle(from.node, status, cx.now),
-            Message::Recount(recount) => self.recounts.handle_query(from, recount.position, replica, cx),
+            Message::Recount(recount) => self.recounts.handle_query(from, recount, replica, cx),
             Message::RecountReply(reply) => self.recounts.handle_reply(from.node, reply, cx.now),
             _ => {}
         }

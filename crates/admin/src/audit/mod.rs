@@ -63,7 +63,7 @@ impl Attempt {
                 Some(RecountState::Behind(at)) => waiting.push(format!("{} (behind, at {at})", bank.name(store))),
                 None => waiting.push(format!("{} (no answer yet)", bank.name(store))),
             }
-            cx.send(store, Recount { position: self.position });
+            cx.send(store, Recount { generation: ledger.view.generation, position: self.position });
         }
         (!waiting.is_empty()).then(|| Progress { text: format!("recounting on {}", waiting.join(", ")), done, total })
     }

@@ -38,6 +38,8 @@ pub struct StoreStatus {
 /// periodic comparison.
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Recount {
+    /// The generation of the entry there. A store that a recovery has left behind can have another at the same position.
+    pub generation: Generation,
     /// The position.
     pub position: Position,
 }

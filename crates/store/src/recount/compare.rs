@@ -4,8 +4,8 @@
 use crate::Context;
 use std::collections::BTreeMap;
 use std::time::Duration;
+use tallow_protocol::NodeId;
 use tallow_protocol::message::store_admin::{RangeCount, Recount, RecountState};
-use tallow_protocol::{NodeId, Position};
 
 const POLL: Duration = Duration::from_millis(250);
 /// A peer that has been silent for this long is left out.
@@ -49,11 +49,11 @@ impl Comparison {
     }
 
     /// Asks the peers that have yet to finish, and says whether there are none.
-    pub(super) fn gather(&mut self, position: Position, cx: &mut Context) -> bool {
+    pub(super) fn gather(&mut self, question: Recount, cx: &mut Context) -> bool {
         if cx.now >= self.poll_at {
             self.poll_at = cx.now + POLL;
             self.awaited.retain(|_, deadline| cx.now < *deadline.get_or_insert(cx.now + SILENCE));
-            self.awaited.keys().for_each(|peer| cx.send(*peer, Recount { position }));
+            self.awaited.keys().for_each(|peer| cx.send(*peer, question));
         }
         self.awaited.is_empty()
     }

@@ -5,8 +5,8 @@ use crate::Context;
 use crate::job::{Scan, Work};
 use crate::replica::Replica;
 use std::time::Duration;
-use tallow_protocol::message::store_admin::{RangeCount, RecountState};
-use tallow_protocol::{Position, Slots};
+use tallow_protocol::message::store_admin::{RangeCount, Recount, RecountState};
+use tallow_protocol::{Generation, Position, Slots};
 use tallow_runs::{Cursor, Snapshot, Tally};
 
 /// How many jobs may be counting while an operator waits. A periodic comparison takes one.
@@ -28,6 +28,7 @@ enum Stage {
 }
 
 pub(super) struct Count {
+    pub(super) generation: Generation,
     position: Position,
     /// Released once every part is counted.
     snapshot: Option<Snapshot>,
@@ -50,6 +51,7 @@ impl Count {
         let part = |slots| Part { slots, tally: Tally::default(), stage: Stage::Next(Cursor::START) };
         let parts: Vec<Part> = ranges.clone().map(|range| part(range.slots)).collect();
         Self {
+            generation: replica.generation(),
             position: frozen.position,
             snapshot: (!parts.is_empty()).then_some(frozen.snapshot),
             parts,
@@ -112,8 +114,8 @@ impl Count {
 
     /// Once counted, gathers the other replicas' counts. Returns what they show, once.
     pub(super) fn compare(&mut self, position: Position, cx: &mut Context) -> Vec<(Slots, Finding)> {
-        let finished = self.is_finished();
-        let Some(comparison) = self.comparison.take_if(|comparison| finished && comparison.gather(position, cx)) else {
+        let (finished, question) = (self.is_finished(), Recount { generation: self.generation, position });
+        let Some(comparison) = self.comparison.take_if(|comparison| finished && comparison.gather(question, cx)) else {
             return Vec::new();
         };
         self.ranges().iter().filter_map(|own| Some((own.slots, comparison.judge(own)?))).collect()

@@ -10,7 +10,7 @@ use crate::replica::Replica;
 use count::Count;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tallow_protocol::message::store_admin::{RecountReply, RecountState};
+use tallow_protocol::message::store_admin::{Recount, RecountReply, RecountState};
 use tallow_protocol::{Metrics, NodeId, Peer, Position, SlotSet, Slots};
 use tallow_runs::{Cursor, Damage, Tally};
 
@@ -58,8 +58,9 @@ impl Recounts {
         }
     }
 
-    pub(crate) fn handle_query(&mut self, from: Peer, position: Position, replica: &Replica, cx: &mut Context) {
-        let state = match self.counts.get_mut(&position) {
+    pub(crate) fn handle_query(&mut self, from: Peer, question: Recount, replica: &Replica, cx: &mut Context) {
+        let Recount { generation, position } = question;
+        let state = match self.counts.get_mut(&position).filter(|count| count.generation == generation) {
             Some(count) => {
                 count.wanted = true;
                 count.expires_at = count.expires_at.map(|_| cx.now + FORSAKEN);
