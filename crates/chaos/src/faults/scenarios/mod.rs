@@ -145,6 +145,7 @@ pub const SCENARIOS: &[Scenario] = &[
     })),
     upgrading("upgrade", "Kills an earlier release under load, and starts this one", upgrade::plain),
     upgrading("upgrade-dead-nodes", "Upgrades while a store and a signer are dead", upgrade::dead_nodes),
+    upgrading("upgrade-recovered", "Upgrades a bank that was recovered twice, and restores a zone", upgrade::recovered),
     upgrading("upgrade-killed", "Kills sequencers during an upgrade", upgrade::interrupted),
     upgrading("upgrade-old-logs", "Rolls logs back, and then upgrades", |stage| upgrade::old_logs(stage, true)),
     upgrading("upgrade-undone", "Upgrades, and then puts the earlier release's logs back", |stage| {

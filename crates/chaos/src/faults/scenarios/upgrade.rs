@@ -5,6 +5,7 @@
 use super::operator::{self, expect_stop};
 use super::rollback::spend_without;
 use super::steps::{CHECKPOINT_TIME, any, back_up, drain_and_kill, reboot, restore, spend_at_risk, stop_gently};
+use super::steps::{swap_disk, zone_of};
 use crate::faults::Stage;
 use crate::record::Service;
 use anyhow::Result;
@@ -101,5 +102,35 @@ pub fn old_logs(stage: &mut Stage, is_before: bool) -> Result<()> {
     } else {
         operator::recover(stage)?;
     }
+    stage.heal(Service::Some)
+}
+
+/// The earlier release recovers the bank twice. After the upgrade, a zone gets its disks from between the two back.
+///
+/// That release did not record which generations one overrules, so the zone must be known as an ancestor by the log alone.
+pub fn recovered(stage: &mut Stage) -> Result<()> {
+    let sequencers = stage.bank.shuffled_sequencers()?;
+    let zone = zone_of(stage, &sequencers[0]);
+    fill(stage)?;
+    // Release 0.1.0 has no such command, and so no generations.
+    let recoveries = if stage.bank.output(&["recover", "--help"])?.status.success() { 2 } else { 0 };
+    back_up(stage, &zone)?;
+    for _ in 0..recoveries {
+        back_up(stage, &zone)?;
+        drain_and_kill(stage)?;
+        sequencers[1..].iter().try_for_each(|name| swap_disk(stage, name, false))?;
+        stage.bank.lift_faults()?;
+        operator::expect_advice(stage, "two empty logs")?;
+        operator::recover(stage)?;
+        stage.heal(Service::Some)?;
+        spend_at_risk(stage)?;
+    }
+    install(stage)?;
+    stage.heal(Service::Some)?;
+    stage.phase("restore a zone from before the last recovery", Service::Some);
+    stage.bank.kill(&zone)?;
+    restore(stage, &zone)?;
+    stage.heal(Service::Some)?;
+    spend_without(stage, &sequencers[1])?;
     stage.heal(Service::Some)
 }
