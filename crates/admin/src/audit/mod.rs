@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_protocol::message::sequencer_admin::{Action, Order, Outcome};
 use tallow_protocol::message::store_admin::{Recount, RecountState};
-use tallow_protocol::{Command, Context, Ledger, Message, NoJob, NodeId, Position, Role};
+use tallow_protocol::{Command, Context, Generation, Ledger, Message, NoJob, NodeId, Position, Role};
 
 /// How long to wait for an audit entry to commit before proposing another.
 const COMMIT_WAIT: Duration = Duration::from_secs(1);
@@ -33,6 +33,7 @@ pub struct Audit {
 /// The audit at one position.
 #[derive(Debug)]
 struct Attempt {
+    generation: Generation,
     position: Position,
     began: Duration,
     books: BTreeMap<NodeId, Ledger>,
@@ -63,7 +64,7 @@ impl Attempt {
                 Some(RecountState::Behind(at)) => waiting.push(format!("{} (behind, at {at})", bank.name(store))),
                 None => waiting.push(format!("{} (no answer yet)", bank.name(store))),
             }
-            cx.send(store, Recount { generation: ledger.view.generation, position: self.position });
+            cx.send(store, Recount { generation: self.generation, position: self.position });
         }
         (!waiting.is_empty()).then(|| Progress { text: format!("recounting on {}", waiting.join(", ")), done, total })
     }
@@ -77,8 +78,15 @@ impl Audit {
 
     fn mark(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Step<AuditReport> {
         if let Some(Outcome::Committed(position)) = bank.take_outcome() {
+            let generation = bank.books().map(|(_, ledger)| ledger.view.generation).unwrap_or_default();
             self.attempts += 1;
-            self.attempt = Some(Attempt { position, began: cx.now, books: BTreeMap::new(), recounts: BTreeMap::new() });
+            self.attempt = Some(Attempt {
+                generation,
+                position,
+                began: cx.now,
+                books: BTreeMap::new(),
+                recounts: BTreeMap::new(),
+            });
         } else if bank.leader().is_none() {
             return Step::waiting_for_leader();
         } else if let Some(progress) = rebuilds(bank).filter(|_| self.incomplete.is_some()) {
@@ -140,7 +148,10 @@ impl Procedure for Audit {
         let Some(attempt) = &mut self.attempt else { return };
         match message {
             Message::OrderReply(reply) if reply.id == attempt.position => {
-                if let Outcome::Audit(ledger) = &reply.outcome {
+                // A sequencer in a rival generation can have an audit of its own at the same position.
+                if let Outcome::Audit(ledger) = &reply.outcome
+                    && ledger.view.generation == attempt.generation
+                {
                     attempt.books.insert(from, (**ledger).clone());
                 }
             }
