@@ -69,7 +69,7 @@ that had run throughout could prove that, but only with one more field and one m
 
 ## What the new disaster found
 
-The simulator's `rival-generation` failed 10 of its first 100 seeds, for two faults of the bank and three of the judge.
+The simulator's `rival-generation` failed 10 of its first 100 seeds, and 45 of a later 1,500.
 
 - **Both histories jumped to the same feed numbers.** After an unknown loss, payouts went on from 1,000,000,000. Restore the same backup
   again and they did so again, below the number that the core system had saved, so it never paid them. Nothing is left to count from, so
@@ -77,5 +77,11 @@ The simulator's `rival-generation` failed 10 of its first 100 seeds, for two fau
   behaviour, and `--last-payout` needs none.
 - **"Unspent" for an archived keyset needed no leader.** A zone that was still cut off gave that answer for a coin that the recovered bank
   had just spent, since there the keyset was live again. It now takes a barrier like any other "unspent".
+- **Rivals compared their records.** Recounts and audits named only a position, so a rival's store could make the serving ones doubt theirs.
+- **Two old disks now sometimes serve without the third.** If the backups date from a time when it was demoted, they take themselves for
+  all the voters. That is the price of demotion, and the [promises](../docs/promises.md#what-cannot-be-detected) state it.
 - The judge did not know that one leap of log time can open an epoch and retire it, or that a lost history can have added a store. With a
-  cloned process, it also held one side of a fork to the other's commits.
+  cloned process, it also held one side of a fork to the other's commits. It held a recovery to a rival that it had never met.
+
+Drawing process images again found two more. A clone could take over a store's stream, and the store then applied entries of both forks,
+so a span now names the hash that it follows. And after such a fork, `recover` could refill a range from the side that it had given up.
