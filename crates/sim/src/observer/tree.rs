@@ -105,19 +105,24 @@ impl Tree {
         steps
     }
 
-    /// Whether, at some time in `during`, the bank also ran on a fork of one generation that lacked this entry of its log.
+    /// Whether, at some time in `during`, the bank ran on another branch, which lacked this entry of its log.
     ///
-    /// That lasts from the fork's first commit until a recovery chooses between the two.
+    /// That lasts from the first commit of the branch's own until the next recovery in the log.
     pub fn ran_without(&self, position: Position, during: RangeInclusive<Duration>) -> bool {
-        let mut later = self.log().entries(position - 1, self.log().position()).iter();
-        let Some(Logged { mark, .. }) = later.next() else { return false };
-        let is_settled = later.any(|it| it.mark.generation() != mark.generation() && it.at < *during.start());
-        let has_forked = |branch: &Log| {
-            let mut own = branch.entries(0, branch.position()).iter().filter(|it| !self.log().holds(it.mark));
-            let first = own.next().filter(|it| it.mark.generation() == mark.generation());
-            first.is_some_and(|it| it.mark.position <= position && it.at <= *during.end())
+        let log = self.log().entries(0, self.log().position());
+        let is_settled = |since: Duration| {
+            let mut recoveries = log.windows(2).filter(|pair| pair[0].mark.generation() != pair[1].mark.generation());
+            recoveries.any(|pair| (since..*during.start()).contains(&pair[1].at))
         };
-        !is_settled && self.branches.iter().any(has_forked)
+        self.branches.iter().any(|branch| {
+            let first = branch.entries(0, branch.position()).iter().find(|it| !self.log().holds(it.mark));
+            first.is_some_and(|it| it.mark.position <= position && it.at <= *during.end() && !is_settled(it.at))
+        })
+    }
+
+    /// Whether some leader has sent two entries for one term and position.
+    pub fn has_rewritten_term(&self) -> bool {
+        self.rewritten.is_some()
     }
 
     /// When the bank's generation first committed, if some other had committed that it does not descend from.

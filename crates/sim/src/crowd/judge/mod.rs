@@ -139,12 +139,12 @@ impl Judge<'_> {
     fn check(&mut self, exchange: &Exchange) -> Result<(), Violation> {
         let Testimony { shown, denied } = self.hear(exchange)?;
         for spend in denied {
-            // While an image runs beside its original, each side denies what the other has committed since they parted.
+            // Until a recovery chooses between them, each side of an excused fork denies what only the other committed.
             let is_on_other_side = |it: &Committed| {
                 self.world.observer.tree.ran_without(it.position, exchange.sent_at..=exchange.answered_at)
             };
             let committed = self.world.log().spends().get(&self.spend(spend).id);
-            if self.world.observer.excuses.has_image() && committed.is_some_and(is_on_other_side) {
+            if committed.is_some_and(is_on_other_side) {
                 continue;
             }
             let seen_at = self.seen_at.get(&spend).filter(|seen_at| **seen_at <= exchange.sent_at);
