@@ -46,6 +46,14 @@ record, claim or ledger has a new layout: the feed's totals even tell where the 
 The price is that the feed cannot be spread over ranges, and that the engine cannot cut a merge of it. With several slots, chosen by
 number, two reports of one payment would write different keys, and the leader would not see them conflict.
 
+We ran `crates/tallow/examples/deposits.rs` to 100,000 deposits, three times on each release in turn, on 8 cores of a machine that other work
+kept busy. The last run of this release came 20 minutes later, when it was busier still. We have not measured a longer feed.
+
+| Release | Recorded a second | Page of 1,000, median ms |
+|---|---|---|
+| 0.2.0 | 2,195, 2,238, 1,893 | 21.3, 19.5, 22.5 |
+| This one | 2,194, 2,034, 1,923 | 17.0, 24.3, 40.9 |
+
 What is left:
 
 - The deposits of 0.2.0 keep their scattered keys. Their money is mended exactly, but their items are not.
@@ -81,6 +89,9 @@ limit stops forged coins and operators do run `recover` needlessly. The exceptio
 how a loss shows which no recovery noticed.
 
 ## What checks it
+
+The disasters that we had seldom tore a deposit: one broken rule took 247 seeds, and another was not found in several minutes. So
+`short-range` rolls back every replica of one range, and finds each of the five rules for mending within 85 seeds.
 
 A test of the signer loses every subset of a deposit's slots in turn. The simulator's core system and that of `tallow chaos` race
 cancellations against mints, and send every report again after a loss. The simulator had allowed a deposit's records to be written twice,
