@@ -5,6 +5,7 @@ use super::errand::{Errand, Job};
 use super::plan::{Backup, Kind};
 use crate::{Violation, World};
 use std::time::Duration;
+use tallow_wallet::Wallet;
 
 impl Market {
     /// Lets the user's next loss happen, once the moment allows it.
@@ -58,7 +59,8 @@ impl Market {
                 |job: &Job| matches!(job, Job::Pay(index) if matches!(self.payments[*index].kind, Kind::Locked(_)));
             return person.wallet.is_some() && !under_way.any(|errand| locks(&errand.job));
         }
-        let is_idle = under_way.next().is_none();
+        // Coins on random outputs wait for their second swap, with no request, while their keyset is frozen.
+        let is_idle = under_way.next().is_none() && !person.wallet.as_ref().is_some_and(Wallet::awaits_thaw);
         let requests = person.wallet.as_mut().filter(|_| is_idle).and_then(|wallet| wallet.requests().ok());
         requests.is_some_and(|requests| requests.is_empty())
     }
