@@ -26,6 +26,10 @@ amount has up to 64 records of each kind and anyone can ask about a quote.
 A deposit of which nothing is left cannot be told from a new one. If the books counted it, they now count it twice. That overstates
 what is owed, and lets nobody mint more.
 
+At first a report that was found needed no leader, like any retry. The simulator then had a zone return that had been down through the
+recovery, and answer 200 from the history that was given up, so nothing was mended. A report or a cancellation now begins with a barrier.
+A new one needed that barrier anyway.
+
 ## The feed: is the item still there?
 
 An item is found by its number, and a report does not know its number. So the hard cases are an item that outlives every other record,

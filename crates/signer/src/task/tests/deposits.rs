@@ -75,7 +75,8 @@ fn a_lagging_store_changes_no_answer() {
     let mut rig = Rig::new();
     assert_eq!([rig.report(1, "a"), rig.report(2, "b")], [recorded(), recorded()]);
     let mut answer = |n, lagging: &[usize]| {
-        let (mut task, read) = rig.start(deposit(&rig, &quote(n), "a", &rig.treasury));
+        let (mut task, _) = rig.start(deposit(&rig, &quote(n), "a", &rig.treasury));
+        let read = rig.give(&mut task, Progress::Refreshed(NOW));
         let need = rig.give(&mut task, rig.read(&read, lagging));
         rig.finish(&mut task, need)
     };
@@ -103,10 +104,19 @@ fn a_replaced_key_gets_no_verdict_on_a_deposit_but_can_retry_one() {
 #[test]
 fn a_claim_is_dated_no_later_than_the_keys_that_checked_it() {
     let rig = Rig::new();
-    let (mut task, read) = rig.start(deposit(&rig, &quote(1), "a", &rig.treasury));
+    let (mut task, _) = rig.start(deposit(&rig, &quote(1), "a", &rig.treasury));
+    assert!(matches!(rig.give(&mut task, Progress::Refreshed(NOW)), Need::Read(_, NOW)));
     let ahead = Reading { answers: vec![Answer::Absent; 7], absent_at: NOW + 5, found_by: 0 };
-    assert!(matches!((read, rig.give(&mut task, Progress::Read(ahead))), (Need::Read(..), Need::Refresh)));
-    assert!(matches!(rig.give(&mut task, Progress::Refreshed(NOW)), Need::Claim(NOW, _)));
+    assert!(matches!(rig.give(&mut task, Progress::Read(ahead)), Need::Claim(NOW, _)));
+}
+
+#[test]
+fn even_a_retry_of_a_report_or_a_cancellation_waits_for_the_leader() {
+    let mut rig = Rig::new();
+    assert_eq!([rig.report(1, "a"), rig.cancel(1)], [recorded(), recorded()]);
+    for retry in [deposit(&rig, &quote(1), "a", &rig.treasury), rig.cancellation(&quote(1), u64::MAX)] {
+        assert!(matches!(rig.start(retry).1, Need::Refresh));
+    }
 }
 
 #[test]
