@@ -77,7 +77,8 @@ found another: for its first second, a new leader gave the date that it had work
 The last wait counts uptime, not time since the operator's answer, so that a bank that was held for a while, or a dev bank on a laptop,
 makes locks at once. With only two voters heard, a date needs their wall clocks or their uptimes to agree within 10 s.
 
-Some cases cannot be told apart. A lone timer that is 72 s fast looks like three wall clocks that went back, so locks wait for an operator.
+Some cases cannot be told apart. A lone timer that is over 10 s fast looks like wall clocks that went back, so locks wait for a second
+measure or an operator. At first we sided with the wall clocks up to a minute, and 3 market seeds in 1,700 dated locks 25 to 30 s early.
 Timers that are all fast by under a minute look like a slow time server, and locks are then that much too long. We considered giving no date
 once the two kinds of clock differ by 10 s. A step of the time server by 30 s would then stop locks for 16 hours, which is how long the
 measured time takes to follow.

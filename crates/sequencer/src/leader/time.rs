@@ -173,9 +173,10 @@ impl Report {
             }
             None | Some(Doubt::CatchingUp { .. }) => {
                 report.time_in_doubt = present.is_none().then(|| {
-                    "only two sequencers are heard, and they differ on the time, so wallets make no locks. \
-                     Start the third, or mend the clocks"
-                        .into()
+                    format!(
+                        "the sequencers that are heard differ on the time, so wallets make no locks. \
+                         Start any that is down. {ADVICE}"
+                    )
                 });
                 report.log_time = apart(millis(ledger.view.time), "log time");
                 return report;

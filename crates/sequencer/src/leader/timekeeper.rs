@@ -98,11 +98,12 @@ impl Measured {
 
     /// The time at which to anchor a machine that has rebooted, and whose own wall clock shows `wall`.
     ///
-    /// A lone measure may come from a timer that is fast, and to copy it would give that timer a majority.
+    /// A lone measure may come from a timer that is fast, and to copy it would give that timer a majority. But the
+    /// wall clock may be slow instead, so if they differ, the machine waits for better evidence.
     fn anchor_time(&self, wall: i64) -> Option<i64> {
         match self.witnessed {
             Some(_) => Some(self.time(wall)),
-            None => (wall >= self.late - TOLERANCE).then_some(wall.min(self.late)),
+            None => (wall >= self.late - DATE_ERROR_MAX).then_some(wall.min(self.late)),
         }
     }
 }
@@ -190,7 +191,9 @@ fn present(readings: &Readings, measured: Measured, doubt: Option<Doubt>) -> Opt
     let do_walls_agree = readings.wall_max() - readings.wall <= DATE_ERROR_MAX;
     let do_uptimes_agree = measured.witnessed.is_some() && measured.late - measured.early <= DATE_ERROR_MAX;
     let time = measured.witnessed.map_or(readings.wall, |witnessed| witnessed.max(readings.wall));
-    (is_believed && (do_walls_agree || do_uptimes_agree)).then_some(time)
+    // Nothing shows whether a lone timer is fast or the wall clocks are slow.
+    let is_contradicted = measured.witnessed.is_none() && measured.late - time > DATE_ERROR_MAX;
+    (is_believed && !is_contradicted && (do_walls_agree || do_uptimes_agree)).then_some(time)
 }
 
 struct Keeper<'a> {

@@ -360,6 +360,11 @@ fn clocks_that_are_a_little_slow_shorten_no_lock() {
     let mut rig = used(18);
     set_clocks(&mut rig, [-40; 3]);
     dates_rightly(&mut rig);
+    [1, 2].into_iter().for_each(|id| reboot(&mut rig, id));
+    pass(&mut rig, 6);
+    assert_eq!(date_error(&mut rig), None);
+    set_clocks(&mut rig, [0; 3]);
+    dates_rightly(&mut rig);
 }
 
 #[test]
@@ -375,7 +380,7 @@ fn one_fast_timer_moves_no_date_whichever_machines_reboot() {
             }
         }
         pass(&mut rig, 6);
-        if gain > 60 && is_together {
+        if is_together {
             // This cannot be told from three wall clocks that have gone back.
             assert_eq!(date_error(&mut rig), None);
             reboot(&mut rig, 1);
@@ -394,7 +399,7 @@ fn with_a_voter_down_a_lock_is_dated_if_either_kind_of_clock_agrees() {
     dates_rightly(&mut rig);
     rig.node(1).uptime_gain = Duration::from_secs(40);
     assert_eq!(date_error(&mut rig), None);
-    assert!(alarms(&mut rig).contains("Start the third"));
+    assert!(alarms(&mut rig).contains("Start any that is down"));
     rig.node(1).skew = 0;
     dates_rightly(&mut rig);
 }
@@ -432,5 +437,7 @@ fn a_fast_timer_is_not_copied_when_it_ends_an_outage() {
     rig.node(1).uptime_gain = Duration::from_secs(50);
     [2, 3].into_iter().for_each(|id| rig.start(id));
     pass(&mut rig, 6);
+    assert_eq!(date_error(&mut rig), None);
+    assert!(matches!(confirm(&mut rig), Outcome::Committed(_)));
     dates_rightly(&mut rig);
 }

@@ -29,7 +29,8 @@ impl Nemesis {
     }
 }
 
-/// The operator who runs `tallow confirm-time`, though only after a long outage. Anything less must mend itself.
+/// The operator who runs `tallow confirm-time`, though only after a long outage, or a fast timer and a reboot.
+/// Anything less must mend itself.
 #[derive(Default)]
 pub(super) struct Timeteller {
     command: Option<NodeId>,
@@ -50,7 +51,9 @@ impl Timeteller {
             (self.command, self.rests_until) = (None, world.now() + world.random.millis(100, 2000));
         }
         let is_due = is_healed && self.command.is_none() && world.now() >= self.rests_until;
-        if is_due && world.observer.outage.has_struck && world.is_log_time_behind() {
+        let dates = &world.observer.dates;
+        let is_undated = !dates.is_given && dates.may_rest_on_fast_timer();
+        if is_due && (is_undated || world.observer.outage.has_struck && world.is_log_time_behind()) {
             self.command = Some(world.administer(ConfirmTime(world.wall_clock().as_secs())));
         }
     }

@@ -37,10 +37,15 @@ impl Dates {
 
     /// How many seconds early and late a date may be because no evidence could tell. One faulty machine excuses nothing.
     ///
-    /// Two fast timers look like a slow time server. So does one, if the other machines reboot meanwhile.
+    /// Two fast timers look like a slow time server, and nothing exposes a slow one across a reboot of every voter.
     pub fn excused_seconds(&self) -> (u64, u64) {
         let excuse = |holds: bool| if holds { TOLERANCE_SECONDS } else { 0 };
         (excuse(self.has_time_server && self.booted.len() > 1), excuse(self.has_time_server || self.fast.len() > 1))
+    }
+
+    /// Whether one fast timer may be all that measures the time, so that the bank needs an operator to give a date.
+    pub fn may_rest_on_fast_timer(&self) -> bool {
+        !self.fast.is_empty() && !self.booted.is_empty()
     }
 
     pub(super) fn sent(&mut self, from: NodeId, message: &Message, now: Duration) -> Result<(), Violation> {

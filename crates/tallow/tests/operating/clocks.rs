@@ -249,7 +249,8 @@ fn a_bank_that_is_restored_whole_clears_nothing_until_the_loss_is_accepted() {
     let text = String::from_utf8(declined.stdout).unwrap();
     assert_eq!(declined.status.code(), Some(1));
     assert!([&newest.to_string(), "--disks-are-current", "--accept-loss"].iter().all(|it| text.contains(it)), "{text}");
-    assert!(bank.run(&["recover", "--accept-loss=1"]).contains("Payouts go on after number 1000000000"));
+    let report: serde_json::Value = serde_json::from_str(&bank.run(&["recover", "--accept-loss=1", "--json"])).unwrap();
+    assert!(report["last_payout"].as_u64() >= Some(1_000_000_000), "{report}");
     Paid::new(&bank.client(), bank.issue(1));
 }
 
