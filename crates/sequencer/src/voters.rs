@@ -17,7 +17,7 @@ use tallow_protocol::{NodeId, Position, View};
 const LEARNER_LAG_MAX: Position = 1024;
 
 /// Takes the next step in replacing a voter. The caller has checked [`Group::may_append`].
-pub(crate) fn replace_voter(old: NodeId, new: NodeId, leader: &Leader, group: &mut Group) -> Outcome {
+pub(crate) fn replace_voter(old: NodeId, new: NodeId, leader: &Leader, group: &mut Group, cx: &Context) -> Outcome {
     let current = group.state().membership.clone();
     if !current.outgoing.is_empty() || !group.may_change_membership() || !group.is_membership_synced() {
         return Outcome::Pending("a change of voters is being committed".into());
@@ -37,6 +37,10 @@ pub(crate) fn replace_voter(old: NodeId, new: NodeId, leader: &Leader, group: &m
     let demoted = membership::vacant_zone_members(&current, leader.view()).map(|member| member.id).take(1);
     if let Err(reason) = check_zones(&voters.iter().copied().chain(demoted).collect::<Vec<_>>(), leader.view()) {
         return Outcome::Refused(reason);
+    }
+    // There is room for one learner, and a third voter matters more.
+    if let Some(returning) = next_for_vacancy(leader.view(), group, cx) {
+        return Outcome::Pending(format!("node {returning} is getting its zone's vote back first"));
     }
     if current.learner != Some(new) {
         group.change_membership(&towards_learner(&current, new));
@@ -84,11 +88,14 @@ fn demote_silent(config: &Config, group: &Group) -> Option<Membership> {
     Some(Membership { voters, outgoing: current.voters.clone(), learner: None })
 }
 
-/// Seats a sequencer of the zone that has no voter. If two are running, the newer one is replacing the older.
+/// A running sequencer of the zone that has no voter. If there are two, the newer one is replacing the older.
+fn next_for_vacancy(view: &View, group: &Group, cx: &Context) -> Option<NodeId> {
+    let listed = membership::vacant_zone_members(&group.state().membership, view).map(|member| member.id);
+    listed.filter(|&node| group.clocks(node, cx).is_some()).max()
+}
+
 fn fill_vacancy(view: &View, group: &Group, cx: &Context) -> Option<Membership> {
-    let current = &group.state().membership;
-    let listed = membership::vacant_zone_members(current, view).map(|member| member.id);
-    let node = listed.filter(|&node| group.clocks(node, cx).is_some()).max()?;
+    let (current, node) = (&group.state().membership, next_for_vacancy(view, group, cx)?);
     if current.learner != Some(node) {
         return Some(towards_learner(current, node));
     }

@@ -135,3 +135,14 @@ fn another_voter_can_be_replaced_meanwhile() {
     rig.run(ms(1000));
     assert_eq!(voters(&mut rig), [leader.min(lost), leader.max(lost), NEW]);
 }
+
+#[test]
+fn a_replacement_leaves_the_learners_place_to_a_voter_that_is_back() {
+    let (mut rig, [leader, follower, lost]) = without_a_zone(8);
+    enlist(&mut rig, NEW, follower);
+    rig.start(lost);
+    rig.node(lost).job_micros = 30_000..30_001;
+    rig.run(ms(100));
+    replace(&mut rig, follower, NEW);
+    assert_eq!(voters(&mut rig), [leader.min(lost), leader.max(lost), NEW]);
+}
