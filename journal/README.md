@@ -31,13 +31,16 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Noticing that disks have gone back in time](old-disks.md)
 - [Bringing a stopped bank back](recovery.md)
 - [Generations that know nothing of each other](rival-generations.md)
+- [A window for replication](replication-window.md)
 - [Failover timing](failover-timing.md)
+- [Cheap elections, and leaving a slow leader](cheap-elections.md)
 - [A bank that is restored whole](restored-whole.md)
 - [Log time](log-time.md)
 - [Measuring time by uptime](measured-time.md)
 - [When an operator's command is stale](stale-proposals.md)
 - [Trimming the log, and which snapshot to send](log-trimming.md)
 - [Replacing a voter](replacing-a-voter.md)
+- [Demoting a silent voter](demoting-a-voter.md)
 - [The ledger's own ceiling](ledger-ceiling.md)
 
 ## Stores

@@ -1,5 +1,7 @@
 # Failover timing
 
+The fixed times here were later replaced: see [cheap-elections.md](cheap-elections.md).
+
 ## The problem
 
 Losing the leader may stall payments for 500 ms at most, yet a healthy cluster must hold no election, even when twelve

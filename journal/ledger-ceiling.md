@@ -24,7 +24,7 @@ The first two rates include a cold start, and the last two follow two seconds of
 
 **Links.** These machines carried 160 MiB/s on one connection, 300 on four to one peer, and 600 to two peers, about twice
 what the prototype saw. One connection would still stop at 2.2 million, so appends spill over into up to four, and the
-follower puts them back in order. Relaying through one follower to the other was not built: with the feed moved off the
+follower puts them back in order ([since removed](replication-window.md)). Relaying through one follower to the other was not built: with the feed moved off the
 leader the three sequencers already send about 154, 114 and 114 bytes a claim, and relaying would make that 153, 153 and 76.
 
 ## What went wrong
