@@ -125,14 +125,6 @@ impl Tree {
         self.rewritten.is_some()
     }
 
-    /// When the bank's generation first committed, if some other had committed that it does not descend from.
-    pub fn last_gave_up_a_rival_at(&self) -> Duration {
-        let log = self.log();
-        let is_ancestor = |other| log.entries(0, log.position()).iter().any(|it| it.mark.generation() == other);
-        let has_rival = self.generations[1..].iter().any(|(other, began)| began.is_some() && !is_ancestor(*other));
-        self.generations[self.era(log.head().generation())].1.filter(|_| has_rival).unwrap_or_default()
-    }
-
     pub fn log(&self) -> &Log {
         &self.branches[self.current]
     }

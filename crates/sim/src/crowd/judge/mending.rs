@@ -33,10 +33,8 @@ impl Judge<'_> {
         if self.world.log().has_foreign_records() {
             return Ok(());
         }
-        // A zone in a rival generation may answer a retry from its own history, until a recovery has given that up.
-        let since = self.crowd.healed_at.max(self.world.observer.tree.last_gave_up_a_rival_at());
         let (mut items, mut mended) = (BTreeMap::new(), BTreeMap::new());
-        for exchange in self.crowd.exchanges.iter().filter(|exchange| exchange.sent_at >= since) {
+        for exchange in self.crowd.exchanges.iter().filter(|exchange| exchange.sent_at >= self.crowd.healed_at) {
             match (&exchange.question, &exchange.answer) {
                 (_, Answer::Deposits(page)) => items.extend(page.deposits.iter().map(|item| (item.number, item))),
                 (&Question::Spend { spend, .. }, answer) if self.spend(spend).form.report().is_some() => match answer {
