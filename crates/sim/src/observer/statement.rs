@@ -57,10 +57,6 @@ impl Statement {
         if log.position() < self.horizon() || tree.era(log.head().generation()) < tree.era(mark.generation()) {
             return Ok(false);
         }
-        // So it may be if a leader and its clone both run, and the other has got this far first.
-        if tree.has_rewritten_term() && tree.holding(mark).next().is_none() {
-            return Ok(false);
-        }
         require!(tree.holding(mark).next().is_some(), LogsDisagree, "node {from} took {mark:?} to be committed");
         verdict
     }

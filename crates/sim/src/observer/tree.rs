@@ -120,11 +120,6 @@ impl Tree {
         })
     }
 
-    /// Whether some leader has sent two entries for one term and position.
-    pub fn has_rewritten_term(&self) -> bool {
-        self.rewritten.is_some()
-    }
-
     pub fn log(&self) -> &Log {
         &self.branches[self.current]
     }
