@@ -34,6 +34,8 @@ has scanned.
 - A list of keysets from a gateway that was cut off made a scan pass over a live keyset. A scan now skips only expired ones that
   are not listed, and asks for the list again once a gateway has answered it.
 - The query after a rotation took the wallet's own swaps in flight for a copy's, and began scans that had no cause.
+- A snapshot from the middle of a scan finished that scan after a rotation, and took it for the query of the old keyset. What its lost
+  self had received there expired. A scan now stands for that query only in keysets that were inactive when it began.
 
 ## A token that the lost wallet received
 
