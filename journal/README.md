@@ -66,6 +66,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Alarms that clear, and a log that cannot block](alarms-and-logs.md)
 - [Flow control](flow-control.md)
 - [Dispatch and failover](dispatch-and-failover.md)
+- [One window, and one rule for late](windows-and-lateness.md)
 - [What HTTP costs](http-cost.md)
 - [Settling a payment](settling-a-payment.md)
 - [A market whose users lose their wallets and cheat](market.md)

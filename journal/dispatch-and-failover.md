@@ -1,5 +1,7 @@
 # Dispatch and failover
 
+The hedges and fixed time-outs here are those of 0.2.0. [One window, and one rule for late](windows-and-lateness.md) replaced them.
+
 ## The problem
 
 A signer can die, pause, restart or lose the leader while it holds a request, and a message can vanish. Of the three stock

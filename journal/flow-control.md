@@ -1,5 +1,7 @@
 # Flow control
 
+This is the design of 0.2.0. [One window, and one rule for late](windows-and-lateness.md) replaced its credit, its budget and its probe.
+
 ## The problem
 
 Version 0.1.0 limited what a gateway sends a signer, and nothing behind that. A signer sent every look-up at once, hedged each read

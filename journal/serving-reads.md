@@ -24,6 +24,8 @@ spread out. Otherwise a retry's reads would all have started before the first ca
 
 ## Credit
 
+This was the design of 0.2.0. A store now only reports its delay, and [signers keep the windows](windows-and-lateness.md).
+
 The signal is the age of the oldest waiting look-up, at its least over 50 ms. The wait of those that are served would not do: the disk's
 queue serves the newest first, so that is near zero however deep the queue is.
 

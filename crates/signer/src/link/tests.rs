@@ -1,12 +1,15 @@
-//! A signer's reads against model stores, a millisecond at a time. Store 10 is in its zone, and 11 and 12 are not.
+//! A signer's claims against a model leader, and its reads against model stores, a millisecond at a time.
+//! Store 10 is in its zone, and 11 and 12 are not.
 
-use super::{Follower, Query, Reads};
+use super::{Barriers, Claims, Follower, Query, Reads};
 use crate::Context;
 use crate::task::Progress;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tallow_protocol::fixture;
+use tallow_protocol::message::claim::BarrierReply;
 use tallow_protocol::message::read::{Answer, Lookup, Read, ReadReply, Scope};
+use tallow_protocol::message::view::ViewReply;
 use tallow_protocol::{Class, Mark, Message, NodeId};
 
 struct Store {
@@ -155,4 +158,26 @@ fn nothing_moves_when_every_store_stalls_alike() {
     let mut rig = Rig::new(|millis| if millis % 30 < 22 { 1000 } else { 0 });
     rig.run(10_000, 2);
     assert_eq!(rig.take_received(), [200_000, 0, 0]);
+}
+
+/// A claim that waited here would go stale, and one that was given up at a time-out would reach a slow leader twice.
+#[test]
+fn claims_never_wait_for_each_other_and_are_given_up_only_once_a_barrier_has_overtaken_them() {
+    let (mut follower, mut cx, mut ready) = (Follower::new(fixture::view(1)), Context::new(1), Vec::new());
+    let (mut claims, mut barriers) = (Claims::new(&mut cx.random), Barriers::new(&mut cx.random));
+    follower.handle(NodeId(1), ViewReply { term: 1, leads: true, is_reliable: true, ..ViewReply::default() }, cx.now);
+    for task in 0..100 {
+        claims.push(task, 0, fixture::claim([fixture::write(tallow_protocol::Kind::Coin, 1, task, 1)]), cx.now);
+        claims.flush(&follower, &barriers, |_| true, &mut cx);
+    }
+    assert_eq!(std::mem::take(&mut cx.messages).len(), 100);
+
+    cx.now += Duration::from_secs(10);
+    claims.expire(&follower, &barriers, cx.now, &mut ready);
+    barriers.flush(&follower, claims.is_late(&follower, cx.now), &mut cx);
+    let [(_, Message::Barrier(barrier))] = &cx.messages[..] else { panic!("no barrier was asked for") };
+    assert!(ready.is_empty());
+    barriers.handle(BarrierReply { id: barrier.id, stamp: Default::default(), time: 0, version: 0 });
+    claims.expire(&follower, &barriers, cx.now, &mut ready);
+    assert_eq!(ready.len(), 100);
 }
