@@ -2,7 +2,7 @@
 
 use clap::ValueEnum;
 use std::ops::Range;
-use tallow_sim::{Crowd, Disaster, Market, Setup, run, run_with};
+use tallow_sim::{Crowd, Disaster, Market, Setup, Trial, run, run_with};
 
 fn pass(seeds: Range<u64>) {
     for seed in seeds {
@@ -35,6 +35,13 @@ fn every_disaster_strikes_and_the_bank_comes_back() {
 fn payers_and_payees_agree_with_the_bank() {
     for seed in 0..2 {
         assert_eq!(run_with(Market::setup(seed), Market::new).violation, None, "seed {seed} with --market");
+    }
+}
+
+#[test]
+fn a_failed_leader_and_a_paused_follower_stay_within_their_bounds() {
+    for trial in [Trial::FailedLeader, Trial::CatchUp] {
+        assert_eq!(trial.run(0).violation, None, "seed 0 with {trial:?}");
     }
 }
 

@@ -58,6 +58,7 @@ impl Inquiry {
             let own = held.summary.history.head();
             let feeds = |(log, after_min, end): &(NodeId, Position, Mark)| {
                 (*after_min..end.position).contains(&own.position)
+                    && held.summary.ledger.view.member(*log).is_some()
                     && !self.parted.contains(&(node, *log))
                     && tree.holding(*end).any(|branch| branch.holds(own))
             };

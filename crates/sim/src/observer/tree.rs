@@ -84,6 +84,10 @@ impl Tree {
         all.any(|it| matches!(it.entry, Some(Entry::Command(Command::TreasuryKeys(_)))) && !self.log().holds(it.mark))
     }
 
+    pub(super) fn has_committed(&self, era: Era) -> bool {
+        self.generations.get(era).is_some_and(|(_, began_at)| began_at.is_some())
+    }
+
     /// The steps of epochs that were committed and then undone: each epoch as its step left it, and when that was.
     ///
     /// A step is undone if a history that lacks it has committed something since.

@@ -3,8 +3,8 @@
 //! The costs are those of an ordinary machine, as `docs/sizing.md` gives them. A [`Speed`] multiplies the part that
 //! grows with the work, so that a few hundred payments a second can saturate a bank.
 
-use super::World;
 use super::process::Spawned;
+use super::{SLUGGISH_WELL_MAX, World};
 use crate::Dice;
 use std::time::Duration;
 use tallow_protocol::message::feed::Item;
@@ -94,7 +94,12 @@ impl World {
             None => (speed.sync_delay, usual),
         };
         let longest = wait_max.max(self.nodes[&id].sluggish) / 2;
-        work / 2 + self.random.span(longest / 32, longest)
+        let (now, time) = (self.now, work / 2 + self.random.span(longest / 32, longest));
+        let node = self.node(id);
+        if node.sluggish > SLUGGISH_WELL_MAX {
+            node.slow_job_until = node.slow_job_until.max(now + time);
+        }
+        time
     }
 
     /// What is added to a job for the bytes that it has written.

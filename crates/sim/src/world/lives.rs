@@ -34,6 +34,7 @@ impl World {
             retired: false,
             speed: Speed::slower_by(self.setup.slowness),
             sluggish: Duration::ZERO,
+            slow_job_until: Duration::ZERO,
             doom: None,
             is_full: false,
             was_full: false,

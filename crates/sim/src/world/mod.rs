@@ -59,7 +59,7 @@ pub struct World {
     /// What the operator's procedures came to, until that is collected.
     pub(crate) conclusions: BTreeMap<NodeId, Conclusion>,
     /// Whether a process has been resumed from an image, and so may write a term that its original also wrote.
-    has_resumed_process: bool,
+    pub(crate) has_resumed_process: bool,
     pub(crate) violation: Option<Violation>,
     pub(crate) fingerprint: u64,
     now: Duration,

@@ -27,6 +27,8 @@ pub(crate) struct Node {
     pub speed: Speed,
     /// Its jobs take up to this long, if that is more than usual.
     pub sluggish: Duration,
+    /// When the last such job ends, which may be after the fault has.
+    pub slow_job_until: Duration,
     /// How it dies as soon as a write has failed. Without this, the process sees the error.
     pub doom: Option<Death>,
     /// Whether its disk is short of room, and whether it has been at any time in this life.

@@ -13,6 +13,10 @@ const OUTAGE: Duration = Duration::from_secs(640);
 impl Nemesis {
     pub(super) fn black_out(&mut self, mut course: Course, world: &mut World) {
         let (is_restore, until) = (course.kind == Disaster::RestoredWhole, world.now() + OUTAGE);
+        // A node that has been removed may still be running.
+        let strays = world.nodes.iter().filter(|(_, node)| node.retired && node.running.is_some());
+        let strays: Vec<_> = strays.filter(|(_, node)| node.member.role != Role::Admin).map(|(id, _)| *id).collect();
+        strays.into_iter().for_each(|id| world.end(id, Death::PowerLoss));
         for id in world.ids(|_| true) {
             world.end(id, Death::PowerLoss);
             world.node(id).down_until = until + OUTAGE;
