@@ -93,4 +93,5 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Old vaults and old bundles](old-vaults.md)
 - [The simulator: what it checks, and what it found](simulator.md)
 - [Judging a bank that may lose history](judging-disasters.md)
+- [Giving simulated work a cost](capacity-model.md)
 - [The soak](soak.md)

@@ -106,7 +106,7 @@ a keyset that was never listed, allow only what the documents do.
 
 ## The last run, at 7212499
 
-Each check was run once, with the stricter checker. [Testing](../docs/testing.md) has the figures.
+Each check was run once, with the stricter checker. The figures are [below](#what-clients-waited-at-7212499).
 
 | Check | Result |
 |---|---|
@@ -122,3 +122,70 @@ Each check was run once, with the stricter checker. [Testing](../docs/testing.md
   leader connected to it again. We did not find the cause.
 - **The sweep is slow with a gateway gone for good,** since it keeps trying that one with a 5 s timeout. It took over two minutes
   on the second bank, in which the short epochs were archived, so much of that sweep met only tombstones.
+
+## Fuzzing, at 150 s a target
+
+| Target | Input | Runs in 150 s |
+|---|---|--:|
+| `http_request` | Paths, bodies and WebSocket messages | 6.9 million |
+| `message` | Messages between nodes, and log entries | 19 million |
+| `log_file` | A sequencer's first log file | 980,000 |
+| `run_file`, `manifest` | A store's files, then look-ups, recounts and merges | 430,000; 1.4 million in 180 s |
+| `chunk` | A piece of a range that is being copied | 680,000 |
+| `token`, `lock` | Tokens; secrets and witnesses | 5.4 and 24 million |
+| `text` | Quotes and `bank.toml` | 4.7 million |
+
+## What clients waited, at 7212499
+
+The slowest payment around each fault, from one run of `tallow chaos run leader each-role stay-down` at commit `7212499`, with bank
+and wallets on one 8-core AMD EPYC virtual machine. The median without faults was 1.4 to 1.8 ms. No request failed for these faults.
+
+| Node | Killed | Paused |
+|---|--:|--:|
+| The leader (twice each; target 500 ms) | 26 and 55 ms | 373 and 378 ms |
+| A follower | 11 ms | 9 ms |
+| A signer | 9 ms | 182 ms |
+| A store | 9 ms | 67 ms |
+
+A leader that is stopped with SIGTERM cost 7 ms, and one that lost only its peers 360 and 459 ms, in `stale-nodes`. While a
+follower, a signer and a store all stayed dead, the median was 1.7 ms and p99 7.9 ms; while they stayed frozen, 1.3 and 2.8 ms.
+
+When a paused sequencer wakes, even a follower, payments can stall again: for 333 to 380 ms in three of four cases. The cause
+is not known. It was not seen on separate machines.
+
+On separate machines the recorder ran with `--retry-window 90s --duration 340s --rate 4000 --wallets 128`.
+It ran against three 4-core virtual machines 2 ms apart, with public
+TLS and 30 s epochs, at commit `7212499`. All 1.2 million requests, with 486,000 spends, passed, and so did the audit.
+
+| Fault | Longest time without a payment |
+|---|--:|
+| Power cut of each zone, dropping unsynced writes | 361 ms |
+| Power cut of all three for 3 s, three times | 3.9 s |
+| A zone cut off for 30 s: both ways, outward, inward | 578 ms, inward |
+| Each zone frozen for 4 s | 342 ms |
+| One zone cut off, then power cuts of the other two, the last back after 10 s | 11 s |
+| A full disk; a clock a year ahead; a disk at 20 operations a second; 10% packet loss | under 150 ms |
+
+A second bank, recorded for 360 s, met these in turn: an old disk on a sequencer and on a store, an empty disk on each, a store
+added with `tallow apply`, a follower's machine destroyed and replaced, and a power cut of every machine. `apply` finished 2 s and
+6 s after the new machines started. Payments stopped for 1.8 s in the last cut, and otherwise for at most 361 ms. Its 1.3 million
+requests passed, and so did the audit, though by then only tombstones, deposits and payouts were left to count.
+
+## A bound that could not fail, and a command that was gone
+
+A wait of over 500 ms was printed and changed no verdict, and zones had no bound at all. Each stall is now listed against its bound, and
+`--fail-on-stall` makes it a breach. That is not the default, since bank and wallets share one machine: with about 80 runnable threads on
+32 cores, payments took up to 253 ms with no fault.
+
+Our first rule bounded every time in which no payment cleared. When a cut zone returned it found pauses of up to 1.4 s. We put them down to the
+wallets, which gather at the gateway that does not answer, so a pause now counts only from when two gateways keep clients waiting. That
+guess was wrong. The pauses remain, at up to 2.3 s on a busy machine, and all three gateways are slow in them, even for `/v1/keysets`. 0.2.0
+has them too, at up to 0.8 s, and the simulator does not. The proxies deliver every abandoned dial at the heal, but dropping those still left
+539 ms. The cause is not known, and `cut-zones --fail-on-stall` fails on it.
+
+With the leader paused, 0.2.0 fails the bound, with waits of 379 to 456 ms. On the same eight cores commit `722c4fc` passed, at 101 to 125 ms.
+
+`false-vouch` still ran `tallow vouch`, which had been removed, and took the usage error for a refusal. It now gives the false word that an
+operator can give today, `recover --disks-are-current`, and demands the refusal and the stop. The same hole was in every step that expected a
+command to fail, so all now treat a usage error, a panic or a hang as the scenario's failure. Three more accepted any failure where they meant
+a request for `--accept-loss`, or ignored the result: `format-all`, `format-logs`, and the try with too small an amount.

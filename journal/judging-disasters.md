@@ -89,7 +89,7 @@ A few thousand seeds passed, and 54 of 32,000 did not. The rarest causes were wo
 
 ## 100,000 seeds
 
-On the bank of commit `f374d81` ten failed. None has been traced yet to the bank or to the judge.
+On the bank of commit `f374d81` ten failed. The next section has those that were the judge's.
 
 | Seeds | Check |
 |---|---|
@@ -99,3 +99,75 @@ On the bank of commit `f374d81` ten failed. None has been traced yet to the bank
 | 28058 | Replicas differed after a recovery that left a store silent. |
 | 6298, 6839, 58738, 61850 | Stuck |
 | 16702, 68701 | An operator's command was refused after a loss. |
+
+Seeds 0 to 5,000 of commit `6f436dc` had reached these paths, among others.
+
+| Path | Seeds that reached it |
+|---|--:|
+| An entry is lost with its leader | 2,710 |
+| A store rebuilds from its peers | 2,429 |
+| An epoch is archived | 1,820 |
+| A process dies in the middle of writing | 1,158 |
+| The voters change | 704 |
+| Each of the 17 disasters that seeds draw | 86 to 127 |
+| A disaster strikes while a voter is replaced or ranges move | 363 |
+| The bank stays stopped after the faults, because history is lost | 384 |
+| A recovery loses nothing, starting from a log; from the stores | 313; 383 |
+| A recovery states its loss; cannot state it | 83; 1,206 |
+| A recovery is interrupted; races another | 346; 623 |
+| A fork is excused because nobody in reach remembered | 77 |
+
+## The judge excused too much
+
+Four excuses had each been added to let a seed pass, and each turned a whole check off.
+
+| Cause | It excused | It excuses now |
+|---|---|---|
+| An unknown loss | Any recovery. One that started from the emptiest replica passed 120 of 120 seeds. | Only what was out of reach. Every record must survive that a store in reach holds or can replay, and no copy in reach may be further than the new log's start. That recovery is the mutant `FullestReplica`, and fails the fifth seed. |
+| A memory image | Every stale barrier and every broken promise of a term, for the rest of the run | A barrier of a term that the resumed machine upheld before it had caught up, and that machine's own promises. Two leaders of one term are still excused after any image. |
+| A lost record | The comparison of the books with the clients' sums | Nothing. A spend counts once for each time that the surviving log commits it. |
+| A lost command, even a step of time | Every refusal over a keyset | A refusal that an undone step of that very keyset explains, once the step had committed |
+
+For a recovery, "in reach" is a node that was well and linked to the command from its start, and what it holds is its last answer that was
+delivered. Here we do take a node's word, against our rule above, because working out its complete slots from its deeds would repeat the
+store's logic. So a store that understated what it holds would go unnoticed by this check.
+
+### Where the judge was wrong
+
+Two trial fixes came from whoever traced the seeds, and were checked by someone else. Both were right about the cause, and wider than it.
+
+| Seed | Cause | Trial fix | Taken |
+|---|---|---|---|
+| 6298 | The only full log was on a sequencer that had given up its vote. | It does not count as holding the history. | As it was. Without a disaster some voter holds every commit. |
+| 61850 | A sequencer gave up its marker before it had joined by it. | Any second incarnation is a reason to recover. | Only for a sequencer whose disk was harmed. |
+| 68701 | The operator froze an epoch that only lost history had opened. | Excused if the epoch is not in the view. | Only if its opening was undone. |
+| 30383 | A lost disk's answer reached a signer after the fork. | Excused when the answer is sent, and again when it arrives. | On arrival only, since a lost answer teaches nothing. |
+| 6758 | Generations were ranked by number, so the judge followed a silent zone's and not the bank's. | None | They are ranked by when they were planned. Going back past a recovery is judged as a fork. |
+| 2 and 76 with `cloned-process` | "False views": a sequencer passed a store the other fork's list of members. | None | Harmless, and meant: a store only finds nodes by it. Such a view must be committed in some history. A signer's must still be true of the sender's own. |
+
+The first 8,000 seeds under the stricter judge, at commit `8a07299`, failed three times, and each was the judge's or the operator's.
+
+| Seed | Cause |
+|---|---|
+| 3009 | Mending a lost replacement, the operator named an heir that the log did not list yet. |
+| 5909 | The answer of a lost disk reached a signer 10 ms before the fork, and so before its next poll. |
+| 7074 | Three old disks went back past a recovery, and what they then committed was counted as that recovery's loss. |
+
+## 50,000 seeds with every disaster
+
+At commit `90af289`, with the process images and rival generations in the draw, 54 of about 50,000 seeds failed. The search was stopped there,
+since most failures had one cause.
+
+| Seeds | Whose | Cause |
+|---|---|---|
+| 35 of them | The bank's, in those that were traced | A leader dated locks too early or too late. |
+| 80756, and three stuck at the same step | The bank's | A returning voter and a replacement took the learner's place from each other for ever. |
+| 21382, 44809 | The bank's | Digests were compared across generations. |
+| 22365 | The bank's | One wrong clock held the bank, since a demoted sequencer's was not counted. |
+| 336 | The bank's | `recover` took a bank that was clearing for one that had stopped, and chased a loss that kept growing. |
+| 46502, 61957 | The judge's | A barrier's reply was the first word of a fork, and the judge learned of commits only from other messages. |
+| 70190, and by their signs 10156, 63120 and 83481 | The judge's | The bank went back past a recovery, and the judge still held it to what that recovery had given up. |
+| 84699 | The judge's | The loss had become unknown since the operator was told an amount, and the judge held it to that amount. |
+| 30190, 85458 | The operator's | A resumed leader refused a replacement once. The operator now tries again. |
+| 72994 | The judge's | A slow job outlasted its fault, so a store that counted as well had not synced its mark. |
+| 41835 | The script's | The power cut of every machine spared a signer that had just been removed. |
