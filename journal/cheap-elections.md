@@ -59,8 +59,10 @@ both peers. If both find the median of the leader's last 48 round trips late bes
 connection that the ping came on, so they wait behind no appends.
 
 Overload follows the lead, and would send it round for ever. The first design rested for 10 s after a hand-over, doubling each time. That
-still flaps, only more slowly, and it ignores a second slow leader for minutes. Instead, a follower that has complained of one leader does
-not complain again until it has seen a prompt one. So slowness that follows the lead moves it once.
+still flaps, only more slowly, and it ignores a second slow leader for minutes. The second had a follower that had complained keep
+quiet until it saw a prompt leader. With the simulator's sequencers starved of processor time, the lead still moved two to four times in
+20 s, since every dip in the load looked like a prompt leader. What tells the cases apart is the old leader. If it stays slow as a follower,
+the hand-over was right, and the rule is ready again at once. If not, the rule rests for a minute, and then until a leader is prompt.
 
 Stores use the same rule on the answers to their probes, and leave a slow sequencer in their own zone.
 

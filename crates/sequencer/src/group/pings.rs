@@ -13,6 +13,7 @@ use tallow_protocol::{NodeId, Peer, late_after};
 const PERIOD: Duration = Duration::from_millis(30);
 /// A peer is judged by the median of this many round trips, so it takes 0.7 s of delays to be found slow.
 const SAMPLES: usize = 48;
+const REST: Duration = Duration::from_secs(60);
 /// How long a follower's complaint counts at the leader.
 const COMPLAINT_LIFE: Duration = Duration::from_millis(100);
 
@@ -23,17 +24,19 @@ pub(super) struct Pings {
     /// The latest of this term, for each peer.
     round_trips: BTreeMap<NodeId, VecDeque<Duration>>,
     is_complaining: bool,
-    /// Whether it complained of an earlier leader, and has found none prompt since. The cause is then the work of
-    /// leading, which another hand-over would only take along.
-    is_resting: bool,
+    /// Set when a leader that it complained of is replaced. The cause may be the work of leading, which another
+    /// hand-over would only take along. So it complains no more until it sees that node slow as a follower too, or
+    /// sees a prompt leader after this time.
+    resting_until: Option<Duration>,
     /// At the leader, when each follower last complained.
     complaints: BTreeMap<NodeId, Duration>,
 }
 
 impl Pings {
-    fn follow_term(&mut self, term: u64) {
+    fn follow_term(&mut self, term: u64, now: Duration) {
         if self.term != term {
-            *self = Self { term, is_resting: self.is_resting || self.is_complaining, ..Self::default() };
+            let resting_until = self.is_complaining.then(|| now + REST).or(self.resting_until);
+            *self = Self { term, resting_until, ..Self::default() };
         }
     }
 
@@ -42,12 +45,13 @@ impl Pings {
         Some(*samples.select_nth_unstable(SAMPLES / 2).1)
     }
 
-    fn judge(&mut self, leader: NodeId, peers: &[NodeId]) {
+    fn judge(&mut self, leader: NodeId, peers: &[NodeId], now: Duration) {
         let medians: Option<Vec<_>> = peers.iter().map(|&peer| self.median(peer)).collect();
         if let Some((medians, leaders)) = medians.zip(self.median(leader)) {
-            let is_late = leaders > late_after(medians);
-            self.is_resting &= is_late;
-            self.is_complaining = is_late && !self.is_resting;
+            let limit = late_after(medians.iter().copied());
+            let (is_late, is_anyone_late) = (leaders > limit, medians.iter().any(|&median| median > limit));
+            self.resting_until.take_if(|until| !is_late && (is_anyone_late || now >= *until));
+            self.is_complaining = is_late && self.resting_until.is_none();
         }
     }
 }
@@ -60,11 +64,11 @@ impl Group {
 
     /// Pings the other voters, if that is due. One that could not take over has no reason to.
     pub(super) fn ping(&mut self, cx: &mut Context) {
-        self.pings.follow_term(self.term());
+        self.pings.follow_term(self.term(), cx.now);
         let Some(leader) = self.leader().filter(|_| cx.now >= self.pings.due_at && self.may_stand()) else { return };
         let peers = self.other_voters();
         self.pings.due_at = cx.now + PERIOD;
-        self.pings.judge(leader, &peers);
+        self.pings.judge(leader, &peers, cx.now);
         for peer in peers {
             let complains = self.pings.is_complaining && peer == leader;
             cx.send(
@@ -77,7 +81,10 @@ impl Group {
     /// The answer goes back over the connection that the ping came on, where it waits behind no appends.
     pub(super) fn handle_ping(&mut self, from: Peer, term: u64, sent_micros: u64, complains: bool, cx: &mut Context) {
         cx.reply(from, self.envelope(term, Step::Pong(sent_micros), None));
-        self.pings.follow_term(self.term());
+        self.pings.follow_term(self.term(), cx.now);
+        // A leader sends no pings, so it leaves the judging of the last hand-over to the follower that complained too.
+        let leads = self.leads();
+        self.pings.resting_until.take_if(|_| leads);
         if !complains || term != self.term() || !self.may_append() {
             return;
         }

@@ -151,8 +151,8 @@ fn the_lead_leaves_a_slow_node_within_two_seconds_and_stays_away() {
     for (seed, run) in (0..20).zip([delayed, |rig, slow| run_a_tenth(rig, &[slow])].into_iter().cycle()) {
         let mut rig = Rig::new(seed);
         rig.run(ms(200 * seed));
-        // The second time shows that one hand-over does not use the rule up.
-        for _ in 0..2 {
+        // The later times show that one hand-over does not use the rule up.
+        for _ in 0..3 {
             let slow = rig.leader();
             (0..20).for_each(|_| run(&mut rig, slow));
             let leader = rig.find_leader().filter(|&leader| leader != slow).expect("another leads");
@@ -179,15 +179,18 @@ fn the_lead_stays_when_a_follower_or_every_node_is_slow() {
 
 #[test]
 fn slowness_that_follows_the_lead_moves_it_only_once() {
-    let mut rig = Rig::new(10);
-    let first = rig.leader();
-    let term = rig.status(first).term;
-    for _ in 0..600 {
-        let leader = rig.leader();
-        VOTERS.into_iter().for_each(|id| rig.node(id).delay = ms(if id == leader { 30 } else { 0 }));
-        rig.run(ms(100));
+    // It lasts for three minutes, or comes and goes for less than one.
+    for (tenths, slow_tenths_in_50) in [(1800, 50), (550, 25)] {
+        let mut rig = Rig::new(10);
+        let first = rig.leader();
+        let term = rig.status(first).term;
+        for tenth in 0..tenths {
+            let slow = Some(rig.leader()).filter(|_| tenth % 50 < slow_tenths_in_50);
+            VOTERS.into_iter().for_each(|id| rig.node(id).delay = ms(if Some(id) == slow { 30 } else { 0 }));
+            rig.run(ms(100));
+        }
+        assert_eq!(rig.status(first).term, term + 1);
     }
-    assert_eq!(rig.status(first).term, term + 1);
 }
 
 #[test]
