@@ -72,4 +72,6 @@ Every simulated case passed, and the first run of real processes took 287 and 37
 to its ceiling after the *previous* fault. A leader that woke from a long pause sent a last heartbeat, and then said nothing while its
 connections were made again. We counted that as a healthy leader's silence. A deposed leader's first word now ends its silence.
 
-The figures for whole payments are in [the manual](../docs/sequencers.md#failures).
+The figures for whole payments are in [the manual](../docs/sequencers.md#failures). A lost leader meets the target there, and a paused zone
+misses it. Clients of that zone's gateway first wait 100 ms before they ask another, and its waking nodes find two seconds of stale requests.
+We have not measured how the wait divides between those and the election.

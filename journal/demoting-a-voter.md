@@ -60,3 +60,7 @@ just been demoted.
 
 A longer search found another. With one voter demoted and an operator replacing a second, the replacement and the returning voter took
 the one learner's place from each other every 70 ms, for ever. The returning voter now goes first.
+
+Each of the simulator's 22 disasters was then run on 50 seeds. Four of the 1,100 failed: one with a cloned process and no demotion, and three
+with rival generations. All four passed after separate fixes to rival generations, as did a second run of that disaster. Those fixes
+also moved the seeds' schedules, so this is weaker than a diagnosis.

@@ -45,7 +45,15 @@ We did not take replication away from the library altogether. It would have been
 point where two logs meet is well tested, and ours would not be.
 
 **The lanes are deleted.** One connection between these machines carried 160 MiB/s, which is 2.2 million one-coin claims a second, and the
-aim is one million.
+aim is one million. `ledger-bench` between machines in three zones then committed 1,020,000 a second in three runs of three. Its p99 was 27 to
+73 ms, where four connections once gave 8.5, but on machines with twice the cores or more. We did not run the two side by side.
+
+## A miss: slow syncs
+
+With syncs of 100 ms on two sequencers the window lets a commit take two syncs at most, and the simulator's p99 is 162 to 210 ms. Real
+processes at 50,000 five-coin claims a second had a median of about 150 ms, against 201 before, but p99 of 407 to 572, against 566 in one
+run before. The simulators charge a write one delay, and a write that begins a new log file makes three syncs in a row. At that rate it
+happens every 1.7 s, so we believe that it is the cause, and have not shown it. Removing those syncs changes the log's format, and was not tried.
 
 ## What went wrong
 
