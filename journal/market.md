@@ -114,3 +114,38 @@ stores, but a slow bank must not cost a wallet money, so each kind needs its own
 | A user holds a coin whose secrets a past payee knows | 45 | 195 |
 | A user holds less than it should | 16 | 125 |
 | Others | 10 | |
+
+Most of those were the wallet's fault after all: it [waited for a slow bank](slow-bank.md) while its coins expired. "A past payee knows"
+was mostly a payer's own expired token, which now has its own words.
+
+## Made strict again
+
+Three parts of the test had been made easier after it failed.
+
+| Part | Had become | Now |
+|---|---|---|
+| How far ahead a lock may be dated | Seven days, with a time server | 68 s at most, and 8 s unless the bank has reason to err |
+| The time-out of a restore | Three times that of other requests, and 10 s once the bank was healed | 100 to 1,000 ms, like any other |
+| Bad links and dying wallets | Ended with the bank's faults, in any seed with a scan or expiry | Links stay bad to the end, and wallets die until trade has ended. Seeds with coins of 36 s are as they were. |
+
+We tried bad links in those seeds too. The last tenth of such a coin's life is under 4 s, and a take-back is three round trips, each lost
+about a third of the time. In seed 82 a run of lost requests used it up. Taking tokens back sooner would have changed the product to
+suit a toy schedule. So those seeds stay, since only they make coins expire behind a scan, and a further tenth of all seeds have coins
+of 80 s and bad links throughout. A payee is also no longer excused when its invoice's keyset stops issuing.
+
+At commit `90af289`, seeds `0..1500` and `2500..5000` made 997,000 payments, and 8 failed. The other rows are from runs before and after.
+A change to any role shifts the draws, so a seed fails only near the commit at which it was found.
+
+| Seeds | Whose | Cause | Mended |
+|---|---|---|---|
+| 4420 | The wallet's | A [snapshot from the middle of a scan](old-wallet-copies.md) missed 1,024, which expired. | Yes |
+| 208, 261, 265 | The wallet's | A scan for a copy's work crossed 3,000 counters in every keyset, on bad links. | Yes |
+| 10018 | Both | Coins that were received during a scan had random outputs, and a freeze held up their second swap. The wallet looked idle, and was destroyed. | `receive` now warns, and the market waits. The words still cannot restore such coins. |
+| 607, 2547, 3322, 4044 | The bank's | A leader's date for locks was out of bounds: 14 s or more too early, or 1 s too late. | The rule for dates has changed, and none came up in the next 2,750 seeds. |
+| 499, 689 | The market's | Users stopped running their wallets when trade ended, and a token expired during a long closing. | Yes |
+| 100 | The market's | It counted a wallet that had not yet heard from the bank, or of an expiry. | Yes |
+| 3844 | The market's | A backlog of invoices killed a wallet at the end of each `rescan`, before its user saw that end. | Yes |
+| 893, 959, 1482 | | Stuck. Each wallet asks about 300 outputs or more after each rotation, and a bank that is 16 times slow falls behind when that comes every few seconds. In 893 it also cleared almost nothing for 15 s with a zone lost, which we have not traced. | No |
+
+Of the mutants above only `RandomCoinsAreMoved` has been hunted again, and seed 14 catches it. The new `InvoiceOutlivesKeyset` and
+`CopyKnowsItsOwn` fail seed 0.
