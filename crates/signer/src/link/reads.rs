@@ -82,11 +82,13 @@ impl Reads {
         }
     }
 
-    pub fn follow(&mut self, view: &View, me: NodeId) {
+    pub fn follow(&mut self, view: &View, me: NodeId, now: Duration) {
         self.stores.follow(view, me);
         for part in self.backlog.follow(&view.placement) {
             self.queue(part, Turn::Next);
         }
+        // A store that comes back, as after a recovery, starts with empty windows, which these must not be taken from.
+        self.give_up(now, |sent| view.member(sent.store).is_none());
     }
 
     /// How long the oldest look-up of a class has waited because the stores are busy.

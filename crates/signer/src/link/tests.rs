@@ -40,7 +40,7 @@ impl Rig {
     fn new(speed: fn(u64) -> usize) -> Self {
         let (view, mut cx) = (fixture::view(1), Context::new(1));
         let mut reads = Reads::new(&mut cx.random);
-        reads.follow(&view, NodeId(4));
+        reads.follow(&view, NodeId(4), cx.now);
         let store = |id| (id, Store { speed, lag: 0, queue: VecDeque::new(), done: 0, received: 0, queued_max: 0 });
         let stores = (10..13).map(store).collect();
         let (follower, (began, waits)) = (Follower::new(view), Default::default());
@@ -180,4 +180,15 @@ fn claims_never_wait_for_each_other_and_are_given_up_only_once_a_barrier_has_ove
     barriers.handle(BarrierReply { id: barrier.id, stamp: Default::default(), time: 0, version: 0 });
     claims.expire(&follower, &barriers, cx.now, &mut ready);
     assert_eq!(ready.len(), 100);
+}
+
+#[test]
+fn a_store_may_leave_the_view_and_return_while_it_has_reads() {
+    let mut rig = Rig::new(|_| 1000);
+    rig.run(1, 5);
+    let mut without = rig.follower.view.clone();
+    without.members.retain(|member| member.id != NodeId(10));
+    rig.reads.follow(&without, NodeId(4), rig.cx.now);
+    rig.reads.follow(&rig.follower.view, NodeId(4), rig.cx.now);
+    assert_eq!((rig.run(5, 0), rig.waits.len()), (1, 5));
 }
