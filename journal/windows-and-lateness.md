@@ -29,6 +29,8 @@ Real sizes are far larger, but the rule is general: nothing may queue between a 
 | The retry probe | Nothing. A store still stops at the first input that it finds, so a retry costs one look-up in each range. |
 | Newest first in two of the store's queues, a sweep, and 200 ms for the disk | Order of arrival, payments first, and expiry at the front |
 
+A store no longer defends a payment from a flood of other payments' reads. Only the signers' windows do.
+
 The cuts were made and measured together, not one by one. The old design is the release 0.2.0.
 
 **The store's pace stayed.** We deleted it, and in the test with flushes of 2 s the half seconds cleared 4,400, 7,000, 0, 0, 4,200, 16,800, 1,800
@@ -83,7 +85,7 @@ wallet-shaped payments a second with polls (`bench/failover.py`). Times are in m
 
 A second pair ran in turn, on cores of their own. With no fault, p50 and p99 were 4.2 and 10 for 0.2.0 and **5.4 and 37** now, at 843 and 786 µs. Paused
 signers cost 160 to 165 against 12 to 22, a throttled signer 192 against 11, a throttled store 18 against 13, and slow syncs 4,260 against **545**.
-So we have not shown that ordinary traffic is no slower.
+One more run of the new build gave 4.8 and 12 ms at 891 µs, and 705 with slow syncs. So we have not shown that ordinary traffic is no slower.
 
 In one run of `bench/starve.py` on that machine, starved stores cleared **79 and 86%** of their best, and took **3 s and over 4 s** to recover.
 
