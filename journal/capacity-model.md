@@ -37,13 +37,15 @@ elections and flow control of 0.2.0.
 The last is a miss. We take the cause to be a window of 64 appends, which 600 payments a second do not fill. A limit that is a fixed count
 or size is met only at real rates, so the trials do not replace runs on machines.
 
-Both old collapses are mutants now: `StoreWindow` lets a signer send without limit, and `AcknowledgementsOpen` sends an append for every
+Both old collapses are mutants now: `StoreWindow` lets signers and gateways send without limit, and `AcknowledgementsOpen` sends an append for every
 heartbeat's reply. Each fails its first seed.
 
 ## What we got wrong
 
 - **The first bound on recovery could not be met.** Payments that were shed during the overload retried until they cleared. That left 2.7 s of
   the bank's capacity waiting at the clients, which half load drains in over 5 s. They are now given up, as in the real benchmark.
+- **The first mutant of the stores took out only the signers' window.** It was caught under that mistaken bound, and in none of 17 seeds afterwards,
+  since the gateways' windows cover for it.
 - **A client can hear of a commit before the observer does,** which learns it from the leader's next append. Payments are held against the log
   at the end of a trial.
 - **"Best" is measured with at most 256 payments in flight.** Where larger batches pay, as on starved links, an overload clears more than that,

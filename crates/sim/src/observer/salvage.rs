@@ -16,8 +16,10 @@ use tallow_protocol::{Claim, Mark, NodeId, Position, SlotSet};
 #[derive(Default)]
 pub(crate) struct Inquiry {
     pub began_at: Duration,
-    /// The latest answer that it has been handed from each node.
+    /// The latest answer that it had from each node when it last asked again, which is when it plans.
     answers: BTreeMap<NodeId, Inspected>,
+    /// Those that it has been handed since.
+    unread: Vec<(NodeId, Inspected)>,
     /// The nodes that have been ill, or cut off from it, at some time since it began.
     pub absent: BTreeSet<NodeId>,
     /// The stores and sequencers that have been cut off from each other.
@@ -39,8 +41,14 @@ impl Inquiry {
     }
 
     pub(super) fn hear(&mut self, from: NodeId, answer: &Inspected) {
-        if self.answers.get(&from).is_none_or(|earlier| earlier.id <= answer.id) {
-            self.answers.insert(from, answer.clone());
+        self.unread.push((from, answer.clone()));
+    }
+
+    pub(super) fn ask_again(&mut self) {
+        for (from, answer) in self.unread.drain(..) {
+            if self.answers.get(&from).is_none_or(|earlier| earlier.id <= answer.id) {
+                self.answers.insert(from, answer);
+            }
         }
     }
 
