@@ -85,7 +85,8 @@ wallet-shaped payments a second with polls (`bench/failover.py`). Times are in m
 
 A second pair ran in turn, on cores of their own. With no fault, p50 and p99 were 4.2 and 10 for 0.2.0 and **5.4 and 37** now, at 843 and 786 µs. Paused
 signers cost 160 to 165 against 12 to 22, a throttled signer 192 against 11, a throttled store 18 against 13, and slow syncs 4,260 against **545**.
-One more run of the new build gave 4.8 and 12 ms at 891 µs, and 705 with slow syncs. So we have not shown that ordinary traffic is no slower.
+One more run of the new build gave 4.8 and 12 ms at 891 µs, and 705 with slow syncs; one more of 0.2.0 gave 17 and 28 ms at 631 µs.
+The noise is larger than any difference, so we have not shown that ordinary traffic is no slower.
 
 In one run of `bench/starve.py` on that machine, starved stores cleared **79 and 86%** of their best, and took **3 s and over 4 s** to recover.
 
