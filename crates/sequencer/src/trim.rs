@@ -69,7 +69,9 @@ impl Trimmer {
         }
         // Recycling starts at half of the slack, so that a busy log never deletes one file only to fill another.
         let slack = if spares.wants_spare() { config.slack_bytes / 2 } else { config.slack_bytes };
-        let is_due = log.bytes_through(self.horizon.unneeded.min(durable)) > slack
+        let unneeded = self.horizon.unneeded.min(durable);
+        let is_due = log.bytes_through(unneeded) > slack
+            || log.has_damage_through(unneeded)
             || (log.bytes() > config.budget_bytes && log.bytes_through(self.horizon.saved.min(durable)) > 0);
         if may_delete && is_due {
             spares.dispose(log.drop_oldest(), cx);

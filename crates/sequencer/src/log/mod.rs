@@ -169,9 +169,19 @@ impl Log {
 
     /// The size of the segments that could be dropped without losing any entry after `position`.
     pub fn bytes_through(&self, position: Position) -> u64 {
+        self.droppable_through(position).map(|segment| segment.bytes).sum()
+    }
+
+    /// Whether a segment that [`Log::bytes_through`] counts is damaged.
+    pub fn has_damage_through(&self, position: Position) -> bool {
+        self.droppable_through(position).any(|segment| self.history.is_damaged(segment.sequence))
+    }
+
+    fn droppable_through(&self, position: Position) -> impl Iterator<Item = &Segment> {
         let pairs = self.segments.iter().zip(self.segments.range(1..));
-        let free = |next: &Segment| !self.replaced && next.after <= position && next.sequence <= self.sequence_durable;
-        pairs.take_while(|(_, next)| free(next)).map(|(segment, _)| segment.bytes).sum()
+        let free =
+            move |next: &Segment| !self.replaced && next.after <= position && next.sequence <= self.sequence_durable;
+        pairs.take_while(move |(_, next)| free(next)).map(|(segment, _)| segment)
     }
 
     /// Forgets the oldest segment, which [`Log::bytes_through`] must have counted.

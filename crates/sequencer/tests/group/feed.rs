@@ -158,3 +158,25 @@ fn damage_in_an_old_file_costs_only_the_entries_that_it_hits() {
     rig.settle();
     assert_eq!(rig.status(wiped).ledger.totals[&1].issued, 800);
 }
+
+#[test]
+fn a_damaged_file_is_dropped_once_no_store_needs_it() {
+    let mut rig = Rig::new(7);
+    rig.commit(0..100);
+    let leader = rig.leader();
+    let saved = rig.status(leader).committed;
+    STORES.into_iter().for_each(|store| rig.report_progress(store, saved));
+    let kept_from = trimmed(&mut rig)[leader as usize - 1];
+    let oldest =
+        rig.node(leader).disk.copy().mount().list().unwrap().into_iter().find(|name| name.starts_with("log-")).unwrap();
+    rig.kill(leader);
+    rig.node(leader).disk.flip(&oldest, 8 * (5 * 4096 + 70));
+    rig.start(leader);
+    rig.settle();
+    rig.follow(leader, Slots::ALL.into(), kept_from).unwrap_err();
+    assert!(rig.status(leader).alarms[0].contains("damaged"));
+
+    STORES.into_iter().for_each(|store| rig.report_progress(store, saved));
+    assert!(trimmed(&mut rig)[leader as usize - 1] > kept_from);
+    assert_eq!(rig.status(leader).alarms, [""; 0]);
+}
