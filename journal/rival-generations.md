@@ -85,3 +85,13 @@ The simulator's `rival-generation` failed 10 of its first 100 seeds, and 45 of a
 
 Drawing process images again found two more. A clone could take over a store's stream, and the store then applied entries of both forks,
 so a span now names the hash that it follows. And after such a fork, `recover` could refill a range from the side that it had given up.
+
+## A copy from the other fork
+
+One run of `cloned-process` ended with a store that held a spend which the recovered history lacks. While the leader ran twice, a new
+store followed one copy's log and filled its gaps from a peer that followed the other's. Both were in one generation at one position,
+which was all that a fetch asked for. The recovery then chose that store as the source. It could as well have lacked its own fork's spends.
+
+A chunk now names the entry at which it was read, and counts only once the store has applied an entry with that hash itself. The store
+keeps its last 65,536 hashes for this (1 MiB), and asks for no chunk older than half of them. Having the peer check the fetcher's mark
+would have needed the same list there, and proves nothing about the entries between that mark and the peer's snapshot.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_disk::Disk;
-use tallow_protocol::{Peer, Pool, Position, Slots};
+use tallow_protocol::{Mark, Peer, Pool, Position, Slots};
 use tallow_runs::{Chunk, Cursor, Damage, Error, Import, Snapshot, Tally, Task};
 
 /// A store's slow work.
@@ -36,7 +36,7 @@ pub(crate) enum Work {
     Export {
         to: Peer,
         id: u64,
-        position: Position,
+        head: Mark,
         scan: Scan,
     },
     Import {
@@ -59,7 +59,7 @@ pub(crate) enum Outcome {
     Engine(<Task as tallow_protocol::Job>::Done),
     Searched(Vec<Piece>),
     Cold(Batch),
-    Exported { to: Peer, id: u64, chunk: Result<(Position, Bytes), Damage> },
+    Exported { to: Peer, id: u64, chunk: Result<(Mark, Bytes), Damage> },
     Imported { id: u64, import: Box<Import>, result: Result<(), Error> },
     Counted { position: Position, slots: Slots, result: Result<(Tally, Option<Cursor>), Damage> },
     Seen(Result<(), Error>),
@@ -109,8 +109,8 @@ impl tallow_protocol::Job for Job {
                 batch.run();
                 Outcome::Cold(batch)
             }
-            Work::Export { to, id, position, scan } => {
-                Outcome::Exported { to, id, chunk: scan.run().map(|chunk| (position, crate::copy::encode(&chunk))) }
+            Work::Export { to, id, head, scan } => {
+                Outcome::Exported { to, id, chunk: scan.run().map(|chunk| (head, crate::copy::encode(&chunk))) }
             }
             Work::Import { id, mut import, chunk } => {
                 let chunk = borsh::from_slice(&chunk).map_err(|_| Error::BadChunk("it cannot be decoded"));

@@ -3,7 +3,7 @@
 //! The store that copies already follows the log for those slots. So any chunk read at or after the position at
 //! which it began will do, and each may come from a different peer. The peer keeps no state for the copy.
 
-use crate::{Generation, Position, Slots};
+use crate::{Generation, Mark, Position, Slots};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
@@ -27,8 +27,8 @@ pub struct Fetch {
 pub struct FetchReply {
     /// From the fetch.
     pub id: u64,
-    /// The position at which the chunk was read, and the chunk in the storage engine's encoding.
+    /// The entry at which the chunk was read, and the chunk in the storage engine's encoding.
     ///
     /// There is none if the peer is behind, is busy, or does not hold all of the slots.
-    pub chunk: Option<(Position, Bytes)>,
+    pub chunk: Option<(Mark, Bytes)>,
 }

@@ -1,16 +1,17 @@
 //! Filling a store's gaps from its peers.
 //!
 //! The log supplies every record after the position at which a piece was begun, and the peers every record up to
-//! some later position. Together they are complete, as long as the store has followed those slots throughout.
+//! some later position. Together they are complete, as long as the store has followed those slots throughout, and the
+//! peer is on the same history. Only hashes show that, since a leader resumed from an image can write one term twice.
 
 use super::{Peers, encode};
 use crate::directory::Directory;
 use crate::job::Work;
-use crate::replica::Replica;
+use crate::replica::{HASHES_MAX, Replica};
 use crate::{Config, Context};
 use std::time::Duration;
 use tallow_protocol::message::copy::{Fetch, FetchReply};
-use tallow_protocol::{Metrics, NodeId, Position, SlotSet, Slots};
+use tallow_protocol::{Mark, Metrics, NodeId, Position, SlotSet, Slots};
 use tallow_runs::{Error, Import};
 
 /// How many pieces are copied at one time.
@@ -21,6 +22,8 @@ struct Piece {
     slots: Slots,
     /// The store's position when the piece was begun, and then that of its last chunk. The next may not be older.
     position: Position,
+    /// The entries at which its chunks were read, until the store has applied them itself.
+    unconfirmed: Vec<Mark>,
     /// Names the chunk that is wanted next.
     id: u64,
     /// It is away while a job writes a chunk.
@@ -47,9 +50,11 @@ impl Fetcher {
     pub(crate) fn handle(&mut self, from: NodeId, reply: FetchReply, peers: &mut Peers, cx: &mut Context) {
         let Some(piece) = self.pieces.iter_mut().find(|piece| piece.id == reply.id) else { return };
         match reply.chunk {
-            Some((position, chunk)) if position >= piece.position => {
+            Some((head, chunk)) if head.position >= piece.position => {
                 let Some(import) = piece.import.take() else { return };
-                (piece.position, piece.peer) = (position, Some(from));
+                (piece.position, piece.peer) = (head.position, Some(from));
+                piece.unconfirmed.push(head);
+                piece.unconfirmed.dedup();
                 self.bytes += chunk.len() as u64;
                 cx.spawn(Work::Import { id: piece.id, import, chunk }.into());
             }
@@ -104,6 +109,12 @@ impl Fetcher {
         peers.generation = replica.generation();
         // A chunk may hold records from beyond the store's position, which must not be seen before it gets there.
         let position = replica.position();
+        self.pieces.iter_mut().for_each(|piece| piece.unconfirmed.retain(|mark| !replica.has_just_applied(mark)));
+        let is_foreign = |piece: &Piece| piece.unconfirmed.iter().any(|mark| mark.position <= position);
+        for piece in self.pieces.iter().filter(|piece| is_foreign(piece)) {
+            tracing::warn!(slots = %piece.slots, "a copy was not read on this store's history, and begins again");
+        }
+        self.abandon(is_foreign, cx);
         for piece in self.pieces.extract_if(.., |piece| piece.is_fetched() && piece.position <= position) {
             replica.adopt(piece.slots, *piece.import.expect("a fetched piece has its import"));
             tracing::info!(slots = %piece.slots, position, left = replica.gaps().count(), "copied slots from a peer");
@@ -125,6 +136,7 @@ impl Fetcher {
             self.pieces.push(Piece {
                 slots,
                 position,
+                unconfirmed: Vec::new(),
                 id,
                 import,
                 peer: None,
@@ -134,12 +146,20 @@ impl Fetcher {
             });
         }
         for index in 0..self.pieces.len() {
-            self.ask(index, config, peers, directory, cx);
+            self.ask(index, position, config, peers, directory, cx);
         }
     }
 
     /// Asks for a piece's next chunk, unless that is on its way.
-    fn ask(&mut self, index: usize, config: &Config, peers: &mut Peers, directory: &Directory, cx: &mut Context) {
+    fn ask(
+        &mut self,
+        index: usize,
+        position: Position,
+        config: &Config,
+        peers: &mut Peers,
+        directory: &Directory,
+        cx: &mut Context,
+    ) {
         let piece = &mut self.pieces[index];
         let Some(cursor) = piece.import.as_ref().and_then(|import| import.cursor()) else { return };
         match piece.deadline {
@@ -148,6 +168,8 @@ impl Fetcher {
             None if cx.now < piece.choose_at => return,
             None => {}
         }
+        // An older chunk could not be confirmed.
+        piece.position = piece.position.max(position.saturating_sub(HASHES_MAX as Position / 2));
         let piece = &self.pieces[index];
         let Some(peer) = piece.peer.or_else(|| self.best_peer(piece, peers, directory)) else { return };
         let Piece { id, slots, position: position_min, .. } = *piece;

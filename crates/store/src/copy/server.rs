@@ -6,7 +6,7 @@ use crate::replica::{Frozen, Replica};
 use bytes::Bytes;
 use std::time::Duration;
 use tallow_protocol::message::copy::{Fetch, FetchReply};
-use tallow_protocol::{Metrics, Peer, Position};
+use tallow_protocol::{Mark, Metrics, Peer};
 use tallow_runs::Damage;
 
 /// How many chunks may be being read.
@@ -33,18 +33,18 @@ impl Server {
         let cursor = borsh::from_slice(&fetch.cursor).ok().filter(|_| able && self.exports.len() < EXPORTS_MAX);
         let Some(cursor) = cursor else { return cx.reply(from, FetchReply { id, chunk: None }) };
 
-        self.frozen.take_if(|(frozen, _)| frozen.position < position_min || !frozen.complete.covers(slots));
+        self.frozen.take_if(|(frozen, _)| frozen.head.position < position_min || !frozen.complete.covers(slots));
         let (frozen, _) = self.frozen.get_or_insert_with(|| (replica.freeze(), cx.now + SNAPSHOT_LIFE));
         let scan = Scan { snapshot: frozen.snapshot.clone(), slots, cursor, bytes_max };
         self.exports.push((from, id));
-        cx.spawn(Work::Export { to: from, id, position: frozen.position, scan }.into());
+        cx.spawn(Work::Export { to: from, id, head: frozen.head, scan }.into());
     }
 
     pub(crate) fn finish(
         &mut self,
         to: Peer,
         id: u64,
-        chunk: Result<(Position, Bytes), Damage>,
+        chunk: Result<(Mark, Bytes), Damage>,
         replica: &mut Replica,
         cx: &mut Context,
     ) {

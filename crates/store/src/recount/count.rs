@@ -52,7 +52,7 @@ impl Count {
         let parts: Vec<Part> = ranges.clone().map(|range| part(range.slots)).collect();
         Self {
             generation: replica.generation(),
-            position: frozen.position,
+            position: frozen.head.position,
             snapshot: (!parts.is_empty()).then_some(frozen.snapshot),
             parts,
             rows_expected: usage.records + usage.tombstones,

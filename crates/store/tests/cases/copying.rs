@@ -2,6 +2,7 @@
 
 use crate::rig::Rig;
 use tallow_admin::ChangeStores;
+use tallow_protocol::NodeId;
 use tallow_protocol::message::read::Answer;
 
 #[test]
@@ -81,4 +82,19 @@ fn a_move_copies_within_its_zone() {
         rig.operate(ChangeStores::new(vec![new], Vec::new())).unwrap();
         assert_eq!([10, 11, 12].map(|peer| rig.metric(peer, "store_copy_sent_bytes") > 0.0), [true, false, false]);
     }
+}
+
+#[test]
+fn a_copy_from_the_other_side_of_a_fork_is_not_used() {
+    let mut rig = Rig::new(5, 1);
+    let early = rig.pay();
+    rig.run(1000);
+    rig.log.forked = Some(([11, 12].map(NodeId), rig.log.end()));
+    rig.run(100);
+    rig.wipe(10);
+    rig.run(5000);
+    assert!(rig.store(11).position() + 20 > rig.log.end());
+    assert!(rig.store(10).status().copied_bytes > 0);
+    assert_eq!(rig.metric(10, "store_copied_slots"), 0.0);
+    assert_eq!(rig.look_up(10, early), Answer::Unavailable);
 }

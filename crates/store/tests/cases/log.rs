@@ -33,6 +33,8 @@ pub struct Log {
     pub is_crowded: bool,
     /// The hash that spans give for the entry before them. Every entry's true one is zero.
     pub claimed_hash: ChainHash,
+    /// Stores whose entries after this position have another hash, as if a copy of the leader had written them.
+    pub forked: Option<([NodeId; 2], Position)>,
 }
 
 impl Log {
@@ -48,6 +50,7 @@ impl Log {
             misled: None,
             is_crowded: false,
             claimed_hash: ChainHash::default(),
+            forked: None,
         }
     }
 
@@ -190,21 +193,15 @@ impl Log {
                 Item::Claims(records(entry).filter(wanted).map(garble).collect(), turnover)
             }
         };
-        let items = (after + 1..=through).map(|position| (ChainHash::default(), item(position))).collect();
+        let fork_hash =
+            |position| self.forked.filter(|(on, at)| on.contains(&store) && position > *at).map(|_| [2; 16]);
+        let items = (after + 1..=through).map(|at| (fork_hash(at).unwrap_or_default(), item(at))).collect();
+        let mut end = stamp(through);
+        end.mark.hash = fork_hash(through).unwrap_or_default();
+        let after_hash = fork_hash(after).unwrap_or(self.claimed_hash);
         let has_leader = stuck_at.is_none();
         self.sequencer(id.0).streams.entry(store).and_modify(|follow| follow.after = stamp(through).mark);
-        Span {
-            stream,
-            attempt,
-            after,
-            after_hash: self.claimed_hash,
-            stamp: stamp(through),
-            committed,
-            has_leader,
-            items,
-            books: None,
-        }
-        .into()
+        Span { stream, attempt, after, after_hash, stamp: end, committed, has_leader, items, books: None }.into()
     }
 }
 
