@@ -56,9 +56,15 @@ fn rotate_certificates(bank: &Bank) {
     (0..3).for_each(|_| _ = bank.run(&["rotate", "certificates"]));
 }
 
+/// A command ends once most sequencers have refused it, so it may take several to hear a refusal from all three.
 #[track_caller]
 fn is_shut_out(operator: &Path) {
-    fail(operator, &["status"], "no sequencer answers");
+    until("every sequencer's refusal", || {
+        let output = tallow(operator, &["status"]);
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(1) && said.contains("your certificate was refused"), "{said}");
+        said.contains("a-sequencer, b-sequencer, c-sequencer")
+    });
 }
 
 fn await_log(bank: &Bank, node: &str, line: &str) {
