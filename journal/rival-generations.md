@@ -95,3 +95,20 @@ which was all that a fetch asked for. The recovery then chose that store as the 
 A chunk now names the entry at which it was read, and counts only once the store has applied an entry with that hash itself. The store
 keeps its last 65,536 hashes for this (1 MiB), and asks for no chunk older than half of them. Having the peer check the fetcher's mark
 would have needed the same list there, and proves nothing about the entries between that mark and the peer's snapshot.
+
+## A melt in a tail that was never committed
+
+One run in 19,000 left a customer unpaid. A deposed leader had appended a melt as payout 6, while the true leader gave that number to
+another, which the core system read. The true history was then lost, and the recovery committed the deposed leader's tail, as it
+commits any tail that no mark contradicts. The core system passed over the second payout 6, and `recover` named the lost ones from 7.
+
+Nothing in reach can show whether such a tail was committed.
+
+| Option | If the tail was true | If it was not |
+|---|---|---|
+| Commit it, as before | Right | A customer is never paid. |
+| Give its payouts new numbers | The core system pays twice. | Right |
+| Give the log up from that melt on (chosen) | A few more milliseconds of spends are lost, within a loss that is unknown and accepted already. | Right |
+
+So this happens only when the loss is unknown, and only from the first melt that no node in reach knows to be committed. Deposit numbers in
+such a tail can still be used twice. That costs no money, since a deposit is minted by its request and not by its number.

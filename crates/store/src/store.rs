@@ -142,7 +142,7 @@ impl Store {
         }
     }
 
-    fn inspect(&mut self, Inspect { id, fence }: Inspect) -> Inspected {
+    fn inspect(&mut self, Inspect { id, fence, .. }: Inspect) -> Inspected {
         if let Some(fence) = fence {
             self.seen.current.incarnations.merge(&fence.incarnations);
             self.seen.current.fence = self.seen.current.fence.max(fence.generation);
