@@ -64,3 +64,7 @@ the one learner's place from each other every 70 ms, for ever. The returning vot
 Each of the simulator's 22 disasters was then run on 50 seeds. Four of the 1,100 failed: one with a cloned process and no demotion, and three
 with rival generations. All four passed after separate fixes to rival generations, as did a second run of that disaster. Those fixes
 also moved the seeds' schedules, so this is weaker than a diagnosis.
+
+A search of many more seeds found the worst fault, a panic in a new leader. A snapshot makes its receiver a learner in the library, and when the next
+entry seated another learner, the library took the two changes for a joint membership of its own making. Its voters then trailed the log's by a
+step. It is now taken to each committed membership from whatever it has, which also replaced the special path for recoveries.

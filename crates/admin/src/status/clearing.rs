@@ -8,7 +8,9 @@ impl Look<'_> {
     /// Every reason why no payment could clear now.
     pub(super) fn stoppages(&self, ledger: &Ledger) -> Vec<String> {
         let no_leader = self.bank.leader().is_none().then(|| "no leader that a majority of sequencers follow".into());
-        let reasons = no_leader.into_iter().flat_map(|no_leader| [no_leader].into_iter().chain(self.remedy()));
+        let reasons = no_leader
+            .into_iter()
+            .flat_map(|no_leader| [no_leader].into_iter().chain(self.remedy().or_else(|| self.missing_voter())));
         let is_held = crate::outage::held_leader(self.bank).is_some();
         let hold = is_held.then(|| {
             let newest = tallow_protocol::format_time(ledger.view.time);
@@ -23,6 +25,19 @@ impl Look<'_> {
         let is_lost = statuses.filter_map(|it| it.stoppage.as_ref()).map(|it| it.starts_with("history lost")).max()?;
         let reason = if is_lost { "history lost" } else { "sequencers are staying out" };
         Some(format!("{reason} (start any node that is down, or run `tallow recover`)"))
+    }
+
+    /// Says so if the bank has only two voters and one of them is silent, since the third sequencer cannot stand in.
+    fn missing_voter(&self) -> Option<String> {
+        let statuses = self.view.members_with(Role::Sequencer).filter_map(|member| self.bank.sequencer(member.id));
+        let newest = statuses.max_by_key(|status| (status.ledger.view.generation, status.committed))?;
+        let voters: Vec<NodeId> = newest.replicas.iter().filter(|it| it.voter).map(|it| it.node).collect();
+        let silent =
+            voters.iter().find(|&&voter| self.bank.sequencer(voter).is_none()).filter(|_| voters.len() == 2)?;
+        let name = self.bank.name(*silent);
+        Some(format!(
+            "{name} is one of only two voters, since the third was demoted (start it, or run `tallow recover`)"
+        ))
     }
 
     pub(super) fn zone(&self, lost: &str) -> ZoneStatus {

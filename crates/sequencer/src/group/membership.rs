@@ -93,7 +93,8 @@ pub(super) fn change(from: &ConfState, to: &Membership) -> Option<ConfChangeV2> 
     add(ConfChangeType::AddLearnerNode, &to.learners, &[&from.learners]);
     add(ConfChangeType::RemoveNode, &from.voters, &[&to.voters]);
     add(ConfChangeType::RemoveNode, &from.learners, &[&to.voters, &to.learners]);
-    let is_joint = !to.voters_outgoing.is_empty();
+    // Left to itself, the library would make several changes joint, and later append an entry of its own to end that.
+    let is_joint = !to.voters_outgoing.is_empty() || changes.len() > 1;
     let transition = if is_joint { ConfChangeTransition::Explicit } else { ConfChangeTransition::Auto };
     (!changes.is_empty()).then(|| ConfChangeV2 { transition, changes: changes.into(), ..Default::default() })
 }

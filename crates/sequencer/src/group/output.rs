@@ -250,10 +250,8 @@ impl Group {
             let entry = self.node.log().entries_after(self.state.position()).next().expect("it is in the log");
             self.state.apply(entry)?;
             self.output.applied_bytes += log::weight(entry) as u64;
-            match entry.payload {
-                Payload::Membership(_) => self.node.configure(&self.state.membership),
-                Payload::Recovery(_) => self.node.jump_to(&self.state.membership),
-                _ => {}
+            if matches!(entry.payload, Payload::Membership(_) | Payload::Recovery(_)) {
+                self.node.configure(&self.state.membership);
             }
         }
         Ok(())

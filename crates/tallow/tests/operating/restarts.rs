@@ -120,7 +120,7 @@ fn status_names_the_restarts_that_would_stop_the_bank_until_a_silent_voter_is_de
     warns("Restarting two sequencers at once");
 
     let mut coins = paid.coins;
-    let _restarted = [("a-sequencer", true), ("b-sequencer", false)].map(|(name, reboots)| {
+    let [_a, b] = [("a-sequencer", true), ("b-sequencer", false)].map(|(name, reboots)| {
         let node = bank.node(name);
         bank.end(name, Signal::KILL);
         if reboots {
@@ -130,6 +130,8 @@ fn status_names_the_restarts_that_would_stop_the_bank_until_a_silent_voter_is_de
         coins = Paid::new(&bank.client(), std::mem::take(&mut coins)).coins;
         node.unwrap()
     });
+    drop(b);
+    until("the cause", || bank.status()["stoppages"].to_string().contains("b-sequencer is one of only two voters"));
 }
 
 #[test]

@@ -10,7 +10,7 @@ mod tests;
 use super::{membership, wire};
 use crate::log::Log;
 use crate::state::State;
-use raft::eraftpb::{HardState, Message};
+use raft::eraftpb::{ConfChangeV2, HardState, Message};
 use raft::{Progress, ProgressState, RaftState, RawNode, Ready, SnapshotStatus, StateRole};
 use storage::Storage;
 use tallow_protocol::message::peer::{LogId, Membership};
@@ -272,19 +272,23 @@ impl<S: raft::Storage> RaftNode<S> {
         }
     }
 
-    /// Takes the library one step on, to this committed membership.
+    /// Takes the library to this committed membership, from whichever it has.
+    ///
+    /// That need not be the one before it in the log: a recovery names any voters, and a snapshot can make this node a
+    /// learner. The library makes several changes at once only by way of a joint membership, which is then left.
     pub fn configure(&mut self, next: &Membership) {
+        self.leave_joint();
         if let Some(change) = membership::change(&self.0.raft.prs().conf().to_conf_state(), next) {
             self.0.apply_conf_change(&change).expect("the change has been checked");
         }
+        if next.outgoing.is_empty() {
+            self.leave_joint();
+        }
     }
 
-    /// Takes the library from any membership to a recovery's, which it can reach only by way of a joint one.
-    pub fn jump_to(&mut self, next: &Membership) {
+    fn leave_joint(&mut self) {
         if !self.0.raft.prs().conf().to_conf_state().voters_outgoing.is_empty() {
-            self.configure(next);
+            self.0.apply_conf_change(&ConfChangeV2::default()).expect("a joint membership can be left");
         }
-        self.configure(&Membership { outgoing: next.voters.clone(), ..next.clone() });
-        self.configure(next);
     }
 }

@@ -195,10 +195,25 @@ fn a_batch_whose_end_was_overwritten_counts_only_when_told() {
 }
 
 #[test]
+fn a_node_that_a_snapshot_made_a_learner_still_follows_every_membership() {
+    let nodes = |ids: &[u32]| ids.iter().copied().map(NodeId).collect::<Vec<_>>();
+    let mut node = follower();
+    let pair = Membership { voters: nodes(&[2, 3]), outgoing: Vec::new(), learner: Some(NodeId(1)) };
+    node.configure(&pair);
+    for learner in [Some(NodeId(4)), None, Some(NodeId(1))] {
+        let next = Membership { learner, ..pair.clone() };
+        node.configure(&next);
+        let mut found = node.0.raft.prs().conf().to_conf_state();
+        found.voters.sort_unstable();
+        assert_eq!(found, membership::conf_state(&next));
+    }
+}
+
+#[test]
 fn a_recovery_reaches_any_voters_even_from_a_joint_membership() {
     let nodes = |ids: &[u32]| ids.iter().copied().map(NodeId).collect::<Vec<_>>();
     let mut node = follower();
     node.configure(&Membership { voters: nodes(&[1, 2, 4]), outgoing: nodes(&[1, 2, 3]), learner: None });
-    node.jump_to(&Membership { voters: nodes(&[5, 6, 7]), outgoing: Vec::new(), learner: None });
+    node.configure(&Membership { voters: nodes(&[5, 6, 7]), outgoing: Vec::new(), learner: None });
     assert_eq!((node.followers(), node.is_voter()), (nodes(&[5, 6, 7]), false));
 }
