@@ -127,7 +127,7 @@ impl<S: Scenario> Run<S> {
         self.nemesis.operator.order_last_audit();
         self.until(PATIENCE, |run| run.nemesis.operator.unfinished())?;
         self.world.ids(|_| true).into_iter().for_each(|id| self.world.collect_counters(id));
-        self.world.violation.take().map_or(Ok(()), Err)
+        self.world.violation.take().map_or_else(|| self.world.observer.check_unjudged(), Err)
     }
 
     /// Runs the world until nothing is `lacking`.

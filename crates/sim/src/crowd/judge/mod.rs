@@ -140,11 +140,13 @@ impl Judge<'_> {
         let Testimony { shown, denied } = self.hear(exchange)?;
         for spend in denied {
             // Until a recovery chooses between them, each side of an excused fork denies what only the other committed.
-            // So does an image that has only confirmed a barrier.
+            // The other side must have spoken during the call. An image that has only confirmed a barrier denies too.
             let is_on_other_side = |it: &Committed| {
                 let (observer, during) = (&self.world.observer, exchange.sent_at..=exchange.answered_at);
                 let is_short = |(at, position): &(Duration, u64)| during.contains(at) && *position < it.position;
-                observer.excuses.stale_barriers.iter().any(is_short) || observer.tree.ran_without(it.position, during)
+                observer.excuses.stale_barriers.iter().any(is_short)
+                    || observer.tree.ran_without(it.position, during.clone())
+                        && observer.excuses.has_foreign_grounds(&during, &observer.tree)
             };
             let committed = self.world.log().spends().get(&self.spend(spend).id);
             if committed.is_some_and(is_on_other_side) {
