@@ -111,6 +111,18 @@ fn a_claim_is_dated_no_later_than_the_keys_that_checked_it() {
 }
 
 #[test]
+fn a_report_whose_twin_commits_just_before_the_key_is_replaced_is_not_refused() {
+    let mut rig = Rig::new();
+    let (mut task, _) = rig.start(deposit(&rig, &quote(1), "a", &rig.treasury));
+    let read = rig.give(&mut task, Progress::Refreshed(NOW));
+    let nothing_yet = rig.read(&read, &[]);
+    assert_eq!(rig.report(1, "a"), recorded());
+    rig.apply(2, &Command::TreasuryKeys(Vec::new()));
+    let need = rig.give(&mut task, nothing_yet);
+    assert_eq!(rig.finish(&mut task, need), recorded());
+}
+
+#[test]
 fn even_a_retry_of_a_report_or_a_cancellation_waits_for_the_leader() {
     let mut rig = Rig::new();
     assert_eq!([rig.report(1, "a"), rig.cancel(1)], [recorded(), recorded()]);
