@@ -11,9 +11,10 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use sha2::{Digest, Sha256};
-use tallow_curve::{Backend, Blinded, Coin, SigningKey};
+use tallow_curve::{Backend, Blinded, Coin, Point, SigningKey};
 
 const T_MAX: f64 = 4.5;
+const BATCH: usize = 40;
 
 /// 2^64 + 1, which is nearly all zeros.
 const FIXED_KEY: [u8; 32] = {
@@ -65,19 +66,22 @@ fn main() -> ExitCode {
     };
     let samples: Vec<_> = (0..count).map(sample).collect();
     // Every sample has its own points, or the fixed key would repeat its public proofs and train the branch predictor.
-    let secrets: Vec<_> = (0..count + 8).map(|i| bytes("secret", i)).collect();
+    let secrets: Vec<_> = (0..count + BATCH).map(|i| bytes("secret", i)).collect();
     let points = Backend::library().hash_to_curve(&secrets.iter().map(|secret| &secret[..]).collect::<Vec<_>>());
 
     let public = secp256k1::PublicKey::from_byte_array_compressed(points[0].to_bytes()).expect("a valid point");
     let mut passed = leaks("control: mul_tweak", &samples, |_, sample| {
         secp256k1::Scalar::from_be_bytes(sample.bytes).map(|scalar| public.mul_tweak(&scalar))
     });
-    for (backend, batch) in [(Backend::library(), 1)].into_iter().chain(Backend::ifma().map(|ifma| (ifma, 8))) {
+    for backend in Backend::all() {
+        // The coins are forged, so with so many of one key both the combination and the exact test run.
+        let batch = if backend.name() == "library" { 1 } else { BATCH };
         passed &= !leaks(&format!("{} verify", backend.name()), &samples, |i, Sample { key, .. }| {
-            backend.verify(&points[i..i + batch].iter().map(|&y| Coin { key, y, c: [2; 33] }).collect::<Vec<_>>())
+            let forged = |&y: &Point| Coin { key, y, c: y.to_bytes() };
+            backend.verify(&points[i..i + batch].iter().map(forged).collect::<Vec<_>>())
         });
         passed &= !leaks(&format!("{} sign", backend.name()), &samples, |i, Sample { key, .. }| {
-            backend.sign(&points[i..i + batch].iter().map(|&b| Blinded { key, b }).collect::<Vec<_>>())
+            backend.sign(&points[i..i + batch.min(8)].iter().map(|&b| Blinded { key, b }).collect::<Vec<_>>())
         });
     }
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -1,8 +1,8 @@
-//! Microseconds for each item on one core, for each back end, operation and batch size.
+//! Microseconds for each item on one core, for each operation and batch size, on one back end and on the library.
 //!
-//! `cargo run --release -p tallow-curve --example speed`
+//! `cargo run --release -p tallow-curve --example speed [BACK_END]`
 //!
-//! Each figure is the median of 15 passes over 1,024 different items, and every answer is checked.
+//! Each figure is the median of 15 passes over 1,024 different items of 16 keys, and every answer is checked.
 
 use std::time::Instant;
 
@@ -11,13 +11,18 @@ use tallow_curve::{Backend, Blinded, Coin, Point, Proven, SigningKey, Unblinding
 
 const ITEMS: usize = 1024;
 const PASSES: usize = 15;
-const BATCHES: [usize; 6] = [1, 2, 8, 16, 64, 1024];
+const BATCHES: [usize; 6] = [1, 8, 16, 64, 256, 1024];
 
 fn bytes(label: &str, n: usize) -> [u8; 32] {
     Sha256::digest(format!("{label} {n}")).into()
 }
 
-fn row<T, R: PartialEq>(name: &str, items: &[T], operation: impl Fn(Backend, &[T]) -> Vec<R>) -> Vec<R> {
+fn row<T, R: PartialEq>(
+    engine: Backend,
+    name: &str,
+    items: &[T],
+    operation: impl Fn(Backend, &[T]) -> Vec<R>,
+) -> Vec<R> {
     let expected = operation(Backend::library(), items);
     let time = |backend, batch| {
         let start = Instant::now();
@@ -27,7 +32,7 @@ fn row<T, R: PartialEq>(name: &str, items: &[T], operation: impl Fn(Backend, &[T
         micros
     };
     let mut columns = vec![(Backend::library(), 1, Vec::new())];
-    columns.extend(Backend::ifma().into_iter().flat_map(|ifma| BATCHES.map(|batch| (ifma, batch, Vec::new()))));
+    columns.extend(BATCHES.map(|batch| (engine, batch, Vec::new())));
     // The columns take turns, so that a busy spell slows them all alike.
     for _ in 0..PASSES {
         columns.iter_mut().for_each(|(backend, batch, times)| times.push(time(*backend, *batch)));
@@ -42,26 +47,30 @@ fn row<T, R: PartialEq>(name: &str, items: &[T], operation: impl Fn(Backend, &[T
 }
 
 fn main() {
-    let ifma = Backend::ifma().map(|_| BATCHES.map(|batch| format!("{:>10}", format!("ifma {batch}"))).concat());
-    println!("{:<16}{:>10}{}", "", "library", ifma.unwrap_or_default());
+    let named = |name: String| Backend::all().find(|it| it.name() == name).expect("a back end of this processor");
+    let engine = std::env::args().nth(1).map_or_else(Backend::fastest, named);
+    println!("{:<16}{:>10}{}", engine.name(), "library", BATCHES.map(|batch| format!("{batch:>10}")).concat());
 
-    let keys: Vec<_> = (0..61).filter_map(|n| SigningKey::new(&bytes("key", n))).collect();
+    let keys: Vec<_> = (0..16).filter_map(|n| SigningKey::new(&bytes("key", n))).collect();
     let key = |i: usize| &keys[i % keys.len()];
     let public = |i| Point::parse(&key(i).public()).expect("a valid key");
     let secrets: Vec<_> = (0..ITEMS).map(|i| const_hex::encode(bytes("secret", i))).collect();
     let secrets: Vec<_> = secrets.iter().map(String::as_bytes).collect();
 
-    let ys = row("hash to curve", &secrets, Backend::hash_to_curve);
+    let ys = row(engine, "hash to curve", &secrets, Backend::hash_to_curve);
     let unblinded: Vec<_> = (0..ITEMS).map(|i| (ys[i], bytes("r", i))).collect();
-    let bs: Vec<_> = row("blind", &unblinded, Backend::blind).into_iter().flatten().collect();
+    let bs: Vec<_> = row(engine, "blind", &unblinded, Backend::blind).into_iter().flatten().collect();
     let outputs: Vec<_> = (0..ITEMS).map(|i| Blinded { key: key(i), b: bs[i] }).collect();
-    let signed = row("sign and audit", &outputs, |backend, outputs| backend.sign(outputs).expect("no fault"));
+    let signed = row(engine, "sign and audit", &outputs, |backend, outputs| backend.sign(outputs).expect("no fault"));
     let encoded: Vec<_> = signed.iter().map(|signed| signed.c).collect();
-    let cs: Vec<_> = row("parse", &encoded, Backend::parse).into_iter().flatten().collect();
+    let cs: Vec<_> = row(engine, "parse", &encoded, Backend::parse).into_iter().flatten().collect();
     let proof = |i| Proven { public: public(i), b: bs[i], c: cs[i], e: signed[i].e, s: signed[i].s };
-    assert_eq!(row("verify proof", &(0..ITEMS).map(proof).collect::<Vec<_>>(), Backend::verify_proofs), [true; ITEMS]);
+    assert_eq!(
+        row(engine, "verify proof", &(0..ITEMS).map(proof).collect::<Vec<_>>(), Backend::verify_proofs),
+        [true; ITEMS]
+    );
     let blind: Vec<_> = (0..ITEMS).map(|i| Unblinding { c: cs[i], r: bytes("r", i), public: public(i) }).collect();
-    let cs: Vec<_> = row("unblind", &blind, Backend::unblind).into_iter().flatten().collect();
+    let cs: Vec<_> = row(engine, "unblind", &blind, Backend::unblind).into_iter().flatten().collect();
     let coins: Vec<_> = (0..ITEMS).map(|i| Coin { key: key(i), y: ys[i], c: cs[i].to_bytes() }).collect();
-    assert_eq!(row("verify coin", &coins, Backend::verify), [true; ITEMS]);
+    assert_eq!(row(engine, "verify coin", &coins, Backend::verify), [true; ITEMS]);
 }

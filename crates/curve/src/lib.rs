@@ -1,7 +1,7 @@
 //! Blind signatures on secp256k1 (NUT-00), their proofs (NUT-12), and BIP-340 signatures.
 //!
-//! Batches go through a [`Backend`]; a client with one item uses [`wallet`]. Nothing here does IO or draws
-//! randomness, so every result is a function of the arguments. That is what lets any signer repeat a lost reply.
+//! Batches go through a [`Backend`]; a client with one item uses [`wallet`]. Every result is a function of the
+//! arguments, which is what lets any signer repeat a lost reply. Randomness serves only to check a batch all at once.
 //!
 //! ```
 //! use tallow_curve::{Backend, Blinded, Coin, Point, SigningKey, wallet};
@@ -19,11 +19,10 @@
 //! ```
 
 mod backend;
+mod batched;
 mod hashes;
 mod items;
 mod key;
-#[cfg(target_arch = "x86_64")]
-mod lanes;
 mod library;
 mod point;
 mod proof;

@@ -31,6 +31,11 @@ impl Point {
         bytes
     }
 
+    /// Its negative. A point that a fault has taken off the curve stays as it is, and is refused where it is used.
+    pub(crate) fn negated(self) -> Self {
+        self.to_library().map_or(self, |point| Self::from_library(point.negate()))
+    }
+
     pub(crate) fn uncompressed(&self) -> [u8; 65] {
         let mut bytes = [4; 65];
         bytes[1..].copy_from_slice(&self.xy);

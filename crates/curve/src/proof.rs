@@ -14,6 +14,8 @@ use crate::{Blinded, Point, Proven, Signed, SigningKey, hashes};
 pub(crate) struct Draft {
     /// The point that `signed.c` should encode, kept to save a square root.
     pub(crate) c: Point,
+    /// The points r·G and r·B_ that went into the challenge.
+    pub(crate) commitments: [Point; 2],
     pub(crate) signed: Signed,
 }
 
@@ -26,7 +28,7 @@ impl Draft {
     /// Completes a proof from its commitments r·G and r·B_.
     pub(crate) fn new(key: &SigningKey, c: Point, nonce: &Secret, [r1, r2]: [Point; 2]) -> Option<Self> {
         let e = hashes::challenge(&r1, &r2, key.public_point(), &c);
-        Some(Self { c, signed: Signed { c: c.to_bytes(), e, s: response(key, nonce, &e)? } })
+        Some(Self { c, commitments: [r1, r2], signed: Signed { c: c.to_bytes(), e, s: response(key, nonce, &e)? } })
     }
 
     /// The first half of an audit: the nonce derived again, if the bytes to be sent agree with it and with `c`.

@@ -24,6 +24,8 @@ const SIGNED: Signed = Signed {
 
 /// More than one vector of lanes, and not a whole number of them.
 const BATCH: usize = 11;
+/// Enough coins of one key to be verified together.
+const CROWD: usize = 43;
 
 fn expect(operation: &'static str, holds: bool) -> Result<(), Fault> {
     holds.then_some(()).ok_or(Fault::SelfTest(operation))
@@ -32,8 +34,8 @@ fn expect(operation: &'static str, holds: bool) -> Result<(), Fault> {
 impl Backend {
     /// Checks the bank's operations against the specification's values, and against the library on full-length keys.
     pub fn self_test(self) -> Result<(), Fault> {
-        // Each on its own, so that neither covers for the other.
-        [self.spare, self.main].into_iter().try_for_each(|alone| Self { main: alone, spare: alone }.known_answers())
+        // Each on its own, so that none covers for another.
+        [self.spare, self.lone, self.main].into_iter().try_for_each(|alone| Self::only(alone).known_answers())
     }
 
     fn known_answers(self) -> Result<(), Fault> {
@@ -59,6 +61,11 @@ impl Backend {
         let mut coins: Vec<_> = keys.iter().zip(&signed).map(|(key, signed)| Coin { key, y: b, c: signed.c }).collect();
         coins[1].c[0] ^= 1;
         coins[2].c[32] ^= 1;
-        expect("verifying", self.verify(&coins).into_iter().eq((0..BATCH).map(|i| i != 1 && i != 2)))
+        let expected = |count| (0..count).map(|i| i != 1 && i != 2);
+        expect("verifying", self.verify(&coins).into_iter().eq(expected(BATCH)))?;
+        let mut crowd = [coins[3]; CROWD];
+        expect("verifying", self.verify(&crowd) == [true; CROWD])?;
+        crowd[1..3].iter_mut().for_each(|coin| coin.c = signed[4].c);
+        expect("verifying", self.verify(&crowd).into_iter().eq(expected(CROWD)))
     }
 }

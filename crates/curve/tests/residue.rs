@@ -46,10 +46,10 @@ fn the_stack_is_wiped_to_its_full_depth() {
     let key = &SigningKey::new(&secret).unwrap();
     assert!(holds(&stack_after(|| _ = black_box(secret)), &secret), "the search finds what is there");
 
-    for (backend, count) in [Backend::library()].into_iter().chain(Backend::ifma()).flat_map(|b| [(b, 1), (b, 9)]) {
+    for (backend, count) in Backend::all().flat_map(|backend| [1, 9, 140].map(|count| (backend, count))) {
         let y = backend.hash_to_curve(&[b"any"])[0];
         let right = backend.sign(&[Blinded { key, b: y }]).unwrap()[0].c;
-        let verified = stack_after(|| assert!(!backend.verify(&vec![Coin { key, y, c: [2; 33] }; count])[0]));
+        let verified = stack_after(|| assert!(!backend.verify(&vec![Coin { key, y, c: y.to_bytes() }; count])[0]));
         assert!(!holds(&verified, &secret) && !holds(&verified, &right[1..]), "{backend:?} {count}");
         let signed = stack_after(|| assert!(backend.sign(&vec![Blinded { key, b: y }; count]).is_ok()));
         assert!(!holds(&signed, &secret), "{backend:?} {count}");

@@ -4,9 +4,10 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use secp256k1::constants::{CURVE_ORDER, ONE};
 
-use super::backends;
+use crate::backend::Arithmetic;
+use crate::proof::Draft;
 use crate::scalar::Secret;
-use crate::{Backend, Blinded, Coin, Point, Proven, SigningKey, Unblinding, library, wallet};
+use crate::{Backend, Blinded, Coin, Point, PointBytes, Proven, SigningKey, Unblinding, library, wallet};
 
 /// A coin's secret, its denomination's key, its blinding factor, and a bit to damage.
 type Item = (Vec<u8>, [u8; 32], [u8; 32], u8);
@@ -81,12 +82,12 @@ proptest! {
     /// Without its spare, or a back end that never gave a result would pass.
     #[test]
     fn each_back_end_alone_agrees_on_random_keys(items in items(any::<[u8; 32]>())) {
-        backends().for_each(|backend| agrees(Backend { spare: backend.main, ..backend }, &items));
+        Backend::all().for_each(|backend| agrees(Backend::only(backend.main), &items));
     }
 
     #[test]
     fn each_back_end_agrees_on_edge_keys(items in items(edge_keys())) {
-        backends().for_each(|backend| agrees(backend, &items));
+        Backend::all().for_each(|backend| agrees(backend, &items));
     }
 }
 
@@ -100,7 +101,7 @@ fn scalars_out_of_range_and_sums_that_double_or_vanish_are_treated_alike() {
     let minus_rg = Point::parse(&flip(rg.to_bytes(), 0)).unwrap();
     let twice = library::add(&rg, &rg);
     let scalars = [r, r, [0; 32], CURVE_ORDER, [0xff; 32]];
-    for backend in backends() {
+    for backend in Backend::all() {
         let items = [rg, minus_rg, g, g, g].into_iter().zip(scalars);
         assert_eq!(backend.blind(&items.collect::<Vec<_>>()), [twice, None, None, None, None]);
         let items = [minus_rg, rg, g, g, g].into_iter().zip(scalars).map(|(c, r)| Unblinding { c, r, public: g });
@@ -111,22 +112,57 @@ fn scalars_out_of_range_and_sums_that_double_or_vanish_are_treated_alike() {
     }
 }
 
+/// An engine that meets an exceptional case in every call. No key is known that makes a real one do so.
+struct GivesUp;
+
+macro_rules! give_up {
+    ($($name:ident($item:ty) -> $result:ty;)*) => {$(
+        fn $name(&self, items: &[$item]) -> Vec<Option<$result>> {
+            vec![None; items.len()]
+        }
+    )*};
+}
+
+impl Arithmetic for GivesUp {
+    fn name(&self) -> &'static str {
+        "gives up"
+    }
+
+    fn hash_to_curve(&self, secrets: &[&[u8]]) -> Vec<Point> {
+        Backend::library().hash_to_curve(secrets)
+    }
+
+    fn parse(&self, encodings: &[PointBytes]) -> Vec<Option<Point>> {
+        Backend::library().parse(encodings)
+    }
+
+    fn wipe_stack(&self) {}
+
+    give_up! {
+        verify(Coin) -> bool;
+        draft(Blinded) -> Draft;
+        audit((Blinded, Draft)) -> bool;
+        blind((Point, [u8; 32])) -> Point;
+        unblind(Unblinding) -> Point;
+        verify_proofs(Proven) -> bool;
+    }
+}
+
 #[test]
-fn keys_that_the_engine_gives_up_on_go_to_the_library() {
-    let Some(backend) = Backend::ifma() else { return };
-    // With each, one of the engine's additions is a doubling: in verifying for the first, in signing for the second.
+fn items_that_the_engine_gives_up_on_go_to_the_library() {
+    // With each of these keys, one of an earlier engine's additions was a doubling.
     let [first, second] = [
         "1b6abc9c6b1ced1a955da76d2bd5437fbc867c13a512ad0cb606ec554dedebff",
         "237f905e83f598f3506418a8185bde9dd3098988cb0dfe9d1a80b4c25546275c",
     ]
     .map(|text| const_hex::decode_to_array(text).unwrap());
-    let y = library::hash_to_curve(b"any");
-    assert_eq!(backend.main.verify(&[Coin { key: &SigningKey::new(&first).unwrap(), y, c: [2; 33] }]), [None]);
-    assert_eq!(backend.main.draft(&[Blinded { key: &SigningKey::new(&second).unwrap(), b: y }]), [None]);
-    agrees(backend, &[[7; 32], first, second, [8; 32]].map(|key| (key.to_vec(), key, [9; 32], 0)));
+    let items = [[7; 32], first, second, [8; 32]].map(|key| (key.to_vec(), key, [9; 32], 0));
+    for backend in Backend::all().chain([Backend { main: &GivesUp, ..Backend::fastest() }]) {
+        agrees(backend, &items);
+    }
 }
 
 #[test]
 fn every_back_end_passes_its_self_test() {
-    backends().for_each(|backend| assert_eq!(backend.self_test(), Ok(()), "{backend:?}"));
+    Backend::all().for_each(|backend| assert_eq!(backend.self_test(), Ok(()), "{backend:?}"));
 }

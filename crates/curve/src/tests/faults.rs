@@ -4,7 +4,6 @@
 
 use proptest::prelude::*;
 
-use super::backends;
 use crate::backend::Arithmetic;
 use crate::proof::{Draft, response};
 use crate::scalar::Secret;
@@ -62,7 +61,7 @@ impl Damage {
         let r2 = self.point(Step::SecondCommitment, library::multiply(&b, &nonce).unwrap());
         let e = self.bytes(Step::Challenge, hashes::challenge(&r1, &r2, key.public_point(), &c));
         let s = self.bytes(Step::Response, response(key, &nonce, &e).unwrap());
-        Draft { c, signed: crate::Signed { c: self.bytes(Step::Encoding, c.to_bytes()), e, s } }
+        Draft { c, commitments: [r1, r2], signed: crate::Signed { c: self.bytes(Step::Encoding, c.to_bytes()), e, s } }
     }
 }
 
@@ -117,7 +116,7 @@ proptest! {
         let message = |i: u64| library::hash_to_curve(&(seed ^ i).to_le_bytes());
         let outputs: Vec<_> = (0..9).map(|i| Blinded { key, b: message(i) }).collect();
         let right = Backend::library().sign(&outputs).unwrap();
-        for backend in backends() {
+        for backend in Backend::all() {
             let sign = |step| Faulty::backend(backend, outputs[victim].b, Damage { step, bit }).sign(&outputs);
             prop_assert_eq!(sign(None), Ok(right.clone()));
             for step in STEPS {
@@ -138,7 +137,7 @@ fn a_damaged_nonce_still_gives_a_proof_that_wallets_accept() {
 #[test]
 fn the_self_test_fails_on_a_faulty_machine() {
     let victim = Point::parse(&crate::self_test::B).unwrap();
-    for (backend, step) in backends().flat_map(|backend| STEPS.map(|step| (backend, Some(step)))) {
+    for (backend, step) in Backend::all().flat_map(|backend| STEPS.map(|step| (backend, Some(step)))) {
         assert!(Faulty::backend(backend, victim, Damage { step, bit: 100 }).self_test().is_err());
     }
 }

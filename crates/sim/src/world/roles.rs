@@ -35,11 +35,11 @@ impl World {
         Ok(match node.member.role {
             Role::Gateway => Runner::boxed(Gateway::new(id, &node.contacts, self.random.u64(..)), self.context(id)),
             Role::Signer => {
-                // Both back ends give the same bytes, so a seed runs alike on a processor that has only one.
+                // All back ends give the same bytes, so a seed runs alike on any processor.
                 // The library is far slower, so one signer in six uses it.
                 let is_slow = self.random.u8(..6) == 0 && !self.setup.is_timed;
                 let threads = if self.setup.is_timed { 1 } else { self.random.usize(1..=2) };
-                let backend = Backend::ifma().filter(|_| !is_slow).unwrap_or_else(Backend::library);
+                let backend = if is_slow { Backend::library() } else { Backend::fastest() };
                 let genesis = View { members: node.contacts.clone(), ..self.genesis.clone() };
                 let config = tallow_signer::Config { id, genesis, threads, backend };
                 let mut cx = self.context(id);

@@ -46,6 +46,9 @@ pub struct Options {
     /// Threads of each signer [default: from the cores that this process may use]
     #[arg(long)]
     signer_threads: Option<NonZeroUsize>,
+    /// The signers' curve arithmetic, as for `tallow node` [default: the fastest that runs here]
+    #[arg(long, value_parser = node::arithmetic)]
+    arithmetic: Option<tallow_curve::Backend>,
     /// Threads of each gateway [default: likewise]
     #[arg(long)]
     gateway_threads: Option<NonZeroUsize>,
@@ -162,6 +165,8 @@ fn arguments(bundle: &Bundle, options: &Options, node_count: usize) -> Vec<Strin
     let threads = asked.map(NonZeroUsize::get).or(bundle.settings.threads);
     let threads = threads.unwrap_or_else(|| node::thread_share(role, node::cores(), node_count));
     let mut arguments = vec![format!("--threads={threads}")];
+    let arithmetic = options.arithmetic.filter(|_| role == Role::Signer);
+    arguments.extend(arithmetic.map(|backend| format!("--arithmetic={}", backend.name())));
     let memory = options.store_memory.filter(|_| role == Role::Store);
     arguments.extend(memory.map(|size| format!("--memory={}", size.as_u64())));
     arguments.extend(memory_dir(&options.dir, bundle).map(|path| format!("--memory-dir={}", path.display())));

@@ -1,0 +1,78 @@
+//! Memory that is kept between calls, and wiped after each.
+
+use crate::field::{Cpu, Field};
+use crate::points::{Affine, Jacobian};
+
+/// A buffer that remembers how much of it must be wiped.
+pub struct Buffer<T> {
+    items: Vec<T>,
+    used: usize,
+    blank: T,
+}
+
+impl<T: Copy> Buffer<T> {
+    fn new(blank: T) -> Self {
+        Self { items: Vec::new(), used: 0, blank }
+    }
+
+    /// The first `count` items. They keep their values, unless the buffer has never been that long.
+    pub fn take(&mut self, count: usize) -> &mut [T] {
+        if self.items.len() < count {
+            self.wipe();
+            self.items = vec![self.blank; count];
+        }
+        self.used = self.used.max(count);
+        &mut self.items[..count]
+    }
+
+    fn wipe(&mut self) {
+        self.items[..self.used].fill(self.blank);
+        // The writes would otherwise be dead if the vector is freed next.
+        std::hint::black_box(&self.items);
+        self.used = 0;
+    }
+}
+
+impl<F: Field> Buffer<F> {
+    pub fn cpu(&self) -> Cpu<F> {
+        self.blank.cpu()
+    }
+}
+
+/// Everything that holds intermediate points, which are as secret as the scalars that they came from.
+pub struct Space<F> {
+    pub scratch: Buffer<F>,
+    pub tables: Buffer<Affine<F>>,
+    pub terms: Buffer<Affine<F>>,
+    pub sums: Buffer<Jacobian<F>>,
+}
+
+impl<F: Field> Space<F> {
+    pub fn new(cpu: Cpu<F>) -> Self {
+        let (x, y, z) = (F::zero(cpu), F::zero(cpu), F::zero(cpu));
+        let (tables, terms) = (Buffer::new(Affine { x, y }), Buffer::new(Affine { x, y }));
+        Self { scratch: Buffer::new(x), tables, terms, sums: Buffer::new(Jacobian { x, y, z }) }
+    }
+
+    pub fn cpu(&self) -> Cpu<F> {
+        self.scratch.cpu()
+    }
+
+    pub fn wipe(&mut self) {
+        kernel!(self.cpu(), {
+            self.scratch.wipe();
+            self.tables.wipe();
+            self.terms.wipe();
+            self.sums.wipe();
+        });
+    }
+
+    /// Whether every buffer is blank to its full length.
+    #[cfg(test)]
+    pub fn is_blank(&self) -> bool {
+        use crate::simd::Simd;
+        let affine = self.tables.items.iter().chain(&self.terms.items).flat_map(|p| [&p.x, &p.y]);
+        let mut all = affine.chain(&self.scratch.items).chain(self.sums.items.iter().flat_map(|p| [&p.x, &p.y, &p.z]));
+        all.all(|value| value.limbs().iter().all(|limb| limb.store() == [0; 8]))
+    }
+}

@@ -1,0 +1,158 @@
+//! Exact products of points with secret scalars. Every look-up reads its whole table.
+//!
+//! A scalar is split into two halves of 130 bits, each of which stands for ±1. A comb with five teeth then takes five bits
+//! of each half at a time, so a product needs 26 doublings once the comb is built.
+
+use crate::Xy;
+use crate::buffer::Space;
+use crate::field::Field;
+use crate::lanes::{gather, store};
+use crate::points::{Affine, Jacobian, add_affine, add_mixed, double, lift, minus_and_plus, normalize, times_beta};
+use crate::scalar;
+use crate::simd::Simd;
+use crate::words::Words;
+use zeroize::Zeroizing;
+
+/// Items that share their inversions. More gain nothing, and their combs would leave the cache.
+pub const ITEMS_MAX: usize = 128;
+const COLUMNS: usize = 26;
+/// Sixteen entries, five teeth and eight partial sums.
+const SLOTS: usize = 29;
+/// The slot of the first tooth.
+const TEETH: usize = 16;
+
+/// Each point times its scalar, for every lane of every vector.
+pub fn multiply<F: Field>(space: &mut Space<F>, points: &[Affine<F>], scalars: &[Words]) -> Option<Zeroizing<Vec<Xy>>> {
+    finish(space, scalars.len(), |space, sums| {
+        points.chunks(ITEMS_MAX / F::LANES).zip(scalars.chunks(ITEMS_MAX)).try_for_each(|(points, scalars)| {
+            fill_combs(space, points)?;
+            comb_times(space, scalars, sums)
+        })
+    })
+}
+
+/// The `count` points that `work` appends, a vector at a time. Their projective forms would reveal scalars, and are wiped.
+pub fn finish<F: Field>(
+    space: &mut Space<F>,
+    count: usize,
+    work: impl FnOnce(&mut Space<F>, &mut Vec<Jacobian<F>>) -> Option<()>,
+) -> Option<Zeroizing<Vec<Xy>>> {
+    // Neither list ever grows, so neither leaves a copy behind.
+    let (mut sums, mut points) = (Vec::with_capacity(count / F::LANES), Zeroizing::new(Vec::with_capacity(count)));
+    if count == 0 {
+        return Some(points);
+    }
+    let keep = |_, p: &Affine<F>| points.extend(&store(p)[..F::LANES]);
+    let done = work(space, &mut sums).and_then(|()| normalize(&sums, &mut space.scratch, keep));
+    let zero = F::zero(space.cpu());
+    sums.fill(Jacobian { x: zero, y: zero, z: zero });
+    std::hint::black_box(&sums);
+    done.map(|()| points)
+}
+
+/// For each digit, hands `out` that limb of the entry it names. The table's limbs stay in registers meanwhile.
+#[inline(always)]
+pub fn look_up<V: Simd, const ENTRIES: usize, const BITS: usize>(
+    entry: impl Fn(usize) -> V,
+    digits: &[[V; BITS]],
+    mut out: impl FnMut(usize, V),
+) {
+    let mut entries = [digits[0][0]; ENTRIES];
+    for i in 0..ENTRIES {
+        entries[i] = entry(i);
+    }
+    for (d, index) in digits.iter().enumerate() {
+        let (mut left, mut count) = (entries, ENTRIES);
+        for bit in 0..BITS - 1 {
+            count /= 2;
+            for i in 0..count {
+                left[i] = index[bit].pick(left[2 * i + 1], left[2 * i]);
+            }
+        }
+        out(d, left[0]);
+    }
+}
+
+/// The masks of a digit's index, and last the mask of the lanes where it is negative.
+#[inline(always)]
+pub fn digit<V: Simd, const BITS: usize>(half: &[V], first: usize, stride: usize) -> [V; BITS] {
+    let mut masks = [half[0]; BITS];
+    for i in 0..BITS {
+        let position = first + stride * i;
+        masks[i] = half[position / 64].mask_of(position % 64);
+    }
+    masks[BITS - 1] = masks[BITS - 1].xor(half[0].all(!0));
+    for i in 0..BITS - 1 {
+        masks[i] = masks[i].xor(masks[BITS - 1]);
+    }
+    masks
+}
+
+/// Both halves of the scalar in each lane, as three words each.
+#[inline(always)]
+pub fn halves<V: Simd>(cpu: V::Cpu, scalars: &[Words], bits: usize) -> [V; 6] {
+    gather(cpu, |l| {
+        let [[a, b, c], [d, e, f]] = scalar::split(scalars[l], bits);
+        [a, b, c, d, e, f]
+    })
+}
+
+/// Leaves in `space.tables` the comb 2^104·P ± 2^78·P ± 2^52·P ± 2^26·P ± P of each vector, in affine form.
+pub fn fill_combs<F: Field>(space: &mut Space<F>, points: &[Affine<F>]) -> Option<()> {
+    let count = points.len();
+    let (tables, teeth) = (space.tables.take(count * SLOTS), space.sums.take(4 * count));
+    for (g, p) in points.iter().enumerate() {
+        (tables[g * SLOTS + TEETH], teeth[g]) = (*p, lift(p));
+    }
+    for i in 0..4 {
+        if i > 0 {
+            teeth.copy_within((i - 1) * count..i * count, i * count);
+        }
+        double(&mut teeth[i * count..][..count], COLUMNS, &mut space.scratch);
+    }
+    normalize(teeth, &mut space.scratch, |i, p| tables[i % count * SLOTS + TEETH + 1 + i / count] = *p)?;
+    // Slots 16 to 20 hold the teeth T0 to T4. Then come T1 ∓ T0, T4 ∓ T3, (T4 ∓ T3) ∓ T2, and last the entries.
+    minus_and_plus(tables, SLOTS, &[[17, 16, 21, 22], [20, 19, 23, 24]], &mut space.scratch)?;
+    minus_and_plus(tables, SLOTS, &[[23, 18, 25, 26], [24, 18, 27, 28]], &mut space.scratch)?;
+    let last: [_; 8] = std::array::from_fn(|i| [25 + i / 2, 21 + i % 2, i / 2 * 4 + 1 - i % 2, i / 2 * 4 + 2 + i % 2]);
+    minus_and_plus(tables, SLOTS, &last, &mut space.scratch)
+}
+
+/// Each comb's point times its scalar. The two entries of each column are first added in affine form.
+pub fn comb_times<F: Field>(space: &mut Space<F>, scalars: &[Words], sums: &mut Vec<Jacobian<F>>) -> Option<()> {
+    let (cpu, count) = (space.cpu(), scalars.len() / F::LANES);
+    let (plain, twisted) = space.terms.take(2 * COLUMNS * count).split_at_mut(COLUMNS * count);
+    for (g, (table, scalars)) in
+        space.tables.take(count * SLOTS).chunks(SLOTS).zip(scalars.chunks(F::LANES)).enumerate()
+    {
+        let (table, beta_x) = (&table[..16], &mut space.scratch.take(16)[..16]);
+        beta_x.iter_mut().zip(table).for_each(|(x, entry)| *x = times_beta(&entry.x));
+        kernel!(cpu, {
+            let halves = halves::<F::V>(cpu, scalars, 5 * COLUMNS);
+            let mut digits = [[halves[0]; 5]; COLUMNS];
+            for (half, terms) in [&mut plain[g..], &mut twisted[g..]].into_iter().enumerate() {
+                for column in 0..COLUMNS {
+                    digits[column] = digit(&halves[3 * half..], column, COLUMNS);
+                }
+                for limb in 0..F::LIMBS {
+                    let x = |i: usize| if half == 0 { &table[i].x } else { &beta_x[i] }.limbs()[limb];
+                    look_up::<_, 16, 5>(x, &digits, |d, x| terms[d * count].x.limbs_mut()[limb] = x);
+                    let y = |i: usize| table[i].y.limbs()[limb];
+                    look_up::<_, 16, 5>(y, &digits, |d, y| terms[d * count].y.limbs_mut()[limb] = y);
+                }
+                for d in 0..COLUMNS {
+                    terms[d * count].y = terms[d * count].y.neg_if(digits[d][4]);
+                }
+            }
+        });
+    }
+    add_affine(plain, twisted, &mut space.scratch)?;
+    let start = sums.len();
+    let mut columns = plain.chunks(count).rev();
+    sums.extend(columns.next()?.iter().map(lift));
+    for column in columns {
+        double(&mut sums[start..], 1, &mut space.scratch);
+        add_mixed(&mut sums[start..], column, &mut space.scratch);
+    }
+    Some(())
+}

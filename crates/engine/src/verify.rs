@@ -1,0 +1,112 @@
+//! Tests claims that C = k·Y, many of one key at a time.
+//!
+//! A lane holds claims of one key and tests k·Σ z·Y = Σ z·C, so that it needs only one product with the key. Only public
+//! points meet the weights z; that product and the comparison take constant time. The claims of a lane that fails are
+//! then tested one by one, so a forgery never makes a true claim fail, and costs about half as much again at worst.
+
+use crate::buffer::{Buffer, Space};
+use crate::comb::multiply;
+use crate::field::Field;
+use crate::lanes::{broadcast, compress, decompress, load, padded, scalars, store};
+use crate::points::{Affine, Jacobian, add_mixed, double, lift, normalize, times_beta};
+use crate::weight::{POSITIONS, Term, Weights, times_unit};
+use crate::words::GENERATOR;
+use crate::{Claim, Xy};
+use subtle::ConstantTimeEq;
+
+/// There are 24^25 such weights. A forger can try without end, and each try succeeds with probability at most 2^-114.
+const WEIGHT_TERMS: usize = 25;
+
+// Costs in products of vectors, from which the cheaper way is chosen.
+/// One exact product.
+const COST_EXACT: usize = 1900;
+/// The doublings of both sums of a lane, and its exact product.
+const COST_LANE: usize = 3600;
+/// Parsing one C, and adding it and its Y for each term of their weight.
+const COST_CLAIM: usize = 360 + 22 * WEIGHT_TERMS;
+
+/// Whether each claim is true.
+pub fn verify<F: Field>(space: &mut Space<F>, claims: &[Claim]) -> Option<Vec<bool>> {
+    let mut verdicts = vec![false; claims.len()];
+    let mut order: Vec<usize> = (0..claims.len()).collect();
+    order.sort_unstable_by_key(|&i| claims[i].key.address());
+    if cost::<F>(&deal::<F>(claims, &order)) < COST_EXACT * claims.len().div_ceil(F::LANES) {
+        let cs = decompress::<F>(space.cpu(), &claims.iter().map(|claim| *claim.c).collect::<Vec<_>>());
+        // The others are false, and the exact test will say so.
+        order.retain(|&i| cs[i].is_some());
+        let lanes = deal::<F>(claims, &order);
+        for (lane, holds) in lanes.iter().zip(test_lanes(space, claims, &cs, &lanes).unwrap_or_default()) {
+            lane.iter().for_each(|&i| verdicts[i] = holds);
+        }
+    }
+    let doubtful: Vec<_> = (0..claims.len()).filter(|&i| !verdicts[i]).collect();
+    let ys = load(space.cpu(), &doubtful, |&i| claims[i].y)?;
+    let expected = multiply(space, &ys, &scalars::<F, _>(&doubtful, |&i| claims[i].key.secret))?;
+    for (&i, expected) in doubtful.iter().zip(expected.iter()) {
+        verdicts[i] = compress(expected).ct_eq(claims[i].c).into();
+    }
+    Some(verdicts)
+}
+
+fn cost<F: Field>(lanes: &[&[usize]]) -> usize {
+    lanes.iter().step_by(F::LANES).map(|lane| COST_LANE + COST_CLAIM * lane.len()).sum()
+}
+
+/// Cuts each key's claims into lanes, longest first, in whichever way costs least. `order` is sorted by key.
+fn deal<'a, F: Field>(claims: &[Claim], order: &'a [usize]) -> Vec<&'a [usize]> {
+    let runs: Vec<_> = order.chunk_by(|&i, &j| claims[i].key.address() == claims[j].key.address()).collect();
+    let cut = |depth: usize| {
+        let pieces = |run: &&'a [usize]| run.chunks(run.len().div_ceil(run.len().div_ceil(depth)));
+        let mut lanes: Vec<_> = runs.iter().flat_map(pieces).collect();
+        lanes.sort_unstable_by_key(|lane| std::cmp::Reverse(lane.len()));
+        lanes
+    };
+    let longest = runs.iter().map(|run| run.len()).max().unwrap_or(1);
+    let choices = (1..=longest.min(2 * F::LANES)).map(|parts| cut(longest.div_ceil(parts)));
+    choices.min_by_key(|lanes| cost::<F>(lanes)).unwrap_or_default()
+}
+
+/// Whether each lane's equation holds.
+///
+/// The sums start from G and k·G, which are a true pair, so that a claim that is sent twice is no exceptional case.
+/// A lane that is shorter than others in its vector repeats its last claim, under further weights.
+fn test_lanes<F: Field>(
+    space: &mut Space<F>,
+    claims: &[Claim],
+    cs: &[Option<Xy>],
+    lanes: &[&[usize]],
+) -> Option<Vec<bool>> {
+    let (cpu, depth) = (space.cpu(), lanes.first()?.len());
+    let mut rows = Vec::with_capacity(depth);
+    for row in 0..depth {
+        let active = lanes.iter().filter(|lane| lane.len() > row).count().next_multiple_of(F::LANES);
+        let items: Vec<usize> = lanes.iter().take(active).map(|lane| *padded(lane, row)).collect();
+        let ys = load::<F, _>(cpu, &items, |&i| claims[i].y)?;
+        let cs = load(cpu, &items, |&i| cs[i].as_ref().expect("only claims that parse have a lane"))?;
+        rows.push(ys.into_iter().zip(cs).flat_map(|(y, c)| [y, c]).collect());
+    }
+    let generator = lift(&broadcast(cpu, GENERATOR));
+    let publics = load::<F, _>(cpu, lanes, |lane| claims[lane[0]].key.public)?;
+    let mut sums: Vec<_> = publics.iter().flat_map(|public| [generator, lift(public)]).collect();
+    add_weighted(&mut sums, &rows, &mut space.scratch);
+    let mut sides = [Vec::new(), Vec::new()];
+    normalize(&sums, &mut space.scratch, |i, p| sides[i % 2].push(*p))?;
+    let expected = multiply(space, &sides[0], &scalars::<F, _>(lanes, |lane| claims[lane[0]].key.secret))?;
+    let claimed = sides[1].iter().flat_map(|p| store(p).into_iter().take(F::LANES));
+    Some(claimed.zip(expected.iter()).map(|(claimed, expected)| claimed.ct_eq(expected).into()).collect())
+}
+
+/// Multiplies each sum by 2^125 and adds its own column of `rows`, each row times a fresh weight. Rows may be short.
+fn add_weighted<F: Field>(sums: &mut [Jacobian<F>], rows: &[Vec<Affine<F>>], scratch: &mut Buffer<F>) {
+    let beta_x: Vec<Vec<F>> = rows.iter().map(|row| row.iter().map(|p| times_beta(&p.x)).collect()).collect();
+    let (mut terms, mut turned) = (Weights::draw(rows.len(), WEIGHT_TERMS).terms, rows[0].clone());
+    for position in (0..POSITIONS).rev() {
+        while let Some(Term { unit, owner, .. }) = terms.pop_if(|term| term.position == position) {
+            for ((turned, p), beta_x) in turned.iter_mut().zip(&rows[owner]).zip(&beta_x[owner]) {
+                *turned = times_unit(p, beta_x, unit);
+            }
+            add_mixed(&mut sums[..rows[owner].len()], &turned, scratch);
+        }
+        double(sums, usize::from(position > 0), scratch);
+    }
+}
