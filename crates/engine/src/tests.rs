@@ -310,3 +310,5 @@ on_every_field! {
     refuses_forgeries_that_cancel notices_every_wrong_point notices_a_wrong_entry_in_the_generators_table
     misses_as_often_as_predicted field_holds_at_its_bounds
 }
+
+mod combinations;
