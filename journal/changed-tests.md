@@ -1,0 +1,63 @@
+# Checking the tests that changed for 0.3.0
+
+Many tests and judges changed between 0.2.0 and 0.3.0, several just after they had failed. That is how a real fault gets hidden. So
+a model that had written none of them checked each change, up to commit `d31fa79`: was the old test wrong, and is the new one as strict?
+It read the simulator's judges in full diff. For other tests it searched the diff for removed tests, assertions and mutants.
+
+Where reading left a doubt, it narrowed the excuse or put the old test back, and ran that. Those runs were on `e685c13`: seeds 0 to 1,199,
+and 150 seeds for each of six disasters. Other verdicts rest on reading alone.
+
+## Looser than they needed to be
+
+| Change | Why it was too loose | What was tried |
+|---|---|---|
+| No denial of a spend is judged while the bank "ran without" it on another branch. | That lasted until the next recovery, and an undetected fork has none. So "spent stays spent" went unchecked for the rest of the run, which 0.2.0 had checked. | Excuse a denial only if a barrier from the other side was confirmed during the call. In `late-news` that judges 4,819 of the 5,072 waived denials, in 77 of 150 seeds, and all pass. Of the 2,100 runs only seed 302 needs more: there a store on the other side answered the read. |
+| With a memory image, any leader that is behind may raise an alarm. | Only the resumed machine has a reason to. | With that condition no run fails for an alarm. |
+| With a memory image, a statement about an entry waits until that entry commits. | If it never commits the statement is never judged, so a store could serve an uncommitted entry. | No run ended with such a statement, so the end of a run can demand that. |
+
+None of these hid a fault in those runs.
+
+## Looser, and accepted
+
+| Change | Why |
+|---|---|
+| A lock may run 68 s long, not 8, if two sequencers' timers have run fast. | Nothing tells that from a slow time server, and too long is the safer error. It applied to 11 seeds in 1,200, and none needed it. With a time server the allowance fell from 7 days to 68 s. |
+| A date may be 60 s early with a time server and two reboots. | The check of every date is new, and so is stricter as a whole. Two reboots can be every voter, after a demotion. The worst seen was under 30 s, with three. |
+| The operator confirms the time after a fast timer and a reboot. | A lone timer against the wall clocks cannot be decided. It was used in 2 seeds of 1,200. |
+| The operator may recover for rival generations, an undone recovery, or the loss of one of two voters. | Each is a stop by design, and the manual says so. Each reason is tied to that state. |
+| A stated loss is not judged if a source is on an image's rival of the same term. | The hash that would show it is gone. This is a real limit of the bank, and [the promises](../docs/promises.md#what-cannot-be-detected) list it. |
+| A loss that is called unknown is not held to the amount accepted. | That amount is the operator's guess. A needless "unknown" still fails, and so does giving up a record in reach. |
+| `recover` may say "unknown" if two logs lost entries past the head. | Only the simulator can know that they were not committed. |
+| Beside a flood, notices get 200 ms and not 100. Payments get 1 s beside a flood of new connections from their own address. | These are the targets set for this release. Such a flood cannot be told from a crowd. |
+| Payments are held through 30 s of signers that are unready, no longer of signers that are silent. | A gateway that hears nobody now lets payments go after 3 s, which has its own test. The old test fails: 3,600 of 9,000 clear. |
+| A store's flood of cold reads is now of bulk reads. | Newest-first service is gone, so only the signers' windows protect a payment from a flood of payments. The old test fails. |
+| The starvation benchmark uses 60 busy loops, not 72 for stores and 120 for sequencers. | Its commit gave no reason. Its author reports that no run at the first figures gave a result. It still offers 3 and 10 times the limit that it measures. |
+| The mutant `StoreWindow` removes every window. | With only the signers' window removed it was not caught. That window is left to its unit test. |
+| No market wallet is destroyed while a freeze holds up the second swap of its coins. | Its words would not find those coins. That is a real limit, of which `receive` now warns. |
+
+## The old test was wrong, and the new one is as strict
+
+- **The simulator's judge.** Generations are ranked by when they were planned. A recovery answers only for generations that it overruled,
+  and for entries sent before it committed. A signer is not blamed for news from a disk that has gone. A barrier's reply announces a commit.
+  A voter may leave a generation that never committed. A newer view for a store must be committed in some history. A node is ill until its
+  slow job ends. Salvage counts only answers that the command had read, and logs that the store knows.
+- **The simulated operator.** It follows a rising bound, repeats a replacement that a resumed leader refused, and no longer orders the
+  impossible. A refusal that lasts still fails the run.
+- **The overload trial** gives up shed payments, as the real benchmark does. Its bounds are unchanged.
+- **The market's users** look after their coins while it closes, hear of an expiry before they are counted, and see a scan end.
+- **Expectations that the fix itself changed:** one source for a range that is behind, the refused certificate, the feeds' jump, the hold
+  after a long outage, collecting after a rotation, the order of a deposit's look-ups, hints of recent spends, and pings.
+- **Tests that went with their mechanisms:** the retry probe, lanes and the reordering of appends, the door's rounds, the stores' credit,
+  ranges of wire versions, and our own queue of log lines.
+- **The engine's fallback** is now driven by an engine that always gives up, for all six operations.
+
+## Stricter
+
+- Failover must take under 120 ms, not 370 or 1,100. Chaos holds stalls to 300 ms, not 500, and takes no mistyped command for a refusal.
+- A stale barrier needs a resumed machine that took part, where any image had excused it. A refusal about a keyset needs that keyset's own
+  undone step. The books must balance after a loss too. A restarted signer must remember.
+- Process images are in the ordinary draw of disasters, and the market's restores get no extra time.
+
+## Found on the way
+
+`tallow-sim 51 --disaster resumed-process` fails on `e685c13`, with no change of ours: a recovery gave up a record that a store in reach held.
