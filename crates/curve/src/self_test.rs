@@ -3,6 +3,7 @@
 //! The check on each signature cannot notice a build that hashes differently from the rest of the fleet. These
 //! published values can.
 
+use crate::proof::Draft;
 use crate::{Backend, Blinded, Coin, Fault, Point, PointBytes, Signed, SigningKey};
 
 const fn hex<const N: usize>(text: &str) -> [u8; N] {
@@ -57,6 +58,12 @@ impl Backend {
         let outputs: Vec<_> = keys.iter().map(|key| Blinded { key, b }).collect();
         let signed = self.sign(&outputs)?;
         expect("signing", signed[0] == SIGNED && signed == Self::library().sign(&outputs)?)?;
+
+        // A draft that is consistent in every way, except that its second commitment is the negative of the true one.
+        let (output, draft) = (outputs[1], self.main.draft(&outputs[1..2])[0].ok_or(Fault::SelfTest("signing"))?);
+        let [r1, r2] = draft.commitments;
+        let wrong = Draft::new(output.key, draft.c, &output.key.nonce(&b, &draft.c), [r1, r2.negated()]);
+        expect("auditing", wrong.is_some_and(|wrong| self.main.audit(&[(output, wrong)]) == [Some(false)]))?;
 
         let mut coins: Vec<_> = keys.iter().zip(&signed).map(|(key, signed)| Coin { key, y: b, c: signed.c }).collect();
         coins[1].c[0] ^= 1;

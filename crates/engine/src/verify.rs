@@ -2,7 +2,7 @@
 //!
 //! A lane holds claims of one key and tests k·Σ z·Y = Σ z·C, so that it needs only one product with the key. Only public
 //! points meet the weights z; that product and the comparison take constant time. The claims of a lane that fails are
-//! then tested one by one, so a forgery never makes a true claim fail, and costs about half as much again at worst.
+//! then tested one by one, so a forgery never makes a true claim fail, and at worst doubles the cost of testing all one by one.
 
 use crate::buffer::{Buffer, Space};
 use crate::comb::multiply;
