@@ -17,6 +17,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [The signature scheme and the protocol](signature-scheme.md)
 - [The batch signer](batch-signer.md)
 - [Reviewing the batch signer](batch-signer-review.md)
+- [One signing engine for every processor](faster-signing.md)
 - [The signer: rules in one place, failures in another](signer-tasks.md)
 - [Locked coins](locks.md)
 - [Deposits and payouts](deposits-and-payouts.md)

@@ -1,7 +1,7 @@
 # Checking the tests that changed for 0.3.0
 
 Many tests and judges changed between 0.2.0 and 0.3.0, several just after they had failed. That is how a real fault gets hidden. So
-a model that had written none of them checked each change, up to commit `d31fa79`: was the old test wrong, and is the new one as strict?
+a model that had written none of them checked each change, up to commit `85eb6c4`: was the old test wrong, and is the new one as strict?
 It read the simulator's judges in full diff. For other tests it searched the diff for removed tests, assertions and mutants.
 
 Where reading left a doubt, it narrowed the excuse or put the old test back, and ran that. Those runs were on `e685c13`: seeds 0 to 1,199,
@@ -15,7 +15,7 @@ and 150 seeds for each of six disasters. Other verdicts rest on reading alone.
 | With a memory image, any leader that is behind may raise an alarm. | Only the resumed machine has a reason to. | With that condition no run fails for an alarm. |
 | With a memory image, a statement about an entry waits until that entry commits. | If it never commits the statement is never judged, so a store could serve an uncommitted entry. | No run ended with such a statement, so the end of a run can demand that. |
 
-None of these hid a fault in those runs.
+All three are narrowed now, and none had hidden a fault. A store's "absent" from the other side counts as a barrier does.
 
 ## Looser, and accepted
 
@@ -33,6 +33,8 @@ None of these hid a fault in those runs.
 | A store's flood of cold reads is now of bulk reads. | Newest-first service is gone, so only the signers' windows protect a payment from a flood of payments. The old test fails. |
 | The starvation benchmark uses 60 busy loops, not 72 for stores and 120 for sequencers. | Its commit gave no reason. Its author reports that no run at the first figures gave a result. It still offers 3 and 10 times the limit that it measures. |
 | The mutant `StoreWindow` removes every window. | With only the signers' window removed it was not caught. That window is left to its unit test. |
+| An audit that fails while history forks under it is run again. | It may have counted two histories. Only a new fork excuses it again. |
+| An operator with an old certificate is tried until all three sequencers have refused. | A command ends at a majority. Every try must be refused, though one sequencer could accept for a moment unseen. |
 | No market wallet is destroyed while a freeze holds up the second swap of its coins. | Its words would not find those coins. That is a real limit, of which `receive` now warns. |
 
 ## The old test was wrong, and the new one is as strict
@@ -60,4 +62,5 @@ None of these hid a fault in those runs.
 
 ## Found on the way
 
-`tallow-sim 51 --disaster resumed-process` fails on `e685c13`, with no change of ours: a recovery gave up a record that a store in reach held.
+`tallow-sim 51 --disaster resumed-process` fails on `e685c13`, with or without these changes. The judge credits a source on a rival entry
+with no records, though it has them and the stated loss is exact. That is not mended yet.

@@ -54,3 +54,16 @@ The sustained rate is in `docs/load.md`. We did not build a second HTTP client t
 
 In its first run with retries against cdk-mintd 0.18.3, 8 of 39 identical retries, sent during or just after their
 payment, led to "already spent" for a swap that had cleared.
+
+## Phones, merchants and uneven payments
+
+Every figure had been taken on kept connections with equal payments, which hid that the gateway's defences starved honest crowds. A phone is
+now a request with a connection of its own, drawn from the same schedule, so every check applies to it. It has an address of its own only on
+loopback, where any of 127.0.0.0/8 can be bound. A phone that vanishes keeps a second descriptor of its socket, since closing one silently
+needs privileges.
+
+A late request is also sent to a second gateway. Retrying on a time-out alone would have measured our own patience, 10 s, whenever a zone was cut off.
+The budget is a tenth of the answers, so an overloaded bank is offered at most a tenth more.
+
+A coin's amount used to follow from its place in a payment. Coins now carry their denomination and wait in a purse, and a payment takes what it
+needs from there or has it issued. That also merged the phases of funding and building.

@@ -100,3 +100,9 @@ The disasters that we had seldom tore a deposit: one broken rule took 247 seeds,
 A test of the signer loses every subset of a deposit's slots in turn. The simulator's core system and that of `tallow chaos` race
 cancellations against mints, and send every report again after a loss. The simulator had allowed a deposit's records to be written twice,
 and no longer does. [The table of broken rules](../crates/sim/mutants/README.md) has one for each rule above.
+
+## A barrier that came too early
+
+Making every report begin with a barrier had a cost that three runs in 60,000 showed. A signer refuses for a wrong key only after a
+barrier and a second reading, and it took the first barrier for that one. So a report could read "absent", its twin commit, the key be
+replaced, and the report get a 403 though it was recorded. A refusal now always takes a barrier of its own, after its grounds were seen.
