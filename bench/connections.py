@@ -109,17 +109,19 @@ def kept(options: argparse.Namespace, banks: list[str]) -> None:
 
 def idle(options: argparse.Namespace, banks: list[str]) -> None:
     table("Bank", "Kind", "Opened", "Lost", "Resident, KiB each", "Charged, KiB each")
-    kinds = {"HTTP/1.1": "--merchants={}", "HTTP/2": "--http2 --merchants={}", "WebSocket": "--subscribers={}"}
-    count = options.count * options.threads
-    for (kind, flag), _, bank in itertools.product(kinds.items(), range(options.runs), banks):
+    # As many as the manual says that a thread holds.
+    kinds = [("HTTP/1.1", "--merchants", 19_000), ("HTTP/2", "--http2 --merchants", 12_000)]
+    kinds.append(("WebSocket", "--subscribers", 19_000))
+    for _, (kind, flag, each), bank in itertools.product(range(options.runs), kinds, banks):
+        count = each * options.threads
         with one_gateway.gateway(options, bank, "p256") as gateway:
             before = memory_mib(gateway.pid, "VmRSS")
-            flags = f"{flag.format(options.count)} --rate=100 --connections=4 --duration={SECONDS}s"
+            flags = f"{flag}={each} --rate=100 --connections=4 --duration={SECONDS}s"
             loads = [gateway.load(flags) for _ in range(options.threads)]
             sleep_until(begin(*loads) + SECONDS - 1)
             resident, charged = memory_mib(gateway.pid, "VmRSS") - before, gateway.metric("http_client_bytes") / 2**20
             counts = [load.report()["tally"]["counts"] for load in loads]
-            opened, lost = (sum(each.get(name, 0) for each in counts) for name in ("merchants", "merchants_cut"))
+            opened, lost = (sum(it.get(name, 0) for it in counts) for name in ("merchants", "merchants_cut"))
             row(Path(bank).name, kind, opened, lost, *(f"{mib * 1024 / count:.1f}" for mib in (resident, charged)))
 
 
@@ -127,7 +129,7 @@ def linger(options: argparse.Namespace, banks: list[str]) -> None:
     table("Bank", "HTTP", "Evicted", "Phones' requests cut", "Kept requests cut", "Kept p99, ms", "Subscribers cut")
     for version, _, bank in itertools.product(options.http, range(options.runs), banks):
         with one_gateway.gateway(options, bank, "p256") as gateway:
-            flags = "--duration=40s --threads=1" + " --http2" * (version == "2")
+            flags = "--duration=30s --threads=1" + " --http2" * (version == "2")
             # A generator closes its oldest sockets once it has no others, so there are enough that none does.
             crowd = [gateway.load(f"{flags} --rate=200 --phones=1 --phones-leave=vanish") for _ in range(4)]
             payers = gateway.load(f"{flags} --rate=1000 --connections=200" + " --streams=1" * (version == "2"))
@@ -154,7 +156,6 @@ def main() -> None:
     parser.add_argument("--keys", nargs="+", choices=KEYS, default=["p256", "rsa2048"], help="for new")
     parser.add_argument("--http", nargs="+", choices=["1.1", "2"], default=["1.1", "2"])
     parser.add_argument("--rate", type=int, default=8000, help="payments a second, for kept")
-    parser.add_argument("--count", type=int, default=16_384, help="connections for each thread, for idle")
     options = parser.parse_args()
     modes[options.mode](options, options.banks or [options.tallow])
 
