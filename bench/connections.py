@@ -126,20 +126,19 @@ def idle(options: argparse.Namespace, banks: list[str]) -> None:
 
 
 def linger(options: argparse.Namespace, banks: list[str]) -> None:
-    table("Bank", "HTTP", "Evicted", "Phones' requests cut", "Kept requests cut", "Kept p99, ms", "Subscribers cut")
-    for version, _, bank in itertools.product(options.http, range(options.runs), banks):
+    table("Bank", "Evicted", "Phones' requests cut", "Kept requests cut", "Kept p99, ms", "Subscribers cut")
+    for _, bank in itertools.product(range(options.runs), banks):
         with one_gateway.gateway(options, bank, "p256") as gateway:
-            flags = "--duration=30s --threads=1" + " --http2" * (version == "2")
+            flags = "--duration=30s --threads=1"
             # A generator closes its oldest sockets once it has no others, so there are enough that none does.
-            crowd = [gateway.load(f"{flags} --rate=200 --phones=1 --phones-leave=vanish") for _ in range(4)]
-            payers = gateway.load(f"{flags} --rate=1000 --connections=200" + " --streams=1" * (version == "2"))
+            crowd = [gateway.load(f"{flags} --rate=250 --phones=1 --phones-leave=vanish") for _ in range(4)]
+            payers = gateway.load(f"{flags} --rate=1000 --connections=200")
             subscribers = gateway.load(f"{flags} --rate=10 --connections=1 --subscribers=1000")
             begin(*crowd, payers, subscribers)
             cut = sum(failures(load.report()) for load in crowd)
             paid, lost = payers.report(), subscribers.report()["tally"]["counts"].get("merchants_cut", 0)
             row(
                 Path(bank).name,
-                version,
                 gateway.metric("http_evicted_total"),
                 cut,
                 failures(paid),
