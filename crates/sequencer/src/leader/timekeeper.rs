@@ -132,11 +132,11 @@ impl<'a> Readings<'a> {
         membership::quorum_value(self.membership, wall).map_or(self.wall, |Reverse(wall)| wall)
     }
 
-    /// The earliest wall clock, if every voter has been heard and they all agree.
+    /// The quorum's time, if every voter has been heard and they all agree. The earliest clock may be the faulty one.
     fn wall_unanimous(&self) -> Option<i64> {
         let walls = || self.by_voter.values().map(|reading| reading.wall);
-        let (first, last) = (walls().min()?, walls().max()?);
-        (self.by_voter.len() == membership::voters(self.membership).len() && last - first <= TOLERANCE).then_some(first)
+        let is_close = walls().max()? - walls().min()? <= TOLERANCE;
+        (is_close && self.by_voter.len() == membership::voters(self.membership).len()).then_some(self.wall)
     }
 
     /// The time by an anchor and the anchor's age, if its machine has been heard and has not rebooted.

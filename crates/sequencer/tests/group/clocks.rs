@@ -271,6 +271,18 @@ fn a_new_bank_takes_its_time_from_the_sequencers_and_not_from_init() {
 }
 
 #[test]
+fn one_slow_clock_in_a_new_bank_dates_no_lock_once_a_voter_is_down() {
+    let mut rig = Rig::created_at(11, Schedule::default(), START);
+    set_clocks(&mut rig, [-50, 0, 0]);
+    VOTERS.into_iter().for_each(|id| rig.start(id));
+    rig.leader();
+    pass(&mut rig, 2);
+    rig.kill(3);
+    pass(&mut rig, 3);
+    dates_rightly(&mut rig);
+}
+
+#[test]
 fn the_measured_time_follows_a_small_correction_slowly() {
     let mut rig = used(12);
     set_clocks(&mut rig, [30; 3]);
