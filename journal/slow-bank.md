@@ -40,6 +40,21 @@ In seed 59 the large restores were all that was left: sixteen wallets repeated t
 none in time. With the market's links and time-outs strict again, 7 of seeds 0 to 150 failed without the rows on keysets and on halving.
 With both, none failed for these causes.
 
+## The query after a rotation
+
+Market seed 143 never came to rest. Its bank is 16 times slower than usual and rotates every 6 s, and after each rotation sixteen wallets
+each ask about 300 outputs or more. Halving did not save it: each new query began at full size, and each answer doubled the next request.
+We gave that bank and schedule to seeds 0 to 35, and counted the restores of seeds 4 and 143:
+
+| The query's batch | Stuck, of 36 | Unanswered restores in seeds 4 and 143 |
+|---|---|---|
+| Begins whole, halves and doubles | 1 | 4,742 and 3,349 |
+| Begins whole, and only halves | 1 | Not counted |
+| Begins at 62, and only halves (chosen) | 0 | 685 and 465 |
+
+A fixed 31 left seed 893 failing. The price is five round trips or more in place of one, once for each rotation. In ten seeds that did not
+collapse, wallets sent about 2.5 times as many restores. The sample is small, and a slower bank would still fall behind.
+
 ## What is left
 
 - A restore from words finds nothing while `/v1/restore` is down, and coins that a lost copy received are out of reach in the same way.

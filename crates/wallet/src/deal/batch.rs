@@ -13,6 +13,11 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// A batch of 62.
+    pub fn small() -> Self {
+        Self { halvings: HALVINGS_MAX - 1 }
+    }
+
     pub fn size(&self) -> usize {
         ARRAY_ITEMS_MAX >> self.halvings.min(HALVINGS_MAX)
     }

@@ -17,13 +17,15 @@ pub struct Probe {
     /// The first counter that the open question leaves out, if any.
     #[serde(default)]
     rest: Option<u64>,
-    #[serde(default)]
+    /// It starts small and never grows. Every wallet probes after the same rotation, and a slow bank would spend its
+    /// time on large requests that their senders have given up.
+    #[serde(default = "Batch::small")]
     pub(super) batch: Batch,
 }
 
 impl Probe {
     pub fn new(keyset: KeysetId) -> Self {
-        Self { keyset, is_answered: false, next: 0, rest: None, batch: Batch::default() }
+        Self { keyset, is_answered: false, next: 0, rest: None, batch: Batch::small() }
     }
 
     pub fn plan(&mut self, Means { purse, seed, .. }: &mut Means) -> Move {
@@ -37,7 +39,6 @@ impl Probe {
     }
 
     pub fn hear(&mut self) {
-        self.batch.grow();
         match self.rest {
             Some(rest) => self.next = rest,
             None => self.is_answered = true,
