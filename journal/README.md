@@ -83,6 +83,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 
 - [Checking the bank from the outside](chaos.md)
 - [Checking the tests that changed for 0.3.0](changed-tests.md)
+- [Checking the promises of 0.3.0](promise-check-0.3.0.md)
 - [Rollbacks, recoveries and upgrades on real processes](rollback-scenarios.md)
 - [Where one machine's time goes](one-machine-speed.md)
 - [The runtime and the transport](runtime-and-transport.md)
