@@ -46,7 +46,7 @@ KINDS = [
 ]
 P99_MS_MAX = 200
 # A flood of new connections from the payer's own address cannot be told from a crowd.
-NEW_CONNECTIONS = ["unfinished-messages", "slow-headers", "idle-connections", "reconnections"]
+NEW_CONNECTIONS = ["idle-connections", "reconnections"]
 NEW_CONNECTIONS_P99_MS_MAX = 1000
 MEMORY_MIB_MAX = 1024
 # The flood has this long to take hold before the honest payments begin.

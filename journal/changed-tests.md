@@ -53,6 +53,10 @@ All three are narrowed now, and none had hidden a fault. A store's "absent" from
   ranges of wire versions, and our own queue of log lines.
 - **The engine's fallback** is now driven by an engine that always gives up, for all six operations.
 
+Three later changes were read separately. The test of a melt in a recovery's tail had demanded that silence alone drop it, which loses a committed melt; four exact
+cases replace its two. The old vaults' tests now require a refused certificate, where any outage had passed. The flood benchmark had allowed 1 s beside
+`unfinished-messages` and `slow-headers`, which can be told from a crowd. That was put back to 200 ms, which the first misses.
+
 ## Stricter
 
 - Failover must take under 120 ms, not 370 or 1,100. Chaos holds stalls to 300 ms, not 500, and takes no mistyped command for a refusal.

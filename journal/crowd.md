@@ -91,6 +91,12 @@ Notices stayed within 200 ms but for one run of unread-large-replies, at 238, an
 The rows for new connections are the crowd's price: each hostile connection is let in like a phone, and spends its credit at the front. The last rows are not. Those floods load the signers, and
 the gateway's windows changed in the same release. We have not separated the two changes, and **on slow signers those floods hurt more than they did**.
 
+We reproduced it with forgeries by holding a whole bank to two cores. In one run each, payments' p99 was 23 ms for 0.2.0 and 48 now, both with IFMA, and 774 and 2,245 ms with
+`--arithmetic portable` and `library`. On eight cores the four were 11, 33, 56 and 61. Large swaps and notices did better than in 0.2.0 with IFMA: 97 and 19 ms against 261 and 110.
+
+We guessed that the payments' windows had collapsed, but the gateway's queue of payments was empty in each of 20 samples. The seconds are the payer's own backlog: its 48 connections cleared about 600 a second, so
+each payment took about 80 ms. A signer cannot tell a suspect's swap from a payment, so they wait in the same lines. We have not tried telling it.
+
 ## What remains
 
 - A flood of subscriptions can close every idle connection before it loses one of its own. That follows from keeping subscribers longest.

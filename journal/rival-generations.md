@@ -110,5 +110,5 @@ Nothing in reach can show whether such a tail was committed.
 | Give its payouts new numbers | The core system pays twice. | Right |
 | Give the log up from that melt on (chosen) | A few more milliseconds of spends are lost, within a loss that is unknown and accepted already. | Right |
 
-So this happens only when the loss is unknown, and only from the first melt that no node in reach knows to be committed. Deposit numbers in
+So this happens only when [a commit is known to be lost](judging-disasters.md#the-last-searches-for-030), and only from the first melt that no node in reach knows to be committed. Deposit numbers in
 such a tail can still be used twice. That costs no money, since a deposit is minted by its request and not by its number.
