@@ -174,7 +174,7 @@ since most failures had one cause.
 
 ## The last searches for 0.3.0
 
-About 81,000 seeds at `c8806af` failed seven times. About 39,000 at `1c6dbbe` then failed ten times, nine of them because of the fix for one of those seven.
+About 81,000 seeds at `c8806af` failed seven times. About 39,000 at `1c6dbbe` then failed eleven times, ten of them because of the fix for one of those seven.
 
 | Seeds | Whose | Cause |
 |---|---|---|
@@ -182,7 +182,7 @@ About 81,000 seeds at `c8806af` failed seven times. About 39,000 at `1c6dbbe` th
 | 49088, 84860 | The bank's | A committed deposit's retry was refused for its key. It now reads again first. |
 | 35746 | The bank's | A new bank anchored its time to the earliest of three clocks that agreed within a minute. With a voter down, one slow clock then dated locks. It now takes the quorum's. |
 | 54766 | The bank's | A recovery committed a deposed leader's melt under a number that the core system had already read for another. The log is now cut at such a melt. |
-| 1586 and eight more | That fix's | It cut the log whenever a zone was silent, and so dropped a melt that the silent leader had committed. It now needs evidence that a commit is lost. |
+| 1586 and nine more | That fix's | It cut the log whenever a zone was silent, and so dropped a melt that the silent leader had committed. It now needs evidence that a commit is lost. |
 | 11301 | The operator's | An audit ran across a fork. |
 | 83137 | Open | `confirm-time` accepts a time within two minutes of the clocks, and log time went 21 s ahead. |
 | 13061 | Open | After a recovery that mixed two forks' stores, one answered "tombstone" for a spent coin whose epoch the chosen log had not archived. |
