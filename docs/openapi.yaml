@@ -368,6 +368,19 @@ paths:
         "403": { $ref: "#/components/responses/Unauthorized" }
         "503": { $ref: "#/components/responses/Unknown" }
 
+  /v1/treasury/doubtful:
+    post:
+      operationId: doubtfulPayouts
+      summary: For the core system, read the payouts that were owed when history was lost.
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/FeedQuery" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Payouts" }
+        "400": { $ref: "#/components/responses/Refused" }
+        "403": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unknown" }
+
   /v1/treasury/acknowledge:
     post:
       operationId: acknowledge

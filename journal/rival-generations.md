@@ -96,19 +96,32 @@ A chunk now names the entry at which it was read, and counts only once the store
 keeps its last 65,536 hashes for this (1 MiB), and asks for no chunk older than half of them. Having the peer check the fetcher's mark
 would have needed the same list there, and proves nothing about the entries between that mark and the peer's snapshot.
 
-## A melt in a tail that was never committed
+## A payout that the reader has passed over
 
 One run in 19,000 left a customer unpaid. A deposed leader had appended a melt as payout 6, while the true leader gave that number to
 another, which the core system read. The true history was then lost, and the recovery committed the deposed leader's tail, as it
 commits any tail that no mark contradicts. The core system passed over the second payout 6, and `recover` named the lost ones from 7.
 
-Nothing in reach can show whether such a tail was committed.
+We took that for a problem of tails, and cut the log at the first melt that nobody had seen committed. That was wrong twice.
 
-| Option | If the tail was true | If it was not |
+- Cutting whenever the loss was unknown dropped melts that a silent leader had committed, in ten runs of 39,000 with no disaster at all.
+  Cutting only on evidence of lost history left the first case open (seed 67766).
+- Seed 18976 had no tail. Payout 8 was committed and unread. Backups were restored, the reader followed that history to a number near
+  1.8 × 10^15, and a second recovery then chose the first history, in which 8 was still owed.
+
+The whole kind is wider: after an unknown loss, the reader's number says nothing about any payout that is still owed. Only the core system's
+own records do.
+
+| Option | If the core system has the payout | If it does not |
 |---|---|---|
-| Commit it, as before | Right | A customer is never paid. |
-| Give its payouts new numbers | The core system pays twice. | Right |
-| Give the log up from that melt on (chosen) | A few more milliseconds of spends are lost, within a loss that is unknown and accepted already. | Right |
+| Keep its number, and nothing more | Right | A customer is never paid. |
+| Give it a new number | A reader that goes by numbers pays twice. | Right |
+| Cut the log there | The coins can be melted again. | Right, but only for a tail |
+| Let no acknowledgement pass it until the reader proves that it saw it | Melts stop after 10,000, unless the reader is new | The same |
+| **Keep its number, and list it for ever apart from the feed** | Right: the reader matches by quote. | Right |
 
-So this happens only when [a commit is known to be lost](judging-disasters.md#the-last-searches-for-030), and only from the first melt that no node in reach knows to be committed. Deposit numbers in
-such a tail can still be used twice. That costs no money, since a deposit is minted by its request and not by its number.
+The list is one field of the loss's record, at most 10,000 payouts and usually a few. It replaced the cut, which had a stage in `recover`, a
+field in two messages and a kind of doubt. Its price is one more step for the core system after a loss, beside sending its deposits again. The
+simulated one takes that step, and the judge still demands that every surviving melt is paid under exactly one number.
+
+Deposit numbers in an uncommitted tail can still be used twice. That costs no money, since a deposit is minted by its request and not by its number.

@@ -18,8 +18,8 @@ pub struct LostPayouts {
 
 impl LostPayouts {
     /// Leaves out the gaps that have no number.
-    pub(crate) fn list(gaps: impl Iterator<Item = FeedGap>) -> Vec<Self> {
-        let lost = |FeedGap { after, last, .. }| Self {
+    pub(crate) fn list<'a>(gaps: impl Iterator<Item = &'a FeedGap>) -> Vec<Self> {
+        let lost = |&FeedGap { after, last, .. }| Self {
             first: after.map(|after| after + 1),
             last,
             is_exact: after.is_some() && !last.is_multiple_of(Loss::NUMBERS_PER_SECOND),
@@ -48,6 +48,17 @@ pub(crate) fn describe_uncovered(lost: &[LostPayouts]) -> String {
     }
     let list = lost.iter().map(LostPayouts::to_string).collect::<Vec<_>>().join("; ");
     format!("{limit} Lost payouts: {list}. Add them up from your own records.")
+}
+
+/// A line on the payouts that the core system may have passed over, if there are any.
+pub(crate) fn describe_doubtful(count: usize) -> String {
+    if count == 0 {
+        return String::new();
+    }
+    format!(
+        "\nDoubtful payouts: {count}. They were owed at the loss, and your core system may pass over them. \
+         `tallow treasury doubtful` lists them: pay each whose quote it does not have."
+    )
 }
 
 /// Raises the sum of all accepted losses on a running bank. It names the sum, so running it again changes nothing.
@@ -123,7 +134,7 @@ mod tests {
     #[test]
     fn lost_payouts_are_named_as_exactly_as_they_are_known() {
         let gaps = [(None, 0), (Some(4), 4), (Some(4), 5), (Some(5), 9), (Some(9), 1_000_000_000), (None, 12)];
-        let lost = LostPayouts::list(gaps.into_iter().map(|(after, last)| FeedGap { after, last, last_deposit: 0 }));
+        let lost = LostPayouts::list(gaps.map(|(after, last)| FeedGap { after, last, ..FeedGap::default() }).iter());
         let names = [
             "number 5",
             "numbers 6 to 9",

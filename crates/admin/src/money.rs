@@ -32,6 +32,8 @@ pub struct Money {
     pub has_unknown_loss: bool,
     /// The payouts that such losses took.
     pub lost_payouts: Vec<LostPayouts>,
+    /// How many payouts were owed at such a loss, so that the core system may have passed over them.
+    pub doubtful_payouts: usize,
 }
 
 impl Money {
@@ -48,7 +50,8 @@ impl Money {
             loss_accepted: ledger.losses_accepted(),
             overdrawn: ledger.overdraft(),
             has_unknown_loss: ledger.losses.iter().any(|loss| loss.bound.is_none()),
-            lost_payouts: LostPayouts::list(ledger.losses.iter().map(|loss| loss.feed_gap)),
+            lost_payouts: LostPayouts::list(ledger.losses.iter().map(|loss| &loss.feed_gap)),
+            doubtful_payouts: ledger.doubtful_payouts().count(),
         }
     }
 }
@@ -71,6 +74,7 @@ impl fmt::Display for Money {
             let (accepted, unit) = (self.loss_accepted, &self.unit);
             write!(f, "\nThe bank has had a loss of unknown size, for which {accepted} {unit} was accepted. ")?;
             f.write_str(&loss::describe_uncovered(&self.lost_payouts))?;
+            f.write_str(&loss::describe_doubtful(self.doubtful_payouts))?;
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! The payouts that the bank owes. They are part of the ledger, so neither expiry nor log trimming can lose one.
 
+use crate::Ledger;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::VecDeque;
 use std::io;
@@ -15,7 +16,7 @@ pub enum PayoutStep {
 }
 
 /// The numbers that a recovery passes over. Any payouts or deposits that had them are lost.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FeedGap {
     /// The last payout number that the books had reached. Format version 2 did not record it.
     pub after: Option<u64>,
@@ -23,6 +24,9 @@ pub struct FeedGap {
     pub last: u64,
     /// The same for deposits. Format version 2 passed over a fixed count of them instead.
     pub last_deposit: u64,
+    /// The payouts that awaited acknowledgement. Lost history may have led the core system past their numbers without
+    /// showing them to it, and only its own records can tell. So they are kept for it, whatever it acknowledges.
+    pub doubtful: Vec<(u64, MeltQuote)>,
 }
 
 /// Set in the encoding of [`FeedGap::last`] if the rest follows it. Version 2 had that number alone, and never this bit.
@@ -31,7 +35,7 @@ const AFTER_FOLLOWS: u64 = 1 << 63;
 impl BorshSerialize for FeedGap {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         match self.after {
-            Some(after) => (self.last | AFTER_FOLLOWS, after, self.last_deposit).serialize(writer),
+            Some(after) => (self.last | AFTER_FOLLOWS, after, self.last_deposit, &self.doubtful).serialize(writer),
             None => self.last.serialize(writer),
         }
     }
@@ -40,10 +44,64 @@ impl BorshSerialize for FeedGap {
 impl BorshDeserialize for FeedGap {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let head = u64::deserialize_reader(reader)?;
-        let rest = (head & AFTER_FOLLOWS != 0).then(|| <(u64, u64)>::deserialize_reader(reader)).transpose()?;
-        let (after, last_deposit) = rest.unzip();
-        Ok(Self { after, last: head & !AFTER_FOLLOWS, last_deposit: last_deposit.unwrap_or(0) })
+        if head & AFTER_FOLLOWS == 0 {
+            return Ok(Self { last: head, ..Self::default() });
+        }
+        let (after, last_deposit, doubtful) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { after: Some(after), last: head & !AFTER_FOLLOWS, last_deposit, doubtful })
     }
+}
+
+/// Where a reader stands in a list of payouts: after this number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum PayoutCursor {
+    /// In the feed.
+    Owed(u64),
+    /// Among the [doubtful](FeedGap::doubtful) ones.
+    Doubtful(u64),
+}
+
+impl PayoutCursor {
+    /// For a reader that wants the feed's numbers, and no payouts.
+    pub const END: Self = Self::Owed(u64::MAX);
+}
+
+impl Ledger {
+    /// The [doubtful](FeedGap::doubtful) payouts of every loss, in order of number.
+    pub fn doubtful_payouts(&self) -> impl Iterator<Item = &(u64, MeltQuote)> {
+        self.losses.iter().flat_map(|loss| &loss.feed_gap.doubtful)
+    }
+
+    /// The payouts that an unknown loss would add to those.
+    pub fn newly_doubtful_payouts(&self) -> Vec<(u64, MeltQuote)> {
+        let last = self.last_doubtful_payout();
+        self.payouts.owed.iter().filter(|(number, _)| *number > last).cloned().collect()
+    }
+
+    fn last_doubtful_payout(&self) -> u64 {
+        self.doubtful_payouts().last().map_or(0, |(number, _)| *number)
+    }
+
+    /// The next payouts of a list.
+    pub fn payout_page(&self, cursor: PayoutCursor) -> PayoutPage {
+        match cursor {
+            PayoutCursor::Owed(after) => self.payouts.page(after),
+            PayoutCursor::Doubtful(after) => {
+                let payouts = list_after(after, self.doubtful_payouts());
+                PayoutPage { payouts, acknowledged: 0, last: self.last_doubtful_payout() }
+            }
+        }
+    }
+}
+
+fn list_after<'a>(after: u64, payouts: impl Iterator<Item = &'a (u64, MeltQuote)>) -> Vec<Payout> {
+    let payout = |(number, quote): &(u64, MeltQuote)| Payout {
+        number: *number,
+        amount: quote.amount,
+        destination: quote.destination.clone(),
+        quote: quote.clone(),
+    };
+    payouts.filter(|(number, _)| *number > after).take(PAGE_ITEMS_MAX).map(payout).collect()
 }
 
 /// The payout feed.
@@ -80,16 +138,8 @@ impl Payouts {
         self.last
     }
 
-    /// The next payouts after a number.
-    pub fn page(&self, after: u64) -> PayoutPage {
-        let payout = |(number, quote): &(u64, MeltQuote)| Payout {
-            number: *number,
-            amount: quote.amount,
-            destination: quote.destination.clone(),
-            quote: quote.clone(),
-        };
-        let later = self.owed.iter().filter(|(number, _)| *number > after);
-        let payouts = later.take(PAGE_ITEMS_MAX).map(payout).collect();
+    fn page(&self, after: u64) -> PayoutPage {
+        let payouts = list_after(after, self.owed.iter());
         PayoutPage { payouts, acknowledged: self.acknowledged, last: self.last }
     }
 
@@ -113,18 +163,24 @@ mod tests {
     use super::*;
     use tallow_cashu::Hex;
 
+    fn quote(amount: u64) -> MeltQuote {
+        MeltQuote { amount, nonce: Hex([0; 16]), destination: "x".into() }
+    }
+
     #[test]
     fn a_gap_of_version_2_keeps_its_encoding() {
-        let [old, new] = [None, Some(3)].map(|after| FeedGap { after, last: 7, last_deposit: after.map_or(0, |_| 9) });
+        let old = FeedGap { last: 7, ..FeedGap::default() };
+        let new = FeedGap { after: Some(3), last: 7, last_deposit: 9, doubtful: vec![(3, quote(10))] };
         assert_eq!(borsh::to_vec(&old).unwrap(), 7u64.to_le_bytes());
-        assert_eq!(borsh::from_slice::<[FeedGap; 2]>(&borsh::to_vec(&[new, old]).unwrap()).unwrap(), [new, old]);
+        let both = [new, old];
+        assert_eq!(borsh::from_slice::<[FeedGap; 2]>(&borsh::to_vec(&both).unwrap()).unwrap(), both);
     }
 
     #[test]
     fn a_number_keeps_its_payout_whatever_is_acknowledged() {
         let mut payouts = Payouts::default();
         for amount in [10, 20, 30] {
-            payouts.apply(&PayoutStep::Owe(MeltQuote { amount, nonce: Hex([0; 16]), destination: "x".into() }));
+            payouts.apply(&PayoutStep::Owe(quote(amount)));
         }
         let seen = |payouts: &Payouts, after| -> Vec<_> {
             payouts.page(after).payouts.iter().map(|payout| (payout.number, payout.amount)).collect()

@@ -6,10 +6,10 @@ use anyhow::{Result, bail, ensure};
 use clap::Subcommand;
 use std::process::ExitCode;
 use tallow_cashu::Code;
-use tallow_cashu::treasury::{DepositRequest, Gap};
+use tallow_cashu::treasury::{DepositRequest, Gap, PayoutPage};
 use tallow_setup::BankFolder;
 use tallow_wallet::cli::{EXIT_NOT_KNOWN_YET, EXIT_REFUSED};
-use tallow_wallet::{Client, CoreSystem, Failure};
+use tallow_wallet::{Client, CoreSystem, Failure, Outcome};
 
 /// The payment has funded another request, so its money must not be given back.
 const EXIT_PAYMENT_REUSED: u8 = 5;
@@ -46,6 +46,11 @@ pub enum Order {
         #[arg(long)]
         after: u64,
     },
+    /// After an accepted loss, print the payouts that a reader of the feed may have passed over
+    ///
+    /// Pay each whose quote your core system does not have. Match by quote, since lost history may have given the
+    /// same number to another payout.
+    Doubtful,
     /// Let the bank forget the payouts that you have taken over
     Acknowledge {
         /// The number of the last of them
@@ -82,7 +87,8 @@ fn carry_out(core: &CoreSystem, order: &Order) -> Result<()> {
         Order::Deposit { request, ref payment } => Ok(core.deposit(request, payment).into_result()?),
         Order::Cancel { request } => Ok(core.cancel(request).into_result()?),
         Order::Deposits { after } => print_deposits(core, after),
-        Order::Payouts { after } => print_payouts(core, after),
+        Order::Payouts { after } => print_payouts(|after| core.payouts(after), after),
+        Order::Doubtful => print_payouts(|after| core.doubtful_payouts(after), 0),
         Order::Acknowledge { through } => Ok(core.acknowledge(through).into_result()?),
     }
 }
@@ -107,9 +113,9 @@ fn print_deposits(core: &CoreSystem, after: u64) -> Result<()> {
     Ok(())
 }
 
-fn print_payouts(core: &CoreSystem, mut after: u64) -> Result<()> {
+fn print_payouts(read: impl Fn(u64) -> Outcome<PayoutPage>, mut after: u64) -> Result<()> {
     loop {
-        let page = core.payouts(after).into_result()?;
+        let page = read(after).into_result()?;
         ensure!(after <= page.last, "there is no payout {after}: the last is number {}", page.last);
         for payout in &page.payouts {
             print(serde_json::to_string(payout)?)?;

@@ -98,6 +98,8 @@ fn the_bank_does_what_its_description_says() {
     let signature = sign(PayoutQuery::digest(&pubkey, 0, expiry));
     let page = api.post("/v1/treasury/payouts", json!(PayoutQuery { after: 0, expiry, signature }));
     assert_eq!(page["payouts"][0]["destination"], "an account");
+    let page = api.post("/v1/treasury/doubtful", json!(PayoutQuery { after: 0, expiry, signature }));
+    assert_eq!(page["payouts"], json!([]));
     let signature = sign(Acknowledgement::digest(&pubkey, 1));
     api.post("/v1/treasury/acknowledge", json!(Acknowledgement { through: 1, signature }));
 
@@ -113,7 +115,7 @@ fn the_bank_does_what_its_description_says() {
     let signature = sign(DepositQuery::digest(&pubkey, 0, expiry));
     let page = api.post("/v1/treasury/deposits", json!(DepositQuery { after: 0, expiry, signature }));
     assert_eq!(page["deposits"][0]["request"], quote["request"]);
-    for path in ["/v1/treasury/deposits", "/v1/treasury/payouts", "/v1/treasury/acknowledge"] {
+    for path in ["/v1/treasury/deposits", "/v1/treasury/payouts", "/v1/treasury/doubtful", "/v1/treasury/acknowledge"] {
         api.call(path, "", Some(json!({ "after": 1, "expiry": expiry, "through": 1, "signature": signature })), 403);
     }
     api.get("/v1/mint/quote/treasury/{quote}", quote["quote"].as_str().unwrap());

@@ -57,9 +57,14 @@ impl CoreSystem<'_> {
 
     /// The next unacknowledged payouts after a number. A page that the bank has not signed is no answer.
     pub fn payouts(&self, after: u64) -> Outcome<PayoutPage> {
-        let expiry = unix_now() + QUERY_LIFE.as_secs();
-        let query = PayoutQuery { after, expiry, signature: self.sign(PayoutQuery::digest(&self.bank, after, expiry)) };
-        self.page("/v1/treasury/payouts", &query, |page: &PayoutPage| page.digest(after))
+        self.page("/v1/treasury/payouts", &self.payout_query(after), |page: &PayoutPage| page.digest(after))
+    }
+
+    /// The next payouts after a number that were owed when history was lost, so that a reader of the feed may have passed
+    /// over them. Pay each whose quote you do not have. A page that the bank has not signed is no answer.
+    pub fn doubtful_payouts(&self, after: u64) -> Outcome<PayoutPage> {
+        let query = self.payout_query(after);
+        self.page("/v1/treasury/doubtful", &query, |page: &PayoutPage| page.doubtful_digest(&query))
     }
 
     /// Lets the bank forget every payout up to a number.
@@ -83,6 +88,11 @@ impl CoreSystem<'_> {
     /// Whether this bank gave the mark.
     pub fn has_signed(&self, mark: &SignedMark) -> bool {
         schnorr::verify(&self.bank.0, &SignedMark::digest(&mark.mark).0, &mark.signature.0)
+    }
+
+    fn payout_query(&self, after: u64) -> PayoutQuery {
+        let expiry = unix_now() + QUERY_LIFE.as_secs();
+        PayoutQuery { after, expiry, signature: self.sign(PayoutQuery::digest(&self.bank, after, expiry)) }
     }
 
     fn sign(&self, digest: Digest) -> Signature {

@@ -98,6 +98,8 @@ pub struct RecoveryReport {
     pub last_payout: Option<u64>,
     /// The payouts that an unknown loss takes.
     pub lost_payouts: Vec<LostPayouts>,
+    /// How many payouts the core system must check after it.
+    pub doubtful_payouts: usize,
     /// What came of `--accept-loss` on a bank that was running.
     pub accepted: Option<Raised>,
     /// The bank's unit.
@@ -121,6 +123,7 @@ impl RecoveryReport {
             refilling: Vec::new(),
             last_payout: None,
             lost_payouts: Vec::new(),
+            doubtful_payouts: 0,
             accepted: None,
             unit: status.ledger.view.charter.unit.clone(),
         }
@@ -143,6 +146,7 @@ impl fmt::Display for RecoveryReport {
             refilling,
             last_payout,
             lost_payouts,
+            doubtful_payouts,
             accepted,
             unit,
         } = self;
@@ -177,7 +181,12 @@ impl fmt::Display for RecoveryReport {
                     f,
                     "Coins may be spent again, and payouts that your core system has not yet read may be gone."
                 )?;
-                writeln!(f, "{}", loss::describe_uncovered(lost_payouts))?;
+                writeln!(
+                    f,
+                    "{}{}",
+                    loss::describe_uncovered(lost_payouts),
+                    loss::describe_doubtful(*doubtful_payouts)
+                )?;
             }
         }
         if *may_be_restored && *ending == Ending::Declined {

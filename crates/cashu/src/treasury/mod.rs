@@ -58,6 +58,8 @@ pub enum Call {
     Cancel(Cancellation),
     /// `POST /v1/treasury/mark`
     Mark(MarkQuery),
+    /// `POST /v1/treasury/doubtful`
+    Doubtful(PayoutQuery),
 }
 
 /// The answer to a [`Call`] other than a mint, which is answered like a swap. As JSON it is the body of the reply.
@@ -68,7 +70,7 @@ pub enum Answer {
     MintQuote(MintQuoteResponse),
     /// A melt quote.
     MeltQuote(MeltQuoteResponse),
-    /// Part of the payout feed.
+    /// Part of the payout feed, or of the doubtful payouts.
     Payouts(SignedPage<PayoutPage>),
     /// Part of the deposit feed.
     Deposits(SignedPage<DepositPage>),

@@ -54,7 +54,7 @@ pub struct Payout {
     pub quote: MeltQuote,
 }
 
-/// Part of the payout feed.
+/// Part of the payout feed, or of the list of doubtful payouts, of which none is ever acknowledged.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct PayoutPage {
     /// The next payouts after the number asked for that are not yet acknowledged.
@@ -68,9 +68,15 @@ pub struct PayoutPage {
 impl PayoutPage {
     /// The hash that the bank signs when this answers a query for the payouts after a number.
     pub fn digest(&self, after: u64) -> Digest {
-        let line =
-            |payout: &Payout| (payout.number, payout.amount, payout.destination.clone(), payout.quote.to_string());
-        let lines: Vec<_> = self.payouts.iter().map(line).collect();
-        digest("Tallow_PayoutPage_v1", &(after, self.acknowledged, self.last, lines))
+        digest("Tallow_PayoutPage_v1", &(after, self.acknowledged, self.last, self.lines()))
+    }
+
+    /// The hash that the bank signs when this answers a query for the doubtful payouts.
+    pub fn doubtful_digest(&self, query: &PayoutQuery) -> Digest {
+        digest("Tallow_DoubtfulPage_v1", &(query.after, query.expiry, self.last, self.lines()))
+    }
+
+    fn lines(&self) -> Vec<(u64, u64, &str, String)> {
+        self.payouts.iter().map(|it| (it.number, it.amount, it.destination.as_str(), it.quote.to_string())).collect()
     }
 }

@@ -1,6 +1,6 @@
 //! Between a signer and the leader: the payout feed, and the length of the deposit feed.
 
-use crate::Ledger;
+use crate::{Ledger, PayoutCursor};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_cashu::treasury::{Gap, PayoutPage};
 
@@ -9,8 +9,8 @@ use tallow_cashu::treasury::{Gap, PayoutPage};
 pub struct PayoutsQuery {
     /// Comes back in the answer.
     pub id: u64,
-    /// The number.
-    pub after: u64,
+    /// The list, and the number.
+    pub after: PayoutCursor,
 }
 
 /// The feed as of a committed position.

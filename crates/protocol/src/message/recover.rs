@@ -13,8 +13,6 @@ pub struct Inspect {
     pub id: u64,
     /// What the node must first shut out, if anything.
     pub fence: Option<Fence>,
-    /// A sequencer leaves out the entries from here on that it does not know to be committed.
-    pub cut_at: Option<Position>,
 }
 
 /// Stops a node from learning anything more than the recovery can see.
@@ -65,8 +63,6 @@ pub struct LogHoldings {
     pub after_min: Position,
     /// The totals as of the last entry that it knows to be committed, which is as far as it feeds stores.
     pub committed_totals: BTreeMap<EpochNumber, Totals>,
-    /// Each entry after that one which adds a payout, with the last payout number before it.
-    pub tail_melts: Vec<(Position, u64)>,
     /// Whether it refuses a leader whose log contradicts its own.
     pub is_forked: bool,
     /// Stores that it takes straight to the entry after `after_min`, which began a generation.

@@ -5,8 +5,8 @@ use crate::task::Progress;
 use crate::{Context, TaskId};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tallow_protocol::Position;
 use tallow_protocol::message::payouts::{PayoutsQuery, PayoutsReply};
+use tallow_protocol::{PayoutCursor, Position};
 
 const RESEND_AFTER: Duration = Duration::from_millis(200);
 
@@ -17,7 +17,7 @@ pub(crate) struct Payouts {
 
 struct Waiting {
     task: TaskId,
-    after: u64,
+    after: PayoutCursor,
     position_min: Position,
     send_at: Duration,
 }
@@ -27,7 +27,7 @@ impl Payouts {
         Self { next_id: super::first_id(random), waiting: BTreeMap::new() }
     }
 
-    pub fn push(&mut self, task: TaskId, after: u64, position_min: Position) {
+    pub fn push(&mut self, task: TaskId, after: PayoutCursor, position_min: Position) {
         self.waiting.insert(self.next_id, Waiting { task, after, position_min, send_at: Duration::ZERO });
         self.next_id += 1;
     }

@@ -10,7 +10,7 @@ use tallow_cashu::treasury::{MintQuoteResponse, PayoutPage, PayoutQuery, QuoteSt
 use tallow_cashu::{Code, Digest, Hex, Refusal, Signature, SpendId};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read;
-use tallow_protocol::{Claim, Kind, PayoutStep, Position, Timestamp, View};
+use tallow_protocol::{Claim, Kind, PayoutCursor, PayoutStep, Position, Timestamp, View};
 
 #[derive(Default)]
 pub(super) struct Treasury {
@@ -53,7 +53,7 @@ impl Treasury {
                 survey(payout.lookups(known).collect())
             }
             // These are judged by the treasury keys and the time as they are now.
-            Call::Payouts(_) | Call::Acknowledge(_) => Need::Refresh,
+            Call::Payouts(_) | Call::Doubtful(_) | Call::Acknowledge(_) => Need::Refresh,
             Call::Deposit(_) | Call::Cancel(_) | Call::Deposits(_) | Call::Mark(_) | Call::Mint(_) | Call::Melt(_) => {
                 unreachable!("that has its own task")
             }
@@ -80,7 +80,7 @@ impl Treasury {
                 Ok(need.filter(|_| !is_paid).unwrap_or_else(|| reply(answer)))
             }
 
-            (Call::Payouts(query), Progress::Refreshed(position)) => {
+            (Call::Payouts(query) | Call::Doubtful(query), Progress::Refreshed(position)) => {
                 self.confirmed = position;
                 check_query(PayoutQuery::digest(bank, query.after, query.expiry), query.expiry, query.signature, view)
             }
@@ -90,7 +90,10 @@ impl Treasury {
                 Ok(Need::Check(vec![Check::treasury(view, digest, order.signature)]))
             }
             (Call::Payouts(query), Progress::Checked(results)) => {
-                authorized(&results).map(|()| Need::Feeds(query.after, self.confirmed))
+                authorized(&results).map(|()| Need::Feeds(PayoutCursor::Owed(query.after), self.confirmed))
+            }
+            (Call::Doubtful(query), Progress::Checked(results)) => {
+                authorized(&results).map(|()| Need::Feeds(PayoutCursor::Doubtful(query.after), self.confirmed))
             }
             (Call::Payouts(query), Progress::Feeds { payouts: page, .. }) if query.after < page.acknowledged => {
                 let detail = format!("payouts up to number {} are acknowledged: resume after it", page.acknowledged);
@@ -99,12 +102,15 @@ impl Treasury {
             (Call::Payouts(query), Progress::Feeds { payouts: page, .. }) => {
                 Ok(Need::Attest(vec![self.page.insert(page).digest(query.after)]))
             }
-            (Call::Payouts(_), Progress::Attested(signatures)) => {
+            (Call::Doubtful(query), Progress::Feeds { payouts: page, .. }) => {
+                Ok(Need::Attest(vec![self.page.insert(page).doubtful_digest(query)]))
+            }
+            (Call::Payouts(_) | Call::Doubtful(_), Progress::Attested(signatures)) => {
                 let page = self.page.take().expect("only a page is attested");
                 Ok(reply(Answer::Payouts(SignedPage { page, signature: signatures[0] })))
             }
             (Call::Acknowledge(_), Progress::Checked(results)) => {
-                authorized(&results).map(|()| Need::Feeds(u64::MAX, self.confirmed))
+                authorized(&results).map(|()| Need::Feeds(PayoutCursor::END, self.confirmed))
             }
             (Call::Acknowledge(order), Progress::Feeds { payouts: page, .. }) => self.acknowledge(order.through, &page),
             (_, Progress::Claimed(Claimed::Committed)) => Ok(reply(Answer::Recorded {})),

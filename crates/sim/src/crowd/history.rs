@@ -94,6 +94,10 @@ pub(super) enum Question {
         after: u64,
         key: Point,
     },
+    /// All the doubtful payouts, which never fill a page here.
+    Doubtful {
+        key: Point,
+    },
     Acknowledge {
         through: u64,
         key: Point,
@@ -107,6 +111,7 @@ pub(super) enum Answer {
     Quote(QuoteState),
     Deposits(DepositPage),
     Payouts(PayoutPage),
+    Doubtful(PayoutPage),
     States(Vec<Option<Spent>>),
     Restored(RestoreResponse),
     Refused(Refused),

@@ -126,9 +126,12 @@ impl Crowd {
         }
     }
 
-    /// The core system reconciles its deposits after each page of payouts.
+    /// The core system reconciles its deposits after each page of payouts. In the end it reads any doubtful payouts too.
     pub(super) fn take_payouts(&mut self, world: &mut World, page: &PayoutPage, insist: bool) {
         self.read_deposits(world, insist);
+        if insist && !world.log().ledger().losses.is_empty() {
+            self.ask(world, Question::Doubtful { key: Hex(world.treasury_key().public()) }, true);
+        }
         let Some(last) = page.payouts.last() else { return };
         self.payouts_read = self.payouts_read.max(last.number);
         if world.random.bool() {
@@ -151,10 +154,10 @@ pub(super) fn deposits_call(after: u64, key: &mut Point, world: &World) -> Call 
     Call::post("/v1/treasury/deposits", &DepositQuery { after, expiry, signature })
 }
 
-pub(super) fn payouts_call(after: u64, key: &mut Point, world: &World) -> Call {
+pub(super) fn payouts_call(path: &str, after: u64, key: &mut Point, world: &World) -> Call {
     let expiry = u64::MAX;
     let signature = sign(&PayoutQuery::digest(&bank(world), after, expiry), key, world);
-    Call::post("/v1/treasury/payouts", &PayoutQuery { after, expiry, signature })
+    Call::post(path, &PayoutQuery { after, expiry, signature })
 }
 
 pub(super) fn acknowledge_call(through: u64, key: &mut Point, world: &World) -> Call {

@@ -20,7 +20,8 @@ pub(super) fn call(question: &mut Question, spends: &[Spend], world: &mut World)
         Question::Restore(outputs) => Call::post("/v1/restore", &RestoreRequest { outputs: outputs.clone() }),
         Question::Quote(spend) => treasury::quote_call(&spends[*spend].form),
         Question::Deposits { after, key } => treasury::deposits_call(*after, key, world),
-        Question::Payouts { after, key } => treasury::payouts_call(*after, key, world),
+        Question::Payouts { after, key } => treasury::payouts_call("/v1/treasury/payouts", *after, key, world),
+        Question::Doubtful { key } => treasury::payouts_call("/v1/treasury/doubtful", 0, key, world),
         Question::Acknowledge { through, key } => treasury::acknowledge_call(*through, key, world),
     }
 }
@@ -84,6 +85,7 @@ pub(super) fn answer(question: &Question, response: &Response) -> Result<Option<
         Question::Quote(_) => Outcome::from_http(status, body).map(|Quote { state }| Answer::Quote(state)),
         Question::Deposits { .. } => Outcome::from_http(status, body).map(Answer::Deposits),
         Question::Payouts { .. } => Outcome::from_http(status, body).map(Answer::Payouts),
+        Question::Doubtful { .. } => Outcome::from_http(status, body).map(Answer::Doubtful),
     };
     Ok(match outcome {
         Outcome::Cleared(answer) => Some(answer),

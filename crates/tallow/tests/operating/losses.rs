@@ -36,6 +36,15 @@ impl Victims {
         self.processes = self.nodes.iter().map(spawn).collect();
     }
 
+    /// Takes a second backup, which a restore uses once it is put in the place of the first.
+    fn back_up_again(&mut self) -> TempDir {
+        self.processes.clear();
+        let backups = TempDir::new().unwrap();
+        self.nodes.iter().for_each(|node| copy_folder(&node.data_dir, &backups.path().join(&node.name)));
+        self.start();
+        backups
+    }
+
     /// Reboots them on their backups.
     fn restore(&mut self) {
         self.processes.clear();
@@ -195,4 +204,43 @@ fn every_report_names_the_lost_payouts_and_says_that_the_amount_does_not_cover_t
         let lost = json!([{ "first": 2, "last": last, "is_exact": !flags.is_empty() }]);
         assert_eq!([&money(&bank)["lost_payouts"], &bank.status()["lost_payouts"]], [&lost; 2]);
     }
+}
+
+#[test]
+fn a_payout_that_lost_history_led_the_reader_past_is_kept_for_it() {
+    let bank = Bank::start(&["--no-restart"]);
+    let lines =
+        |arguments: &[&str]| -> Vec<Value> { bank.run(arguments).lines().map(|it| it.parse().unwrap()).collect() };
+    let read = |after: u64| {
+        let payouts = lines(&["treasury", "payouts", &format!("--after={after}")]);
+        let last = payouts.last().unwrap()["number"].as_u64().unwrap();
+        bank.run(&["treasury", "acknowledge", &last.to_string()]);
+        (payouts.iter().map(|it| it["amount"].as_u64().unwrap()).collect::<Vec<_>>(), last)
+    };
+    let recover = |victims: &mut Victims| {
+        roll_back(&bank, victims);
+        let printed = bank.run(&["recover", "--accept-loss=0"]);
+        bank.await_health();
+        printed
+    };
+    let coins = [10, 20, 30].map(|amount| bank.issue(amount));
+    let mut victims = Victims::back_up(&bank, has_disk);
+    melt(&bank, &coins[0]);
+    let later = victims.back_up_again();
+    bank.await_health();
+    bank.issue(1);
+
+    // The first restore loses the melt before the core system has read it, and the second brings it back.
+    assert!(!recover(&mut victims).contains("Doubtful"));
+    melt(&bank, &coins[1]);
+    let (amounts, last) = read(0);
+    assert_eq!(amounts, [20]);
+    victims.backups = later;
+    assert!(recover(&mut victims).contains("Doubtful payouts: 1."));
+    melt(&bank, &coins[2]);
+    assert_eq!(read(last).0, [30]);
+
+    let doubtful = lines(&["treasury", "doubtful"]);
+    assert_eq!(Vec::from_iter(doubtful.iter().map(|it| (&it["number"], &it["amount"]))), [(&json!(1), &json!(10))]);
+    assert_eq!([&money(&bank)["doubtful_payouts"], &bank.status()["doubtful_payouts"]], [1; 2]);
 }

@@ -135,7 +135,7 @@ impl Rig {
                     Progress::Claimed(Claimed::Committed)
                 }
                 Need::Feeds(after, _) => {
-                    Progress::Feeds { payouts: self.deposits.payouts.page(after), deposits: (&self.deposits).into() }
+                    Progress::Feeds { payouts: self.deposits.payout_page(after), deposits: (&self.deposits).into() }
                 }
                 read => self.read(&read, &[]),
             };

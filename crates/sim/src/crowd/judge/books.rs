@@ -26,7 +26,7 @@ impl Judge<'_> {
             );
         }
         let pages = self.crowd.exchanges.iter().filter_map(|exchange| match &exchange.answer {
-            Answer::Payouts(page) => Some(page),
+            Answer::Payouts(page) | Answer::Doubtful(page) => Some(page),
             _ => None,
         });
         for payout in
@@ -80,9 +80,10 @@ impl Judge<'_> {
     pub(super) fn check_core_refusal(&self, question: &Question, refused: &Refused) -> Result<(), Violation> {
         let has_grounds = match question {
             Question::Payouts { after, .. } if refused.is(Code::Malformed) => *after < self.crowd.payouts_read,
-            Question::Deposits { key, .. } | Question::Payouts { key, .. } | Question::Acknowledge { key, .. } => {
-                refused.is(Code::SignatureInvalid) && self.is_replaced(key)
-            }
+            Question::Deposits { key, .. }
+            | Question::Payouts { key, .. }
+            | Question::Doubtful { key }
+            | Question::Acknowledge { key, .. } => refused.is(Code::SignatureInvalid) && self.is_replaced(key),
             _ => false,
         };
         require!(has_grounds, WrongAnswer, "{question:?} got {refused} without grounds");

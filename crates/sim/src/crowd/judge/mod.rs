@@ -220,7 +220,7 @@ impl Judge<'_> {
             }
             (Question::Deposits { after, .. }, Answer::Deposits(page)) => return self.check_deposits(*after, page),
             (Question::Payouts { after, .. }, Answer::Payouts(page)) => return self.check_payouts(*after, page),
-            (Question::Acknowledge { .. }, Answer::Cleared(_)) => {}
+            (Question::Acknowledge { .. }, Answer::Cleared(_)) | (Question::Doubtful { .. }, Answer::Doubtful(_)) => {}
             (Question::Status(StatusRequest { keyset: Some(id), .. }), Answer::Refused(refused))
                 if self.lost.explains_unknown(refused, &[*id], exchange.answered_at) => {}
             (Question::Restore(outputs), Answer::Refused(refused))
