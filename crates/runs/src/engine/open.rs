@@ -5,7 +5,7 @@ use super::report::Counters;
 use super::shelves::{Part, Shelves};
 use super::{Engine, upkeep};
 use crate::folder::Folder;
-use crate::format::{Manifest, Run, RunId};
+use crate::format::{Manifest, Run, RunId, Summary};
 use crate::memtable::Memtable;
 use crate::{Config, Error};
 use std::collections::BTreeMap;
@@ -21,10 +21,10 @@ impl Engine {
         if !config.is_valid() {
             return Err(Error::Config);
         }
-        let Manifest { settled, next_run, parts, coverage } = Manifest::open(&*disk)?;
+        let Manifest { settled, next_run, parts, coverage, withdrawn } = Manifest::open(&*disk)?;
         // After a mere kill that manifest may not be durable yet, and the one before it needs the files deleted below.
         disk.sync_names()?;
-        let mut summaries: Vec<_> = parts.iter().map(|(summary, _)| *summary).collect();
+        let mut summaries: Vec<_> = parts.iter().chain(&withdrawn).map(|(summary, _)| *summary).collect();
         summaries.sort_by_key(|summary| summary.id);
         summaries.dedup_by_key(|summary| summary.id);
         let runs = map_on_threads(config.open_threads, &summaries, |summary| {
@@ -32,9 +32,10 @@ impl Engine {
         });
         let runs = runs.into_iter().collect::<io::Result<BTreeMap<_, _>>>()?;
         let mut shelves = Shelves::new(coverage);
-        for (summary, slots) in parts {
-            shelves.add_part(Part { slots, filter: None, run: runs[&summary.id].clone(), since: 0 });
-        }
+        let part =
+            |(summary, slots): (Summary, _)| Part { slots, filter: None, run: runs[&summary.id].clone(), since: 0 };
+        parts.into_iter().for_each(|listed| shelves.add_part(part(listed)));
+        withdrawn.into_iter().for_each(|listed| shelves.add_withdrawn(part(listed)));
         for name in disk.list()? {
             if RunId::of_file(&name).is_some_and(|id| shelves.run(id).is_none()) {
                 disk.remove(&name)?;
@@ -53,7 +54,7 @@ impl Engine {
             shelves,
             damage: Vec::new(),
             repairs: Vec::new(),
-            discards: Vec::new(),
+            removals: Vec::new(),
             importing: Arc::default(),
             upkeep: upkeep::Upkeep::default(),
             cache_tries_to_skip: 0,

@@ -4,6 +4,7 @@
 //! checkpoint that also saves its replacement.
 
 use super::Engine;
+use super::removal::Kind;
 use crate::copy::Imported;
 use crate::format::RunId;
 use crate::rows::Place;
@@ -31,25 +32,6 @@ impl Engine {
         }
     }
 
-    /// Deletes all records of some slots, with the next checkpoint. It is the only way to be rid of a wrong one.
-    ///
-    /// Records inserted meanwhile may go too. So the slots need an import, begun once they have left
-    /// [`Self::discarding`].
-    pub fn discard(&mut self, slots: Slots) {
-        self.discards.push((self.last_checkpoint() + 1, slots));
-    }
-
-    /// Discards everything, and forgets how far its epochs had got. That is the only way for a stage to go back.
-    pub fn discard_all(&mut self) {
-        self.discard(Slots::ALL);
-        self.current.stages = Arc::default();
-    }
-
-    /// The slots that have yet to be emptied.
-    pub fn discarding(&self) -> SlotSet {
-        self.discards.iter().map(|(_, slots)| *slots).collect()
-    }
-
     /// Has the next stretch of the files checked, so that damage is found while peers can still repair it.
     pub fn scrub(&mut self) {
         self.upkeep.is_scrub_due = true;
@@ -67,11 +49,12 @@ impl Engine {
 
     /// Adds a complete import. It shows at once, and is saved with the next checkpoint. Tasks load its filters.
     ///
-    /// Epochs that its source had archived become archived here.
+    /// It replaces any withdrawn records. Epochs that its source had archived become archived here.
     ///
     /// # Panics
     /// If the import still has a [cursor](Import::cursor).
     pub fn adopt(&mut self, import: Import) {
+        self.remove(import.slots(), Kind::Replace);
         let Imported { runs, archived, repairs } = import.into_imported();
         let since = self.last_checkpoint() + 1;
         runs.into_iter().for_each(|new| self.shelves.add(new, since));

@@ -39,6 +39,8 @@ pub(super) struct Owned {
 pub(super) struct Shelves {
     /// No list is empty.
     places: BTreeMap<Place, Vec<Part>>,
+    /// Parts that answer for nothing, and are kept in case no import ever replaces them.
+    withdrawn: Vec<Part>,
     /// Holding every run here keeps a part from being the last holder, so removing one frees nothing large.
     owned: BTreeMap<RunId, Owned>,
     coverage: Coverage,
@@ -104,17 +106,44 @@ impl Shelves {
     pub fn cut(&mut self, slots: Slots, select: impl Fn(&Part) -> bool) {
         self.layout = None;
         self.places.retain(|_, parts| {
-            let cut: Vec<_> =
-                parts.extract_if(.., |part| part.slots.overlap(slots).is_some() && select(part)).collect();
-            parts.extend(
-                cut.iter().flat_map(|part| part.slots.minus(slots).map(|slots| Part { slots, ..part.clone() })),
-            );
+            cut_out(parts, slots, &select);
             !parts.is_empty()
         });
     }
 
     pub fn cut_run(&mut self, slots: Slots, id: RunId) {
         self.cut(slots, |part| part.run.id() == id);
+    }
+
+    pub fn withdrawn(&self) -> &[Part] {
+        &self.withdrawn
+    }
+
+    pub fn add_withdrawn(&mut self, part: Part) {
+        self.owned.entry(part.run.id()).or_insert_with(|| Owned { run: part.run.clone(), filter: None });
+        self.withdrawn.push(Part { filter: None, ..part });
+    }
+
+    /// Takes `slots` away from every part, and keeps all but the locator's as withdrawn.
+    pub fn withdraw(&mut self, slots: Slots) {
+        self.layout = None;
+        let cut: Vec<_> = self.places.values_mut().flat_map(|parts| cut_out(parts, slots, |_| true)).collect();
+        self.places.retain(|_, parts| !parts.is_empty());
+        cut.into_iter().filter(|part| part.run.summary.place != Place::Locator).for_each(|it| self.add_withdrawn(it));
+    }
+
+    pub fn cut_withdrawn(&mut self, slots: Slots) {
+        cut_out(&mut self.withdrawn, slots, |_| true);
+    }
+
+    /// Makes what is withdrawn in `slots` live again, and returns its runs. The locator no longer covers those.
+    pub fn reinstate(&mut self, slots: Slots) -> Vec<Arc<Run>> {
+        let parts = cut_out(&mut self.withdrawn, slots, |_| true);
+        for part in &parts {
+            self.set_located(part.run.id(), false);
+            self.add_part(Part { filter: self.owned[&part.run.id()].filter.clone(), ..part.clone() });
+        }
+        parts.into_iter().map(|part| part.run).collect()
     }
 
     /// Returns the filter that this replaces, for someone else to free.
@@ -139,11 +168,26 @@ impl Shelves {
         _ = if is_located { self.coverage.located.insert(id) } else { self.coverage.located.remove(&id) };
     }
 
-    /// Gives up the runs that are live nowhere.
+    /// Gives up the runs that are neither live nor withdrawn anywhere.
     pub fn take_dead(&mut self) -> Vec<Owned> {
         let live: BTreeSet<_> = self.parts().map(|part| part.run.id()).collect();
         self.coverage.located.retain(|id| live.contains(id));
         self.coverage.censuses.retain(|id, _| live.contains(id));
-        self.owned.extract_if(.., |id, _| !live.contains(id)).map(|(_, owned)| owned).collect()
+        let withdrawn: BTreeSet<_> = self.withdrawn.iter().map(|part| part.run.id()).collect();
+        let dead = self.owned.extract_if(.., |id, _| !live.contains(id) && !withdrawn.contains(id));
+        dead.map(|(_, owned)| owned).collect()
     }
+
+    /// Takes the filters of the runs that are live nowhere, for someone else to free.
+    pub fn take_idle_filters(&mut self) -> Vec<Arc<Filter>> {
+        let live: BTreeSet<_> = self.parts().map(|part| part.run.id()).collect();
+        self.owned.iter_mut().filter(|(id, _)| !live.contains(id)).filter_map(|(_, it)| it.filter.take()).collect()
+    }
+}
+
+/// Takes `slots` away from the parts that `select` picks, and returns what it took.
+fn cut_out(parts: &mut Vec<Part>, slots: Slots, select: impl Fn(&Part) -> bool) -> Vec<Part> {
+    let cut: Vec<_> = parts.extract_if(.., |part| part.slots.overlap(slots).is_some() && select(part)).collect();
+    parts.extend(cut.iter().flat_map(|part| part.slots.minus(slots).map(|slots| Part { slots, ..part.clone() })));
+    cut.into_iter().filter_map(|part| Some(Part { slots: part.slots.overlap(slots)?, ..part })).collect()
 }

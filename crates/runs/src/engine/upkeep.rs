@@ -52,8 +52,15 @@ struct Merging {
     is_open: bool,
     is_urgent: bool,
     inputs: Vec<RunId>,
-    /// The slots that were emptied since it began. It must not bring their records back.
-    discarded: Vec<Slots>,
+    /// The slots that were emptied since it began. It must not bring their records back, nor take away any that
+    /// have been reinstated.
+    emptied: SlotSet,
+}
+
+impl Upkeep {
+    pub fn note_emptied(&mut self, slots: Slots) {
+        self.merges.iter_mut().for_each(|merging| merging.emptied = merging.emptied.union(&slots.into()));
+    }
 }
 
 impl Engine {
@@ -112,15 +119,16 @@ impl Engine {
                     place.shelf().is_some() && merging.inputs.iter().all(|id| self.shelves.is_located(*id));
                 for (run, slots) in inputs {
                     if *place == Place::Locator && run.summary.place != Place::Locator {
-                        self.shelves.set_located(run.id(), true);
+                        self.shelves.set_located(run.id(), merging.emptied.is_empty());
                     } else {
-                        self.shelves.cut_run(*slots, run.id());
+                        let merged = SlotSet::from(*slots).without(&merging.emptied);
+                        merged.stretches().iter().for_each(|slots| self.shelves.cut_run(*slots, run.id()));
                     }
                 }
                 let id = new.as_ref().map(|new| new.run.id());
                 self.add_runs(new.map(|new| (new, is_located)));
                 if let Some(id) = id {
-                    merging.discarded.iter().for_each(|slots| self.shelves.cut_run(*slots, id));
+                    merging.emptied.stretches().iter().for_each(|slots| self.shelves.cut_run(*slots, id));
                 }
             }
             Err(damage) => self.report_damage(damage),
@@ -145,14 +153,11 @@ impl Engine {
             self.shelves.cut_run(repair.slots, repair.run);
         }
         self.add_runs(runs);
-        for (_, slots) in self.discards.extract_if(.., |(since, _)| *since <= checkpoint) {
-            self.shelves.cut(slots, |_| true);
-            self.upkeep.merges.iter_mut().for_each(|merging| merging.discarded.push(slots));
-        }
+        self.finish_removals();
     }
 
     /// Adds runs, each with whether the locator covers it, and then takes away whatever the last flushed checkpoint says is no longer kept.
-    fn add_runs(&mut self, runs: impl IntoIterator<Item = (NewRun, bool)>) {
+    pub(super) fn add_runs(&mut self, runs: impl IntoIterator<Item = (NewRun, bool)>) {
         for (new, is_located) in runs {
             self.shelves.set_located(new.run.id(), is_located);
             self.counters.bytes_written += new.run.disk_bytes();
@@ -160,7 +165,10 @@ impl Engine {
         }
         let is_flushed = |part: &Part| part.since <= self.flushed_number;
         let unheld = SlotSet::from(Slots::ALL).without(&self.flushed.held);
-        unheld.stretches().iter().for_each(|slots| self.shelves.cut(*slots, is_flushed));
+        for slots in unheld.stretches() {
+            self.shelves.cut(*slots, is_flushed);
+            self.shelves.cut_withdrawn(*slots);
+        }
         let is_deleted = |part: &Part| self.flushed.stages.destiny(part.run.summary.place).is_none();
         self.shelves.cut(Slots::ALL, |part| is_flushed(part) && is_deleted(part));
         (self.upkeep.is_stale, self.upkeep.is_unsaved) = (true, true);
@@ -170,13 +178,13 @@ impl Engine {
         if self.upkeep.saving.is_some() || !std::mem::take(&mut self.upkeep.is_unsaved) {
             return None;
         }
-        let mut dead = self.shelves.take_dead();
-        self.upkeep.litter.filters.extend(dead.iter_mut().filter_map(|owned| owned.filter.take()));
-        self.upkeep.saving = Some(dead);
+        self.upkeep.litter.filters.extend(self.shelves.take_idle_filters());
+        self.upkeep.saving = Some(self.shelves.take_dead());
         let flushed = self.shelves.parts().filter(|part| part.since <= self.flushed_number);
-        let parts = flushed.map(|part| (part.run.summary, part.slots)).collect();
+        let list = |part: &Part| (part.run.summary, part.slots);
+        let (parts, withdrawn) = (flushed.map(list).collect(), self.shelves.withdrawn().iter().map(list).collect());
         let (next_run, coverage) = (self.folder.next_run(), self.shelves.coverage().clone());
-        let manifest = Manifest { settled: self.flushed.clone(), next_run, parts, coverage };
+        let manifest = Manifest { settled: self.flushed.clone(), next_run, parts, coverage, withdrawn };
         Some(Work::Save { checkpoint: self.flushed_number, manifest })
     }
 
@@ -226,7 +234,7 @@ impl Engine {
                 let inputs = merge.inputs.iter().map(|(run, _)| run.id()).collect();
                 let stages = self.flushed.stages.clone();
                 let is_open = stages.is_open(merge.place) && merge.inputs[0].0.summary.place == merge.place;
-                self.upkeep.merges.push(Merging { is_open, is_urgent, inputs, discarded: Vec::new() });
+                self.upkeep.merges.push(Merging { is_open, is_urgent, inputs, emptied: SlotSet::default() });
                 self.upkeep.planned.push(Work::Merge { merge, is_urgent, stages });
             }
         }

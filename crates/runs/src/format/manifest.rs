@@ -51,6 +51,8 @@ pub(crate) struct Manifest {
     /// Each run, once for each stretch of slots in which it is live.
     pub parts: Vec<(Summary, Slots)>,
     pub coverage: Coverage,
+    /// The same for the stretches that are kept only until an import replaces them.
+    pub withdrawn: Vec<(Summary, Slots)>,
 }
 
 impl Manifest {
@@ -76,12 +78,13 @@ impl Manifest {
     }
 
     fn is_well_formed(&self) -> bool {
-        let runs: BTreeMap<_, _> = self.parts.iter().map(|(run, _)| (run.id, run)).collect();
+        let parts = || self.parts.iter().chain(&self.withdrawn);
+        let runs: BTreeMap<_, _> = parts().map(|(run, _)| (run.id, run)).collect();
         let is_sound = |(run, slots): &(Summary, Slots)| {
             let is_within = slots.count() > 0 && run.slots.first <= slots.first && slots.last <= run.slots.last;
             run.is_well_formed() && runs[&run.id] == run && run.id < self.next_run && is_within
         };
-        self.next_run.0 < u64::MAX / 2 && self.parts.iter().all(is_sound)
+        self.next_run.0 < u64::MAX / 2 && parts().all(is_sound)
     }
 
     fn decode(file: &[u8]) -> Result<Self, Error> {
@@ -89,10 +92,11 @@ impl Manifest {
         let mut copies = halves.into_iter().filter_map(<[u8]>::split_last_chunk);
         let sound = copies.find(|(body, checksum)| crc32fast::hash(body).to_le_bytes() == **checksum);
         let mut body = sound.ok_or(Error::DamagedManifest)?.0;
-        let without_locator =
-            |(settled, next_run, parts)| Self { settled, next_run, parts, coverage: Coverage::default() };
+        let from_v1 = |(settled, next_run, parts)| Self { settled, next_run, parts, ..Self::default() };
+        let from_v2 = |(v1, coverage)| Self { coverage, ..from_v1(v1) };
         let manifest = match BorshDeserialize::deserialize(&mut body) {
-            Ok((MAGIC, 1)) => borsh::from_slice(body).map(without_locator).ok(),
+            Ok((MAGIC, 1)) => borsh::from_slice(body).map(from_v1).ok(),
+            Ok((MAGIC, 2)) => borsh::from_slice(body).map(from_v2).ok(),
             Ok((MAGIC, MANIFEST_VERSION)) => borsh::from_slice(body).ok(),
             Ok((MAGIC, version)) => return Err(Error::Version(version)),
             _ => None,

@@ -9,9 +9,9 @@ mod writer;
 
 pub(crate) use filter::{Filter, Pattern};
 pub(crate) use manifest::{Census, Coverage, MANIFEST, Manifest, Settled};
-pub(crate) use run::{Blocks, Run, RunId};
+pub(crate) use run::{Blocks, Run, RunId, Summary};
 pub(crate) use writer::{NewRun, RunWriter};
 
 /// The version of the manifest, and of the runs that it lists.
-pub(crate) const MANIFEST_VERSION: u32 = 2;
+pub(crate) const MANIFEST_VERSION: u32 = 3;
 pub(crate) const CHUNK_VERSION: u32 = 1;

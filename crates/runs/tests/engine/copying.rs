@@ -170,3 +170,58 @@ fn no_flush_or_merge_under_way_brings_back_what_is_discarded() {
         rig.check(HIGH);
     }
 }
+
+/// Leaves flushes and merges under way, of an epoch that the locator covers.
+fn busy(seed: u64) -> Rig {
+    let mut rig = Rig::new(seed, Config::tiny());
+    for n in 0..60 + seed {
+        if n == 40 {
+            rig.advance(1, EpochState::Retired);
+        }
+        rig.insert(model::record(1, Table::Serials, n));
+        if n % 10 == 0 && !rig.engine.is_backlogged() {
+            rig.engine.checkpoint(Vec::new());
+        }
+        rig.step().unwrap();
+    }
+    rig
+}
+
+#[test]
+fn withdrawn_records_are_unseen_and_all_come_back_whenever_they_are_reinstated() {
+    for seed in 0..300 {
+        let mut rig = busy(seed);
+        rig.engine.withdraw(LOW);
+        if seed % 3 == 0 {
+            rig.save();
+            rig.disk.crash();
+            rig.reopen().unwrap();
+            assert_eq!(rig.engine.snapshot().tally(LOW).unwrap(), Tally::default());
+            rig.check(HIGH);
+        } else if !rig.engine.is_backlogged() {
+            rig.engine.checkpoint(Vec::new());
+            (0..seed % 13).for_each(|_| _ = rig.step().unwrap());
+        }
+        rig.engine.reinstate(LOW);
+        rig.check(Slots::ALL);
+        rig.save();
+        rig.disk.crash();
+        rig.reopen().unwrap();
+        rig.check(Slots::ALL);
+    }
+}
+
+#[test]
+fn an_import_replaces_withdrawn_records_and_frees_their_files() {
+    let (mut rig, source) = (busy(100), busy(20));
+    rig.engine.withdraw(Slots::ALL);
+    rig.save();
+    let mut import = rig.engine.begin_import(Slots::ALL);
+    rig::copy(&mut import, &source.engine.snapshot(), 1000).unwrap();
+    rig.engine.adopt(import);
+    rig.save();
+    rig.engine.reinstate(Slots::ALL);
+    rig.model = source.model;
+    rig.check(Slots::ALL);
+    assert_eq!(rig.engine.usage().records, 80);
+}

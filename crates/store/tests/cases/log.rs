@@ -35,6 +35,8 @@ pub struct Log {
     pub claimed_hash: ChainHash,
     /// Stores whose entries after this position have another hash, as if a copy of the leader had written them.
     pub forked: Option<([NodeId; 2], Position)>,
+    /// A store that is told, once it is behind the log, that nobody holds its slots.
+    pub orphaned: Option<NodeId>,
 }
 
 impl Log {
@@ -51,6 +53,7 @@ impl Log {
             is_crowded: false,
             claimed_hash: ChainHash::default(),
             forked: None,
+            orphaned: None,
         }
     }
 
@@ -172,7 +175,9 @@ impl Log {
         let Follow { stream, attempt, ref slots, after: Mark { position: after, .. }, .. } = streams[&store];
         if after < *trimmed {
             let (history, ledger) = (History::before_chain(committed), self.ledgers[committed as usize].clone());
-            let (summary, (incarnation, keep, orphans)) = (Box::new(Summary { history, ledger }), Default::default());
+            let (summary, incarnation) = (Box::new(Summary { history, ledger }), Default::default());
+            let orphans = if self.orphaned == Some(store) { slots.clone() } else { Default::default() };
+            let keep = orphans.clone();
             let trimmed = Trimmed { stream, attempt, incarnation, after_min: *trimmed, summary, keep, orphans };
             self.sequencer(id.0).streams.remove(&store);
             return trimmed.into();

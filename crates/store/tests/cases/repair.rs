@@ -119,6 +119,54 @@ fn what_may_be_the_last_good_copy_is_not_given_up() {
 }
 
 #[test]
+fn a_store_that_the_log_has_left_behind_keeps_no_record_that_its_peers_lack() {
+    let mut rig = Rig::new(4, 1);
+    rig.tune = |config| config.compare_seconds = 1 << 40;
+    rig.stop(10);
+    rig.start(10);
+    rig.run(500);
+    // The other side of a fork spent another coin.
+    let garble: Garble = |record| record.key.0[9] ^= 1;
+    (rig.log.misled, rig.excused) = (Some((NodeId(10), rig.next_key(), garble)), Some(NodeId(10)));
+    let spent = rig.pay();
+    let mut forked = spent;
+    forked.key.0[9] ^= 1;
+    rig.run(100);
+    assert!(matches!(rig.look_up(10, forked), Answer::Found(_)));
+    rig.stop(10);
+    rig.run(1000);
+    rig.log.trim_all();
+    rig.start(10);
+    rig.run_until_whole(10);
+    assert_eq!(rig.look_up(10, forked), Answer::Absent);
+    assert!(matches!(rig.look_up(10, spent), Answer::Found(_)));
+    rig.assert_audit_passes();
+}
+
+#[test]
+fn a_store_whose_peers_are_lost_while_it_copies_still_has_its_old_records() {
+    let mut rig = Rig::new(4, 1);
+    rig.run(500);
+    let spent = rig.pay_together(50);
+    rig.run(100);
+    rig.stop(10);
+    rig.run(1000);
+    rig.log.trim_all();
+    rig.start(10);
+    rig.run_until("it skips", |rig| rig.metric(10, "store_rebuilds") > 0.0);
+    [11, 12].into_iter().for_each(|peer| rig.crash(peer));
+    rig.run(1000);
+    assert!(spent.iter().all(|lookup| rig.look_up(10, *lookup) == Answer::Unavailable));
+    rig.crash(10);
+    rig.run(100);
+    rig.log.trim_all();
+    (rig.log.orphaned, rig.excused) = (Some(NodeId(10)), Some(NodeId(10)));
+    rig.start(10);
+    rig.run_until_whole(10);
+    assert!(spent.iter().all(|lookup| matches!(rig.look_up(10, *lookup), Answer::Found(_))));
+}
+
+#[test]
 fn flipped_bits_are_found_and_repaired_without_an_operator() {
     let mut repaired = 0;
     for seed in 0..12 {

@@ -1,0 +1,88 @@
+//! Taking the records of some slots out of use: for good, or until an import replaces them.
+//!
+//! A removal takes effect when the next checkpoint is flushed, so that it is saved together with the owner's note.
+
+use super::Engine;
+use crate::slots::Stretch;
+use std::sync::Arc;
+use tallow_protocol::{SlotSet, Slots};
+
+/// What happens to some slots once a checkpoint is flushed.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Removal {
+    checkpoint: u64,
+    slots: Slots,
+    kind: Kind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Kind {
+    /// All of their records are deleted.
+    Discard,
+    /// Their records are withdrawn.
+    Withdraw,
+    /// Their withdrawn records are deleted, since the checkpoint saves an import of them.
+    Replace,
+}
+
+impl Engine {
+    /// Deletes all records of some slots, with the next checkpoint.
+    ///
+    /// Records inserted meanwhile may go too. So the slots need an import, begun once they have left
+    /// [`Self::discarding`].
+    pub fn discard(&mut self, slots: Slots) {
+        self.remove(slots, Kind::Discard);
+    }
+
+    /// Like [`Self::discard`], but the records stay on the disk until an import of their slots is saved.
+    ///
+    /// No look-up, snapshot or merge sees them, unless they are [reinstated](Self::reinstate).
+    pub fn withdraw(&mut self, slots: Slots) {
+        self.remove(slots, Kind::Withdraw);
+    }
+
+    /// Puts the withdrawn records of some slots back in use, at once.
+    pub fn reinstate(&mut self, slots: Slots) {
+        let spare = |removal: Removal| -> Vec<_> {
+            match removal.kind {
+                Kind::Withdraw => removal.slots.minus(slots).map(|slots| Removal { slots, ..removal }).collect(),
+                Kind::Discard | Kind::Replace => vec![removal],
+            }
+        };
+        self.removals = self.removals.drain(..).flat_map(spare).collect();
+        let wanted = SlotSet::from(slots).without(&self.removals.iter().map(|removal| removal.slots).collect());
+        let runs: Vec<_> = wanted.stretches().iter().flat_map(|slots| self.shelves.reinstate(*slots)).collect();
+        runs.iter().filter_map(|run| run.loss()).for_each(|damage| self.report_damage(damage));
+        self.add_runs([]);
+    }
+
+    /// Forgets how far its epochs had got. That is the only way for a stage to go back, so every slot must be
+    /// [discarding](Self::discarding).
+    pub fn forget_stages(&mut self) {
+        assert!(self.discarding().covers(Slots::ALL), "records that stay in use keep their stages");
+        self.current.stages = Arc::default();
+    }
+
+    /// The slots whose records have yet to be discarded or withdrawn.
+    pub fn discarding(&self) -> SlotSet {
+        self.removals.iter().filter(|removal| removal.kind != Kind::Replace).map(|removal| removal.slots).collect()
+    }
+
+    pub(super) fn remove(&mut self, slots: Slots, kind: Kind) {
+        self.removals.push(Removal { checkpoint: self.last_checkpoint() + 1, slots, kind });
+    }
+
+    /// Carries out the removals that the last flushed checkpoint covers, in the order in which they were asked for.
+    pub(super) fn finish_removals(&mut self) {
+        let flushed = self.flushed_number;
+        for Removal { slots, kind, .. } in self.removals.extract_if(.., |removal| removal.checkpoint <= flushed) {
+            if kind != Kind::Replace {
+                self.shelves.withdraw(slots);
+                self.upkeep.note_emptied(slots);
+            }
+            if kind != Kind::Withdraw {
+                self.shelves.cut_withdrawn(slots);
+            }
+        }
+    }
+}
