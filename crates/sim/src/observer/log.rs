@@ -33,8 +33,8 @@ pub struct Log {
     /// The spends that the books count, although a recovery found no copy of some of their records.
     pub(super) unrecorded: BTreeSet<SpendId>,
     time_error_max: Duration,
-    /// Whether a recovery has refilled a range from a store that had followed a fork, and holds that fork's records.
-    pub(super) has_foreign_source: bool,
+    /// Where stores stood that had followed a fork, and hold its records, when a recovery refilled a range from them.
+    pub(super) foreign_sources: Vec<Mark>,
 }
 
 pub(super) struct Logged {
@@ -79,7 +79,7 @@ impl Log {
             records,
             spends,
             unrecorded,
-            has_foreign_source: false,
+            foreign_sources: Vec::new(),
             time_error_max,
         }
     }
@@ -121,7 +121,7 @@ impl Log {
     }
 
     pub(crate) fn has_foreign_records(&self) -> bool {
-        self.has_foreign_source
+        !self.foreign_sources.is_empty()
     }
 
     pub(crate) fn head(&self) -> Mark {
@@ -227,7 +227,8 @@ impl Log {
         self.ledger.apply_recovery(position, recovery);
         self.check_zones(&recovery.voters)?;
         let Some(sources) = &recovery.sources else { return Ok(()) };
-        self.has_foreign_source |= sources.iter().any(|source| !self.holds(source.head));
+        let foreign: Vec<_> = sources.iter().map(|source| source.head).filter(|head| !self.holds(*head)).collect();
+        self.foreign_sources.extend(foreign);
         let entries = &self.entries;
         // A source that has left this history is not counted on for any record.
         let holds = |head: Mark, mark: Mark| {

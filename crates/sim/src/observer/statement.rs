@@ -134,12 +134,16 @@ fn is_true(lookup: &Lookup, answer: &Answer, reply: &ReadReply, log: &Log, tree:
     };
     let own = log.records(&lookup.key);
     let is_unwritten = !own.iter().any(|written| written.stands_at(reply.mark.position) && in_scope(&written.record));
-    let foreign = tree.branches.iter().filter(|_| log.has_foreign_source);
+    let foreign = tree.branches.iter().filter(|_| log.has_foreign_records());
     let written = own.iter().filter(|written| written.position <= reply.position_after);
     let mut written =
         written.chain(foreign.flat_map(|branch| branch.records(&lookup.key))).map(|Written { record, .. }| record);
-    let view = log.view_at(reply.position_after);
-    let is_archived = |epoch| view.epoch(epoch).is_some_and(|epoch| epoch.state == EpochState::Archived);
+    // A source from a fork also cannot undo what that fork archived. Signers refuse nothing for such an answer.
+    let view_of = |head: &Mark| tree.holding(*head).next().map(|branch| branch.view_at(head.position));
+    let is_archived = |epoch| {
+        let mut views = log.foreign_sources.iter().filter_map(view_of).chain([log.view_at(reply.position_after)]);
+        views.any(|view| view.epoch(epoch).is_some_and(|epoch| epoch.state == EpochState::Archived))
+    };
     match (answer, lookup.scope) {
         (Answer::Unavailable, _) => true,
         (Answer::Absent, _) => is_unwritten,
