@@ -2,6 +2,7 @@
 
 use clap::{Parser, ValueEnum};
 use std::collections::BTreeMap;
+use std::io::{self, Write};
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::process::ExitCode;
@@ -61,26 +62,34 @@ struct Tally {
 }
 
 impl Tally {
-    fn add(&mut self, seed: u64, report: Report) {
+    fn add(&mut self, seed: u64, report: Report) -> io::Result<()> {
         self.seeds += 1;
         self.spends += report.spends;
         self.faults += report.faults;
         self.elapsed += report.elapsed;
-        report.figures.iter().for_each(|figures| println!("seed {seed}: {figures}"));
+        report.figures.iter().try_for_each(|figures| writeln!(io::stdout(), "seed {seed}: {figures}"))?;
         if let Some(violation) = report.violation {
             self.failed += 1;
-            println!("seed {seed} failed at {:.3?}: {violation}", report.elapsed);
+            writeln!(io::stdout(), "seed {seed} failed at {:.3?}: {violation}", report.elapsed)?;
         }
         for (name, count) in report.coverage.0 {
             let (seeds, total) = self.paths.entry(name).or_default();
             *seeds += u64::from(count > 0);
             *total += count;
         }
+        Ok(())
     }
 }
 
-fn main() -> ExitCode {
-    let options = Options::parse();
+fn main() -> io::Result<ExitCode> {
+    match search(&Options::parse()) {
+        // Its reader has seen enough, as `head` does.
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(ExitCode::FAILURE),
+        result => result,
+    }
+}
+
+fn search(options: &Options) -> io::Result<ExitCode> {
     let mut threads = options.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
     if let Some(level) = options.trace {
         tracing_subscriber::fmt()
@@ -116,24 +125,29 @@ fn main() -> ExitCode {
             scope.spawn(move || std::iter::from_fn(take_seed).all(|seed| sender.send((seed, play(seed))).is_ok()));
         }
         for (seed, report) in reports {
-            tally.add(seed, report);
+            tally.add(seed, report)?;
             stop.store(options.fail_fast && tally.failed > 0, Ordering::Relaxed);
             if tally.seeds.is_multiple_of(1000) {
-                eprintln!("{} seeds so far, {} failed", tally.seeds, tally.failed);
+                writeln!(io::stderr(), "{} seeds so far, {} failed", tally.seeds, tally.failed)?;
             }
         }
-    });
+        io::Result::Ok(())
+    })?;
 
     let Tally { seeds, failed, spends, faults, elapsed, paths } = tally;
+    let mut out = io::stdout();
     if options.coverage {
-        println!("{:>8} {:>12}  path", "seeds", "times");
-        paths.iter().for_each(|(name, (seeds, total))| println!("{seeds:>8} {total:>12}  {name}"));
+        writeln!(out, "{:>8} {:>12}  path", "seeds", "times")?;
+        paths.iter().try_for_each(|(name, (seeds, total))| writeln!(out, "{seeds:>8} {total:>12}  {name}"))?;
     }
     let took = started.elapsed();
-    println!("{seeds} seeds, {failed} failed: {spends} spends, {faults} faults, {elapsed:.0?} simulated in {took:.1?}");
+    writeln!(
+        out,
+        "{seeds} seeds, {failed} failed: {spends} spends, {faults} faults, {elapsed:.0?} simulated in {took:.1?}"
+    )?;
     if failed == 0 {
-        return ExitCode::SUCCESS;
+        return Ok(ExitCode::SUCCESS);
     }
-    println!("To replay one: tallow-sim SEED --trace");
-    ExitCode::FAILURE
+    writeln!(out, "To replay one: tallow-sim SEED --trace")?;
+    Ok(ExitCode::FAILURE)
 }
