@@ -18,6 +18,7 @@ use tallow_protocol::{
 use tallow_runtime::{
     Authority, Credentials, Driver, Handle, Identity, Remote, Settings, block_on, listen, new_context,
 };
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::spawn_local;
 
 const SEQUENCER: NodeId = NodeId(1);
@@ -199,6 +200,36 @@ fn messages_arrive_in_order_and_replies_take_the_same_link() {
             assert!(signer.messages().into_iter().eq(expected));
         }
         assert!(sequencer.handle.peek(|recorder| recorder.messages.iter().all(|(from, _)| from.node == SIGNER)));
+    });
+}
+
+#[test]
+fn a_paused_peer_is_offered_one_handshake_at_a_time() {
+    run(async |mut bank| {
+        // Nothing accepts from the sequencer's socket, as if its process were paused.
+        let signer = bank.start(SIGNER);
+        for failures in 1..=2 {
+            signer.send(SEQUENCER, barrier(0));
+            signer.until(|recorder| recorder.unreachable == failures).await;
+        }
+        let waiting = std::iter::from_fn(|| bank.listeners[&SEQUENCER].accept().ok()).count();
+        assert!((1..=2).contains(&waiting), "{waiting} connections are waiting");
+        let _sequencer = bank.start(SEQUENCER);
+        signer.reach_sequencer(1).await;
+    });
+}
+
+#[test]
+fn an_attempt_that_was_given_up_before_the_node_woke_is_not_answered() {
+    run(async |mut bank| {
+        let mut stale = tokio::net::TcpStream::connect(&bank.member(SEQUENCER).address).await.unwrap();
+        // TLS would answer these bytes with an alert.
+        stale.write_all(b"no handshake").await.unwrap();
+        stale.shutdown().await.unwrap();
+        let sequencer = bank.start(SEQUENCER);
+        bank.start(SIGNER).reach_sequencer(1).await;
+        assert_eq!(stale.read(&mut [0]).await.unwrap_or(0), 0);
+        assert_eq!(sequencer.metric("peer_refused_connections").await, 0.0);
     });
 }
 

@@ -6,12 +6,14 @@ use crate::Identity;
 use std::rc::Rc;
 use std::time::Duration;
 use tallow_protocol::Peer;
+use tokio::net::TcpStream;
+use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// The least time between attempts, so that a machine that resends at once cannot spin.
 const PAUSE: Duration = Duration::from_millis(50);
-/// While attempts hang, another starts this often. TCP itself would wait a second, then two, then four.
+/// While no attempt reaches the peer's machine, another starts this often. TCP itself would wait a second, then two.
 const STAGGER: Duration = Duration::from_millis(200);
 /// Earlier attempts carry on meanwhile, so that a slow path still connects.
 const ATTEMPT_TIME_MAX: Duration = Duration::from_secs(3);
@@ -21,7 +23,7 @@ const WAITS_MAX: u32 = 5;
 /// Runs for as long as the node is a member.
 pub(super) async fn keep_link(transport: Rc<Transport>, peer: Peer, link: Rc<Link>) {
     let node = peer.node;
-    let mut attempts = JoinSet::new();
+    let mut attempts = Attempts::default();
     let mut last_complaint = None;
     loop {
         while link.queue.borrow().is_empty() {
@@ -34,7 +36,7 @@ pub(super) async fn keep_link(transport: Rc<Transport>, peer: Peer, link: Rc<Lin
         let error =
             match connect(&transport, identity, &address, &mut attempts).await.and_then(|it| it.checked(&transport)) {
                 Ok(session) => {
-                    attempts = JoinSet::new();
+                    attempts = Attempts::default();
                     transport.rejections.borrow_mut().remove(&member.name);
                     if last_complaint.take().is_some() {
                         tracing::info!(peer = member.name, "connected again");
@@ -56,7 +58,13 @@ pub(super) async fn keep_link(transport: Rc<Transport>, peer: Peer, link: Rc<Lin
     transport.give_up(peer, &link);
 }
 
-type Attempts = JoinSet<Option<Result<Session, LinkError>>>;
+#[derive(Default)]
+struct Attempts {
+    tasks: JoinSet<Option<Result<Session, LinkError>>>,
+    /// Held by an attempt while it shakes hands. The kernel of a paused peer accepts every connection, and a handshake
+    /// on each would keep both ends busy just as the peer wakes.
+    handshake: Rc<Mutex<()>>,
+}
 
 async fn connect(
     transport: &Transport,
@@ -65,16 +73,24 @@ async fn connect(
     attempts: &mut Attempts,
 ) -> Result<Session, LinkError> {
     // What ended while nobody was waiting is old news.
-    while attempts.try_join_next().is_some() {}
+    while attempts.tasks.try_join_next().is_some() {}
     for _ in 0..WAITS_MAX {
-        let credentials = &transport.credentials;
-        let attempt = handshake::dial(credentials.identity(), credentials.current(), peer, address.to_owned());
-        attempts.spawn_local(async { timeout(ATTEMPT_TIME_MAX, attempt).await.ok() });
+        if attempts.handshake.try_lock().is_ok() {
+            let (own, tls) = (transport.credentials.identity(), transport.credentials.current());
+            let (address, turn) = (address.to_owned(), attempts.handshake.clone());
+            let attempt = async move {
+                let addresses = names::resolve(&address).await.map_err(LinkError::UnknownName)?;
+                let socket = TcpStream::connect(&addresses[..]).await?;
+                let _turn = turn.lock().await;
+                handshake::dial(own, tls, peer, socket).await
+            };
+            attempts.tasks.spawn_local(async { timeout(ATTEMPT_TIME_MAX, attempt).await.ok() });
+        }
         let mut stagger = std::pin::pin!(sleep(STAGGER));
         loop {
             tokio::select! {
                 biased;
-                Some(ended) = attempts.join_next() => if let Ok(Some(result)) = ended { return result },
+                Some(ended) = attempts.tasks.join_next() => if let Ok(Some(result)) = ended { return result },
                 () = &mut stagger => break,
             }
         }

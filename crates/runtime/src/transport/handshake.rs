@@ -3,7 +3,7 @@
 //! After TLS the dialler's [`greeting`] holds its role and its id, which must be those in its certificate. The other
 //! side's says whether it admits the dialler.
 
-use super::{LinkError, Transport, greeting, names};
+use super::{LinkError, Transport, greeting};
 use crate::Identity;
 use crate::credentials::Tls;
 use rustls::pki_types::CertificateDer;
@@ -63,11 +63,14 @@ impl Trust {
     }
 }
 
-pub(super) async fn dial(own: Identity, tls: Arc<Tls>, peer: Identity, address: String) -> Result<Session, LinkError> {
-    let addresses = names::resolve(&address).await.map_err(LinkError::UnknownName)?;
-    let socket = prepare(TcpStream::connect(&addresses[..]).await?)?;
+pub(super) async fn dial(
+    own: Identity,
+    tls: Arc<Tls>,
+    peer: Identity,
+    socket: TcpStream,
+) -> Result<Session, LinkError> {
     let connector = TlsConnector::from(tls.client.clone());
-    let mut stream = Stream::from(connector.connect(peer.server_name(), socket).await?);
+    let mut stream = Stream::from(connector.connect(peer.server_name(), prepare(socket)?).await?);
     greeting::send(&mut stream, &borsh::to_vec(&(own.role, own.id))?).await?;
     greeting::receive(&mut stream).await?;
     if stream.read_u8().await? != 1 {

@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 use tallow_protocol::Peer;
+use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -42,7 +43,17 @@ async fn serve(
     permit: OwnedSemaphorePermit,
     last_link: Rc<Cell<u32>>,
 ) {
-    let session = match tokio::time::timeout(HANDSHAKE_TIME_MAX, handshake::answer(&transport, socket)).await {
+    let answer = async {
+        // While this process is paused, its kernel accepts attempt after attempt from each peer, which gives them up.
+        // Answering them all would hold up the first payments after it wakes. Tokio takes an accepted socket to be ready
+        // without asking the kernel, so the socket is registered afresh.
+        let socket = TcpStream::from_std(socket.into_std()?)?;
+        if socket.ready(Interest::READABLE).await?.is_read_closed() {
+            return Err(LinkError::Closed);
+        }
+        handshake::answer(&transport, socket).await
+    };
+    let session = match tokio::time::timeout(HANDSHAKE_TIME_MAX, answer).await {
         Ok(Ok(session)) => session,
         // Diallers abandon their spare attempts, and that is no refusal.
         Ok(Err(LinkError::Io(error))) if error.kind() != io::ErrorKind::InvalidData => return,
