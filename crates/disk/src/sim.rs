@@ -26,6 +26,7 @@ struct Device {
     unsynced_names: Vec<NameChange>,
     writes: u64,
     bytes_written: u64,
+    syncs: u64,
     writes_max: u64,
     capacity: Option<u64>,
     cached_percent: u8,
@@ -70,6 +71,7 @@ impl SimDisk {
             unsynced_names: Vec::new(),
             writes: 0,
             bytes_written: 0,
+            syncs: 0,
             writes_max: u64::MAX,
             capacity: None,
             cached_percent: 50,
@@ -129,6 +131,11 @@ impl SimDisk {
     /// How many bytes have been written to files.
     pub fn bytes_written(&self) -> u64 {
         lock(&self.0).bytes_written
+    }
+
+    /// How many times a file or the names have been synced.
+    pub fn syncs(&self) -> u64 {
+        lock(&self.0).syncs
     }
 
     /// Limits the total size of the files. Growth past it fails with [`ErrorKind::StorageFull`].
@@ -309,6 +316,7 @@ impl Disk for Mount {
 
     fn sync_names(&self) -> io::Result<()> {
         let mut device = self.for_writing()?;
+        device.syncs += 1;
         device.synced_names = device.names.clone();
         device.unsynced_names.clear();
         Ok(())
@@ -368,7 +376,8 @@ impl File for Handle {
     }
 
     fn sync(&self) -> io::Result<()> {
-        let _device = self.mount.for_writing()?;
+        let mut device = self.mount.for_writing()?;
+        device.syncs += 1;
         lock(&self.inode).sync();
         Ok(())
     }

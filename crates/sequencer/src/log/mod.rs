@@ -40,6 +40,8 @@ pub(crate) struct Log {
     sequence_durable: u64,
     /// The state in the last segment's checkpoint.
     checkpoint: Bytes,
+    /// The position and state that the next write begins a segment with, once the last is full.
+    next_checkpoint: Option<(Position, Bytes)>,
     terms: Terms,
     /// The entries after `hot_after`.
     hot: VecDeque<LogEntry>,
@@ -123,6 +125,7 @@ impl Log {
     pub fn replace(&mut self, state: &State, encoded: Bytes) {
         let id = state.id;
         self.hot.clear();
+        self.next_checkpoint = None;
         self.hot_after_hash = state.mark().hash;
         (self.hot_after, self.written, self.unwritten_bytes) = (id.position, id.position, 0);
         (self.terms, self.checkpoint, self.replaced) = (Terms(vec![id]), encoded, true);

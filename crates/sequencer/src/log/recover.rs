@@ -13,6 +13,7 @@ use super::writer::{Tail, Writer};
 use crate::group::{check_zones, membership};
 use crate::state::State;
 use crate::{Config, Error, encode};
+use std::io::ErrorKind;
 use std::sync::Arc;
 use tallow_disk::Disk;
 use tallow_protocol::message::peer::LogId;
@@ -70,6 +71,7 @@ pub(crate) fn recover(
     memory: &dyn Disk,
     random: &mut fastrand::Rng,
 ) -> Result<Recovered, Error> {
+    name_used_spare(&*disk)?;
     // A killed process may have left changes that we can see but that a power loss would undo.
     disk.sync_names()?;
     let sequences = sequences(&*disk)?;
@@ -107,6 +109,27 @@ pub(crate) fn recover(
 
 fn sequences(disk: &dyn Disk) -> Result<Vec<u64>, Error> {
     Ok(disk.list()?.iter().filter_map(|name| Segment::sequence_in(name)).collect())
+}
+
+/// Names the spare as the next segment if it had become that, and the new name was lost or not yet given.
+fn name_used_spare(disk: &dyn Disk) -> Result<(), Error> {
+    let Some(sequence) = sequences(disk)?.last().map(|last| last + 1) else { return Ok(()) };
+    let spare = match disk.open(SPARE) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        other => other?,
+    };
+    let mut head = vec![0; spare.size()?.min(frame::BLOCK_BYTES as u64) as usize];
+    spare.read_at(&mut head, 0)?;
+    if frame::scan(&head, sequence, None)?.reach.is_none() {
+        return Ok(());
+    }
+    spare.sync()?;
+    // A first frame that is merely torn was never relied on.
+    let scan = frame::scan(&spare.read_all()?, sequence, None)?;
+    if scan.intact > 0 || scan.corrupt {
+        disk.rename(SPARE, &Segment::name(sequence))?;
+    }
+    Ok(())
 }
 
 /// Replays the newest segment whose checkpoint is whole. Also says how far entries that are now lost reached.
@@ -180,6 +203,7 @@ impl Log {
             segments: segments.into(),
             sequence_durable: 0,
             checkpoint: encode(state).into(),
+            next_checkpoint: None,
             terms: Terms(terms),
             hot: Default::default(),
             hot_after: state.position(),

@@ -109,14 +109,15 @@ pub(crate) struct Tidied {
 
 impl Tidy {
     pub fn run(self) -> Tidied {
-        let result = match self.chore {
+        // The newest segment's name may not be synced yet. It must outlast any file that is removed or made the spare.
+        let result = self.disk.sync_names().and_then(|()| match self.chore {
             Chore::Recycle(sequence) => self.make_spare(&Segment::name(sequence)),
             Chore::Delete(sequence) => remove_if_present(&*self.disk, &Segment::name(sequence)),
             Chore::Fill(bytes) => match self.fill(bytes) {
                 Ok(()) => self.make_spare(SPARE_UNFINISHED),
                 Err(error) => remove_if_present(&*self.disk, SPARE_UNFINISHED).and(Err(error)),
             },
-        };
+        });
         Tidied { chore: self.chore, result }
     }
 

@@ -1,7 +1,8 @@
 //! Brings the files up to the log in memory.
 //!
 //! One write is under way at a time. Appending and replicating go on meanwhile, and all that has gathered becomes
-//! the next frame, so batches grow with the load and nothing ever waits for one to fill.
+//! the next frame, so batches grow with the load and nothing ever waits for one to fill. A write is one
+//! sync, even when it begins a segment, so that a slow disk costs a commit two syncs at most.
 
 use super::Log;
 use super::frame::{Checkpoint, Frame, FrameEnd, Promises, Segment};
@@ -16,6 +17,8 @@ use tallow_protocol::{NodeId, Position};
 
 /// The name of a new segment until its checkpoint is on disk, when there was no spare.
 pub(super) const UNNAMED: &str = "next";
+/// A segment grows to this many times its size while no spare is ready, since a new file takes three syncs.
+const OVERRUN_FACTOR_MAX: u64 = 3;
 
 #[derive(Debug)]
 pub(crate) struct Writer {
@@ -68,19 +71,31 @@ impl Writer {
         random: &mut fastrand::Rng,
     ) -> Write {
         let tail = self.tail.take().expect("one write at a time");
-        let frame = (!log.replaced).then(|| log.frame(log.written, promises.clone(), state.position()));
-        let size = tail.end.offset + log.unwritten_bytes as u64;
-        let is_full = size >= self.segment_bytes.max(2 * tail.checkpoint_bytes);
-        let rolls = log.replaced || is_full || (!tail.was_spare && self.spares.spare == Spare::Ready);
-        if let Some(current) = log.segments.back_mut() {
-            current.bytes = current.bytes.max(size);
-        }
-        let roll = rolls.then(|| self.roll(log, state, promises.clone(), tail.sequence + 1, random));
+        let step = if log.replaced || log.next_checkpoint.is_some() {
+            Step::Roll(self.roll(log, state, promises.clone(), tail.sequence + 1, random))
+        } else {
+            let size = tail.end.offset + log.unwritten_bytes as u64;
+            if let Some(current) = log.segments.back_mut() {
+                current.bytes = current.bytes.max(size);
+            }
+            // A segment must hold every entry up to the next one's checkpoint, and this frame sees to that.
+            log.next_checkpoint = self.is_full(&tail, size).then(|| (state.position(), encode(state).into()));
+            Step::Append(log.frame(log.written, promises.clone(), state.position()))
+        };
         let reach = log.last().max(promises.lost.unwrap_or_default());
         let revokes = self.written.1 && !trusted;
         (log.written, log.unwritten_bytes, self.written) = (log.last().position, 0, (promises, trusted));
         let note = Note { synced: tail.end, reach, trusted };
-        Write { marker: self.marker.clone(), tail, frame, roll, note, revokes }
+        Write { marker: self.marker.clone(), tail, step, note, revokes }
+    }
+
+    /// Whether a segment of this size should be followed by another.
+    fn is_full(&self, tail: &Tail, size: u64) -> bool {
+        let full = self.segment_bytes.max(2 * tail.checkpoint_bytes);
+        match self.spares.spare {
+            Spare::Ready => size >= full || !tail.was_spare,
+            Spare::None | Spare::Taken => size >= OVERRUN_FACTOR_MAX * full,
+        }
     }
 
     /// Begins a segment in memory, with a checkpoint and the entries after it.
@@ -97,8 +112,10 @@ impl Writer {
             log.hot_after
         } else {
             log.evict_through(log.segments.back().map_or(0, |segment| segment.after));
-            log.checkpoint = encode(state).into();
-            state.position()
+            let (after, encoded) =
+                log.next_checkpoint.take().unwrap_or_else(|| (state.position(), encode(state).into()));
+            log.checkpoint = encoded;
+            after
         };
         let takes_spare = self.spares.spare == Spare::Ready;
         if takes_spare {
@@ -136,33 +153,35 @@ impl Log {
     }
 }
 
-/// The job of adding a frame, beginning a segment, or both.
+/// The job of adding a frame, which may be the first of a segment.
 #[derive(Debug)]
 pub(crate) struct Write {
     marker: Marker,
     tail: Tail,
-    frame: Option<Frame>,
-    roll: Option<Roll>,
+    step: Step,
     note: Note,
     /// Whether the marker has vouched for the disk until now, and no longer may.
     revokes: bool,
 }
 
+#[derive(Debug)]
+enum Step {
+    Append(Frame),
+    Roll(Roll),
+}
+
 impl Write {
     pub fn run(self) -> Result<Tail, Error> {
-        let Self { marker, mut tail, frame, roll, note, revokes } = self;
+        let Self { marker, mut tail, step, note, revokes } = self;
         if revokes {
             // The frame records a higher incarnation, and a marker also vouches for the frame after the one that it names.
             marker.write(Note { reach: LogId::default(), ..note })?;
         }
-        if let Some(frame) = frame {
-            tail.append(&frame, note.reach)?;
-            marker.write(Note { synced: tail.end, ..note })?;
+        match step {
+            Step::Append(frame) => tail.append(&frame, note.reach)?,
+            Step::Roll(roll) => tail = roll.run(tail.end, note.reach)?,
         }
-        if let Some(roll) = roll {
-            tail = roll.run(tail.end, note.reach)?;
-            marker.write(Note { synced: tail.end, ..note })?;
-        }
+        marker.write(Note { synced: tail.end, ..note })?;
         Ok(tail)
     }
 }
@@ -185,6 +204,9 @@ impl Roll {
 
 impl Tail {
     /// The file gets its name only once its first frame is synced, so a bad first frame is never merely torn.
+    ///
+    /// A spare's new name is not synced here, since a start also finds the segment under the old one. Every later change
+    /// of a name waits for that sync.
     pub(super) fn begin(
         disk: &dyn Disk,
         Segment { sequence, salt, .. }: Segment,
@@ -192,13 +214,18 @@ impl Tail {
         first: &Frame,
         reach: LogId,
     ) -> Result<Self, Error> {
-        let (name, file) = if was_spare { (SPARE, disk.open(SPARE)?) } else { (UNNAMED, disk.create(UNNAMED)?) };
+        let file = if was_spare { disk.open(SPARE)? } else { disk.create(UNNAMED)? };
         let end = FrameEnd { salt, offset: 0 };
         let mut tail = Self { file, sequence, end, checkpoint_bytes: 0, was_spare, buffer: Vec::new() };
         tail.append(first, reach)?;
         tail.checkpoint_bytes = tail.end.offset;
-        disk.rename(name, &Segment::name(sequence))?;
-        disk.sync_names()?;
+        if was_spare {
+            disk.rename(SPARE, &Segment::name(sequence))?;
+        } else {
+            disk.sync_names()?;
+            disk.rename(UNNAMED, &Segment::name(sequence))?;
+            disk.sync_names()?;
+        }
         Ok(tail)
     }
 

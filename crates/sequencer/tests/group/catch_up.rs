@@ -73,9 +73,10 @@ fn slow_syncs_at_two_sequencers_delay_a_commit_by_two_syncs_at_most() {
     for slow in [[0, 1], [1, 2]] {
         let mut rig = loaded_rig(2);
         let roles = rig.roles();
-        slow.into_iter().for_each(|role| rig.node(roles[role]).job_micros = 100_000..100_001);
+        slow.into_iter().for_each(|role| rig.node(roles[role]).sync_time = ms(100));
         let mut ends = Vec::new();
-        for tick in 0..6000 {
+        // That is long enough to fill two segments.
+        for tick in 0..24_000 {
             send_load(&mut rig, roles[0], tick);
             rig.run(TICK);
             rig.inbox.clear();
@@ -84,5 +85,7 @@ fn slow_syncs_at_two_sequencers_delay_a_commit_by_two_syncs_at_most() {
             let age = TICK * (ends.len() - ends.partition_point(|&last| last <= status.committed)) as u32;
             assert!(age < ms(210), "an entry has waited for {age:?} with {slow:?} slow");
         }
+        let names = rig.node(roles[1]).disk.mount().list().unwrap();
+        assert!(names.iter().filter(|name| name.starts_with("log-")).count() >= 5, "{names:?}");
     }
 }

@@ -16,6 +16,8 @@ fn restore(rig: &mut Rig, disks: &[SimDisk; 2]) {
         rig.node(id).disk = disk.copy();
     }
     rig.observers.values_mut().for_each(|seen| *seen = Seen::default());
+    // A message that is still on its way would tell the restored sequencers what they have lost.
+    rig.run(ms(10));
     [1, 2].into_iter().for_each(|id| rig.start(id));
 }
 

@@ -35,7 +35,7 @@ pub(crate) struct Speed {
     pub cpu: u32,
     pub disk: u32,
     pub link: u32,
-    /// What is added to each job that waits for the disk to sync.
+    /// What is added to each sync.
     pub sync_delay: Duration,
     /// What is added to each message that it sends to another node.
     pub send_delay: Duration,
@@ -91,7 +91,7 @@ impl World {
         let (work, wait_max) = match job.cost {
             Some(cost) => (cost * speed.cpu, HAND_OVER_MAX),
             None if job.pool == Pool::Background => (Duration::ZERO, usual * 4),
-            None => (speed.sync_delay, usual),
+            None => (Duration::ZERO, usual),
         };
         let longest = wait_max.max(self.nodes[&id].sluggish) / 2;
         let (now, time) = (self.now, work / 2 + self.random.span(longest / 32, longest));
@@ -102,8 +102,9 @@ impl World {
         time
     }
 
-    /// What is added to a job for the bytes that it has written.
-    pub(super) fn write_time(&self, id: NodeId, bytes: u64) -> Duration {
-        DISK_BYTE_TIME * self.nodes[&id].speed.disk * bytes as u32
+    /// What is added to a job for the bytes that it has written, and the syncs that it has made.
+    pub(super) fn write_time(&self, id: NodeId, bytes: u64, syncs: u64) -> Duration {
+        let speed = self.nodes[&id].speed;
+        DISK_BYTE_TIME * speed.disk * bytes as u32 + speed.sync_delay * syncs as u32
     }
 }

@@ -212,11 +212,11 @@ impl World {
             Work::Turn if running.turn_at <= now => self.turn(id),
             Work::Turn => {}
             Work::RunJob(job) => {
-                let written_before = disk.bytes_written();
+                let (written_before, syncs_before) = (disk.bytes_written(), disk.syncs());
                 running.process.run_job(job.id);
-                let written = disk.bytes_written() - written_before;
+                let (written, syncs) = (disk.bytes_written() - written_before, disk.syncs() - syncs_before);
                 if !self.meets_doom(id) {
-                    let at = now + self.half_job_time(id, job) + self.write_time(id, written);
+                    let at = now + self.half_job_time(id, job) + self.write_time(id, written, syncs);
                     self.schedule_work(at, id, Work::FinishJob(job));
                 }
             }
