@@ -7,21 +7,27 @@ report and the hosts' logs to `report`.
 
 A fault is KIND:TARGET or KIND:TARGET:SECONDS, such as pause:leader or throttle:store:8.
 
-  kinds    none, kill, pause, throttle (it runs for 10 ms in every 100), cut, deafen (these two need `nft`)
-  targets  leader, follower, zone (the leader's), or the store, signer or gateway of the leader's zone
+  kinds    none, kill, reboot (a kill that also empties its memory folder), pause, cut, deafen,
+           throttle (it runs for 10 ms in every 100), slow-syncs (each takes 100 ms more)
+  targets  leader, follower, followers, quorum (the leader and a follower), zone (the leader's),
+           or the store, signer or gateway of the leader's zone
 
-`cut` and `deafen` act on the target's whole machine, or on the links out of its zone.
+`cut` and `deafen` need `nft`, and act on the target's whole machine, or on the links out of its zone. `slow-syncs` needs
+`--slow-disk`.
 """
 
 import argparse
 import contextlib
 import json
+import os
 import random
+import shutil
 import signal
 import socket
 import statistics
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 import tomllib
@@ -31,12 +37,10 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
-KINDS = ("none", "kill", "pause", "throttle", "cut", "deafen")
-TARGETS = ("leader", "follower", "zone", "store", "signer", "gateway")
-# A fault strikes this far into its first second. Payments are counted by the second in which they fell due.
-OFFSET_S = 0.5
-# A slow node should have been worked around after this many whole seconds.
-SETTLE_S = 3
+KINDS = ("none", "kill", "reboot", "pause", "throttle", "slow-syncs", "cut", "deafen")
+TARGETS = ("leader", "follower", "followers", "quorum", "zone", "store", "signer", "gateway")
+# A slow node should have been worked around after this many seconds.
+SETTLE_S = 2
 SAMPLE_PERIOD_S = 0.25
 POSITIONS = {"sequencer": "tallow_sequencer_committed_position", "store": "tallow_store_position"}
 
@@ -45,6 +49,14 @@ class Fault(NamedTuple):
     kind: str
     target: str
     seconds: int
+
+    @property
+    def offset_s(self) -> float:
+        """How far into its first second it strikes.
+
+        Payments are counted by the second in which they fell due, so a long fault must settle at the start of one.
+        """
+        return 1.0 if self.seconds > SETTLE_S else 0.5
 
 
 class Node(NamedTuple):
@@ -94,15 +106,23 @@ def log(**event: object) -> None:
 
 
 class Machine:
-    def __init__(self, args: argparse.Namespace) -> None:
+    def __init__(self, args: argparse.Namespace, memory: Path) -> None:
         self.args = args
+        self.memory = memory
         self.nodes = read_nodes(args.bank)
         self.own = [node for node in self.nodes if node.host == args.host]
         self.processes: dict[Node, subprocess.Popen[bytes]] = {}
 
     def start(self, node: Node) -> None:
         bundle = self.args.bank / "machines" / node.machine / node.name
-        self.processes[node] = subprocess.Popen([self.args.tallow, "node", bundle], stdout=sys.stderr)
+        command, env = [self.args.tallow, "node", bundle], dict(os.environ)
+        if node.role == "sequencer":
+            command += [f"--memory-dir={self.memory / node.name}"]
+            env |= {"LD_PRELOAD": self.args.slow_disk, "SLOW_DISK": str(self.memory)}
+        self.processes[node] = subprocess.Popen(command, stdout=sys.stderr, env=env)
+
+    def is_down(self, node: Node) -> bool:
+        return node.name in self.args.down or node.zone in self.args.down
 
     def kill(self, node: Node) -> None:
         self.processes[node].kill()
@@ -115,19 +135,26 @@ class Machine:
     def sample(self, node: Node) -> None:
         while True:
             if found := metrics(node):
-                term, timeout = (found.get(f"tallow_sequencer_{it}") for it in ("term", "election_timeout_seconds"))
-                log(node=node.name, position=found[POSITIONS[node.role]], term=term, timeout=timeout)
+                names = ("term", "leads", "election_timeout_seconds")
+                figures = {name: found.get(f"tallow_sequencer_{name}") for name in names}
+                log(node=node.name, position=found[POSITIONS[node.role]], **figures)
             time.sleep(SAMPLE_PERIOD_S)
 
     def victims(self, target: str) -> list[Node]:
-        sequencers = [node for node in self.nodes if node.role == "sequencer"]
-        index = next((at for at, node in enumerate(sequencers) if metrics(node).get("tallow_sequencer_leads")), None)
-        if index is None:
+        sequencers = [node for node in self.nodes if node.role == "sequencer" and not self.is_down(node)]
+        leader = next((node for node in sequencers if metrics(node).get("tallow_sequencer_leads")), None)
+        if leader is None:
             return []
-        if target in ("leader", "follower"):
-            return [sequencers[index if target == "leader" else index - 1]]
-        zone = [node for node in self.nodes if node.zone == sequencers[index].zone]
-        return zone if target == "zone" else [node for node in zone if node.role == target][:1]
+        follower = sequencers[sequencers.index(leader) - 1]
+        zone = [node for node in self.nodes if node.zone == leader.zone]
+        groups = {
+            "leader": [leader],
+            "follower": [follower],
+            "followers": [node for node in sequencers if node != leader],
+            "quorum": [leader, follower],
+            "zone": zone,
+        }
+        return groups.get(target, [node for node in zone if node.role == target][:1])
 
     @contextlib.contextmanager
     def firewall(self, fault: Fault, victims: list[Node]) -> Iterator[None]:
@@ -147,7 +174,7 @@ class Machine:
             subprocess.run(["nft", "delete", "table", "ip", "tallow_bench"], check=True)
 
     def strike(self, fault: Fault, second: int) -> None:
-        start = self.args.start_at + second + OFFSET_S
+        start = self.args.start_at + second + fault.offset_s
         end = start + fault.seconds
         sleep_until(start - 0.3)
         victims = self.victims(fault.target)
@@ -157,11 +184,13 @@ class Machine:
         sleep_until(start)
         log(fault=fault, second=second, victims=[node.name for node in own])
         match fault.kind:
-            case "kill":
+            case "kill" | "reboot":
                 self.signal(own, signal.SIGKILL)
                 sleep_until(end)
                 for node in own:
                     self.kill(node)
+                    if fault.kind == "reboot" and node.role == "sequencer":
+                        shutil.rmtree(self.memory / node.name)
                     self.start(node)
             case "pause":
                 self.signal(own, signal.SIGSTOP)
@@ -172,6 +201,13 @@ class Machine:
                     for number, seconds in ((signal.SIGSTOP, 0.09), (signal.SIGCONT, 0.01)):
                         self.signal(own, number)
                         time.sleep(seconds)
+            case "slow-syncs":
+                limits = [self.memory / str(self.processes[node].pid) for node in own]
+                for file in limits:
+                    file.write_text(f"{1 << 40} 100000")
+                sleep_until(end)
+                for file in limits:
+                    file.unlink()
             case "cut" | "deafen":
                 with self.firewall(fault, victims):
                     sleep_until(end)
@@ -181,7 +217,7 @@ class Machine:
         faults: list[Fault] = args.faults * args.tries
         if args.draw:
             faults = random.Random(args.seed).choices(args.faults, k=args.draw)
-        log(load_seconds=args.gap + sum(fault.seconds + args.gap for fault in faults))
+        log(load_seconds=args.first + sum(fault.seconds + args.gap for fault in faults))
         for machine in {node.machine for node in self.own if node.role == "sequencer"}:
             subprocess.run([args.tallow, "format", args.bank / "machines" / machine], stdout=sys.stderr, check=True)
         try:
@@ -189,7 +225,11 @@ class Machine:
                 self.start(node)
                 if node.role in POSITIONS:
                     threading.Thread(target=self.sample, args=[node], daemon=True).start()
-            second = args.gap
+            sleep_until(args.start_at)
+            down = [node for node in self.own if self.is_down(node)]
+            log(down=[node.name for node in down])
+            self.signal(down, signal.SIGKILL)
+            second = args.first
             for fault in faults:
                 self.strike(fault, second)
                 second += fault.seconds + args.gap
@@ -197,6 +237,13 @@ class Machine:
         finally:
             for node in self.processes:
                 self.kill(node)
+
+
+def run_machine(args: argparse.Namespace) -> None:
+    if not args.slow_disk and any(fault.kind == "slow-syncs" for fault in args.faults):
+        sys.exit("slow-syncs needs --slow-disk")
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as memory:
+        Machine(args, Path(memory)).run()
 
 
 def catch_up_s(samples: dict[str, list[dict[str, Any]]], end: float) -> float:
@@ -217,8 +264,9 @@ def report(args: argparse.Namespace) -> None:
     seconds = load["tally"]["seconds"]
     events = [json.loads(line) for path in args.logs for line in path.read_text().splitlines()]
     samples = defaultdict(list)
+    down = {name for event in events for name in event.get("down", [])}
     for event in events:
-        if "node" in event:
+        if "node" in event and event["node"] not in down:
             samples[event["node"]].append(event)
     tries: defaultdict[Fault, dict[int, float]] = defaultdict(dict)
     for event in sorted((event for event in events if "fault" in event), key=lambda event: event["second"]):
@@ -238,7 +286,7 @@ def report(args: argparse.Namespace) -> None:
     for (kind, target, length), starts in tries.items():
         strikes = [max(waits(second, second + length, "max_ms")) for second in starts]
         ends = [max(waits(second + length, second + length + 2, "max_ms")) for second in starts]
-        settled = [wait for second in starts for wait in waits(second + SETTLE_S, second + length, "p99_ms")]
+        settled = [wait for second in starts for wait in waits(second + 1 + SETTLE_S, second + 1 + length, "p99_ms")]
         elections = sum(term(at + length + 2) - term(at) for at in starts.values())
         caught_up = max(catch_up_s(samples, at + length) for at in starts.values())
         cells = [len(starts), *map(spread, (strikes, ends, settled)), f"{elections:.0f}", f"{caught_up:.1f}"]
@@ -254,7 +302,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     commands = parser.add_subparsers(required=True)
     machine = commands.add_parser("machine", help="run one host's nodes and faults, and print its log")
-    machine.set_defaults(run=lambda args: Machine(args).run())
+    machine.set_defaults(run=run_machine)
     machine.add_argument("faults", nargs="+", type=parse_fault, metavar="FAULT")
     machine.add_argument("--tallow", required=True, help="the program")
     machine.add_argument("--bank", type=Path, required=True, help="the folder of `tallow init`")
@@ -264,7 +312,10 @@ def main() -> None:
     machine.add_argument("--tries", type=int, default=10, help="how often to go through the faults")
     machine.add_argument("--draw", type=int, help="draw this many of the faults at random instead")
     machine.add_argument("--seed", type=int, default=0, help="for --draw")
-    machine.add_argument("--gap", type=int, default=4, help="seconds before each fault and after the last")
+    machine.add_argument("--gap", type=int, default=4, help="seconds after each fault")
+    machine.add_argument("--first", type=int, default=4, help="seconds before the first fault")
+    machine.add_argument("--down", nargs="*", default=[], help="zones and nodes that are killed as the load starts")
+    machine.add_argument("--slow-disk", default="", metavar="LIBRARY", help="slow_disk.c, built with cc -shared -fPIC")
     machine.add_argument("--linger", type=int, default=20, help="further seconds for the generator's last checks")
     reporter = commands.add_parser("report", help="print a table of the faults")
     reporter.set_defaults(run=report)

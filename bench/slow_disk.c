@@ -32,7 +32,7 @@ ssize_t pwrite64(int fd, const void *bytes, size_t count, off64_t offset) {
     return syscall(SYS_pwrite64, fd, bytes, count, offset);
 }
 
-int fdatasync(int fd) {
+static void wait_for_disk(int fd) {
     long left = atomic_exchange(&unsynced[fd % FILES_MAX], 0), bytes_per_second, micros = 0;
     // A large sync goes in pieces, so that a small one need not wait for all of it.
     for (; left > 0 && read_limits(&bytes_per_second, &micros); left -= PIECE_BYTES) {
@@ -42,5 +42,14 @@ int fdatasync(int fd) {
         usleep(1);
     }
     if (micros > 0) usleep(micros);
+}
+
+int fdatasync(int fd) {
+    wait_for_disk(fd);
     return syscall(SYS_fdatasync, fd);
+}
+
+int fsync(int fd) {
+    wait_for_disk(fd);
+    return syscall(SYS_fsync, fd);
 }
