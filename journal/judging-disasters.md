@@ -184,7 +184,7 @@ About 81,000 seeds at `c8806af` failed seven times. About 39,000 at `1c6dbbe` th
 | 54766 | The bank's | A recovery committed a deposed leader's melt under a number that the core system had already read for another. The log is now cut at such a melt. |
 | 1586 and nine more | That fix's | It cut the log whenever a zone was silent, and so dropped a melt that the silent leader had committed. It now needs evidence that a commit is lost. |
 | 11301 | The operator's | An audit ran across a fork. |
-| 83137 | Open | `confirm-time` accepts a time within two minutes of the clocks, and log time went 21 s ahead. |
+| 83137 | The bank's | `confirm-time` vouched for clocks within two minutes of its time, and log time went 21 s ahead. It was [mended](measured-time.md#when-all-three-have-rebooted) later. |
 | 13061 | Open | After a recovery that mixed two forks' stores, one answered "tombstone" for a spent coin whose epoch the chosen log had not archived. |
 
 With a zone silent and no such evidence, a melt in the tail may have been committed, or overwritten by a leader whose other voter has since got an old disk. Nothing in reach tells which. We keep it, because the first

@@ -46,8 +46,19 @@ It then catches up at ten times real speed with an alarm on, and by no more than
 judgements. On real processes, a 15-minute outage stood for 300 s and was made up by 406 s. An outage of 12 hours takes 85 minutes.
 `tallow confirm-time` ends any wait. It makes the operator type the time, because their computer may share the bank's time server.
 
+At first that time only had to be within two minutes of the clocks, which were then believed. So a time server that was 30 s fast put log
+time 30 s ahead, on a true word from the operator. A tighter bound would only have shrunk the error, and refused anyone who types slowly.
+The operator's time now *is* the measured time, and the clocks are the second witness: log time passes neither, and locks are dated by the
+later. The bound became the usual tolerance, since a wider gap would raise the doubt again. The price is that a reading which is 20 s stale
+keeps log time 20 s behind for 11 hours. The simulated operator had waited for the faults to end, which hid this, and no longer does.
+
 A bank that has issued nothing takes the time on which its three sequencers agree at once, so `init`'s clock matters only for the dates
-of the first epochs.
+of the first epochs. That also holds if the third is heard late. Before, a bank that was started two days after `init` could then take hours
+to catch up.
+
+Two clocks that differ by over 10 s say nothing of an outage's length, until a third is heard. We had taken the earlier, as is safe for log time. But
+the anchors then carried one slow clock's error, and their uptimes agreed on it, so a lock was dated 49 s early. We found this by reading, in a
+new bank, and the same held after a power cut.
 
 ## Going back
 

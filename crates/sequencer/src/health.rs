@@ -131,6 +131,8 @@ impl Sequencer {
         let objection = vitals.books.objection(group.state().view());
         let is_backed_up = group.state().ledger.payouts.owed_count() >= Payouts::OWED_MAX;
         let payouts = is_backed_up.then(|| "melts must wait until the core system acknowledges some payouts".into());
+        // Without a leader, or while it catches up, its log time is old whatever the clocks say.
+        let is_current = group.has_leader() && matches!(group.standing(), Standing::Leader | Standing::Follower);
         [
             ("rejoin", self.stoppage()),
             ("outage", self.is_held().then(|| describe_hold(group.state().view().time))),
@@ -144,8 +146,8 @@ impl Sequencer {
             ("payouts", payouts),
             ("stranger", vitals.stranger.map(|(node, _)| format!("node {node} has another bank's secret or data"))),
             ("clock", vitals.time.clock.clone()),
-            ("log_time", vitals.time.log_time.clone()),
-            ("time_in_doubt", vitals.time.time_in_doubt.clone()),
+            ("log_time", vitals.time.log_time.clone().filter(|_| is_current)),
+            ("time_in_doubt", vitals.time.time_in_doubt.clone().filter(|_| is_current)),
         ]
     }
 

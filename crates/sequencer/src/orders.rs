@@ -40,7 +40,7 @@ pub(crate) fn confirm_time(
     group: &mut Group,
     cx: &Context,
 ) -> Option<Outcome> {
-    match time::confirm(time, group, cx) {
+    match time::confirm(time, leader.view(), group, cx) {
         None => Some(Outcome::Pending("too few clocks have been heard".into())),
         Some(Err(reason)) => Some(Outcome::Refused(reason)),
         Some(Ok(command)) => {

@@ -39,7 +39,7 @@ pub enum Action {
         /// The member to take its place.
         new: NodeId,
     },
-    /// The operator's reading of the time. If the wall clocks agree with it, the leader takes them as true, and
+    /// The operator's reading of the time. If the wall clocks agree with it, the leader measures time from it, and
     /// answers [`Outcome::Committed`].
     ConfirmTime(Timestamp),
     /// The leader hands over to the follower that is furthest along. Others answer [`Outcome::Done`].

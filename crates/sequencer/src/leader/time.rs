@@ -1,6 +1,6 @@
 //! Moves log time, which opens locks and expires keysets, as far as the [`timekeeper`] allows.
 
-use super::timekeeper::{self, Doubt, Judgement, OUTAGE_MAX, Reading, Readings, SECOND, TOLERANCE, signed};
+use super::timekeeper::{self, Doubt, Judgement, NOISE, OUTAGE_MAX, Reading, Readings, SECOND, TOLERANCE, signed};
 use crate::Context;
 use crate::group::{Group, membership};
 use std::time::Duration;
@@ -16,8 +16,6 @@ const STEP_PERIOD: Duration = Duration::from_millis(100);
 const STEP_EPOCHS_MAX: u64 = 4;
 /// Log time goes back if it is this far beyond a quorum's clocks. If it is less, it waits for them.
 const LEAD_MAX: i64 = 10 * SECOND;
-/// How far the time that an operator types may be from the clocks.
-const CONFIRMED_ERROR_MAX: i64 = 120 * SECOND;
 
 /// The latest second that the wall clocks of a quorum have shown. Adding the age of each reading would let our own
 /// clock, if it ran fast, speak for every peer.
@@ -119,19 +117,21 @@ fn step_end(view: &View) -> Timestamp {
     view.active_epoch().ends_at.saturating_add(view.charter.schedule.active.saturating_mul(STEP_EPOCHS_MAX - 1))
 }
 
-/// The command that takes the wall clocks as true, if an operator's own reading of the time bears them out.
-/// It returns `None` until a quorum's clocks have been heard.
-pub(crate) fn confirm(time: Timestamp, group: &Group, cx: &Context) -> Option<Result<Command, String>> {
+/// The command that makes an operator's reading the measured time, if the wall clocks agree with it. Log time then passes
+/// neither, so it goes ahead only if both are wrong. It returns `None` until a quorum's clocks have been heard.
+pub(crate) fn confirm(time: Timestamp, view: &View, group: &Group, cx: &Context) -> Option<Result<Command, String>> {
     let readings = read(group, cx)?;
     let gap = readings.wall - millis(time);
-    if gap.abs() > CONFIRMED_ERROR_MAX {
+    if gap.abs() > TOLERANCE - NOISE {
         let side = if gap > 0 { "ahead of" } else { "behind" };
         return Some(Err(format!(
             "the sequencers' clocks are {} {side} that time; give the present time in UTC, or mend the clocks",
             span(gap.abs())
         )));
     }
-    let timekeeping = Timekeeping { anchors: readings.anchors(readings.wall), ..Timekeeping::default() };
+    // An anchor that is behind log time would pass for a reboot.
+    let measured = millis(time).max(millis(view.time).min(readings.wall));
+    let timekeeping = Timekeeping { anchors: readings.anchors(measured), ..Timekeeping::default() };
     Some(Ok(Command::Timekeeping(Box::new(timekeeping))))
 }
 

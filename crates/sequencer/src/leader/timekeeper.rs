@@ -21,7 +21,7 @@ pub(super) const SECOND: i64 = 1000;
 /// Clocks that are this close agree.
 pub(super) const TOLERANCE: i64 = 60 * SECOND;
 /// Readings come from different instants, so a difference this small means nothing.
-const NOISE: i64 = 2 * SECOND;
+pub(super) const NOISE: i64 = 2 * SECOND;
 /// Two machines tell the same time, for dating a lock, if they are this close.
 const DATE_ERROR_MAX: i64 = 10 * SECOND;
 /// Within the tolerance, the measured time follows the wall clocks by one part in this many, which is NTP's 500 ppm.
@@ -132,10 +132,16 @@ impl<'a> Readings<'a> {
         membership::quorum_value(self.membership, wall).map_or(self.wall, |Reverse(wall)| wall)
     }
 
+    /// Whether the quorum's time rests on more than one machine. The middle of three clocks always does, but of two that
+    /// differ, either may be the faulty one.
+    fn is_wall_witnessed(&self) -> bool {
+        self.wall_max() - self.wall <= DATE_ERROR_MAX
+    }
+
     /// The quorum's time, if every voter has been heard and they all agree. The earliest clock may be the faulty one.
     fn wall_unanimous(&self) -> Option<i64> {
         let walls = || self.by_voter.values().map(|reading| reading.wall);
-        let is_close = walls().max()? - walls().min()? <= TOLERANCE;
+        let is_close = walls().max()? - walls().min()? <= TOLERANCE && self.is_wall_witnessed();
         (is_close && self.by_voter.len() == membership::voters(self.membership).len()).then_some(self.wall)
     }
 
@@ -188,12 +194,11 @@ fn present(readings: &Readings, measured: Measured, doubt: Option<Doubt>) -> Opt
         Some(Doubt::CatchingUp { gap, .. }) => gap <= TOLERANCE || readings.are_up_for(gap.min(PROBATION)),
         Some(Doubt::Outage(_) | Doubt::JumpedAhead(_) | Doubt::JumpedBack(_)) => false,
     };
-    let do_walls_agree = readings.wall_max() - readings.wall <= DATE_ERROR_MAX;
     let do_uptimes_agree = measured.witnessed.is_some() && measured.late - measured.early <= DATE_ERROR_MAX;
     let time = measured.witnessed.map_or(readings.wall, |witnessed| witnessed.max(readings.wall));
     // Nothing shows whether a lone timer is fast or the wall clocks are slow.
     let is_contradicted = measured.witnessed.is_none() && measured.late - time > DATE_ERROR_MAX;
-    (is_believed && !is_contradicted && (do_walls_agree || do_uptimes_agree)).then_some(time)
+    (is_believed && !is_contradicted && (readings.is_wall_witnessed() || do_uptimes_agree)).then_some(time)
 }
 
 struct Keeper<'a> {
@@ -205,6 +210,15 @@ impl Keeper<'_> {
     /// Finds the measured time, and anchors the machines that have rebooted.
     fn measure(&mut self, log_time: Timestamp, is_unused: bool) -> Measured {
         let (readings, timekeeping) = (self.readings, &mut self.timekeeping);
+        // Nothing but `init` has told such a bank the time, even if it has run for a while without its third sequencer.
+        let is_timeless = match &timekeeping.outage {
+            Some(outage) => outage.anchors.is_empty() && outage.estimate.is_none(),
+            None => timekeeping.anchors.is_empty(),
+        };
+        if let Some(time) = readings.wall_unanimous().filter(|_| is_unused && is_timeless) {
+            timekeeping.outage = None;
+            return self.anchor_at(time);
+        }
         let is_measured_after_all = |outage: &mut Outage| readings.measure(&outage.anchors, log_time).is_some();
         if let Some(outage) = timekeeping.outage.take_if(is_measured_after_all) {
             timekeeping.anchors = outage.anchors;
@@ -225,7 +239,7 @@ impl Keeper<'_> {
         let resumed = match anchors.iter().map(|anchor| signed(anchor.time_millis)).max() {
             Some(anchored) => anchored.max(log_time),
             // This log time was never measured. It is whatever `init` or release 0.1.0 took from a wall clock.
-            None => readings.wall_unanimous().filter(|_| is_unused).unwrap_or(log_time.min(readings.wall_max())),
+            None => log_time.min(readings.wall_max()),
         };
         let before = outage.take().map_or(std::mem::take(anchors), |outage| outage.anchors);
         *outage = (!*is_disputed).then_some(Outage { anchors: before, estimate: None });
@@ -249,6 +263,9 @@ impl Keeper<'_> {
         let (outage, gap) = (self.timekeeping.outage.as_mut()?, self.readings.wall - measured);
         let estimate = match outage.estimate {
             Some(estimate) => estimate,
+            None if !self.readings.is_wall_witnessed() => {
+                return Some((measured, Some(Doubt::Outage((self.readings.wall_max() - measured).max(0)))));
+            }
             // The clocks are certainly wrong, so they say nothing about the outage yet.
             None if gap < -TOLERANCE => return Some((measured, Some(Doubt::JumpedBack(-gap)))),
             None if gap > OUTAGE_MAX || (gap > TOLERANCE && self.readings.wall_unanimous().is_none()) => {

@@ -453,3 +453,99 @@ fn a_fast_timer_is_not_copied_when_it_ends_an_outage() {
     assert!(matches!(confirm(&mut rig), Outcome::Committed(_)));
     dates_rightly(&mut rig);
 }
+
+#[test]
+fn confirming_the_time_does_not_vouch_for_clocks_that_are_a_little_wrong() {
+    for skew in [30, -30, 55, -55] {
+        let mut rig = used(23);
+        outage(&mut rig, Rig::cut_power, 16 * DAY, [skew; 3]);
+        confirm_disks(&mut rig);
+        assert!(matches!(confirm(&mut rig), Outcome::Committed(_)));
+        assert!(lead_after(&mut rig, 5) >= skew.min(0) - 2);
+        assert!(date_error(&mut rig).is_some_and(|error| error >= -2), "a lock would end early");
+        set_clocks(&mut rig, [0; 3]);
+        is_on_time(&mut rig);
+        dates_rightly(&mut rig);
+    }
+    for skew in [90, -90] {
+        let mut rig = used(23);
+        set_clocks(&mut rig, [skew; 3]);
+        pass(&mut rig, 1);
+        assert!(matches!(confirm(&mut rig), Outcome::Refused(_)));
+    }
+}
+
+#[test]
+fn an_operator_who_is_slow_or_a_little_wrong_opens_no_lock_early_and_raises_no_alarm() {
+    for (is_needed, error) in [(true, -50), (true, 50), (false, -50), (false, 50)] {
+        let mut rig = used(24);
+        if is_needed {
+            outage(&mut rig, Rig::cut_power, 16 * DAY, [0; 3]);
+            confirm_disks(&mut rig);
+        }
+        let (leader, typed) = (rig.leader(), (START + rig.now.as_secs()).saturating_add_signed(error));
+        assert!(matches!(rig.order(leader, Action::ConfirmTime(typed)), Outcome::Committed(_)));
+        assert!(lead_after(&mut rig, 5) >= if is_needed { error.min(0) - 2 } else { -2 });
+        assert!(date_error(&mut rig).is_some_and(|date| (-2..=error.max(0)).contains(&date)));
+        assert_eq!(alarms(&mut rig), "");
+    }
+}
+
+/// Starts every sequencer, and lets two of them elect a leader once the third's clocks are no longer heard.
+fn elect_without(rig: &mut Rig, silent: u32) {
+    let [one, two] = [silent % 3 + 1, (silent + 1) % 3 + 1];
+    VOTERS.into_iter().for_each(|id| rig.start(id));
+    rig.cuts.extend([(one, two), (two, one)]);
+    rig.run(ms(20));
+    rig.isolate(silent);
+    pass(rig, 3);
+    rig.cuts.retain(|&(from, to)| from == silent || to == silent);
+    rig.leader();
+}
+
+#[test]
+fn two_clocks_that_differ_do_not_say_how_long_a_bank_was_down() {
+    for is_new in [true, false] {
+        let mut rig = if is_new { Rig::created_at(25, Schedule::default(), START - 45) } else { used(25) };
+        if !is_new {
+            VOTERS.into_iter().for_each(|id| rig.cut_power(id));
+            rig.now += Duration::from_secs(45);
+        }
+        set_clocks(&mut rig, [-50, 0, 0]);
+        elect_without(&mut rig, 3);
+        assert_eq!(date_error(&mut rig), None, "the bank is new: {is_new}");
+        rig.cuts.clear();
+        dates_rightly(&mut rig);
+        lead_after(&mut rig, 60);
+        is_on_time(&mut rig);
+        rig.kill(3);
+        pass(&mut rig, 3);
+        dates_rightly(&mut rig);
+    }
+}
+
+#[test]
+fn a_new_bank_takes_the_time_at_once_even_if_one_sequencer_is_heard_late() {
+    let mut rig = Rig::created_at(26, Schedule::default(), START - 2 * DAY as u64);
+    elect_without(&mut rig, 3);
+    pass(&mut rig, 1);
+    rig.cuts.clear();
+    pass(&mut rig, 2);
+    is_on_time(&mut rig);
+    dates_rightly(&mut rig);
+}
+
+#[test]
+fn a_bank_without_a_leader_does_not_blame_its_clocks() {
+    let mut rig = used(27);
+    let [leader, follower, first] = rig.roles();
+    rig.isolate(first);
+    pass(&mut rig, 75);
+    rig.cut_power(follower);
+    pass(&mut rig, 1);
+    rig.cuts.clear();
+    pass(&mut rig, 70);
+    assert_eq!(rig.find_leader(), None);
+    let alarms = [leader, first].map(|id| rig.status(id).alarms.concat()).concat();
+    assert!(!alarms.contains("time"), "{alarms}");
+}

@@ -39,8 +39,7 @@ pub(super) struct Timeteller {
 }
 
 impl Timeteller {
-    /// It waits until faults have ended, since the bank takes clocks as true that are up to two minutes off.
-    pub fn poll(&mut self, is_healed: bool, world: &mut World) {
+    pub fn poll(&mut self, world: &mut World) {
         if world.now() < self.looks_at {
             return;
         }
@@ -50,11 +49,11 @@ impl Timeteller {
             world.coverage.add("operator: confirmed the time", conclusion.is_ok().into());
             (self.command, self.rests_until) = (None, world.now() + world.random.millis(100, 2000));
         }
-        let is_due = is_healed && self.command.is_none() && world.now() >= self.rests_until;
+        let is_due = self.command.is_none() && world.now() >= self.rests_until;
         let dates = &world.observer.dates;
         let is_undated = !dates.is_given && dates.may_rest_on_fast_timer();
         if is_due && (is_undated || world.observer.outage.has_struck && world.is_log_time_behind()) {
-            self.command = Some(world.administer(ConfirmTime(world.wall_clock().as_secs())));
+            self.command = Some(world.administer(ConfirmTime::new(world.wall_clock().as_secs())));
         }
     }
 }

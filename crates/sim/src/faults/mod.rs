@@ -116,7 +116,7 @@ impl Nemesis {
         let now = world.now();
         self.operator.poll(world);
         self.custody.poll(world);
-        self.timeteller.poll(matches!(self.next, Next::Never), world);
+        self.timeteller.poll(world);
         self.rescuer.poll(matches!(self.next, Next::Never), self.outcast.as_deref(), world);
         while let Some(due) = self.later.first_entry().filter(|due| due.key().0 <= now) {
             let later = due.remove();
