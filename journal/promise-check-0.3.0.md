@@ -77,10 +77,10 @@ script without an upgrade, except for `treasury cancel`, which is new. No field 
 | Finding | At `1c6dbbe` |
 |---|---|
 | `log-bits` failed with seed 1321608601. A flipped bit in a sealed log file raised the alarm `history`, which stood until the file was trimmed, so `status` stayed red for over a minute. Its record passed. | `7673dc8` drops such a file early, and has a test. This check did not play the scenario again. |
-| With a voter demoted and a second zone lost, `status` did not name `recover`. Its only alarm was about log time. | It names the cause and `recover`. **The misleading alarm about log time is still shown.** |
+| With a voter demoted and a second zone lost, `status` did not name `recover`. Its only alarm was about log time. | It names the cause and `recover`. The alarm about log time was still shown. Since then, only a sequencer that has a leader and has caught up raises it. |
 | Repeating a deposit's report without a leader got a 200 in 0.2.0, and now gets no answer. That is deliberate, but the promises and the changelog did not say so. The changelog also lacked `treasury cancel` and `issue --uncollected`. | Documented. |
 | The metric `tallow_store_credit` was gone, though the manual still described it. | Documented. |
-| With a read-only `treasury/`, the treasury's commands exit with 0 and keep no mark, without a word. They then cannot expose a restore. | **Open.** |
+| With a read-only `treasury/`, the treasury's commands exit with 0 and keep no mark, without a word. They then cannot expose a restore. | Open. They have [refused](restored-whole.md#the-treasurys-mark) since. |
 | `cut-zones`, `mute-zones` and `deaf-zones` went over their bound of 300 ms 20 times in 18 cuts, at or just before the heal, for up to 1.9 s, at loads of 20 to 70. Beside them 0.2.0 also stalled for up to 1.9 s. | **Open, and not measured again.** These are delays. Their cause was not established. |
 
 `stray`, which had once failed at a load of 110, passed in its one run here, at a load well below that.

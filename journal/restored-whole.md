@@ -52,6 +52,10 @@ key as well, because the log's position tells when an idle bank clears a payment
 
 Adding the mark to each existing call would have changed what core systems sign. A call of its own costs a command two round trips.
 
+With a read-only folder, both kinds of command once kept no mark and said nothing. A core system reads only exit statuses, so the treasury's
+commands now refuse before they do anything. An operator's commands warn and go on, since a full disk must not keep anybody from `status` or
+`recover`. Keeping the mark in some other place would split it between users and machines, where no backup plan expects it.
+
 ## What we got wrong
 
 - A container that restarts with the same boot id is told by its smaller uptime. While the bank was held, that uptime grew past the

@@ -27,6 +27,11 @@ pub fn guard<T>(folder: &BankFolder, work: impl FnOnce() -> Result<T>) -> Result
     let core = CoreSystem { client: &client, key: &key, bank: folder.receipt_key()? };
     let path = folder.treasury_key_path().with_file_name("seen.json");
     let seen = read(&path, &core)?;
+    // A core system reads only the exit status, and must not go on without the protection that it counts on.
+    let treasury = path.parent().expect("the file is in a folder");
+    tempfile::tempfile_in(treasury).with_context(|| {
+        format!("nothing was done, since the bank's mark cannot be kept; make {} writable", treasury.display())
+    })?;
     match seen.as_ref().map(|seen| core.mark(Some(seen)).into_result()) {
         // This must not pass for a refusal of the work.
         Some(Err(Failure::Refused(refused))) => bail!("the bank does not take {}: {refused}", path.display()),
@@ -34,12 +39,19 @@ pub fn guard<T>(folder: &BankFolder, work: impl FnOnce() -> Result<T>) -> Result
         Some(Ok(_)) | None => {}
     }
     let outcome = work();
-    // The work stands whatever happens here, and the folder may be read-only.
+    // The work stands whatever happens here.
     let (bank, client) = (core.bank, &client.with_patience(PATIENCE));
-    if let Ok(Some(seen)) = (CoreSystem { client, key: &key, bank }).mark(seen.as_ref()).into_result() {
-        write_atomically(&path, &serde_json::to_vec_pretty(&Saved { bank, seen })?).ok();
+    if let Err(error) = renew(&path, &CoreSystem { client, key: &key, bank }, seen.as_ref())
+        && outcome.is_ok()
+    {
+        eprintln!("warning: it is done, but {} does not cover it until the next command: {error}", path.display());
     }
     outcome
+}
+
+fn renew(path: &Path, core: &CoreSystem, seen: Option<&SignedMark>) -> Result<()> {
+    let Some(seen) = core.mark(seen).into_result()? else { return Ok(()) };
+    Ok(write_atomically(path, &serde_json::to_vec_pretty(&Saved { bank: core.bank, seen })?)?)
 }
 
 /// One that a bank which was in this folder before has left counts for nothing.

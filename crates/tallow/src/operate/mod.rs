@@ -12,6 +12,7 @@ use anyhow::{Result, anyhow};
 use std::fmt::Display;
 use std::io::Write;
 use std::process::ExitCode;
+use std::sync::Once;
 use std::time::{Duration, Instant};
 use tallow_admin::{Admin, Audit, Procedure, Progress, Verdict};
 use tallow_protocol::{Machine, Member, Role};
@@ -101,9 +102,14 @@ impl Operator {
         if admin.is_ready() && !self.is_dry_run {
             crate::setup::withdraw_permits(&self.folder);
         }
-        // The folder may be read-only, and the mark is only a last line of defence.
-        if let Some(mark) = admin.new_mark().filter(|_| !self.is_dry_run) {
-            self.folder.save_last_seen(mark).ok();
+        // A full or read-only disk must not keep an operator from looking at the bank or mending it.
+        if let Some(mark) = admin.new_mark().filter(|_| !self.is_dry_run)
+            && let Err(error) = self.folder.save_last_seen(mark)
+        {
+            static WARNING: Once = Once::new();
+            WARNING.call_once(|| {
+                eprintln!("warning: the bank's mark was not kept, so this folder cannot expose a restore: {error}");
+            });
         }
         let cause = explain(&rejecting).filter(|_| rejecting.len() >= majority || !admin.has_heard_a_sequencer());
         cause.map_or_else(|| Ok(admin.finish()?), Err)

@@ -355,3 +355,22 @@ fn the_treasury_exposes_a_bank_that_is_restored_from_a_fresh_backup() {
     reader.kill().and_then(|()| reader.wait()).unwrap();
     bank.run(&["treasury", "payouts", "--after=0"]);
 }
+
+#[test]
+fn a_folder_that_cannot_keep_a_mark_says_so() {
+    use std::os::unix::fs::PermissionsExt;
+    let bank = Bank::start(&[]);
+    let (quote, folders) = (quote(&bank, 5), ["treasury", "admin"].map(|name| bank.dir().join(name)));
+    let set_mode =
+        |mode| folders.iter().for_each(|it| std::fs::set_permissions(it, PermissionsExt::from_mode(mode)).unwrap());
+    // Root's commands could write anyway. This binds only the children of this thread.
+    if rustix::process::geteuid().is_root() {
+        rustix::thread::remove_capability_from_bounding_set(rustix::thread::CapabilitySet::DAC_OVERRIDE).unwrap();
+    }
+    set_mode(0o500);
+    fail(bank.dir(), &["treasury", "deposit", text(&quote["request"]), "a"], "treasury writable");
+    let status = tallow(bank.dir(), &["status", "--wait=2min"]);
+    set_mode(0o700);
+    assert!(status.status.success() && String::from_utf8_lossy(&status.stderr).contains("mark was not kept"));
+    assert_eq!(bank.run(&["treasury", "deposits", "--after=0"]), "");
+}
