@@ -60,9 +60,24 @@ kept busy. The last run of this release came 20 minutes later, when it was busie
 
 What is left:
 
-- The deposits of 0.2.0 keep their scattered keys. Their money is mended exactly, but their items are not.
 - If a range is taken from a store that had followed a fork, its items can have numbers that the books then skip. A store that was
   halfway through copying the slot can also hold part of a listing.
+
+## The items of 0.2.0
+
+They keep their scattered keys, and at first we left them unmended: one could stay unlisted, be listed twice, or get 90001. But each item
+holds its request and its payment id, so the data does tell, at the price of a pass over the items. We had rejected that pass for the
+whole feed, which grows for ever. The old part does not grow, and only a recovery can change it.
+
+| Option | Verdict |
+|---|---|
+| Give each old item a listing, once, at the upgrade | A later loss can take the item and leave the listing, which is the same fault again. |
+| Index only the items whose other records are gone | It cannot notice an item that is itself gone. |
+| **Each signer reads them into memory once in a generation, if a loss has ever been accepted** | Chosen. Nothing stored changes. |
+
+The old record of a payment id is then ignored, so the item stands or falls alone, as a new listing does. That also deleted a guess, which had
+paired a payment with a request whose notes were lost. A mint does not consult the index, so a report whose item alone is left books its money
+again. Reports are read before their signature is checked, so only one task reads at a time, and a retry carries on where it stopped.
 
 ## Cancelling
 

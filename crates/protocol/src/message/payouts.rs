@@ -2,7 +2,8 @@
 
 use crate::{Ledger, PayoutCursor};
 use borsh::{BorshDeserialize, BorshSerialize};
-use tallow_cashu::treasury::{Gap, PayoutPage};
+use std::ops::RangeInclusive;
+use tallow_cashu::treasury::{Gap, PAGE_ITEMS_MAX, PayoutPage};
 
 /// Asks a sequencer for the committed payouts after a number.
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -35,10 +36,31 @@ pub struct DepositNumbers {
     pub last_v2: u64,
     /// It has skipped these, which are in order.
     pub gaps: Vec<Gap>,
+    /// Whether an operator has ever accepted a loss, so that items may be missing.
+    pub has_loss: bool,
+}
+
+impl DepositNumbers {
+    /// The first of the skipped numbers that come after this one.
+    pub fn next_gap(&self, after: u64) -> Option<Gap> {
+        let gap = self.gaps.iter().find(|gap| gap.last > after)?;
+        Some(Gap { first: gap.first.max(after + 1), ..*gap })
+    }
+
+    /// The numbers of the page after this one. They stop at a gap, which may be far too long to look through.
+    pub fn page(&self, after: u64) -> RangeInclusive<u64> {
+        let end = self.next_gap(after).map_or(self.last, |gap| gap.first - 1);
+        after.saturating_add(1)..=end.min(after.saturating_add(PAGE_ITEMS_MAX as u64))
+    }
 }
 
 impl From<&Ledger> for DepositNumbers {
     fn from(ledger: &Ledger) -> Self {
-        Self { last: ledger.last_deposit(), last_v2: ledger.last_v2_deposit(), gaps: ledger.deposit_gaps.clone() }
+        Self {
+            last: ledger.last_deposit(),
+            last_v2: ledger.last_v2_deposit(),
+            gaps: ledger.deposit_gaps.clone(),
+            has_loss: !ledger.losses.is_empty(),
+        }
     }
 }

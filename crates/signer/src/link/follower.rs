@@ -2,6 +2,8 @@
 
 use super::Marks;
 use crate::Context;
+use crate::task::V2Feed;
+use std::cell::RefCell;
 use std::ops::Range;
 use std::time::Duration;
 use tallow_protocol::message::claim::BarrierReply;
@@ -26,6 +28,7 @@ pub(crate) struct Follower {
     pub synced: bool,
     /// Whether the bank was created in format version 1.
     pub is_v1_bank: bool,
+    pub v2_feed: RefCell<V2Feed>,
     pub marks: Marks,
     /// The leader's last [`ViewReply::present`].
     pub present: Option<u64>,
@@ -48,6 +51,7 @@ impl Follower {
             view: genesis,
             position: 0,
             synced: false,
+            v2_feed: RefCell::default(),
             marks: Marks::default(),
             present: None,
             commits: Waits::new(HALF_LIFE),

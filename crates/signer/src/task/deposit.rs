@@ -5,10 +5,12 @@
 //! their order matters.
 //!
 //! If an accepted loss has left any record of the deposit, the books still count it and a mint finds it paid. A report that
-//! is sent again then writes only the listing, if that was lost.
+//! is sent again then writes only the listing, if that was lost. An item of format version 2 is no such record, since a mint
+//! does not look for one, so if it alone is left the report writes only the money.
 
 use super::survey::Survey;
 use super::traces::{Traces, booking};
+use super::v2_feed::{self, Pass};
 use super::{Claimed, Known, Need, Progress, Setting, Stop, terms, treasury};
 use crate::work::Check;
 use tallow_cashu::treasury::{self as api, PAYMENT_BYTES_MAX, Unreadable};
@@ -21,6 +23,8 @@ pub(super) struct Deposit {
     /// What the treasury signs.
     digest: Digest,
     spend: SpendId,
+    /// What must be read before the survey can begin.
+    pass: Option<Pass>,
     /// Looks up the payment id in both of its formats, and then the request's [`Traces`].
     survey: Survey,
     /// The position of the view under whose treasury keys the signature was checked.
@@ -31,8 +35,10 @@ pub(super) struct Deposit {
 struct Found {
     /// The report that the payment id is listed for.
     payment: Option<SpendId>,
-    /// Whether the payment id was recorded in format version 2, which does not say for which request.
+    /// Whether the payment id was recorded in format version 2, for any request.
     has_v2_payment: bool,
+    /// Whether an item of that format is known to list this very report.
+    has_v2_item: bool,
     request: Traces,
 }
 
@@ -40,16 +46,30 @@ impl Deposit {
     pub fn start(report: &api::Deposit, setting: &Setting) -> Result<(Self, Need), Stop> {
         terms::positive(report.request.amount)?;
         let digest = api::Deposit::digest(&setting.known.view.charter.receipt_key, &report.request, &report.payment);
-        let (survey, need) = look_up(report, setting.refreshed, setting.known);
-        Ok((Self { digest, spend: SpendId::new(&report.request.digest(), &digest), survey, checked_at: 0 }, need))
+        let spend = SpendId::new(&report.request.digest(), &digest);
+        let (pass, (survey, need)) = match setting.refreshed.and_then(|at| Pass::start(at, setting.known)) {
+            Some((pass, need)) => (Some(pass), (Survey::default(), need)),
+            None => (None, look_up(report, setting.refreshed, setting.known)),
+        };
+        Ok((Self { digest, spend, pass, survey, checked_at: 0 }, need))
     }
 
     pub fn advance(&mut self, progress: Progress, report: &api::Deposit, known: &Known) -> Result<Need, Stop> {
+        if let Some(pass) = &mut self.pass {
+            if let Some(need) = pass.advance(progress, known)? {
+                return Ok(need);
+            }
+            let (survey, need) = look_up(report, Some(pass.confirmed), known);
+            (self.pass, self.survey) = (None, survey);
+            return Ok(need);
+        }
         match progress {
             Progress::Checked(results) => {
                 treasury::authorized(&results)?;
-                let found = self.found(report);
-                self.judge(report, &found, known)?;
+                let found = self.found(report, known);
+                if !found.has_v2_item {
+                    self.judge(report, &found, known)?;
+                }
                 // Dating the claim no later than the check makes the leader send it back if the key has been replaced.
                 Ok(Need::Claim(self.survey.absent_at.min(self.checked_at), self.claim(report, &found, known)))
             }
@@ -73,19 +93,26 @@ impl Deposit {
         }
     }
 
-    fn found(&self, report: &api::Deposit) -> Found {
+    fn found(&self, report: &api::Deposit, known: &Known) -> Found {
         let [payment, v2_payment, request @ ..] = &self.survey.answers[..] else { unreachable!("it looked these up") };
-        Found {
+        let mut found = Found {
             payment: if let Answer::Found(record) = payment { record.spend } else { None },
             has_v2_payment: matches!(v2_payment, Answer::Found(_)),
+            has_v2_item: false,
             request: Traces::read(&report.request, request),
+        };
+        // After a loss the items alone count, just as a listing's records go with its item.
+        if let Some(items) = v2_feed::find(report, known) {
+            (found.has_v2_payment, found.has_v2_item) = (items.has_payment, items.has_report);
+            found.request.is_listed |= items.has_request;
         }
+        found
     }
 
     /// Whether this report was recorded before, and has nothing to mend. With `is_final`, what is not found is absent.
     fn is_recorded(&self, report: &api::Deposit, is_final: bool, known: &Known) -> bool {
-        let Found { payment, has_v2_payment, request } = self.found(report);
-        if payment == Some(self.spend) {
+        let Found { payment, has_v2_payment, has_v2_item, request } = self.found(report, known);
+        if payment == Some(self.spend) || has_v2_item && request.is_paid {
             return true;
         }
         if request.paid_by == Some(self.spend) {
@@ -93,8 +120,7 @@ impl Deposit {
             let is_listable = payment.is_none() && !request.is_listed && has_valid_id(report);
             return !known.may_have_lost_records() || has_v2_payment || is_final && !is_listable;
         }
-        // In version 2 only the notes tie a payment to its request. If they are lost, the two are taken to belong together.
-        is_final && has_v2_payment && request.is_paid && request.paid_by.is_none() && !request.is_listed
+        false
     }
 
     /// Refuses a report that is not [recorded](Self::is_recorded), if there are grounds.
@@ -121,7 +147,8 @@ impl Deposit {
         let (request, secrets) = (&report.request, known.secrets);
         let listing =
             deposits::listing(report, secrets.payment_key(&report.payment), secrets.request_key(&request.digest()));
-        let mut claim = Claim { spend: self.spend, writes: listing.into_iter().collect(), payout: None };
+        let writes = listing.into_iter().filter(|_| !found.has_v2_item).collect();
+        let mut claim = Claim { spend: self.spend, writes, payout: None };
         if !found.request.is_paid {
             claim
                 .writes

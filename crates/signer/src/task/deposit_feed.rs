@@ -2,8 +2,7 @@
 
 use super::survey::Survey;
 use super::{Known, Need, Progress, Stop, treasury};
-use std::ops::RangeInclusive;
-use tallow_cashu::treasury::{self as api, DepositPage, DepositQuery, Gap, PAGE_ITEMS_MAX, SignedPage};
+use tallow_cashu::treasury::{self as api, DepositPage, DepositQuery, Gap, SignedPage};
 use tallow_protocol::message::operation::Doubt;
 use tallow_protocol::message::payouts::DepositNumbers;
 use tallow_protocol::message::read::Answer;
@@ -36,7 +35,7 @@ impl DepositFeed {
             (Self::Confirmed(_), Progress::Feeds { deposits: feed, .. }) => {
                 let lookup = |number| deposits::item_lookup(number, feed.last_v2);
                 // The numbers may be newer than our confirmed position, so an item is missing only as of a later one.
-                let (survey, need) = Survey::start(numbers(query, &feed).map(lookup).collect(), None);
+                let (survey, need) = Survey::start(feed.page(query.after).map(lookup).collect(), None);
                 (Self::Reading { feed, survey }, need)
             }
             (Self::Reading { feed, mut survey }, progress) => match survey.advance(progress) {
@@ -56,22 +55,10 @@ impl DepositFeed {
     }
 }
 
-/// The first of the skipped numbers that the reader has not passed.
-fn next_gap(query: &DepositQuery, feed: &DepositNumbers) -> Option<Gap> {
-    let gap = feed.gaps.iter().find(|gap| gap.last > query.after)?;
-    Some(Gap { first: gap.first.max(query.after + 1), ..*gap })
-}
-
-/// The numbers to look up. They stop at a gap, which may be far too long to look through.
-fn numbers(query: &DepositQuery, feed: &DepositNumbers) -> RangeInclusive<u64> {
-    let end = next_gap(query, feed).map_or(feed.last, |gap| gap.first - 1);
-    query.after.saturating_add(1)..=end.min(query.after.saturating_add(PAGE_ITEMS_MAX as u64))
-}
-
 /// `None` if a store has answered with something that is no item.
 fn page(query: &DepositQuery, feed: &DepositNumbers, answers: &[Answer]) -> Option<DepositPage> {
     let mut page = DepositPage { deposits: Vec::new(), missing: Vec::new(), last: feed.last };
-    for (number, answer) in numbers(query, feed).zip(answers) {
+    for (number, answer) in feed.page(query.after).zip(answers) {
         match (answer, page.missing.last_mut()) {
             (Answer::Found(record), _) => page.deposits.push(deposits::read(number, record)?),
             (Answer::Absent, Some(gap)) if gap.last + 1 == number => gap.last = number,
@@ -80,6 +67,6 @@ fn page(query: &DepositQuery, feed: &DepositNumbers, answers: &[Answer]) -> Opti
         }
     }
     let end = page.end().unwrap_or(query.after);
-    page.missing.extend(next_gap(query, feed).filter(|gap| gap.first - 1 == end));
+    page.missing.extend(feed.next_gap(query.after).filter(|gap| gap.first - 1 == end));
     Some(page)
 }

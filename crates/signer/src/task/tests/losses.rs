@@ -3,6 +3,7 @@
 use super::deposits::{quote, recorded};
 use super::*;
 use crate::task::traces::booking;
+use tallow_cashu::SpendId;
 use tallow_protocol::{BOOKS, Claim, DEPOSIT_FEED, Kind, Write, deposits};
 
 /// Runs `check` on what `steps` leave, once for each set of slots that a recovery could lose. It is told whether any of the
@@ -10,12 +11,13 @@ use tallow_protocol::{BOOKS, Claim, DEPOSIT_FEED, Kind, Write, deposits};
 fn after_each_loss(steps: impl Fn(&mut Rig), is_watched: impl Fn(&Record) -> bool, check: impl Fn(&mut Rig, bool)) {
     let mut rig = Rig::new();
     steps(&mut rig);
-    rig.view.generation.number = 1;
+    rig.deposits.apply_command(NOW, &Command::RaiseLoss(1));
     let (records, ledger) = (rig.records.clone(), rig.deposits.clone());
     let slots = Vec::from_iter(records.iter().map(|it| it.key.slot()).collect::<std::collections::BTreeSet<_>>());
     for lost in 0..1u32 << slots.len() {
         let is_kept = |record: &&Record| lost >> slots.binary_search(&record.key.slot()).unwrap() & 1 == 0;
         (rig.records, rig.deposits) = (records.iter().filter(is_kept).cloned().collect(), ledger.clone());
+        rig.view.generation.number += 1;
         let is_left = rig.records.iter().any(&is_watched);
         check(&mut rig, is_left);
     }
@@ -25,22 +27,21 @@ fn report(rig: &mut Rig) {
     assert_eq!(rig.report(1, "a"), recorded());
 }
 
+/// Sends the report again. `is_counted` says whether the signer can see that the books count the deposit.
+fn is_mended(rig: &mut Rig, is_counted: bool) {
+    let before = rig.page(0).deposits;
+    (0..2).for_each(|_| report(rig));
+    let after = rig.page(0).deposits;
+    assert!(after.len() == 1 && after.starts_with(&before), "{before:?} became {after:?}");
+    assert_eq!(rig.deposits.deposits_owed(), if is_counted { 5 } else { 10 });
+    assert_eq!([rig.report(1, "b"), rig.report(2, "a")].map(code), [Code::QuotePaid, Code::PaymentReused]);
+    assert!(matches!(rig.mint(1, "x"), Outcome::Swapped(_)));
+    assert_eq!(code(rig.mint(1, "y")), Code::QuoteIssued);
+}
+
 #[test]
 fn whatever_is_lost_a_second_report_leaves_one_item_and_one_mint() {
-    after_each_loss(
-        report,
-        |_| true,
-        |rig, is_left| {
-            let before = rig.page(0).deposits;
-            (0..2).for_each(|_| report(rig));
-            let after = rig.page(0).deposits;
-            assert!(after.len() == 1 && after.starts_with(&before), "{before:?} became {after:?}");
-            assert_eq!(rig.deposits.deposits_owed(), if is_left { 5 } else { 10 });
-            assert_eq!([rig.report(1, "b"), rig.report(2, "a")].map(code), [Code::QuotePaid, Code::PaymentReused]);
-            assert!(matches!(rig.mint(1, "x"), Outcome::Swapped(_)));
-            assert_eq!(code(rig.mint(1, "y")), Code::QuoteIssued);
-        },
-    );
+    after_each_loss(report, |_| true, is_mended);
 }
 
 #[test]
@@ -62,35 +63,63 @@ fn any_record_of_a_mint_or_a_cancellation_keeps_the_deposit_closed() {
     }
 }
 
+/// Records the `n`th quote as paid, as release 0.2.0 did.
+fn record_in_version_2(rig: &mut Rig, n: u64, payment: &str) {
+    let (known, one, request) = (rig.known(), Denomination::of(1).unwrap(), quote(n).request());
+    let report = Deposit { request, payment: payment.into(), signature: Hex([0; 64]) };
+    let (number, [item, ..]) =
+        (rig.deposits.last_deposit() + 1, deposits::listing(&report, fixture::key(0), fixture::key(0)));
+    let [item, id] = [
+        (Kind::Coin, deposits::item_lookup(number, number).key, item.witness),
+        (Kind::Output, known.secrets.payment_key(payment), None),
+    ]
+    .map(|(kind, key, witness)| Write { epoch: DEPOSIT_FEED, key, kind, denomination: one, witness });
+    let money = [Kind::Note, Kind::Output].into_iter().flat_map(|kind| booking(&request, kind).writes(&known));
+    let spend = SpendId::new(&request.digest(), &Deposit::digest(&rig.view.charter.receipt_key, &request, payment));
+    let claim = Claim { spend, writes: [item].into_iter().chain(money).chain([id]).collect(), payout: None };
+    rig.deposits.apply_claim(&claim);
+    rig.records.extend(claim.into_records());
+}
+
 #[test]
-fn a_deposit_of_version_2_can_be_minted_while_any_of_its_money_is_on_record() {
-    let record_in_version_2 = |rig: &mut Rig| {
-        report(rig);
-        let (known, one) = (rig.known(), Denomination::of(1).unwrap());
-        let [item, payment] = [
-            (Kind::Coin, deposits::item_lookup(1, 1).key, rig.records[0].witness.clone()),
-            (Kind::Output, known.secrets.payment_key("a"), None),
-        ]
-        .map(|(kind, key, witness)| Write { epoch: DEPOSIT_FEED, key, kind, denomination: one, witness });
-        let money =
-            [Kind::Note, Kind::Output].into_iter().flat_map(|kind| booking(&quote(1).request(), kind).writes(&known));
-        let writes = [item].into_iter().chain(money).chain([payment]).collect();
-        let claim = Claim { spend: rig.records[0].spend.unwrap(), writes, payout: None };
-        rig.deposits = Ledger::new(rig.view.clone());
-        rig.deposits.apply_claim(&claim);
-        rig.records = claim.into_records().collect();
+fn whatever_is_lost_of_a_deposit_of_version_2_a_second_report_leaves_one_item_and_one_mint() {
+    let record = |rig: &mut Rig| {
+        record_in_version_2(rig, 1, "a");
         assert_eq!((rig.report(1, "a"), code(rig.report(2, "a"))), (recorded(), Code::PaymentReused));
-        assert_eq!(rig.page(0).deposits.len(), 1);
     };
-    after_each_loss(
-        record_in_version_2,
-        |record| record.epoch == BOOKS,
-        |rig, is_left| {
-            if is_left {
-                report(rig);
-                assert_eq!(rig.deposits.deposits_owed(), 5);
-                assert!(matches!(rig.mint(1, "x"), Outcome::Swapped(_)));
-            }
-        },
-    );
+    after_each_loss(record, |record| record.epoch == BOOKS, is_mended);
+}
+
+#[test]
+fn a_long_feed_of_version_2_is_read_once_by_one_report_at_a_time() {
+    let mut rig = Rig::new();
+    for n in 1..=1100 {
+        rig.deposits.skip_deposit_numbers(if n == 50 || n == 1100 { 1_000_000_000 } else { 0 });
+        record_in_version_2(&mut rig, n, &n.to_string());
+    }
+    rig.records.retain(|record| record.witness.is_some());
+    rig.deposits.apply_command(NOW, &Command::RaiseLoss(1));
+    rig.view.generation.number = 1;
+    let start = |rig: &Rig| {
+        let (mut task, _) = rig.start(super::deposits::deposit(rig, &quote(1), "1", &rig.treasury));
+        let mut need = rig.give(&mut task, Progress::Refreshed(NOW));
+        if let Need::Feeds(after, _) = need {
+            let feeds = Progress::Feeds { payouts: rig.deposits.payout_page(after), deposits: (&rig.deposits).into() };
+            need = rig.give(&mut task, feeds);
+        }
+        (task, need)
+    };
+    let size = |need: &Need| if let Need::Read(lookups, _) = need { lookups.len() } else { 0 };
+
+    let (mut first, need) = start(&rig);
+    assert!(size(&need) == 49 && matches!(start(&rig).1, Need::Reply(Outcome::Unknown(_))));
+    rig.give(&mut first, rig.read(&need, &[]));
+    drop(first);
+    assert_eq!(size(&start(&rig).1), 1000, "the next report carries on");
+    let last = rig.deposits.last_deposit();
+    for n in [1, 49, 50, 1049, 1050, 1099, 1100] {
+        assert_eq!(code(rig.report(n, "another")), Code::QuotePaid);
+        assert_eq!((rig.report(n, &n.to_string()), rig.deposits.last_deposit()), (recorded(), last));
+    }
+    assert!(size(&start(&rig).1) < 20);
 }

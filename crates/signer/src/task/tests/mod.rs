@@ -12,7 +12,7 @@ use crate::{Secrets, seed_fingerprint};
 use tallow_cashu::{Backing, BlindedMessage, Denomination, Proof, SwapRequest};
 use tallow_curve::{Backend, Blinded, schnorr, wallet};
 use tallow_protocol::message::read::Scope;
-use tallow_protocol::{Command, Ledger, Record, fixture};
+use tallow_protocol::{BOOKS, Command, DEPOSIT_FEED, Kind, Ledger, Record, Write, fixture};
 
 /// The position of every store, unless a test says otherwise.
 const NOW: Position = 100;
@@ -21,6 +21,7 @@ struct Rig {
     view: View,
     clock: Timestamp,
     is_v1_bank: bool,
+    v2_feed: RefCell<V2Feed>,
     tools: Tools,
     treasury: schnorr::SecretKey,
     records: Vec<Record>,
@@ -41,6 +42,7 @@ impl Rig {
             view,
             clock: fixture::START,
             is_v1_bank: false,
+            v2_feed: RefCell::default(),
             tools,
             treasury,
             records: Vec::new(),
@@ -61,7 +63,15 @@ impl Rig {
 
     fn known(&self) -> Known<'_> {
         let Tools { keyring, secrets, .. } = &self.tools;
-        Known { view: &self.view, position: NOW, clock: self.clock, is_v1_bank: self.is_v1_bank, keyring, secrets }
+        Known {
+            view: &self.view,
+            position: NOW,
+            clock: self.clock,
+            is_v1_bank: self.is_v1_bank,
+            v2_feed: &self.v2_feed,
+            keyring,
+            secrets,
+        }
     }
 
     fn keyset(&self, epoch: EpochNumber) -> KeysetId {
@@ -130,8 +140,13 @@ impl Rig {
                 Need::Reply(outcome) => return outcome,
                 Need::Refresh => Progress::Refreshed(NOW),
                 Need::Claim(_, claim) => {
-                    let numbered = self.deposits.number_deposit(&claim).inspect(|it| self.deposits.apply_claim(it));
-                    self.records.extend(numbered.unwrap_or(claim).into_records());
+                    let claim = self.deposits.number_deposit(&claim).unwrap_or(claim);
+                    let is_deposit =
+                        |it: &Write| it.epoch == DEPOSIT_FEED || (it.epoch, it.kind) == (BOOKS, Kind::Note);
+                    if claim.writes.iter().any(is_deposit) {
+                        self.deposits.apply_claim(&claim);
+                    }
+                    self.records.extend(claim.into_records());
                     Progress::Claimed(Claimed::Committed)
                 }
                 Need::Feeds(after, _) => {
