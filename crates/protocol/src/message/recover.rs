@@ -2,7 +2,9 @@
 
 use super::peer::Report;
 use super::view::Seen;
-use crate::{EpochNumber, Generation, Incarnation, Incarnations, Ledger, Position, SlotSet, Source, Summary, Totals};
+use crate::{
+    EpochNumber, Generation, Incarnation, Incarnations, Ledger, Mark, Position, SlotSet, Source, Summary, Totals,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 
@@ -13,6 +15,9 @@ pub struct Inspect {
     pub id: u64,
     /// What the node must first shut out, if anything.
     pub fence: Option<Fence>,
+    /// The commits that other nodes have named. A sequencer compares their hashes with its log, since those nodes may
+    /// be unable to reach it.
+    pub marks: Vec<Mark>,
 }
 
 /// Stops a node from learning anything more than the recovery can see.

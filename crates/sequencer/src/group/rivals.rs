@@ -66,7 +66,7 @@ impl Group {
     }
 
     /// The outline of its whole log.
-    fn outline(&self) -> History {
+    pub(super) fn outline(&self) -> History {
         let mut history = self.state.history.clone();
         self.log().entries_after(self.state.position()).for_each(|entry| history.push(entry.opens(), entry.hash));
         history
