@@ -168,6 +168,10 @@ impl Feed {
             match group.log().read(through + 1) {
                 Ok(entry) => {
                     self.check_chains(through, entry);
+                    // Reading on for nobody would keep old files in memory, in the place of those that others wait for.
+                    if self.streams.iter().all(|stream| stream.items.is_none()) {
+                        break;
+                    }
                     (through, bytes) = (through + 1, bytes + log::weight(entry));
                     self.deal(through, entry)?;
                 }

@@ -4,6 +4,7 @@ use crate::rig::*;
 use tallow_protocol::fixture::{claim, write};
 use tallow_protocol::message::claim::Verdict;
 use tallow_protocol::message::feed::{Follow, Item, Progress, WINDOW_BYTES};
+use tallow_protocol::message::recover::Inspect;
 use tallow_protocol::{Command, Kind, Message, SlotSet, Slots, Write};
 
 const STORES: [u32; 3] = [10, 11, 12];
@@ -179,4 +180,23 @@ fn a_damaged_file_is_dropped_once_no_store_needs_it() {
     STORES.into_iter().for_each(|store| rig.report_progress(store, saved));
     assert!(trimmed(&mut rig)[leader as usize - 1] > kept_from);
     assert_eq!(rig.status(leader).alarms, [""; 0]);
+}
+
+#[test]
+fn a_store_on_a_fork_does_not_keep_old_marks_from_being_checked() {
+    let mut rig = Rig::new(9);
+    rig.commit(0..150);
+    let leader = rig.leader();
+    let old = rig.status(leader).mark.unwrap().mark;
+    rig.commit(150..200);
+    let mut follow = rig.new_follow(Slots::ALL.into(), 3);
+    follow.after.hash = [7; 16];
+    let mut ask = |id| {
+        rig.post(CLIENT, leader, Follow { attempt: id, ..follow.clone() });
+        rig.post(CLIENT, leader, Inspect { id, fence: None, marks: Vec::from_iter((id > 20).then_some(old)) });
+        rig.run(ms(20));
+        rig.receive(ms(0), |it| if let Message::Inspected(it) = it { Some(it.is_synced) } else { None }).unwrap()
+    };
+    let answers: Vec<bool> = (0..150).map(&mut ask).collect();
+    assert!(answers[100..].contains(&true));
 }
