@@ -201,7 +201,7 @@ impl fmt::Display for RecoveryReport {
                  bring them back, run `tallow recover --accept-loss AMOUNT` with the most that the bank will bear.",
             ),
             (Ending::Declined, Exposure::AtMost(bound), _) => {
-                write!(f, "The bank stays stopped. Start any node that is down, or run `tallow recover --accept-loss {bound}`. If other ranges still clear payments, that figure rises, so accept more.")
+                write!(f, "The bank stays stopped. Start any node that is down, or run `tallow recover --accept-loss {bound}`.")
             }
             (Ending::Declined, ..) => f.write_str(
                 "The bank stays stopped. Start any node that is down, or run `tallow recover --accept-loss AMOUNT` with the \

@@ -217,8 +217,6 @@ impl Rescuer {
             return;
         };
         case.accepted = Some(match loss {
-            // Payments that avoid the lost slots still clear and raise the figure, and the command says to accept more.
-            Exposure::AtMost(bound) if case.accepted.is_some_and(|earlier| earlier + 1 < bound) => 2 * bound,
             Exposure::AtMost(bound) => bound.saturating_sub(world.random.percent(20).into()),
             Exposure::Nothing | Exposure::Unknown => UNKNOWN_LOSS,
         });
