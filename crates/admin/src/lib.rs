@@ -12,6 +12,8 @@ mod audit;
 mod change;
 mod confirm_time;
 mod enrol;
+#[cfg(test)]
+mod fixture;
 mod instruct;
 mod loss;
 mod members;
