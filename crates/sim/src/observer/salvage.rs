@@ -78,9 +78,9 @@ impl Inquiry {
 }
 
 impl Salvage {
-    /// Checks the recovery that `survivor` holds at `position`.
-    pub fn check(&self, survivor: &Log, position: Position, tree: &Tree) -> Result<(), Violation> {
-        let Self { node, head, slots } = self;
+    /// Checks the recovery that `survivor` holds at `position`. Nothing is demanded of the `excused` slots.
+    pub fn check(&self, survivor: &Log, position: Position, excused: &SlotSet, tree: &Tree) -> Result<(), Violation> {
+        let (Self { node, head, .. }, slots) = (self, self.slots.without(excused));
         let parent = survivor.mark_at(position - 1).expect("it is before the recovery");
         let is_ahead = head.position > parent.position && tree.holding(*head).any(|branch| branch.holds(parent));
         require!(!is_ahead, Forgotten, "a recovery started at {parent:?}, but node {node} in reach has {head:?}");
