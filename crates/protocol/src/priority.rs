@@ -11,7 +11,7 @@ pub enum Class {
     /// Spends of an ordinary size.
     #[default]
     Payment,
-    /// Status queries, restores and large spends.
+    /// Status queries, restores, large spends, and the spends of suspects.
     Bulk,
 }
 

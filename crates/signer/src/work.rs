@@ -27,6 +27,12 @@ pub(crate) enum Raw {
     Point(Table, tallow_cashu::Point),
 }
 
+impl Raw {
+    pub fn is_secret(&self) -> bool {
+        matches!(self, Self::Secret(..))
+    }
+}
+
 /// A point on the curve, and the key under which it is recorded.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Decoded {
