@@ -17,6 +17,8 @@ pub(crate) struct Account {
     /// Its requests in progress, and how many of them wait for the bank. A connection counts its streams' too.
     pub(crate) requests: u32,
     pub(crate) at_bank: u32,
+    /// Whether the body of its latest request has yet to be read to the end.
+    pub(crate) has_unread_body: bool,
     /// Whether it has been told to finish its requests and take no more.
     pub(crate) is_closing: bool,
     /// Memory that it keeps for life, besides what the meter estimates.
@@ -41,14 +43,35 @@ pub(crate) enum Kind {
 
 impl Account {
     pub(crate) fn new(caller: Caller, kind: Kind, kept_bytes: usize, since: Instant) -> Self {
-        let (requests, at_bank, is_closing, request_bytes, unsent_bytes, meter) = Default::default();
-        Self { caller, kind, since, requests, at_bank, is_closing, kept_bytes, request_bytes, unsent_bytes, meter }
+        let (requests, at_bank, has_unread_body, is_closing, request_bytes, unsent_bytes, meter) = Default::default();
+        Self {
+            caller,
+            kind,
+            since,
+            requests,
+            at_bank,
+            has_unread_body,
+            is_closing,
+            kept_bytes,
+            request_bytes,
+            unsent_bytes,
+            meter,
+        }
     }
 
     /// What it is charged. A connection counts as at least `least`, its share of the limit on open files.
     pub(crate) fn bytes(&self, least: usize) -> usize {
         let bytes = self.kept_bytes + self.request_bytes + self.unsent_bytes + self.meter.buffer_bytes();
         if self.kind == Kind::Stream { bytes } else { bytes.max(least) }
+    }
+
+    /// Whether every request has been read to its end and answered, and it is free to begin another.
+    pub(crate) fn is_between_requests(&self) -> bool {
+        !self.is_midway() && !self.has_unread_body && !self.meter.has_unfinished() && !self.is_closing
+    }
+
+    fn is_midway(&self) -> bool {
+        self.requests > 0 || self.unsent_bytes > 0 || self.meter.is_blocked
     }
 
     pub(crate) fn line(&self, credits: &Credits) -> Line {
@@ -64,7 +87,7 @@ impl Account {
     pub(crate) fn holding<T>(&self, item: T, bytes: usize, is_ready: bool, rules: &Judging) -> (Use, Holding<T>) {
         let (age, has_credit) =
             (rules.now.saturating_duration_since(self.since), rules.credits.has_credit(self.caller));
-        let is_midway = self.requests > 0 || self.unsent_bytes > 0 || self.meter.is_blocked;
+        let is_midway = self.is_midway();
         let it = match (self.at_bank > 0, has_credit) {
             (true, true) => Use::Active,
             (true, false) => Use::Unpaid,

@@ -28,16 +28,20 @@ pub(crate) struct InProgress {
 }
 
 impl InProgress {
-    pub(crate) fn begin(tasks: &Rc<Tasks>, connection: TaskId) -> Self {
-        tasks.update(connection, |account| (account.requests, account.since) = (account.requests + 1, tasks.now()));
+    pub(crate) fn begin(tasks: &Rc<Tasks>, connection: TaskId, has_body: bool) -> Self {
+        tasks.update(connection, |account| {
+            (account.requests, account.has_unread_body, account.since) = (account.requests + 1, has_body, tasks.now());
+        });
         Self { tasks: tasks.clone(), connection, is_at_bank: false }
     }
 
-    /// Notes that the request has begun or ceased to wait for the bank. Only its own task may call this.
+    /// Notes that the whole request has come and waits for the bank, or that it waits no longer. Only its own task may
+    /// call this.
     pub(crate) fn set_at_bank(&mut self, is_at_bank: bool) {
         let was_at_bank = std::mem::replace(&mut self.is_at_bank, is_at_bank);
         let change = |account: &mut Account| {
             account.at_bank = account.at_bank + u32::from(is_at_bank) - u32::from(was_at_bank);
+            account.has_unread_body &= !is_at_bank;
             account.since = self.tasks.now();
             account.meter.note_whole_request();
         };

@@ -10,7 +10,6 @@ use hyper::Version;
 use hyper::body::Incoming;
 use hyper::header::{self, HeaderValue};
 use std::future::poll_fn;
-use std::io::Cursor;
 use std::task::Poll;
 use std::time::Duration;
 use tallow_gateway::{Response, SOCKET_MESSAGE_BYTES_MAX, SocketId};
@@ -60,15 +59,15 @@ impl Drop for Open<'_> {
     }
 }
 
-/// Serves a WebSocket to its end. `unread` is what came behind the request for it.
+/// Serves a WebSocket to its end.
 ///
 /// Nothing is read while there is something to send, and a coin earns at most two notices. That bounds the queue.
-pub(crate) async fn serve(worker: &Worker, id: SocketId, stream: Box<dyn Stream>, unread: Vec<u8>) {
+pub(crate) async fn serve(worker: &Worker, id: SocketId, stream: Box<dyn Stream>) {
     let (tasks, limit) = (&worker.tasks, Some(SOCKET_MESSAGE_BYTES_MAX));
     let config = WebSocketConfig::default().read_buffer_size(4096).max_message_size(limit).max_frame_size(limit);
     // The limit is never reached, and serves to count the bytes that are read.
     let (reader, writer) = tokio::io::split(stream);
-    let (reader, mut limit_between_frames) = (Cursor::new(unread).chain(reader).take(u64::MAX), u64::MAX);
+    let (reader, mut limit_between_frames) = (reader.take(u64::MAX), u64::MAX);
     let mut socket =
         WebSocketStream::from_raw_socket(tokio::io::join(reader, writer), Role::Server, Some(config)).await;
     let (sender, mut outgoing) = unbounded_channel();

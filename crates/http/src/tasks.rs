@@ -125,8 +125,8 @@ impl Tasks {
         self.lines.borrow().newcomers()
     }
 
-    pub(crate) fn has_room_for_newcomer(&self) -> bool {
-        !self.is_full() && self.lines.borrow().has_room_at_door()
+    pub(crate) fn has_room_at_door(&self) -> bool {
+        self.lines.borrow().has_room_at_door()
     }
 
     /// Adds a connection, or a stream of the connection `parent`.
