@@ -10,6 +10,7 @@ import argparse
 import itertools
 import math
 import sys
+from dataclasses import dataclass
 from pathlib import Path
 
 import one_gateway
@@ -29,6 +30,37 @@ P99_MS_MAX = 200
 RECOVERY_SECONDS_MAX = 2
 
 
+@dataclass
+class Reading:
+    """The gateway at one moment."""
+
+    cpu_seconds: float
+    accepted: float
+    connections: float
+    is_overloaded: bool
+
+    @staticmethod
+    def take(gateway: Gateway) -> "Reading":
+        cpu = cpu_seconds(gateway.pid)
+        accepted, connections, overloaded = gateway.metrics(
+            "http_accepted_total", "http_connections", "http_overloaded"
+        )
+        return Reading(cpu, accepted, connections, overloaded > 0)
+
+
+def p99_ms(report: Report, second: int) -> float:
+    return float(report["tally"]["seconds"][str(second)]["latency"]["p99_ms"])
+
+
+def print_seconds(readings: list[Reading], crowd: list[Report], kept: Report, probe: Report) -> None:
+    print("second dialled paid failed accepted open busy% kept-p99 new-p99", file=sys.stderr)
+    for second, (before, after) in enumerate(itertools.pairwise(readings)):
+        cells = [per_second(crowd, field, range(second, second + 1)) for field in ("sent", "cleared", "failed")]
+        cells += [after.accepted - before.accepted, after.connections, 100 * (after.cpu_seconds - before.cpu_seconds)]
+        cells += [p99_ms(kept, second), p99_ms(probe, second)]
+        print(*(f"{cell:7.0f}" for cell in [second, *cells]), file=sys.stderr)
+
+
 def best_rate(gateway: Gateway, key: str, threads: int) -> float:
     rate, processes = RATE_ABOVE_BEST[key] // 2, 2 * threads
     when = f"--duration={BEST_SECONDS}s"
@@ -46,7 +78,7 @@ def recovery_seconds(crowd: list[Report], probe: Report, best: float, last: int)
         return sum(per_second(crowd, field, range(second, second + 1)) for field in ("cleared", "failed")) >= best / 2
 
     def is_slow(second: int) -> bool:
-        return bool(probe["tally"]["seconds"][str(second)]["latency"]["p99_ms"] >= P99_MS_MAX)
+        return p99_ms(probe, second) >= P99_MS_MAX
 
     ended, calm = (max(filter(test, range(last)), default=0) for test in (is_busy, is_slow))
     return math.inf if calm == last - 1 else max(0.0, calm - ended)
@@ -60,26 +92,30 @@ def measure(options: argparse.Namespace, gateway: Gateway, key: str, times: floa
     sockets = rate * PATIENCE_SECONDS * (2 if leave == "vanish" else 1)
     processes = max(2 * options.threads, math.ceil(sockets / sockets_each()))
     flags = f"{PHONES} --patience={PATIENCE_SECONDS}s --phones-leave={leave}"
-    crowd = [gateway.load(f"{flags} --rate={rate / processes:.0f} --duration={seconds}s") for _ in range(processes)]
+    flags += f" --phones-stay={seconds + AFTER_SECONDS + 1}s"
+    flags += f" --rate={rate / processes:.0f} --duration={seconds}s"
+    crowd = [gateway.load(flags, is_nice=True) for _ in range(processes)]
     throughout = f"--duration={seconds + AFTER_SECONDS}s"
     kept, probe = gateway.load(f"{KEPT} {throughout}"), gateway.load(f"{PHONES} --rate=50 --patience=5s {throughout}")
     start = begin(kept, probe, *crowd)
     storm, readings = range(2, seconds), []
-    for second in (storm.start, storm.stop):
+    for second in range(seconds + AFTER_SECONDS + 1):
         sleep_until(start + second)
-        readings.append((cpu_seconds(gateway.pid), gateway.metric("http_accepted_total")))
-    is_shown = gateway.metric("http_overloaded") > 0
-    busy, accepted = ((after - before) / len(storm) for before, after in zip(*readings, strict=True))
-    reports, merchants = [load.report() for load in crowd], kept.report()
+        readings.append(Reading.take(gateway))
+    first, last = readings[storm.start], readings[storm.stop]
+    busy, accepted = (last.cpu_seconds - first.cpu_seconds) / len(storm), (last.accepted - first.accepted) / len(storm)
+    reports, merchants, probed = [load.report() for load in crowd], kept.report(), probe.report()
+    if options.verbose:
+        print_seconds(readings, reports, merchants, probed)
 
     paid, dialled = (per_second(reports, field, storm) for field in ("cleared", "sent"))
     worst = min(per_second(reports, "cleared", range(second, second + 1)) for second in storm)
-    recovery = recovery_seconds(reports, probe.report(), best, seconds + AFTER_SECONDS)
+    recovery = recovery_seconds(reports, probed, best, seconds + AFTER_SECONDS)
     targets = {
         "paid": paid >= SHARE_MIN * best,
         "kept": failures(merchants) == 0 and merchants["p99_ms"] < P99_MS_MAX,
         "recovery": recovery <= RECOVERY_SECONDS_MAX,
-        "shown": is_shown,
+        "shown": last.is_overloaded,
     }
     missed = ", ".join(name for name, is_met in targets.items() if not is_met)
     shares = [f"{dialled / best:.1f}", 100 * paid / best, 100 * worst / best, 100 * busy / options.threads]
@@ -102,6 +138,8 @@ def main() -> int:
     parser.add_argument("--times", nargs="+", type=float, default=[1.3, 3, 10], help="new phones, over the best rate")
     parser.add_argument("--leave", nargs="+", choices=["close", "vanish"], default=["close", "vanish"])
     parser.add_argument("--seconds", type=int, default=15, help="how long new phones keep coming")
+    parser.add_argument("--half-speed", action="store_true", help="for a crowd that the other cores cannot play")
+    parser.add_argument("--verbose", action="store_true", help="also print each second of each run")
     options = parser.parse_args()
     results = ["Best/s", "Dialled, times", "Paid, %", "Worst second, %", "Busy, %", "Paid of accepted, %"]
     results += ["Kept p99, ms", "Kept failed", "Recovery, s"]
@@ -111,6 +149,8 @@ def main() -> int:
         options.keys, options.times, options.leave, range(options.runs), banks
     ):
         with one_gateway.gateway(options, bank, key) as gateway:
+            if options.half_speed:
+                gateway.share_cores()
             cells = measure(options, gateway, key, times, leave)
         row(Path(bank).name, key, str(times), leave, *cells)
         misses += bool(cells[-1])

@@ -88,6 +88,7 @@ def started(command: list[str]) -> Iterator[subprocess.Popen[str]]:
 def measure(options: argparse.Namespace, kind: str, folder: Path) -> list[str]:
     """Returns the cells of one row. The last names the targets that were missed."""
     bank = [options.bank or options.tallow, "dev", "--gateway-threads=1", "--signer-threads=2"]
+    bank += [f"--arithmetic={options.arithmetic}"] if options.arithmetic else []
     proxy = "127.0.0.2" if kind == "forgeries-by-proxy" and not options.bank else None
     load, report = [options.tallow, "load"], folder / "report.json"
     with contextlib.ExitStack() as stack:
@@ -144,6 +145,7 @@ def main() -> int:
     parser.add_argument("--rate", type=int, default=1000, help="honest payments a second")
     parser.add_argument("--seconds", type=int, default=10, help="how long the honest payments last")
     parser.add_argument("--port", type=int, default=0, help="the bank's first port")
+    parser.add_argument("--arithmetic", help="as for `tallow dev`, to try slower signers")
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--verbose", action="store_true")
     options = parser.parse_args()

@@ -97,18 +97,34 @@ class Gateway:
     stack: contextlib.ExitStack
     loads: int = 0
 
-    def metric(self, name: str) -> float:
-        with urllib.request.urlopen(self.metrics_url, timeout=30) as page:
-            return sum(map(float, re.findall(rf"^tallow_{name}(?:{{.*}})? (\S+)", page.read().decode(), re.MULTILINE)))
+    def metrics(self, *names: str) -> list[float]:
+        with urllib.request.urlopen(self.metrics_url, timeout=30) as reply:
+            page = reply.read().decode()
+        return [sum(map(float, re.findall(rf"^tallow_{it}(?:{{.*}})? (\S+)", page, re.MULTILINE))) for it in names]
 
-    def load(self, flags: str, sockets: int | None = None, url: str | None = None) -> Load:
-        """Prepares `tallow load run`. With `sockets`, no more phones than that call at once."""
+    def metric(self, name: str) -> float:
+        return self.metrics(name)[0]
+
+    def share_cores(self) -> None:
+        """Has a busy loop take half of each of its cores."""
+        for core in self.own_cores:
+            loop = subprocess.Popen(["taskset", "--cpu-list", str(core), "sh", "-c", "while :; do :; done"])
+            self.stack.callback(loop.wait)
+            self.stack.callback(loop.kill)
+
+    def load(self, flags: str, sockets: int | None = None, url: str | None = None, is_nice: bool = False) -> Load:
+        """Prepares `tallow load run`. With `sockets`, no more phones than that call at once.
+
+        One that `is_nice` gives way to the rest of the bank, whose cores it shares.
+        """
         self.loads += 1
         path = self.folder / f"load-{self.loads}.json"
         where = [f"--dir={self.folder}", f"--url={url or self.url}", f"--json={path}"]
         command = [self.tallow, "load", "run", "--wait", *where, *flags.split()]
         if sockets:
             command = ["prlimit", f"--nofile={sockets + SPARE_FILES}", *command]
+        if is_nice:
+            command = ["chrt", "--idle", "0", *command]
         pipe = subprocess.PIPE
         process = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=subprocess.STDOUT, text=True)
         self.stack.callback(process.wait)
