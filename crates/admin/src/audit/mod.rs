@@ -64,7 +64,7 @@ impl Attempt {
                 Some(RecountState::Behind(at)) => waiting.push(format!("{} (behind, at {at})", bank.name(store))),
                 None => waiting.push(format!("{} (no answer yet)", bank.name(store))),
             }
-            cx.send(store, Recount { generation: self.generation, position: self.position });
+            cx.send(store, Recount { generation: self.generation, position: self.position, hash: None });
         }
         (!waiting.is_empty()).then(|| Progress { text: format!("recounting on {}", waiting.join(", ")), done, total })
     }

@@ -1,6 +1,6 @@
 //! Questions about a store as a whole, which operators and other nodes ask. All are safe to send again.
 
-use crate::{EpochNumber, Generation, Position, SlotSet, Slots, Totals};
+use crate::{ChainHash, EpochNumber, Generation, Position, SlotSet, Slots, Totals};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 
@@ -42,6 +42,8 @@ pub struct Recount {
     pub generation: Generation,
     /// The position.
     pub position: Position,
+    /// The hash of the entry there, if the asker has it. Stores on two sides of a fork must not outvote each other.
+    pub hash: Option<ChainHash>,
 }
 
 /// The answer to a [`Recount`].

@@ -6,7 +6,7 @@ use crate::job::{Scan, Work};
 use crate::replica::Replica;
 use std::time::Duration;
 use tallow_protocol::message::store_admin::{RangeCount, Recount, RecountState};
-use tallow_protocol::{Generation, Position, Slots};
+use tallow_protocol::{Mark, Position, Slots};
 use tallow_runs::{Cursor, Snapshot, Tally};
 
 /// How many jobs may be counting while an operator waits. A periodic comparison takes one.
@@ -28,7 +28,7 @@ enum Stage {
 }
 
 pub(super) struct Count {
-    pub(super) generation: Generation,
+    pub(super) mark: Mark,
     position: Position,
     /// Released once every part is counted.
     snapshot: Option<Snapshot>,
@@ -51,7 +51,7 @@ impl Count {
         let part = |slots| Part { slots, tally: Tally::default(), stage: Stage::Next(Cursor::START) };
         let parts: Vec<Part> = ranges.clone().map(|range| part(range.slots)).collect();
         Self {
-            generation: replica.generation(),
+            mark: replica.head(),
             position: frozen.head.position,
             snapshot: (!parts.is_empty()).then_some(frozen.snapshot),
             parts,
@@ -114,7 +114,8 @@ impl Count {
 
     /// Once counted, gathers the other replicas' counts. Returns what they show, once.
     pub(super) fn compare(&mut self, position: Position, cx: &mut Context) -> Vec<(Slots, Finding)> {
-        let (finished, question) = (self.is_finished(), Recount { generation: self.generation, position });
+        let (finished, question) =
+            (self.is_finished(), Recount { generation: self.mark.generation(), position, hash: Some(self.mark.hash) });
         let Some(comparison) = self.comparison.take_if(|comparison| finished && comparison.gather(question, cx)) else {
             return Vec::new();
         };

@@ -11,7 +11,7 @@ use count::Count;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_protocol::message::store_admin::{Recount, RecountReply, RecountState};
-use tallow_protocol::{Metrics, NodeId, Peer, Position, SlotSet, Slots};
+use tallow_protocol::{Mark, Metrics, NodeId, Peer, Position, SlotSet, Slots};
 use tallow_runs::{Cursor, Damage, Tally};
 
 /// How many audits may be unfinished. Each pins the files and the memory of its position.
@@ -59,8 +59,9 @@ impl Recounts {
     }
 
     pub(crate) fn handle_query(&mut self, from: Peer, question: Recount, replica: &Replica, cx: &mut Context) {
-        let Recount { generation, position } = question;
-        let state = match self.counts.get_mut(&position).filter(|count| count.generation == generation) {
+        let Recount { generation, position, hash } = question;
+        let is_of = |mark: Mark| mark.generation() == generation && hash.is_none_or(|hash| hash == mark.hash);
+        let state = match self.counts.get_mut(&position).filter(|count| is_of(count.mark)) {
             Some(count) => {
                 count.wanted = true;
                 count.expires_at = count.expires_at.map(|_| cx.now + FORSAKEN);

@@ -98,3 +98,16 @@ fn a_copy_from_the_other_side_of_a_fork_is_not_used() {
     assert_eq!(rig.metric(10, "store_copied_slots"), 0.0);
     assert_eq!(rig.look_up(10, early), Answer::Unavailable);
 }
+
+#[test]
+fn stores_on_two_sides_of_a_fork_do_not_outvote_each_other() {
+    let mut rig = Rig::new(5, 1);
+    rig.run(1000);
+    rig.log.forked = Some(([11, 12].map(NodeId), rig.log.end()));
+    (rig.log.cheated, rig.excused) = (Some((NodeId(10), rig.next_key())), Some(NodeId(10)));
+    rig.pay();
+    let compared = rig.metric(11, "store_digests_compared");
+    rig.run_until("two comparisons end", |rig| rig.metric(11, "store_digests_compared") > compared + 1.0);
+    assert_eq!(rig.metric(10, "store_digest_mismatches"), 0.0);
+    assert!(!rig.store(10).status().complete.is_empty());
+}
