@@ -33,6 +33,8 @@ pub(super) struct Salvage {
     head: Mark,
     /// The slots of which it has every record. A log has none by itself.
     slots: SlotSet,
+    /// If it is a log, the position up to which that was trimmed.
+    trimmed: Option<Position>,
 }
 
 impl Inquiry {
@@ -60,7 +62,9 @@ impl Inquiry {
                 _ => None,
             })
         };
-        let mut all: Vec<_> = logs().map(|(node, _, head)| Salvage { node, head, slots: SlotSet::default() }).collect();
+        let mut all: Vec<_> = logs()
+            .map(|(node, after_min, head)| Salvage { node, head, slots: SlotSet::default(), trimmed: Some(after_min) })
+            .collect();
         for (&node, answer) in present() {
             let Holdings::Records(held) = &answer.holdings else { continue };
             let own = held.summary.history.head();
@@ -71,13 +75,18 @@ impl Inquiry {
                     && tree.holding(*end).any(|branch| branch.holds(own))
             };
             let heads = logs().filter(feeds).map(|(.., end)| end).chain([own]);
-            all.extend(heads.map(|head| Salvage { node, head, slots: held.complete.clone() }));
+            all.extend(heads.map(|head| Salvage { node, head, slots: held.complete.clone(), trimmed: None }));
         }
         all
     }
 }
 
 impl Salvage {
+    /// If it is a log of this history, the position after which it has the hash of every entry.
+    pub fn hashes_after(&self, survivor: &Log) -> Option<Position> {
+        self.trimmed.filter(|_| survivor.holds(self.head))
+    }
+
     /// Checks the recovery that `survivor` holds at `position`. Nothing is demanded of the `excused` slots.
     pub fn check(&self, survivor: &Log, position: Position, excused: &SlotSet, tree: &Tree) -> Result<(), Violation> {
         let (Self { node, head, .. }, slots) = (self, self.slots.without(excused));
