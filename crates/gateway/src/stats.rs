@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tallow_protocol::Metrics;
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
+use tallow_protocol::{Metrics, Profile};
 
 const BUCKETS_MILLIS: [u64; 13] = [1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 2000, 10_000, 60_000];
 
@@ -26,6 +26,7 @@ pub(crate) struct Stats {
     pub(crate) shared: u64,
     pub(crate) cancelled: u64,
     pub(crate) expired: u64,
+    pub(crate) profile: Profile,
 }
 
 #[derive(Default)]
@@ -60,6 +61,7 @@ impl Stats {
             let sum = kind.latency_sum.as_secs_f64();
             metrics.histogram("gateway_latency_seconds", help, ("kind", name), &bounds, &kind.latency, sum);
         }
+        self.profile.report(metrics);
         metrics.counter("gateway_shared", "Swaps that joined an identical one in flight.", self.shared);
         metrics.counter("gateway_cancelled", "Requests whose client went away.", self.cancelled);
         metrics.counter("gateway_expired", "Requests held to the limit without an outcome.", self.expired);

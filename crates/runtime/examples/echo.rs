@@ -38,7 +38,7 @@ impl Machine for Echo {
 
     fn handle(&mut self, event: Event<()>, cx: &mut Context<Nothing>) {
         match event {
-            Event::Message(from, Message::Requests(_)) => cx.reply(from, Replies(Vec::new())),
+            Event::Message(from, Message::Requests(_)) => cx.reply(from, Replies::default()),
             Event::Message(..) | Event::Done(()) if self.left == 1 => cx.halt(Halt::Finished),
             Event::Message(..) | Event::Done(()) => (self.window, self.left) = (self.window + 1, self.left - 1),
             Event::Unreachable(peer) if peer.node == SIGNER => cx.halt(Halt::Failed("the link broke".into())),

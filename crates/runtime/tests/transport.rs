@@ -259,7 +259,7 @@ fn no_role_can_make_a_call_that_is_meant_for_another() {
             (STORE, Read::new(0, id, 0, Vec::new()).into(), &[Role::Signer]),
             (SIGNER, Requests::default().into(), &[Role::Gateway]),
             (SIGNER, Ping { id: 0, catalogue: None }.into(), &[Role::Gateway, Role::Admin]),
-            (SIGNER, Replies(Vec::new()).into(), &[]),
+            (SIGNER, Replies::default().into(), &[]),
         ];
         let servers: BTreeMap<_, _> = [SEQUENCER, STORE, SIGNER].map(|id| (id, bank.start(id))).into();
         let identities = [2, 5, 7, 11].map(|id| bank.identity(NodeId(id))).into_iter().chain([Identity::admin(id)]);

@@ -4,7 +4,7 @@ use crate::{Context, TaskId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_protocol::message::operation::{Outcome, Replies, RequestId};
-use tallow_protocol::{Map, Peer};
+use tallow_protocol::{Map, Peer, Trace};
 
 /// The work of a gateway that has been silent for this long is dropped: its clients have gone with it.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
@@ -18,7 +18,7 @@ pub(crate) struct Gateways(BTreeMap<Peer, Gateway>);
 pub(crate) struct Gateway {
     heard_at: Duration,
     pub tasks: Map<RequestId, TaskId>,
-    replies: Vec<(RequestId, Outcome)>,
+    replies: Replies,
     reply_items: usize,
 }
 
@@ -29,11 +29,16 @@ impl Gateways {
         gateway
     }
 
+    /// Queues the trace of a request whose outcome is queued next.
+    pub fn add_trace(&mut self, peer: Peer, id: RequestId, trace: Trace) {
+        self.0.get_mut(&peer).into_iter().for_each(|gateway| gateway.replies.traces.push((id, trace)));
+    }
+
     /// Queues the outcome of a request with `items` inputs, outputs and serials.
     pub fn reply(&mut self, peer: Peer, id: RequestId, items: usize, outcome: Outcome, cx: &mut Context) {
         let Some(gateway) = self.0.get_mut(&peer) else { return };
         gateway.tasks.remove(&id);
-        gateway.replies.push((id, outcome));
+        gateway.replies.outcomes.push((id, outcome));
         gateway.reply_items += items.max(1);
         if gateway.reply_items >= MESSAGE_ITEMS_MAX {
             gateway.flush(peer, cx);
@@ -54,7 +59,7 @@ impl Gateways {
 impl Gateway {
     fn flush(&mut self, peer: Peer, cx: &mut Context) {
         if std::mem::take(&mut self.reply_items) > 0 {
-            cx.reply(peer, Replies(std::mem::take(&mut self.replies)));
+            cx.reply(peer, std::mem::take(&mut self.replies));
         }
     }
 }

@@ -16,6 +16,7 @@ const READ_WEIGHT: usize = 8;
 pub(crate) struct Queued {
     pub(crate) from: Peer,
     pub(crate) read: Read,
+    pub(crate) arrived_at: Duration,
     pub(crate) expires_at: Duration,
     /// When it began to wait for what it is now waiting for.
     pub(crate) since: Duration,
@@ -39,7 +40,8 @@ pub(crate) struct Queue {
 impl Queue {
     /// Queues a read, or gives it back if the queue is full.
     pub(crate) fn push(&mut self, from: Peer, read: Read, now: Duration) -> Result<(), Box<Queued>> {
-        let queued = Queued { from, expires_at: now + read.patience().min(PATIENCE_MAX), read, since: now };
+        let queued =
+            Queued { from, arrived_at: now, expires_at: now + read.patience().min(PATIENCE_MAX), read, since: now };
         if self.weight + queued.weight() > LOOKUPS_MAX {
             return Err(Box::new(queued));
         }

@@ -1,5 +1,6 @@
 //! Replies that are being put together from the pieces of their reads.
 
+use crate::queue::Queued;
 use std::time::Duration;
 use tallow_protocol::message::BYTES_MAX;
 use tallow_protocol::message::read::{Answer, ReadReply};
@@ -14,6 +15,7 @@ pub(crate) struct Held {
     pub(crate) to: Peer,
     pub(crate) class: Class,
     pub(crate) reply: ReadReply,
+    pub(crate) arrived_at: Duration,
     pub(crate) expires_at: Duration,
     /// How many answers are unavailable only because they were not needed.
     pub(crate) spared: usize,
@@ -32,10 +34,14 @@ pub(crate) struct Replies {
 
 impl Replies {
     /// Holds a reply back for so many parts, and returns its ticket.
-    pub(crate) fn hold(&mut self, to: Peer, class: Class, reply: ReadReply, parts: usize, expires_at: Duration) -> u64 {
+    pub(crate) fn hold(&mut self, queued: &Queued, reply: ReadReply, parts: usize) -> u64 {
+        let (&Queued { from: to, arrived_at, expires_at, .. }, class) = (queued, queued.read.class);
         self.last_ticket += 1;
         self.answers += reply.answers.len();
-        self.held.insert(self.last_ticket, Held { to, class, reply, expires_at, spared: 0, parts, witness_bytes: 0 });
+        self.held.insert(
+            self.last_ticket,
+            Held { to, class, reply, arrived_at, expires_at, spared: 0, parts, witness_bytes: 0 },
+        );
         self.last_ticket
     }
 

@@ -70,6 +70,8 @@ enum Command {
 
     /// Show nodes, epochs and money, and whether a zone could be lost; exit 0 only if all is well
     Status(status::Options),
+    /// Show where payments spend their time, hop by hop, and the slowest 1% most of all
+    Trace(operate::trace::Options),
     /// Print every node's metrics address, as a file for Prometheus's file_sd_configs
     Targets(Folder),
     /// Recount the records against the totals; exit 0 only if they agree
@@ -154,6 +156,7 @@ impl Cli {
             Command::Start(options) => supervisor::run(options)?,
             Command::Node(options) => return Ok(node::run(options)),
             Command::Status(options) => return status::run(options),
+            Command::Trace(options) => operate::trace::run(options)?,
             Command::Targets(bank) => setup::targets(&bank.open()?)?,
             Command::Audit { bank, json } => return operate::audit(bank.open()?, json),
             Command::Apply(options) => apply::run(options)?,

@@ -172,19 +172,22 @@ impl Dispatcher {
             self.rebuffed(from, id, now);
             return false;
         }
-        let sent_at =
-            self.flights.get(&id).filter(|flight| flight.is_with(from)).and_then(|flight| match flight.stage {
-                Stage::Sent { at, .. } => Some(at),
-                _ => None,
-            });
+        let sent = self.sent_to(from, id);
         let Some(flight) = self.remove(id, Some(from)) else { return false };
         self.progressed = now;
         self.queues[flight.lane as usize].finished(flight.size.work);
-        if let (Some(at), Some(signer)) = (sent_at, self.signers.get_mut(from)) {
+        if let (Some((at, _)), Some(signer)) = (sent, self.signers.get_mut(from)) {
             signer.windows[flight.lane as usize].record(at, now);
             self.timings[flight.lane as usize].record(at, now);
         }
         true
+    }
+
+    /// If this signer is working on an operation: when it was sent there, and whether a signer has failed it before.
+    pub(crate) fn sent_to(&self, signer: NodeId, id: RequestId) -> Option<(Duration, bool)> {
+        let flight = self.flights.get(&id).filter(|flight| flight.is_with(signer))?;
+        let Stage::Sent { at, .. } = flight.stage else { return None };
+        Some((at, flight.tried.len() > 1 || flight.rebuffs > 0))
     }
 
     /// Takes in a pong, and returns when its ping was sent. One for an earlier life is ignored.

@@ -249,7 +249,10 @@ fn a_request_that_joins_another_late_is_not_told_what_held_before_it_came() {
         let late = rig.start("/v1/swap", payment(1));
         let id = rig.signers[0].queue.remove(0).unwrap().0;
         for _ in 0..2 {
-            rig.event(Event::Message(Peer::dialled(NodeId(4)), Replies(vec![(id, Outcome::Unknown(doubt))]).into()));
+            rig.event(Event::Message(
+                Peer::dialled(NodeId(4)),
+                Replies::from_iter([(id, Outcome::Unknown(doubt))]).into(),
+            ));
         }
         rig.signers[0].items_per_step = 100;
         rig.run(3);

@@ -1,7 +1,7 @@
 //! Between a signer and the leader: claims and read barriers.
 
 use super::view::Stamp;
-use crate::{Claim, Fingerprint, Mark, Objection, Position, Timestamp};
+use crate::{Claim, Fingerprint, Mark, Micros, Objection, Position, Timestamp};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
 use tallow_cashu::SpendId;
@@ -72,6 +72,15 @@ pub struct VerdictRun {
     pub count: u32,
     /// The verdict on each.
     pub verdict: Verdict,
+    /// How long they took to commit once the leader had them. It is zero for any other verdict.
+    pub held: Micros,
+}
+
+impl VerdictRun {
+    /// A verdict that is given at once.
+    pub fn new(first_tag: u64, count: u32, verdict: Verdict) -> Self {
+        Self { first_tag, count, verdict, held: Micros::default() }
+    }
 }
 
 /// What became of a claim. None of these is a refusal.

@@ -1,6 +1,6 @@
 //! Between a signer and a store: look-ups.
 
-use crate::{Class, Fingerprint, Key, Mark, Position, Record, Shelf};
+use crate::{Class, Fingerprint, Key, Mark, Micros, Position, Record, Shelf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::ops::Range;
 use std::time::Duration;
@@ -105,6 +105,8 @@ pub struct ReadReply {
     pub position_after: Position,
     /// How long the store's oldest waiting look-up of the read's class has waited, in microseconds.
     pub queue_delay_micros: u32,
+    /// How long the store has had this read.
+    pub held: Micros,
     /// One for each look-up, in order. A read that expired unserved has none.
     pub answers: Vec<Answer>,
 }

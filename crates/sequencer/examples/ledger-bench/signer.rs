@@ -99,7 +99,7 @@ impl Signer {
         self.next_tag += size + 1;
     }
 
-    fn handle_run(&mut self, VerdictRun { first_tag, count, verdict }: VerdictRun, cx: &mut Context<NoJob>) {
+    fn handle_run(&mut self, VerdictRun { first_tag, count, verdict, .. }: VerdictRun, cx: &mut Context<NoJob>) {
         if first_tag == 0 {
             (self.is_funding, self.started_at) = (false, (verdict == Verdict::Committed).then_some(cx.now));
             return;

@@ -24,6 +24,7 @@ use conflicts::Conflicts;
 use crowding::Crowding;
 use recent::Recent;
 use std::collections::VecDeque;
+use std::time::Duration;
 use tallow_protocol::message::claim::{Barrier, Claims, Verdict, VerdictRun};
 use tallow_protocol::message::sequencer_admin::{OrderReply, Outcome};
 use tallow_protocol::{Claim, Command, Entry, Ledger, Objection, Peer, Position, View};
@@ -67,7 +68,8 @@ pub(crate) struct Leader {
 
 #[derive(Debug)]
 enum Waiter {
-    Signer(Peer, VerdictRun),
+    /// With when its claims arrived.
+    Signer(Peer, VerdictRun, Duration),
     Operator(Peer, u64),
 }
 
@@ -116,11 +118,17 @@ impl Leader {
     }
 
     /// Judges claims, and appends those that pass. The caller has checked [`Group::may_append`].
-    pub fn claim(&mut self, arrived: impl Iterator<Item = (Peer, Claims)>, group: &mut Group, outbox: &mut Outbox) {
+    pub fn claim(
+        &mut self,
+        arrived: impl Iterator<Item = (Peer, Claims)>,
+        group: &mut Group,
+        outbox: &mut Outbox,
+        now: Duration,
+    ) {
         let (mut chunk, mut round) = (std::mem::take(&mut self.chunk), None);
         for (from, Claims { first_tag, claims, .. }) in arrived {
             if self.uncommitted_bytes > self.uncommitted_bytes_max || group.is_disk_behind() {
-                outbox.push(from, VerdictRun { first_tag, count: claims.count(), verdict: Verdict::Busy });
+                outbox.push(from, VerdictRun::new(first_tag, claims.count(), Verdict::Busy));
                 continue;
             }
             let (mut rest, mut tag) = (claims.bytes(), first_tag);
@@ -135,10 +143,10 @@ impl Leader {
                     let numbered = self.ledger.number_deposit(claim).map(|claim| (encode(&claim), claim));
                     let (bytes, claim) = numbered.as_ref().map_or((bytes, claim), |(bytes, claim)| (bytes, claim));
                     let verdict = self.judge(read_at, claim, bytes.len(), last, committed);
-                    let run = VerdictRun { first_tag: tag, count: 1, verdict };
+                    let run = VerdictRun::new(tag, 1, verdict);
                     tag = tag.wrapping_add(1);
                     match verdict {
-                        Verdict::Committed => self.accept(claim, bytes, last + 1, from, run),
+                        Verdict::Committed => self.accept(claim, bytes, last + 1, from, run, now),
                         Verdict::Alarm(_) if self.alarms.len() < ALARMS_MAX => {
                             self.alarms.push_back((*round.get_or_insert_with(|| group.start_round()), from, run));
                         }
@@ -175,20 +183,20 @@ impl Leader {
         }
     }
 
-    fn accept(&mut self, claim: &Claim, bytes: &[u8], position: Position, from: Peer, run: VerdictRun) {
+    fn accept(&mut self, claim: &Claim, bytes: &[u8], position: Position, from: Peer, run: VerdictRun, now: Duration) {
         if !self.recent.reaches(position) {
             self.recent = Recent::new(Table::new(self.recent_bytes), position - 1);
         }
         claim.writes.iter().for_each(|write| self.recent.record(&write.key, position));
         self.ledger.apply_claim(claim);
         self.batch.push(bytes);
-        if let Some((at, Waiter::Signer(signer, earlier))) = self.waiters.back_mut()
+        if let Some((at, Waiter::Signer(signer, earlier, _))) = self.waiters.back_mut()
             && (*at, *signer) == (position, from)
             && verdicts::extend(earlier, run)
         {
             return;
         }
-        self.waiters.push_back((position, Waiter::Signer(from, run)));
+        self.waiters.push_back((position, Waiter::Signer(from, run, now)));
     }
 
     fn close_batch(&mut self, group: &mut Group) {
@@ -242,7 +250,7 @@ impl Leader {
         }
         while let Some((position, waiter)) = self.waiters.pop_front_if(|(position, _)| *position <= committed) {
             match waiter {
-                Waiter::Signer(to, run) => outbox.push(to, run),
+                Waiter::Signer(to, run, since) => outbox.push(to, VerdictRun { held: (cx.now - since).into(), ..run }),
                 Waiter::Operator(to, id) => cx.reply(to, OrderReply { id, outcome: Outcome::Committed(position) }),
             }
         }
@@ -254,10 +262,10 @@ impl Leader {
 
     /// Tells everyone who is waiting to look for the next leader.
     pub fn resign(self, outbox: &mut Outbox, cx: &mut Context) {
-        let alarms = self.alarms.into_iter().map(|(_, to, run)| Waiter::Signer(to, run));
+        let alarms = self.alarms.into_iter().map(|(_, to, run)| Waiter::Signer(to, run, Duration::ZERO));
         for waiter in self.waiters.into_iter().map(|(_, waiter)| waiter).chain(alarms) {
             match waiter {
-                Waiter::Signer(to, run) => outbox.push(to, VerdictRun { verdict: Verdict::NotLeader, ..run }),
+                Waiter::Signer(to, run, _) => outbox.push(to, VerdictRun { verdict: Verdict::NotLeader, ..run }),
                 Waiter::Operator(to, id) => cx.reply(to, OrderReply { id, outcome: Outcome::NotLeader }),
             }
         }

@@ -36,7 +36,7 @@ impl Outbox {
 
     /// Tells a signer to look for the leader elsewhere.
     pub fn turn_away(&mut self, to: Peer, Claims { first_tag, claims, .. }: &Claims) {
-        self.push(to, VerdictRun { first_tag: *first_tag, count: claims.count(), verdict: Verdict::NotLeader });
+        self.push(to, VerdictRun::new(*first_tag, claims.count(), Verdict::NotLeader));
     }
 
     pub fn send(&mut self, stamp: Option<Stamp>, cx: &mut Context) {
@@ -48,7 +48,8 @@ impl Outbox {
 
 /// Adds `next` to the run if it continues it, and says whether it did.
 pub(super) fn extend(run: &mut VerdictRun, next: VerdictRun) -> bool {
-    let continues = run.verdict == next.verdict && run.first_tag.wrapping_add(run.count.into()) == next.first_tag;
+    let continues = (run.verdict, run.held) == (next.verdict, next.held)
+        && run.first_tag.wrapping_add(run.count.into()) == next.first_tag;
     if continues {
         run.count += next.count;
     }

@@ -9,11 +9,12 @@
 
 use super::{Barriers, Follower};
 use crate::task::{Claimed, Progress};
+use crate::tracer::Tracer;
 use crate::{Context, TaskId};
 use std::collections::VecDeque;
 use std::time::Duration;
 use tallow_protocol::message::claim::{self, Verdict, Verdicts};
-use tallow_protocol::{Claim, NodeId, Position};
+use tallow_protocol::{Claim, Hop, NodeId, Position};
 
 /// With the longest witnesses, this keeps a message to a few megabytes.
 const MESSAGE_WRITES_MAX: usize = 2048;
@@ -71,6 +72,7 @@ impl Claims {
         follower: &mut Follower,
         now: Duration,
         ready: &mut Vec<(TaskId, Progress)>,
+        tracer: &mut Tracer,
     ) {
         let is_reliable = stamp.is_some_and(|stamp| follower.marks.accept_stamp(from, stamp));
         for run in runs {
@@ -97,8 +99,9 @@ impl Claims {
                 // It is treated as lost, so it comes back once the leader's backlog has committed.
                 Verdict::Busy => continue,
             };
-            for sent in self.sent.range_mut(indexes) {
-                ready.extend(sent.task.take().map(|task| (task, Progress::Claimed(claimed))));
+            for task in self.sent.range_mut(indexes).filter_map(|sent| sent.task.take()) {
+                tracer.book(task, Hop::Commit, run.held.into(), now);
+                ready.push((task, Progress::Claimed(claimed)));
             }
         }
     }

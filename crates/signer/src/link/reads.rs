@@ -10,11 +10,12 @@ use super::commits::Commits;
 use super::rounds::{Query, Rounds};
 use super::stores::Stores;
 use crate::task::{Progress, Reading};
+use crate::tracer::Tracer;
 use crate::{Context, TaskId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_protocol::message::read::{LOOKUPS_MAX, Lookup, POSITION_WAIT, Read, ReadReply, SpendLookups};
-use tallow_protocol::{Class, Metrics, NodeId, Position, View};
+use tallow_protocol::{Class, Hop, Metrics, NodeId, Position, View};
 
 /// A store drops a read that it has had for this long.
 const PATIENCE: Duration = Duration::from_millis(800);
@@ -127,12 +128,24 @@ impl Reads {
         self.backlog.retain(|round| self.rounds.get(round).is_some());
     }
 
-    pub fn handle(&mut self, reply: ReadReply, now: Duration, ready: &mut Vec<(TaskId, Progress)>) {
+    pub fn handle(
+        &mut self,
+        reply: ReadReply,
+        now: Duration,
+        ready: &mut Vec<(TaskId, Progress)>,
+        tracer: &mut Tracer,
+    ) {
         let Some(sent) = self.settle(reply.id).or_else(|| self.late.remove(&reply.id)) else { return };
         let (positions, mut answers) = ((reply.mark.position, reply.position_after), reply.answers.into_iter());
-        let mut is_lacking = false;
+        let (mut is_lacking, held) = (false, Duration::from(reply.held));
         for part in &sent.parts {
-            ready.extend(self.rounds.fill(part.round, part.indexes.iter().copied().zip(&mut answers), positions));
+            if let Some((task, progress)) =
+                self.rounds.fill(part.round, part.indexes.iter().copied().zip(&mut answers), positions)
+            {
+                tracer.book(task, Hop::Store, held, now);
+                tracer.book(task, Hop::ToStore, (now - sent.at).saturating_sub(held), now);
+                ready.push((task, progress));
+            }
             let round = self.rounds.get(part.round);
             is_lacking |= round.is_some_and(|round| part.indexes.iter().any(|index| round.is_open(*index)));
         }

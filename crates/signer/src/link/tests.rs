@@ -69,7 +69,7 @@ impl Rig {
             }
             for store in self.stores.values_mut() {
                 for reply in store.serve(self.millis) {
-                    self.reads.handle(reply, now, &mut ready);
+                    self.reads.handle(reply, now, &mut ready, &mut Default::default());
                 }
             }
             assert!(ready.iter().all(|(_, progress)| matches!(progress, Progress::Read(_))));
@@ -102,7 +102,14 @@ impl Store {
             let answers = vec![Answer::Absent; read.lookups.len()];
             let mark = Mark { position: millis.saturating_sub(self.lag), ..Mark::default() };
             let queue_delay_micros = self.queue.front().map_or(0, |(since, _)| 1000 * (millis - since) as u32);
-            replies.push(ReadReply { id: read.id, mark, position_after: mark.position, queue_delay_micros, answers });
+            replies.push(ReadReply {
+                id: read.id,
+                mark,
+                position_after: mark.position,
+                queue_delay_micros,
+                held: Default::default(),
+                answers,
+            });
         }
         self.done *= usize::from(!self.queue.is_empty());
         replies

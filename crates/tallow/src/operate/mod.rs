@@ -6,6 +6,7 @@ mod page;
 pub mod recover;
 pub mod status;
 pub mod time;
+pub mod trace;
 pub mod vault;
 
 use anyhow::{Result, anyhow};

@@ -39,6 +39,29 @@ fn every_metric_that_is_named_exists_and_is_in_base_units() {
 }
 
 #[test]
+fn a_trace_accounts_for_the_hops_of_payments_and_leaves_out_a_dead_gateway() {
+    let bank = Bank::start(&["--no-restart"]);
+    assert!(bank.run(&["trace", "--for", "1ms"]).starts_with("No payment was sampled"));
+    bank.end("c-gateway", rustix::process::Signal::KILL);
+    bank.under_load(&bank.gateways()[..2], || {
+        let mut report = serde_json::Value::Null;
+        until("samples at both gateways", || {
+            report = bank.run(&["trace", "--for", "1s", "--json"]).parse().unwrap();
+            report["gateways"].as_object().unwrap().keys().eq(["a-gateway", "b-gateway"])
+        });
+        let samples = |part: &serde_json::Value| part["samples"].as_u64().unwrap();
+        assert_eq!(
+            samples(&report["bank"]),
+            report["gateways"].as_object().unwrap().values().map(samples).sum::<u64>()
+        );
+        for hop in ["to_signer", "to_store", "to_leader", "commit"] {
+            assert!(report["bank"]["median_ms"][hop].as_f64().unwrap() > 0.0, "{hop} in {report}");
+        }
+        until("a table", || bank.run(&["trace", "--for", "1s"]).contains("\nin all "));
+    });
+}
+
+#[test]
 fn the_manual_says_what_to_do_about_each_alert() {
     let (rules, manual) = (read("deploy/alerts.yml"), read("docs/monitoring.md"));
     assert_eq!(words(&rules, "Tallow"), words(&manual, "Tallow"));

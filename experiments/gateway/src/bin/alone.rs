@@ -52,7 +52,7 @@ impl Machine for Signer {
             Event::Message(peer, Message::Requests(requests)) => {
                 cx.reply(
                     peer,
-                    Replies(requests.start.iter().map(|(id, _, operation)| (*id, outcome(operation))).collect()),
+                    Replies::from_iter(requests.start.iter().map(|(id, _, operation)| (*id, outcome(operation)))),
                 );
             }
             _ => {}
