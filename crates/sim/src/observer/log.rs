@@ -33,6 +33,8 @@ pub struct Log {
     /// The spends that the books count, although a recovery found no copy of some of their records.
     pub(super) unrecorded: BTreeSet<SpendId>,
     time_error_max: Duration,
+    /// For an entry of a fork at which a recovery's source stands, the last entry that the fork shares with this log.
+    pub(super) fork_points: BTreeMap<Mark, Mark>,
     /// Where stores stood that had followed a fork, and hold its records, when a recovery refilled a range from them.
     pub(super) foreign_sources: Vec<Mark>,
 }
@@ -79,6 +81,7 @@ impl Log {
             records,
             spends,
             unrecorded,
+            fork_points: BTreeMap::new(),
             foreign_sources: Vec::new(),
             time_error_max,
         }
@@ -167,6 +170,7 @@ impl Log {
     /// The log as it was at an earlier position.
     pub(super) fn up_to(&self, position: Position) -> Self {
         let mut log = Self::new(self.view_at(0).clone(), self.time_error_max);
+        log.fork_points.clone_from(&self.fork_points);
         for Logged { mark, payload, at, .. } in self.entries(0, position) {
             log.append(*mark, payload.clone(), *at, &mut Coverage::default()).expect("it was appended before");
         }
@@ -229,9 +233,11 @@ impl Log {
         let Some(sources) = &recovery.sources else { return Ok(()) };
         let foreign: Vec<_> = sources.iter().map(|source| source.head).filter(|head| !self.holds(*head)).collect();
         self.foreign_sources.extend(foreign);
-        let entries = &self.entries;
-        // A source that has left this history is not counted on for any record.
+        let (entries, fork_points) = (&self.entries, &self.fork_points);
+        // A source that has left this history is counted on up to its fork, unless a recovery has come between.
         let holds = |head: Mark, mark: Mark| {
+            let head =
+                fork_points.get(&head).copied().filter(|it| it.generation() == head.generation()).unwrap_or(head);
             let is_ours = entries.get((head.position as usize).wrapping_sub(1)).is_some_and(|at| at.mark == head);
             is_ours && head >= mark
         };

@@ -195,6 +195,13 @@ impl Tree {
         self.offered.get(&(leader, id)).copied()
     }
 
+    /// Tells a branch where the history of an entry parted from it.
+    fn note_fork_point(&mut self, branch: usize, head: Mark) {
+        let mut ancestors = std::iter::successors(Some(head), |mark| Some(self.find(*mark)?.parent));
+        let shared = ancestors.find(|mark| self.branches[branch].holds(*mark));
+        self.branches[branch].fork_points.extend(shared.map(|shared| (head, shared)));
+    }
+
     /// Notes that a leader holds an entry to be committed. Returns `None` if that was known.
     pub(super) fn commit(
         &mut self,
@@ -226,6 +233,9 @@ impl Tree {
         let undone = entries.find(|mark| goes_back && self.era(mark.generation()) > era);
         self.generations[era].1.get_or_insert(now);
         for (mark, payload) in fresh.into_iter().rev() {
+            if let Payload::Recovery(recovery) = &payload {
+                recovery.sources.iter().flatten().for_each(|source| self.note_fork_point(branch, source.head));
+            }
             self.branches[branch].append(mark, payload, now, coverage)?;
         }
         if era >= present || goes_back {
