@@ -34,6 +34,11 @@ impl Saved {
         promise.acknowledged = promise.acknowledged.max((term, position));
     }
 
+    /// Whether a follower of the leader of `term` has acknowledged a position.
+    pub fn is_acknowledged(&self, term: Term, position: Position) -> bool {
+        self.promises.values().any(|promise| promise.acknowledged.0 == term && promise.acknowledged.1 >= position)
+    }
+
     /// The leader of `term` has committed `position`. No later leader may overwrite what was acknowledged of that.
     pub fn commit(&mut self, term: Term, position: Position) {
         let is_current = term.0 == self.era;
