@@ -51,7 +51,7 @@ impl<'a> Inventory<'a> {
     /// The generation to go on from: one of which some node holds an entry, and that no such one overrules.
     ///
     /// Among rivals it is the one that most zones hold, which is the one in which the bank runs if it does. A recovery that
-    /// was begun from there and interrupted is taken up again.
+    /// was begun from there and interrupted is taken up again, unless a copy has turned up that agrees with more marks.
     pub fn chosen(&self) -> Lineage {
         let mut zones = BTreeMap::<Generation, BTreeSet<_>>::new();
         for Holding { node, settled, ledger, .. } in self.holdings() {
@@ -60,8 +60,11 @@ impl<'a> Inventory<'a> {
         let lineages: Vec<Lineage> = zones.keys().map(|generation| self.lineage(*generation)).collect();
         let standing = zones.iter().filter(|(generation, _)| lineages.iter().all(|it| !it.overrules(**generation)));
         let settled = standing.max_by_key(|(_, zones)| zones.len()).map(|(generation, _)| *generation);
-        let heads = self.holdings().filter(|holding| Some(holding.settled) == settled);
-        self.lineage(heads.map(|holding| holding.history.head().generation()).max().unwrap_or_default())
+        let marks: Vec<_> = self.marks().into_iter().filter(|mark| Some(mark.generation()) == settled).collect();
+        let rank =
+            |history: &History| (marks.iter().filter(|mark| history.covers(mark)).count(), history.head().generation());
+        let ranks = self.holdings().filter(|holding| Some(holding.settled) == settled).map(|it| rank(it.history));
+        self.lineage(ranks.max().map(|(_, generation)| generation).unwrap_or_default())
     }
 
     /// The generations that a recovery from `chosen` would be the first to give up.
