@@ -7,7 +7,7 @@
 use super::log::{Log, Logged};
 use crate::report::require;
 use crate::{Breach, Coverage, Violation};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 use tallow_protocol::message::peer::{LogEntry, LogId, Payload};
@@ -82,6 +82,19 @@ impl Tree {
     pub fn has_lost_key_change(&self) -> bool {
         let mut all = self.branches.iter().flat_map(|branch| branch.entries(0, branch.position()));
         all.any(|it| matches!(it.entry, Some(Entry::Command(Command::TreasuryKeys(_)))) && !self.log().holds(it.mark))
+    }
+
+    /// The payout numbers that other branches gave out since they parted from the current one.
+    pub fn lost_payouts(&self) -> BTreeSet<u64> {
+        let mut numbers = BTreeSet::new();
+        for branch in &self.branches {
+            let lost = branch.entries(0, branch.position()).iter().filter(|it| !self.log().holds(it.mark));
+            for Logged { mark, .. } in lost.filter(|it| it.claims().iter().any(|claim| claim.payout.is_some())) {
+                let [before, after] = [mark.position - 1, mark.position].map(|at| branch.ledger_at(at).payouts.last());
+                numbers.extend(before + 1..=after);
+            }
+        }
+        numbers
     }
 
     pub(super) fn has_committed(&self, era: Era) -> bool {

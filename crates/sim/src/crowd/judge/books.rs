@@ -76,10 +76,12 @@ impl Judge<'_> {
         Ok(testimony)
     }
 
-    /// The core system is refused only for a replaced key, or for a stale query that its own acknowledgement overtook.
+    /// The core system is refused only for a replaced key, for a stale query that its own acknowledgement overtook, or
+    /// for acknowledging a payout that the bank has lost.
     pub(super) fn check_core_refusal(&self, question: &Question, refused: &Refused) -> Result<(), Violation> {
         let has_grounds = match question {
             Question::Payouts { after, .. } if refused.is(Code::Malformed) => *after < self.crowd.payouts_read,
+            Question::Acknowledge { through, .. } if refused.is(Code::Malformed) => self.lost.payouts.contains(through),
             Question::Deposits { key, .. }
             | Question::Payouts { key, .. }
             | Question::Doubtful { key }

@@ -19,6 +19,8 @@ pub(super) struct Lost {
     pub outputs: BTreeSet<Name>,
     pub quotes: BTreeSet<Digest>,
     pub payments: BTreeSet<String>,
+    /// The numbers that lost entries gave to payouts.
+    pub payouts: BTreeSet<u64>,
     /// The steps in the lives of keysets that were undone, with when each had committed.
     steps: Vec<(KeysetId, EpochState, Duration)>,
     /// Whether a change of the treasury's keys is lost, so that a key may have been refused for a while.
@@ -43,6 +45,7 @@ impl Lost {
             let keysets = crowd.keysets.known.iter().filter(|it| it.info.final_expiry == Some(epoch.expires_at));
             lost.steps.extend(keysets.map(|keyset| (keyset.info.id, epoch.state, at)));
         }
+        lost.payouts = world.observer.tree.lost_payouts();
         lost.has_key_change = world.observer.tree.has_lost_key_change();
         lost.has_gaps = !world.log().ledger().losses.is_empty();
         lost.reuses_numbers = !lost.quotes.is_empty() && world.observer.has_unnoticed_loss();
