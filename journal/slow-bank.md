@@ -53,7 +53,11 @@ We gave that bank and schedule to seeds 0 to 35, and counted the restores of see
 | Begins at 62, and only halves (chosen) | 0 | 685 and 465 |
 
 A fixed 31 left seed 893 failing. The price is five round trips or more in place of one, once for each rotation. In ten seeds that did not
-collapse, wallets sent about 2.5 times as many restores. The sample is small, and a slower bank would still fall behind.
+collapse, wallets sent about 2.5 times as many restores. The sample is small.
+
+One of the next 5,000 seeds still fell behind, and could not catch up, because each rotation gave every wallet one more query to repeat beside the
+others. By the end the bank turned away 640 restores a second and answered 18. A wallet's queries now take turns, so its load no longer grows
+with its backlog. We gave that seed's bank to 72 others. None got stuck either way, but unanswered restores fell from 51,816 to 28,562.
 
 ## What is left
 
