@@ -125,6 +125,13 @@ impl Market {
         self.users.iter().any(|user| !user.errands.is_empty())
     }
 
+    /// Whether a user who neglects the wallet has had coins expire between the count and the proof. They need none.
+    pub(super) fn excuse_neglect(&mut self, user: usize, world: &World) -> bool {
+        self.stage == Stage::Proving
+            && !self.users[user].looks_after_coins
+            && self.payable[user].drop_expired(&self.expiries, world)
+    }
+
     pub(super) fn finish_sending_all(&mut self, user: usize, token_value: u128) {
         if self.stage == Stage::Proving {
             self.proven[user] = Some(token_value);

@@ -75,7 +75,7 @@ pub struct Market {
     /// Whether the past payees still wait for the answer to their last question.
     is_payees_turn: bool,
     /// For each user, the most that the judge found it could send, and the value of the token that it then made.
-    payable: Vec<u64>,
+    payable: Vec<judge::Payable>,
     proven: [Option<u128>; USERS],
 }
 

@@ -70,8 +70,10 @@ impl Market {
             }
             (Job::SendAll, Done) => self.finish_sending_all(user, 0),
             (Job::SendAll, Reached(_, Handed(token))) => self.finish_sending_all(user, token.amount()),
-            // The wallet has only now learnt that some of its coins are spent.
-            (Job::SendAll, Reached(_, Closed(Closing::NotPaid { .. }))) if self.users[user].has_forgotten() => {
+            // The wallet has only now learnt that some of its coins have expired, or are spent.
+            (Job::SendAll, Reached(_, Closed(Closing::NotPaid { .. })))
+                if self.excuse_neglect(user, world) || self.users[user].has_forgotten() =>
+            {
                 self.users[user].errands.push(Errand::new(job));
             }
             (_, Reached(_, standing)) => require!(false, Burned, "user {user}: {job:?} ended as {standing:?}"),
