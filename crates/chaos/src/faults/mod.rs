@@ -1,6 +1,7 @@
 //! Plays scenarios, each on a bank of its own.
 
 mod bank;
+mod clocks;
 mod disk;
 mod limits;
 mod machines;
@@ -14,6 +15,7 @@ use crate::record::Service;
 use crate::recorder::{Load, Target};
 use anyhow::{Context, Result};
 use bank::Bank;
+pub use clocks::WrongClocks;
 pub use scenarios::{SCENARIOS, Scenario};
 use stage::{SWEEP_TIME_MAX, Stage};
 use std::path::{Path, PathBuf};

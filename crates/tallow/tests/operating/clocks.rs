@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use tallow::{ClusterNode, Process};
 use tallow_cashu::lock::Condition;
 use tallow_cashu::{Hex, token::Coin};
+use tallow_chaos::WrongClocks;
 use tallow_wallet::{Outcome, Output, Swap, random, unix_now};
 use tempfile::TempDir;
 
@@ -18,15 +19,15 @@ const DAY: i64 = 24 * HOUR;
 const SEQUENCERS: [&str; 3] = ["a-sequencer", "b-sequencer", "c-sequencer"];
 
 /// The clocks of a bank that is started with [`Clocks::program`].
-struct Clocks(TempDir);
+struct Clocks(TempDir, WrongClocks);
 
 impl Clocks {
     fn new() -> Self {
-        let clocks = Self(TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
-        let (folder, library) = (clocks.0.path(), clocks.0.path().join("wrong_clock.so"));
-        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operating/wrong_clock.c");
-        assert!(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status().unwrap().success());
-        let script = format!("#!/bin/sh\nWRONG_CLOCK={folder:?} LD_PRELOAD={library:?} exec {TALLOW:?} \"$@\"\n");
+        let scratch = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let wrong = WrongClocks::build(scratch.path()).unwrap();
+        let ([settings, library], clocks) = (wrong.environment(), Self(scratch, wrong));
+        let (folder, script) =
+            (clocks.0.path(), format!("#!/bin/sh\nexec env {settings:?} {library:?} {TALLOW:?} \"$@\"\n"));
         // Another test's fork could still hold a file that this process had written, which forbids running it.
         fs::write(folder.join("script"), script).unwrap();
         assert!(Command::new("cp").arg(folder.join("script")).arg(clocks.program()).status().unwrap().success());
@@ -38,17 +39,12 @@ impl Clocks {
         self.0.path().join("tallow")
     }
 
-    fn write(&self, name: &str, text: String) {
-        fs::write(self.0.path().join("next"), text).unwrap();
-        fs::rename(self.0.path().join("next"), self.0.path().join(name)).unwrap();
-    }
-
     fn set(&self, nodes: &[impl AsRef<str>], seconds: i64) {
-        nodes.iter().for_each(|node| self.write(node.as_ref(), seconds.to_string()));
+        self.1.set(nodes, seconds).unwrap();
     }
 
     fn reboot(&self) {
-        self.write("boot_id", Hex(random()).to_string());
+        self.1.reboot().unwrap();
     }
 
     fn start(&self, flags: &[&str]) -> Bank {

@@ -116,6 +116,11 @@ pub const SCENARIOS: &[Scenario] = &[
         "Restores every machine from a backup, after `tallow status` has seen more",
         rollback::all_disks_old,
     )),
+    lossy(plain(
+        "last-nights-backup",
+        "Restores every machine from a backup of nine hours ago, which nobody has seen past. It needs `cc`",
+        rollback::last_nights_backup,
+    )),
     plain("format-all", "Creates the bank again on empty disks", rollback::format_all),
     plain("format-logs", "Formats the logs again, beside stores that hold every spend", rollback::format_logs),
     plain("all-logs-old", "Rolls back all three logs", rollback::all_logs_old),

@@ -3,10 +3,11 @@
 use super::operator::{self, expect_stop};
 use super::steps::{self, back_up, drain_and_kill, power_cut, reboot, restore, spend_at_risk, swap_disk, zone_of};
 use crate::faults::bank::text;
-use crate::faults::{Stage, disk};
+use crate::faults::{Stage, WrongClocks, disk};
 use crate::record::Service;
 use anyhow::{Result, ensure};
 use std::slice::from_ref;
+use std::time::SystemTime;
 
 /// Kills a zone, and has the other two spend coins without it.
 pub fn spend_without(stage: &mut Stage, sequencer: &str) -> Result<()> {
@@ -279,5 +280,35 @@ pub fn all_disks_old(stage: &mut Stage) -> Result<()> {
     stage.bank.lift_faults()?;
     expect_stop(stage, "  open the gateways")?;
     operator::recover_with_loss(stage, since)?;
+    stage.heal(Service::Some)
+}
+
+/// Every machine goes back, and no command has run since the backup. Only the age of the newest entry gives that away.
+pub fn last_nights_backup(stage: &mut Stage) -> Result<()> {
+    const NIGHT_SECONDS: i64 = 9 * 60 * 60;
+    let clocks = WrongClocks::build(&stage.bank.folder.join("clocks"))?;
+    let (all, sequencers, since) =
+        (stage.bank.names(|_| true), stage.bank.with_role("sequencer"), stage.recorder.now());
+    // The sequencers go last, so that nobody's mark is ahead of the logs.
+    back_up(stage, &[stage.bank.names(|node| node.role != "sequencer"), sequencers.clone()].concat())?;
+    stage.phase("spend", Service::Some);
+    spend_at_risk(stage)?;
+    power_cut(stage)?;
+    restore(stage, &all)?;
+    for name in &sequencers {
+        stage.bank.node(name).command.splice(..0, ["env".to_owned()].into_iter().chain(clocks.environment()));
+    }
+    clocks.reboot()?;
+    clocks.set(&sequencers, NIGHT_SECONDS)?;
+    stage.bank.lift_faults()?;
+    expect_stop(stage, "every disk is nine hours old")?;
+    let said = text(&stage.bank.output(&["recover"])?);
+    ensure!(said.contains("--disks-are-current"), "`tallow recover` does not ask about the disks:\n{said}");
+    operator::recover_with_loss(stage, since)?;
+
+    // The wallets' clocks have not moved, and locks are judged by them.
+    clocks.set(&sequencers, 0)?;
+    stage.linger();
+    stage.bank.command(&["confirm-time", &humantime::format_rfc3339(SystemTime::now()).to_string()])?;
     stage.heal(Service::Some)
 }
