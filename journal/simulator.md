@@ -84,3 +84,21 @@ barrier and a store that is behind. The model's exhaustive search finds it at on
 Four of the model's rules have no edit. `OneTerm`, `OwnTermFirst` and `CheckBeforeAppend` are the shape of the leader's code
 and not a line of it. `WaitTimesOut` is covered by several timeouts, so that we expect removing one only to cost time, and did
 not try.
+
+## Rules that seeds do not reach
+
+Three broken rules had survived every seed, and three mechanisms had no mutant. A rule that nothing can break may be one to delete, so we
+looked for the schedule that needs each.
+
+| Rule | Why seeds missed it | Now |
+|---|---|---|
+| A rejoining voter keeps to its floor | Marks do the same job as soon as any node speaks of the commit. The floor counts only while every node that knows is dead or silent, and the one log that holds the entry does not know that it committed. | A scripted test of three sequencers |
+| It adopts the highest term | A deposed leader steps down at the first mark of the new term. So the new leader must have committed nothing yet, and its voter must lose its disk in that moment. | The same. Without the rule, the deposed leader commits a spend. |
+| A store that has strayed sets its records aside | Not established. The mutant and the store's rule for skipping entries have both changed since. | Caught in 10 seeds |
+| A generation overrules only what it met | It had no mutant. | Caught in 17 seeds |
+| The treasury's mark | The simulated core system keeps none, since the commands do that. | A test on real processes |
+| Convoys | They form above 16,000 coins a second, and the simulator's trials offer about 1,000 payments. | A test of the signer's queue. No seed runs with convoys. |
+
+One half of the second rule is still caught by nothing: the voter also counts its vote in that term as spent. We believe that fencing and the
+floor cover it, since a leader that counted the old vote steps down, and its first entry raises the floor. We kept it. It is one line, it is
+Raft's own rule, and that argument is not a proof.

@@ -38,6 +38,35 @@ impl Arrivals {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::compute::Compute;
+    use crate::work::{Raw, Tools};
+    use crate::{Context, Secrets};
+    use std::sync::Arc;
+    use tallow_cashu::Hex;
+    use tallow_curve::Backend;
+    use tallow_protocol::{Class, Table};
+
+    /// How long one request waits for an idle thread, if the signer gets only the turns that it asks for.
+    fn wait_of(class: Class, is_busy: bool) -> Duration {
+        let secrets = Arc::new(Secrets::new([1; 32], [2; 32], Vec::new()));
+        let tools = Tools { backend: Backend::library(), secrets, keyring: Arc::default() };
+        let (mut compute, mut cx) = (Compute::default(), Context::new(0));
+        compute.arrivals.coins_per_wait = if is_busy { COINS_MIN } else { 0.0 };
+        compute.lines(class).decode.push(1, vec![Raw::Point(Table::Serials, Hex([2; 33]))], cx.now);
+        let turn_at = compute.flush(1, &tools, |_| true, &mut cx);
+        if cx.jobs.is_empty() {
+            cx.now = turn_at;
+            compute.flush(1, &tools, |_| true, &mut cx);
+        }
+        assert_eq!(cx.jobs.len(), 1);
+        cx.now
+    }
+
+    #[test]
+    fn only_a_busy_signers_payments_wait_and_only_briefly() {
+        assert_eq!([wait_of(Class::Payment, false), wait_of(Class::Bulk, true)], [Duration::ZERO; 2]);
+        assert_eq!(wait_of(Class::Payment, true), WAIT);
+    }
 
     #[test]
     fn a_steady_crowd_is_busy_and_the_first_payment_after_a_lull_is_not() {

@@ -2,7 +2,8 @@
 """Shows that the simulator can fail.
 
 Breaks each rule in the .toml files beside it in a scratch copy of the source, and runs seeds from zero until one
-fails. Prints a Markdown table, and exits with 0 only if every break was caught by a seed that passes without it.
+fails. A rule that the simulator does not reach names a test instead. Prints a Markdown table, and exits with 0 only if
+every break was caught by a seed or a test that passes without it.
 """
 
 import argparse
@@ -12,6 +13,8 @@ import shutil
 import subprocess
 import sys
 import tomllib
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -34,6 +37,8 @@ class Rule:
     """The disaster to give every seed, if seeds that draw their own would take too long to find the break."""
     trial: str | None = None
     """The trial under load that finds the break. A seed that only misses a bound on time is passed over."""
+    test: list[str] | None = None
+    """The arguments to `cargo test` for one test that finds the break, ending with its full name."""
     needs_harm: bool = False
     """Whether to pass over seeds that only get stuck or crash, which say little about safety."""
 
@@ -68,16 +73,25 @@ def copy_source() -> Path:
     return tree
 
 
-def build(tree: Path, threads: int) -> Path:
+def cargo(verb: str, arguments: list[str], tree: Path, threads: int) -> subprocess.CompletedProcess[str]:
     settings = {
         "CARGO_TARGET_DIR": str(SCRATCH / "target"),
         "CARGO_PROFILE_RELEASE_LTO": "off",
         "CARGO_PROFILE_RELEASE_INCREMENTAL": "true",
         "RUSTFLAGS": "--allow warnings",
     }
-    command = ["cargo", "build", "--quiet", "--release", "--package", "tallow-sim", "--jobs", str(threads)]
-    subprocess.run(command, cwd=tree, env=os.environ | settings, check=True)
+    command = ["cargo", verb, "--quiet", "--release", "--jobs", str(threads), *arguments]
+    return subprocess.run(command, cwd=tree, env=os.environ | settings, stdout=subprocess.PIPE, text=True, check=False)
+
+
+def build(tree: Path, threads: int) -> Path:
+    cargo("build", ["--package", "tallow-sim"], tree, threads).check_returncode()
     return SCRATCH / "target" / "release" / "tallow-sim"
+
+
+def passes(test: list[str], tree: Path, threads: int) -> bool:
+    cargo("test", [*test, "--no-run"], tree, threads).check_returncode()
+    return " 1 passed;" in cargo("test", [*test, "--", "--exact"], tree, threads).stdout
 
 
 def first_failure(binary: Path, rule: Rule, seeds: str, threads: int) -> tuple[int, str] | None:
@@ -94,21 +108,42 @@ def first_failure(binary: Path, rule: Rule, seeds: str, threads: int) -> tuple[i
     return min(failures, default=None)
 
 
-def hunt(rule: Rule, tree: Path, seeds: int, threads: int) -> tuple[int, str] | None:
+@contextmanager
+def breaking(rule: Rule, tree: Path) -> Iterator[None]:
     broken = rule.broken(tree)
     sound = {path: path.read_text() for path in broken}
     try:
         for path, source in broken.items():
             path.write_text(source)
+        yield
+    finally:
+        for path, source in sound.items():
+            path.write_text(source)
+
+
+def hunt(rule: Rule, tree: Path, sound: Path, seeds: int, threads: int) -> tuple[bool, str]:
+    """Whether a seed catches the break, and the last two cells of its row."""
+    with breaking(rule, tree):
         binary = build(tree, threads)
         failure = first_failure(binary, rule, f"0..{seeds}", threads)
         while failure and rule.passes_over(failure[1]):
             rest = failure[0] + 1
             failure = first_failure(binary, rule, f"{rest}..{seeds}", threads) if rest < seeds else None
-        return failure
-    finally:
-        for path, source in sound.items():
-            path.write_text(source)
+    if failure is None:
+        return False, f"not caught in {seeds} | "
+    own = first_failure(sound, rule, str(failure[0]), 1)
+    if own and not rule.passes_over(own[1]):
+        return False, f"seed {failure[0]} fails even with no rule broken | "
+    return True, f"{failure[0] + 1} | `{failure[1]}`"
+
+
+def try_test(rule: Rule, test: list[str], tree: Path, threads: int) -> tuple[bool, str]:
+    """Like `hunt`, for a rule that names a test."""
+    if not passes(test, tree, threads):
+        return False, f"its test is missing, or fails with no rule broken | `{test[-1]}`"
+    with breaking(rule, tree):
+        is_caught = not passes(test, tree, threads)
+    return is_caught, f"{'A test' if is_caught else 'not caught by its test'} | `{test[-1]}`"
 
 
 def main() -> int:
@@ -143,18 +178,14 @@ def main() -> int:
     missed = 0
     for rule in chosen:
         try:
-            failure = hunt(rule, tree, options.seeds, options.threads)
+            is_caught, found = (
+                try_test(rule, rule.test, tree, options.threads)
+                if rule.test
+                else hunt(rule, tree, sound, options.seeds, options.threads)
+            )
         except subprocess.CalledProcessError:
-            print(f"| `{rule.name}` | {rule.text} | its edits do not compile | |", flush=True)
-            missed += 1
-            continue
-        own = failure and first_failure(sound, rule, str(failure[0]), 1)
-        if failure and own and not rule.passes_over(own[1]):
-            print(f"| `{rule.name}` | {rule.text} | seed {failure[0]} fails even with no rule broken | |", flush=True)
-            missed += 1
-            continue
-        missed += failure is None
-        found = f"{failure[0] + 1} | `{failure[1]}`" if failure else f"not caught in {options.seeds} | "
+            is_caught, found = False, "its edits do not compile | "
+        missed += not is_caught
         flag = f"--disaster {rule.disaster}" if rule.disaster else rule.trial and f"--load {rule.trial}"
         text = f"{rule.text} With `{flag}`." if flag else rule.text
         print(f"| `{rule.name}` | {text} | {found} |", flush=True)
