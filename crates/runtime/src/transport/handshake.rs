@@ -11,14 +11,17 @@ use socket2::{SockRef, TcpKeepalive};
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_protocol::Fingerprint;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, BufReader};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 /// Only for clearing away connections on which nothing is being sent.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(30));
 
-pub(super) type Stream = TlsStream<TcpStream>;
+/// Rustls asks for 4 KiB at a time, which would be a system call for every few payments.
+const READ_BUFFER_BYTES: usize = 64 << 10;
+
+pub(super) type Stream = TlsStream<BufReader<TcpStream>>;
 
 /// A connection that is ready for frames.
 pub(super) struct Session {
@@ -97,8 +100,8 @@ pub(super) async fn answer(transport: &Transport, socket: TcpStream) -> Result<S
     greeted.map(|()| Session { trust, stream })
 }
 
-fn prepare(socket: TcpStream) -> std::io::Result<TcpStream> {
+fn prepare(socket: TcpStream) -> std::io::Result<BufReader<TcpStream>> {
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
-    Ok(socket)
+    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, socket))
 }
