@@ -21,6 +21,8 @@ pub(super) struct Spend {
     /// What the next claim will say of its keys.
     absent_at: Position,
     verified: Verified,
+    /// Whether any input is locked. It is noted while the secrets are still in the cache.
+    has_locks: bool,
     /// Whether a lock was checked after its locktime.
     relies_on_time: bool,
     /// An outcome that stands unless the spend committed by this position. No later claim of it can commit.
@@ -42,6 +44,7 @@ impl Spend {
             claim: Claim { spend: SpendId(Hex([0; 32])), writes: Default::default(), payout: deal.payout() },
             absent_at: 0,
             verified: Verified::Nothing,
+            has_locks: deal.inputs().iter().any(|input| lock::is_condition(&input.secret)),
             relies_on_time: false,
             barred: None,
         };
@@ -63,8 +66,7 @@ impl Spend {
             Progress::Checked(results) => {
                 all_hold(&results, deal)?;
                 // Locks cost far more to check than coins do, so only real coins get that far.
-                let locked = || deal.inputs().iter().any(|input| lock::is_condition(&input.secret));
-                if self.verified == Verified::Nothing && locked() {
+                if self.verified == Verified::Nothing && self.has_locks {
                     self.verified = Verified::Signatures;
                     let attempts = deal.lock_attempts().map_err(stays_locked)?;
                     let (log_time, clock) = (view.time, setting.known.clock);
@@ -104,7 +106,8 @@ impl Spend {
         let inputs = deal.inputs();
         let write = |(index, (name, decoded)): (usize, (&KeyName, &Decoded))| {
             let (kind, witness) = match inputs.get(index).map(|input| input.backing) {
-                Some(Backing::Coin(_)) => (Kind::Coin, lock::witness_to_record(inputs, index)),
+                Some(Backing::Coin(_)) if self.has_locks => (Kind::Coin, lock::witness_to_record(inputs, index)),
+                Some(Backing::Coin(_)) => (Kind::Coin, None),
                 Some(Backing::Note(_)) => (Kind::Note, None),
                 None => (Kind::Output, None),
             };

@@ -3,6 +3,7 @@
 use super::deal::{Booking, Deal};
 use super::{Known, Stop, within_limit};
 use crate::keyring::KeyName;
+use smallvec::SmallVec;
 use tallow_cashu::limits::{SECRET_BYTES_MAX, WITNESS_BYTES_MAX};
 use tallow_cashu::treasury::DESTINATION_BYTES_MAX;
 use tallow_cashu::{Backing, Code, Denomination, KeysetId, Proof, Refusal, fee};
@@ -65,7 +66,7 @@ fn within_limits(deal: Deal) -> Result<(), Refusal> {
 fn distinct(deal: Deal) -> Result<(), Refusal> {
     fn repeats<T: Ord>(items: impl ExactSizeIterator<Item = T>) -> bool {
         items.len() > 1 && {
-            let mut items: Vec<T> = items.collect();
+            let mut items: SmallVec<[T; 16]> = items.collect();
             items.sort_unstable();
             items.windows(2).any(|pair| pair[0] == pair[1])
         }
