@@ -28,7 +28,7 @@
 //!     Probe::Ready(answer) => answer,
 //!     Probe::Cold(read) => engine.finish_read(read.run()),
 //! };
-//! assert_eq!(answer, Answer::Found(record));
+//! assert_eq!(answer, Answer::Found(record.into()));
 //! # Ok::<(), tallow_runs::Error>(())
 //! ```
 

@@ -124,12 +124,13 @@ impl Rows {
         self.bytes.extend_from_slice(row.bytes);
     }
 
+    #[inline]
     pub fn push_record(&mut self, record: &Record) {
         self.attach(record.witness.as_deref());
-        self.bytes.extend(record.key.0);
+        self.bytes.extend_from_slice(&record.key.0);
         self.bytes.push(record.denomination.exponent() | if record.kind == Kind::Note { NOTE } else { 0 });
         if let Some(spend) = &record.spend {
-            self.bytes.extend(spend.0.0);
+            self.bytes.extend_from_slice(&spend.0.0);
         }
     }
 

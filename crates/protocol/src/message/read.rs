@@ -116,8 +116,8 @@ pub struct ReadReply {
 pub enum Answer {
     /// The key is unwritten. An epoch that the store has not heard of yet holds nothing.
     Absent,
-    /// Its record.
-    Found(Record),
+    /// Its record. It is boxed because nearly every answer is another, and lists of answers are copied several times.
+    Found(Box<Record>),
     /// The serial was spent in an epoch that is now archived.
     Tombstone,
     /// The shelf asked for is archived, and has no tombstone for the key. For an output this tells nothing.

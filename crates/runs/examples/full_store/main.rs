@@ -145,7 +145,7 @@ fn measure_lookups(driver: &mut Driver, shape: Shape) -> anyhow::Result<()> {
     time("status by Y, unspent", 50_000, &|n| (anywhere(payments::serial(0, n).key), Answer::Absent))?;
     time("status by Y, spent", 50_000, &|n| {
         let record = payments::serial(live(n), n % shape.live_payments);
-        (anywhere(record.key), Answer::Found(record))
+        (anywhere(record.key), Answer::Found(record.into()))
     })?;
     time("status by Y, archived", if shape.archived == 0 { 0 } else { 50_000 }, &|n| {
         let record = payments::serial(1 + (n % u64::from(shape.archived)) as u32, n % shape.archived_payments);

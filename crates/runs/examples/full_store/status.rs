@@ -57,7 +57,7 @@ pub fn measure(Options { folder, epochs, payments }: Options) -> anyhow::Result<
             for n in first..first + QUERIES {
                 let record = payments::serial(1 + (n % u64::from(epochs)) as u32, n);
                 let lookup = Lookup { key: record.key, scope: Scope::AllSerials };
-                driver.look_up(lookup, if n < payments { Answer::Found(record) } else { Answer::Absent })?;
+                driver.look_up(lookup, if n < payments { Answer::Found(record.into()) } else { Answer::Absent })?;
             }
             driver.await_reads()?;
             meter.print(&format!("status by Y, {state}, {filters}"), QUERIES, &driver.engine);

@@ -59,7 +59,9 @@ impl Layout {
     /// The parts of a shelf that are live in a slot.
     #[inline]
     pub fn on_shelf(&self, shelf: Shelf, slot: u16) -> impl Iterator<Item = &Part> {
-        self.shelves.get(&shelf).into_iter().flat_map(move |stacks| stacks.at(slot))
+        let stacks = self.shelves.get(&shelf);
+        let (parts, stack) = stacks.map_or_else(Default::default, |stacks| (&stacks.parts[..], stacks.indexes(slot)));
+        stack.iter().map(move |index| &parts[*index as usize])
     }
 }
 
@@ -92,7 +94,11 @@ impl Stacks {
     /// The parts that are live in a slot.
     #[inline]
     pub fn at(&self, slot: u16) -> impl Iterator<Item = &Part> {
-        let stack = &self.stacks[self.firsts.partition_point(|first| *first <= slot) - 1];
-        stack.iter().map(|index| &self.parts[*index as usize])
+        self.indexes(slot).iter().map(|index| &self.parts[*index as usize])
+    }
+
+    #[inline]
+    fn indexes(&self, slot: u16) -> &[u32] {
+        &self.stacks[self.firsts.partition_point(|first| *first <= slot) - 1]
     }
 }

@@ -7,7 +7,7 @@ use super::layout::Layout;
 use super::report::Effort;
 use super::shelves::Part;
 use crate::Damage;
-use crate::format::{Pattern, Run};
+use crate::format::{Line, Pattern, Run};
 use crate::memtable::Memtable;
 use crate::rows::{Place, Rows, prefix};
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -33,24 +33,44 @@ pub enum Probe {
 pub(super) struct Query {
     lookup: Lookup,
     /// The memtables' answer, which a run of a newer epoch would override.
-    recalled: Option<Box<Answer>>,
+    recalled: Option<Answer>,
 }
 
-impl Query {
-    /// Whether filters alone show that the key is absent, as they do for nearly every key of a new payment.
-    ///
-    /// It does not branch on what it loads, so the cache misses of one key overlap with each other and the next's.
-    #[inline(always)]
-    pub fn is_ruled_out(&self, layout: &Layout, effort: &mut Effort) -> bool {
-        let Lookup { key, scope: Scope::Shelf(shelf) } = &self.lookup else { return false };
-        let pattern = Pattern::of(&key.0);
-        let (mut runs, mut may_hold) = (0, layout.stages.is_archived(shelf.epoch));
-        layout.on_shelf(*shelf, key.slot()).for_each(|part| {
-            runs += 1;
-            may_hold |= part.filter.as_ref().is_none_or(|filter| filter.may_hold(&pattern));
-        });
-        effort.runs += if may_hold { 0 } else { runs };
-        !may_hold
+/// Asks the filters about many keys at once, so that their cache misses overlap.
+#[derive(Default)]
+pub(super) struct Sieve<'a> {
+    /// Each line to test, with its key's pattern and place in `verdicts`.
+    probes: Vec<(&'a Line, Pattern, usize)>,
+    verdicts: Vec<Option<u64>>,
+}
+
+impl<'a> Sieve<'a> {
+    /// For each key that filters alone show to be absent, how many runs it is absent from. Nearly every key of a new
+    /// payment is such a key.
+    pub fn sift<'q>(&mut self, queries: impl Iterator<Item = &'q Query>, layout: &'a Layout) -> &[Option<u64>] {
+        self.probes.clear();
+        self.verdicts.clear();
+        for query in queries {
+            let runs = self.gather(&query.lookup, layout);
+            self.verdicts.push(runs);
+        }
+        // This loop is so short that many of its loads are in flight at once.
+        std::hint::black_box(self.probes.iter().fold(0, |sum, (line, ..)| sum ^ line[0]));
+        for (_, _, index) in self.probes.iter().filter(|(line, pattern, _)| pattern.is_in(line)) {
+            self.verdicts[*index] = None;
+        }
+        &self.verdicts
+    }
+
+    /// Lists the lines of a key's runs and counts them, unless filters cannot rule it out.
+    #[inline]
+    fn gather(&mut self, Lookup { key, scope }: &Lookup, layout: &'a Layout) -> Option<u64> {
+        let &Scope::Shelf(shelf) = scope else { return None };
+        let (pattern, before) = (Pattern::of(&key.0), self.probes.len());
+        for part in layout.on_shelf(shelf, key.slot()) {
+            self.probes.push((part.filter.as_ref()?.line(&pattern), pattern, self.verdicts.len()));
+        }
+        (!layout.stages.is_archived(shelf.epoch)).then_some((self.probes.len() - before) as u64)
     }
 }
 
@@ -163,7 +183,7 @@ impl ColdRead {
         layout: &Arc<Layout>,
         effort: &mut Effort,
     ) -> Self {
-        let otherwise = recalled.map_or(Answer::Absent, |answer| *answer);
+        let otherwise = recalled.unwrap_or(Answer::Absent);
         let mut read = Self { key, candidates: Vec::new(), otherwise, layout: None, followed: None };
         let (slot, pattern) = (key.slot(), &Pattern::of(&key.0));
         match scope {
@@ -233,7 +253,7 @@ impl ColdRead {
             *if wait { &mut effort.cold_reads } else { &mut effort.cached_reads } += 1;
             let answer = match candidate.meaning {
                 Meaning::Tombstone => rows.find(&key[..Place::Tombstones.key_bytes()]).map(|_| Answer::Tombstone),
-                Meaning::Record(shelf) => rows.find(&key).map(|row| Answer::Found(row.to_record(shelf))),
+                Meaning::Record(shelf) => rows.find(&key).map(|row| Answer::Found(row.to_record(shelf).into())),
                 Meaning::Lead(_) => {
                     rows.with_prefix(prefix(&key)).for_each(|row| self.follow_lead(row.located_epoch(), effort));
                     None
@@ -313,7 +333,7 @@ impl Engine {
         let is_archived = |epoch| self.current.stages.is_archived(epoch);
         let records = self.memtables().flat_map(|memtable| memtable.find(&key));
         let is_serial = |record: &&Record| record.shelf().table == Table::Serials;
-        let found = |record: &Record| Answer::Found(record.clone());
+        let found = |record: &Record| Answer::Found(record.clone().into());
         let answer = match scope {
             Scope::Shelf(shelf) if !is_archived(shelf.epoch) => {
                 let on_shelf = |memtable: &Memtable| memtable.find(&key).find(|it| it.shelf() == shelf).map(found);
@@ -326,7 +346,7 @@ impl Engine {
             Scope::AllSerials => {
                 let best = records.filter(is_serial).max_by_key(|record| (!is_archived(record.epoch), record.epoch));
                 let recalled = best.map(|it| if is_archived(it.epoch) { Answer::Tombstone } else { found(it) });
-                return Continue(Query { lookup, recalled: recalled.map(Box::new) });
+                return Continue(Query { lookup, recalled });
             }
         };
         answer.map_or(Continue(Query { lookup, recalled: None }), Break)

@@ -4,7 +4,6 @@
 
 use crate::rows::{Place, prefix};
 use memmap2::MmapMut;
-use std::ops::Range;
 use twox_hash::XxHash3_128;
 
 const BITS_PER_KEY: u64 = 16;
@@ -17,7 +16,8 @@ const MAPPED_BYTES_MIN: usize = 256 << 10;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Pattern {
     place: u64,
-    bits: [u64; 8],
+    /// A byte for each word, whose low six bits name the bit.
+    bits: [u8; 8],
 }
 
 impl Pattern {
@@ -41,9 +41,23 @@ impl Pattern {
 
     #[inline]
     fn new(place: u64, bits: u64) -> Self {
-        Self { place, bits: std::array::from_fn(|word| 1 << (bits >> (8 * word) & 63)) }
+        Self { place, bits: bits.to_le_bytes() }
+    }
+
+    #[inline]
+    fn line_among(&self, count: usize) -> usize {
+        ((u128::from(self.place) * count as u128) >> 64) as usize
+    }
+
+    #[inline]
+    pub fn is_in(&self, line: &Line) -> bool {
+        let words = line.as_chunks().0.iter().zip(self.bits);
+        words.fold(1, |all, (word, bit)| all & u64::from_le_bytes(*word) >> (bit & 63)) == 1
     }
 }
+
+/// The part of a filter that one key falls in.
+pub(crate) type Line = [u8; LINE_BYTES];
 
 /// The same bytes in memory as on disk.
 #[derive(Debug)]
@@ -97,29 +111,28 @@ impl Filter {
     }
 
     #[inline]
-    fn line(&self, pattern: &Pattern) -> Range<usize> {
-        let lines = self.as_bytes().len() / LINE_BYTES;
-        let start = ((u128::from(pattern.place) * lines as u128) >> 64) as usize * LINE_BYTES;
-        start..start + LINE_BYTES
+    pub fn line(&self, pattern: &Pattern) -> &Line {
+        let lines = self.as_bytes().as_chunks().0;
+        &lines[pattern.line_among(lines.len())]
     }
 
     #[inline]
     pub fn insert(&mut self, pattern: &Pattern) {
-        let line = self.line(pattern);
-        let words = self.as_bytes_mut()[line].as_chunks_mut().0.iter_mut();
-        words.zip(pattern.bits).for_each(|(word, bit)| *word = (u64::from_le_bytes(*word) | bit).to_le_bytes());
+        let lines: &mut [Line] = self.as_bytes_mut().as_chunks_mut().0;
+        let words = lines[pattern.line_among(lines.len())].as_chunks_mut().0.iter_mut().zip(pattern.bits);
+        words.for_each(|(word, bit)| *word = (u64::from_le_bytes(*word) | 1 << (bit & 63)).to_le_bytes());
     }
 
     #[inline]
     pub fn may_hold(&self, pattern: &Pattern) -> bool {
-        let words = self.as_bytes()[self.line(pattern)].as_chunks().0.iter();
-        words.zip(pattern.bits).fold(0, |missing, (word, bit)| missing | bit & !u64::from_le_bytes(*word)) == 0
+        pattern.is_in(self.line(pattern))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::ops::Range;
     use tallow_protocol::fixture::key;
 
     #[test]

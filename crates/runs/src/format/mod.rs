@@ -7,7 +7,7 @@ mod run;
 mod tombstones;
 mod writer;
 
-pub(crate) use filter::{Filter, Pattern};
+pub(crate) use filter::{Filter, Line, Pattern};
 pub(crate) use manifest::{Census, Coverage, MANIFEST, Manifest, Settled};
 pub(crate) use run::{Blocks, Run, RunId, Summary};
 pub(crate) use writer::{NewRun, RunWriter};

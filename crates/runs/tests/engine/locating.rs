@@ -39,7 +39,7 @@ fn cost(rig: &mut Rig, epochs: u32) -> [f64; 2] {
     for n in 0..2 * SERIALS {
         let record = serial(1 + n as u32 % epochs, n);
         let answer = rig.lookup(Lookup { key: record.key, scope: Scope::AllSerials });
-        assert_eq!(answer, if n < SERIALS { Answer::Found(record) } else { Answer::Absent });
+        assert_eq!(answer, if n < SERIALS { Answer::Found(record.into()) } else { Answer::Absent });
     }
     [0, 1].map(|index| (counts(rig)[index] - before[index]) / (2 * SERIALS) as f64)
 }

@@ -29,7 +29,7 @@ impl Model {
             Scope::Shelf(Shelf { table: Table::Outputs, .. }) => Answer::Archived,
             Scope::Shelf(_) => tombstone_or(Answer::Archived),
             Scope::AllSerials => match serials().rfind(|record| record.key == key && !self.is_archived(record.epoch)) {
-                Some(record) => Answer::Found(record.clone()),
+                Some(record) => Answer::Found(record.clone().into()),
                 None => tombstone_or(Answer::Absent),
             },
         }

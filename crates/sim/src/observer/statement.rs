@@ -147,7 +147,7 @@ fn is_true(lookup: &Lookup, answer: &Answer, reply: &ReadReply, log: &Log, tree:
     match (answer, lookup.scope) {
         (Answer::Unavailable, _) => true,
         (Answer::Absent, _) => is_unwritten,
-        (Answer::Found(found), _) => written.any(|record| record == found && in_scope(record)),
+        (Answer::Found(found), _) => written.any(|record| *record == **found && in_scope(record)),
         // A tombstone does not name its epoch, so all archived epochs share theirs.
         (Answer::Tombstone, scope) => {
             written.any(|record| record.kind.table() == Table::Serials && is_archived(record.epoch))

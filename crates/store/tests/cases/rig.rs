@@ -347,7 +347,7 @@ impl Rig {
                 (Answer::Unavailable, _) => true,
                 (Answer::Absent, _) => owned && written(reply.mark.position).is_none(),
                 // The mark is all that the signer keeps as evidence of what it told a client.
-                (Answer::Found(record), _) => written(reply.mark.position) == Some(record),
+                (Answer::Found(record), _) => written(reply.mark.position) == Some(&**record),
                 (Answer::Tombstone, _) => written(reply.position_after).is_some_and(|record| archived(record.epoch)),
                 (Answer::Archived, Scope::AllSerials) => false,
                 (Answer::Archived, Scope::Shelf(shelf)) => {

@@ -58,7 +58,7 @@ impl Audit {
         let mut again = Vec::new();
         for (lookup, answer) in lookups.into_iter().zip(reply.answers) {
             match answer {
-                Answer::Found(record) => _ = self.found.insert(lookup.key, record),
+                Answer::Found(record) => _ = self.found.insert(lookup.key, *record),
                 Answer::Absent => {}
                 _ => again.push(lookup),
             }

@@ -121,7 +121,7 @@ impl Rig {
         let in_scope =
             |record: &Record| lookup.scope == Scope::AllSerials || lookup.scope == Scope::Shelf(record.shelf());
         let found = self.records.iter().find(|record| record.key == lookup.key && in_scope(record));
-        found.cloned().map_or(Answer::Absent, Answer::Found)
+        found.cloned().map_or(Answer::Absent, |record| Answer::Found(Box::new(record)))
     }
 
     /// Answers a read as if the look-ups with the given indexes went to a store that is at position 1.
