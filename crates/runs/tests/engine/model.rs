@@ -24,7 +24,7 @@ impl Model {
         };
         match scope {
             Scope::Shelf(shelf) if !self.is_archived(shelf.epoch) => {
-                self.records.get(&(key, shelf)).cloned().map_or(Answer::Absent, Answer::Found)
+                self.records.get(&(key, shelf)).cloned().map(Box::new).map_or(Answer::Absent, Answer::Found)
             }
             Scope::Shelf(Shelf { table: Table::Outputs, .. }) => Answer::Archived,
             Scope::Shelf(_) => tombstone_or(Answer::Archived),
