@@ -12,7 +12,7 @@ false `Fault` or a panic.
 | Question | Finding |
 |---|---|
 | Are the weights distinct and not zero? | Yes. Two weights first differ at some power of two, and there modulo 4, since the next terms are at least two places higher. Their difference has a norm below n. |
-| How many are there? | 66^10 = 2^60.4 for the audit and 24^25 = 2^114.6 for coins. Each term comes from 32 random bits, which favours a weight by under 2 parts in 10 million. |
+| How many are there? | [Since changed](cost-of-a-coin.md#weights-with-fewer-terms). As reviewed, 66^10 = 2^60.4 for the audit and 24^25 = 2^114.6 for coins. Each term comes from 32 random bits, which favours a weight by under 2 parts in 10 million. |
 | May the engine draw its own seed? | Yes, and it is safer than a caller's seed. It is drawn after the points are fixed, and no result depends on it, so the simulator stays repeatable. |
 | Does the audit catch whatever leaks a key? | It derives r afresh, recomputes e and s, and compares the bytes. Every hashed point must be canonical and on the curve. C_, R1, R2 and A each have a weight of their own. |
 | Does padding weaken it? | No. A spare lane repeats the last item or key, scalar and point alike, and is tested on its own. A key at two addresses is tested twice. |

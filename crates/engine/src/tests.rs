@@ -211,7 +211,7 @@ fn notices_a_wrong_entry_in_the_generators_table<F: Field>(cpu: Cpu<F>) {
     assert!(struck >= 15, "{struck}");
 }
 
-/// With one term there are only 750 weights, so that two errors that cancel can be seen to pass as often as they should.
+/// With one term there are only 756 weights, so that two errors that cancel can be seen to pass as often as they should.
 ///
 /// The count is of true randomness. It leaves its bounds less than once in a million runs.
 fn misses_as_often_as_predicted<F: Field>(cpu: Cpu<F>) {

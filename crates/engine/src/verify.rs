@@ -14,8 +14,8 @@ use crate::words::GENERATOR;
 use crate::{Claim, Xy};
 use subtle::ConstantTimeEq;
 
-/// There are 24^25 such weights. A forger can try without end, and each try succeeds with probability at most 2^-114.
-const WEIGHT_TERMS: usize = 25;
+/// There are 2^118 such weights. A forger can try without end, and each try succeeds with probability at most 2^-118.
+pub const WEIGHT_TERMS: usize = 19;
 
 // Costs in products of vectors, from which the cheaper way is chosen.
 /// One exact product.
@@ -23,7 +23,7 @@ const COST_EXACT: usize = 1900;
 /// The doublings of both sums of a lane, and its exact product.
 const COST_LANE: usize = 3600;
 /// Parsing one C, and adding it and its Y for each term of their weight.
-const COST_CLAIM: usize = 360 + 22 * WEIGHT_TERMS;
+const COST_CLAIM: usize = 250 + 22 * WEIGHT_TERMS;
 
 /// Whether each claim is true.
 pub fn verify<F: Field>(space: &mut Space<F>, claims: &[Claim]) -> Option<Vec<bool>> {

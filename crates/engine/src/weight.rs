@@ -1,9 +1,9 @@
 //! The random weights of a linear combination, chosen so that multiplying by one takes few additions.
 //!
-//! A weight is a sum of h terms ±λ^j·2^i, one from each of h ranges of i below 126, no two adjacent. The six units differ
-//! modulo 4 in Z\[λ\], and differences of weights have a norm below the order n. So the (6·(⌊126/h⌋ - 1))^h weights are
-//! distinct modulo n, and none is zero. The group has prime order, so an equation with one wrong point always fails, and
-//! one with several holds for at most one value of a wrong point's weight.
+//! A weight is a sum of h terms ±λ^j·2^i, with each i below 126 and no two adjacent. The six units differ modulo 4 in
+//! Z\[λ\], and differences of weights have a norm below the order n. So the C(127 - h, h)·6^h weights are distinct modulo
+//! n, and none is zero. All are equally likely. The group has prime order, so an equation with one wrong point always
+//! fails, and one with several holds for at most one value of a wrong point's weight.
 //!
 //! Weights are drawn after the points are fixed and are used once, so it does no harm that timing shows them.
 
@@ -39,30 +39,79 @@ pub struct Term {
 
 /// A list of fresh weights.
 pub struct Weights {
+    count: usize,
     /// Their terms, lowest position first.
     pub terms: Vec<Term>,
-    /// Their values, ready for `scalar::times`.
-    pub factors: Vec<Words>,
 }
 
 impl Weights {
     /// Draws `count` weights of so many terms each. The seed is new each time, so a cloned process shares none.
     pub fn draw(count: usize, terms_each: usize) -> Self {
-        let seed = random_bytes();
-        let block = |counter: u64| {
-            <[u8; 32]>::from(Sha256::new_with_prefix(seed).chain_update(counter.to_le_bytes()).finalize())
-        };
-        let words = |block: [u8; 32]| std::array::from_fn::<_, 8, _>(|i| u32::from_le_bytes(block.as_chunks().0[i]));
-        let (range, units) = (POSITIONS / terms_each, &*UNITS);
-        let mut weights = Self { terms: Vec::with_capacity(count * terms_each), factors: vec![[0; 4]; count] };
-        for (i, random) in (0..count * terms_each).zip((0..).map(block).flat_map(words)) {
-            let (owner, choice) = (i / terms_each, (random as usize * 6 * (range - 1)) >> 32);
-            let (position, unit) = (i % terms_each * range + choice / 6, choice % 6);
-            weights.terms.push(Term { position, unit, owner });
-            weights.factors[owner] = scalar::plus(weights.factors[owner], units[position][unit]);
+        let (mut dice, mut terms) = (Dice::new(), Vec::with_capacity(count * terms_each));
+        for owner in 0..count {
+            // Any h of 127 - h places, each moved up by its rank, are h positions of which no two are adjacent.
+            let mut places = 0u128;
+            for _ in 0..terms_each {
+                let before = places;
+                while places == before {
+                    places |= 1 << dice.roll(POSITIONS + 1 - terms_each);
+                }
+            }
+            for rank in 0..terms_each {
+                terms.push(Term { position: places.trailing_zeros() as usize + rank, unit: dice.roll(6), owner });
+                places &= places - 1;
+            }
         }
-        weights.terms.sort_unstable_by_key(|term| term.position);
-        weights
+        Self { count, terms: by_position(&terms) }
+    }
+
+    /// Their values, ready for `scalar::times`.
+    pub fn factors(&self) -> Vec<Words> {
+        let (mut factors, units) = (vec![[0; 4]; self.count], &*UNITS);
+        for &Term { position, unit, owner } in &self.terms {
+            factors[owner] = scalar::plus(factors[owner], units[position][unit]);
+        }
+        factors
+    }
+}
+
+/// A counting sort.
+fn by_position(terms: &[Term]) -> Vec<Term> {
+    let (mut starts, mut sorted) = ([0; POSITIONS + 1], terms.to_vec());
+    terms.iter().for_each(|term| starts[term.position + 1] += 1);
+    (0..POSITIONS).for_each(|position| starts[position + 1] += starts[position]);
+    for term in terms {
+        sorted[starts[term.position]] = *term;
+        starts[term.position] += 1;
+    }
+    sorted
+}
+
+/// Small random numbers, from SHA-256 of a fresh seed and a counter.
+struct Dice {
+    seed: [u8; 32],
+    block: [u8; 32],
+    used: usize,
+}
+
+impl Dice {
+    fn new() -> Self {
+        Self { seed: random_bytes(), block: [0; 32], used: 0 }
+    }
+
+    /// A number below `sides`, which is at most 256. Bytes that would favour some numbers are thrown away.
+    #[inline]
+    fn roll(&mut self, sides: usize) -> usize {
+        loop {
+            if self.used.is_multiple_of(32) {
+                self.block = Sha256::new_with_prefix(self.seed).chain_update(self.used.to_le_bytes()).finalize().into();
+            }
+            let byte = u32::from(self.block[self.used % 32]);
+            self.used += 1;
+            if byte < 256 - 256 % sides as u32 {
+                return (byte % sides as u32) as usize;
+            }
+        }
     }
 }
 

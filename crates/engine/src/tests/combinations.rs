@@ -9,44 +9,70 @@ fn order() -> BigUint {
     big(&scalar::negative([1, 0, 0, 0])) + 1u8
 }
 
-/// The bounds count (6·(range - 1))^h weights, so every such choice must be drawn, and none outside its range.
+/// How many ways there are to choose `h` of `count`.
+fn choices(count: usize, h: usize) -> f64 {
+    (0..h).map(|i| (count as f64 - i as f64).max(0.0) / (i + 1) as f64).product()
+}
+
+/// How many ways there are to put `h` terms on `count` positions, no two adjacent.
+fn spreads(count: usize, h: usize) -> f64 {
+    choices((count + 1).saturating_sub(h), h)
+}
+
 #[test]
-fn weights_take_every_promised_term_and_no_other() {
+fn there_are_as_many_weights_as_promised() {
+    let bits = |h: usize| (spreads(POSITIONS, h) * 6f64.powi(h as i32)).log2();
+    assert!(bits(crate::audit::WEIGHT_TERMS) > 60.0 && bits(crate::verify::WEIGHT_TERMS) > 118.0);
+}
+
+/// The bounds take every weight to be as likely as any other. So each term must come up as often as it occurs among
+/// them all. The counts are of true randomness, and leave their bounds less than once in a million runs.
+#[test]
+fn weights_take_every_promised_term_as_often_as_they_should_and_no_other() {
+    const COUNT: usize = 40_000;
     let (order, lambda) = (order(), big(&scalar::LAMBDA));
-    for (terms_each, choices) in [(crate::audit::WEIGHT_TERMS, 66), (25, 24)] {
-        let (weights, range) = (Weights::draw(4000, terms_each), POSITIONS / terms_each);
-        let mut values = vec![BigUint::ZERO; 4000];
+    let units = [0, 1, 2].map(|j| lambda.pow(j) % &order);
+    for h in [crate::audit::WEIGHT_TERMS, crate::verify::WEIGHT_TERMS] {
+        let weights = Weights::draw(COUNT, h);
+        let (mut values, mut taken) = (vec![BigUint::ZERO; COUNT], vec![0u128; COUNT]);
+        let mut counts = [[0.0; 6]; POSITIONS];
         for term in &weights.terms {
-            assert!(term.position % range < range - 1, "two terms could be adjacent");
-            let size = (lambda.pow(term.unit as u32 / 2) << term.position) % &order;
+            let size = (&units[term.unit / 2] << term.position) % &order;
             values[term.owner] += if term.unit % 2 == 1 { &order - size } else { size };
+            taken[term.owner] |= 1 << term.position;
+            counts[term.position][term.unit] += 1.0;
         }
-        let ranges: BTreeSet<_> = weights.terms.iter().map(|term| (term.owner, term.position / range)).collect();
-        assert_eq!((ranges.len(), weights.terms.len()), (4000 * terms_each, 4000 * terms_each));
-        let drawn: BTreeSet<_> = weights.terms.iter().map(|term| (term.position, term.unit)).collect();
-        assert_eq!(drawn.len(), choices * terms_each);
-        for (factor, value) in weights.factors.iter().zip(values) {
+        assert!(weights.terms.len() == COUNT * h && weights.terms.is_sorted_by_key(|term| term.position));
+        assert!(taken.iter().all(|bits| bits.count_ones() as usize == h && bits & bits >> 1 == 0));
+        for (position, counts) in counts.iter().enumerate() {
+            let (below, above) = (position.saturating_sub(1), POSITIONS.saturating_sub(position + 2));
+            let with_it: f64 = (0..h).map(|rank| spreads(below, rank) * spreads(above, h - 1 - rank)).sum();
+            let expected = COUNT as f64 * with_it / spreads(POSITIONS, h) / 6.0;
+            assert!(counts.iter().all(|count| (count - expected).abs() < 7.0 * expected.sqrt()), "{position}");
+        }
+        for (factor, value) in weights.factors().iter().zip(values) {
             assert_eq!(big(&scalar::times(*factor, [1, 0, 0, 0])), value % &order);
         }
     }
 }
 
-/// All 372² weights of two terms, which reach the highest position that any weight has.
+/// All weights of two terms, which reach the highest position that any weight has.
 #[test]
 fn weights_of_two_terms_are_distinct_and_not_zero() {
     let (order, lambda) = (order(), big(&scalar::LAMBDA));
-    let terms = |positions: std::ops::Range<usize>| {
-        let sizes = positions.flat_map(|i| [0, 1, 2].map(|j| (lambda.pow(j) << i) % &order));
-        sizes.flat_map(|size| [&order - &size, size]).collect::<Vec<_>>()
-    };
-    let (low, high) = (terms(0..POSITIONS / 2 - 1), terms(POSITIONS / 2..POSITIONS - 1));
-    let sums: HashSet<_> = low.iter().flat_map(|a| high.iter().map(|b| (a.clone() + b) % &order)).collect();
-    assert!(sums.len() == 372 * 372 && !sums.contains(&BigUint::ZERO));
+    let units = |i: usize| [0, 1, 2].map(|j| (lambda.pow(j) << i) % &order).map(|size| [&order - &size, size]).concat();
+    let (terms, mut sums) = (Vec::from_iter((0..POSITIONS).map(units)), HashSet::new());
+    for (i, low) in terms.iter().enumerate() {
+        for high in terms.iter().skip(i + 2).flatten() {
+            sums.extend(low.iter().map(|low| (low + high) % &order));
+        }
+    }
+    assert!(sums.len() == 125 * 124 / 2 * 36 && !sums.contains(&BigUint::ZERO));
 }
 
 #[test]
 fn no_two_draws_share_a_weight() {
-    let draws = (0..50).flat_map(|_| Weights::draw(20, crate::audit::WEIGHT_TERMS).factors);
+    let draws = (0..50).flat_map(|_| Weights::draw(20, crate::audit::WEIGHT_TERMS).factors());
     assert_eq!(draws.collect::<HashSet<_>>().len(), 1000);
 }
 
