@@ -88,8 +88,8 @@ def measure(options: argparse.Namespace, gateway: Gateway, key: str, times: floa
     """Returns the cells of one row. The last names the targets that were missed."""
     best, seconds = best_rate(gateway, key, options.threads), options.seconds
     rate = times * best
-    # A phone that vanishes takes the generator two descriptors, and its socket must stay open for a while.
-    sockets = rate * PATIENCE_SECONDS * (2 if leave == "vanish" else 1)
+    # A phone that vanishes takes the generator two descriptors while it calls, and may leave one open for good.
+    sockets = rate * (2 * PATIENCE_SECONDS + seconds / 2 if leave == "vanish" else PATIENCE_SECONDS)
     processes = max(2 * options.threads, math.ceil(sockets / sockets_each()))
     flags = f"{PHONES} --patience={PATIENCE_SECONDS}s --phones-leave={leave}"
     flags += f" --phones-stay={seconds + AFTER_SECONDS + 1}s"

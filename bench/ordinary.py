@@ -27,7 +27,7 @@ def measure(options: argparse.Namespace, bank: str, rate: int, version: str) -> 
         report = json.loads(path.read_text())
     if failures(report):
         raise RuntimeError(f"requests failed: {report['tally']['failures']}")
-    return report["p50_ms"], report["p99_ms"]
+    return report["tally"]["latency"]["payment"]["p50_ms"], report["p99_ms"]
 
 
 def main() -> None:

@@ -78,6 +78,8 @@ impl Account {
         match self.kind {
             Kind::Proxy => Line::Front,
             _ if !credits.has_credit(self.caller) => Line::Back,
+            // A crowd that vanished together is told to close together, and nobody waits for that.
+            _ if self.is_closing && !self.is_midway() => Line::Back,
             Kind::Newcomer if !self.meter.has_sent_certificate() => Line::Door,
             _ => Line::Front,
         }

@@ -37,12 +37,13 @@ impl Driver {
     pub(super) fn dial_phones(self: &Rc<Self>, now: Duration) {
         let (mut schedule, mut crowd) = (self.schedule.borrow_mut(), self.phones.borrow_mut());
         let gateways = self.bank.gateways.len();
-        while crowd.calling < self.wiring.phone_sockets {
+        // A phone that vanishes holds two descriptors of its socket for as long as it calls.
+        let files_each = if self.wiring.phones.leaving == Leaving::Vanish { 2 } else { 1 };
+        while crowd.calling < (self.wiring.phone_files / files_each).max(1) {
             let Some(mut job) = schedule.next(Route::Phone, now) else { break };
             crowd.calling += 1;
-            if crowd.calling + crowd.left.len() > self.wiring.phone_sockets {
-                crowd.left.pop_front();
-            }
+            let excess = (files_each * crowd.calling + crowd.left.len()).saturating_sub(self.wiring.phone_files);
+            (0..excess).for_each(|_| _ = crowd.left.pop_front());
             let gateway = if job.is_first_attempt() { crowd.random.usize(..gateways) } else { job.gateway + 1 };
             schedule.sent(&mut job, gateway % gateways, now);
             let share = PATIENCE_SHARE_MIN + (1.0 - PATIENCE_SHARE_MIN) * crowd.random.f64();
