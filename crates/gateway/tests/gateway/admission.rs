@@ -191,3 +191,18 @@ fn clients_that_leave_after_a_second_do_not_waste_the_signers_time() {
     }
     assert!(left == 0 && cleared >= 4000 * CAPACITY * 95 / 100, "{cleared} cleared, and {left} left");
 }
+
+#[test]
+fn a_signer_is_given_one_full_status_query_at_a_time_however_fast_it_is() {
+    let mut rig = Rig::new();
+    rig.signers.iter_mut().for_each(|signer| signer.items_per_step = 100_000);
+    let query = json!({ "Ys": (0..1000).map(point).collect::<Vec<_>>() }).to_string();
+    let given = |rig: &Rig| rig.signers.each_ref().map(|signer| signer.started.len());
+    for _ in 0..300 {
+        let before = given(&rig);
+        (0..3).for_each(|_| _ = rig.post_from(0, "/v1/checkstate", &query));
+        rig.run(1);
+        assert!(given(&rig).iter().zip(before).all(|(after, before)| after - before <= 1));
+    }
+    assert!(given(&rig).iter().all(|&queries| queries >= 50), "{:?}", given(&rig));
+}
