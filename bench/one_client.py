@@ -45,8 +45,9 @@ KINDS = [
     "subscriptions",
 ]
 P99_MS_MAX = 200
-# A flood of new connections from the payer's own address cannot be told from a crowd.
-NEW_CONNECTIONS = ["idle-connections", "reconnections"]
+# These open thousands of connections a second from the payer's own address, which cannot be told from a crowd. Only the
+# large swaps may wait longer beside them, since each of those comes on a new connection.
+NEW_CONNECTIONS = ["idle-connections", "reconnections", "slow-headers", "unfinished-messages"]
 NEW_CONNECTIONS_P99_MS_MAX = 1000
 MEMORY_MIB_MAX = 1024
 # The flood has this long to take hold before the honest payments begin.
@@ -123,11 +124,11 @@ def measure(options: argparse.Namespace, kind: str, folder: Path) -> list[str]:
         notes.append(f"a store received {received / flooded['hostile']['200'] / 1000:.0f} KB for each")
     if options.verbose:
         print(said, flooded, file=sys.stderr)
-    p99_max = NEW_CONNECTIONS_P99_MS_MAX if kind in NEW_CONNECTIONS else P99_MS_MAX
+    large_p99_max = NEW_CONNECTIONS_P99_MS_MAX if kind in NEW_CONNECTIONS else P99_MS_MAX
     targets = {
         "cleared": honest.returncode == 0 and failed == 0,
-        "p99": p99 < p99_max,
-        "large swaps": large["p99_ms"] < p99_max,
+        "p99": p99 < P99_MS_MAX,
+        "large swaps": large["p99_ms"] < large_p99_max,
         "notices": notices["count"] > 0 and not notices["failures"] and notices["p99_ms"] < P99_MS_MAX,
         "memory": mib < MEMORY_MIB_MAX,
         "alarm": alarms == 0,

@@ -97,6 +97,17 @@ class Gateway:
     stack: contextlib.ExitStack
     loads: int = 0
 
+    @staticmethod
+    def find(
+        tallow: str, folder: Path, index: int, tls: bool, own: list[int], stack: contextlib.ExitStack
+    ) -> "Gateway":
+        """Takes a gateway of the bank in `folder`, and holds it to the cores `own`."""
+        cluster = json.loads((folder / "cluster.json").read_text())
+        node = next(node for node in cluster["nodes"] if node["name"] == f"{'abc'[index]}-gateway")
+        pin(node["pid"], own)
+        url = cluster["gateways"][index].replace("http:", "https:" if tls else "http:")
+        return Gateway(tallow, folder, url, node["pid"], node["metrics_url"], own, stack)
+
     def metrics(self, *names: str) -> list[float]:
         with urllib.request.urlopen(self.metrics_url, timeout=30) as reply:
             page = reply.read().decode()
@@ -105,12 +116,13 @@ class Gateway:
     def metric(self, name: str) -> float:
         return self.metrics(name)[0]
 
-    def share_cores(self) -> None:
-        """Has a busy loop take half of each of its cores."""
-        for core in self.own_cores:
-            loop = subprocess.Popen(["taskset", "--cpu-list", str(core), "sh", "-c", "while :; do :; done"])
-            self.stack.callback(loop.wait)
-            self.stack.callback(loop.kill)
+    def control(self) -> "Gateway":
+        """Moves the bank's second gateway to this one's cores. Each worker shares a core with its counterpart."""
+        other = Gateway.find(self.tallow, self.folder, 1, self.url.startswith("https"), self.own_cores, self.stack)
+        for task in (task for it in (self, other) for task in Path(f"/proc/{it.pid}/task").iterdir()):
+            if (name := (task / "comm").read_text()).startswith("http-"):
+                os.sched_setaffinity(int(task.name), [self.own_cores[int(name.removeprefix("http-"))]])
+        return other
 
     def load(self, flags: str, sockets: int | None = None, url: str | None = None, is_nice: bool = False) -> Load:
         """Prepares `tallow load run`. With `sockets`, no more phones than that call at once.
@@ -118,7 +130,7 @@ class Gateway:
         One that `is_nice` gives way to the rest of the bank, whose cores it shares.
         """
         self.loads += 1
-        path = self.folder / f"load-{self.loads}.json"
+        path = self.folder / f"load-{self.pid}-{self.loads}.json"
         where = [f"--dir={self.folder}", f"--url={url or self.url}", f"--json={path}"]
         command = [self.tallow, "load", "run", "--wait", *where, *flags.split()]
         if sockets:
@@ -146,11 +158,7 @@ def gateway(options: argparse.Namespace, bank: str, key: str | None) -> Iterator
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         command = [bank, "dev", f"--gateway-threads={options.threads}", "--signer-threads=2"]
         stack.enter_context(dev_bank(command, folder, key is not None, key=key or "p256"))
-        cluster = json.loads((folder / "cluster.json").read_text())
-        node = next(node for node in cluster["nodes"] if node["name"] == "a-gateway")
-        pin(node["pid"], own)
-        url = cluster["gateways"][0].replace("http:", "https:" if key else "http:")
-        yield Gateway(options.tallow, folder, url, node["pid"], node["metrics_url"], own, stack)
+        yield Gateway.find(options.tallow, folder, 0, key is not None, own, stack)
 
 
 def per_second(reports: list[Report], field: str, seconds: range) -> float:
