@@ -19,6 +19,7 @@ mod error;
 mod feed;
 mod group;
 mod health;
+mod introductions;
 mod job;
 mod leader;
 mod log;

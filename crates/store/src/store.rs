@@ -15,6 +15,7 @@ use tallow_disk::Disk;
 use tallow_protocol::message::feed::{Item, Progress, Trimmed};
 use tallow_protocol::message::recover::{Holdings, Inspect, Inspected};
 use tallow_protocol::message::store_admin::StoreStatus;
+use tallow_protocol::message::view::ViewQuery;
 use tallow_protocol::{
     ChainHash, Command, Event, Halt, Machine, Mark, Message, Metrics, Peer, Position, SlotSet, Slots,
 };
@@ -130,6 +131,9 @@ impl Store {
                     directory.confirm(cx);
                 }
                 feed.handle_view(from.node, &reply, replica.position(), cx.now);
+            }
+            Message::Introduction(_) => {
+                cx.reply(from, ViewQuery { edition: directory.view().edition(), seen: seen.seen() });
             }
             Message::Fetch(fetch) => self.server.handle(from, &fetch, self.config.chunk_bytes, replica, cx),
             Message::FetchReply(reply) => self.fetcher.handle(from.node, reply, &mut self.peers, cx),

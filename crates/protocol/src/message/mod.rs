@@ -70,6 +70,7 @@ messages! {
     15 BarrierReply(claim::BarrierReply): Sequencer => Signer;
     16 Hello(Box<peer::Hello>): Sequencer => Sequencer;
     17 Raft(peer::Raft): Sequencer => Sequencer;
+    18 Introduction(view::Introduction): Sequencer => Signer | Store;
     20 Follow(feed::Follow): Store => Sequencer;
     21 Span(feed::Span): Sequencer => Store;
     22 Trimmed(feed::Trimmed): Sequencer => Store;

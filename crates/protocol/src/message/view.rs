@@ -42,6 +42,10 @@ pub struct ViewQuery {
     pub seen: Seen,
 }
 
+/// Asks a store or signer for a [`ViewQuery`], in case it has not heard of the sender.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Introduction;
+
 /// A sequencer's committed state, which may be behind the bank's.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct ViewReply {

@@ -1,8 +1,9 @@
 //! Replacing a voter while the bank runs.
 
 use crate::rig::*;
+use std::collections::BTreeSet;
 use tallow_protocol::message::sequencer_admin::{Action, Outcome, Standing};
-use tallow_protocol::{Command, Member, NodeId};
+use tallow_protocol::{Command, Member, Message, NodeId};
 
 pub const NEW: u32 = 20;
 
@@ -117,4 +118,15 @@ fn a_newcomer_that_alone_holds_its_promotion_does_not_block_an_election() {
     rig.run(ms(300));
     rig.start(leader);
     rig.commit(0..1);
+}
+
+#[test]
+fn a_new_sequencer_calls_on_the_stores_and_signers_that_do_not_poll_it() {
+    let mut rig = Rig::new(1);
+    let [_, old, _] = rig.roles();
+    enlist(&mut rig, NEW, old);
+    replace(&mut rig, old, NEW);
+    rig.run(ms(4100));
+    let callers = rig.inbox.iter().filter(|(_, message)| matches!(message, Message::Introduction(_)));
+    assert_eq!(callers.map(|(from, _)| *from).collect::<BTreeSet<_>>(), [NEW].into());
 }

@@ -166,6 +166,10 @@ impl Follower {
         }
     }
 
+    pub fn query(&self) -> ViewQuery {
+        ViewQuery { edition: self.view.edition(), seen: self.marks.seen() }
+    }
+
     /// `waiting_since` is when the oldest work that needs the leader began to wait.
     pub fn flush(&mut self, waiting_since: Option<Duration>, cx: &mut Context) -> Duration {
         let due = |follower: &Self| {
@@ -183,7 +187,7 @@ impl Follower {
         };
         if cx.now >= due(self) {
             for sequencer in self.view.members_with(Role::Sequencer) {
-                cx.send(sequencer.id, ViewQuery { edition: self.view.edition(), seen: self.marks.seen() });
+                cx.send(sequencer.id, self.query());
             }
             self.unanswered_since.get_or_insert(cx.now);
             (self.polled_at, self.prompted) = (Some(cx.now), false);
