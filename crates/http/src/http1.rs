@@ -3,33 +3,74 @@
 //! The library's state and buffers are two thirds of what a connection holds, and between requests they hold nothing.
 //! So they are freed then, and built again when bytes come. Memory that was just freed is also still in the cache.
 
+use crate::account::Account;
 use crate::connection::{HEADER_BYTES_MAX, Stream};
+use crate::parked::Parked;
 use crate::reply::Reply;
+use crate::worker::Worker;
 use bytes::Bytes;
 use hyper::body::Incoming;
 use hyper::server::conn::http1::{Builder, Connection};
 use hyper::service::HttpService;
 use hyper_util::rt::TokioIo;
 use std::io;
+use std::mem::MaybeUninit;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+/// The most that is read to learn whether a client is still there.
+const AHEAD_BYTES: usize = 2048;
 
 type Library<S> = Connection<TokioIo<Rewind>, S>;
 
-/// A connection and the service that answers on it. Exactly one of the fields is present.
+/// A connection and the service that answers on it. Exactly one of `idle` and `busy` is present.
 pub(crate) struct Http1<S: HttpService<Incoming>> {
     idle: Option<(Rewind, S)>,
     busy: Option<Box<Library<S>>>,
+    parked: Option<Parked>,
 }
 
 impl<S: HttpService<Incoming, ResBody = Reply> + Unpin> Http1<S> {
     pub(crate) fn new(stream: Box<dyn Stream>, service: S) -> Self {
-        Self { idle: Some((Rewind { unread: Bytes::new(), stream }, service)), busy: None }
+        Self { idle: Some((Rewind { unread: Bytes::new(), stream }, service)), busy: None, parked: None }
+    }
+
+    /// Takes a step. At the connection's end, it says whether that was an orderly one by the library.
+    pub(crate) fn step(&mut self, worker: &Worker, cx: &mut Context) -> Poll<bool> {
+        loop {
+            if let Some((parked, (stream, _))) = self.parked.as_mut().zip(self.idle.as_mut()) {
+                if !matches!(ready!(parked.poll(worker, stream, cx)), Ok(true)) {
+                    return Poll::Ready(false);
+                }
+                self.parked = None;
+                if !worker.tasks.peek(|account| account.is_closing) && ready!(stream.poll_has_more(cx)).is_err() {
+                    return Poll::Ready(false);
+                }
+            }
+            let stepped = self.library().poll(cx);
+            self.parked = worker.parked.take();
+            if let Poll::Ready(end) = stepped {
+                return Poll::Ready(end.is_ok());
+            }
+            if self.parked.is_some() || worker.tasks.peek(Account::is_between_requests) {
+                self.rest();
+            }
+            if self.parked.is_none() {
+                return Poll::Pending;
+            }
+        }
+    }
+
+    /// Has it take no more requests. One that is parked sees to that itself.
+    pub(crate) fn wind_down(&mut self) {
+        if self.parked.is_none() {
+            self.library().graceful_shutdown();
+        }
     }
 
     /// The library's connection, which is built if there is none.
-    pub(crate) fn library(&mut self) -> Pin<&mut Library<S>> {
+    fn library(&mut self) -> Pin<&mut Library<S>> {
         Pin::new(self.busy.get_or_insert_with(|| {
             let (stream, service) = self.idle.take().expect("a connection that is not busy is idle");
             let connection = Builder::new()
@@ -42,8 +83,8 @@ impl<S: HttpService<Incoming, ResBody = Reply> + Unpin> Http1<S> {
         }))
     }
 
-    /// Frees the library's connection. That must have written all of its replies, and be waiting for a request.
-    pub(crate) fn rest(&mut self) {
+    /// Frees the library's connection. That must have written all of its replies, and read no part of a request that it keeps.
+    fn rest(&mut self) {
         if let Some(parts) = self.busy.take().map(|connection| connection.into_parts()) {
             let mut stream = parts.io.into_inner();
             if !parts.read_buf.is_empty() {
@@ -64,6 +105,19 @@ impl<S: HttpService<Incoming, ResBody = Reply> + Unpin> Http1<S> {
 pub(crate) struct Rewind {
     unread: Bytes,
     stream: Box<dyn Stream>,
+}
+
+impl Rewind {
+    /// Waits until there is something to read, or says that there never will be.
+    pub(crate) fn poll_has_more(&mut self, cx: &mut Context) -> Poll<io::Result<bool>> {
+        if self.unread.is_empty() {
+            let mut space = [MaybeUninit::uninit(); AHEAD_BYTES];
+            let mut buffer = ReadBuf::uninit(&mut space);
+            ready!(Pin::new(&mut self.stream).poll_read(cx, &mut buffer))?;
+            self.unread = Bytes::copy_from_slice(buffer.filled());
+        }
+        Poll::Ready(Ok(!self.unread.is_empty()))
+    }
 }
 
 impl AsyncRead for Rewind {

@@ -8,13 +8,14 @@ use crate::Limits;
 use crate::account::{Account, Judging, Kind};
 use crate::eviction;
 use crate::lines::{Line, Lines, Spot};
+use crate::reply::held_bytes;
 use slotmap::SlotMap;
 use std::cell::{Cell, RefCell};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Wake, Waker};
 use std::time::Instant;
-use tallow_gateway::{Caller, Credits};
+use tallow_gateway::{Caller, Credits, Response, Ticket};
 use tokio::sync::Notify;
 use tokio::task::yield_now;
 
@@ -35,6 +36,8 @@ struct Task {
     /// It is taken out during a step.
     work: Option<(Work, Waker)>,
     spot: Option<Spot>,
+    /// The bank's response to its request, until it takes it.
+    response: Option<(Ticket, Response)>,
 }
 
 /// All the tasks of one thread.
@@ -136,7 +139,7 @@ impl Tasks {
         let work: Work = Box::pin(tokio::task::unconstrained(work));
         let id = self.tasks.borrow_mut().insert_with_key(|id| {
             let waker = Arc::new(TaskWaker(id, self.woken.clone())).into();
-            Task { account, parent, work: Some((work, waker)), spot: None }
+            Task { account, parent, work: Some((work, waker)), spot: None, response: None }
         });
         self.woken.push(id);
     }
@@ -159,6 +162,20 @@ impl Tasks {
     /// Reads the account of the task that is taking a step.
     pub(crate) fn peek<R>(&self, look: impl FnOnce(&Account) -> R) -> R {
         look(&self.tasks.borrow()[self.current()].account)
+    }
+
+    /// Wakes a task for the response to its request. That is charged now, since the task may have to wait in line.
+    pub(crate) fn deliver(&self, id: TaskId, ticket: Ticket, response: Response) {
+        if self.update(id, |account| account.request_bytes = held_bytes(response.body.len())).is_some() {
+            self.tasks.borrow_mut()[id].response = Some((ticket, response));
+            self.woken.push(id);
+        }
+    }
+
+    /// Takes the response that has come for the task that is taking a step.
+    pub(crate) fn take_response(&self, ticket: Ticket) -> Option<Response> {
+        let response = self.tasks.borrow_mut()[self.current()].response.take();
+        response.filter(|(answered, _)| *answered == ticket).map(|(_, response)| response)
     }
 
     /// Has a task finish the requests that it has begun, and take no more.
