@@ -10,7 +10,7 @@ use crate::state::Restart;
 use crate::{Context, Error};
 use std::collections::VecDeque;
 use std::time::Duration;
-use tallow_protocol::message::feed::{Follow, Item, KEEP_ALIVE, STREAMS_MAX, Span, Trimmed, WINDOW_BYTES};
+use tallow_protocol::message::feed::{Follow, Item, KEEP_ALIVE, STREAMS_MAX, Span, Trimmed, Unfollow, WINDOW_BYTES};
 use tallow_protocol::message::peer::{LogEntry, Payload};
 use tallow_protocol::message::view::Stamp;
 use tallow_protocol::{ChainHash, Mark, Peer, Position, Records, SlotSet, Source, Summary, Turnover};
@@ -105,6 +105,12 @@ impl Feed {
                 is_blocked: false,
                 is_closed: false,
             });
+        }
+    }
+
+    pub fn handle_unfollow(&mut self, store: Peer, Unfollow { attempt }: Unfollow) {
+        for stream in &mut self.streams {
+            stream.is_closed |= (stream.store.node, stream.attempt) == (store.node, attempt);
         }
     }
 

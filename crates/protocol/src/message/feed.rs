@@ -42,6 +42,14 @@ pub struct Follow {
     pub wants_books: bool,
 }
 
+/// Answers a span of a stream that the store has left. Feeding it until it timed out would double a sequencer's work
+/// at each change of source, and stores change most when the sequencers are busy.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Unfollow {
+    /// From the span.
+    pub attempt: u64,
+}
+
 /// Everything wanted from the committed entries that follow a position.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Span {

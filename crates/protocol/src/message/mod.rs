@@ -77,6 +77,7 @@ messages! {
     23 Progress(feed::Progress): Store => Sequencer;
     24 Order(sequencer_admin::Order): Admin => Sequencer;
     25 OrderReply(sequencer_admin::OrderReply): Sequencer => Admin;
+    29 Unfollow(feed::Unfollow): Store => Sequencer;
 
     70 PayoutsQuery(payouts::PayoutsQuery): Signer => Sequencer;
     71 PayoutsReply(payouts::PayoutsReply): Sequencer => Signer;

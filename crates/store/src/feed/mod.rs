@@ -9,16 +9,15 @@ use crate::seen::SeenFile;
 use sources::Sources;
 use std::collections::VecDeque;
 use std::time::Duration;
-use tallow_protocol::message::feed::{ACKNOWLEDGE_BYTES, Follow, Item, Span, Trimmed};
+use tallow_protocol::message::feed::{ACKNOWLEDGE_BYTES, Follow, Item, Span, Trimmed, Unfollow};
 use tallow_protocol::message::view::ViewReply;
-use tallow_protocol::{ChainHash, Ledger, Mark, Metrics, NodeId, Position, SlotSet};
+use tallow_protocol::{ChainHash, Ledger, Mark, Metrics, NodeId, Position, SlotSet, Waits};
 
 /// How often the source is asked for a sign of life.
 const HEARTBEAT: Duration = Duration::from_millis(20);
-/// How long a source may be silent. It is below an election's length, so a lost leader costs only the election.
-const SILENCE_MIN: Duration = Duration::from_millis(75);
-/// The limit doubles up to this while no source answers, or a slow network would never let a stream open.
-const SILENCE_MAX: Duration = Duration::from_millis(2400);
+/// The least [patience](Feed::patience). It is below an election's length, so a lost leader costs only the election.
+const PATIENCE_MIN: Duration = Duration::from_millis(75);
+const HALF_LIFE: Duration = Duration::from_millis(400);
 /// For how long the sequencers are probed often, after a reason for doubt. It outlasts the slowest election.
 const WORRY: Duration = Duration::from_millis(300);
 /// A store that has not caught up with its source for this long is not ready.
@@ -45,12 +44,11 @@ struct Stream {
     follow_at: Duration,
 }
 
-#[derive(Default)]
 pub(crate) struct Feed {
     sources: Sources,
     stream: Option<Stream>,
-    /// How many sources in a row have not answered at all.
-    silences: u32,
+    /// How long sources have lately been silent.
+    silences: Waits,
     worried_until: Duration,
     current_until: Duration,
     /// The latest word that the log no longer reaches back to the store.
@@ -59,12 +57,26 @@ pub(crate) struct Feed {
     gaps: u64,
 }
 
+impl Default for Feed {
+    fn default() -> Self {
+        let (sources, stream, worried_until, current_until, trimmed, switches, gaps) = Default::default();
+        Self { sources, stream, silences: Waits::new(HALF_LIFE), worried_until, current_until, trimmed, switches, gaps }
+    }
+}
+
 impl Feed {
+    /// How long the source may be silent. It grows while sources are slow, since probing busy sequencers, or going from
+    /// one to the next, only takes their time from commits. It doubles with each source that does not answer at all.
+    fn patience(&self, now: Duration) -> Duration {
+        PATIENCE_MIN.max(self.silences.late_after(self.stream.as_ref().map_or(now, |stream| stream.heard_at)))
+    }
+
     pub(crate) fn handle_span(&mut self, from: NodeId, mut span: Span, seen: &mut SeenFile, cx: &mut Context) {
         let Some(stream) = self.stream.as_mut().filter(|it| (it.source, it.attempt) == (from, span.attempt)) else {
-            return;
+            return cx.send(from, Unfollow { attempt: span.attempt });
         };
-        (stream.heard_at, stream.silence, stream.turn_at, self.silences) = (cx.now, Duration::ZERO, cx.now, 0);
+        self.silences.note(std::mem::take(&mut stream.silence), cx.now);
+        (stream.heard_at, stream.turn_at) = (cx.now, cx.now);
         stream.committed = stream.committed.max(Some(span.committed));
         if !span.has_leader {
             self.worried_until = cx.now + WORRY;
@@ -97,7 +109,7 @@ impl Feed {
         if self.stream.as_ref().is_some_and(|it| (it.source, it.attempt) == (from, trimmed.attempt)) {
             self.sources.note_trimmed(from, trimmed.after_min, now);
             self.sources.shun(from, now);
-            (self.stream, self.trimmed, self.silences) = (None, Some(trimmed), 0);
+            (self.stream, self.trimmed) = (None, Some(trimmed));
         }
     }
 
@@ -110,7 +122,7 @@ impl Feed {
             .and_then(|stream| stream.committed)
             .is_some_and(|known| known < reply.stamp.mark.position)
         {
-            self.sources.challenge(from, position, now);
+            self.sources.challenge(from, position, self.patience(now) * 2 / 3, now);
         }
     }
 
@@ -180,12 +192,12 @@ impl Feed {
         cx: &mut Context,
     ) -> Duration {
         let (now, position) = (cx.now, replica.position());
-        self.sources.probe(now < self.worried_until, position, seen, directory, cx);
+        let patience = self.patience(now);
+        self.sources.probe((now < self.worried_until).then_some(patience / 5), position, seen, directory, cx);
         if let Some(stream) = &mut self.stream {
             stream.silence += (now - std::mem::replace(&mut stream.turn_at, now)).min(2 * HEARTBEAT);
-            let silence_max = SILENCE_MAX.min(SILENCE_MIN * (1 << (self.silences / 3).min(8)));
-            if stream.silence >= silence_max {
-                self.silences += u32::from(stream.committed.is_none());
+            if stream.silence >= patience {
+                self.silences.note(stream.silence, now);
                 self.abandon(now);
             } else if stream.exhausted().is_some_and(|committed| self.sources.is_behind(committed, now)) {
                 self.abandon(now);

@@ -13,11 +13,8 @@ use tallow_protocol::message::view::{ViewQuery, ViewReply};
 use tallow_protocol::{NodeId, Position, Waits, late_after};
 
 const PROBE_CALM: Duration = Duration::from_millis(500);
-const PROBE_WORRIED: Duration = Duration::from_millis(15);
 /// A sequencer that has not answered a probe for this long is taken to be down.
 const DOWN: Duration = Duration::from_millis(1200);
-/// How long a source may stay behind what another sequencer has shown to be committed.
-const LAG_MAX: Duration = Duration::from_millis(50);
 /// The longest wait for a probe's answer that counts in full. It keeps a store away for three seconds.
 const WAIT_MAX: Duration = Duration::from_millis(100);
 const HALF_LIFE: Duration = Duration::from_secs(1);
@@ -77,15 +74,16 @@ impl Sources {
         self.probed_at = None;
     }
 
+    /// `worried_period` is the time between probes, if there is reason for doubt.
     pub(super) fn probe(
         &mut self,
-        worried: bool,
+        worried_period: Option<Duration>,
         position: Position,
         seen: &SeenFile,
         directory: &Directory,
         cx: &mut Context,
     ) {
-        if self.probed_at.is_some_and(|at| cx.now < at + if worried { PROBE_WORRIED } else { PROBE_CALM }) {
+        if self.probed_at.is_some_and(|at| cx.now < at + worried_period.unwrap_or(PROBE_CALM)) {
             return;
         }
         (self.probed_at, self.probed_position) = (Some(cx.now), position);
@@ -109,10 +107,10 @@ impl Sources {
         sequencer.is_crowded = reply.is_crowded;
     }
 
-    /// Says that this sequencer is ahead of the source of a store at `position`.
-    pub(super) fn challenge(&mut self, id: NodeId, position: Position, now: Duration) {
+    /// Says that this sequencer is ahead of the source of a store at `position`, which has `grace` to match it.
+    pub(super) fn challenge(&mut self, id: NodeId, position: Position, grace: Duration, now: Duration) {
         if let Some(sequencer) = self.sequencers.get(&id).filter(|it| !it.lacks(position, now)) {
-            self.challenge.get_or_insert((sequencer.position, now + LAG_MAX));
+            self.challenge.get_or_insert((sequencer.position, now + grace));
         }
     }
 
