@@ -158,6 +158,16 @@ impl Clients {
         count as u64 * 1000 / (span.end - span.start).as_millis() as u64
     }
 
+    /// The same, as the slope of the line that best fits their count. Payments clear in batches, so in a short span the
+    /// count alone can be off by a whole batch, and show a rate that the bank could not keep up.
+    pub fn sustained_rate(&self, span: &Range<Duration>) -> u64 {
+        let seconds = (span.end - span.start).as_secs_f64();
+        let within = self.cleared.iter().filter(|(at, _)| span.contains(at));
+        // Least squares gives each payment a weight that falls to nothing at either end of the span.
+        let weight = |share: f64| 6.0 * share * (1.0 - share);
+        (within.map(|(at, _)| weight((*at - span.start).as_secs_f64() / seconds)).sum::<f64>() / seconds) as u64
+    }
+
     /// The longest time in which no payment cleared.
     pub fn longest_pause(&self, span: &Range<Duration>) -> Duration {
         let within = self.cleared.iter().map(|(at, _)| *at).filter(|at| span.contains(at));

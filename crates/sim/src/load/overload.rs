@@ -75,7 +75,7 @@ fn find_best(bench: &mut Bench) -> Result<u64, Violation> {
         bench.clients.load = Load { in_flight, ..Load::default() };
         bench.pass(millis(500))?;
         let span = bench.pass(millis(1500))?;
-        best = best.max(bench.clients.rate(&span));
+        best = best.max(bench.clients.sustained_rate(&span));
     }
     require!(best >= 100, Collapsed, "it clears only {best} payments a second");
     Ok(best)
