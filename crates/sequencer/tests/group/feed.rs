@@ -3,7 +3,7 @@
 use crate::rig::*;
 use tallow_protocol::fixture::{claim, write};
 use tallow_protocol::message::claim::Verdict;
-use tallow_protocol::message::feed::{Follow, Item, Progress, WINDOW_BYTES};
+use tallow_protocol::message::feed::{Follow, Item, Progress, Unfollow, WINDOW_BYTES};
 use tallow_protocol::message::recover::Inspect;
 use tallow_protocol::{Command, Kind, Message, SlotSet, Slots, Write};
 
@@ -70,6 +70,22 @@ fn commits_are_pushed_and_nothing_else_is() {
     rig.cuts.extend([(one, leader), (two, leader)]);
     rig.send_claim(leader, rig.status(leader).committed, deposit(1, 1));
     assert_eq!(rig.receive(ms(300), records), None);
+}
+
+#[test]
+fn a_stream_that_its_store_has_left_is_fed_no_more() {
+    let mut rig = Rig::new(2);
+    rig.commit(0..1);
+    let leader = rig.leader();
+    rig.follow(leader, Slots::ALL.into(), 0).unwrap();
+    rig.post(CLIENT, leader, Follow { attempt: 7, ..rig.new_follow(Slots::ALL.into(), 0) });
+    for (attempt, is_fed) in [(6, true), (7, false)] {
+        rig.post(CLIENT, leader, Unfollow { attempt });
+        rig.run(ms(50));
+        rig.inbox.clear();
+        rig.commit(attempt as _..(attempt + 1) as _);
+        assert_eq!(rig.inbox.iter().any(|(_, message)| matches!(message, Message::Span(_))), is_fed);
+    }
 }
 
 #[test]
