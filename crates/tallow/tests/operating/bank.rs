@@ -98,10 +98,14 @@ impl Bank {
         Client::new(&self.gateways(), None).unwrap().with_patience(PATIENCE)
     }
 
+    pub fn signal(&self, name: &str, signal: Signal) {
+        self.local.as_ref().unwrap().signal(name, signal).unwrap();
+    }
+
     /// Signals a node, and waits until its process has ended.
     pub fn end(&self, name: &str, signal: Signal) {
         let pid = self.node(name).pid;
-        self.local.as_ref().unwrap().signal(name, signal).unwrap();
+        self.signal(name, signal);
         until("a node to end", || !is_running(pid));
     }
 

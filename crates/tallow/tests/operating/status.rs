@@ -1,10 +1,10 @@
 //! `tallow status` and `/ready` are green only if a payment could clear.
 
-use crate::bank::{Bank, Paid, copy_folder, exchange, page, tallow, until};
+use crate::bank::{Bank, Paid, answer, copy_folder, exchange, page, tallow, until};
 use rustix::process::Signal;
 use std::time::Duration;
 use tallow_cashu::token::Coin;
-use tallow_wallet::Outcome;
+use tallow_wallet::{Client, Outcome, Swap, random};
 
 /// Checks that the coins cannot be spent, that `status` gives this cause, and that no gateway is ready.
 #[track_caller]
@@ -60,6 +60,24 @@ fn an_idle_bank_that_lacks_any_one_role_is_not_green() {
         is_stopped(&bank, &coins, cause);
         bank.restart(&["--no-restart"]);
     }
+}
+
+#[test]
+fn a_gateway_whose_zone_hears_no_other_is_not_ready_and_lets_a_new_payment_go() {
+    let bank = Bank::start(&["--no-restart"]);
+    let (coins, client) = (bank.issue(3), Client::new(&bank.gateways()[2..], None).unwrap());
+    let keyset = client.active_keyset().into_result().unwrap();
+    let swap = serde_json::to_vec(&Swap::exchange(&coins, keyset.info.id, 3, random).request()).unwrap();
+    let signal_others = |signal| {
+        bank.nodes().iter().filter(|node| node.zone != "c").for_each(|node| bank.signal(&node.name, signal));
+    };
+    signal_others(Signal::STOP);
+    until("the gateway to say that it cannot commit", || page(&bank.node("c-gateway"), "/ready").is_none());
+    // A payment that may have committed is held for 55 s.
+    let answer_while_cut_off = client.attempt("/v1/swap", Some(&swap), Duration::from_secs(30));
+    signal_others(Signal::CONT);
+    assert_eq!(answer_while_cut_off.unwrap().0, 503);
+    answer(&client, &swap);
 }
 
 #[test]
