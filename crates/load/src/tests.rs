@@ -162,6 +162,7 @@ fn play(cut: std::ops::Range<Duration>, mut bank: impl FnMut(&mut Schedule, Dura
         loses_replies: false,
         copies: 0,
         phone_share: 0.0,
+        gateways: 2,
         hedges_max: 5,
     };
     let random = fastrand::Rng::with_seed(1);
@@ -198,29 +199,50 @@ fn a_storms_backlog_drains_at_its_own_pace_beside_new_payments() {
     assert!((tally.backlog_cleared_s - 7.0).abs() < 0.05);
 }
 
-#[test]
-fn a_hedge_goes_to_another_gateway_within_its_budget_and_its_payment_counts_once() {
-    let (mut held, mut sent) = (Vec::new(), 0);
-    let tally = play(Duration::ZERO..Duration::ZERO, |schedule, now| {
-        // Gateway 0 gets every new request, and answers each after a second. Gateway 1 answers at once.
-        while let Some(mut job) = schedule.next(Route::Kept(0), now) {
-            assert!(job.is_first_attempt());
-            schedule.sent(&mut job, 0, now);
-            schedule.hedge(&mut job, now);
-            held.push((now + Duration::from_secs(1), job));
+const LATE: Duration = Duration::from_millis(100);
+
+/// Plays against two gateways, which take turns at new requests. Each answers at the time that `answer_at` gives.
+fn play_two(late: Duration, answer_at: impl Fn(usize, Duration) -> Duration) -> Tally {
+    let (mut held, mut turn) = (Vec::new(), 0);
+    play(Duration::ZERO..Duration::ZERO, |schedule, now| {
+        for gateway in [turn, 1 - turn] {
+            while let Some(mut job) = schedule.next(Route::Kept(gateway), now) {
+                schedule.sent(&mut job, gateway, now);
+                held.push((now, answer_at(gateway, now), job));
+                turn = 1 - gateway;
+            }
         }
-        while let Some(mut job) = schedule.next(Route::Kept(1), now) {
-            schedule.sent(&mut job, 1, now);
-            schedule.answered(job, Verdict::Consistent, now);
-            sent += 1;
-        }
-        for (_, job) in held.extract_if(.., |(at, _)| *at <= now) {
+        for (.., job) in held.extract_if(.., |(_, answer_at, _)| *answer_at <= now) {
             schedule.answered(job, Verdict::Cleared, now);
         }
-    });
-    assert_eq!(tally.count(Count::Hedges), sent);
-    assert!((95..=116).contains(&sent), "{sent}");
+        for (.., job) in held.iter_mut().filter(|(sent_at, ..)| now >= *sent_at + late) {
+            schedule.hedge(job, now);
+        }
+    })
+}
+
+#[test]
+fn a_silent_gateways_requests_go_to_another_and_each_payment_counts_once() {
+    let is_paused = |gateway, now: Duration| gateway == 0 && (2..4).contains(&now.as_secs());
+    let tally = play_two(LATE, |gateway, now| if is_paused(gateway, now) { Duration::from_secs(4) } else { now });
+    assert!((4..=6).contains(&tally.count(Count::Hedges)), "{:?}", tally.counts);
     let waits = &tally.latency[&Kind::Payment];
     assert_eq!((waits.count(), tally.count(Count::Unanswered)), (1000, 0));
-    assert!(waits.quantile_ms(0.09) < 2.0 && waits.quantile_ms(0.12) > 990.0);
+    assert!(waits.quantile_ms(0.99) < 2.0 && waits.quantile_ms(1.0) < 105.0);
+}
+
+#[test]
+fn hedges_stay_within_their_budget() {
+    // Gateway 0 holds 50 requests when the first is late, and 200 more are paid at the other before it wakes.
+    // Five hedges are saved up, and every ten answers earn one, the hedges' own included.
+    let answer_at = |gateway, now: Duration| if gateway == 0 { now.max(Duration::from_secs(3)) } else { now };
+    let tally = play_two(Duration::from_secs(1), answer_at);
+    assert!((25..=28).contains(&tally.count(Count::Hedges)), "{:?}", tally.counts);
+}
+
+#[test]
+fn a_bank_that_is_slow_or_stalled_everywhere_gets_no_hedges() {
+    let slow = play_two(LATE, |_, now| now + Duration::from_millis(30 * now.as_secs()));
+    let stalled = play_two(LATE, |_, now| if now.as_secs() == 3 { Duration::from_secs(4) } else { now });
+    assert_eq!([slow, stalled].map(|tally| tally.count(Count::Hedges)), [0, 0]);
 }
