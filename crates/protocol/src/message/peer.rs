@@ -154,7 +154,12 @@ pub enum Step {
         complains: bool,
     },
     /// The answer to a ping, with its time and under its term.
-    Pong(u64),
+    Pong {
+        /// Repeats the ping's.
+        sent_micros: u64,
+        /// The longest silence that the sender has lately seen a leader come back from.
+        silence_millis: u16,
+    },
 }
 
 impl Step {
@@ -167,7 +172,7 @@ impl Step {
             | Self::RequestVote { committed: LogId { position, .. }, .. }
             | Self::Vote { committed: LogId { position, .. }, .. } => Some(position),
             Self::Mismatch { .. } | Self::HeartbeatReply(_) | Self::Snapshot(_) | Self::TimeoutNow => None,
-            Self::Ping { .. } | Self::Pong(_) => None,
+            Self::Ping { .. } | Self::Pong { .. } => None,
         }
     }
 }

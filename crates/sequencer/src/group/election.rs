@@ -110,6 +110,10 @@ impl Group {
         self.timers.silences.timeout(self.timers.awake)
     }
 
+    pub(super) fn longest_silence(&self) -> Duration {
+        self.timers.silences.longest(self.timers.awake)
+    }
+
     /// Whether it leads, or has heard from the leader lately. A short silence does not change this.
     pub fn has_leader(&self) -> bool {
         self.is_elected() || self.has_heard_leader_within(TIMEOUT_MAX)
@@ -176,7 +180,8 @@ impl Group {
     /// Notes a message in the timers, and says whether Raft should see it.
     pub(super) fn admits(&mut self, from: NodeId, term: u64, step: &Step, cx: &mut Context) -> bool {
         let awake = self.timers.awake;
-        if matches!(step, Step::Pong(_)) {
+        if let Step::Pong { silence_millis, .. } = *step {
+            self.timers.silences.note_report(from, Duration::from_millis(silence_millis.into()), awake);
             self.timers.heard_at.insert(from, awake);
             return true;
         }

@@ -80,7 +80,8 @@ impl Group {
 
     /// The answer goes back over the connection that the ping came on, where it waits behind no appends.
     pub(super) fn handle_ping(&mut self, from: Peer, term: u64, sent_micros: u64, complains: bool, cx: &mut Context) {
-        cx.reply(from, self.envelope(term, Step::Pong(sent_micros), None));
+        let silence_millis = self.longest_silence().as_millis().try_into().unwrap_or(u16::MAX);
+        cx.reply(from, self.envelope(term, Step::Pong { sent_micros, silence_millis }, None));
         self.pings.follow_term(self.term(), cx.now);
         // A leader sends no pings, so it leaves the judging of the last hand-over to the follower that complained too.
         let leads = self.leads();

@@ -1,7 +1,12 @@
 //! How long a leader may be silent: the election time-out, which follows the silences that leaders come back from.
 //!
 //! Healthy machines fall silent too, for anything from 20 to 160 ms depending on what else they run. No fixed time-out
-//! is both quick on quiet machines and safe on noisy ones. All times are on the scale of [`Timers::awake`].
+//! is both quick on quiet machines and safe on noisy ones.
+//!
+//! A follower cannot tell the leader's silences from those of its own machine's network, and an election waits for both
+//! followers. So each goes by the median of what the three sequencers have seen, and one noisy machine slows no failover.
+//!
+//! All times are on the scale of [`Timers::awake`].
 //!
 //! [`Timers::awake`]: super::election::Timers::awake
 
@@ -9,17 +14,21 @@ use super::election::HEARTBEAT;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_protocol::message::peer::Step;
-use tallow_protocol::{NodeId, Waits};
+use tallow_protocol::{NodeId, Waits, late_after};
 
 /// The time-out on the quietest machines. An election adds about 30 ms, and a payment should wait 150 at most.
 const TIMEOUT_MIN: Duration = Duration::from_millis(90);
 /// The time-out on the noisiest. A longer silence is a fault, and says nothing about the next one.
 pub(super) const TIMEOUT_MAX: Duration = Duration::from_millis(240);
 const HALF_LIFE: Duration = Duration::from_secs(30);
+/// How long a peer's report counts. It outlasts the longest time-out, since a silent leader sends none.
+const REPORT_LIFE: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct Silences {
     waits: Waits,
+    /// Each peer's [longest](Self::longest), and when it said so.
+    reports: BTreeMap<NodeId, (Duration, Duration)>,
     /// The peers whose last message was a leader's. One that has been deposed stays until it speaks again, so a
     /// needless election raises the time-out.
     leaders: BTreeMap<NodeId, Heard>,
@@ -36,11 +45,28 @@ struct Heard {
 
 impl Silences {
     pub fn new() -> Self {
-        Self { waits: Waits::new(HALF_LIFE), leaders: BTreeMap::new(), excused_until: Duration::ZERO }
+        Self {
+            waits: Waits::new(HALF_LIFE),
+            reports: BTreeMap::new(),
+            leaders: BTreeMap::new(),
+            excused_until: Duration::ZERO,
+        }
     }
 
     pub fn timeout(&self, now: Duration) -> Duration {
-        self.waits.late_after(now).clamp(TIMEOUT_MIN, TIMEOUT_MAX)
+        let own = self.longest(now);
+        let mut reports = self.reports.values().filter(|(_, at)| now < *at + REPORT_LIFE).map(|(longest, _)| *longest);
+        let median = reports.next().zip(reports.next()).map_or(own, |(one, two)| own.clamp(one.min(two), one.max(two)));
+        late_after([median]).clamp(TIMEOUT_MIN, TIMEOUT_MAX)
+    }
+
+    /// The longest silence that this node has lately seen a leader come back from.
+    pub fn longest(&self, now: Duration) -> Duration {
+        self.waits.longest(now)
+    }
+
+    pub fn note_report(&mut self, from: NodeId, longest: Duration, now: Duration) {
+        self.reports.insert(from, (longest, now));
     }
 
     /// For how long after the leader's last sign of life a follower ignores candidates, and does not stand.

@@ -94,6 +94,20 @@ fn the_timeout_follows_the_silences_that_leaders_come_back_from() {
 }
 
 #[test]
+fn one_followers_own_silences_do_not_slow_a_failover() {
+    let mut rig = Rig::new(12);
+    let [leader, noisy, _] = rig.roles();
+    for _ in 0..3 {
+        rig.isolate(noisy);
+        rig.run(ms(100));
+        rig.cuts.clear();
+        rig.run(ms(500));
+    }
+    assert_eq!(rig.leader(), leader);
+    assert_eq!(survived(&mut rig, &[130]), 0);
+}
+
+#[test]
 fn an_outage_does_not_lengthen_the_timeout() {
     let mut rig = Rig::new(7);
     let [_, follower, _] = rig.roles();
