@@ -12,8 +12,8 @@ A fault is KIND:TARGET or KIND:TARGET:SECONDS, such as pause:leader or throttle:
   targets  leader, follower, followers, quorum (the leader and a follower), zone (the leader's),
            or the store, signer or gateway of the leader's zone
 
-`cut` and `deafen` need `nft`, and act on the target's whole machine, or on the links out of its zone. `slow-syncs` needs
-`--slow-disk`.
+`cut` and `deafen` need `nft`, and act on the target's whole machine, or on the links out of its zone.
+`slow-syncs` needs `--slow-disk`.
 """
 
 import argparse
