@@ -18,7 +18,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [The batch signer](batch-signer.md)
 - [Reviewing the batch signer](batch-signer-review.md)
 - [One signing engine for every processor](faster-signing.md)
-| [What a coin costs behind the gateway](cost-of-a-coin.md) | Lighter weights, convoys sized by the work under way, and what else the profile allowed |
+- [What a coin costs behind the gateway](cost-of-a-coin.md)
 - [The signer: rules in one place, failures in another](signer-tasks.md)
 - [Locked coins](locks.md)
 - [Deposits and payouts](deposits-and-payouts.md)

@@ -52,7 +52,7 @@ mod tests {
         let tools = Tools { backend: Backend::library(), secrets, keyring: Arc::default() };
         let (mut compute, mut cx) = (Compute::default(), Context::new(0));
         compute.arrivals.coins_per_wait = if is_busy { COINS_MIN } else { 0.0 };
-        compute.lines(class).decode.push(1, vec![Raw::Point(Table::Serials, Hex([2; 33]))], cx.now);
+        compute.lines(class).decode.push(1, vec![Raw::Point(Table::Serials, Hex([2; 33]))].into(), cx.now);
         let turn_at = compute.flush(1, &tools, |_| true, &mut cx);
         if cx.jobs.is_empty() {
             cx.now = turn_at;

@@ -1,6 +1,7 @@
 //! Gathers the items of many tasks into batches, and deals the results back.
 
 use crate::TaskId;
+use crate::compact::Few;
 use crate::work::SIGN_WEIGHT;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,7 +20,7 @@ pub(crate) trait Item {
 pub(crate) struct Queue<I, O> {
     waiting: VecDeque<Waiting<I>>,
     /// The results so far of tasks that span several batches, with their offsets.
-    partial: Map<TaskId, Vec<(usize, Vec<O>)>>,
+    partial: Map<TaskId, Vec<(usize, Few<O>)>>,
     weight: usize,
 }
 
@@ -27,7 +28,7 @@ struct Waiting<I> {
     task: TaskId,
     since: Duration,
     total: usize,
-    rest: std::vec::IntoIter<I>,
+    rest: <Few<I> as IntoIterator>::IntoIter,
 }
 
 /// Some consecutive items of one task.
@@ -61,7 +62,7 @@ impl<I, O> Default for Queue<I, O> {
 }
 
 impl<I: Item, O> Queue<I, O> {
-    pub fn push(&mut self, task: TaskId, items: Vec<I>, now: Duration) {
+    pub fn push(&mut self, task: TaskId, items: Few<I>, now: Duration) {
         self.weight += items.iter().map(I::weight).sum::<usize>();
         self.waiting.push_back(Waiting { task, since: now, total: items.len(), rest: items.into_iter() });
     }
@@ -78,7 +79,11 @@ impl<I: Item, O> Queue<I, O> {
 
     /// Takes items until they weigh `limit`, dropping those of tasks that are gone.
     pub fn take(&mut self, limit: usize, now: Duration, is_alive: impl Fn(TaskId) -> bool) -> Batch<I> {
-        let mut batch = Batch { slices: Vec::new(), items: Vec::with_capacity(limit.min(self.weight)) };
+        // The items of one line mostly weigh the same.
+        let each = self.waiting.front().and_then(|next| next.rest.as_slice().first()).map_or(1, I::weight);
+        let count = limit.min(self.weight).div_ceil(each);
+        let mut batch =
+            Batch { slices: Vec::with_capacity(count.min(self.waiting.len())), items: Vec::with_capacity(count) };
         let mut room = limit;
         while room > 0
             && let Some(mut next) = self.waiting.pop_front()
@@ -113,11 +118,11 @@ impl<I: Item, O> Queue<I, O> {
         &mut self,
         batch: Batch<O>,
         is_alive: impl Fn(TaskId) -> bool,
-        mut finished: impl FnMut(TaskId, Vec<O>),
+        mut finished: impl FnMut(TaskId, Few<O>),
     ) {
         let mut results = batch.items.into_iter();
         for Slice { task, offset, count, total } in batch.slices {
-            let part: Vec<O> = results.by_ref().take(count).collect();
+            let part: Few<O> = results.by_ref().take(count).collect();
             if count == total {
                 finished(task, part);
                 continue;
@@ -137,6 +142,7 @@ impl<I: Item, O> Queue<I, O> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use smallvec::smallvec;
 
     const NOW: Duration = Duration::ZERO;
 
@@ -157,8 +163,8 @@ mod tests {
     #[test]
     fn a_heavy_item_fills_a_batch_and_ends_the_turn_of_its_task() {
         let mut queue = Queue::<usize, ()>::default();
-        queue.push(1, vec![250; 3], NOW);
-        queue.push(2, vec![1, 1], NOW);
+        queue.push(1, smallvec![250; 3], NOW);
+        queue.push(2, smallvec![1, 1], NOW);
         let batches = [(); 3].map(|()| queue.take(64, NOW, |_| true).items);
         assert_eq!(batches, [vec![250], vec![1, 1, 250], vec![250]]);
         assert_eq!(queue.weight(), 0);
@@ -168,7 +174,7 @@ mod tests {
     fn a_small_task_overtakes_a_large_one_and_both_get_their_results_in_order() {
         let mut queue = Queue::default();
         queue.push(1, (0..1000).collect(), NOW);
-        queue.push(2, vec![7, 8], NOW);
+        queue.push(2, smallvec![7, 8], NOW);
         let mut batches = Vec::new();
         while queue.waiting_since().is_some() {
             batches.push(queue.take(20 * SIGN_WEIGHT, NOW, |_| true));
@@ -179,13 +185,13 @@ mod tests {
             queue.put(batch, |_| true, |task, results| finished.push((task, results)));
         }
         finished.sort();
-        assert_eq!(finished, [(1, (0..1000).collect()), (2, vec![7, 8])]);
+        assert_eq!(finished, [(1, (0..1000).collect()), (2, smallvec![7, 8])]);
     }
 
     #[test]
     fn a_task_that_is_gone_leaves_nothing_behind() {
         let mut queue = Queue::default();
-        queue.push(1, vec![0; 100], NOW);
+        queue.push(1, smallvec![0; 100], NOW);
         let (first, second) = (queue.take(TURN_WEIGHT, NOW, |_| true), queue.take(TURN_WEIGHT, NOW, |_| true));
         queue.put(first, |_| true, |_, _| unreachable!());
         assert!(queue.take(TURN_WEIGHT, NOW, |_| false).items.is_empty());

@@ -66,12 +66,12 @@ mod tests {
     #[test]
     fn the_hops_add_up_to_the_wait_whatever_a_peer_reports() {
         let (mut tracer, millis) = (Tracer::default(), Duration::from_millis);
-        tracer.enter(0, &Need::Decode(Vec::new()), millis(100));
-        tracer.enter(0, &Need::Read(Vec::new(), 0), millis(102));
+        tracer.enter(0, &Need::Decode(Default::default()), millis(100));
+        tracer.enter(0, &Need::Read(Default::default(), 0), millis(102));
         tracer.book(0, Hop::Store, millis(3), millis(112));
         tracer.enter(0, &Need::Refresh, millis(112));
         tracer.book(0, Hop::Commit, millis(9000), millis(117));
-        tracer.enter(0, &Need::Sign(Vec::new()), millis(117));
+        tracer.enter(0, &Need::Sign(Default::default()), millis(117));
         let trace = tracer.take(0).unwrap();
         let hops = [Hop::Decode, Hop::Store, Hop::ReadQueue, Hop::Commit];
         assert_eq!((hops.map(|hop| trace.get(hop)), trace.total()), ([2, 3, 7, 5].map(millis), millis(17)));

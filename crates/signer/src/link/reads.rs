@@ -104,7 +104,7 @@ impl Reads {
 
     pub fn push(&mut self, query: Query, now: Duration, ready: &mut Vec<(TaskId, Progress)>) {
         if query.lookups.is_empty() {
-            let reading = Reading { answers: Vec::new(), absent_at: Position::MAX, found_by: 0 };
+            let reading = Reading { answers: Default::default(), absent_at: Position::MAX, found_by: 0 };
             return ready.push((query.task, Progress::Read(reading)));
         }
         let (round, indexes) = self.rounds.begin(query);

@@ -1,10 +1,11 @@
 //! The look-ups that tasks are waiting for, and what has been answered of each so far.
 
 use crate::TaskId;
+use crate::compact::{ById, Few};
 use crate::task::{Progress, Reading};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use tallow_protocol::message::read::{Answer, Lookup};
-use tallow_protocol::{Class, Map, Position};
+use tallow_protocol::{Class, Position};
 
 pub(super) type RoundId = u64;
 /// Places in a round's list of look-ups, in rising order.
@@ -14,7 +15,7 @@ pub(super) type Indexes = SmallVec<[u16; 16]>;
 pub(crate) struct Query {
     pub task: TaskId,
     pub class: Class,
-    pub lookups: Vec<Lookup>,
+    pub lookups: Few<Lookup>,
     /// The first so many are a spend's inputs. A record of any of them settles the spend, so the rest are not needed.
     pub input_count: usize,
     /// A store waits briefly to reach this position.
@@ -30,7 +31,7 @@ pub(super) struct Round {
 
 #[derive(Default)]
 pub(super) struct Rounds {
-    rounds: Map<RoundId, Round>,
+    rounds: ById<Round>,
     last_id: RoundId,
 }
 
@@ -38,7 +39,7 @@ impl Rounds {
     /// Begins a round, and returns the places of all its look-ups.
     pub fn begin(&mut self, query: Query) -> (RoundId, Indexes) {
         let open = query.lookups.len();
-        let reading = Reading { answers: vec![Answer::Unavailable; open], absent_at: Position::MAX, found_by: 0 };
+        let reading = Reading { answers: smallvec![Answer::Unavailable; open], absent_at: Position::MAX, found_by: 0 };
         self.last_id += 1;
         self.rounds.insert(self.last_id, Round { query, reading, open });
         (self.last_id, (0..open.try_into().expect("a request has a few thousand keys at most")).collect())

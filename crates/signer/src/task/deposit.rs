@@ -13,6 +13,7 @@ use super::traces::{Traces, booking};
 use super::v2_feed::{self, Pass};
 use super::{Claimed, Known, Need, Progress, Setting, Stop, terms, treasury};
 use crate::work::Check;
+use smallvec::smallvec;
 use tallow_cashu::treasury::{self as api, PAYMENT_BYTES_MAX, Unreadable};
 use tallow_cashu::{Code, Digest, Refusal, SpendId};
 use tallow_protocol::message::operation::Doubt;
@@ -87,8 +88,9 @@ impl Deposit {
                     return Ok(treasury::reply(api::Answer::Recorded {}));
                 }
                 self.checked_at = known.position;
-                Ok(need
-                    .unwrap_or_else(|| Need::Check(vec![Check::treasury(known.view, self.digest, report.signature)])))
+                Ok(need.unwrap_or_else(|| {
+                    Need::Check(smallvec![Check::treasury(known.view, self.digest, report.signature)])
+                }))
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use super::survey::Survey;
 use super::{Known, Need, Progress, Stop, treasury};
+use smallvec::smallvec;
 use tallow_cashu::treasury::{self as api, DepositPage, DepositQuery, Gap, SignedPage};
 use tallow_protocol::message::operation::Doubt;
 use tallow_protocol::message::payouts::DepositNumbers;
@@ -43,7 +44,7 @@ impl DepositFeed {
                 None => {
                     let page = page(query, &feed, &survey.answers).ok_or(Doubt::Unavailable)?;
                     let digest = page.digest(query.after, query.expiry);
-                    (Self::Signing(page), Need::Attest(vec![digest]))
+                    (Self::Signing(page), Need::Attest(smallvec![digest]))
                 }
             },
             (Self::Signing(page), Progress::Attested(signatures)) => {

@@ -6,6 +6,7 @@
 use super::treasury::{authorized, reply};
 use super::{Known, Need, Progress, Stop, unexpected};
 use crate::work::{Check, Checked};
+use smallvec::smallvec;
 use tallow_cashu::treasury::{Answer, MarkQuery, SignedMark};
 use tallow_cashu::{Code, Refusal};
 
@@ -43,7 +44,7 @@ impl MarkExchange {
             (Self::Confirmed, Progress::Mark(furthest)) => {
                 let mark = SignedMark::encode(&furthest);
                 let digest = SignedMark::digest(&mark);
-                (Self::Attesting(mark), Need::Attest(vec![digest]))
+                (Self::Attesting(mark), Need::Attest(smallvec![digest]))
             }
             (Self::Attesting(mark), Progress::Attested(signatures)) => {
                 return Ok(reply(Answer::Mark(SignedMark { mark: mark.clone(), signature: signatures[0] })));

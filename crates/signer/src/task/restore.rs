@@ -28,7 +28,7 @@ impl Restore {
     pub fn advance(&mut self, progress: Progress, request: &RestoreRequest, setting: &Setting) -> Result<Need, Stop> {
         match progress {
             Progress::Decoded(decoded) => {
-                self.points = on_curve(decoded)?;
+                self.points = on_curve(decoded)?.into_vec();
                 let lookup = |(b, &epoch): (&Decoded, _)| Lookup {
                     key: b.key,
                     scope: Scope::Shelf(Shelf { epoch, table: Table::Outputs }),
@@ -63,6 +63,6 @@ impl Restore {
                 Answer::Unavailable => return Err(Doubt::Unavailable.into()),
             }
         }
-        Ok(Need::SignAgain(to_sign))
+        Ok(Need::SignAgain(to_sign.into()))
     }
 }

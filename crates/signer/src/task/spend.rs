@@ -3,6 +3,7 @@
 use super::deal::{self, Deal};
 use super::traces::Traces;
 use super::{Claimed, Need, Progress, Reading, Setting, Stop, blind_signature, on_curve, terms, unexpected, witnesses};
+use crate::compact::Few;
 use crate::keyring::KeyName;
 use crate::work::{Check, Checked, Decoded, Raw};
 use std::sync::Arc;
@@ -13,9 +14,9 @@ use tallow_protocol::{Claim, EpochState, Kind, Position, Table, View, Write};
 
 pub(super) struct Spend {
     /// The key of each input, and then of each output to sign.
-    names: Vec<KeyName>,
+    names: Few<KeyName>,
     /// Their points, once decoded.
-    points: Vec<Decoded>,
+    points: Few<Decoded>,
     /// What it will write, inputs first. Empty until the points are decoded.
     claim: Claim,
     /// What the next claim will say of its keys.
@@ -40,7 +41,7 @@ impl Spend {
     pub fn start(deal: Deal, setting: &Setting) -> Result<(Self, Need), Stop> {
         let spend = Self {
             names: terms::key_names(deal, setting.known)?,
-            points: Vec::new(),
+            points: Few::new(),
             claim: Claim { spend: SpendId(Hex([0; 32])), writes: Default::default(), payout: deal.payout() },
             absent_at: 0,
             verified: Verified::Nothing,
@@ -76,7 +77,7 @@ impl Spend {
                         self.absent_at = self.absent_at.min(setting.known.position);
                     }
                     let check = |attempt| Check::Lock { attempt: Box::new(attempt), log_time, clock };
-                    let checks: Vec<_> = attempts.into_iter().map(check).collect();
+                    let checks: Few<_> = attempts.into_iter().map(check).collect();
                     if !checks.is_empty() {
                         return Ok(Need::Check(checks));
                     }
@@ -220,7 +221,7 @@ impl Spend {
     }
 
     /// Only for a spend that is known to be committed.
-    fn to_sign(&self, deal: Deal) -> Vec<(KeyName, tallow_curve::Point)> {
+    fn to_sign(&self, deal: Deal) -> Few<(KeyName, tallow_curve::Point)> {
         let outputs = self.names.iter().zip(&self.points).skip(deal.inputs().len());
         outputs.map(|(&name, b)| (name, b.point)).collect()
     }

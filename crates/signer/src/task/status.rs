@@ -53,7 +53,7 @@ impl Status {
                 self.states = self.survey.answers.iter().zip(&request.ys).map(state).collect::<Result<_, _>>()?;
                 let digests: Vec<_> = self.receipts().map(|receipt| receipt.digest()).collect();
                 if !digests.is_empty() {
-                    return Ok(Need::Attest(digests));
+                    return Ok(Need::Attest(digests.into()));
                 }
             }
         }

@@ -21,7 +21,7 @@ pub(super) struct Survey {
 
 impl Survey {
     pub fn start(lookups: Vec<Lookup>, confirmed: Option<Position>) -> (Self, Need) {
-        let need = Need::Read(lookups.clone(), confirmed.unwrap_or(0));
+        let need = Need::Read(lookups[..].into(), confirmed.unwrap_or(0));
         (Self { answers: vec![Answer::Absent; lookups.len()], lookups, confirmed, ..Self::default() }, need)
     }
 

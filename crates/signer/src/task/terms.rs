@@ -2,6 +2,7 @@
 
 use super::deal::{Booking, Deal};
 use super::{Known, Stop, within_limit};
+use crate::compact::Few;
 use crate::keyring::KeyName;
 use smallvec::SmallVec;
 use tallow_cashu::limits::{SECRET_BYTES_MAX, WITNESS_BYTES_MAX};
@@ -9,7 +10,7 @@ use tallow_cashu::treasury::DESTINATION_BYTES_MAX;
 use tallow_cashu::{Backing, Code, Denomination, KeysetId, Proof, Refusal, fee};
 
 /// Checks sizes, repeats, amounts and keysets, and names the key of each input and then of each output.
-pub(super) fn key_names(deal: Deal, known: &Known) -> Result<Vec<KeyName>, Stop> {
+pub(super) fn key_names(deal: Deal, known: &Known) -> Result<Few<KeyName>, Stop> {
     within_limits(deal)?;
     distinct(deal)?;
     let inputs = deal.inputs().iter().map(|input| (&input.id, input.amount));

@@ -5,6 +5,7 @@ use super::survey::Survey;
 use super::traces::Traces;
 use super::{Claimed, Known, Need, Progress, Stop, terms, unexpected};
 use crate::work::{Check, Checked};
+use smallvec::smallvec;
 use tallow_cashu::treasury::{Acknowledgement, Answer, Call, MeltQuote, MeltQuoteResponse, MintQuote};
 use tallow_cashu::treasury::{MintQuoteResponse, PayoutPage, PayoutQuery, QuoteState, QuoteVersion, SignedPage};
 use tallow_cashu::{Code, Digest, Hex, Refusal, Signature, SpendId};
@@ -87,7 +88,7 @@ impl Treasury {
             (Call::Acknowledge(order), Progress::Refreshed(position)) => {
                 self.confirmed = position;
                 let digest = Acknowledgement::digest(bank, order.through);
-                Ok(Need::Check(vec![Check::treasury(view, digest, order.signature)]))
+                Ok(Need::Check(smallvec![Check::treasury(view, digest, order.signature)]))
             }
             (Call::Payouts(query), Progress::Checked(results)) => {
                 authorized(&results).map(|()| Need::Feeds(PayoutCursor::Owed(query.after), self.confirmed))
@@ -100,10 +101,10 @@ impl Treasury {
                 Err(Refusal::new(Code::Malformed, detail).into())
             }
             (Call::Payouts(query), Progress::Feeds { payouts: page, .. }) => {
-                Ok(Need::Attest(vec![self.page.insert(page).digest(query.after)]))
+                Ok(Need::Attest(smallvec![self.page.insert(page).digest(query.after)]))
             }
             (Call::Doubtful(query), Progress::Feeds { payouts: page, .. }) => {
-                Ok(Need::Attest(vec![self.page.insert(page).doubtful_digest(query)]))
+                Ok(Need::Attest(smallvec![self.page.insert(page).doubtful_digest(query)]))
             }
             (Call::Payouts(_) | Call::Doubtful(_), Progress::Attested(signatures)) => {
                 let page = self.page.take().expect("only a page is attested");
@@ -145,7 +146,7 @@ pub(super) fn check_query(digest: Digest, expiry: Timestamp, signature: Signatur
         let detail = format!("the call has expired, since log time is {}; check your clock", view.time);
         return Err(Stop::Reply(Outcome::Unauthorized(detail)));
     }
-    Ok(Need::Check(vec![Check::treasury(view, digest, signature)]))
+    Ok(Need::Check(smallvec![Check::treasury(view, digest, signature)]))
 }
 
 /// Takes the result of [`Check::treasury`] on a call of the core system.

@@ -106,7 +106,7 @@ fn a_claim_is_dated_no_later_than_the_keys_that_checked_it() {
     let rig = Rig::new();
     let (mut task, _) = rig.start(deposit(&rig, &quote(1), "a", &rig.treasury));
     assert!(matches!(rig.give(&mut task, Progress::Refreshed(NOW)), Need::Read(_, NOW)));
-    let ahead = Reading { answers: vec![Answer::Absent; 7], absent_at: NOW + 5, found_by: 0 };
+    let ahead = Reading { answers: vec![Answer::Absent; 7].into(), absent_at: NOW + 5, found_by: 0 };
     assert!(matches!(rig.give(&mut task, Progress::Read(ahead)), Need::Claim(NOW, _)));
 }
 

@@ -108,10 +108,10 @@ impl Rig {
     /// Meets needs until one is not a computation.
     fn compute(&self, task: &mut Task, need: Need) -> Need {
         let progress = match need {
-            Need::Decode(items) => Progress::Decoded(self.tools.decode(&items)),
-            Need::Check(items) => Progress::Checked(self.tools.check(&items)),
-            Need::Sign(items) | Need::SignAgain(items) => Progress::Signed(self.tools.sign(&items).unwrap()),
-            Need::Attest(items) => Progress::Attested(self.tools.attest(&items)),
+            Need::Decode(items) => Progress::Decoded(self.tools.decode(&items).into()),
+            Need::Check(items) => Progress::Checked(self.tools.check(&items).into()),
+            Need::Sign(items) | Need::SignAgain(items) => Progress::Signed(self.tools.sign(&items).unwrap().into()),
+            Need::Attest(items) => Progress::Attested(self.tools.attest(&items).into()),
             other => return other,
         };
         self.give(task, progress)
@@ -128,7 +128,7 @@ impl Rig {
     fn read(&self, need: &Need, lagging: &[usize]) -> Progress {
         let Need::Read(lookups, _) = need else { panic!("expected a read, not {need:?}") };
         let answer = |(index, lookup)| if lagging.contains(&index) { Answer::Absent } else { self.look_up(lookup) };
-        let answers: Vec<_> = lookups.iter().enumerate().map(answer).collect();
+        let answers: Few<_> = lookups.iter().enumerate().map(answer).collect();
         let found_by = if answers.iter().all(|answer| *answer == Answer::Absent) { 0 } else { NOW };
         Progress::Read(Reading { answers, absent_at: if lagging.is_empty() { NOW } else { 1 }, found_by })
     }

@@ -23,7 +23,7 @@ fn unspent_needs_a_read_at_a_confirmed_position() {
 fn unspent_needs_a_leader_even_in_an_archived_epoch() {
     let rig = Rig::new();
     let (mut task, _) = rig.start(status("a", false));
-    let reading = Reading { answers: vec![Answer::Archived], absent_at: NOW, found_by: 0 };
+    let reading = Reading { answers: vec![Answer::Archived].into(), absent_at: NOW, found_by: 0 };
     assert!(matches!(rig.give(&mut task, Progress::Read(reading)), Need::Refresh));
     let reply = rig.give(&mut task, Progress::Refreshed(NOW));
     assert!(matches!(reply, Need::Reply(Outcome::Status(states)) if states == [None]));

@@ -86,7 +86,7 @@ fn each_stage_of_an_epoch_has_its_answer() {
     assert_eq!(code(rig.run(into(&rig, 4))), Code::KeysetExpired);
     for archived in [Answer::Archived, Answer::Tombstone] {
         let (mut task, _) = rig.start(into(&rig, 4));
-        let reading = Reading { answers: vec![archived, Answer::Absent], absent_at: NOW, found_by: NOW };
+        let reading = Reading { answers: vec![archived, Answer::Absent].into(), absent_at: NOW, found_by: NOW };
         assert!(matches!(rig.give(&mut task, Progress::Read(reading)), Need::Reply(Outcome::Unknown(Doubt::TooOld))));
     }
 }
