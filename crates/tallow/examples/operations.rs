@@ -1,7 +1,7 @@
 //! Times each kind of request, one at a time, on a running bank. Then it times small payments beside the largest ones.
 //!
 //! `cargo run --release -p tallow --example operations -- BANK_FOLDER`. A time runs from sending the body to having the
-//! whole reply. Every reply is checked afterwards.
+//! whole reply. Every reply is checked afterwards. The times of the core system's calls include its own signing and checking.
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::de::DeserializeOwned;
@@ -11,10 +11,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use tallow_cashu::lock::{Condition, SIGNATURE_CHECKS_MAX, Signers, Witness, secret_digest};
 use tallow_cashu::token::Coin;
-use tallow_cashu::{Code, Hex, SwapResponse};
+use tallow_cashu::treasury::MintQuote;
+use tallow_cashu::{Code, Hex, Point, SwapResponse};
 use tallow_curve::schnorr::SecretKey;
 use tallow_setup::BankFolder;
-use tallow_wallet::{Client, Keyset, Outcome, Output, Swap, note, random, serial};
+use tallow_wallet::{Client, CoreSystem, Keyset, Outcome, Output, Swap, note, random, serial};
 
 const SMALL_REPEATS: usize = 300;
 const LARGE_REPEATS: usize = 9;
@@ -28,13 +29,15 @@ struct Bench {
     client: Client,
     keyset: Keyset,
     treasury: SecretKey,
+    bank: Point,
 }
 
 fn main() -> Result<()> {
     let folder = std::env::args_os().nth(1).map(PathBuf::from).context("name the folder of a running `tallow dev`")?;
     let client = Client::new(&tallow::Cluster::read(&folder)?.gateways[..1], None)?;
     let keyset = client.active_keyset().into_result()?;
-    let bench = Bench { client, keyset, treasury: BankFolder::new(&folder)?.treasury_key()? };
+    let folder = BankFolder::new(&folder)?;
+    let bench = Bench { client, keyset, treasury: folder.treasury_key()?, bank: folder.receipt_key()? };
 
     println!("| Request | Median, ms | p99 or slowest |\n|---|--:|--:|");
     for (coins, repeats) in [(1, SMALL_REPEATS), (5, SMALL_REPEATS), (1000, LARGE_REPEATS)] {
@@ -48,6 +51,15 @@ fn main() -> Result<()> {
         print(&format!("Restore of {outputs}"), swaps.iter().map(|swap| bench.restore(&swap.outputs[..outputs])))?;
         let locked = bench.swaps(coins, repeats, Some(&new_key()))?;
         print(&format!("Swap of {coins}, locked"), locked.iter().map(|swap| bench.swap(swap)))?;
+        let quotes = (0..repeats).map(|_| bench.mint_quote(coins)).collect::<Result<Vec<_>>>()?;
+        print(&format!("Deposit of {coins}"), quotes.iter().map(|quote| bench.deposit(quote)))?;
+        print(&format!("Mint of {coins}"), quotes.iter().map(|quote| bench.mint(quote)))?;
+        print(&format!("Melt of {coins}"), unsent.iter().map(|swap| bench.melt(swap)))?;
+    }
+
+    let last = bench.core().payouts(0).into_result()?.last;
+    for (name, after) in [("one payout", last - 1), ("a full page of payouts", 0)] {
+        print(&format!("Feed, {name}"), (0..SMALL_REPEATS).map(|_| bench.payouts(after)))?;
     }
 
     let large = bench.swaps(1000, 1, None)?;
@@ -132,6 +144,46 @@ impl Bench {
         Ok(took)
     }
 
+    fn core(&self) -> CoreSystem<'_> {
+        CoreSystem { client: &self.client, key: &self.treasury, bank: self.bank }
+    }
+
+    fn mint_quote(&self, amount: usize) -> Result<MintQuote> {
+        let request = json!({"amount": amount, "unit": "sat"});
+        let mut reply: Value = self.client.post("/v1/mint/quote/treasury", &request).into_result()?;
+        Ok(serde_json::from_value(reply["quote"].take())?)
+    }
+
+    fn deposit(&self, quote: &MintQuote) -> Result<Duration> {
+        time(|| Ok(self.core().deposit(quote.request(), &Hex(random()).to_string()).into_result()?))
+    }
+
+    fn mint(&self, quote: &MintQuote) -> Result<Duration> {
+        let swap = Swap { inputs: Vec::new(), outputs: self.outputs(quote.amount as usize, None)? };
+        let request = json!({"quote": quote, "outputs": swap.request().outputs});
+        let (SwapResponse { signatures }, took) = self.send("/v1/mint/treasury", &request)?;
+        swap.finish(&self.keyset, &signatures)?;
+        Ok(took)
+    }
+
+    /// Pays out the inputs of a swap that was never sent.
+    fn melt(&self, Swap { inputs, .. }: &Swap) -> Result<Duration> {
+        let request = json!({"amount": inputs.len(), "unit": "sat", "request": "customer"});
+        let quote: Value = self.client.post("/v1/melt/quote/treasury", &request).into_result()?;
+        let (reply, took) =
+            self.send::<Value>("/v1/melt/treasury", &json!({"quote": quote["quote"], "inputs": inputs}))?;
+        ensure!(reply["state"] == "PAID", "a melt was not paid");
+        Ok(took)
+    }
+
+    fn payouts(&self, after: u64) -> Result<Duration> {
+        time(|| {
+            let page = self.core().payouts(after).into_result()?;
+            ensure!(page.payouts.first().is_some_and(|first| first.number == after + 1), "a payout is missing");
+            Ok(())
+        })
+    }
+
     /// Times one-coin swaps while four other clients repeat `large` at the same gateway.
     fn beside(&self, name: &str, large: impl Fn() -> Result<()> + Sync) -> Result<()> {
         let (swaps, is_over) = (self.swaps(1, SMALL_REPEATS, None)?, AtomicBool::new(false));
@@ -150,6 +202,12 @@ impl Bench {
             others.into_iter().try_for_each(|other| other.join().expect("a client does not panic")).and(printed)
         })
     }
+}
+
+fn time(call: impl FnOnce() -> Result<()>) -> Result<Duration> {
+    std::thread::sleep(PAUSE);
+    let began = Instant::now();
+    call().map(|()| began.elapsed())
 }
 
 fn new_key() -> SecretKey {
