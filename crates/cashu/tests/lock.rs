@@ -208,7 +208,7 @@ fn a_kind_with_escaped_letters_is_the_same_lock() {
 fn a_wrong_witness_is_refused_only_long_before_the_locktime_by_both_clocks() {
     let judge = |coin: &Proof, log_time, clock| {
         let spend = Spend { inputs: std::slice::from_ref(coin), outputs: &[], quote: None };
-        lock::attempts(&spend).unwrap()[0].judge(log_time, clock)
+        lock::attempts(&spend).unwrap()[0].judge(log_time, clock, &tallow_curve::schnorr::Claim::holds)
     };
     let (early, refused) = (NotYet { from: 1001 }, Refused(Error::NotMet));
     let open_to_all = p2pk(json!([["locktime", "1000"]]));

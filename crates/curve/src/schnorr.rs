@@ -1,11 +1,41 @@
 //! BIP-340 signatures over 32-byte digests, for locks, treasury notes and receipts.
 
 use std::fmt;
+use std::sync::LazyLock;
 
 use secp256k1::schnorr::{self, Signature};
 use secp256k1::{Keypair, PublicKey};
+use sha2::{Digest, Sha256};
 
 use crate::PointBytes;
+
+/// The claim that a key signed a digest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Claim {
+    /// The signer.
+    pub public: PointBytes,
+    /// What it signed.
+    pub digest: [u8; 32],
+    /// The x of the commitment R, and then the response s.
+    pub signature: [u8; 64],
+}
+
+impl Claim {
+    /// Whether it is true, as by [`verify`].
+    pub fn holds(&self) -> bool {
+        verify(&self.public, &self.digest, &self.signature)
+    }
+
+    /// The challenge e, before it is reduced.
+    pub(crate) fn challenge(&self) -> [u8; 32] {
+        static TAGGED: LazyLock<Sha256> = LazyLock::new(|| {
+            let tag = Sha256::digest("BIP0340/challenge");
+            Sha256::new_with_prefix(tag).chain_update(tag)
+        });
+        let parts = [&self.signature[..32], &self.public[1..], &self.digest];
+        parts.iter().fold(TAGGED.clone(), Sha256::chain_update).finalize().into()
+    }
+}
 
 /// A key that signs digests. Wiped on drop.
 #[derive(Clone)]

@@ -4,7 +4,7 @@
 //! published values can.
 
 use crate::proof::Draft;
-use crate::{Backend, Blinded, Coin, Fault, Point, PointBytes, Signed, SigningKey};
+use crate::{Backend, Blinded, Coin, Fault, Point, PointBytes, Signed, SigningKey, schnorr};
 
 const fn hex<const N: usize>(text: &str) -> [u8; N] {
     match const_hex::const_decode_to_array(text.as_bytes()) {
@@ -64,6 +64,12 @@ impl Backend {
         let [r1, r2] = draft.commitments;
         let wrong = Draft::new(output.key, draft.c, &output.key.nonce(&b, &draft.c), [r1, r2.negated()]);
         expect("auditing", wrong.is_some_and(|wrong| self.main.audit(&[(output, wrong)]) == [Some(false)]))?;
+
+        let signer = schnorr::SecretKey::new(&[0x15; 32]).ok_or(Fault::SelfTest("key generation"))?;
+        let mut claims = [schnorr::Claim { public: signer.public(), digest: TWO, signature: signer.sign(&TWO) }; BATCH];
+        claims[1].digest[0] ^= 1;
+        let mut verdicts = self.verify_signatures(&claims).into_iter().enumerate();
+        expect("BIP-340", verdicts.all(|(i, verdict)| verdict.is_none_or(|holds| holds == (i != 1))))?;
 
         let mut coins: Vec<_> = keys.iter().zip(&signed).map(|(key, signed)| Coin { key, y: b, c: signed.c }).collect();
         coins[1].c[0] ^= 1;

@@ -93,6 +93,23 @@ impl Check {
     pub fn treasury(view: &View, digest: Digest, signature: Signature) -> Self {
         Self::Signature { keys: view.treasury_keys.clone(), digests: vec![digest], signature: Some(signature) }
     }
+
+    /// Lists every BIP-340 check that it may need, and returns how many those are.
+    fn add_claims(&self, claims: &mut Vec<schnorr::Claim>) -> usize {
+        let before = claims.len();
+        match self {
+            Self::Coin { .. } | Self::Signature { signature: None, .. } => {}
+            Self::Signature { keys, digests, signature: Some(Hex(signature)) } => {
+                for key in keys {
+                    let claim =
+                        |digest: &Digest| schnorr::Claim { public: key.0, digest: digest.0, signature: *signature };
+                    claims.extend(digests.iter().map(claim));
+                }
+            }
+            Self::Lock { attempt, .. } => claims.extend(attempt.claims()),
+        }
+        claims.len() - before
+    }
 }
 
 /// The result of a [`Check`].
@@ -136,19 +153,26 @@ impl Tools {
             _ => None,
         };
         let mut coins = self.backend.verify(&items.iter().filter_map(coin).collect::<Vec<_>>()).into_iter();
-        let signed = |valid| if valid { Checked::Holds } else { Checked::Forged };
-        let check = |item: &Check| match item {
-            Check::Coin { .. } => signed(coins.next() == Some(true)),
-            Check::Signature { keys, digests, signature } => signed(signature.is_some_and(|signature| {
-                keys.iter().any(|key| digests.iter().any(|digest| schnorr::verify(&key.0, &digest.0, &signature.0)))
-            })),
-            Check::Lock { attempt, log_time, clock } => match attempt.judge(*log_time, *clock) {
-                lock::Verdict::Unlocked => Checked::Holds,
-                lock::Verdict::NotYet { from } => Checked::NotYet(from),
-                lock::Verdict::Refused(error) => Checked::Locked(error),
-            },
+        let mut claims = Vec::new();
+        let counts: Vec<_> = items.iter().map(|item| item.add_claims(&mut claims)).collect();
+        let verdicts: Vec<_> = claims.iter().zip(self.backend.verify_signatures(&claims)).collect();
+        let (mut later, signed) = (&verdicts[..], |valid| if valid { Checked::Holds } else { Checked::Forged });
+        let check = |(item, count): (&Check, usize)| {
+            let own = later.split_off(..count).expect("each claim has a place");
+            let verify = |claim: &schnorr::Claim| {
+                own.iter().find(|(other, _)| *other == claim).and_then(|(_, it)| *it).unwrap_or_else(|| claim.holds())
+            };
+            match item {
+                Check::Coin { .. } => signed(coins.next() == Some(true)),
+                Check::Signature { .. } => signed(own.iter().any(|(claim, _)| verify(claim))),
+                Check::Lock { attempt, log_time, clock } => match attempt.judge(*log_time, *clock, &verify) {
+                    lock::Verdict::Unlocked => Checked::Holds,
+                    lock::Verdict::NotYet { from } => Checked::NotYet(from),
+                    lock::Verdict::Refused(error) => Checked::Locked(error),
+                },
+            }
         };
-        items.iter().map(check).collect()
+        items.iter().zip(counts).map(check).collect()
     }
 
     pub fn sign(&self, items: &[(KeyName, Point)]) -> Result<Vec<Signed>, Fault> {

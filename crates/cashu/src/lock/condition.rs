@@ -1,10 +1,13 @@
 //! What a lock means, and what a witness proves about it.
 
 use sha2::{Digest as _, Sha256};
-use tallow_curve::schnorr;
+use tallow_curve::schnorr::Claim;
 
 use super::{Error, Witness};
 use crate::{Digest, Point};
+
+/// Says whether a signature is valid.
+pub type Verifier<'a> = &'a dyn Fn(&Claim) -> bool;
 
 /// Who may spend a coin. There are two paths: the payee's is always open, and the refund opens after the locktime.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -74,8 +77,8 @@ impl Signers {
     }
 
     /// The first `wanted` keys that signed, if they are enough. One key counts once, however often it signs.
-    fn signed(&self, digest: &Digest, witness: &Witness, wanted: usize) -> Option<Vec<Point>> {
-        let has_signed = |key: &Point| witness.signatures.iter().any(|s| schnorr::verify(&key.0, &digest.0, &s.0));
+    fn signed(&self, digest: &Digest, witness: &Witness, wanted: usize, verify: Verifier) -> Option<Vec<Point>> {
+        let has_signed = |key: &Point| witness.claims(key, digest).any(|claim| verify(&claim));
         let keys: Vec<_> = self.keys.iter().copied().filter(has_signed).take(wanted).collect();
         (keys.len() >= self.needed).then_some(keys)
     }
@@ -101,19 +104,19 @@ impl Condition {
     /// [digest of the spend](super::Spend::digest).
     pub fn evidence(&self, digest: &Digest, witness: &Witness) -> Evidence {
         Evidence {
-            payee: self.payee_signed(digest, witness, usize::MAX),
-            refund: self.locktime.and_then(|_| self.refund.signed(digest, witness, usize::MAX)),
+            payee: self.payee_signed(digest, witness, usize::MAX, &Claim::holds),
+            refund: self.locktime.and_then(|_| self.refund.signed(digest, witness, usize::MAX, &Claim::holds)),
         }
     }
 
     /// The first second in which this witness spends the coin.
-    pub(super) fn opens_at(&self, digest: &Digest, witness: &Witness) -> Result<u64, Error> {
+    pub(super) fn opens_at(&self, digest: &Digest, witness: &Witness, verify: Verifier) -> Result<u64, Error> {
         self.check_keys()?;
-        if self.payee_signed(digest, witness, self.payee.needed).is_some() {
+        if self.payee_signed(digest, witness, self.payee.needed, verify).is_some() {
             return Ok(0);
         }
         match self.locktime {
-            Some(last) if self.refund.signed(digest, witness, self.refund.needed).is_some() => Ok(last + 1),
+            Some(last) if self.refund.signed(digest, witness, self.refund.needed, verify).is_some() => Ok(last + 1),
             _ => Err(Error::NotMet),
         }
     }
@@ -132,8 +135,8 @@ impl Condition {
         self.payee.keys.iter().chain(&self.refund.keys)
     }
 
-    fn payee_signed(&self, digest: &Digest, witness: &Witness, wanted: usize) -> Option<Vec<Point>> {
+    fn payee_signed(&self, digest: &Digest, witness: &Witness, wanted: usize, verify: Verifier) -> Option<Vec<Point>> {
         let shown = |hash: Digest| witness.preimage.is_some_and(|preimage| Sha256::digest(preimage.0) == hash.0);
-        self.hash.is_none_or(shown).then(|| self.payee.signed(digest, witness, wanted))?
+        self.hash.is_none_or(shown).then(|| self.payee.signed(digest, witness, wanted, verify))?
     }
 }

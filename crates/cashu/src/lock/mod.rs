@@ -24,7 +24,7 @@ mod secret;
 mod spend;
 mod witness;
 
-pub use condition::{Condition, Evidence, Path, Signers};
+pub use condition::{Condition, Evidence, Path, Signers, Verifier};
 pub use secret::{is_condition, secret_digest};
 pub use spend::{
     Attempt, LOCKTIME_MARGIN, SIGNATURE_CHECKS_MAX, Spend, Verdict, attempts, check, sign, witness_to_record,

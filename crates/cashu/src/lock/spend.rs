@@ -1,11 +1,11 @@
 //! The locks of a whole spend.
 
 use sha2::{Digest as _, Sha256};
-use tallow_curve::schnorr::SecretKey;
+use tallow_curve::schnorr::{Claim, SecretKey};
 
 use super::secret::Terms;
 use super::witness::Spelled;
-use super::{Condition, Error, Witness, is_condition, secret_digest};
+use super::{Condition, Error, Verifier, Witness, is_condition, secret_digest};
 use crate::{Backing, BlindedMessage, Digest, Hex, Proof};
 
 /// The most signature checks that one request may call for: keys times signatures, summed over its inputs.
@@ -68,9 +68,14 @@ impl Attempt {
         self.condition.work(&self.witness)
     }
 
+    /// Every signature check that it may need, for a caller that makes them in a batch.
+    pub fn claims(&self) -> impl Iterator<Item = Claim> {
+        self.condition.keys().flat_map(|key| self.witness.claims(key, &self.digest))
+    }
+
     /// The first second at which the lock is open. Time does not enter, which is why verdicts are monotone in it.
-    pub fn opens_at(&self) -> Result<u64, Error> {
-        self.condition.opens_at(&self.digest, &self.witness)
+    pub fn opens_at(&self, verify: Verifier) -> Result<u64, Error> {
+        self.condition.opens_at(&self.digest, &self.witness, verify)
     }
 
     /// Whether the time may be what opens the lock.
@@ -83,10 +88,10 @@ impl Attempt {
     /// A lock without refund keys opens to any witness after its locktime, even to one that was meant for the payee's path
     /// and is wrong. Its sender is better told so than left to retry for a day. The clock counts too because log time
     /// can lag, and then catch up.
-    pub fn judge(&self, log_time: u64, clock: u64) -> Verdict {
+    pub fn judge(&self, log_time: u64, clock: u64, verify: Verifier) -> Verdict {
         let is_wrong = self.condition.refund.needed == 0 && !self.is_blank;
         let is_far = self.condition.locktime > Some(log_time.max(clock).saturating_add(LOCKTIME_MARGIN));
-        match self.opens_at() {
+        match self.opens_at(verify) {
             Ok(from) if from <= log_time => Verdict::Unlocked,
             Ok(_) if is_wrong && is_far => Verdict::Refused(Error::NotMet),
             Ok(from) => Verdict::NotYet { from },
@@ -97,7 +102,7 @@ impl Attempt {
 
 /// Judges the locks of a spend at `now`, in seconds of Unix time. Whether the coins are genuine is another matter.
 pub fn check(spend: &Spend, now: u64) -> Verdict {
-    let latest = |from: u64, attempt: &Attempt| Ok(attempt.opens_at()?.max(from));
+    let latest = |from: u64, attempt: &Attempt| Ok(attempt.opens_at(&Claim::holds)?.max(from));
     match attempts(spend).and_then(|attempts| attempts.iter().try_fold(0, latest)) {
         Ok(from) if from <= now => Verdict::Unlocked,
         Ok(from) => Verdict::NotYet { from },

@@ -1,12 +1,12 @@
 //! What a spender shows to open a lock.
 
 use serde::{Deserialize, Serialize};
-use tallow_curve::schnorr::SecretKey;
+use tallow_curve::schnorr::{Claim, SecretKey};
 
 use super::Error;
 use super::object::Object;
 use crate::limits::WITNESS_BYTES_MAX;
-use crate::{Digest, Hex, Signature};
+use crate::{Digest, Hex, Point, Signature};
 
 /// The content of a coin's `witness` string.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -60,6 +60,11 @@ impl Witness {
     /// A string that is not a signature or a preimage is left out. It proves nothing, and must not spoil the rest.
     pub fn parse(text: Option<&str>) -> Result<Self, Error> {
         Spelled::parse(text).map(|spelled| spelled.witness())
+    }
+
+    /// For each of its signatures, the claim that this key made it.
+    pub(super) fn claims(&self, key: &Point, digest: &Digest) -> impl Iterator<Item = Claim> {
+        self.signatures.iter().map(|signature| Claim { public: key.0, digest: digest.0, signature: signature.0 })
     }
 
     /// The text for a coin's `witness` field.
