@@ -67,4 +67,4 @@ cases replace its two. The old vaults' tests now require a refused certificate, 
 ## Found on the way
 
 `tallow-sim 51 --disaster resumed-process` fails on `e685c13`, with or without these changes. The judge credits a source on a rival entry
-with no records, though it has them and the stated loss is exact. That is not mended yet.
+with no records, though it has them and the stated loss is exact. That has [since been mended](forks-within-a-term.md#where-the-judge-was-wrong).

@@ -185,14 +185,12 @@ About 81,000 seeds at `c8806af` failed seven times. About 39,000 at `1c6dbbe` th
 | 1586 and nine more | That fix's | It cut the log whenever a zone was silent, and so dropped a melt that the silent leader had committed. It now needs evidence that a commit is lost. |
 | 11301 | The operator's | An audit ran across a fork. |
 | 83137 | The bank's | `confirm-time` vouched for clocks within two minutes of its time, and log time went 21 s ahead. It was [mended](measured-time.md#when-all-three-have-rebooted) later. |
-| 13061 | Open | After a recovery that mixed two forks' stores, one answered "tombstone" for a spent coin whose epoch the chosen log had not archived. |
+| 13061 | The judge's | After a recovery that mixed two forks' stores, one answered "tombstone" for a spent coin whose epoch the chosen log had not archived. |
 
 With a zone silent and no such evidence, a melt in the tail may have been committed, or overwritten by a leader whose other voter has since got an old disk. Nothing in reach tells which. We keep it, because the first
 needs no disaster. A long outage is no evidence either, since most are power cuts. So the second case still leaves a customer unpaid, and [no option that we know](rival-generations.md) is right in both. Seed 54766 now takes another course, so only a unit test holds the cut.
 
-All of `0..100000` then ran at `e9707a4`, and [five failed](../docs/testing.md#results). Seed 83137 passed, though nothing was done about its cause.
+All of `0..100000` then ran at `e9707a4`, and five failed. Seed 83137 passed, though nothing was done about its cause.
 
 - **67766** passes under the wider cut, and its first unknown loss had only silence as a reason. So it is probably the case above. **18976** fails under both rules, and has not been traced.
-- **53837.** A resumed leader and one follower committed another entry 54, in the same term, and one store applied it. The true log had been trimmed past 54, so the store copied "the rest" from its peers, and
-  still held that entry's record afterwards. A store whose last entry can no longer be compared with the log must not keep its rows unchecked.
-- **81360** has not been traced.
+- **53837, 13061 and 81360** have [an entry of their own](forks-within-a-term.md), with the searches that followed.

@@ -84,7 +84,7 @@ large range has two replicas, for no gain that we could measure. We left it out.
 
 ## What it does not do
 
-- A store that is too old for the log copies everything, even epochs that cannot have changed since it left. Until merges
-  drop the repeats, they take disk twice.
+- A store that is too old for the log copies everything, even epochs that cannot have changed since it left. Its old
+  records [stay on the disk](forks-within-a-term.md) until each piece replaces them.
 - Completeness is kept by slot, not by epoch. If all three replicas are damaged in the same slot, each in another epoch,
   they hold every record between them but none will serve it. They answer "unavailable", and keep their files.
