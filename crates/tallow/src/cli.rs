@@ -1,7 +1,7 @@
 //! The list of commands.
 
 use crate::operate::{self, apply, keys, status, vault};
-use crate::{demo, dev, issue, node, setup, supervisor, treasury};
+use crate::{demo, dev, issue, node, setup, sizing, supervisor, treasury};
 use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
 use std::path::PathBuf;
@@ -53,11 +53,13 @@ enum Command {
 
     /// Print a bank.toml that explains every setting
     Example,
-    /// Look for mistakes in a bank.toml, and list its nodes
+    /// Look for mistakes in a bank.toml, list its nodes, and work out the disk and memory for a rate
     Check {
         /// The file
         #[arg(default_value = "bank.toml")]
         file: PathBuf,
+        #[command(flatten)]
+        traffic: sizing::Traffic,
     },
     /// Create the bank in bank.toml: its keys, its certificates and a bundle for each node
     Init(setup::InitOptions),
@@ -150,7 +152,7 @@ impl Cli {
             Command::Load(args) => operate::load(&args)?,
             Command::Chaos(args) => return tallow_chaos::run(args),
             Command::Example => operate::print(tallow_setup::EXAMPLE.trim_end())?,
-            Command::Check { file } => setup::check(&file)?,
+            Command::Check { file, traffic } => setup::check(&file, &traffic)?,
             Command::Init(options) => setup::init(options)?,
             Command::Format(machine) => node::format::run(&machine)?,
             Command::Start(options) => supervisor::run(options)?,

@@ -10,6 +10,7 @@ mod node;
 mod operate;
 mod probe;
 mod setup;
+mod sizing;
 mod supervisor;
 mod treasury;
 mod treasury_mark;

@@ -2,6 +2,7 @@
 
 use crate::cli::Folder;
 use crate::operate::print;
+use crate::sizing::Traffic;
 use anyhow::{Result, ensure};
 use serde_json::json;
 use std::path::Path;
@@ -18,7 +19,7 @@ pub struct InitOptions {
     start_within: humantime::Duration,
 }
 
-pub fn check(file: &Path) -> Result<()> {
+pub fn check(file: &Path, traffic: &Traffic) -> Result<()> {
     let plan = Plan::read(file)?;
     let days = |seconds| match seconds % 86_400 {
         0 => format!("{} days", seconds / 86_400),
@@ -35,7 +36,7 @@ pub fn check(file: &Path) -> Result<()> {
         let (name, role, zone, address) = (&node.name, node.role.name(), &node.zone, &node.address);
         print(format_args!("  {name:width$}  {role:9}  zone {zone}  {address}  metrics {}", node.metrics_address))?;
     }
-    Ok(())
+    traffic.print_needs(&plan)
 }
 
 pub fn targets(folder: &BankFolder) -> Result<()> {
