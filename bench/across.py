@@ -1,0 +1,269 @@
+"""Measures a bank on separate machines: a list of runs, each on a new bank, back to back.
+
+  prepare  makes a folder with a bank for each run. Copy it, and the programs, to every host.
+  host     runs one host's part. Start it on all hosts at about the same time; their clocks must agree.
+  report   prints the results, which the first generator's host collects.
+
+Hosts are listed as for `plan.py`, and a generator's has the role `load`. A run is PROGRAM,MACHINES,SHAPE,RATE,SECONDS:
+
+  new,15,one-coin,1000000,60           a bank that uses 15 of the signing machines, a third of them in each zone
+  new,15,one-coin,500000,60,lose-zone  the leader's zone is killed after a quarter of the time, and is back at half
+  ledger,6,ledger,3400000,20           the program is `ledger-bench`, with a stand-in for a signer on 6 signing machines
+
+Use a private network: the hosts wait for each other on a port that asks for no password.
+"""
+
+import argparse
+import contextlib
+import json
+import shlex
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from subprocess import DEVNULL, PIPE, Popen
+from typing import Any
+
+import across_report
+from across_hosts import Host, Meter, Rendezvous, Run, choose, parse_hosts, parse_run
+from faults import Node, metrics, read_nodes, sleep_until
+
+MIX = "--retries=0.02 --rivals=0.005 --hot=0.002 --polls=0.05 --audit=0.01"
+CERTIFICATE = (
+    "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key.pem -out cert.pem "
+    "-subj /CN=bench -addext basicConstraints=critical,CA:FALSE -addext"
+)
+LEDGER_PORT = 7100
+LEDGER_WARM_UP_S = 2
+# From when the last generator is ready until the timed phase, in which they connect.
+CONNECT_S = 3
+
+
+def prepare(args: argparse.Namespace) -> None:
+    hosts, programs = parse_hosts(args.hosts.read_text()), dict(it.split("=", 1) for it in args.program)
+    if unknown := {args.generator, *(run.program for run in args.runs)} - set(programs):
+        sys.exit(f"no --program is named {', '.join(unknown)}")
+    folder = args.folder.resolve()
+    folder.mkdir()
+    names = ",".join(f"{'IP' if host.name[0].isdigit() else 'DNS'}:{host.name}" for host in hosts)
+    subprocess.run([*CERTIFICATE.split(), f"subjectAltName={names}"], cwd=folder, check=True, capture_output=True)
+    for number, run in enumerate(args.runs):
+        bank, program = folder / str(number), programs[run.program]
+        used = [host for host in choose(hosts, run.machines) if not host.has("load")]
+        bank.mkdir()
+        if run.shape == "ledger":
+            (bank / "key").write_bytes(subprocess.check_output([program, "keygen"]))
+            continue
+        plan = [sys.executable, str(Path(__file__).with_name("plan.py")), f"--tls={folder}", f"--data={args.data}"]
+        lines = "".join(f"{host.zone} {host.name} {' '.join(host.nodes)}\n" for host in used)
+        (bank / "bank.toml").write_text(subprocess.check_output(plan, input=lines, text=True))
+        subprocess.run([program, "init", f"--dir={bank}"], check=True, stdout=DEVNULL)
+    settings = {"programs": programs, "generator": args.generator, "data": args.data, "load": args.load}
+    (folder / "runs.json").write_text(json.dumps({"hosts": hosts, "runs": args.runs, **settings}))
+
+
+class Part:
+    """One host's part in one run."""
+
+    def __init__(self, args: argparse.Namespace, number: int, meet: Rendezvous, stack: contextlib.ExitStack) -> None:
+        self.settings = json.loads((args.folder / "runs.json").read_text())
+        self.run, self.meet, self.stack = Run(*self.settings["runs"][number]), meet, stack
+        self.hosts = choose([Host(*it) for it in self.settings["hosts"]], self.run.machines)
+        self.host = next((host for host in self.hosts if host.name == args.host), Host("", args.host, []))
+        self.program = self.settings["programs"][self.run.program]
+        self.log = stack.enter_context((args.out / f"{number}-{args.host}.log").open("w"))
+        # Nodes write in their bundles, so each host has a copy.
+        self.work = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        self.bank = Path(shutil.copytree(args.folder / str(number), self.work / "bank"))
+        self.memory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
+        self.processes: dict[str, Popen[str]] = {}
+
+    def start(self, name: str, *command: str | Path, piped: bool = False) -> Popen[str]:
+        process = Popen(command, stdin=PIPE, stdout=PIPE if piped else self.log, stderr=self.log, text=True)
+        self.stack.callback(process.wait)
+        self.stack.callback(process.kill)
+        self.processes[name] = process
+        return process
+
+    def data_folder(self, name: str) -> Path:
+        """It is deleted after the run, so it must be new."""
+        folder = Path(self.settings["data"]) / name
+        folder.mkdir(parents=True)
+        self.stack.callback(shutil.rmtree, folder)
+        return folder
+
+    def start_node(self, node: Node) -> None:
+        memory = [f"--memory-dir={self.memory / node.name}"] if node.role == "sequencer" else []
+        self.start(node.name, self.program, "node", self.bank / "machines" / node.machine / node.name, *memory)
+
+    def start_generator(self, nodes: list[Node]) -> Popen[str]:
+        """It uses its own zone's gateways, unless a zone is to be lost."""
+        run, count = self.run, sum(host.has("load") for host in self.hosts)
+        near = [node for node in nodes if node.role == "gateway" and (run.loses_zone or node.zone == self.host.zone)]
+        urls = ",".join(f"https://{node.host}:{node.port}" for node in near)
+        flags = f"--shape={run.shape} --rate={run.rate // count} --duration={run.seconds}s {self.settings['load']}"
+        command = ["load", "run", "--wait", f"--dir={self.bank}", f"--url={urls}", f"--json={self.work}/load.json"]
+        return self.start("load", self.generator(), *command, *shlex.split(flags), piped=True)
+
+    def generator(self) -> str:
+        return str(self.settings["programs"][self.settings["generator"]])
+
+    def measure_bank(self) -> dict[str, Any]:
+        nodes = read_nodes(self.bank)
+        own = [node for node in nodes if node.host == self.host.name]
+        for node in own:
+            self.data_folder(node.name)
+        for machine in {node.machine for node in own if node.role == "sequencer"}:
+            subprocess.run([self.program, "format", self.bank / "machines" / machine], stdout=self.log, check=True)
+        self.meet("formatted")
+        for node in own:
+            self.start_node(node)
+        if self.meet.is_first:
+            self.start("status", self.program, "status", f"--dir={self.bank}", "--wait=30s").wait()
+        self.meet("up")
+        load = self.start_generator(nodes) if self.host.has("load") else None
+        is_ready = not load or bool(load.stdout and load.stdout.readline())
+        leads = any(metrics(node).get("tallow_sequencer_leads") for node in own)
+        answers = self.meet({"at": time.time(), "is_ready": is_ready, "leads": leads and self.host.zone})
+        if not all(answer["is_ready"] for answer in answers):
+            return {"failure": "a generator could not prepare"}
+        start = round(max(answer["at"] for answer in answers)) + CONNECT_S
+        if load and load.stdin:
+            print(start, file=load.stdin, flush=True)
+        sleep_until(start)
+        if self.meet.is_first:
+            watch = ["trace", "--json", f"--dir={self.bank}", f"--for={self.run.seconds}s"]
+            self.start("trace", self.generator(), *watch, piped=True)
+        meter = Meter(self.processes)
+        if self.run.loses_zone and any(answer["leads"] == self.host.zone for answer in answers):
+            self.lose(own, start)
+        sleep_until(start + self.run.seconds)
+        result = {**meter.read(), "leads": leads}
+        if load and load.wait() != 0:
+            result["failure"] = "a generator's checks failed"
+        if (report := self.work / "load.json").exists():
+            result["load"] = report.read_text()
+        self.meet("checked")
+        if self.meet.is_first:
+            result["trace"] = json.loads(self.processes["trace"].communicate()[0] or "null")
+            if self.start("audit", self.program, "audit", f"--dir={self.bank}").wait() != 0:
+                result["failure"] = "the audit failed"
+        return result
+
+    def lose(self, nodes: list[Node], start: int) -> None:
+        sleep_until(start + self.run.lost_s.start)
+        for node in nodes:
+            self.processes[node.name].kill()
+        sleep_until(start + self.run.lost_s.stop)
+        for node in nodes:
+            self.start_node(node)
+
+    def measure_ledger(self) -> dict[str, Any]:
+        def having(role: str) -> list[Host]:
+            return [host for host in self.hosts if host.has(role)]
+
+        sequencers, stores, signers = having("sequencer"), having("store"), having("signer")
+        zones = [host.zone for host in sequencers]
+        addresses = ",".join(f"{host.name}:{LEDGER_PORT + zone}" for zone, host in enumerate(sequencers))
+        bank = [f"--key={self.bank}/key", f"--sequencers={addresses}", f"--stores={len(stores) // len(zones)}"]
+        if self.host in sequencers:
+            zone = sequencers.index(self.host)
+            self.start(
+                "sequencer",
+                self.program,
+                "sequencer",
+                f"--zone={zone}",
+                f"--dir={self.data_folder(f'log{zone}')}",
+                *bank,
+            )
+        if self.host in stores:
+            rank = [host for host in stores if host.zone == self.host.zone].index(self.host)
+            index = len(zones) * rank + zones.index(self.host.zone)
+            self.start("store", self.program, "store", f"--index={index}", *bank, piped=True)
+        start = max(self.meet(time.time())) + CONNECT_S
+        sleep_until(start)
+        if self.host in signers:
+            load = [f"--rate={self.run.rate // len(signers)}", f"--seconds={self.run.seconds}"]
+            self.start(
+                "signer", self.program, "signer", f"--index={signers.index(self.host)}", *load, *bank, piped=True
+            )
+        sleep_until(start + LEDGER_WARM_UP_S)
+        meter = Meter(self.processes)
+        time.sleep(self.run.seconds)
+        result = meter.read()
+        if signer := self.processes.get("signer"):
+            result["claims"] = {
+                key: float(value) for key, value in (it.split("=") for it in signer.communicate()[0].split())
+            }
+            if signer.returncode != 0:
+                result["failure"] = "a signer's checks failed"
+        self.meet("answered")
+        # A store that has kept up needs no longer than this for the last commit.
+        time.sleep(1)
+        if store := self.processes.get("store"):
+            store.kill()
+            result["records"] = int(["0", *store.communicate()[0].split()][-1])
+        return result
+
+
+def run_host(args: argparse.Namespace) -> None:
+    settings = json.loads((args.folder / "runs.json").read_text())
+    hosts = [Host(*it) for it in settings["hosts"]]
+    first = next((host for host in hosts if host.has("load")), hosts[0])
+    meet = Rendezvous(first.name, args.port, args.host == first.name, len(hosts))
+    args.out.mkdir(parents=True, exist_ok=True)
+    for number, run in enumerate(Run(*it) for it in settings["runs"]):
+        began = time.time()
+        with contextlib.ExitStack() as stack:
+            part = Part(args, number, meet, stack)
+            result = part.measure_ledger() if run.shape == "ledger" else part.measure_bank()
+            results = meet({"host": part.host, **result}, share=False)
+            if meet.is_first:
+                load = merge(part, [it.pop("load") for it in results if "load" in it], args.out / f"{number}.json")
+                line = {"run": run, "took_s": time.time() - began, "hosts": results, "load": load}
+                with (args.out / "results.jsonl").open("a") as file:
+                    print(json.dumps(line), file=file)
+
+
+def merge(part: Part, reports: list[str], merged: Path) -> object:
+    if not reports:
+        return None
+    paths = [part.work / f"{index}.json" for index in range(len(reports))]
+    for path, report in zip(paths, reports, strict=True):
+        path.write_text(report)
+    part.start("merge", part.generator(), "load", "merge", *paths, f"--json={merged}").wait()
+    return json.loads(merged.read_text())
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, fromfile_prefix_chars="@"
+    )
+    commands = parser.add_subparsers(required=True)
+    setup = commands.add_parser("prepare", help="make the folder")
+    setup.set_defaults(act=prepare)
+    setup.add_argument("folder", type=Path, help="it must have the same path on every host")
+    setup.add_argument("runs", nargs="+", type=parse_run, metavar="RUN", help="or @FILE, with one on each line")
+    setup.add_argument("--hosts", type=Path, required=True, help="the file of hosts")
+    setup.add_argument("--program", action="append", required=True, metavar="NAME=PATH", help="its path on every host")
+    setup.add_argument("--generator", default="new", metavar="NAME", help="the program that sends every run's load")
+    setup.add_argument("--data", default="/var/lib/tallow", help="where nodes keep their state during a run")
+    setup.add_argument("--load", default=f"--http2 --streams=512 --connections=24 {MIX}", help="flags for `load run`")
+    host = commands.add_parser("host", help="run one host's part")
+    host.set_defaults(act=run_host)
+    host.add_argument("folder", type=Path)
+    host.add_argument("--host", required=True, help="this host, as the file of hosts names it")
+    host.add_argument("--out", type=Path, required=True, help="the folder for logs and results")
+    host.add_argument("--port", type=int, default=7099, help="where the hosts wait for each other")
+    report = commands.add_parser("report", help="print the results")
+    report.set_defaults(act=lambda args: across_report.report(args.results, args.detail))
+    report.add_argument("results", nargs="+", type=Path, help="results.jsonl")
+    report.add_argument("--detail", action="store_true", help="add each run's trace, processors and seconds")
+    args = parser.parse_args()
+    args.act(args)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,127 @@
+"""The hosts and runs of `across.py`, how the hosts wait for each other, and what each measures of itself."""
+
+import contextlib
+import json
+import os
+import socket
+import time
+from collections import Counter
+from pathlib import Path
+from subprocess import Popen
+from typing import Any, NamedTuple, TextIO
+
+SHAPES = ("one-coin", "wallet", "ledger")
+# No step of a run takes this long, so a host has hung.
+PATIENCE_S = 600
+
+
+class Host(NamedTuple):
+    zone: str
+    name: str
+    nodes: list[str]
+
+    def has(self, role: str) -> bool:
+        return any(node.partition(":")[0] == role for node in self.nodes)
+
+
+class Run(NamedTuple):
+    program: str
+    machines: int
+    shape: str
+    rate: int
+    seconds: int
+    loses_zone: bool
+
+    @property
+    def lost_s(self) -> range:
+        """The seconds for which the zone is down."""
+        return range(self.seconds // 4, self.seconds // 2)
+
+
+def parse_hosts(text: str) -> list[Host]:
+    return [Host(zone, name, nodes) for zone, name, *nodes in map(str.split, text.strip().splitlines())]
+
+
+def parse_run(text: str) -> Run:
+    program, machines, shape, rate, seconds, *fault = text.split(",")
+    if shape not in SHAPES or fault not in ([], ["lose-zone"]):
+        raise ValueError(text)
+    return Run(program, int(machines), shape, int(rate), int(seconds), bool(fault))
+
+
+def choose(hosts: list[Host], machines: int) -> list[Host]:
+    """Leaves out all but the first so many signing machines, a third of them in each zone."""
+    signing = [host for host in hosts if host.has("signer")]
+    zones = sorted({host.zone for host in signing})
+    used = [host for zone in zones for host in [it for it in signing if it.zone == zone][: machines // len(zones)]]
+    if len(used) != machines:
+        raise SystemExit(f"the zones cannot give equal shares of {machines} signing machines")
+    return [host for host in hosts if host in used or host not in signing]
+
+
+class Rendezvous:
+    """Holds each host until all have come. If one dies, the others end too."""
+
+    def __init__(self, first: str, port: int, is_first: bool, count: int) -> None:
+        self.is_first = is_first
+        socket.setdefaulttimeout(PATIENCE_S)
+        if is_first:
+            with socket.create_server((first, port), backlog=count) as server:
+                self.peers: list[TextIO] = [server.accept()[0].makefile("rw") for _ in range(count - 1)]
+            return
+        for _ in range(PATIENCE_S):
+            with contextlib.suppress(ConnectionRefusedError):
+                self.peers = [socket.create_connection((first, port)).makefile("rw")]
+                return
+            time.sleep(1)
+        raise SystemExit(f"{first} is not listening")
+
+    def __call__(self, value: object, share: bool = True) -> list[Any]:
+        """Returns every host's value. Unless they are shared, only the first host gets them."""
+        if not self.is_first:
+            print(json.dumps([value]), file=self.peers[0], flush=True)
+            return receive(self.peers[0])
+        values = [value, *(it for peer in self.peers for it in receive(peer))]
+        for peer in self.peers:
+            print(json.dumps(values if share else []), file=peer, flush=True)
+        return values
+
+
+def receive(peer: TextIO) -> list[Any]:
+    if line := peer.readline():
+        return list(json.loads(line))
+    raise SystemExit("another host has stopped")
+
+
+class Meter:
+    """How a host's processors are used from now on."""
+
+    def __init__(self, processes: dict[str, Popen[str]]) -> None:
+        self.pids = {name: process.pid for name, process in processes.items()}
+        self.began, self.machine, self.threads = time.monotonic(), machine_ticks(), self.thread_ticks()
+
+    def thread_ticks(self) -> Counter[tuple[str, str]]:
+        ticks: Counter[tuple[str, str]] = Counter()
+        for name, pid in self.pids.items():
+            # Threads and processes end at any time.
+            with contextlib.suppress(OSError):
+                for thread in Path(f"/proc/{pid}/task").iterdir():
+                    user, system = (thread / "stat").read_text().rpartition(")")[2].split()[11:13]
+                    ticks[name, thread.name] = int(user) + int(system)
+        return ticks
+
+    def read(self) -> dict[str, Any]:
+        """In cores: the host's, how many were busy and stolen, and each process's use with its busiest thread's."""
+        core = (time.monotonic() - self.began) * os.sysconf("SC_CLK_TCK")
+        user, nice, system, _, _, irq, softirq, stolen = (
+            (now - before) / core for now, before in zip(machine_ticks(), self.machine, strict=True)
+        )
+        processes: dict[str, list[float]] = {}
+        for (name, _), ticks in (self.thread_ticks() - self.threads).items():
+            processes.setdefault(name, []).append(ticks / core)
+        used = {name: [sum(threads), max(threads)] for name, threads in processes.items()}
+        return {"cores": os.cpu_count(), "busy": user + nice + system + irq + softirq, "stolen": stolen, "used": used}
+
+
+def machine_ticks() -> list[int]:
+    return [int(ticks) for ticks in Path("/proc/stat").read_text().split()[1:9]]
