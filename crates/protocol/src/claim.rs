@@ -79,12 +79,11 @@ impl Claim {
         Self { spend: NO_SPEND, writes: SmallVec::new(), payout: None }
     }
 
-    /// Decodes in place. Moving a claim costs more than decoding it, so the sequencer reads each into the same one.
+    /// Decodes in place. Moving a claim costs more than decoding it, so the leader reads each into one that it has used before.
     #[inline]
     pub fn read_from(&mut self, reader: &mut impl io::Read) -> io::Result<()> {
         reader.read_exact(&mut self.spend.0.0)?;
-        let head = read_number(reader)?;
-        let count = u16::try_from(head >> 1).map_err(io::Error::other)?.into();
+        let (count, has_payout) = read_claim_head(reader)?;
         self.writes.truncate(count);
         for index in 0..count {
             if index == self.writes.len() {
@@ -92,9 +91,56 @@ impl Claim {
             }
             self.writes[index].read_from(reader)?;
         }
-        self.payout = if head & 1 == 1 { Some(Box::deserialize_reader(reader)?) } else { None };
+        self.payout = if has_payout { Some(Box::deserialize_reader(reader)?) } else { None };
         Ok(())
     }
+}
+
+/// How many writes a claim has, and whether a payout step follows them.
+#[inline(always)]
+fn read_claim_head(reader: &mut impl io::Read) -> io::Result<(usize, bool)> {
+    let head = read_number(reader)?;
+    Ok((u16::try_from(head >> 1).map_err(io::Error::other)?.into(), head & 1 == 1))
+}
+
+/// A [`Write`] that is left where it lies in an encoded claim.
+#[derive(Clone, Copy, Debug)]
+pub struct EncodedWrite<'a> {
+    /// Its key.
+    pub key: &'a [u8; Key::BYTES],
+    pub(crate) epoch: EpochNumber,
+    pub(crate) kind: Kind,
+    pub(crate) denomination: Denomination,
+    bytes: &'a [u8],
+    spend: &'a [u8; size_of::<SpendId>()],
+}
+
+/// Goes through the claim at the front of `rest` without copying it, and returns its payout step.
+#[inline(always)]
+pub(crate) fn scan<'a>(
+    rest: &mut &'a [u8],
+    mut each: impl FnMut(EncodedWrite<'a>),
+) -> io::Result<Option<Box<PayoutStep>>> {
+    let spend = take_array(rest)?;
+    let (count, has_payout) = read_claim_head(rest)?;
+    for _ in 0..count {
+        let start = *rest;
+        let (&[head], key, epoch) = (take_array(rest)?, take_array(rest)?, read_number(rest)?);
+        if head >> 6 == LOCKED_COIN {
+            let witness_bytes = u32::from_le_bytes(*take_array(rest)?) as usize;
+            rest.split_off(..witness_bytes).ok_or(io::ErrorKind::UnexpectedEof)?;
+        }
+        let bytes = &start[..start.len() - rest.len()];
+        each(EncodedWrite { key, epoch, kind: kind(head), denomination: denomination(head), bytes, spend });
+    }
+    has_payout.then(|| Box::deserialize_reader(rest)).transpose()
+}
+
+#[inline(always)]
+fn take_array<'a, const N: usize>(rest: &mut &'a [u8]) -> io::Result<&'a [u8; N]> {
+    let taken;
+    (taken, *rest) = rest.split_first_chunk().ok_or(io::ErrorKind::UnexpectedEof)?;
+    Ok(taken)
 }
 
 // A write starts with one byte: two bits of form, then six of denomination.
@@ -130,13 +176,19 @@ impl Write {
         let [head] = read_array(reader)?;
         reader.read_exact(&mut self.key.0)?;
         (self.epoch, self.denomination) = (read_number(reader)?, denomination(head));
-        (self.kind, self.witness) = match head >> 6 {
-            COIN => (Kind::Coin, None),
-            LOCKED_COIN => (Kind::Coin, Some(BorshDeserialize::deserialize_reader(reader)?)),
-            NOTE => (Kind::Note, None),
-            _ => (Kind::Output, None),
-        };
+        self.kind = kind(head);
+        self.witness =
+            if head >> 6 == LOCKED_COIN { Some(BorshDeserialize::deserialize_reader(reader)?) } else { None };
         Ok(())
+    }
+}
+
+#[inline(always)]
+fn kind(head: u8) -> Kind {
+    match head >> 6 {
+        COIN | LOCKED_COIN => Kind::Coin,
+        NOTE => Kind::Note,
+        _ => Kind::Output,
     }
 }
 
@@ -165,6 +217,16 @@ impl Records {
         write.serialize(&mut self.bytes).expect("only a coin has a witness");
         if write.kind != Kind::Output {
             self.bytes.extend_from_slice(&spend.0.0);
+        }
+        self.count += 1;
+    }
+
+    /// The same for a write that is still encoded.
+    #[inline]
+    pub fn push_encoded(&mut self, write: &EncodedWrite) {
+        self.bytes.extend_from_slice(write.bytes);
+        if write.kind != Kind::Output {
+            self.bytes.extend_from_slice(write.spend);
         }
         self.count += 1;
     }

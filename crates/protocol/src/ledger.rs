@@ -23,6 +23,7 @@ pub struct Totals {
 
 impl Totals {
     /// Counts one record.
+    #[inline]
     pub fn add(&mut self, kind: Kind, denomination: Denomination) {
         let total = match kind {
             Kind::Coin => &mut self.spent,

@@ -1,7 +1,8 @@
 //! What an entry's claims do to the books, for stores, which see only their own share of its records.
 
-use crate::{Claim, EpochNumber, PayoutStep, Totals};
+use crate::{Claim, EncodedWrite, EpochNumber, PayoutStep, Totals, claim};
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::io;
 
 /// The change that some claims make to the [`Ledger`](crate::Ledger).
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -13,14 +14,29 @@ pub struct Turnover {
 impl Turnover {
     /// Counts one more claim.
     pub fn add(&mut self, claim: &Claim) {
-        for writes in claim.writes.chunk_by(|one, other| one.epoch == other.epoch) {
-            let index = self.totals.iter().position(|(epoch, _)| *epoch == writes[0].epoch).unwrap_or_else(|| {
-                self.totals.push((writes[0].epoch, Totals::default()));
-                self.totals.len() - 1
-            });
-            writes.iter().for_each(|write| self.totals[index].1.add(write.kind, write.denomination));
-        }
+        claim.writes.iter().for_each(|write| self.of(write.epoch).add(write.kind, write.denomination));
         self.payouts.extend(claim.payout.as_deref().cloned());
+    }
+
+    /// Counts the encoded claim at the front of `rest`, and hands over each of its writes.
+    #[inline]
+    pub fn add_encoded(&mut self, rest: &mut &[u8], mut each: impl FnMut(&EncodedWrite)) -> io::Result<()> {
+        let payout = claim::scan(rest, |write| {
+            self.of(write.epoch).add(write.kind, write.denomination);
+            each(&write);
+        })?;
+        if let Some(step) = payout {
+            self.payouts.push(*step);
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn of(&mut self, epoch: EpochNumber) -> &mut Totals {
+        match self.totals.iter().position(|(other, _)| *other == epoch) {
+            Some(index) => &mut self.totals[index].1,
+            None => &mut self.totals.push_mut((epoch, Totals::default())).1,
+        }
     }
 
     /// The inputs' value less the outputs', unless that is negative.

@@ -5,7 +5,7 @@
 
 use crate::group::Group;
 use crate::log::{self, Missing};
-use crate::packed::unpack;
+use crate::packed::{Unpacked, unpack};
 use crate::state::Restart;
 use crate::{Context, Error};
 use std::collections::VecDeque;
@@ -13,7 +13,9 @@ use std::time::Duration;
 use tallow_protocol::message::feed::{Follow, Item, KEEP_ALIVE, STREAMS_MAX, Span, Trimmed, Unfollow, WINDOW_BYTES};
 use tallow_protocol::message::peer::{LogEntry, Payload};
 use tallow_protocol::message::view::Stamp;
-use tallow_protocol::{ChainHash, Mark, Peer, Position, Records, SlotSet, Source, Summary, Turnover};
+use tallow_protocol::{
+    ChainHash, EncodedWrite, Key, Mark, Peer, Position, Records, SlotSet, Source, Summary, Turnover,
+};
 
 const SILENCE_MAX: Duration = KEEP_ALIVE.saturating_mul(20);
 /// How much log one pass reads, which bounds a span.
@@ -216,18 +218,13 @@ impl Feed {
             Payload::Empty | Payload::Membership(_) => Some(Item::Nothing),
             Payload::Opening(term) => Some(Item::Opening(*term)),
             Payload::Recovery(recovery) => Some(Item::Recovery(recovery.clone())),
-            Payload::Entry(bytes) => unpack(position, bytes, |claim| {
-                turnover.add(claim);
-                for write in &claim.writes {
-                    for &index in &self.routes[usize::from(write.key.0[0])] {
-                        let stream = &mut self.streams[index];
-                        if stream.items.is_some() && stream.slots.contains(&write.key) {
-                            stream.records.push(write, &claim.spend);
-                        }
-                    }
+            Payload::Entry(bytes) => match unpack(position, bytes, |write| self.deal_write(write))? {
+                Unpacked::Command(command) => Some(Item::Command(command)),
+                Unpacked::Claims(sums) => {
+                    turnover = sums;
+                    None
                 }
-            })?
-            .map(Item::Command),
+            },
         };
         for Stream { items, records, .. } in &mut self.streams {
             let Some(items) = items else { continue };
@@ -239,6 +236,16 @@ impl Feed {
             items.push((entry.hash, item.clone().unwrap_or_else(claims)));
         }
         Ok(())
+    }
+
+    #[inline]
+    fn deal_write(&mut self, write: &EncodedWrite) {
+        for &index in &self.routes[usize::from(write.key[0])] {
+            let stream = &mut self.streams[index];
+            if stream.items.is_some() && stream.slots.contains(&Key(*write.key)) {
+                stream.records.push_encoded(write);
+            }
+        }
     }
 }
 

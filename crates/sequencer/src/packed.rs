@@ -2,7 +2,7 @@
 
 use crate::Error;
 use borsh::BorshDeserialize;
-use tallow_protocol::{Claim, Command, Entry, Position};
+use tallow_protocol::{Command, EncodedWrite, Entry, Position, Turnover};
 
 /// The first byte of an encoded [`Entry::Claims`]. The count follows in four more.
 const CLAIMS: u8 = 0;
@@ -34,19 +34,25 @@ impl Batch {
     }
 }
 
-/// Hands over each claim of the entry at a position, or returns its command.
-pub(crate) fn unpack(position: Position, entry: &[u8], mut each: impl FnMut(&Claim)) -> Result<Option<Command>, Error> {
+/// What an entry does to the books.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Unpacked {
+    Claims(Turnover),
+    Command(Command),
+}
+
+/// Reads the entry at a position, and hands over each write of its claims.
+pub(crate) fn unpack(position: Position, entry: &[u8], mut each: impl FnMut(&EncodedWrite)) -> Result<Unpacked, Error> {
     let undecodable = |_| Error::Undecodable(position);
     let [CLAIMS, rest @ ..] = entry else {
         let Entry::Command(command) = borsh::from_slice(entry).map_err(undecodable)? else { unreachable!() };
-        return Ok(Some(command));
+        return Ok(Unpacked::Command(command));
     };
-    let (mut rest, mut claim) = (rest, Claim::blank());
+    let (mut rest, mut turnover) = (rest, Turnover::default());
     for _ in 0..u32::deserialize(&mut rest).map_err(undecodable)? {
-        claim.read_from(&mut rest).map_err(undecodable)?;
-        each(&claim);
+        turnover.add_encoded(&mut rest, &mut each).map_err(undecodable)?;
     }
-    if rest.is_empty() { Ok(None) } else { Err(Error::Undecodable(position)) }
+    if rest.is_empty() { Ok(Unpacked::Claims(turnover)) } else { Err(Error::Undecodable(position)) }
 }
 
 #[cfg(test)]
@@ -54,13 +60,34 @@ mod tests {
     use super::*;
     use crate::encode;
     use proptest::prelude::*;
-    use tallow_protocol::Kind;
     use tallow_protocol::fixture::{claim, write};
+    use tallow_protocol::{Claim, Kind, PayoutStep, Records, Write};
 
-    fn decode(bytes: &[u8]) -> Option<Entry> {
-        let mut claims = Vec::new();
-        let command = unpack(1, bytes, |claim| claims.push(claim.clone())).ok()?;
-        Some(command.map_or(Entry::Claims(claims), Entry::Command))
+    fn scan(bytes: &[u8]) -> Option<(Unpacked, Records)> {
+        let mut records = Records::default();
+        Some((unpack(1, bytes, |write| records.push_encoded(write)).ok()?, records))
+    }
+
+    fn decode(bytes: &[u8]) -> Option<(Unpacked, Records)> {
+        Some(match borsh::from_slice(bytes).ok()? {
+            Entry::Command(command) => (Unpacked::Command(command), Records::default()),
+            Entry::Claims(claims) => {
+                let mut turnover = Turnover::default();
+                claims.iter().for_each(|claim| turnover.add(claim));
+                (Unpacked::Claims(turnover), claims.into_iter().flat_map(Claim::into_records).collect())
+            }
+        })
+    }
+
+    /// Writes of every form, with short and long epoch numbers, and sometimes a payout step.
+    fn varied_claim(size: u64) -> Claim {
+        let varied = |n: u64| {
+            let kind = [Kind::Coin, Kind::Coin, Kind::Note, Kind::Output][n as usize % 4];
+            let witness = n.is_multiple_of(4).then(|| vec![7; n as usize % 9].into());
+            Write { witness, ..write(kind, [1, 254, 70_000][n as usize % 3], n, 1 << (n % 64)) }
+        };
+        let payout = size.is_multiple_of(3).then(|| Box::new(PayoutStep::Acknowledge(size)));
+        Claim { payout, ..claim((0..size).map(varied)) }
     }
 
     proptest! {
@@ -69,13 +96,15 @@ mod tests {
             sizes in prop::collection::vec(0..200u64, 1..4),
             (at, byte) in any::<(prop::sample::Index, u8)>(),
         ) {
-            let claims: Vec<_> = sizes.iter().map(|&size| claim((0..size).map(|n| write(Kind::Coin, 1, n, 1)))).collect();
+            let claims: Vec<_> = sizes.into_iter().map(varied_claim).collect();
             let mut batch = Batch::default();
             claims.iter().for_each(|claim| batch.push(&encode(claim)));
             let mut bytes = batch.take().unwrap();
             prop_assert_eq!((&bytes, batch.take()), (&encode(&Entry::Claims(claims)), None));
+            prop_assert!(scan(&bytes).is_some_and(|scanned| Some(scanned) == decode(&bytes)));
+            prop_assert_eq!(scan(&bytes[..at.index(bytes.len())]), None);
             *at.get_mut(&mut bytes) = byte;
-            prop_assert_eq!(decode(&bytes), borsh::from_slice(&bytes).ok());
+            prop_assert_eq!(scan(&bytes), decode(&bytes));
         }
     }
 }

@@ -1,7 +1,7 @@
 //! What the committed entries add up to. Every log file begins with one of these, and a Raft snapshot is one.
 
 use crate::Error;
-use crate::packed::unpack;
+use crate::packed::{Unpacked, unpack};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::VecDeque;
 use tallow_protocol::message::peer::{LogEntry, LogId, Membership, Payload};
@@ -67,16 +67,18 @@ impl State {
         self.history.push(entry.opens(), entry.hash);
         match &entry.payload {
             Payload::Empty | Payload::Opening(_) => {}
-            Payload::Entry(bytes) => {
-                let command = unpack(position, bytes, |claim| self.ledger.apply_claim(claim))?;
-                command.iter().for_each(|command| self.ledger.apply_command(position, command));
-                if command == Some(Command::Audit) {
-                    if self.audits.len() == AUDITS_MAX {
-                        self.audits.pop_front();
+            Payload::Entry(bytes) => match unpack(position, bytes, |_| {})? {
+                Unpacked::Claims(turnover) => self.ledger.apply_turnover(&turnover),
+                Unpacked::Command(command) => {
+                    self.ledger.apply_command(position, &command);
+                    if command == Command::Audit {
+                        if self.audits.len() == AUDITS_MAX {
+                            self.audits.pop_front();
+                        }
+                        self.audits.push_back((position, self.ledger.clone()));
                     }
-                    self.audits.push_back((position, self.ledger.clone()));
                 }
-            }
+            },
             Payload::Membership(membership) => {
                 self.membership.clone_from(membership);
                 self.membership_since = position;
