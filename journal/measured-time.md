@@ -58,7 +58,8 @@ to catch up.
 
 Two clocks that differ by over 10 s say nothing of an outage's length, until a third is heard. We had taken the earlier, as is safe for log time. But
 the anchors then carried one slow clock's error, and their uptimes agreed on it, so a lock was dated 49 s early. We found this by reading, in a
-new bank, and the same held after a power cut.
+new bank, and the same held after a power cut. Our first fix guarded only the moment of the estimate. A search of rival generations then found
+a clock that went back just afterwards, and took the outage off again, so the rule now holds until the outage is made up for.
 
 ## Going back
 

@@ -261,11 +261,12 @@ impl Keeper<'_> {
     fn make_up_outage(&mut self, measures: &mut Measured) -> Option<(i64, Option<Doubt>)> {
         let measured = measures.time(self.readings.wall);
         let (outage, gap) = (self.timekeeping.outage.as_mut()?, self.readings.wall - measured);
+        // No uptime covers the outage, so one wall clock must neither give it a length nor take any off.
+        if !self.readings.is_wall_witnessed() {
+            return Some((measured, Some(Doubt::Outage((self.readings.wall_max() - measured).max(0)))));
+        }
         let estimate = match outage.estimate {
             Some(estimate) => estimate,
-            None if !self.readings.is_wall_witnessed() => {
-                return Some((measured, Some(Doubt::Outage((self.readings.wall_max() - measured).max(0)))));
-            }
             // The clocks are certainly wrong, so they say nothing about the outage yet.
             None if gap < -TOLERANCE => return Some((measured, Some(Doubt::JumpedBack(-gap)))),
             None if gap > OUTAGE_MAX || (gap > TOLERANCE && self.readings.wall_unanimous().is_none()) => {

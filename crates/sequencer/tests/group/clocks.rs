@@ -525,6 +525,22 @@ fn two_clocks_that_differ_do_not_say_how_long_a_bank_was_down() {
 }
 
 #[test]
+fn a_clock_that_goes_back_while_a_voter_is_down_takes_nothing_off_an_outage() {
+    let mut rig = used(28);
+    outage(&mut rig, Rig::cut_power, 40, [0; 3]);
+    dates_rightly(&mut rig);
+    rig.kill(3);
+    rig.node(1).skew = -50;
+    pass(&mut rig, 3);
+    assert_eq!(date_error(&mut rig), None);
+    lead_after(&mut rig, 45);
+    rig.start(3);
+    pass(&mut rig, 6);
+    is_on_time(&mut rig);
+    dates_rightly(&mut rig);
+}
+
+#[test]
 fn a_new_bank_takes_the_time_at_once_even_if_one_sequencer_is_heard_late() {
     let mut rig = Rig::created_at(26, Schedule::default(), START - 2 * DAY as u64);
     elect_without(&mut rig, 3);
