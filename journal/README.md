@@ -85,6 +85,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 
 - [Checking the bank from the outside](chaos.md)
 - [Checking the tests that changed for 0.3.0](changed-tests.md)
+- [Holding each known fault against 0.2.0](faults-of-0.2.0.md)
 - [Checking the promises of 0.3.0](promise-check-0.3.0.md)
 - [Rollbacks, recoveries and upgrades on real processes](rollback-scenarios.md)
 - [Where one machine's time goes](one-machine-speed.md)
