@@ -99,6 +99,8 @@ impl Feed {
             stream.items.extend(items);
             stream.received = end;
             seen.raise(end);
+            // Word of where to skip to was for the history that it had before, and may be of a rival to this one.
+            self.trimmed = None;
         }
         if let Some(books) = span.books {
             stream.books = Some((span.stamp.mark, books));
@@ -273,5 +275,49 @@ impl Stream {
     /// What the source knows to be committed, if it has sent all of that.
     fn exhausted(&self) -> Option<Position> {
         self.committed.filter(|committed| self.received.position >= *committed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Config;
+    use tallow_disk::SimDisk;
+    use tallow_protocol::message::view::Stamp;
+    use tallow_protocol::{Generation, History, Summary, Term, fixture};
+
+    #[test]
+    fn word_of_where_to_skip_to_lapses_once_the_store_follows_another_generation() {
+        let (config, disk, mut cx) =
+            (Config::tiny(NodeId(10), fixture::view(1)), SimDisk::new(1).mount(), Context::new(1));
+        let mut replica = Replica::open(&config, &disk).unwrap();
+        let mut seen = SeenFile::open(&*disk, config.genesis.charter.bank, config.id, replica.history()).unwrap();
+        let term = |nonce| Term { generation: Generation { number: 1, nonce }, number: 1, nonce: 0 };
+        let mut history = History::default();
+        history.push(Some(term(2)), [2; 16]);
+        let summary = Box::new(Summary { history, ledger: Ledger::new(config.genesis) });
+        let (incarnation, keep, orphans) = Default::default();
+        let trimmed = Trimmed { stream: 0, attempt: 1, incarnation, after_min: 1, summary, keep, orphans };
+        let mut feed = Feed { stream: Some(Stream::new(NodeId(1), 1, &replica, cx.now)), ..Feed::default() };
+        feed.handle_trimmed(NodeId(1), trimmed, cx.now);
+
+        feed.stream = Some(Stream::new(NodeId(2), 2, &replica, cx.now));
+        let stamp = Stamp { incarnation, mark: replica.head().next(Some(term(1)), [1; 16]) };
+        let (items, after_hash) = (vec![([1; 16], Item::Opening(term(1)))], replica.head().hash);
+        let span = Span {
+            stream: 0,
+            attempt: 2,
+            after: 0,
+            after_hash,
+            stamp,
+            committed: 1,
+            has_leader: true,
+            items,
+            books: None,
+        };
+        feed.handle_span(NodeId(2), span, &mut seen, &mut cx);
+        let (hash, item) = feed.next(&mut replica, cx.now).unwrap();
+        replica.apply(hash, &item);
+        assert_eq!(feed.stranded(&replica, cx.now), None);
     }
 }
