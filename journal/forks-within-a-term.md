@@ -43,7 +43,7 @@ forked before that parent. Counting marks, as the choice among copies already di
 
 **A signer that knew no sequencer (81360).** It was cut off for 12 s while all three were replaced, and then polled the old ones for ever. Asking
 the stores would have failed in the same way for stores. Reading a new bundle without a restart would still need an operator. So a sequencer that
-joined after the bank's creation now calls on whoever has not polled it for 2 s. A bank that has replaced none sends nothing new.
+joined after the bank's creation now calls on whoever has not polled it for a second. A bank that has replaced none sends nothing new.
 
 **A loss that kept growing (336).** The only copy of 404 slots was damaged, so the bound was every coin ever spent, and payments in the other slots
 raised it between any two commands: 839, 901, 995, 1,171. We had taught the simulated operator to accept twice as much, and added a hint to the

@@ -9,8 +9,8 @@ use std::time::Duration;
 use tallow_protocol::message::view::Introduction;
 use tallow_protocol::{NodeId, Role, View};
 
-/// A store or signer that knows a sequencer polls it several times as often.
-const PERIOD: Duration = Duration::from_secs(2);
+/// A store or signer that knows a sequencer polls it at least twice as often.
+const PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(crate) struct Introductions {
