@@ -35,6 +35,7 @@ A search with a disaster forced on every seed is about twenty times denser in th
 | 1240137, cloned process | Stores on two sides compared digests at one position. Two could have outvoted the third, which deletes its records. | A comparison names the hash. |
 | 1230156, image | A recovery took up an interrupted one, although two logs and every store held 30 later entries. | It does so only if no copy agrees with more marks. The same run now loses nothing. |
 | The same | Every later audit failed, since the source's fork had opened epochs that the recorded loss did not cover. | The loss covers the sources' epochs too. |
+| 2580416, rival generation | A store kept a rival's word of where to skip to, and acted on it after it had followed the running generation. It then told everyone that the rival overruled that one, and the bank stopped. | Following the log again cancels that word. |
 
 We first mended 1230156 by asking whether another copy *extended* the interrupted run's parent. The seed still failed, because its copies had
 forked before that parent. Counting marks, as the choice among copies already did, needed less code and covers both.
@@ -61,10 +62,18 @@ payments. The command now doubles a bound that rises while it looks, and the sim
 | 1250059, every disk old | A sequencer lost its proof, and was killed 6 ms later, before its next hello showed that. | Reads it from replies to polls as well. |
 | 1230028, late news | The core system acknowledged a payout that an excused fork had lost, and was rightly refused. | Allows that for exactly those numbers. |
 | 1240735, rival generation | The operator was removing a store that had become its zone's last, when history went back. | Drops that task. |
+| 2590385, cloned process | It demanded the records of a store that held spends which an earlier recovery had given up. | Counts that store as off the history. |
+| 2590081, cloned process | A signer found a spend's output on one side of an excused fork, and its input absent on the other, and refused. | Excuses that as it does "unspent" from the other side. |
+| 2620387, rival generation | It took a branch to have ended at a recovery, though the bank had since gone back to it. | Goes by the branch's latest commit. |
+| 2630328, rival generation | It held a leader to a later generation's mark that came without a lineage, and so could have been a rival's. | Counts such a mark only in a poll. |
+| 2640026, late news | A sequencer had rebooted between its backup and its restore, unknown to all. That life outranked the restored one, so its delayed reply was believed. | Excuses the receiver, and the promises say so. No rule for choosing an incarnation can beat a life that nobody knows of. |
+| 2600145, staggered disks | It counted a store that had skipped ahead as holding everything. | Asks for complete slots. |
+| 2610314 and 2590417, rival generation | A replacement of a sequencer was lost. The script then took a second zone away, or the operator replaced a node that was no longer listed. | Waits until that is mended, and replaces the one that is listed. |
 
 Stores keep their last 65,536 hashes, so they could have exposed the fork in 1270238. That would only move the limit, and we left it.
 
-The seeds under 100,000 are of commit `e9707a4`, but for 336 (`90af289`) and 51 (`e685c13`). The others are of `c1bac78`.
+The seeds under 100,000 are of commit `e9707a4`, but for 336 (`90af289`) and 51 (`e685c13`). Those from 1,000,000 are of `c1bac78`, and
+those from 2,000,000 of `5960af4`.
 
 ## The simulator's speed
 

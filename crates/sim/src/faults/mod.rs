@@ -233,7 +233,9 @@ impl Nemesis {
             Role::Sequencer => world.observer.is_whole(*id),
             _ => !self.damaged.contains_key(id) && !world.observer.is_harmed(*id),
         };
-        self.rescuer.unfinished().is_none() && world.ids(|member| member.zone != zone).iter().all(is_sound)
+        self.rescuer.unfinished().is_none()
+            && world.ids(|member| member.zone != zone).iter().all(is_sound)
+            && !world.lists_replaced_voter_outside(zone)
     }
 
     /// Takes a zone away until the next [`Nemesis::heal`], and kills a process elsewhere for good measure.

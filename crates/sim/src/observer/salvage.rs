@@ -10,7 +10,7 @@ use crate::report::require;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_protocol::message::recover::{Holdings, Inspected};
-use tallow_protocol::{Claim, Mark, NodeId, Position, SlotSet};
+use tallow_protocol::{Claim, Loss, Mark, NodeId, Position, SlotSet};
 
 /// One run of `tallow recover`, and what it could reach.
 #[derive(Default)]
@@ -95,6 +95,11 @@ impl Salvage {
         require!(!is_ahead, Forgotten, "a recovery started at {parent:?}, but node {node} in reach has {head:?}");
         // Only one side of a fork can go on.
         if !survivor.holds(*head) {
+            return Ok(());
+        }
+        // A store that holds spends which an earlier recovery gave up has left the history too.
+        let gave_up = |loss: &Loss| loss.generation > head.generation() && head.position > loss.intact;
+        if survivor.ledger_at(position - 1).losses.iter().any(gave_up) {
             return Ok(());
         }
         let claims = survivor.entries(0, head.position).iter().flat_map(|logged| logged.claims());

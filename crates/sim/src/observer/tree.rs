@@ -124,7 +124,7 @@ impl Tree {
 
     /// Whether, at some time in `during`, the bank ran on another branch, which lacked this entry of its log.
     ///
-    /// That lasts from the first commit of the branch's own until the next recovery in the log.
+    /// That lasts from any commit of the branch's own until the next recovery in the log.
     pub fn ran_without(&self, position: Position, during: RangeInclusive<Duration>) -> bool {
         let log = self.log().entries(0, self.log().position());
         let is_settled = |since: Duration| {
@@ -132,8 +132,9 @@ impl Tree {
             recoveries.any(|pair| (since..*during.start()).contains(&pair[1].at))
         };
         self.branches.iter().any(|branch| {
-            let first = branch.entries(0, branch.position()).iter().find(|it| !self.log().holds(it.mark));
-            first.is_some_and(|it| it.mark.position <= position && it.at <= *during.end() && !is_settled(it.at))
+            let own = || branch.entries(0, branch.position()).iter().filter(|it| !self.log().holds(it.mark));
+            let latest = own().rfind(|it| it.at <= *during.end());
+            own().next().is_some_and(|it| it.mark.position <= position) && latest.is_some_and(|it| !is_settled(it.at))
         })
     }
 

@@ -230,6 +230,7 @@ impl World {
 
     fn turn(&mut self, id: NodeId) {
         let now = self.now;
+        let generation = self.observer.voters.lineages.get(&id).map(|lineage| lineage.generation).unwrap_or_default();
         let Node { running: Some(running), clock, .. } = self.node(id) else { return };
         let own_time = clock.steady(now) - running.started_at + running.age_at_start;
         running.turn_at = Duration::MAX;
@@ -237,7 +238,7 @@ impl World {
         let mut met = Vec::new();
         for input in &running.inbox {
             if let Input::Message(from, message) = input {
-                met.extend(Voters::marks_in(message).into_iter().map(|mark| (from.node, mark)));
+                met.extend(Voters::marks_in(message, generation).into_iter().map(|mark| (from.node, mark)));
             }
         }
         let turn =

@@ -139,17 +139,7 @@ impl Judge<'_> {
     fn check(&mut self, exchange: &Exchange) -> Result<(), Violation> {
         let Testimony { shown, denied } = self.hear(exchange)?;
         for spend in denied {
-            // Until a recovery chooses between them, each side of an excused fork denies what only the other committed.
-            // The other side must have spoken during the call. An image that has only confirmed a barrier denies too.
-            let is_on_other_side = |it: &Committed| {
-                let (observer, during) = (&self.world.observer, exchange.sent_at..=exchange.answered_at);
-                let is_short = |(at, position): &(Duration, u64)| during.contains(at) && *position < it.position;
-                observer.excuses.stale_barriers.iter().any(is_short)
-                    || observer.tree.ran_without(it.position, during.clone())
-                        && observer.excuses.has_foreign_grounds(&during, &observer.tree)
-            };
-            let committed = self.world.log().spends().get(&self.spend(spend).id);
-            if committed.is_some_and(is_on_other_side) {
+            if self.is_on_other_side(spend, exchange) {
                 continue;
             }
             let seen_at = self.seen_at.get(&spend).filter(|seen_at| **seen_at <= exchange.sent_at);
@@ -167,6 +157,19 @@ impl Judge<'_> {
         }
         shown.into_iter().for_each(|spend| _ = self.seen_at.entry(spend).or_insert(exchange.answered_at));
         Ok(())
+    }
+
+    /// Until a recovery chooses between them, each side of an excused fork denies what only the other committed.
+    ///
+    /// The other side must have spoken during the call. An image that has only confirmed a barrier denies too.
+    fn is_on_other_side(&self, spend: usize, exchange: &Exchange) -> bool {
+        let Some(Committed { position, .. }) = self.world.log().spends().get(&self.spend(spend).id) else {
+            return false;
+        };
+        let (observer, during) = (&self.world.observer, exchange.sent_at..=exchange.answered_at);
+        observer.excuses.stale_barriers.iter().any(|(at, given)| during.contains(at) && given < position)
+            || observer.tree.ran_without(*position, during.clone())
+                && observer.excuses.has_foreign_grounds(&during, &observer.tree)
     }
 
     /// Checks an answer by itself.
@@ -275,6 +278,8 @@ impl Judge<'_> {
             && (refused.is(Code::ProofInvalid) || refused.is(Code::SignatureInvalid));
         if self.lost.explains(refused, &inputs, &outputs, exchange.answered_at)
             || self.lost.has_key_change && is_about_treasury_key
+            // Its output was found on one side of a fork, and its input was absent on the other.
+            || refused.is(Code::AlreadySigned) && self.is_on_other_side(index, exchange)
         {
             return Ok(None);
         }
