@@ -5,7 +5,7 @@ use crate::keyring::{KeyName, Keyring};
 use crate::queue::Item;
 use crate::task::Deal;
 use std::sync::Arc;
-use tallow_cashu::{Digest, Hex, Signature, lock};
+use tallow_cashu::{Backing, Digest, Hex, Proof, Signature, lock};
 use tallow_curve::{Backend, Blinded, Coin, Fault, Point, Signed, schnorr};
 use tallow_protocol::message::operation::Operation;
 use tallow_protocol::{Key, Table, Timestamp, View};
@@ -21,8 +21,9 @@ pub(crate) struct Tools {
 /// Something that a client sent, to be turned into a point.
 #[derive(Debug)]
 pub(crate) enum Raw {
-    /// The secret of the operation's input with this index.
-    Secret(Arc<Operation>, usize),
+    /// The secret of the operation's input with this index. A coin is also verified against the key, which saves its
+    /// payment a second wait for a thread.
+    Secret(Arc<Operation>, usize, KeyName),
     /// A serial or an output.
     Point(Table, tallow_cashu::Point),
 }
@@ -38,13 +39,13 @@ impl Raw {
 pub(crate) struct Decoded {
     pub point: Point,
     pub key: Key,
+    /// Whether it is the serial of a coin that the bank signed.
+    pub is_genuine: bool,
 }
 
 /// Something that must hold before a spend is claimed.
 #[derive(Debug)]
 pub(crate) enum Check {
-    /// The bank signed this coin.
-    Coin { key: KeyName, y: Point, c: tallow_cashu::Point },
     /// One of these keys signed one of these digests.
     Signature { keys: Vec<tallow_cashu::Point>, digests: Vec<Digest>, signature: Option<Signature> },
     /// A witness meets its condition now.
@@ -60,7 +61,7 @@ const SCHNORR_WEIGHT: usize = 32;
 
 impl Item for Raw {
     fn weight(&self) -> usize {
-        DECODE_WEIGHT
+        DECODE_WEIGHT + if self.is_secret() { VERIFY_WEIGHT } else { 0 }
     }
 }
 
@@ -81,7 +82,6 @@ impl Item for Digest {
 impl Item for Check {
     fn weight(&self) -> usize {
         match self {
-            Self::Coin { .. } => VERIFY_WEIGHT,
             Self::Signature { .. } => SCHNORR_WEIGHT,
             Self::Lock { attempt, .. } => SCHNORR_WEIGHT * attempt.work().max(1),
         }
@@ -98,7 +98,7 @@ impl Check {
     fn add_claims(&self, claims: &mut Vec<schnorr::Claim>) -> usize {
         let before = claims.len();
         match self {
-            Self::Coin { .. } | Self::Signature { signature: None, .. } => {}
+            Self::Signature { signature: None, .. } => {}
             Self::Signature { keys, digests, signature: Some(Hex(signature)) } => {
                 for key in keys {
                     let claim =
@@ -125,34 +125,39 @@ pub(crate) enum Checked {
 impl Tools {
     /// `None` for an encoding that is not on the curve.
     pub fn decode(&self, items: &[Raw]) -> Vec<Option<Decoded>> {
-        let (mut secrets, mut encodings) = (Vec::new(), Vec::new());
+        let (mut inputs, mut encodings) = (Vec::with_capacity(items.len()), Vec::with_capacity(items.len()));
         for item in items {
             match item {
-                Raw::Secret(operation, index) => {
-                    secrets.push(Deal::expect(operation).inputs()[*index].secret.as_bytes())
-                }
+                Raw::Secret(operation, index, key) => inputs.push((&Deal::expect(operation).inputs()[*index], *key)),
                 Raw::Point(_, point) => encodings.push(point.0),
             }
         }
-        let mut hashed = self.backend.hash_to_curve(&secrets).into_iter();
+        let mut inputs = self.serials(&inputs).into_iter();
         let mut parsed = self.backend.parse(&encodings).into_iter();
         let decode = |item: &Raw| {
-            let (table, point) = match item {
-                Raw::Secret(..) => (Table::Serials, hashed.next()?),
+            let (table, (point, is_genuine)) = match item {
+                Raw::Secret(..) => (Table::Serials, inputs.next()?),
                 // A fault in a square root could give the point's negative, whose signature would pass every check.
-                Raw::Point(table, sent) => (*table, parsed.next()?.filter(|point| point.to_bytes() == sent.0)?),
+                Raw::Point(table, sent) => (*table, (parsed.next()?.filter(|it| it.to_bytes() == sent.0)?, false)),
             };
-            Some(Decoded { point, key: self.secrets.record_key(table, &point) })
+            Some(Decoded { point, key: self.secrets.record_key(table, &point), is_genuine })
         };
         items.iter().map(decode).collect()
     }
 
-    pub fn check(&self, items: &[Check]) -> Vec<Checked> {
-        let coin = |item: &Check| match *item {
-            Check::Coin { key, y, c } => Some(Coin { key: self.keyring.key(key), y, c: c.0 }),
-            _ => None,
+    /// The serial of each input, and whether the input is a coin that its key signed.
+    fn serials(&self, inputs: &[(&Proof, KeyName)]) -> Vec<(Point, bool)> {
+        let ys = self.backend.hash_to_curve(&Vec::from_iter(inputs.iter().map(|(input, _)| input.secret.as_bytes())));
+        let coin = |(&(input, key), &y): (&(&Proof, KeyName), &Point)| match input.backing {
+            Backing::Coin(c) => Some(Coin { key: self.keyring.key(key), y, c: c.0 }),
+            Backing::Note(_) => None,
         };
-        let mut coins = self.backend.verify(&items.iter().filter_map(coin).collect::<Vec<_>>()).into_iter();
+        let coins: Vec<_> = inputs.iter().zip(&ys).map(coin).collect();
+        let mut verdicts = self.backend.verify(&Vec::from_iter(coins.iter().flatten().copied())).into_iter();
+        ys.into_iter().zip(coins).map(|(y, coin)| (y, coin.is_some() && verdicts.next() == Some(true))).collect()
+    }
+
+    pub fn check(&self, items: &[Check]) -> Vec<Checked> {
         let mut claims = Vec::new();
         let counts: Vec<_> = items.iter().map(|item| item.add_claims(&mut claims)).collect();
         let verdicts: Vec<_> = claims.iter().zip(self.backend.verify_signatures(&claims)).collect();
@@ -163,7 +168,6 @@ impl Tools {
                 own.iter().find(|(other, _)| *other == claim).and_then(|(_, it)| *it).unwrap_or_else(|| claim.holds())
             };
             match item {
-                Check::Coin { .. } => signed(coins.next() == Some(true)),
                 Check::Signature { .. } => signed(own.iter().any(|(claim, _)| verify(claim))),
                 Check::Lock { attempt, log_time, clock } => match attempt.judge(*log_time, *clock, &verify) {
                     lock::Verdict::Unlocked => Checked::Holds,

@@ -1,4 +1,4 @@
-//! A spend: read, verify, claim, sign.
+//! A spend: decode and verify, read, check notes and locks, claim, sign.
 
 use super::deal::{self, Deal};
 use super::traces::Traces;
@@ -24,6 +24,8 @@ pub(super) struct Spend {
     verified: Verified,
     /// Whether any input is locked. It is noted while the secrets are still in the cache.
     has_locks: bool,
+    /// Whether the bank signed every coin. It counts only after the read, since a retry need not bring the signatures.
+    are_coins_genuine: bool,
     /// Whether a lock was checked after its locktime.
     relies_on_time: bool,
     /// An outcome that stands unless the spend committed by this position. No later claim of it can commit.
@@ -46,12 +48,14 @@ impl Spend {
             absent_at: 0,
             verified: Verified::Nothing,
             has_locks: deal.inputs().iter().any(|input| lock::is_condition(&input.secret)),
+            are_coins_genuine: false,
             relies_on_time: false,
             barred: None,
         };
-        let secrets = (0..deal.inputs().len()).map(|index| Raw::Secret(Arc::clone(setting.operation), index));
+        let secret = |index| Raw::Secret(Arc::clone(setting.operation), index, spend.names[index]);
         let outputs = deal.outputs().iter().map(|output| Raw::Point(Table::Outputs, output.b));
-        Ok((spend, Need::Decode(secrets.chain(outputs).collect())))
+        let need = Need::Decode((0..deal.inputs().len()).map(secret).chain(outputs).collect());
+        Ok((spend, need))
     }
 
     pub fn advance(&mut self, progress: Progress, deal: Deal, setting: &Setting) -> Result<Need, Stop> {
@@ -60,30 +64,16 @@ impl Spend {
             // An output that cannot be signed is refused here, before the coins are at stake.
             Progress::Decoded(decoded) => {
                 self.points = on_curve(decoded)?;
+                let mut inputs = deal.inputs().iter().zip(&self.points);
+                self.are_coins_genuine =
+                    inputs.all(|(input, y)| y.is_genuine || matches!(input.backing, Backing::Note(_)));
                 self.draft_claim(deal, setting);
                 Ok(self.read(setting.refreshed.unwrap_or(0), deal, setting))
             }
             Progress::Read(reading) => self.judge(&reading, deal, setting),
             Progress::Checked(results) => {
                 all_hold(&results, deal)?;
-                // Locks cost far more to check than coins do, so only real coins get that far.
-                if self.verified == Verified::Nothing && self.has_locks {
-                    self.verified = Verified::Signatures;
-                    let attempts = deal.lock_attempts().map_err(stays_locked)?;
-                    let (log_time, clock) = (view.time, setting.known.clock);
-                    // Log time can go back. The leader then returns any claim that is dated before it did.
-                    self.relies_on_time = attempts.iter().any(|attempt| attempt.is_past_locktime(log_time));
-                    if self.relies_on_time {
-                        self.absent_at = self.absent_at.min(setting.known.position);
-                    }
-                    let check = |attempt| Check::Lock { attempt: Box::new(attempt), log_time, clock };
-                    let checks: Few<_> = attempts.into_iter().map(check).collect();
-                    if !checks.is_empty() {
-                        return Ok(Need::Check(checks));
-                    }
-                }
-                self.verified = Verified::Everything;
-                Ok(Need::Claim(self.absent_at, self.claim.clone()))
+                self.check_locks_or_claim(deal, setting)
             }
             Progress::Claimed(Claimed::Committed) => Ok(Need::Sign(self.to_sign(deal))),
             Progress::Claimed(Claimed::ReadAgain(position)) => Ok(self.read(position, deal, setting)),
@@ -191,10 +181,10 @@ impl Spend {
         if self.relies_on_time {
             self.verified = Verified::Nothing;
         }
-        Ok(match self.verified {
-            Verified::Everything => Need::Claim(self.absent_at, self.claim.clone()),
-            _ => self.verify(deal, view),
-        })
+        match self.verified {
+            Verified::Everything => Ok(Need::Claim(self.absent_at, self.claim.clone())),
+            _ => self.verify(deal, setting),
+        }
     }
 
     fn epoch_objection(&self, view: &View) -> Option<Outcome> {
@@ -209,15 +199,39 @@ impl Spend {
         }
     }
 
-    fn verify(&self, deal: Deal, view: &View) -> Need {
-        let inputs = deal.inputs().iter().zip(&self.names).zip(&self.points);
-        let checks = inputs.map(|((input, &key), y)| match input.backing {
-            Backing::Coin(c) => Check::Coin { key, y: y.point, c },
-            Backing::Note(signature) => {
-                Check::treasury(view, note_digest(&input.id, input.amount, &Hex(y.point.to_bytes())), signature)
-            }
+    fn verify(&mut self, deal: Deal, setting: &Setting) -> Result<Need, Stop> {
+        if !self.are_coins_genuine {
+            return Err(Stop::Unsure(Outcome::Refused(deal.forged())));
+        }
+        let notes = deal.inputs().iter().zip(&self.points).filter_map(|(input, y)| {
+            let Backing::Note(signature) = input.backing else { return None };
+            let digest = note_digest(&input.id, input.amount, &Hex(y.point.to_bytes()));
+            Some(Check::treasury(setting.known.view, digest, signature))
         });
-        Need::Check(checks.chain(deal.authority()).collect())
+        let checks: Few<_> = notes.chain(deal.authority()).collect();
+        if checks.is_empty() { self.check_locks_or_claim(deal, setting) } else { Ok(Need::Check(checks)) }
+    }
+
+    /// Goes on once all that has been checked so far holds.
+    fn check_locks_or_claim(&mut self, deal: Deal, setting: &Setting) -> Result<Need, Stop> {
+        // Locks cost far more to check than coins do, so only real coins get that far.
+        if self.verified == Verified::Nothing && self.has_locks {
+            self.verified = Verified::Signatures;
+            let attempts = deal.lock_attempts().map_err(stays_locked)?;
+            let (log_time, clock) = (setting.known.view.time, setting.known.clock);
+            // Log time can go back. The leader then returns any claim that is dated before it did.
+            self.relies_on_time = attempts.iter().any(|attempt| attempt.is_past_locktime(log_time));
+            if self.relies_on_time {
+                self.absent_at = self.absent_at.min(setting.known.position);
+            }
+            let check = |attempt| Check::Lock { attempt: Box::new(attempt), log_time, clock };
+            let checks: Few<_> = attempts.into_iter().map(check).collect();
+            if !checks.is_empty() {
+                return Ok(Need::Check(checks));
+            }
+        }
+        self.verified = Verified::Everything;
+        Ok(Need::Claim(self.absent_at, self.claim.clone()))
     }
 
     /// Only for a spend that is known to be committed.

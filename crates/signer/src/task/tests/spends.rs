@@ -46,6 +46,23 @@ fn bad_input_is_refused_and_writes_nothing() {
 }
 
 #[test]
+fn a_forged_coin_is_refused_at_any_place_among_coins_and_notes() {
+    let mut rig = Rig::new();
+    let note = |secret: &str| {
+        let digest = note_digest(&rig.keyset(1), 2, &Hex(wallet::hash_to_curve(secret.as_bytes())));
+        Proof { backing: Backing::Note(Hex(rig.treasury.sign(&digest.0))), ..rig.coin(secret, 2) }
+    };
+    let inputs = vec![note("a"), rig.coin("b", 2), note("c"), rig.coin("d", 2)];
+    let swap = SwapRequest { inputs, outputs: vec![rig.output("e", 8)] };
+    for index in 0..4 {
+        let mut forged = swap.clone();
+        forged.inputs[index].backing = rig.coin("other", 2).backing;
+        assert_eq!(code(rig.run(Swap(forged))), Code::ProofInvalid);
+    }
+    assert!(matches!(rig.run(Swap(swap)), Outcome::Swapped(_)));
+}
+
+#[test]
 fn a_lagging_store_cannot_turn_a_retry_into_a_refusal() {
     let mut rig = Rig::new();
     let swap = rig.swap("a", "b");
