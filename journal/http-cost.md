@@ -43,6 +43,30 @@ We had expected JSON to lead, and planned a parser and a renderer of our own. Re
 leaves both together at 1 µs, so they stayed with serde. An HTTP/1.1 server of our own could save at most 2 µs, which is not worth
 owning a parser that faces the internet. What is left is the kernel's, and a proxy that speaks HTTP/2 removes most of that.
 
+## Cold memory
+
+In a whole bank a gateway costs twice those figures. With thousands of connections, and other processes taking turns on its core, nearly every
+line that a request touches has left the cache while it waited. The profile is flat: over HTTP/1.1 the kernel has 56%, and the largest
+function of ours is the allocator's, at the load of its free list.
+
+Runs of one build differed by 15% on our host, which hid every change below. So each pair or trio of builds ran **at the same time on one
+core**, with 2,000 requests in flight each. That repeats to about 3%, and makes every figure larger. They are µs a one-coin payment, in three runs.
+
+| Change | Without | With | |
+|---|---|---|---|
+| HTTP/1.1: drop hyper's state while a request waits, write the response ourselves, and pass it to its task with no channel | 23.0, 21.8, 21.2 | 20.6, 20.0, 19.9 | Kept. Our own part fell from 9.7 to 7.4. |
+| HTTP/2: keep only the method, path and body in a stream's future, and make a timer only for a late body | 14.6, 16.5, 13.9 | 13.4, 16.0, 12.7 | Kept. With 512 in flight it gains 2%, and on HTTP/1.1 nothing. |
+| HTTP/2: step a new stream at once, while its bytes are warm | 13.4, 16.0, 12.7 | 13.4, 15.2, 12.6 | Dropped |
+| The C library's allocator, which reuses the block that was freed last | 19.4, 19.9, 17.5 | 21.3, 22.2, 19.1 | Dropped |
+| jemalloc, which does too | 19.4, 19.9, 17.5 | 19.5, 19.6, 17.5 | Dropped |
+
+We expected the allocators to help, since mimalloc hands a freed block out again only after the rest of its page. But a block that was freed last is
+cold too, when it was made before the wait.
+
+Only a plain POST is answered without hyper: HTTP/1.1, with no `Expect`, and no `Connection` but `keep-alive`. hyper still parses every byte, and a
+test compares the two responses. [A second parser](../experiments/plain-swap/README.md) would save about 2 µs more. The kernel's 12 µs, for one read and
+one write on a cold socket, are now three fifths of the cost, and io_uring took less than 1 µs off them in a prototype.
+
 ## A handshake
 
 18,000 TLS connections arrive at once at one thread, and each makes one payment, while 256 others keep the thread saturated.
