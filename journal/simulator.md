@@ -97,7 +97,7 @@ looked for the schedule that needs each.
 | A store that has strayed sets its records aside | Not established. The mutant and the store's rule for skipping entries have both changed since. | Caught in 10 seeds |
 | A generation overrules only what it met | It had no mutant. | Caught in 17 seeds |
 | The treasury's mark | The simulated core system keeps none, since the commands do that. | A test on real processes |
-| Convoys | They form above 16,000 coins a second, and the simulator's trials offer about 1,000 payments. | A test of the signer's queue. No seed runs with convoys. |
+| Convoys | They had no mutant. A broken one only delays a payment by milliseconds, until the signer's next turn. | A test of the signer's queue |
 
 One half of the second rule is still caught by nothing: the voter also counts its vote in that term as spent. We believe that fencing and the
 floor cover it, since a leader that counted the old vote steps down, and its first entry raises the floor. We kept it. It is one line, it is
