@@ -40,11 +40,14 @@ A search with a disaster forced on every seed is about twenty times denser in th
 We first mended 1230156 by asking whether another copy *extended* the interrupted run's parent. The seed still failed, because its copies had
 forked before that parent. Counting marks, as the choice among copies already did, needed less code and covers both.
 
-## Two that were not about forks
+## Three that were not about hashes
 
 **A signer that knew no sequencer (81360).** It was cut off for 12 s while all three were replaced, and then polled the old ones for ever. Asking
 the stores would have failed in the same way for stores. Reading a new bundle without a restart would still need an operator. So a sequencer that
 joined after the bank's creation now calls on whoever has not polled it for a second. A bank that has replaced none sends nothing new.
+
+**A leader that its heir refused (1084 with a rival generation, at `c92b89b`).** A replacement was finished in history that was then lost, so the
+heir had seen the old node revoked. The old node led again, and waited for the heir to catch up from it before handing over. It now hands over first.
 
 **A loss that kept growing (336).** The only copy of 404 slots was damaged, so the bound was every coin ever spent, and payments in the other slots
 raised it between any two commands: 839, 901, 995, 1,171. We had taught the simulated operator to accept twice as much, and added a hint to the
@@ -69,6 +72,9 @@ payments. The command now doubles a bound that rises while it looks, and the sim
 | 2640026, late news | A sequencer had rebooted between its backup and its restore, unknown to all. That life outranked the restored one, so its delayed reply was believed. | Excuses the receiver, and the promises say so. No rule for choosing an incarnation can beat a life that nobody knows of. |
 | 2600145, staggered disks | It counted a store that had skipped ahead as holding everything. | Asks for complete slots. |
 | 2610314 and 2590417, rival generation | A replacement of a sequencer was lost. The script then took a second zone away, or the operator replaced a node that was no longer listed. | Waits until that is mended, and replaces the one that is listed. |
+
+The judge was also too weak once. Without the list of doubtful payouts, no melt went unpaid in 2,400 seeds with a rival generation. It now demands the
+list itself at every unknown loss, and that mutant fails the first seed.
 
 Stores keep their last 65,536 hashes, so they could have exposed the fork in 1270238. That would only move the limit, and we left it.
 

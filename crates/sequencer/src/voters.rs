@@ -38,6 +38,11 @@ pub(crate) fn replace_voter(old: NodeId, new: NodeId, leader: &Leader, group: &m
     if let Err(reason) = check_zones(&voters.iter().copied().chain(demoted).collect::<Vec<_>>(), leader.view()) {
         return Outcome::Refused(reason);
     }
+    // This comes first, because the new node refuses the old one if it has seen that revoked in history that was lost.
+    if old == group.id() {
+        group.hand_over();
+        return Outcome::Pending(format!("node {old} is handing over leadership"));
+    }
     // There is room for one learner, and a third voter matters more.
     if let Some(returning) = next_for_vacancy(leader.view(), group, cx) {
         return Outcome::Pending(format!("node {returning} is getting its zone's vote back first"));
@@ -49,10 +54,6 @@ pub(crate) fn replace_voter(old: NodeId, new: NodeId, leader: &Leader, group: &m
     if !has_caught_up(new, group) {
         let (matched, committed) = (group.matched(new).unwrap_or(0), group.state().position());
         return Outcome::Pending(format!("node {new} has {matched} of {committed} entries"));
-    }
-    if old == group.id() {
-        group.hand_over();
-        return Outcome::Pending(format!("node {old} is handing over leadership"));
     }
     group.change_membership(&Membership { voters, outgoing: current.voters, learner: None });
     Outcome::Pending(format!("node {new} is taking over the vote"))

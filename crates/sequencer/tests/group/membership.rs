@@ -130,3 +130,15 @@ fn a_new_sequencer_calls_on_the_stores_and_signers_that_do_not_poll_it() {
     let callers = rig.inbox.iter().filter(|(_, message)| matches!(message, Message::Introduction(_)));
     assert_eq!(callers.map(|(from, _)| *from).collect::<BTreeSet<_>>(), [NEW].into());
 }
+
+#[test]
+fn a_leader_is_replaced_by_a_node_that_will_not_talk_to_it() {
+    let mut rig = Rig::new(1);
+    let leader = rig.leader();
+    enlist(&mut rig, NEW, leader);
+    rig.run(ms(500));
+    rig.cuts.extend([(leader, NEW), (NEW, leader)]);
+    replace(&mut rig, leader, NEW);
+    rig.commit(0..1);
+    assert_eq!(rig.status(NEW).standing, Standing::Follower);
+}
