@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_cashu::SpendId;
 use tallow_protocol::message::peer::{Membership, Payload};
-use tallow_protocol::{BOOKS, CANCELLED, DEPOSIT_FEED};
+use tallow_protocol::{BOOKS, CANCELLED, DEPOSIT_FEED, PayoutCursor};
 use tallow_protocol::{Claim, Command, Entry, EpochState, Key, Ledger, Map, Mark, Position, Record, Recovery, View};
 
 /// Where a spend is in the log, and when a leader first said that it was committed.
@@ -228,7 +228,18 @@ impl Log {
 
     /// If the log restarts from the stores, a record survives only where a complete source had reached it.
     fn apply_recovery(&mut self, position: Position, recovery: &Recovery) -> Result<(), Violation> {
+        let owed = self.ledger.payout_page(PayoutCursor::Owed(self.ledger.payout_page(PayoutCursor::END).acknowledged));
         self.ledger.apply_recovery(position, recovery);
+        // Only one run in thousands has a number that the lost history really gave to another payout.
+        if recovery.loss.as_ref().is_some_and(|loss| loss.bound.is_none()) {
+            let is_listed = |number| self.ledger.doubtful_payouts().any(|(listed, _)| *listed == number);
+            let unlisted = owed.payouts.iter().map(|payout| payout.number).find(|number| !is_listed(*number));
+            require!(
+                unlisted.is_none(),
+                Burned,
+                "payout {unlisted:?} was owed at an unknown loss, and is not doubtful"
+            );
+        }
         self.check_zones(&recovery.voters)?;
         let Some(sources) = &recovery.sources else { return Ok(()) };
         let foreign: Vec<_> = sources.iter().map(|source| source.head).filter(|head| !self.holds(*head)).collect();
