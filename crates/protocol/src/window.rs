@@ -9,6 +9,9 @@ use std::time::Duration;
 
 /// The queue to aim for. It keeps the peer busy while its answers travel and the next work comes back.
 const DELAY_TARGET: Duration = Duration::from_millis(10);
+/// How long answers may take. A queue that no peer can see, as at the leader, grows to about this. A peer that is slow
+/// and not full needs a larger window, so it covers two syncs of a slow disk in a row.
+const LATENCY_MAX: Duration = Duration::from_millis(250);
 /// The most that a window grows or shrinks by in one round trip.
 const FACTOR_MAX: f64 = 2.0;
 /// The least that it shrinks by.
@@ -29,9 +32,6 @@ pub struct WindowLimits {
     pub start: u32,
     /// The largest size.
     pub max: u32,
-    /// How long answers may take. A peer that is slow and not full needs a larger window, so this must cover such
-    /// things as a slow disk.
-    pub latency_max: Duration,
 }
 
 /// The work that a peer has been given, and how much it may be.
@@ -44,7 +44,7 @@ pub struct Window {
     used: u32,
     latency_sum: Duration,
     latency_count: u32,
-    /// What is added to `latency_max` for a peer that is slower than that even with the smallest window.
+    /// What is added to [`LATENCY_MAX`] for a peer that is slower than that even with the smallest window.
     latency_extra: Duration,
     futile_rounds: u32,
     steered_at: Duration,
@@ -121,7 +121,7 @@ impl Window {
             Some(fresh) => fresh.max(self.latency_sum / self.latency_count),
             None if self.used == 0 => Duration::ZERO,
             // A peer with a long queue of older work may answer nothing new for a long time.
-            None if delay.min(elapsed) > self.limits.latency_max => delay,
+            None if delay.min(elapsed) > LATENCY_MAX => delay,
             None => return,
         };
         (self.latency_sum, self.latency_count, self.steered_at) = (Duration::ZERO, 0, now);
@@ -144,14 +144,14 @@ impl Window {
     }
 
     fn latency_allowed(&mut self, latency: Duration) -> Duration {
-        let is_futile = self.is_smallest() && latency > self.limits.latency_max + self.latency_extra;
+        let is_futile = self.is_smallest() && latency > LATENCY_MAX + self.latency_extra;
         self.futile_rounds = if is_futile { self.futile_rounds + 1 } else { 0 };
         if self.futile_rounds >= FUTILE_ROUNDS_MAX {
             self.latency_extra = 2 * latency;
-        } else if latency < self.limits.latency_max {
+        } else if latency < LATENCY_MAX {
             self.latency_extra = Duration::ZERO;
         }
-        self.limits.latency_max + self.latency_extra
+        LATENCY_MAX + self.latency_extra
     }
 }
 
@@ -160,8 +160,7 @@ mod tests {
     use super::*;
     use std::collections::VecDeque;
 
-    const LIMITS: WindowLimits =
-        WindowLimits { min: 16, start: 256, max: 16_384, latency_max: Duration::from_millis(300) };
+    const LIMITS: WindowLimits = WindowLimits { min: 16, start: 256, max: 16_384 };
 
     /// A sender with endless work, and a peer that does `speed` units a millisecond and answers `transit` later.
     struct Link {

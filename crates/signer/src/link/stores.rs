@@ -16,8 +16,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(10);
 /// How often a store is probed while it is in doubt. One that stays silent is probed less and less often.
 const PROBE_PERIOD: std::ops::Range<Duration> = Duration::from_millis(20)..Duration::from_millis(250);
 /// In look-ups, for each class of read.
-const WINDOW: WindowLimits =
-    WindowLimits { min: 64, start: 1024, max: 16_384, latency_max: Duration::from_millis(100) };
+const WINDOW: WindowLimits = WindowLimits { min: 64, start: 1024, max: 16_384 };
 
 #[derive(Default)]
 pub(super) struct Stores {
