@@ -35,7 +35,7 @@ pub(super) enum Stage {
     Queued(Place),
     /// At the last signer tried. Once it is late it is repeated to that signer, in case a message was lost.
     Sent { at: Duration, repeated_at: Option<Duration>, is_in_window: bool },
-    /// Signers have turned it down, and it is tried again at this time.
+    /// Signers have turned it down or cannot commit, and it is tried again at this time, or when an outage ends.
     Resting { until: Duration },
     /// To be sent again ahead of its lane's queue.
     Again,

@@ -61,6 +61,8 @@ pub(crate) struct Dispatcher {
     progressed: Duration,
     /// When some signer is last known to have been able to commit.
     able_at: Duration,
+    /// Whether there was an outage at the last tick.
+    was_outage: bool,
     failovers: u64,
     hedges: u64,
 }
@@ -79,6 +81,7 @@ impl Dispatcher {
             ticked: Duration::ZERO,
             progressed: Duration::ZERO,
             able_at: Duration::ZERO,
+            was_outage: false,
             failovers: 0,
             hedges: 0,
         };
@@ -227,7 +230,7 @@ impl Dispatcher {
                 self.hand_over(id);
             }
         }
-        if cx.now >= self.ticked + TICK {
+        if cx.now >= self.ticked + TICK || self.was_outage && !self.is_outage(cx.now) {
             self.tick(cx);
         }
         for lane in Lane::ALL {
@@ -332,9 +335,18 @@ impl Dispatcher {
         self.queues.iter_mut().for_each(|queue| queue.measure(period, stalled, now));
         self.timings.iter_mut().for_each(|timing| timing.update(now));
         let is_outage = self.is_outage(now);
+        let has_outage_ended = std::mem::replace(&mut self.was_outage, is_outage) && !is_outage;
         for (&id, flight) in &mut self.flights {
             let Timing { limit, latest_answered, .. } = self.timings[flight.lane as usize];
             match &mut flight.stage {
+                // It makes room for what needs no leader. If it stayed at its signer, the whole backlog would be there
+                // when the outage ends, and a new leader would be deposed while it worked through the claims.
+                Stage::Sent { at, .. } if now - *at > limit && is_outage => {
+                    let signer = flight.tried.last().and_then(|&node| self.signers.get_mut(node));
+                    signer.into_iter().for_each(|signer| signer.outbox.cancel.push(id));
+                    flight.rebuffs += 1;
+                    flight.enter(Stage::Resting { until: now + PAUSE_MAX * flight.rebuffs }, &mut self.signers);
+                }
                 Stage::Sent { at, repeated_at, .. } if now - *at > limit => {
                     let is_overtaken = latest_answered > *at + limit;
                     let is_due = repeated_at.is_none_or(|last| now - last >= (last - *at).min(PAUSE_MAX));
@@ -345,11 +357,11 @@ impl Dispatcher {
                     }
                     // It is stuck, and must not block those that can be answered. One that is only behind a long
                     // queue keeps its place, or that queue would grow without bound.
-                    if is_overtaken || is_outage {
+                    if is_overtaken {
                         flight.leave_window(&mut self.signers);
                     }
                 }
-                Stage::Resting { until } if now >= *until => {
+                Stage::Resting { until } if now >= *until || has_outage_ended => {
                     flight.stage = Stage::Again;
                     self.again[flight.lane as usize].insert(id);
                 }

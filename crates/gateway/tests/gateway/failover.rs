@@ -131,6 +131,22 @@ fn requests_are_held_through_a_long_outage_and_all_succeed() {
 }
 
 #[test]
+fn the_backlog_of_an_outage_waits_at_the_gateway_and_not_at_the_signers() {
+    let mut rig = Rig::new();
+    rig.signers.iter_mut().for_each(|signer| (signer.ready, signer.items_per_step) = (false, 0));
+    rig.run(1500);
+    (0..5000).for_each(|n| _ = rig.start("/v1/swap", payment(n)));
+    for _ in 0..100 {
+        rig.run(100);
+        let held: usize = rig.signers.iter().map(|signer| signer.queue.len()).sum();
+        assert!(held <= 500, "the signers hold {held}");
+    }
+    rig.signers.iter_mut().for_each(|signer| (signer.ready, signer.items_per_step) = (true, 100));
+    rig.run(500);
+    assert_eq!(rig.responses.values().filter(|(_, response)| response.status == 200).count(), 5000);
+}
+
+#[test]
 fn a_gateway_that_cannot_commit_says_so_within_a_second() {
     let faults: [fn(&mut crate::rig::Signer); 2] = [|signer| signer.silent = true, |signer| signer.ready = false];
     for (fault, steps) in faults.into_iter().zip([760, 260]) {
