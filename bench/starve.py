@@ -22,16 +22,23 @@ from rig import BUILD_RATE_HELP, Bank, Load, new_bank, pin, preparation, sleep_u
 SHARE_MIN = 0.9
 PAUSE_MAX = 1.0
 RECOVERY_MAX = 2
-LEAD_SECONDS = 4
+LEAD_SECONDS = 8
 BURST_SECONDS = 6
 CALM_SECONDS = 5
 # Few enough that none is shed, and enough to keep a starved bank full.
 IN_FLIGHT = 1536
-CONNECTIONS = 24
+# A generator uses all the streams of one connection before the next, so with many streams it loads one gateway at a time.
+STREAMS = 16
+# The steady load and a burst each have room for this many payments, which is several seconds of a starved bank's work.
+STEADY_IN_FLIGHT = 6144
+BURST_IN_FLIGHT = 24_576
 SAMPLE_SECONDS = 0.1
+# The starved part is the limit only if the bank clears far less of this load than it did just before.
+PROBE_RATE = 15_000
+LIMIT_SHARE_MAX = 0.4
 
 # So many busy loops share one core with all the nodes of the role.
-BUSY_LOOPS = {"gateway": 36, "signer": 24, "store": 60, "sequencer": 60}
+BUSY_LOOPS = {"gateway": 36, "signer": 4, "store": 60, "sequencer": 60}
 DISK_BYTES_PER_SECOND = {"log-disk": 1_000_000, "store-disk": 2_000_000}
 LINK_RATE = "50mbit"
 PARTS = [*BUSY_LOOPS, *DISK_BYTES_PER_SECOND, "link"]
@@ -66,31 +73,40 @@ def starved(bank: Bank, part: str) -> Iterator[None]:
         yield
 
 
-def find_limit(args: argparse.Namespace, bank: Bank, part: str) -> float:
-    """What the starved bank clears when it is kept full and nothing is shed."""
-    start = int(time.time()) + preparation(args, 40_000)
-    bounded = ["--http2", f"--connections={CONNECTIONS}", f"--streams={IN_FLIGHT // CONNECTIONS}"]
-    load = Load(args.load, bank, start, 4, 10_000, *bounded)
-    sleep_until(start - 1)
-    with starved(bank, part):
-        sleep_until(start + 1)
+def room_for(payments: int) -> list[str]:
+    return ["--http2", f"--connections={payments // STREAMS}", f"--streams={STREAMS}"]
+
+
+def find_limit(args: argparse.Namespace, bank: Bank, part: str) -> tuple[float, float]:
+    """What the bank clears of one load before and after the part is starved. It is kept full, and nothing is shed."""
+    start = int(time.time()) + preparation(args, 5 * PROBE_RATE)
+    load = Load(args.load, bank, start, 5, PROBE_RATE, *room_for(IN_FLIGHT))
+
+    def rate(begin: float, end: float) -> float:
+        sleep_until(start + begin)
         before, began = bank.cleared(), time.time()
-        sleep_until(start + 6)
-        limit = (bank.cleared() - before) / (time.time() - began)
+        sleep_until(start + end)
+        return (bank.cleared() - before) / (time.time() - began)
+
+    unstarved = rate(0.5, 1.5)
+    with starved(bank, part):
+        limit = rate(3.5, 9.5)
     load.finish()
-    return limit
+    return unstarved, limit
 
 
 def measure(args: argparse.Namespace, bank: Bank, part: str) -> tuple[str, bool]:
-    limit = find_limit(args, bank, part)
+    unstarved, limit = find_limit(args, bank, part)
+    if limit > LIMIT_SHARE_MAX * unstarved:
+        return f"{unstarved:,.0f} | {limit:,.0f} |{' |' * 6} NOT THE LIMIT", False
     start = int(time.time()) + preparation(args, 90 * limit)
     bursts = {times: start + LEAD_SECONDS + turn * (BURST_SECONDS + CALM_SECONDS) for turn, times in enumerate([3, 10])}
     end = bursts[10] + BURST_SECONDS + CALM_SECONDS
     # A payment that is shed is soon given up, or its retries would be a second burst.
-    flags = ["--http2", "--streams=4096", "--patience=100ms"]
-    steady = Load(args.load, bank, start, end - start, limit / 2, "--connections=6", "--threads=1", *flags)
+    patience = "--patience=100ms"
+    steady = Load(args.load, bank, start, end - start, limit / 2, "--threads=1", patience, *room_for(STEADY_IN_FLIGHT))
     loads = [
-        Load(args.load, bank, at, BURST_SECONDS, (times - 0.5) * limit, f"--connections={CONNECTIONS}", *flags)
+        Load(args.load, bank, at, BURST_SECONDS, (times - 0.5) * limit, patience, *room_for(BURST_IN_FLIGHT))
         for times, at in bursts.items()
     ]
     sleep_until(start - 1)
@@ -116,7 +132,7 @@ def measure(args: argparse.Namespace, bank: Bank, part: str) -> tuple[str, bool]
     best = max(limit, *map(rate, bursts.values()))
     first_seen = dict(reversed(samples))
     pause = max(at - first_seen[count] for count, at in samples)
-    cells, is_met = [f"{best:,.0f}", f"{usual:.0f}"], pause < PAUSE_MAX
+    cells, is_met = [f"{unstarved:,.0f}", f"{best:,.0f}", f"{usual:.0f}"], pause < PAUSE_MAX
     for at in bursts.values():
         calm = range(at + BURST_SECONDS, at + BURST_SECONDS + CALM_SECONDS - 1)
         recovery = max((second + 1 - calm.start for second in calm if p99(second) > max(50, 2 * usual)), default=0)
@@ -140,8 +156,8 @@ def main() -> int:
     args = parser.parse_args()
     args.load = args.load or args.tallow[0]
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    print("| Starved | Build | Best | p99 before, ms | 3 times | Recovery, s | 10 times | Recovery, s | Pause, s | |")
-    print("|---|---|--:|--:|--:|--:|--:|--:|--:|---|")
+    figures = ["Unstarved", "Best", "p99 before, ms", "3 times", "Recovery, s", "10 times", "Recovery, s", "Pause, s"]
+    print(f"| Starved | Build | {' | '.join(figures)} | |\n|---|---|{'--:|' * len(figures)}---|")
     all_met = True
     for part in args.part:
         for tallow in args.tallow * args.runs:

@@ -1,0 +1,206 @@
+"""Runs storms, and other loads that take many machines, against a bank with full stores and a zone down.
+
+Run `machine` on every host of a new bank that `plan.py` wrote. It starts that host's nodes, fills its stores, and takes
+the last zone down. Run `load` on every generator's host, with the same arguments but for `--host`. The first of those
+hosts tells the others when to start each case, adds up their reports and prints the result.
+
+A case is the arguments of one `tallow load`, with rates and counts for the whole bank. Every answer is checked.
+"""
+
+import argparse
+import contextlib
+import json
+import math
+import shlex
+import socket
+import subprocess
+import sys
+import time
+import urllib.request
+from collections import Counter
+from pathlib import Path
+from typing import Any
+
+from faults import Node, metrics, read_nodes
+
+# Flags whose value is shared out among the generators.
+SHARED_FLAGS = ("--rate", "--storm-rate", "--storm-connections", "--connections", "--merchants", "--subscribers")
+COUNTERS = [
+    "gateway_failovers",
+    "gateway_hedges",
+    "signer_hedged_reads",
+    "signer_repeated_reads",
+    "store_reads_dropped",
+    "store_source_switches",
+]
+# From the last generator being ready until the clock starts.
+START_SECONDS = 2
+# For so long the last zone takes part in a new bank.
+FOUNDING_SECONDS = 5
+
+
+def is_ready(node: Node) -> bool:
+    try:
+        with urllib.request.urlopen(f"http://{node.host}:{node.port + 1}/ready", timeout=1):
+            return True
+    except OSError:
+        return False
+
+
+def wait_until_ready(nodes: list[Node]) -> None:
+    for node in nodes:
+        while not is_ready(node):
+            time.sleep(0.5)
+
+
+def run_machine(args: argparse.Namespace, nodes: list[Node]) -> None:
+    own = [node for node in nodes if node.host == args.host]
+    down_zone = nodes[-1].zone
+
+    def start(node: Node) -> subprocess.Popen[bytes]:
+        return subprocess.Popen([args.tallow, "node", args.bank / "machines" / node.machine / node.name])
+
+    for machine in {node.machine for node in own if node.role == "sequencer"}:
+        subprocess.run([args.tallow, "format", args.bank / "machines" / machine], check=True)
+    # A new bank starts with all of its sequencers. The rest of the last zone is never needed.
+    processes = {node: start(node) for node in own if node.zone != down_zone or node.role == "sequencer"}
+    try:
+        for node in [node for node in processes if node.role == "store"]:
+            # Filling needs a checkpoint, which a store writes when it stops, if it has applied anything.
+            while not metrics(node).get("tallow_store_position"):
+                time.sleep(0.5)
+            processes[node].terminate()
+            processes[node].wait()
+            fill = [args.full_store, "prefill", f"--payments={args.payments}", args.data / node.name]
+            subprocess.run(fill, check=True)
+            processes[node] = start(node)
+        for node in [node for node in processes if node.zone == down_zone]:
+            wait_until_ready([other for other in nodes if other.role == "sequencer"])
+            time.sleep(FOUNDING_SECONDS)
+            processes[node].kill()
+        for process in processes.values():
+            process.wait()
+    finally:
+        for process in processes.values():
+            process.kill()
+
+
+class Meeting:
+    """Brings a value from each generator's host to the first, and one back."""
+
+    def __init__(self, args: argparse.Namespace) -> None:
+        self.is_first = args.host == args.hosts[0]
+        if self.is_first:
+            with socket.create_server(("", args.port)) as server:
+                links = [server.accept()[0] for _ in args.hosts[1:]]
+        else:
+            links = []
+            while not links:
+                with contextlib.suppress(ConnectionRefusedError):
+                    links.append(socket.create_connection((args.hosts[0], args.port)))
+                time.sleep(0.2)
+        self.peers = [link.makefile("rw") for link in links]
+
+    def send(self, value: object) -> None:
+        for peer in self.peers:
+            print(json.dumps(value), file=peer, flush=True)
+
+    def receive(self) -> list[Any]:
+        return [json.loads(peer.readline()) for peer in self.peers]
+
+    def agree_on_start(self) -> int:
+        if not self.is_first:
+            self.send("ready")
+            return int(self.receive()[0])
+        self.receive()
+        start = math.ceil(time.time()) + START_SECONDS
+        self.send(start)
+        return start
+
+
+def share(case: str, generators: int) -> list[str]:
+    words = [part for word in shlex.split(case) for part in word.split("=", 1)]
+    pairs = zip(["", *words], words, strict=False)
+    return [str(math.ceil(int(word) / generators)) if flag in SHARED_FLAGS else word for flag, word in pairs]
+
+
+def counters(nodes: list[Node]) -> Counter[str]:
+    pages = [metrics(node) for node in nodes]
+    total = Counter({name: int(sum(page.get(f"tallow_{name}_total", 0) for page in pages)) for name in COUNTERS})
+    total["elections"] = int(max(page.get("tallow_sequencer_term", 0) for page in pages))
+    return total
+
+
+def generate(args: argparse.Namespace, case: str, gateways: list[str], meeting: Meeting) -> list[str]:
+    """Runs this host's generators, and returns their reports."""
+    reports = [args.out / f"part-{index}.json" for index in range(args.processes)]
+    processes = []
+    for index, report in enumerate(reports):
+        # Each begins at another gateway, in case its connections do not divide evenly among them.
+        first = (args.hosts.index(args.host) * args.processes + index) % len(gateways)
+        urls = ",".join(gateways[first:] + gateways[:first])
+        command = [args.tallow, "load", *share(case, len(args.hosts) * args.processes), f"--threads={args.threads}"]
+        command += [f"--dir={args.bank}", f"--url={urls}", f"--json={report}", "--wait"]
+        processes.append(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
+    for process in processes:
+        assert process.stdout is not None
+        if process.stdout.readline() != "ready\n":
+            raise RuntimeError("a generator could not prepare")
+    start = meeting.agree_on_start()
+    for process in processes:
+        print(start, file=process.stdin, flush=True)
+    for process in processes:
+        print(process.communicate()[0], file=sys.stderr)
+    return [report.read_text() for report in reports]
+
+
+def run_loads(args: argparse.Namespace, nodes: list[Node]) -> int:
+    up = [node for node in nodes if node.zone != nodes[-1].zone]
+    gateways = [f"https://{node.host}:{node.port}" for node in up if node.role == "gateway"]
+    meeting, failures = Meeting(args), 0
+    for number, case in enumerate(args.cases * args.runs):
+        wait_until_ready(up)
+        before = counters(up) if meeting.is_first else Counter()
+        reports = generate(args, case, gateways, meeting)
+        if not meeting.is_first:
+            meeting.send(reports)
+            continue
+        reports += [report for others in meeting.receive() for report in others]
+        parts = [args.out / f"part-{index}.json" for index in range(len(reports))]
+        for part, report in zip(parts, reports, strict=True):
+            part.write_text(report)
+        print(f"\n{number}: {case}\n{dict(counters(up) - before)}", flush=True)
+        merge = [args.tallow, "load", "merge", *parts, f"--json={args.out / f'{number}.json'}"]
+        failures += subprocess.run(merge, check=False).returncode != 0
+        for part in parts:
+            part.unlink()
+    return int(failures > 0)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--tallow", required=True, help="the program")
+    parser.add_argument("--bank", type=Path, required=True, help="the folder of `tallow init`")
+    parser.add_argument("--host", required=True, help="this host, as the others name it")
+    modes = parser.add_subparsers(dest="mode", required=True)
+    machine = modes.add_parser("machine")
+    machine.add_argument("--full-store", required=True, help="the example of that name, which fills a store")
+    machine.add_argument("--data", type=Path, required=True, help="as given to plan.py")
+    machine.add_argument("--payments", type=int, required=True, help="of two records each, shared by a zone's stores")
+    load = modes.add_parser("load")
+    load.add_argument("cases", nargs="+")
+    load.add_argument("--hosts", type=lambda text: text.split(","), required=True, help="those of all the generators")
+    load.add_argument("--out", type=Path, required=True, help="a folder for the reports")
+    load.add_argument("--processes", type=int, default=2, help="on each host")
+    load.add_argument("--threads", type=int, default=2, help="for each process")
+    load.add_argument("--runs", type=int, default=3)
+    load.add_argument("--port", type=int, default=7000, help="on the first host")
+    args = parser.parse_args()
+    if args.mode == "load":
+        return run_loads(args, read_nodes(args.bank))
+    run_machine(args, read_nodes(args.bank))
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
