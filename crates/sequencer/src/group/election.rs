@@ -116,7 +116,7 @@ impl Group {
 
     /// Whether it leads, or has heard from the leader lately. A short silence does not change this.
     pub fn has_leader(&self) -> bool {
-        self.is_elected() || self.has_heard_leader_within(TIMEOUT_MAX)
+        self.is_elected() || self.has_heard_leader_within(TIMEOUT_MAX.max(self.election_timeout()))
     }
 
     /// Whether the leader, which may be this node, shows no sign of needing to be replaced.
@@ -260,7 +260,7 @@ impl Group {
         if self.timers.elected.0 != self.term() {
             self.timers.elected = (self.term(), awake);
         }
-        if !self.node.is_voter() || self.unheard_for() >= CONTACT {
+        if !self.node.is_voter() || self.unheard_for() >= CONTACT.max(2 * self.election_timeout()) {
             tracing::warn!(term = self.term(), "stepping down: no quorum follows this leader");
             return self.step_down();
         }

@@ -20,9 +20,11 @@ use tallow_protocol::{NodeId, Waits, late_after};
 const TIMEOUT_MIN: Duration = Duration::from_millis(90);
 /// The time-out on the noisiest. A longer silence is a fault, and says nothing about the next one.
 pub(super) const TIMEOUT_MAX: Duration = Duration::from_millis(240);
+/// Unless such silences keep coming, and ending. Then the machines are starved, and the next leader would do no better.
+const TIMEOUT_MAX_STARVED: Duration = Duration::from_secs(1);
 const HALF_LIFE: Duration = Duration::from_secs(30);
 /// How long a peer's report counts. It outlasts the longest time-out, since a silent leader sends none.
-const REPORT_LIFE: Duration = Duration::from_secs(1);
+const REPORT_LIFE: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(super) struct Silences {
@@ -34,6 +36,8 @@ pub(super) struct Silences {
     leaders: BTreeMap<NodeId, Heard>,
     /// Whatever stalled this process may have stalled the leader too, so until then it gets the longest time-out.
     excused_until: Duration,
+    /// When a leader last came back from a silence of over [`TIMEOUT_MAX`].
+    long_silence_at: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +54,7 @@ impl Silences {
             reports: BTreeMap::new(),
             leaders: BTreeMap::new(),
             excused_until: Duration::ZERO,
+            long_silence_at: None,
         }
     }
 
@@ -57,7 +62,7 @@ impl Silences {
         let own = self.longest(now);
         let mut reports = self.reports.values().filter(|(_, at)| now < *at + REPORT_LIFE).map(|(longest, _)| *longest);
         let median = reports.next().zip(reports.next()).map_or(own, |(one, two)| own.clamp(one.min(two), one.max(two)));
-        late_after([median]).clamp(TIMEOUT_MIN, TIMEOUT_MAX)
+        late_after([median]).clamp(TIMEOUT_MIN, if median < TIMEOUT_MAX { TIMEOUT_MAX } else { TIMEOUT_MAX_STARVED })
     }
 
     /// The longest silence that this node has lately seen a leader come back from.
@@ -73,7 +78,7 @@ impl Silences {
     ///
     /// It is a heartbeat short of the time-out, since the candidate may have heard one fewer.
     pub fn stickiness(&self, now: Duration) -> Duration {
-        (if now < self.excused_until { TIMEOUT_MAX } else { self.timeout(now) }) - HEARTBEAT
+        self.timeout(now).max(if now < self.excused_until { TIMEOUT_MAX } else { TIMEOUT_MIN }) - HEARTBEAT
     }
 
     pub fn note_own_stall(&mut self, stall: Duration, now: Duration) {
@@ -82,7 +87,7 @@ impl Silences {
 
     /// Takes in any message from a peer. For a leader's, returns how long that leader has been deaf to a quorum.
     pub fn note(&mut self, from: NodeId, step: &Step, is_of_old_term: bool, now: Duration) -> Duration {
-        let before = self.leaders.remove(&from).filter(|before| now - before.at < TIMEOUT_MAX);
+        let before = self.leaders.remove(&from).filter(|before| now - before.at < TIMEOUT_MAX_STARVED);
         let deafness = match *step {
             // The answers to the last heartbeats may well be on their way.
             Step::Heartbeat { unheard_millis, .. } => Some(Duration::from_millis(unheard_millis.into()))
@@ -98,11 +103,16 @@ impl Silences {
             // Deafness counts only once it is over, or the time-out would run ahead of a leader that stays deaf.
             let ended = if deafness < before.deafness { before.deafness } else { Duration::ZERO };
             let silence = now - before.at + ended;
-            if silence < TIMEOUT_MAX {
+            if silence < TIMEOUT_MAX || silence < TIMEOUT_MAX_STARVED && self.note_long_silence(now) {
                 self.waits.note(silence, now);
             }
         }
         deafness
+    }
+
+    /// Returns whether there has lately been another.
+    fn note_long_silence(&mut self, now: Duration) -> bool {
+        self.long_silence_at.replace(now).is_some_and(|last| now - last < HALF_LIFE)
     }
 
     /// The peer's process has died, so its silence is no measure of a healthy one.

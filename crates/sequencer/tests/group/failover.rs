@@ -94,6 +94,16 @@ fn the_timeout_follows_the_silences_that_leaders_come_back_from() {
 }
 
 #[test]
+fn leaders_that_all_keep_stalling_are_given_longer() {
+    let mut rig = Rig::new(6);
+    assert_eq!(survived(&mut rig, &[400; 2]), 0);
+    survived(&mut rig, &[400; 3]);
+    assert_eq!(survived(&mut rig, &[400; 5]), 5);
+    rig.run(ms(150_000));
+    assert_eq!(survived(&mut rig, &[160]), 0, "quiet machines get a short time-out again");
+}
+
+#[test]
 fn one_followers_own_silences_do_not_slow_a_failover() {
     let mut rig = Rig::new(12);
     let [leader, noisy, _] = rig.roles();
