@@ -218,6 +218,7 @@ impl Dispatcher {
         let need = match self.flights.is_empty() {
             _ if wants_news => Need::News,
             true => Need::Nothing,
+            false if self.has_waited(Lane::Payment, cx.now) => Need::Room,
             false => Need::Health,
         };
         let due = self.signers.ping(need, catalogue, self.id_base, cx);
@@ -372,14 +373,14 @@ impl Dispatcher {
 
     /// Sends as much of a lane as the windows and its share allow.
     fn start(&mut self, lane: Lane, screen: &Screen, cx: &mut Context<NoJob>) {
-        let may_be_slow = self.queues[lane as usize].standing(cx.now) >= ROUND_BUSY;
+        let has_waited = self.has_waited(lane, cx.now);
         while let Some(&id) = self.again[lane as usize].first() {
-            let Some(index) = self.signers.choose(lane, &self.flights[&id].tried, may_be_slow) else { return };
+            let Some(index) = self.signers.choose(lane, &self.flights[&id].tried, has_waited) else { return };
             self.again[lane as usize].remove(&id);
             self.send(id, index, cx);
         }
         while self.may_start(lane) {
-            let Some(index) = self.signers.choose(lane, &[], may_be_slow) else { return };
+            let Some(index) = self.signers.choose(lane, &[], has_waited) else { return };
             let mut batch_work = 0;
             while batch_work < BATCH_WORK
                 && self.may_start(lane)
@@ -393,6 +394,10 @@ impl Dispatcher {
                 }
             }
         }
+    }
+
+    fn has_waited(&self, lane: Lane, now: Duration) -> bool {
+        self.queues[lane as usize].standing(now) >= ROUND_BUSY
     }
 
     fn may_start(&self, lane: Lane) -> bool {

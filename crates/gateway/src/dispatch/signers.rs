@@ -76,17 +76,28 @@ impl Signers {
     }
 
     /// The best signer with room in a lane: among the healthiest, one tried least recently, nearest, and least full.
-    pub(super) fn choose(&self, lane: Lane, tried: &[NodeId], may_be_slow: bool) -> Option<usize> {
-        let best = self.iter().map(|signer| signer.health).min().filter(|&best| best != Health::Down)?;
-        let worst = if may_be_slow { best.max(Health::Slow) } else { best };
+    ///
+    /// New work goes to a slow or farther signer only if it `has_waited`, and never to a farther one that its own
+    /// gateways need. In a full bank all gateways would otherwise swap half of their work, and only add packets.
+    pub(super) fn choose(&self, lane: Lane, tried: &[NodeId], has_waited: bool) -> Option<usize> {
+        let (best, nearest) = self.first_choice().filter(|&(best, _)| best != Health::Down)?;
+        let is_in_reach =
+            |signer: &Signer| signer.distance <= nearest || !tried.is_empty() || has_waited && !signer.is_needed;
+        let worst = if has_waited { best.max(Health::Slow) } else { best };
         let rank = |(_, signer): &(usize, &Signer)| {
             let window = &signer.windows[lane as usize];
             let fullness = 1024 * window.outstanding() / window.size();
             (signer.health, tried.iter().position(|&node| node == signer.id), signer.distance, fullness)
         };
-        let is_open =
-            |(_, signer): &(usize, &Signer)| signer.health <= worst && signer.windows[lane as usize].has_room();
+        let is_open = |(_, signer): &(usize, &Signer)| {
+            signer.health <= worst && is_in_reach(signer) && signer.windows[lane as usize].has_room()
+        };
         self.iter().enumerate().filter(is_open).min_by_key(rank).map(|(index, _)| index)
+    }
+
+    /// The best health among the signers, and the distance to the nearest that has it.
+    fn first_choice(&self) -> Option<(Health, Distance)> {
+        self.iter().map(|signer| (signer.health, signer.distance)).min()
     }
 
     /// Makes room at the other signers for this one's work. Their windows would take several round trips to grow.
@@ -115,13 +126,14 @@ impl Signers {
             self.judge(last, (cx.now - last).min(interval), cx.now);
         }
         self.round_at = Some(cx.now);
-        let mut well_count = 0;
+        let (mut well_count, nearest) = (0, self.first().map(|signer| signer.distance));
         for signer in &mut self.signers {
             signer.is_watched = well_count < 2 || signer.is_busy() || need == Need::News || is_calm;
             well_count += usize::from(signer.health == Health::Well);
             if signer.is_watched || signer.pinged_at.is_none_or(|at| cx.now >= at + ROUND_IDLE) {
                 signer.note_ping(cx.now);
-                cx.send(signer.id, Ping { id: id_base + cx.now.as_micros() as u64, catalogue });
+                let is_needed = need == Need::Room && Some(signer.distance) == nearest;
+                cx.send(signer.id, Ping { id: id_base + cx.now.as_micros() as u64, catalogue, is_needed });
             }
         }
         cx.now + interval
@@ -158,6 +170,8 @@ pub(super) enum Need {
     Nothing,
     /// It has work, and must know soon if a signer fails.
     Health,
+    /// Payments are waiting, so it wants its nearest signers to itself.
+    Room,
     /// A client is waiting on the next pong.
     News,
 }
