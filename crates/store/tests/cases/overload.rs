@@ -139,8 +139,7 @@ fn a_flood_of_reads_neither_holds_up_the_log_nor_fills_memory() {
 
 #[test]
 fn the_reported_delay_lets_signers_keep_threads_and_disks_busy_with_a_short_queue() {
-    const LIMITS: WindowLimits =
-        WindowLimits { min: 64, start: 1024, max: 16_384, latency_max: Duration::from_millis(100) };
+    const LIMITS: WindowLimits = WindowLimits { min: 64, start: 1024, max: 16_384 };
     // The rig's jobs take 4.5 ms on average. A store has three of 256 look-ups, or four of 8 on its disk.
     for (cached_percent, capacity_per_second) in [(100, 3.0 * 256.0 / 0.0045), (0, 4.0 * 8.0 / 0.0045)] {
         let (mut rig, spent) = stocked(7, 32);
