@@ -8,7 +8,7 @@ Hosts are listed as for `plan.py`, and a generator's has the role `load`. A run 
 
   new,15,one-coin,1000000,60           a bank that uses 15 of the signing machines, a third of them in each zone
   new,15,one-coin,500000,60,lose-zone  the leader's zone is killed after a quarter of the time, and is back at half
-  ledger,6,ledger,3400000,20           the program is `ledger-bench`, with a stand-in for a signer on 6 signing machines
+  ledger,6,ledger,3400000,20           the program is `ledger-bench`, with a stand-in for each signer and store
 
 Use a private network: the hosts wait for each other on a port that asks for no password.
 """
@@ -161,50 +161,41 @@ class Part:
             self.start_node(node)
 
     def measure_ledger(self) -> dict[str, Any]:
-        def having(role: str) -> list[Host]:
-            return [host for host in self.hosts if host.has(role)]
+        def places(role: str) -> list[Host]:
+            """The host of each node with the role."""
+            return [host for host in self.hosts for node in host.nodes if node.partition(":")[0] == role]
 
-        sequencers, stores, signers = having("sequencer"), having("store"), having("signer")
-        zones = [host.zone for host in sequencers]
-        addresses = ",".join(f"{host.name}:{LEDGER_PORT + zone}" for zone, host in enumerate(sequencers))
-        bank = [f"--key={self.bank}/key", f"--sequencers={addresses}", f"--stores={len(stores) // len(zones)}"]
-        if self.host in sequencers:
-            zone = sequencers.index(self.host)
-            self.start(
-                "sequencer",
-                self.program,
-                "sequencer",
-                f"--zone={zone}",
-                f"--dir={self.data_folder(f'log{zone}')}",
-                *bank,
-            )
-        if self.host in stores:
-            rank = [host for host in stores if host.zone == self.host.zone].index(self.host)
-            index = len(zones) * rank + zones.index(self.host.zone)
-            self.start("store", self.program, "store", f"--index={index}", *bank, piped=True)
-        start = max(self.meet(time.time())) + CONNECT_S
-        sleep_until(start)
-        if self.host in signers:
-            load = [f"--rate={self.run.rate // len(signers)}", f"--seconds={self.run.seconds}"]
-            self.start(
-                "signer", self.program, "signer", f"--index={signers.index(self.host)}", *load, *bank, piped=True
-            )
-        sleep_until(start + LEDGER_WARM_UP_S)
+        def start(role: str, index: int, *flags: str) -> Popen[str]:
+            return self.start(f"{role}{index}", self.program, role, *flags, *bank, piped=role != "sequencer")
+
+        zones = [host.zone for host in places("sequencer")]
+        addresses = ",".join(f"{host.name}:{LEDGER_PORT + zone}" for zone, host in enumerate(places("sequencer")))
+        bank = [f"--key={self.bank}/key", f"--sequencers={addresses}", f"--stores={len(places('store')) // len(zones)}"]
+        zone = zones.index(self.host.zone) if self.host.nodes else 0
+        if self.host.has("sequencer"):
+            start("sequencer", zone, f"--zone={zone}", f"--dir={self.data_folder(f'log{zone}')}")
+        near = [host for host in places("store") if host.zone == self.host.zone]
+        indexes = [len(zones) * rank + zone for rank, host in enumerate(near) if host == self.host]
+        stores = [start("store", index, f"--index={index}") for index in indexes]
+        began = max(self.meet(time.time())) + CONNECT_S
+        sleep_until(began)
+        load = [f"--rate={self.run.rate // len(places('signer'))}", f"--seconds={self.run.seconds}"]
+        indexes = [index for index, host in enumerate(places("signer")) if host == self.host]
+        signers = [start("signer", index, f"--index={index}", *load) for index in indexes]
+        sleep_until(began + LEDGER_WARM_UP_S)
         meter = Meter(self.processes)
         time.sleep(self.run.seconds)
         result = meter.read()
-        if signer := self.processes.get("signer"):
-            result["claims"] = {
-                key: float(value) for key, value in (it.split("=") for it in signer.communicate()[0].split())
-            }
-            if signer.returncode != 0:
-                result["failure"] = "a signer's checks failed"
+        lines = [[field.split("=") for field in signer.communicate()[0].split()] for signer in signers]
+        result["claims"] = [{key: float(value) for key, value in line} for line in lines if line]
+        if any(signer.returncode != 0 for signer in signers):
+            result["failure"] = "a signer's checks failed"
         self.meet("answered")
         # A store that has kept up needs no longer than this for the last commit.
         time.sleep(1)
-        if store := self.processes.get("store"):
+        for store in stores:
             store.kill()
-            result["records"] = int(["0", *store.communicate()[0].split()][-1])
+            result["records"] = result.get("records", 0) + int(["0", *store.communicate()[0].split()][-1])
         return result
 
 

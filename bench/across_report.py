@@ -30,7 +30,7 @@ def judge(line: dict[str, Any]) -> Result:
     if load:
         p50_ms = load["tally"]["latency"]["payment"]["p50_ms"]
         return Result(run, load["cleared_per_second"], p50_ms, load["p99_ms"], failures)
-    claims = [host["claims"] for host in hosts if host.get("claims")]
+    claims = [it for host in hosts for it in host.get("claims", [])]
     if not claims:
         return Result(run, 0, 0, 0, failures or {"no report"})
     if any(it[count] for it in claims for count in ("read_again", "turned_away", "unanswered")):
