@@ -109,9 +109,11 @@ impl Store {
         !self.is_down && self.silence(now) < PROBE_PERIOD.end
     }
 
-    /// When a read that is sent now will be late. Copies to a silent store follow ever more slowly.
+    /// When a read that is sent now will be late. Its wait counts from when the store fell silent, so the reads that are
+    /// caught in one stall are all copied together. Copies to a store that stays silent follow ever more slowly.
     pub fn late_at(&self, class: Class, now: Duration) -> Duration {
-        now + self.waits[class as usize].late_after(now).max(self.silence(now))
+        let (limit, silence) = (self.waits[class as usize].late_after(now), self.silence(now));
+        now + if silence < limit { limit - silence } else { silence }
     }
 
     pub fn note_sent(&mut self, now: Duration) {

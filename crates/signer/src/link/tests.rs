@@ -145,6 +145,16 @@ fn a_store_that_freezes_costs_one_short_wait_and_is_used_again_once_it_is_well()
 }
 
 #[test]
+fn the_reads_that_are_caught_in_a_stall_are_copied_together() {
+    let mut rig = Rig::new(|_| 1000);
+    rig.run(500, 5);
+    rig.store(10).speed = |_| 0;
+    let longest = rig.run(100, 5);
+    // Those that were sent to the store later in the stall have waited less.
+    assert!(rig.waits.iter().filter(|wait| **wait == longest).count() <= 10, "{:?}", rig.waits);
+}
+
+#[test]
 fn a_store_that_runs_a_tenth_of_the_time_or_lags_is_left_alone() {
     let faults: [fn(&mut Store); 3] = [
         |store| store.speed = |millis| if millis % 100 < 10 { 1000 } else { 0 },
