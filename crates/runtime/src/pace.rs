@@ -4,6 +4,7 @@
 //! smaller ones, until the network's threads are the longest queue in the bank. A quiet connection never waits.
 
 use std::pin::Pin;
+use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tokio::net::TcpStream;
@@ -13,6 +14,40 @@ use tokio::time::{Instant, Sleep, sleep_until};
 const PERIOD: Duration = Duration::from_millis(1);
 /// and can save up this many.
 const SAVED_MAX: u32 = 8;
+
+/// A connection is busy if it is written to this often, which pings alone never reach.
+const BUSY_PERIOD: Duration = Duration::from_millis(10);
+/// A node with more busy connections than this writes to each at half the pace, since its packets add up.
+const BUSY_MAX: usize = 24;
+
+/// Counts a node's busy connections. Each holds a clone for as long as it is busy.
+#[derive(Clone, Default)]
+pub(crate) struct Busy(Rc<()>);
+
+impl Busy {
+    /// What a write counts as.
+    pub fn cost(&self) -> u32 {
+        if Rc::strong_count(&self.0) - 1 > BUSY_MAX { 2 } else { 1 }
+    }
+}
+
+/// Whether one connection is busy.
+#[derive(Default)]
+pub(crate) struct Activity {
+    writes: u32,
+    busy: Option<Busy>,
+}
+
+impl Activity {
+    pub fn note_write(&mut self) {
+        self.writes += 1;
+    }
+
+    /// Judges the connection by its writes in the `elapsed` time since the last call.
+    pub fn review(&mut self, elapsed: Duration, node: &Busy) {
+        self.busy = (BUSY_PERIOD * std::mem::take(&mut self.writes) >= elapsed).then(|| node.clone());
+    }
+}
 
 /// One connection's allowance of writes.
 pub struct Pace {
@@ -80,6 +115,23 @@ mod tests {
             assert!(started.elapsed() >= 20 * PERIOD);
         };
         crate::block_on(test).unwrap();
+    }
+
+    #[test]
+    fn only_busy_connections_halve_the_pace() {
+        let node = Busy::default();
+        let connection = |writes| {
+            let mut activity = Activity::default();
+            (0..writes).for_each(|_| activity.note_write());
+            activity.review(Duration::from_millis(200), &node);
+            activity
+        };
+        let _pinged: Vec<_> = (0..100).map(|_| connection(8)).collect();
+        let mut busy: Vec<_> = (0..BUSY_MAX + 2).map(|_| connection(100)).collect();
+        assert_eq!(node.cost(), 2);
+        busy.pop();
+        busy[0].review(Duration::from_millis(200), &node);
+        assert_eq!(node.cost(), 1, "one has closed, and one has fallen quiet");
     }
 
     #[test]

@@ -12,6 +12,7 @@ mod handshake;
 mod listener;
 mod names;
 
+use crate::pace::Busy;
 use crate::{Credentials, Settings};
 use directory::Directory;
 pub use greeting::VersionConflict;
@@ -131,6 +132,7 @@ pub(crate) struct Transport {
     wake: Rc<Notify>,
     tasks: RefCell<JoinSet<()>>,
     counts: RefCell<Counts>,
+    busy: Busy,
     pub rejections: Rejections,
     started: Instant,
 }
@@ -154,6 +156,7 @@ impl Transport {
             wake,
             tasks: RefCell::default(),
             counts: RefCell::default(),
+            busy: Busy::default(),
             rejections: Rc::default(),
             started: Instant::now(),
         })
