@@ -35,6 +35,7 @@ CERTIFICATE = (
     "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key.pem -out cert.pem "
     "-subj /CN=bench -addext basicConstraints=critical,CA:FALSE -addext"
 )
+START_S_MAX = 30
 LEDGER_PORT = 7100
 LEDGER_WARM_UP_S = 2
 # From when the last generator is ready until the timed phase, in which they connect.
@@ -120,9 +121,11 @@ class Part:
         self.meet("formatted")
         for node in own:
             self.start_node(node)
-        if self.meet.is_first:
-            self.start("status", self.program, "status", f"--dir={self.bank}", "--wait=30s").wait()
-        self.meet("up")
+        deadline = time.time() + START_S_MAX
+        while not (is_up := all(metrics(node).get("tallow_ready") for node in own)) and time.time() < deadline:
+            time.sleep(0.1)
+        if not all(self.meet(is_up)):
+            return {"failure": "the bank did not start"}
         load = self.start_generator(nodes) if self.host.has("load") else None
         is_ready = not load or bool(load.stdout and load.stdout.readline())
         leads = any(metrics(node).get("tallow_sequencer_leads") for node in own)

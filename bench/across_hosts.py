@@ -94,11 +94,12 @@ def receive(peer: TextIO) -> list[Any]:
 
 
 class Meter:
-    """How a host's processors are used from now on."""
+    """How a host's processors and network are used from now on."""
 
     def __init__(self, processes: dict[str, Popen[str]]) -> None:
         self.pids = {name: process.pid for name, process in processes.items()}
         self.began, self.machine, self.threads = time.monotonic(), machine_ticks(), self.thread_ticks()
+        self.traffic = traffic()
 
     def thread_ticks(self) -> Counter[tuple[str, str]]:
         ticks: Counter[tuple[str, str]] = Counter()
@@ -111,8 +112,16 @@ class Meter:
         return ticks
 
     def read(self) -> dict[str, Any]:
-        """In cores: the host's, how many were busy and stolen, and each process's use with its busiest thread's."""
-        core = (time.monotonic() - self.began) * os.sysconf("SC_CLK_TCK")
+        """The host's cores, how many were busy and stolen, and how many each process and its busiest thread used.
+
+        `link` is the MB a second that the busiest interface received and sent.
+        """
+        seconds = time.monotonic() - self.began
+        core = seconds * os.sysconf("SC_CLK_TCK")
+        moved = traffic() - self.traffic
+        link = max(
+            ([moved[name, way] / seconds / 1e6 for way in ("rx", "tx")] for name, _ in moved), key=sum, default=[0, 0]
+        )
         user, nice, system, _, _, irq, softirq, stolen = (
             (now - before) / core for now, before in zip(machine_ticks(), self.machine, strict=True)
         )
@@ -120,7 +129,13 @@ class Meter:
         for (name, _), ticks in (self.thread_ticks() - self.threads).items():
             processes.setdefault(name, []).append(ticks / core)
         used = {name: [sum(threads), max(threads)] for name, threads in processes.items()}
-        return {"cores": os.cpu_count(), "busy": user + nice + system + irq + softirq, "stolen": stolen, "used": used}
+        busy = user + nice + system + irq + softirq
+        return {"cores": os.cpu_count(), "busy": busy, "stolen": stolen, "used": used, "link": link}
+
+
+def traffic() -> Counter[tuple[str, str]]:
+    counters = Path("/sys/class/net").glob("*/statistics/?x_bytes")
+    return Counter({(it.parts[-3], it.name[:2]): int(it.read_text()) for it in counters if it.parts[-3] != "lo"})
 
 
 def machine_ticks() -> list[int]:

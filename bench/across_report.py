@@ -78,7 +78,9 @@ def print_detail(line: dict[str, Any]) -> None:
     for host in sorted((it for it in line["hosts"] if it.get("used")), key=lambda it: it["host"]):
         used = ", ".join(f"{name} {total:.1f} ({most:.0%})" for name, (total, most) in host["used"].items())
         name = host["host"][1] + (" leads" if host.get("leads") else "")
-        print(f"  {name}: {host['busy']:.1f} of {host['cores']} cores, {host['stolen']:.2f} stolen; {used}")
+        cores = f"{host['busy']:.1f} of {host['cores']} cores, {host['stolen']:.2f} stolen"
+        link = "{:.0f} MB/s in and {:.0f} out".format(*host.get("link", [0, 0]))
+        print(f"  {name}: {cores}, {link}; {used}")
 
 
 def print_scaling(results: list[Result]) -> None:
