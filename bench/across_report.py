@@ -1,5 +1,7 @@
 """Prints the results of `across.py`. A run counts only if all that was offered cleared and every check passed."""
 
+import bisect
+import itertools
 import json
 from collections import Counter
 from pathlib import Path
@@ -10,6 +12,8 @@ from across_hosts import Host, Run
 P99_MAX_MS = 50
 # After a zone is lost, p99 may be over the limit for this many seconds.
 FAILOVER_S = 2
+# A run goes from idle to its whole rate at once. Its p99 is also given without these seconds, in which windows open.
+START_S = 2
 
 
 class Result(NamedTuple):
@@ -49,13 +53,22 @@ def p99_by_second(line: dict[str, Any]) -> list[float]:
     return [line["load"]["tally"]["seconds"][str(it)]["latency"]["p99_ms"] for it in range(Run(*line["run"]).seconds)]
 
 
+def settled_p99_ms(line: dict[str, Any]) -> float:
+    seconds = (it for second, it in line["load"]["tally"]["seconds"].items() if int(second) >= START_S)
+    buckets = sorted(bucket for it in seconds for bucket in it["latency"]["buckets"])
+    counts = list(itertools.accumulate(count for _, count in buckets))
+    return float(buckets[bisect.bisect_left(counts, 0.99 * counts[-1])][0] / 1000) if buckets else 0
+
+
 def row(line: dict[str, Any]) -> str:
     run, cleared, p50_ms, p99_ms, failures = judge(line)
     bank = [it for it in line["hosts"] if "cores" in it and it["used"] and not Host(*it["host"]).has("load")]
     stolen = sum(it["stolen"] for it in bank) / max(1, sum(it["cores"] for it in bank))
     worst = max((it["stolen"] / it["cores"] for it in bank), default=0)
     notes = sorted(failures)
-    if run.loses_zone and line["load"]:
+    if line["load"] and not run.loses_zone:
+        notes.append(f"p99 {settled_p99_ms(line):.0f} after {START_S} s")
+    elif line["load"]:
         after = p99_by_second(line)[run.lost_s.start + FAILOVER_S :]
         over = sum(it > P99_MAX_MS for it in after)
         notes.append(
