@@ -79,6 +79,8 @@ The old record of a payment id is then ignored, so the item stands or falls alon
 paired a payment with a request whose notes were lost. A mint does not consult the index, so a report whose item alone is left books its money
 again. Reports are read before their signature is checked, so only one task reads at a time, and a retry carries on where it stopped.
 
+With 100,000 deposits of 0.2.0, on a busy machine, the first report after a restart took 1.5, 1.8 and 1.7 s, and each signer grew by 12 MB.
+
 ## Cancelling
 
 A bank that 0.1.0 created must take any 64 digits, so a typo strands a payment there. Other banks now demand the checksum. The genesis

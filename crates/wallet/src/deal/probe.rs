@@ -10,6 +10,9 @@ use tallow_cashu::KeysetId;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Probe {
     pub keyset: KeysetId,
+    /// When the keyset expires that was active as it began. Probes that begin together share this, and go together.
+    #[serde(default)]
+    pub turn: u64,
     is_answered: bool,
     /// The bank has answered for the counters below this.
     #[serde(default)]
@@ -24,8 +27,8 @@ pub struct Probe {
 }
 
 impl Probe {
-    pub fn new(keyset: KeysetId) -> Self {
-        Self { keyset, is_answered: false, next: 0, rest: None, batch: Batch::small() }
+    pub fn new(keyset: KeysetId, turn: u64) -> Self {
+        Self { keyset, turn, is_answered: false, next: 0, rest: None, batch: Batch::small() }
     }
 
     pub fn plan(&mut self, Means { purse, seed, .. }: &mut Means) -> Move {
