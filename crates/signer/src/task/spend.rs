@@ -161,6 +161,10 @@ impl Spend {
         if let Some((_, outcome)) = self.barred.take() {
             return Err(Stop::Reply(outcome));
         }
+        // A store that a recovery took from a fork can have archived an epoch that issues here, and kept no outputs of it.
+        if outputs.iter().any(|answer| *answer != Answer::Absent) {
+            return Err(Doubt::Unavailable.into());
+        }
         if let Some(traces) = deal.prerequisite().map(|request| Traces::read(&request, prerequisite)) {
             // A recovery may have lost the inputs of a cancellation, and kept its outputs.
             if traces.is_cancelled {

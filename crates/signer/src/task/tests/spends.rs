@@ -109,6 +109,14 @@ fn each_stage_of_an_epoch_has_its_answer() {
 }
 
 #[test]
+fn an_output_whose_epoch_only_the_store_has_archived_is_not_taken_for_unsigned() {
+    let rig = Rig::new();
+    let (mut task, _) = rig.start(Swap(rig.swap("a", "b")));
+    let reading = Reading { answers: vec![Answer::Absent, Answer::Archived].into(), absent_at: NOW, found_by: 0 };
+    assert!(matches!(rig.give(&mut task, Progress::Read(reading)), Need::Reply(Outcome::Unknown(Doubt::Unavailable))));
+}
+
+#[test]
 fn an_unknown_keyset_is_refused_only_with_a_fresh_view() {
     let mut ahead = Rig::new();
     ahead.pass(10, 2);
