@@ -36,6 +36,9 @@ A search with a disaster forced on every seed is about twenty times denser in th
 | 1230156, image | A recovery took up an interrupted one, although two logs and every store held 30 later entries. | It does so only if no copy agrees with more marks. The same run now loses nothing. |
 | The same | Every later audit failed, since the source's fork had opened epochs that the recorded loss did not cover. | The loss covers the sources' epochs too. |
 | 2580416, rival generation | A store kept a rival's word of where to skip to, and acted on it after it had followed the running generation. It then told everyone that the rival overruled that one, and the bank stopped. | Following the log again cancels that word. |
+| 3230975, rival generation | A source had archived an epoch on its fork, which the chosen log then opened. The signer took "archived" for "not signed", and two spends paid for one output. | That answer gives a 503, as it did for an input. |
+| 3220816, rival generation | The fullest store had been removed in lost history and left running. It became the source, though every node refuses its certificate. | A store that the operator's roster has dropped is passed over. |
+| 3190005, created again | A recovery from nothing gave position zero a term of its own. No snapshot can stand there, so no sequencer that came later could ever catch up. | It keeps term zero. |
 
 We first mended 1230156 by asking whether another copy *extended* the interrupted run's parent. The seed still failed, because its copies had
 forked before that parent. Counting marks, as the choice among copies already did, needed less code and covers both.
@@ -58,7 +61,7 @@ payments. The command now doubles a bound that rises while it looks, and the sim
 
 | Seed | Cause | It now |
 |---|---|---|
-| 13061 | Only the fork's stores held a range, and they had archived an epoch that the chosen log had not. Signers answer 503 for that, and refuse nothing. | Accepts the answer for the epochs that were archived where such a source stood. |
+| 13061 | Only the fork's stores held a range, and they had archived an epoch that the chosen log had not. Signers answer 503 for that, and refuse nothing. We had checked that only for inputs, until 3230975. | Accepts the answer for the epochs that were archived where such a source stood. |
 | 51 and 542, resumed process | It took a source on a fork to hold nothing. | Holds it to the records from before the fork, which is stricter. It demands no more of a source that only a lost hash could expose. |
 | 1270238, cloned process | Every log was trimmed past the fork, which the [promises](../docs/promises.md#what-cannot-be-detected) list as undetectable. | Excuses a mark that differs only in its hash, if no log in reach has that position. |
 | 1230436 and 1300674, rival generation | A leader told a signer or store of a commit before its followers, and the judge learned of commits only from those messages. | Believes that too, if a follower has acknowledged the entry. |
@@ -70,6 +73,8 @@ payments. The command now doubles a bound that rises while it looks, and the sim
 | 2620387, rival generation | It took a branch to have ended at a recovery, though the bank had since gone back to it. | Goes by the branch's latest commit. |
 | 2630328, rival generation | It held a leader to a later generation's mark that came without a lineage, and so could have been a rival's. | Counts such a mark only in a poll. |
 | 2640026, late news | A sequencer had rebooted between its backup and its restore, unknown to all. That life outranked the restored one, so its delayed reply was believed. | Excuses the receiver, and the promises say so. No rule for choosing an incarnation can beat a life that nobody knows of. |
+| 3190142, cloned process | A leader committed in the 2 ms that it took to read an old entry for a mark. | Allows half a second for a mark that is over eight entries back. |
+| 3210598, rival generation | It blamed a signer for what a store of a later generation had told it after the fork. | Follows that across generations. |
 | 2600145, staggered disks | It counted a store that had skipped ahead as holding everything. | Asks for complete slots. |
 | 2610314 and 2590417, rival generation | A replacement of a sequencer was lost. The script then took a second zone away, or the operator replaced a node that was no longer listed. | Waits until that is mended, and replaces the one that is listed. |
 
@@ -78,8 +83,8 @@ list itself at every unknown loss, and that mutant fails the first seed.
 
 Stores keep their last 65,536 hashes, so they could have exposed the fork in 1270238. That would only move the limit, and we left it.
 
-The seeds under 100,000 are of commit `e9707a4`, but for 336 (`90af289`) and 51 (`e685c13`). Those from 1,000,000 are of `c1bac78`, and
-those from 2,000,000 of `5960af4`.
+The seeds under 100,000 are of commit `e9707a4`, but for 336 (`90af289`) and 51 (`e685c13`). Those from 1,000,000 are of `c1bac78`,
+those from 2,000,000 of `5960af4`, and those from 3,000,000 of `d96ad46`.
 
 ## The simulator's speed
 
