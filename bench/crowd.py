@@ -6,7 +6,9 @@ passed. The gateway's best is what it clears just before, from phones that wait 
 and the exit status is 0 only if every run met every target.
 
 A shared machine's speed can drift by half between the two. With --control, the best is what a second gateway clears
-from such phones in the same seconds and on the same cores. Each gateway then has half of a core for a thread.
+from such phones in the same seconds and on the same cores. Each gateway then has half of those cores.
+
+The phones and the rest of the bank need about 7 cores for each of the gateway's with P-256, and 3 with RSA.
 """
 
 import argparse
@@ -135,7 +137,7 @@ def measure(options: argparse.Namespace, gateway: Gateway, key: str, times: floa
         "shown": last.is_overloaded,
     }
     missed = ", ".join(name for name, is_met in targets.items() if not is_met)
-    shares = [f"{dialled / best:.1f}", 100 * paid / best, 100 * worst / best, 100 * busy / options.threads]
+    shares = [f"{dialled / best:.1f}", 100 * paid / best, 100 * worst / best, 100 * busy / len(gateway.own_cores)]
     shares.append(100 * paid / max(accepted, 1))
     return [
         best,

@@ -32,7 +32,8 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("tallow", help="the program, built with --release")
     parser.add_argument("--banks", nargs="+", default=[], help="releases that take turns as the bank, in its place")
     parser.add_argument("--runs", type=int, default=3)
-    parser.add_argument("--threads", type=int, default=1, help="the gateway's threads, each with a core")
+    parser.add_argument("--threads", type=int, default=1, help="the gateway's threads")
+    parser.add_argument("--gateway-cores", type=int, help="how many cores they have [default: one each]")
     parser.add_argument(
         "--cores", type=cores, default=sorted(os.sched_getaffinity(0)), help="the gateway takes the last"
     )
@@ -121,7 +122,8 @@ class Gateway:
         other = Gateway.find(self.tallow, self.folder, 1, self.url.startswith("https"), self.own_cores, self.stack)
         for task in (task for it in (self, other) for task in Path(f"/proc/{it.pid}/task").iterdir()):
             if (name := (task / "comm").read_text()).startswith("http-"):
-                os.sched_setaffinity(int(task.name), [self.own_cores[int(name.removeprefix("http-"))]])
+                index = int(name.removeprefix("http-")) % len(self.own_cores)
+                os.sched_setaffinity(int(task.name), [self.own_cores[index]])
         return other
 
     def load(self, flags: str, sockets: int | None = None, url: str | None = None, is_nice: bool = False) -> Load:
@@ -152,7 +154,8 @@ def sockets_each() -> int:
 @contextlib.contextmanager
 def gateway(options: argparse.Namespace, bank: str, key: str | None) -> Iterator[Gateway]:
     """Runs a new bank with the program `bank`. Without a `key` its gateways speak plain HTTP."""
-    others, own = options.cores[: -options.threads], options.cores[-options.threads :]
+    count = options.gateway_cores or options.threads
+    others, own = options.cores[:-count], options.cores[-count:]
     os.sched_setaffinity(0, others)
     with contextlib.ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
