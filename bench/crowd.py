@@ -65,6 +65,7 @@ def print_seconds(readings: list[Reading], crowd: list[Report], kept: Report, pr
         cells += [after.accepted - before.accepted, after.connections, 100 * (after.cpu_seconds - before.cpu_seconds)]
         cells += [p99_ms(kept, second), p99_ms(probe, second)]
         print(*(f"{cell:7.0f}" for cell in [second, *cells]), file=sys.stderr)
+    print("kept connections' failures:", kept["tally"]["failures"], file=sys.stderr)
 
 
 def patient_phones(gateway: Gateway, rate: float, seconds: int) -> list[Load]:

@@ -26,6 +26,11 @@ impl Credits {
         self.of(caller) > 0
     }
 
+    /// What the client has left, which grows with each payment that it makes.
+    pub fn balance(&self, caller: Caller) -> u64 {
+        self.of(caller).max(0) as u64
+    }
+
     /// Charges the client for bytes that were read from it or made for it.
     pub fn charge(&mut self, caller: Caller, bytes: usize) {
         let bytes = bytes.min(CREDIT_MAX as usize) as i32;

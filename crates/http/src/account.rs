@@ -6,8 +6,8 @@ use crate::meter::Meter;
 use std::time::{Duration, Instant};
 use tallow_gateway::{Caller, Credits, Holding};
 
-/// Within its network, what a client holds counts this many times more if it has no credit.
-const UNPAID_WEIGHT: u64 = 16;
+/// What a client holds is weighed against its credit, in these units. One without any counts as having one.
+const CREDIT_UNIT: u64 = 2 << 10;
 
 pub(crate) struct Account {
     pub(crate) caller: Caller,
@@ -96,13 +96,16 @@ impl Account {
             _ if self.kind == Kind::WebSocket && !is_midway => Use::Subscriber,
             _ if age >= rules.grace && !is_midway && !is_ready => Use::Idle,
             (_, true) if age < rules.grace => Use::Active,
+            // Its next request has come and has yet to be read, so the silence before that is no stall.
+            (_, true) if !is_midway && self.kind != Kind::Newcomer => Use::Active,
             _ => Use::Slow,
         };
         // A connection may carry many clients' streams, so those go before it does.
         let has_streams = self.requests > 0 && self.request_bytes == 0 && self.kind != Kind::WebSocket;
         let own_bytes = if has_streams { self.unsent_bytes } else { bytes };
-        // Honest clients hold much only briefly.
-        let weight = own_bytes as u64 * (1 + age.as_millis() as u64) * if has_credit { 1 } else { UNPAID_WEIGHT };
+        // Honest clients hold much only briefly, and one that pays often will be back before one that has paid once.
+        let credit = (rules.credits.balance(self.caller) / CREDIT_UNIT).max(1);
+        let weight = own_bytes as u64 * (1 + age.as_millis() as u64) / credit;
         (it, Holding { network: self.caller.network, amount: bytes as u64, weight, item })
     }
 }
@@ -112,4 +115,35 @@ pub(crate) struct Judging<'a> {
     pub(crate) now: Instant,
     pub(crate) grace: Duration,
     pub(crate) credits: &'a Credits,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GRACE: Duration = Duration::from_secs(1);
+
+    /// Judges a connection that has been silent for a minute.
+    fn judge(credits: &Credits, is_ready: bool) -> (Use, u64) {
+        let account = Account::new(Caller::default(), Kind::Client, 30 << 10, Instant::now());
+        let rules = Judging { now: account.since + 60 * GRACE, grace: GRACE, credits };
+        let (it, holding) = account.holding((), account.bytes(0), is_ready, &rules);
+        (it, holding.weight)
+    }
+
+    #[test]
+    fn a_request_that_ends_a_long_silence_is_not_taken_for_a_stalled_one() {
+        let credits = Credits::default();
+        assert_eq!([false, true].map(|is_ready| judge(&credits, is_ready).0), [Use::Idle, Use::Active]);
+    }
+
+    #[test]
+    fn of_two_idle_connections_that_with_less_credit_goes_first() {
+        let mut credits = Credits::default();
+        let weights = [0, 16 << 10, 16 << 10].map(|spent| {
+            credits.charge(Caller::default(), spent);
+            judge(&credits, false).1
+        });
+        assert_eq!(weights.map(|weight| weight / weights[0]), [1, 2, 16]);
+    }
 }
