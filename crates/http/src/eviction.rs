@@ -24,6 +24,11 @@ pub(crate) fn full_at(bytes_max: usize) -> usize {
     bytes_max - bytes_max / 16
 }
 
+/// A little less than a thread holds once it has made room.
+pub(crate) fn nearly_full_at(bytes_max: usize) -> usize {
+    bytes_max - bytes_max / 8
+}
+
 /// Chooses what to end, out of all that a thread holds. The amounts are bytes.
 pub(crate) fn choose<T>(mut holdings: Vec<(Use, Holding<T>)>, bytes_max: usize) -> Vec<T> {
     let (full, max) = (full_at(bytes_max) as u64, bytes_max as u64);
