@@ -13,7 +13,8 @@ A fault is KIND:TARGET or KIND:TARGET:SECONDS, such as pause:leader or throttle:
            or the store, signer or gateway of the leader's zone
 
 `cut` and `deafen` need `nft`, and act on the target's whole machine, or on the links out of its zone.
-`slow-syncs` needs `--slow-disk`.
+`slow-syncs` needs `--slow-disk`. The generator returns to a killed gateway only after 5 s, so a fault that comes sooner
+meets a load that is spread unevenly.
 """
 
 import argparse
