@@ -181,7 +181,7 @@ Our first rule bounded every time in which no payment cleared. When a cut zone r
 wallets, which gather at the gateway that does not answer, so a pause now counts only from when two gateways keep clients waiting. That
 guess was wrong. The pauses remain, at up to 2.3 s on a busy machine, and all three gateways are slow in them, even for `/v1/keysets`. 0.2.0
 has them too, at up to 0.8 s, and the simulator does not. The proxies deliver every abandoned dial at the heal, but dropping those still left
-539 ms. The cause is not known, and `cut-zones --fail-on-stall` fails on it.
+539 ms. The dials that were [not yet abandoned](failures-at-peak.md#the-stall-when-a-cut-heals) were the cause.
 
 With the leader paused, 0.2.0 fails the bound, with waits of 379 to 456 ms. On the same eight cores commit `722c4fc` passed, at 101 to 125 ms.
 

@@ -72,6 +72,5 @@ Every simulated case passed, and the first run of real processes took 287 and 37
 to its ceiling after the *previous* fault. A leader that woke from a long pause sent a last heartbeat, and then said nothing while its
 connections were made again. We counted that as a healthy leader's silence. A deposed leader's first word now ends its silence.
 
-The figures for whole payments are in [the manual](../docs/sequencers.md#failures). A lost leader meets the target there, and a paused zone
-misses it. Clients of that zone's gateway first wait 100 ms before they ask another, and its waking nodes find two seconds of stale requests.
-We have not measured how the wait divides between those and the election.
+On virtual machines at 5,000 payments a second, the slowest payment took 121 ms for a paused leader in the median of ten tries, against 468 in
+0.2.0. A paused zone took 133, and at worst 190, or 201 as it woke. [Ten times that rate](failures-at-peak.md) was another matter.

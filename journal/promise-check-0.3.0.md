@@ -81,7 +81,7 @@ script without an upgrade, except for `treasury cancel`, which is new. No field 
 | Repeating a deposit's report without a leader got a 200 in 0.2.0, and now gets no answer. That is deliberate, but the promises and the changelog did not say so. The changelog also lacked `treasury cancel` and `issue --uncollected`. | Documented. |
 | The metric `tallow_store_credit` was gone, though the manual still described it. | Documented. |
 | With a read-only `treasury/`, the treasury's commands exit with 0 and keep no mark, without a word. They then cannot expose a restore. | Open. They have [refused](restored-whole.md#the-treasurys-mark) since. |
-| `cut-zones`, `mute-zones` and `deaf-zones` went over their bound of 300 ms 20 times in 18 cuts, at or just before the heal, for up to 1.9 s, at loads of 20 to 70. Beside them 0.2.0 also stalled for up to 1.9 s. | **Open, and not measured again.** These are delays. Their cause was not established. |
+| `cut-zones`, `mute-zones` and `deaf-zones` went over their bound of 300 ms 20 times in 18 cuts, at or just before the heal, for up to 1.9 s, at loads of 20 to 70. Beside them 0.2.0 also stalled for up to 1.9 s. | Open then, and [since mended](failures-at-peak.md#the-stall-when-a-cut-heals). |
 
 `stray`, which had once failed at a load of 110, passed in its one run here, at a load well below that.
 

@@ -53,7 +53,7 @@ aim is one million. `ledger-bench` between machines in three zones then committe
 With syncs of 100 ms on two sequencers the window lets a commit take two syncs at most, and the simulator's p99 is 162 to 210 ms. Real
 processes at 50,000 five-coin claims a second had a median of about 150 ms, against 201 before, but p99 of 407 to 572, against 566 in one
 run before. The simulators charge a write one delay, and a write that begins a new log file makes three syncs in a row. At that rate it
-happens every 1.7 s, so we believe that it is the cause, and have not shown it. Removing those syncs changes the log's format, and was not tried.
+happens every 1.7 s, so we suspected that as the cause. [It was](failures-at-peak.md#slow-syncs), and a roll now takes one.
 
 ## What went wrong
 
