@@ -43,8 +43,11 @@ def judge(line: dict[str, Any]) -> Result:
     for host in hosts:
         fed.update({Host(*host["host"]).zone: host["records"]} if "records" in host else {})
     # Each signer funds itself with one more claim.
-    if set(fed.values()) != {2 * sum(it["committed"] + 1 for it in claims)}:
+    records = 2 * sum(it["committed"] + 1 for it in claims)
+    if min(fed.values()) < records:
         failures.add("stores were behind")
+    if max(fed.values()) > records + 2 * sum(it.get("in_doubt", 0) for it in claims):
+        failures.add("stores were fed too much")
     p50_ms, p99_ms = (max(it[key] for it in claims) for key in ("p50_ms", "p99_ms"))
     return Result(run, sum(it["per_second"] for it in claims), p50_ms, p99_ms, failures)
 

@@ -63,12 +63,13 @@ impl Local {
         let load = format!("--rate {rate} --seconds {seconds} --coins {coins}");
         let signers = start_all(self.signers.into(), &|index| format!("signer --index {index} {load}"))?;
 
-        let (mut committed, mut per_second, mut p99_ms) = (0.0, 0.0, 0.0_f64);
+        let (mut committed, mut in_doubt, mut per_second, mut p99_ms) = (0.0, 0.0, 0.0, 0.0_f64);
         for mut signer in signers {
             let line = signer.output()?;
             print!("{line}");
             ensure!(signer.0.wait()?.success(), "a signer failed");
             committed += field(&line, "committed=")?;
+            in_doubt += field(&line, "in_doubt=")?;
             per_second += field(&line, "per_second=")?;
             p99_ms = p99_ms.max(field(&line, "p99_ms=")?);
         }
@@ -81,7 +82,9 @@ impl Local {
             records[index % 3] += store.output()?.lines().last().unwrap_or("0").parse::<f64>()?;
         }
         let expected = 2.0 * (committed * f64::from(coins) + f64::from(self.signers));
-        ensure!(records == [expected; 3], "the zones were fed {records:?} records, not {expected} each");
+        let allowed = expected..=expected + 2.0 * in_doubt * f64::from(coins);
+        let is_right = records == [records[0]; 3] && allowed.contains(&records[0]);
+        ensure!(is_right, "the zones were fed {records:?} records, and each should have had the same of {allowed:?}");
         Ok(())
     }
 }

@@ -45,6 +45,8 @@ pub struct Signer {
     committed_at: Duration,
     /// With the warm-up, and with rivals, which win if the table has forgotten so much that it sends the first back.
     committed: u64,
+    /// Those that a leader gave up on, which its successor may have committed.
+    in_doubt: u64,
     read_again: u64,
     turned_away: u64,
 }
@@ -72,6 +74,7 @@ impl Signer {
             waits: Vec::new(),
             committed_at: Duration::ZERO,
             committed: 0,
+            in_doubt: 0,
             read_again: 0,
             turned_away: 0,
         }
@@ -110,6 +113,7 @@ impl Signer {
             let through = end.min(first + size + 1);
             let (is_rival, honest) = (through > first + size, through.min(first + size) - tag);
             let is_timed = first > u64::from(WARM_UP_BATCHES) * (size + 1);
+            self.in_doubt += if verdict == Verdict::NotLeader { through - tag } else { 0 };
             match verdict {
                 Verdict::Committed => {
                     batch.winners += u8::from(tag == first) + u8::from(is_rival);
@@ -154,9 +158,10 @@ impl Signer {
             - self.read_again
             - self.turned_away;
         println!(
-            "committed={} per_second={:.0} read_again={} turned_away={} unanswered={unanswered} \
+            "committed={} in_doubt={} per_second={:.0} read_again={} turned_away={} unanswered={unanswered} \
              p50_ms={:.1} p99_ms={:.1} max_ms={:.1}",
             self.committed,
+            self.in_doubt + self.open.values().map(|batch| batch.verdicts_awaited).sum::<u64>(),
             committed as f64 / seconds,
             self.read_again,
             self.turned_away,
