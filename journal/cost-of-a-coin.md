@@ -19,3 +19,92 @@ positions, which needed 25 terms for 114 bits and 10 for 60. Now its terms fall 
 | Does timing show more? | Drawing now takes a time that depends on the weights. They were already public once drawn, and are used once. No secret meets new code. |
 
 A model that had not written the change checked each of these arguments, and the tests that changed with them, and found nothing wrong.
+
+On one core of the Zen 4, the best of 30 passes at batches of 256 and five keys went from 16.8 µs a coin to 15.8. Verifying went from 2.7 to 2.3, and with
+twenty uneven keys from 3.3 to 2.9. On a Zen 5, three runs gave 11.9, 13.4 and 11.6 before and 11.6, 15.1 and 11.0 after, and with AVX2 47, 49 and 48
+against 45, 46 and 44. In a running bank on that machine a coin cost 19.5 µs against the engine's 17.4, so small batches were not the trouble.
+
+## Convoys
+
+A signer used to hold payments for 2 ms once 16,000 coins a second arrived. That rate is idle on one machine and overload on another. Now a convoy sets off
+when it is a third of the inputs and outputs under way, beyond the first 32, or after 5 ms. The hold is then a fixed share of a payment's time, and the
+estimate of a rate is gone. These are single runs of 25,000 wallet-shaped payments a second, on five cores of a Zen 5 that were nearly full:
+
+| Share, longest hold, outputs in a batch | CPU, µs a payment | Of which cryptography | p50 and p99, ms |
+|---|--:|--:|--:|
+| The old rule | 191 | 78 | 17, 53 |
+| **A third, 5 ms, 256** | 186 | 73 | 15, 49 |
+| Half, 8 ms, 256 | 185 | 74 | 18, 49 |
+| A third, 8 ms, 512 | 185 | 72 | 25, 77 |
+| Half, 8 ms, 512 | 183 | 72 | 19, 49 |
+| Half, 10 ms, 1,024 | 185 | 75 | 40, 161 |
+
+The host slowed during a second round, which told nothing. Larger batches save 2% at most, so we kept the shortest hold.
+
+## The signer's own thread
+
+Its profile was flat, and looked like cache misses: a task takes each step milliseconds after the last, with cryptography in between.
+
+- **Neighbouring tasks are together in memory.** Their maps place consecutive ids side by side, and lists of up to two items need no allocation.
+- **A coin is verified in the job that hashes its secret.** That saves one of three waits for a thread. The verdict still counts only after the read, so
+  no answer changes. A retry or a double spend now costs a verification, which a forgery always did.
+- An answer from a store is 16 bytes in place of 80, and a link reads 64 KiB at a time, where rustls asks for 4.
+
+At 48,000 one-coin payments a second on that Zen 5, in three alternating runs, the thread took 15.3, 16.8 and 15.6 µs a payment before, and 13.3, 12.9
+and 13.0 after. Release 0.1.0 took 15.0, 13.9 and 14.2. We did not build one task for a whole batch. It would rewrite every operation, for perhaps 3% of the bank.
+
+## The store
+
+A look-up asked each run's filter in turn, through a closure that was not inlined, so its cache misses did not overlap as we had thought. Now the lines
+of 32 keys are listed, loaded and then tested. Filling one engine with 24 million records, both builds at once, twice:
+
+| ns a record | Before | After |
+|---|--:|--:|
+| Filters, in look-ups | 223, 212 | 101, 90 |
+| In all, with flushes and merges | 831, 740 | 726, 636 |
+
+With 500 million records in each store, five cores cleared 20,200, 23,200 and 22,300 wallet-shaped payments a second of 24,000 offered. Empty, in turn with
+those runs, they cleared 23,400, 23,000 and 23,000. The runs lasted 12 s, and all files fitted in the page cache. The difference is mostly merges.
+
+## Locked coins
+
+Timing every operation showed one gap: each BIP-340 check cost over 30 µs in the library, four times the rest of a coin. The engine already had
+s·G − e·P, for checking proofs. So all pairs of key and signature in a batch go through that, and a lock's logic looks its verdicts up. Whatever the
+engine has no verdict on goes to the library when it is needed: small batches, numbers out of range, and exceptional cases. A client can force one of those, which
+costs the batch what it cost before and one pass of the engine. No secret is involved. A model that had not written it read it, and found no fault.
+
+In two alternating runs, a swap of 1,000 locked coins went from 62 and 47 ms to 33 and 32. One of plain coins took 18. Most of what is left is probably
+parsing each key again in the library, and reading the secrets' JSON.
+
+## Without IFMA
+
+Five cores of the Zen 5 in overload, in three alternating runs of 4 s. Release 0.1.0 cannot be told to leave IFMA alone, so the library's row is this
+release before these changes, with `--arithmetic library`.
+
+| Cleared a second | One-coin | Wallet-shaped |
+|---|--:|--:|
+| The library | 13,900, 12,400, 11,900 | 2,900, 2,700, 3,100 |
+| AVX2 | 54,700, 47,200, 52,500 | 11,600, 12,600, 13,200 |
+| Ratio of medians | 4.2 | 4.3 |
+
+## What failed, or was only counted
+
+| Idea | Result |
+|---|---|
+| Load a filter's lines ahead when filling it | 42 and 45 ns a record, with it or without. We suspect the walks of nested page tables. |
+| Never give memory back to the system | No fewer fresh pages in a store. Most are the page cache's. |
+| Merges at niceness 19 and flushes at 5 | p99 of 249 and 187 ms, against 99 and 545, in runs of 50 s at 94% load. The host's own spells were larger than any effect. |
+| Cryptography at niceness 0 | The same near the ceiling. Medians of 4.0 and 7.2 ms, against 5.3 and 7.4, at 20,000 a second on five cores. |
+| Fewer copies around the hashes and drafts | 15.22 µs a coin against 15.37. Not worth touching the hashes for. |
+| Counted: weighted sums in affine form | 3% of cryptography. In the audit, two equal outputs would be an exceptional case that a client can cause. |
+| Counted: two combs, or four or six teeth | All within 4% of the products of today's comb. |
+| Counted: sixteen lanes of SHA-256 for drafts, with the library's in the audit | 2 to 3% of cryptography, for a second SHA-256. |
+| Not tried: direct IO for runs and spare segments | Recent retries and the log's appends would have to read from the disk. |
+
+## Wrong guesses
+
+- We set out to halve the cost behind the gateway, and removed about a tenth. The engine's kernels are bound by the multiplier, and the rest is spread over
+  dozens of things that each cost 1% or less.
+- Fresh pages looked like 3 to 6% of the bank in runs of 5 s. After 30 s they were under 1%: a young log is still filling its first segments.
+- The largest item left is wake-ups. At 94% load a wallet-shaped payment caused 1.5 switches of thread, against 0.6 in overload. Many are for gateways' small
+  messages, which a signer only holds.

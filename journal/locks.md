@@ -67,7 +67,7 @@ On one busy core of an Intel Xeon, one run each:
 | One coin with a payee's key and a refund key | 90 µs |
 | The most work allowed | 202 ms |
 
-The last figure is still long for a signer that has small payments waiting. BIP-340 checks are not batched.
+The last figure was long for a signer that has small payments waiting. BIP-340 checks have [since been batched](cost-of-a-coin.md#locked-coins).
 
 ## Checks
 
