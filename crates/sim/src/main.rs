@@ -9,7 +9,7 @@ use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
-use tallow_sim::{Crowd, Disaster, Market, Report, Setup, Trial, run_with};
+use tallow_sim::{Breach, Crowd, Disaster, Market, Report, Setup, Trial, run_with};
 use tracing::Level;
 
 /// Runs the bank's real logic under simulated faults. Exits with 0 only if every seed passes.
@@ -27,6 +27,9 @@ struct Options {
     /// Times the bank under load, in these trials by turns [default: all]. Prints what each seed measured.
     #[arg(long, value_name = "TRIAL", num_args = 0.., value_delimiter = ',', conflicts_with_all = ["market", "disaster"])]
     load: Option<Vec<Trial>>,
+    /// Still exits with 0 if so many trials only miss a bound on time. A collapse or a wrong answer never passes.
+    #[arg(long, value_name = "COUNT", default_value_t = 0, requires = "load")]
+    slow_max: u64,
     /// How many seeds to run at once [default: one for each core].
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -54,6 +57,8 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
 struct Tally {
     seeds: u64,
     failed: u64,
+    /// How many of those only missed a bound on time.
+    slow: u64,
     spends: usize,
     faults: usize,
     elapsed: Duration,
@@ -70,6 +75,7 @@ impl Tally {
         report.figures.iter().try_for_each(|figures| writeln!(io::stdout(), "seed {seed}: {figures}"))?;
         if let Some(violation) = report.violation {
             self.failed += 1;
+            self.slow += u64::from(violation.breach == Breach::Slow);
             writeln!(io::stdout(), "seed {seed} failed at {:.3?}: {violation}", report.elapsed)?;
         }
         for (name, count) in report.coverage.0 {
@@ -134,7 +140,7 @@ fn search(options: &Options) -> io::Result<ExitCode> {
         io::Result::Ok(())
     })?;
 
-    let Tally { seeds, failed, spends, faults, elapsed, paths } = tally;
+    let Tally { seeds, failed, slow, spends, faults, elapsed, paths } = tally;
     let mut out = io::stdout();
     if options.coverage {
         writeln!(out, "{:>8} {:>12}  path", "seeds", "times")?;
@@ -145,7 +151,7 @@ fn search(options: &Options) -> io::Result<ExitCode> {
         out,
         "{seeds} seeds, {failed} failed: {spends} spends, {faults} faults, {elapsed:.0?} simulated in {took:.1?}"
     )?;
-    if failed == 0 {
+    if failed == slow && slow <= options.slow_max {
         return Ok(ExitCode::SUCCESS);
     }
     writeln!(out, "To replay one: tallow-sim SEED --trace")?;
