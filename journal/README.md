@@ -71,6 +71,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Flow control](flow-control.md)
 - [Dispatch and failover](dispatch-and-failover.md)
 - [One window, and one rule for late](windows-and-lateness.md)
+- [Where a starved bank lost its work](starved-parts.md)
 - [What HTTP costs](http-cost.md)
 - [Settling a payment](settling-a-payment.md)
 - [A market whose users lose their wallets and cheat](market.md)

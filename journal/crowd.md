@@ -95,7 +95,7 @@ We reproduced it with forgeries by holding a whole bank to two cores. In one run
 `--arithmetic portable` and `library`. On eight cores the four were 11, 33, 56 and 61. Large swaps and notices did better than in 0.2.0 with IFMA: 97 and 19 ms against 261 and 110.
 
 We guessed that the payments' windows had collapsed, but the gateway's queue of payments was empty in each of 20 samples. The seconds are the payer's own backlog: its 48 connections cleared about 600 a second, so
-each payment took about 80 ms. A signer cannot tell a suspect's swap from a payment, so they wait in the same lines. We have not tried telling it.
+each payment took about 80 ms. A signer cannot tell a suspect's swap from a payment, so they wait in the same lines. [Telling it](starved-parts.md#floods-on-slow-signers) was not enough, but threads of their own were.
 
 ## What remains
 
