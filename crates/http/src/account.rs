@@ -74,6 +74,13 @@ impl Account {
         self.requests > 0 || self.unsent_bytes > 0 || self.meter.is_blocked
     }
 
+    /// Notes that it joins a line. A client may connect long before it speaks, and its wait at the door begins only then.
+    pub(crate) fn note_ready(&mut self, now: Instant) {
+        if self.kind == Kind::Newcomer && self.is_between_requests() {
+            self.since = now;
+        }
+    }
+
     pub(crate) fn line(&self, credits: &Credits) -> Line {
         match self.kind {
             Kind::Proxy => Line::Front,
@@ -135,6 +142,15 @@ mod tests {
     fn a_request_that_ends_a_long_silence_is_not_taken_for_a_stalled_one() {
         let credits = Credits::default();
         assert_eq!([false, true].map(|is_ready| judge(&credits, is_ready).0), [Use::Idle, Use::Active]);
+    }
+
+    #[test]
+    fn a_newcomer_is_slow_once_it_has_waited_at_the_door_and_not_for_having_connected_early() {
+        let (credits, opened) = (Credits::default(), Instant::now());
+        let mut account = Account::new(Caller::default(), Kind::Newcomer, 30 << 10, opened);
+        account.note_ready(opened + 60 * GRACE);
+        let at = |graces| Judging { now: opened + graces * GRACE, grace: GRACE, credits: &credits };
+        assert_eq!([60, 61].map(|graces| account.holding((), 0, true, &at(graces)).0), [Use::Active, Use::Slow]);
     }
 
     #[test]

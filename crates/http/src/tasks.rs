@@ -256,6 +256,9 @@ impl Tasks {
         let (mut tasks, mut lines) = (self.tasks.borrow_mut(), self.lines.borrow_mut());
         for id in self.woken.lock().drain(..) {
             if let Some(Task { account, spot, .. }) = tasks.get_mut(id) {
+                if spot.is_none() {
+                    account.note_ready(self.now());
+                }
                 *spot = Some(lines.join(account.line(credits), *spot, account.caller, id));
             }
         }
