@@ -39,8 +39,8 @@ It has a price, and it bends our rule against waiting for a batch. On 3 signing 
 
 The small bank did best at 1 ms. The large one had its two best minutes at 2 ms (53 and 68, against 155 and 262), so a node with
 more than 24 links writes at half the pace. That last step is not confirmed: by the time it ran, the hosts were taking two to
-three times as much of the processors, and everything was slow, even 200,000 a second on 6 machines. It should be measured again,
-in alternation with no pacing at all, on quiet machines with a real network, where packets cost less.
+three times as much of the processors, and everything was slow, even 200,000 a second on 6 machines. It [has been measured since](tail.md#the-designs),
+though not on a real network, where packets cost less.
 
 The leader used to shed its own zone's stores above 80 MB/s of log. A million payments are 77 MB/s, so it was still sending
 230 MB/s, on a link that carries about 300. The threshold is now 40. That takes a third of its bytes away by arithmetic; the noise
