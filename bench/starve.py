@@ -27,7 +27,7 @@ BURST_SECONDS = 6
 CALM_SECONDS = 5
 # Few enough that none is shed, and enough to keep a starved bank full.
 IN_FLIGHT = 1536
-# A generator uses all the streams of one connection before the next, so with many streams it loads one gateway at a time.
+# A generator fills one connection before the next, so with many streams it loads one gateway at a time.
 STREAMS = 16
 # The steady load and a burst each have room for this many payments, which is several seconds of a starved bank's work.
 STEADY_IN_FLIGHT = 6144
