@@ -56,8 +56,19 @@ A fixed 31 left seed 893 failing. The price is five round trips or more in place
 collapse, wallets sent about 2.5 times as many restores. The sample is small.
 
 One of the next 5,000 seeds still fell behind, and could not catch up, because each rotation gave every wallet one more query to repeat beside the
-others. By the end the bank turned away 640 restores a second and answered 18. A wallet's queries now take turns, so its load no longer grows
-with its backlog. We gave that seed's bank to 72 others. None got stuck either way, but unanswered restores fell from 51,816 to 28,562.
+others. By the end the bank turned away 640 restores a second and answered 18.
+
+We first made all of a wallet's queries take turns. Another seed then ran out of time, since a wallet that returns after nine rotations needed
+45 round trips in a row on bad links. So we gave each of those two banks to 72 other seeds.
+
+| A wallet's queries in flight | Unanswered restores at the bank that fell behind | Seeds out of time at the other |
+|---|--:|--:|
+| All | 50,271 | 0 |
+| One | 27,358 | 6 |
+| Three | 43,949 | 1 |
+| Those that began together, oldest first (chosen) | 31,055 | 0, and 0 of 72 more |
+
+None of the 72 got stuck at the first bank under any rule, so the evidence there is the load, and not a cure that we saw.
 
 ## What is left
 
