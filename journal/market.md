@@ -149,3 +149,12 @@ A change to any role shifts the draws, so a seed fails only near the commit at w
 
 Of the mutants above only `RandomCoinsAreMoved` has been hunted again, and seed 14 catches it. The new `InvoiceOutlivesKeyset` and
 `CopyKnowsItsOwn` fail seed 0.
+
+## The last searches for 0.3.0
+
+Two of 5,000 seeds failed shortly before `394a177`. All 5,000 then passed at `e091afb`.
+
+| Seed | Whose | Cause |
+|---|---|---|
+| 1221 | The market's | A user who never refreshes had coins expire in the 0.4 s between the count and the closing proof. Such coins now need no proof. |
+| 3451 | The wallet's | Its queries after rotations [piled up](slow-bank.md#the-query-after-a-rotation) at a slow bank. |
