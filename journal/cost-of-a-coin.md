@@ -18,7 +18,8 @@ positions, which needed 25 terms for 114 bits and 10 for 60. Now its terms fall 
 | Is each as likely as any other? | Yes, exactly, if SHA-256 of a secret seed is random. The h places are drawn one at a time from 127 − h, again if taken. Moving the i-th lowest up by i maps such sets one to one onto sets of positions with no two adjacent. Every draw throws away the bytes that would favour some values. |
 | Does timing show more? | Drawing now takes a time that depends on the weights. They were already public once drawn, and are used once. No secret meets new code. |
 
-A model that had not written the change checked each of these arguments, and the tests that changed with them, and found nothing wrong.
+A model that had not written the change checked each of these arguments, and the tests that changed with them, and found nothing wrong. The `leakage`
+example then gave |t| of at most 1.1 on IFMA, AVX-512F and AVX2, against 3,505 for its control. It was stopped before the portable field.
 
 On one core of the Zen 4, the best of 30 passes at batches of 256 and five keys went from 16.8 µs a coin to 15.8. Verifying went from 2.7 to 2.3, and with
 twenty uneven keys from 3.3 to 2.9. On a Zen 5, three runs gave 11.9, 13.4 and 11.6 before and 11.6, 15.1 and 11.0 after, and with AVX2 47, 49 and 48
@@ -40,6 +41,18 @@ estimate of a rate is gone. These are single runs of 25,000 wallet-shaped paymen
 | Half, 10 ms, 1,024 | 185 | 75 | 40, 161 |
 
 The host slowed during a second round, which told nothing. Larger batches save 2% at most, so we kept the shortest hold.
+
+The hold must not cost a quiet bank its median. These are medians in ms, on seven cores of the same machine, whose speed changed between rounds:
+
+| One-coin payments a second | Release 0.1.0 | With these changes |
+|---|--:|--:|
+| 100, in turn | 2.8, 2.7, 3.1 | 3.2, 3.1, 3.0 |
+| 100, both banks at once, on a later build | 2.7, 3.6, 3.6 | 2.7, 3.7, 3.7 |
+| 20,000, in turn | 3.3, 3.3, 4.2 | 3.6, 6.0, 4.2 |
+| 20,000, in turn, on that later build | 6.7, 7.9, 6.9 | 7.3, 7.6, 6.8 |
+
+So it is level or slightly worse, and this host could not tell which. Nobody is held at 100 a second. At 20,000, p99 of the first second was 38 to 79 ms
+against 5 to 38, and we did not find out why.
 
 ## The signer's own thread
 
@@ -103,7 +116,8 @@ release before these changes, with `--arithmetic library`.
 
 ## Wrong guesses
 
-- We set out to halve the cost behind the gateway, and removed about a tenth. The engine's kernels are bound by the multiplier, and the rest is spread over
+- We set out to halve the cost behind the gateway, and removed about a tenth at most. Against 0.1.0, a wallet-shaped payment near the ceiling cost
+  265, 240 and 240 µs against 302, 298 and 238, in alternating runs. The engine's kernels are bound by the multiplier, and the rest is spread over
   dozens of things that each cost 1% or less.
 - Fresh pages looked like 3 to 6% of the bank in runs of 5 s. After 30 s they were under 1%: a young log is still filling its first segments.
 - The largest item left is wake-ups. At 94% load a wallet-shaped payment caused 1.5 switches of thread, against 0.6 in overload. Many are for gateways' small
