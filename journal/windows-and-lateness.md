@@ -31,12 +31,34 @@ Real sizes are far larger, but the rule is general: nothing may queue between a 
 
 A store no longer defends a payment from a flood of other payments' reads. Only the signers' windows do.
 
-The cuts were made and measured together, not one by one. The old design is the release 0.2.0.
+The cuts were made together, and [measured one by one](#each-cut) afterwards.
 
 **The store's pace stayed.** We deleted it, and in the test with flushes of 2 s the half seconds cleared 4,400, 7,000, 0, 0, 4,200, 16,800, 1,800
 and 0, against about 2,900 each. A store whose flushes are behind answers at once, so no window sees anything until it stops.
 
 **A lane's share stayed** too. Without it a flood of queries took over a third of slow model signers, since every lane's window has a floor.
+
+## Each cut
+
+We gave the [old design](../experiments/credit/README.md) a switch for each mechanism, and ran the same 16 simulated trials with each turned off. These are the shares of its best, in %, that a starved
+bank cleared in four seeds. A dash is a seed that had not finished after 90 s of real time.
+
+| Design | Starved stores | Starved sequencers | Collapses |
+|---|---|---|--:|
+| Credit, whole | 57, 85, 73, 94 | 10, 18, 4, 3 | 6 |
+| Without the stores' credit | 57, 85, 76, 94 | The same | 6 |
+| Without the leader's credit, or the cap on bytes | The same | The same | 6 |
+| Without the pause when busy, or newest first | –, 85, 73, 94 | The same | 5 |
+| Without the budget for reads | –, **66, 55**, 94 | The same | 6 |
+| Without the retry probe | The same | 10, 14, 4, 6 | 6 |
+| Without the gateway's hedges | –, 75, 92, 56 | 14, 8, 4, 8 | 6 |
+| Without a lane's limits | –, 82, 77, 95 | The same | 5 |
+| **Windows and lateness**, with [the later mends](starved-parts.md) | 97, 95, 98, 95 | 107, 99, 100, 86 | 0 |
+
+Starved signers cleared 96 to 98% in every old row, and 99 to 101 now. A paused or cut-off signer cost 179 to 187 ms in every old row, and a paused or deaf one 39 to 58 now.
+
+Only the budget for reads clearly earned its place, and a copy's needing room in a window does that job. But these trials run at 1,000 payments a second, so fixed sizes such as credit hardly bind. They have
+few retries and no floods, which the probe and a lane's limits were for. On real processes the loss of a lane's limits [did hurt](starved-parts.md#floods-on-slow-signers), and the storm of lost replies clears without the probe.
 
 ## Late
 
@@ -92,11 +114,8 @@ In one run of `bench/starve.py` on that machine, starved stores cleared **79 and
 
 ## What remains
 
-The real figures above miss their targets where the simulator meets them, and we have not found out how much of that is the busy machine. With slow
-syncs a payment can wait for two in a row, which is close to the bound of 250 ms, so the windows may be shrinking when they should grow.
-
-Starved sequencers clear 64 to 82%. The leader reports no queue, so only the bound of 250 ms holds work back, and its turns grow as long. A lower
-bound would starve a bank with slow syncs. We have not tried having the leader report the length of its turns, which would tell the two apart.
+With slow syncs a payment can wait for two in a row, which is close to the bound of 250 ms, so the windows may be shrinking when they should grow.
+[Where a starved bank lost its work](starved-parts.md) takes up the starved parts, on quiet machines.
 
 ## A gateway that is cut off
 
