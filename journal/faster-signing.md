@@ -57,4 +57,16 @@ more than they could clear, in three alternating runs of 3 s on a host at load 2
 | The engine and the four changes | 73, 82, 68 | 101, 86, 108 | 31, 26, 31 |
 | And the hold | 81, 78, 76 | 91, 86, 84 | 28, 25, 24 |
 
-The gateway is now the largest part, at 34 to 36 µs. Not yet tried here: fat LTO, one task for a whole batch, and fewer gateway threads.
+The gateway was then [the largest part](http-cost.md#cold-memory), at 34 to 36 µs.
+
+## One unit of code
+
+Fat LTO with one codegen unit, on five cores of a rented machine, in overload. These are µs for a one-coin payment in alternating runs of 4 s:
+
+| | Thin LTO | Fat |
+|---|---|---|
+| HTTP/1.1 | 54.0, 57.1 | 51.6, 56.9 |
+| HTTP/2 | 40.6, 44.5 | 33.5, 39.2 |
+
+Single runs there differ by 15%, but a prototype on a quieter host had found 8% too. A release build takes about three times as long. We did not take
+`panic = "abort"`, since the simulator catches panics to report their seeds.

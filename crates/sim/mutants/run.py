@@ -77,6 +77,7 @@ def cargo(verb: str, arguments: list[str], tree: Path, threads: int) -> subproce
     settings = {
         "CARGO_TARGET_DIR": str(SCRATCH / "target"),
         "CARGO_PROFILE_RELEASE_LTO": "off",
+        "CARGO_PROFILE_RELEASE_CODEGEN_UNITS": "16",
         "CARGO_PROFILE_RELEASE_INCREMENTAL": "true",
         "RUSTFLAGS": "--allow warnings",
     }
