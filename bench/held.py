@@ -42,7 +42,7 @@ def listed(times: list[float]) -> str:
     return ", ".join(f"{time:.0f}" for time in times)
 
 
-def load(options: argparse.Namespace, release: Release, arguments: str) -> Any:
+def load(options: argparse.Namespace, release: Release, arguments: str) -> dict[str, Any]:
     """Runs `tallow load` against a new bank, and returns its report."""
     program, *flags = shlex.split(release.command)
     # The working directory is on a real disk, which the system's temporary folder may not be.
@@ -54,7 +54,7 @@ def load(options: argparse.Namespace, release: Release, arguments: str) -> Any:
             done = subprocess.run(command, capture_output=True, text=True)
             if done.returncode:
                 raise RuntimeError(f"{shlex.join(command)}\n{done.stdout}{done.stderr[-2000:]}")
-        return json.loads((folder / "report.json").read_text())
+        return dict(json.loads((folder / "report.json").read_text()))
 
 
 def compare(options: argparse.Namespace, case: str) -> None:

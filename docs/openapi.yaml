@@ -371,7 +371,7 @@ paths:
   /v1/treasury/doubtful:
     post:
       operationId: doubtfulPayouts
-      summary: For the core system, read the payouts that were owed when history was lost.
+      summary: For the core system, read the payouts up to a number that were owed when history was lost.
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/FeedQuery" } } }

@@ -124,4 +124,7 @@ The list is one field of the loss's record, at most 10,000 payouts and usually a
 field in two messages and a kind of doubt. Its price is one more step for the core system after a loss, beside sending its deposits again. The
 simulated one takes that step, and the judge still demands that every surviving melt is paid under exactly one number.
 
+The first list held every doubtful payout, and so also those that the reader had yet to meet in the feed. Read before the feed, it had 201 of 363
+paid twice on real processes. The simulated reader had always read it last. The list now takes the reader's number, and holds only what lies behind it.
+
 Deposit numbers in an uncommitted tail can still be used twice. That costs no money, since a deposit is minted by its request and not by its number.

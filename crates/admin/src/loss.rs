@@ -57,7 +57,7 @@ pub(crate) fn describe_doubtful(count: usize) -> String {
     }
     format!(
         "\nDoubtful payouts: {count}. They were owed at the loss, and your core system may pass over them. \
-         `tallow treasury doubtful` lists them: pay each whose quote it does not have."
+         `tallow treasury doubtful --after NUMBER` lists those up to its last number: pay each whose quote it does not have."
     )
 }
 

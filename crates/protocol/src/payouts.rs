@@ -52,12 +52,12 @@ impl BorshDeserialize for FeedGap {
     }
 }
 
-/// Where a reader stands in a list of payouts: after this number.
+/// Which payouts a reader wants, given the last number that it has. None is in both lists, so none is paid from both.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum PayoutCursor {
-    /// In the feed.
+    /// Those of the feed after that number.
     Owed(u64),
-    /// Among the [doubtful](FeedGap::doubtful) ones.
+    /// The [doubtful](FeedGap::doubtful) ones up to that number, highest first.
     Doubtful(u64),
 }
 
@@ -68,7 +68,7 @@ impl PayoutCursor {
 
 impl Ledger {
     /// The [doubtful](FeedGap::doubtful) payouts of every loss, in order of number.
-    pub fn doubtful_payouts(&self) -> impl Iterator<Item = &(u64, MeltQuote)> {
+    pub fn doubtful_payouts(&self) -> impl DoubleEndedIterator<Item = &(u64, MeltQuote)> {
         self.losses.iter().flat_map(|loss| &loss.feed_gap.doubtful)
     }
 
@@ -79,29 +79,29 @@ impl Ledger {
     }
 
     fn last_doubtful_payout(&self) -> u64 {
-        self.doubtful_payouts().last().map_or(0, |(number, _)| *number)
+        self.doubtful_payouts().next_back().map_or(0, |(number, _)| *number)
     }
 
     /// The next payouts of a list.
     pub fn payout_page(&self, cursor: PayoutCursor) -> PayoutPage {
         match cursor {
             PayoutCursor::Owed(after) => self.payouts.page(after),
-            PayoutCursor::Doubtful(after) => {
-                let payouts = list_after(after, self.doubtful_payouts());
+            PayoutCursor::Doubtful(through) => {
+                let payouts = list(self.doubtful_payouts().rev().filter(|(number, _)| *number <= through));
                 PayoutPage { payouts, acknowledged: 0, last: self.last_doubtful_payout() }
             }
         }
     }
 }
 
-fn list_after<'a>(after: u64, payouts: impl Iterator<Item = &'a (u64, MeltQuote)>) -> Vec<Payout> {
+fn list<'a>(payouts: impl Iterator<Item = &'a (u64, MeltQuote)>) -> Vec<Payout> {
     let payout = |(number, quote): &(u64, MeltQuote)| Payout {
         number: *number,
         amount: quote.amount,
         destination: quote.destination.clone(),
         quote: quote.clone(),
     };
-    payouts.filter(|(number, _)| *number > after).take(PAGE_ITEMS_MAX).map(payout).collect()
+    payouts.take(PAGE_ITEMS_MAX).map(payout).collect()
 }
 
 /// The payout feed.
@@ -139,7 +139,7 @@ impl Payouts {
     }
 
     fn page(&self, after: u64) -> PayoutPage {
-        let payouts = list_after(after, self.owed.iter());
+        let payouts = list(self.owed.iter().filter(|(number, _)| *number > after));
         PayoutPage { payouts, acknowledged: self.acknowledged, last: self.last }
     }
 

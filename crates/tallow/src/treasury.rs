@@ -6,10 +6,10 @@ use anyhow::{Result, bail, ensure};
 use clap::Subcommand;
 use std::process::ExitCode;
 use tallow_cashu::Code;
-use tallow_cashu::treasury::{DepositRequest, Gap, PayoutPage};
+use tallow_cashu::treasury::{DepositRequest, Gap};
 use tallow_setup::BankFolder;
 use tallow_wallet::cli::{EXIT_NOT_KNOWN_YET, EXIT_REFUSED};
-use tallow_wallet::{Client, CoreSystem, Failure, Outcome};
+use tallow_wallet::{Client, CoreSystem, Failure};
 
 /// The payment has funded another request, so its money must not be given back.
 const EXIT_PAYMENT_REUSED: u8 = 5;
@@ -50,7 +50,11 @@ pub enum Order {
     ///
     /// Pay each whose quote your core system does not have. Match by quote, since lost history may have given the
     /// same number to another payout.
-    Doubtful,
+    Doubtful {
+        /// The number of the last payout that you have from the feed, as for `payouts`
+        #[arg(long)]
+        after: u64,
+    },
     /// Let the bank forget the payouts that you have taken over
     Acknowledge {
         /// The number of the last of them
@@ -87,8 +91,8 @@ fn carry_out(core: &CoreSystem, order: &Order) -> Result<()> {
         Order::Deposit { request, ref payment } => Ok(core.deposit(request, payment).into_result()?),
         Order::Cancel { request } => Ok(core.cancel(request).into_result()?),
         Order::Deposits { after } => print_deposits(core, after),
-        Order::Payouts { after } => print_payouts(|after| core.payouts(after), after),
-        Order::Doubtful => print_payouts(|after| core.doubtful_payouts(after), 0),
+        Order::Payouts { after } => print_payouts(core, after),
+        Order::Doubtful { after } => print_doubtful(core, after),
         Order::Acknowledge { through } => Ok(core.acknowledge(through).into_result()?),
     }
 }
@@ -113,9 +117,18 @@ fn print_deposits(core: &CoreSystem, after: u64) -> Result<()> {
     Ok(())
 }
 
-fn print_payouts(read: impl Fn(u64) -> Outcome<PayoutPage>, mut after: u64) -> Result<()> {
+fn print_doubtful(core: &CoreSystem, mut after: u64) -> Result<()> {
     loop {
-        let page = read(after).into_result()?;
+        let page = core.doubtful_payouts(after).into_result()?;
+        page.payouts.iter().try_for_each(|payout| print(serde_json::to_string(payout)?))?;
+        let Some(lowest) = page.payouts.last() else { return Ok(()) };
+        after = lowest.number - 1;
+    }
+}
+
+fn print_payouts(core: &CoreSystem, mut after: u64) -> Result<()> {
+    loop {
+        let page = core.payouts(after).into_result()?;
         ensure!(after <= page.last, "there is no payout {after}: the last is number {}", page.last);
         for payout in &page.payouts {
             print(serde_json::to_string(payout)?)?;

@@ -60,8 +60,8 @@ impl CoreSystem<'_> {
         self.page("/v1/treasury/payouts", &self.payout_query(after), |page: &PayoutPage| page.digest(after))
     }
 
-    /// The next payouts after a number that were owed when history was lost, so that a reader of the feed may have passed
-    /// over them. Pay each whose quote you do not have. A page that the bank has not signed is no answer.
+    /// The payouts that were owed when history was lost, and that a reader of the feed who resumes `after` this number has
+    /// left behind, highest first. Pay each whose quote you do not have. A page that the bank has not signed is no answer.
     pub fn doubtful_payouts(&self, after: u64) -> Outcome<PayoutPage> {
         let query = self.payout_query(after);
         self.page("/v1/treasury/doubtful", &query, |page: &PayoutPage| page.doubtful_digest(&query))

@@ -94,8 +94,9 @@ pub(super) enum Question {
         after: u64,
         key: Point,
     },
-    /// All the doubtful payouts, which never fill a page here.
+    /// The doubtful payouts never fill a page here.
     Doubtful {
+        after: u64,
         key: Point,
     },
     Acknowledge {

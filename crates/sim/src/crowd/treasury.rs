@@ -130,7 +130,11 @@ impl Crowd {
     pub(super) fn take_payouts(&mut self, world: &mut World, page: &PayoutPage, insist: bool) {
         self.read_deposits(world, insist);
         if insist && !world.log().ledger().losses.is_empty() {
-            self.ask(world, Question::Doubtful { key: Hex(world.treasury_key().public()) }, true);
+            self.ask(
+                world,
+                Question::Doubtful { after: self.payouts_read, key: Hex(world.treasury_key().public()) },
+                true,
+            );
         }
         let Some(last) = page.payouts.last() else { return };
         self.payouts_read = self.payouts_read.max(last.number);

@@ -21,7 +21,7 @@ pub(super) fn call(question: &mut Question, spends: &[Spend], world: &mut World)
         Question::Quote(spend) => treasury::quote_call(&spends[*spend].form),
         Question::Deposits { after, key } => treasury::deposits_call(*after, key, world),
         Question::Payouts { after, key } => treasury::payouts_call("/v1/treasury/payouts", *after, key, world),
-        Question::Doubtful { key } => treasury::payouts_call("/v1/treasury/doubtful", 0, key, world),
+        Question::Doubtful { after, key } => treasury::payouts_call("/v1/treasury/doubtful", *after, key, world),
         Question::Acknowledge { through, key } => treasury::acknowledge_call(*through, key, world),
     }
 }

@@ -237,10 +237,12 @@ fn a_payout_that_lost_history_led_the_reader_past_is_kept_for_it() {
     assert_eq!(amounts, [20]);
     victims.backups = later;
     assert!(recover(&mut victims).contains("Doubtful payouts: 1."));
+    // A reader that has yet to reach the payout gets it from the feed alone.
+    assert_eq!(["payouts", "doubtful"].map(|list| lines(&["treasury", list, "--after=0"]).len()), [1, 0]);
     melt(&bank, &coins[2]);
     assert_eq!(read(last).0, [30]);
 
-    let doubtful = lines(&["treasury", "doubtful"]);
+    let doubtful = lines(&["treasury", "doubtful", &format!("--after={last}")]);
     assert_eq!(Vec::from_iter(doubtful.iter().map(|it| (&it["number"], &it["amount"]))), [(&json!(1), &json!(10))]);
     assert_eq!([&money(&bank)["doubtful_payouts"], &bank.status()["doubtful_payouts"]], [1; 2]);
 }

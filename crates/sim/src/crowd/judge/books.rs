@@ -84,7 +84,7 @@ impl Judge<'_> {
             Question::Acknowledge { through, .. } if refused.is(Code::Malformed) => self.lost.payouts.contains(through),
             Question::Deposits { key, .. }
             | Question::Payouts { key, .. }
-            | Question::Doubtful { key }
+            | Question::Doubtful { key, .. }
             | Question::Acknowledge { key, .. } => refused.is(Code::SignatureInvalid) && self.is_replaced(key),
             _ => false,
         };
