@@ -81,6 +81,21 @@ forgeries-by-proxy. The last lets payers skip the line and shortens a flood's ro
 At 20,000 honest payments a second, two alternating runs each, the gateway took 39 and 29 µs a payment before and 40 and 28 after over HTTP/1.1, and
 18 and 15 before and 16 and 16 after over HTTP/2. The machine was too busy to show a difference of less than a fifth.
 
+### With 10,000 payments a second
+
+Release 0.2.0 ran on one 8-core machine, with each gateway flooded for 6 s by clients that never pause. No payment failed in any.
+
+| Flood | Requests answered a second | Payments' p99, median and worst second |
+|---|--:|--:|
+| Forged one-coin swaps, 12,000 at a time | 116,000 | 120 and 504 ms |
+| Forged swaps of 1,000 coins | 330 | 170 and 496 ms |
+| Broken JSON of about 400 KB | 34,000 | 40 and 255 ms |
+| Status of one coin, 12,000 at a time | 78,000 | 80 and 199 ms |
+| Status of 1,000 coins | 310 | 120 and 408 ms |
+| Restores of 500 unsigned outputs | 430 | 150 and 512 ms |
+
+A flood took all spare capacity, so payments were slower than in a quiet bank, where p99 was 10 to 30 ms.
+
 ## What remains
 
 - A new connection cannot be told from a flood of new connections from its own address. Large swaps on new connections took up to 700 ms beside
