@@ -86,6 +86,22 @@ Stores keep their last 65,536 hashes, so they could have exposed the fork in 127
 The seeds under 100,000 are of commit `e9707a4`, but for 336 (`90af289`) and 51 (`e685c13`). Those from 1,000,000 are of `c1bac78`,
 those from 2,000,000 of `5960af4`, and those from 3,000,000 of `d96ad46`.
 
+## The searches
+
+Every seed had a disaster, and rival generations and process images had the largest shares.
+
+| Commit | Seeds | Failed |
+|---|--:|--:|
+| `fc0b79c` | 3,600 | 4 |
+| `c1bac78` | 53,600 | 8 |
+| `c92b89b`, with rival generations only, while hunting a mutant | 2,400 | 3 |
+| `5960af4` | about 50,000 | 11 |
+| `d96ad46` | 25,900 | 5 |
+
+We applied each fix to the commit at which its seed had failed, and saw the seed pass. The exceptions are 609 and 336, which only tests hold, two
+seeds at `c92b89b` whose traces showed causes that were mended already, and one of the operator's. The rate did not fall from one search to the next,
+so more such cases remain.
+
 ## The simulator's speed
 
 A profile of 12 seeds put about 45% of the time in libsecp256k1, and no other function above 4%. We saw no cheap gain that leaves runs identical.
