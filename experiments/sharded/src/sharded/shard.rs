@@ -124,7 +124,14 @@ impl Shard {
             Done::Read { from, id, answers } => {
                 let answers = answers.into_iter().map(|it| it.unwrap_or_else(|it| self.state.engine.finish_read(*it)));
                 let (queue_delay_micros, answers) = (0, answers.collect());
-                let reply = ReadReply { id, mark: Default::default(), position_after: 0, queue_delay_micros, held: Default::default(), answers };
+                let reply = ReadReply {
+                    id,
+                    mark: Default::default(),
+                    position_after: 0,
+                    queue_delay_micros,
+                    held: Default::default(),
+                    answers,
+                };
                 cx.reply(from, Note::ReadReply(reply));
             }
             Done::Engine(done) => self.state.engine.finish(*done).unwrap(),
