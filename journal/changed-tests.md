@@ -68,3 +68,72 @@ cases replace its two. The old vaults' tests now require a refused certificate, 
 
 `tallow-sim 51 --disaster resumed-process` fails on `e685c13`, with or without these changes. The judge credits a source on a rival entry
 with no records, though it has them and the stated loss is exact. That has [since been mended](forks-within-a-term.md#where-the-judge-was-wrong).
+
+## The second round
+
+Another such model checked the changes from `fc0b79c` to `bf56e0f`. It read the diff of the simulator's judge and operator, and of each
+test and benchmark that its author had listed. It searched the rest for removed tests, assertions and mutants.
+
+**No excuse was found to hide a wrong answer in a run without a disaster.** Three are wider than their reasons, and one test has a blind spot.
+
+To see how much rests on the excuses, five were narrowed or removed at `16ac68e`, for 120 seeds of each of seven disasters. Four were removed at
+`bf56e0f`, for 400 seeds of each of three. They are marked † below, and all 2,040 runs passed. That shows only that they are rarely
+needed. The seeds that led to them were not played again, and the other verdicts rest on reading.
+
+### Looser than they should be
+
+| Change | Why | What would do |
+|---|---|---|
+| † A node that gets a reply from a higher incarnation than the sender's present one is out of reach. | The promises excuse only a life that nobody in reach knew of. The judge does not ask who knew, and excuses the receiver for every fork. The rule applied to 357 messages in 400 seeds of `late-news`, and no seed needed it. So it could hide a fault in the fencing of old lives, after two old disks. | Require that no store or signer in reach had heard of that incarnation. |
+| † A leader may commit for 0.5 s after it meets an old mark that differs only by hash. | Each higher mark starts that time again, so a witness whose marks keep rising excuses it without end. The case took 2 ms. It needs an image. At `bf56e0f` the manual says that a sequencer serves such a sender nothing, though it does until it has read the entry. | Time it from the first such mark, and state the delay. |
+| † An acknowledgement may be refused if a lost entry gave out its number. | It is excused even if the surviving feed has since reached that number. The promises allow only one past the feed's end. It needs lost history, and costs no money. | Require that too. |
+
+### The doubtful payouts
+
+`1fbb71e` deleted the test of cutting the log at a melt. Two of its four cases went rightly with the cut. The other two, a tail that is kept and
+a silent zone that makes the loss unknown, have tests of their own. A new test on real processes has a payout that the reader has passed.
+
+The simulated core system now reads the doubtful list, which is a looser test of the feed alone. That is right, since the manual demands that step,
+and the judge has since required every payout that was owed to be listed. But that reader takes the list only at the end, and the judge matches by
+melt. So it cannot see a payout paid from both lists, and [that was a real fault](promise-check-0.3.0.md#a-payout-that-was-paid-twice). One assertion in
+the test on real processes now guards it.
+
+### Looser, and right
+
+| Change | Where the limit is stated, or why |
+|---|---|
+| After an image, no records are demanded of the slots of a source that differs only by hash. A mark of that kind is not counted if every log in reach is trimmed past it. | The promises, on a term that is written twice |
+| After an image, entries that are sent once a recovery is planned are not its loss. | The promises, on a voter that lies. They are still judged as a fork. |
+| † A committed spend may get "already signed" from the other side of a fork. | A client does get a wrong refusal. It needs a fork that the judge has excused, and the other side must have spoken during the call. The promises list those forks, but name only the double spend as their cost. |
+| A branch counts as running until the recovery after its latest commit, not its first. | The promises, on a zone that was silent during a recovery |
+| † No records are demanded of a store that is past an earlier loss. | Recovery: such a node drops its data. The judge takes that position from the bank's own record. |
+| A mark of another generation stops a leader only if it comes in a poll. | Recovery: a rival stops nothing, and only a poll tells one from a successor. |
+| A signer is not blamed for what a store of a later generation tells it. | The same excuse as before, followed across generations |
+| A store may say "archived" for an epoch that its source's fork had archived. | The client gets a 503. The reason was at first false for outputs, and the judge still caught that double payment. |
+| The operator drops or redirects a task that lost history made impossible, and no zone is taken away while a replaced sequencer is listed. | Recovery: an operator's last changes may be undone. A lost zone in that state is no longer tried. |
+| Large swaps on new connections get 1 s beside `slow-headers` and `unfinished-messages`. | This undoes the first round's verdict in part. Both floods open thousands of connections a second. [Storms](../docs/storms.md#floods) states it, and marks the runs that miss 200 ms. Kept connections now get 200 ms beside every flood. |
+| Coins of a wallet that is never refreshed may expire between the market's count and its proof. | The promises: coins that are not spent in time expire. |
+| The ledger's benchmark allows for claims that a leader gave up on. | An error is no answer. It is exact without any, and the zones must agree. |
+
+### As strict, or stricter
+
+- **Stricter:** a source on a fork must hold the records from before it; the operator accepts only the stated loss; every owed payout is listed as
+  doubtful; each sync is charged, through two rolls of the log; and the weights' test counts how often each term is drawn.
+- **The judge learns sooner:** of a commit from a stamp that a follower has acknowledged, and of a lost proof from a reply to a poll. A store holds
+  "all history" only with complete slots.
+- **Set-up only:** 10 ms for messages to drain before a restore in the rivals' tests, and an address for each test of the server.
+- **Went with its mechanism:** the convoys' estimate of the rate. Their size has a new test, and the mutant stays.
+- **Not yet on the main branch:** simulated wallets die within 1,500 writes, not 600. That matches 2.6 times the writes for each payment, but it was changed
+  after seeds had failed, and 600 was not tried again. The upgrade test there only reads its state from another file.
+
+### Measurements that changed
+
+Their targets stand, but figures from before and after cannot be compared.
+
+| Change | Effect |
+|---|---|
+| The generator hedges only away from a silent gateway. | Easier on the bank: clients that copy every slow request are no longer tried. [Both sets of figures](failures-at-peak.md#the-full-rate) are kept. Its three tests cover more than the one that they replace. |
+| Vanished phones stay silent until the end, and their generators run at idle priority. | Easier: the recovery no longer includes their closes. A run now fails unless the crowd exceeds the best rate. |
+| The crowd's best rate can come from a control on the same cores. | Neither way. The control's rate is only ever corrected upwards. |
+| The starvation benchmark has 4 busy loops for signers, not 24, a longer lead-in, and bounded streams. | Easier, but it now fails unless the starved part is the limit. |
+| A simulated bank's best rate is a slope, not a count. | It removes an error of either sign. It is the best of several tries, so the target tends to fall a little. |

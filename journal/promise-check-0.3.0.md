@@ -4,6 +4,7 @@ This check was made by a model that wrote none of Tallow's code. It is no outsid
 documents promise, and whether anything that worked in 0.2.0 has stopped working.
 
 **No wrong answer was found.** One scenario failed on an alarm, one time bound was missed, and there were four faults in messages or documents.
+[A second round](#the-second-round), on later code, found no wrong answer either. It found one way to pay a payout twice, which is mended.
 
 Everything ran on loopback on one shared machine of 32 cores, with load averages of about 20 to 100. So the times say little about speed.
 
@@ -88,7 +89,7 @@ script without an upgrade, except for `treasury cancel`, which is new. No field 
 One false lead: a probe took 8.2 s to clear after a restart. It had drawn the paused zone's gateway four times in a row. For the same reason,
 the second recorder's waits say nothing while a gateway is paused.
 
-## What was not covered
+## What the first round did not cover
 
 - Chaos on `1c6dbbe`, which was left to `.ci/run`, and any later commit.
 - Real power cuts, reboots and separate machines. Unsynced writes survive a kill, so only the simulator and earlier runs test `fsync`.
@@ -96,3 +97,62 @@ the second recorder's waits say nothing while a gateway is paused.
 - Overload, storms, crowds of connections and the README's figures. The second recorder gives up within 5 s, and never met a 503.
 - In the second recorder: partitions, overlapping faults, locks, epochs, subscriptions, feeds' signatures and accepted losses.
 - Fees, public TLS, HTTP/2, proxies, systemd, stock wallets, upgrades from 0.1.0, and unlinkability.
+
+## The second round
+
+Another such model checked `bf56e0f`, and aimed at what had changed since `fc0b79c`. The build used thin link-time optimisation, which a release
+does not. The promises were those above that the second recorder checks, but for the leader's 500 ms, and these:
+
+| Promise | Stated in | What clients did |
+|---|---|---|
+| Each reply belongs to its request | HTTP/1.1 | They pipelined up to 16 mixed requests, some chunked, padded, split or with `Expect`. They left, reset, half-closed, or cut a body short. |
+| A wrong coin, note or witness gets 10001, and harms no good one | [Protocol](../docs/protocol.md#refusals) | They spoiled one or two inputs among up to 990, in 21 ways, and sent good spends to the same gateway at that moment. Some errors were pairs that cancel in a sum, and some signatures had an odd y. |
+| A lock opens only to its key | [Promises](../docs/promises.md#further-promises) | They spent 134,266 locked coins, and checked receipts with their witnesses. |
+| A melt that survives a loss is paid once | [Treasury](../docs/treasury.md#doubtful-payouts) | A core system followed the manual while every disk was restored, once or twice. |
+
+Five banks ran at load averages of about 10 to 70: three with IFMA, one with AVX-512 and one with AVX2. **All five records pass, and so does each audit.**
+
+| What | Count |
+|---|--:|
+| Requests recorded | 458,770 |
+| Answered with 200, 400, 503, or not at all | 291,414; 103,396; 83; 63,877 |
+| Operations that took effect | 107,593 |
+| Pipelined requests, and those whose reply was read | 126,017; 93,966 |
+| Spoiled spends, none of which was honoured | 23,846 |
+| Payments of `tallow load` beside them, at 2,000 a second, all cleared | 1,799,592 |
+| Faults, one at a time | 197 |
+
+The faults were those of the first round, with its long outage and recovery in one bank, and three new kinds:
+
+- **26 cuts** of a link, a zone or the leader's zone, for 2 to 6 s. A proxy on each link was frozen, and then woken or killed.
+- **25 kills as the log rolled,** of the leader or of all three sequencers. They were sent 0 to 2 ms after the spare file was renamed.
+- **12 stores with a disk from the bank's first seconds,** each killed again within 2 s of its start. In 8 the log had been trimmed past that disk.
+
+A separate script pipelined 1,440 requests, some with replies for 1,000 coins, to a reader that was slow. Each got its own reply, in order. A gateway
+that was stopped answered the 30 requests that it held, and closed their connections. 0.2.0 did the same in both.
+
+The checker caught all 12 doctored records, made from a trial run at `2e99e08`. The new ones were two pipelined replies exchanged, a quote for another's request,
+a bad witness honoured, and a good one refused.
+
+### A payout that was paid twice
+
+At `2e99e08` a doubtful payout that the reader had not reached was also in the feed. The manual said that the list could be read on any day, and did not
+say to match the feed by quote. A core system that read the list between a recovery and its next reading of the feed paid from both. Since `bf56e0f`
+the list holds only what lies behind the reader.
+
+| Commit | Restores | Read first | Melts that survived | Paid from the list | Paid twice | Unpaid |
+|---|--:|---|--:|--:|--:|--:|
+| `2e99e08` | 1 | List | 363 | 201 | **201** | 0 |
+| `2e99e08` | 2 | Feed | 640 | 270 | 0 | 0 |
+| `bf56e0f` | 1 | List | 1,206 | 0 | 0 | 0 |
+| `bf56e0f` | 2 | Feed | 2,597 | 1,365 | 0 | 0 |
+| `bf56e0f` | 2 | List | 2,596 | 1,412 | 0 | 0 |
+
+With the list's payments left out, that checker reports each of them as unpaid.
+
+### What it did not cover
+
+- Any bound on time. The recorder's own wallets wait at gateways that are cut off, so its gaps say little.
+- Power cuts. A kill keeps unsynced writes, so only the simulator tests that one sync is enough to begin a segment.
+- A store that returns from a fork, memory images, and the other promises across an accepted loss.
+- Overlapping faults, locktimes, several keys, HTLCs, epochs, subscriptions, TLS, HTTP/2, upgrades and `tallow chaos`.
