@@ -167,6 +167,11 @@ impl Log {
         ledger
     }
 
+    /// How far the payout feed had got just before a time.
+    pub(crate) fn last_payout_before(&self, at: Duration) -> u64 {
+        self.ledger_at(self.entries.partition_point(|logged| logged.at < at) as Position).payouts.last()
+    }
+
     /// The log as it was at an earlier position.
     pub(super) fn up_to(&self, position: Position) -> Self {
         let mut log = Self::new(self.view_at(0).clone(), self.time_error_max);

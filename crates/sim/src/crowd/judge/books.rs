@@ -1,7 +1,7 @@
 //! The checks on deposits, quotes and payouts.
 
 use super::{Judge, Testimony};
-use crate::crowd::history::{Answer, Booking, Form, Question};
+use crate::crowd::history::{Answer, Booking, Exchange, Form, Question};
 use crate::report::require;
 use crate::{Breach, Violation};
 use tallow_cashu::treasury::{PayoutPage, QuoteState};
@@ -77,11 +77,14 @@ impl Judge<'_> {
     }
 
     /// The core system is refused only for a replaced key, for a stale query that its own acknowledgement overtook, or
-    /// for acknowledging a payout that the bank has lost.
-    pub(super) fn check_core_refusal(&self, question: &Question, refused: &Refused) -> Result<(), Violation> {
+    /// for acknowledging a payout that the bank has lost, until its feed reaches that number again.
+    pub(super) fn check_core_refusal(&self, exchange: &Exchange, refused: &Refused) -> Result<(), Violation> {
+        let question = &exchange.question;
         let has_grounds = match question {
             Question::Payouts { after, .. } if refused.is(Code::Malformed) => *after < self.crowd.payouts_read,
-            Question::Acknowledge { through, .. } if refused.is(Code::Malformed) => self.lost.payouts.contains(through),
+            Question::Acknowledge { through, .. } if refused.is(Code::Malformed) => {
+                self.lost.payouts.contains(through) && self.world.log().last_payout_before(exchange.sent_at) < *through
+            }
             Question::Deposits { key, .. }
             | Question::Payouts { key, .. }
             | Question::Doubtful { key, .. }

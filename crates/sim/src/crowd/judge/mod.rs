@@ -232,7 +232,7 @@ impl Judge<'_> {
                     &Vec::from_iter(outputs.iter().map(|it| it.id)),
                     exchange.answered_at,
                 ) => {}
-            (question, Answer::Refused(refused)) => self.check_core_refusal(question, refused)?,
+            (_, Answer::Refused(refused)) => self.check_core_refusal(exchange, refused)?,
             (question, answer) => return Err(Breach::WrongAnswer.because(format!("{question:?} got {answer:?}"))),
         }
         Ok(Testimony { shown, denied })
