@@ -79,7 +79,8 @@ payments. The command now doubles a bound that rises while it looks, and the sim
 | 2610314 and 2590417, rival generation | A replacement of a sequencer was lost. The script then took a second zone away, or the operator replaced a node that was no longer listed. | Waits until that is mended, and replaces the one that is listed. |
 
 An independent check found two of these looser than we had meant. The half second began again at every higher mark. And any reply of a higher incarnation
-was excused, whoever had known of that life, which happened 357 times in 400 seeds that needed no excuse. Both are now as narrow as the table says.
+was excused, whoever had known of that life, which happened 357 times in 400 seeds that needed no excuse. A third excused a refused acknowledgement even after the feed had reached that number
+again. All three are now narrow, and every seed under 100,000 that draws a disaster still passes.
 
 The judge was also too weak once. Without the list of doubtful payouts, no melt went unpaid in 2,400 seeds with a rival generation. It now demands the
 list itself at every unknown loss, and that mutant fails the first seed.
