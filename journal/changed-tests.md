@@ -88,6 +88,11 @@ needed. The seeds that led to them were not played again, and the other verdicts
 | † A leader may commit for 0.5 s after it meets an old mark that differs only by hash. | Each higher mark starts that time again, so a witness whose marks keep rising excuses it without end. The case took 2 ms. It needs an image. At `bf56e0f` the manual says that a sequencer serves such a sender nothing, though it does until it has read the entry. | Time it from the first such mark, and state the delay. |
 | † An acknowledgement may be refused if a lost entry gave out its number. | It is excused even if the surviving feed has since reached that number. The promises allow only one past the feed's end. It needs lost history, and costs no money. | Require that too. |
 
+All three were then narrowed as the last column says, and read by someone else. The 39,975 seeds of `0..100000` that draw a disaster still pass.
+
+The market's links still heal in the fifth of seeds whose coins last 36 s. A reader who had not written that found it stricter than 0.2.0 throughout: those
+seeds are as they were, a tenth more have expiry with bad links, and every scan outside them has bad links too.
+
 ### The doubtful payouts
 
 `1fbb71e` deleted the test of cutting the log at a melt. Two of its four cases went rightly with the cut. The other two, a tail that is kept and
