@@ -1,0 +1,127 @@
+#!/usr/bin/env python3
+"""Lists and runs the tests that are marked as expected to fail, and compares them with the README."""
+
+import argparse
+import json
+import re
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+ID = r"[a-z][a-z0-9-]*-\d+[a-z]?"
+MARK = re.compile(
+    rf'#\[ignore = "known bug: (?P<ids>{ID}(?:, {ID})*)"\]\s*'
+    r'#\[should_panic\(\s*expected = "[^"]{10,}"\s*\)\]\s*'
+    r"(?:async )?fn (?P<test>\w+)"
+)
+
+
+@dataclass(frozen=True)
+class Mark:
+    ids: tuple[str, ...]
+    test: str
+    file: Path
+
+
+def read_marks() -> Iterator[Mark]:
+    for file in sorted(ROOT.glob("crates/**/*.rs")):
+        text = file.read_text()
+        for start in re.finditer(r'#\[ignore = "known', text):
+            mark = MARK.match(text, start.start())
+            if mark is None:
+                line = text.count("\n", 0, start.start()) + 1
+                sys.exit(f"{file.relative_to(ROOT)}:{line}: this mark is not of the form in CONTRIBUTING.md")
+            yield Mark(tuple(mark["ids"].split(", ")), mark["test"], file.relative_to(ROOT))
+
+
+def build(marks: list[Mark], whole: bool) -> Iterator[tuple[str, Path]]:
+    """The test programs that may hold these marks, each with the folder that it runs in."""
+    folders = sorted({ROOT.joinpath(*mark.file.parts[:2]) for mark in marks})
+    # The whole workspace is what `cargo test --workspace` has built already.
+    for scope in ["--workspace"] if whole else [f"--manifest-path={folder}/Cargo.toml" for folder in folders]:
+        command = ["cargo", "test", scope, "--no-run", "--message-format=json-render-diagnostics"]
+        for line in subprocess.check_output(command, cwd=ROOT, text=True).splitlines():
+            built = json.loads(line)
+            if built.get("executable") and built["profile"]["test"]:
+                yield built["executable"], Path(built["manifest_path"]).parent
+
+
+def run_program(program: str, folder: Path, marks: list[Mark]) -> tuple[list[str], bool]:
+    """Runs the marked tests of one program. Returns their names, and whether each failed as expected."""
+    listed = subprocess.check_output([program, "--ignored", "--list", "--format=terse"], text=True)
+    by_name = {mark.test: mark for mark in marks}
+    paths = {path: name for path, name in re.findall(r"(?m)^((?:\S+::)?(\w+)): test$", listed) if name in by_name}
+    if not paths:
+        return [], True
+    command = [program, "--ignored", "--exact", *paths]
+    ran = subprocess.run(command, cwd=folder, text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, check=False)
+    report = ran.stdout
+    for section in ran.stdout.split("\n---- ")[1:]:
+        mark = by_name[paths[section.split()[0]]]
+        if "test did not panic as expected" in section:
+            advice = "no longer shows. If it is fixed, take the mark off and remove it from the README's known issues"
+        else:
+            advice = "was not reached. The test failed for another reason than the marked one"
+        report += f"{mark.file}: {mark.test}: {', '.join(mark.ids)} {advice}.\n"
+    print(report, end="", flush=True)
+    return list(paths.values()), ran.returncode == 0
+
+
+def run(marks: list[Mark], whole: bool) -> bool:
+    programs, began = list(build(marks, whole)), time.monotonic()
+    with ThreadPoolExecutor(len(programs) or 1) as pool:
+        results = list(pool.map(lambda built: run_program(built[0], built[1], marks), programs))
+    missed = {mark.test for mark in marks}.difference(*(names for names, _ in results))
+    for test in sorted(missed):
+        print(f"{test} is marked, but is in no test program.")
+    print(f"Ran {len(marks) - len(missed)} tests of known bugs in {time.monotonic() - began:.0f} s.")
+    return not missed and all(passed for _, passed in results)
+
+
+def compare_with_readme(marks: list[Mark]) -> Iterator[str]:
+    section = re.search(r"(?ms)^## Known issues$(.*?)(?=^## |\Z)", (ROOT / "README.md").read_text())
+    items = re.split(r"(?m)^- ", section[1])[1:] if section else []
+    described: dict[str, str] = {}
+    for item in items:
+        ids = re.match(rf"\*\*({ID}(?:, {ID})*)\W?\*\*", " ".join(item.split()))
+        if ids is None:
+            yield f"This known issue does not begin with its ids in bold: {item.splitlines()[0]}"
+        else:
+            described |= dict.fromkeys(ids[1].split(", "), " ".join(item.split()))
+    for mark in marks:
+        for bug in mark.ids:
+            if bug not in described:
+                yield f"{bug} is marked in {mark.file}, but is not among the README's known issues."
+    for bug, item in described.items():
+        tests = [mark.test for mark in marks if bug in mark.ids]
+        if not tests and "No sure test" not in item:
+            yield f"{bug} is among the README's known issues, but no test is marked with it."
+        if tests and not any(f"`{test}`" in item for test in tests):
+            yield f"The README does not name the test of {bug}, `{tests[0]}`."
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("action", choices=["list", "run", "check"])
+    parser.add_argument("ids", nargs="*", help="list or run only the tests of these bugs")
+    arguments = parser.parse_args()
+    marks, wanted = list(read_marks()), set(arguments.ids)
+    if unknown := wanted.difference(*(mark.ids for mark in marks)):
+        sys.exit(f"No test is marked with {', '.join(sorted(unknown))}.")
+    chosen = [mark for mark in marks if not wanted or wanted.intersection(mark.ids)]
+    if arguments.action == "list":
+        for mark in chosen:
+            print(", ".join(mark.ids), mark.test, mark.file, sep="\t")
+    elif arguments.action == "run":
+        sys.exit(0 if run(chosen, whole=not wanted) else 1)
+    else:
+        sys.exit("\n".join(compare_with_readme(marks)) or None)
+
+
+if __name__ == "__main__":
+    main()
