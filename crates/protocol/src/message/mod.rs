@@ -17,7 +17,7 @@ use crate::Role;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The version of the encoding. Nodes of different versions refuse each other.
-pub const VERSION: u16 = 3;
+pub const VERSION: u16 = 4;
 
 /// The longest encoded message.
 pub const BYTES_MAX: usize = 16 << 20;
