@@ -19,4 +19,4 @@ mod recorder;
 mod seed;
 
 pub use cli::{Args, run};
-pub use faults::WrongClocks;
+pub use faults::{Network, WrongClocks};

@@ -16,6 +16,7 @@ use crate::recorder::{Load, Target};
 use anyhow::{Context, Result};
 use bank::Bank;
 pub use clocks::WrongClocks;
+pub use network::Network;
 pub use scenarios::{SCENARIOS, Scenario};
 use stage::{SWEEP_TIME_MAX, Stage};
 use std::path::{Path, PathBuf};

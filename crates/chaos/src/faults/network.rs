@@ -21,12 +21,14 @@ struct Conditions {
     losses: u64,
 }
 
+/// The proxies, which end when this is dropped.
 pub struct Network {
     runtime: Runtime,
     conditions: watch::Sender<Conditions>,
 }
 
 impl Network {
+    /// A network with no links yet.
     pub fn new() -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_io().build()?;
         Ok(Self { runtime, conditions: watch::Sender::default() })
@@ -56,6 +58,7 @@ impl Network {
         self.conditions.send_modify(|conditions| conditions.losses += 1);
     }
 
+    /// Ends every cut.
     pub fn heal(&self) {
         self.conditions.send_modify(|conditions| conditions.cut.clear());
     }

@@ -58,6 +58,16 @@ impl Process {
     pub fn spawn(command: &mut Command) -> Result<Self> {
         Ok(Self(supervisor::spawn_follower(command)?))
     }
+
+    /// Whether it has yet to end. It may be paused.
+    pub fn is_running(&mut self) -> bool {
+        matches!(self.0.try_wait(), Ok(None))
+    }
+
+    /// Sends it a signal, unless it has ended, since its id may then be another's.
+    pub fn signal(&mut self, signal: Signal) -> Result<()> {
+        Ok(if self.is_running() { kill_process(Pid::from_child(&self.0), signal) } else { Ok(()) }?)
+    }
 }
 
 impl Drop for Process {

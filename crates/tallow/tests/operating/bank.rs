@@ -156,7 +156,7 @@ impl Bank {
             }
             let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(work));
             is_over.store(true, Ordering::Relaxed);
-            outcome.unwrap();
+            outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
         });
     }
 }
@@ -184,6 +184,18 @@ pub fn exchange(client: &Client, coins: &[Coin]) -> Outcome<Vec<Coin>> {
     let amount = coins.iter().map(|coin| coin.amount).sum();
     let swap = |keyset: Keyset| client.swap(&Swap::exchange(coins, keyset.info.id, amount, random), &keyset);
     client.active_keyset().and_then(swap)
+}
+
+/// Spends these coins for fresh outputs of their own keyset. Returns 200, 400, or `None` if this time brings neither.
+pub fn verdict(client: &Client, coins: &[Coin], time: Duration) -> Option<u16> {
+    let swap = Swap::exchange(coins, coins[0].id, coins.iter().map(|coin| coin.amount).sum(), random);
+    let (request, mut verdict) = (serde_json::to_vec(&swap.request()).unwrap(), None);
+    within(time, || {
+        let reply = client.attempt("/v1/swap", Some(&request), time);
+        verdict = reply.ok().map(|(status, _)| status).filter(|status| [200, 400].contains(status));
+        verdict.is_some()
+    });
+    verdict
 }
 
 impl Paid {
@@ -242,12 +254,20 @@ pub fn fail(folder: &Path, arguments: &[&str], cause: &str) {
 }
 
 #[track_caller]
-pub fn until(what: &str, mut holds: impl FnMut() -> bool) {
+pub fn until(what: &str, holds: impl FnMut() -> bool) {
+    assert!(within(PATIENCE, holds), "waited in vain for {what}");
+}
+
+/// Whether something comes to hold in this time.
+pub fn within(time: Duration, mut holds: impl FnMut() -> bool) -> bool {
     let began = Instant::now();
     while !holds() {
-        assert!(began.elapsed() < PATIENCE, "waited in vain for {what}");
+        if began.elapsed() >= time {
+            return false;
+        }
         std::thread::sleep(Duration::from_millis(20));
     }
+    true
 }
 
 /// A page of a node's metrics port, if it answers with 200.

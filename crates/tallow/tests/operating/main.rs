@@ -18,5 +18,7 @@ mod page;
 mod public;
 mod recover;
 mod restarts;
+mod rig;
+mod rollbacks;
 mod status;
 mod treasury;
