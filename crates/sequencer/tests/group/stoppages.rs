@@ -1,0 +1,139 @@
+//! Pairs of ordinary faults after which the bank must go on by itself, or say truly why it does not.
+
+use crate::rig::*;
+use std::time::Duration;
+use tallow_protocol::fixture::START;
+use tallow_protocol::format_time;
+use tallow_protocol::message::sequencer_admin::Action;
+
+fn pass(rig: &mut Rig, seconds: u64) {
+    rig.run(Duration::from_secs(seconds));
+}
+
+/// Reboots a machine, and says whether its sequencer is part of a working bank within a minute.
+fn survives_reboot(rig: &mut Rig, id: u32) -> bool {
+    rig.cut_power(id);
+    rig.start(id);
+    let committed = VOTERS.into_iter().filter(|&id| rig.is_up(id)).map(|id| rig.status(id).committed).max().unwrap();
+    rig.until(ms(60_000), |rig| (rig.status(id).committed > committed + 1).then_some(())).is_some()
+}
+
+#[test]
+#[ignore = "known bug: log-3"]
+#[should_panic(expected = "a hung disk and one reboot stopped the bank")]
+fn a_voter_whose_disk_hangs_is_done_without_like_a_dead_one() {
+    let survives = |harm: fn(&mut Rig, u32)| {
+        let mut rig = Rig::new(1);
+        let [_, other, sick] = rig.roles();
+        rig.commit(0..1);
+        harm(&mut rig, sick);
+        pass(&mut rig, 90);
+        rig.commit(1..2);
+        survives_reboot(&mut rig, other)
+    };
+    assert!(survives(Rig::kill));
+    let hang = |rig: &mut Rig, id| rig.node(id).sync_time = Duration::from_hours(1);
+    assert!(survives(hang), "a hung disk and one reboot stopped the bank");
+}
+
+#[test]
+#[ignore = "known bug: log-4"]
+#[should_panic(expected = "a reboot 100 s after a zone was lost stopped the bank")]
+fn a_lost_zones_minute_is_not_started_again_by_restarts() {
+    let survives = |restarts: bool| {
+        let mut rig = Rig::new(2);
+        let [one, two, lost] = rig.roles();
+        rig.commit(0..1);
+        rig.cut_power(lost);
+        let lost_at = rig.now;
+        pass(&mut rig, 50);
+        // Whichever of them then leads has been restarted.
+        for id in [one, two].into_iter().filter(|_| restarts) {
+            rig.kill(id);
+            rig.start(id);
+            rig.settle();
+        }
+        rig.commit(1..2);
+        rig.run(lost_at + ms(100_000) - rig.now);
+        let follower = one + two - rig.leader();
+        survives_reboot(&mut rig, follower)
+    };
+    assert!(survives(false));
+    assert!(survives(true), "a reboot 100 s after a zone was lost stopped the bank");
+}
+
+#[test]
+#[ignore = "known bug: log-9"]
+#[should_panic(expected = "no leader was elected on slow disks")]
+fn disks_that_are_fast_enough_to_commit_are_fast_enough_to_elect() {
+    let elects = |sync_millis| {
+        let mut rig = Rig::new(3);
+        let leader = rig.leader();
+        VOTERS.into_iter().for_each(|id| rig.node(id).sync_time = ms(sync_millis));
+        let commits = |rig: &mut Rig, seconds| {
+            let furthest = |rig: &Rig| VOTERS.into_iter().map(|id| rig.status(id).committed).max().unwrap();
+            let last = VOTERS.into_iter().map(|id| rig.status(id).last).max().unwrap();
+            rig.until(Duration::from_secs(seconds), |rig| (furthest(rig) > last).then_some(())).is_some()
+        };
+        assert!((0..5).all(|_| commits(&mut rig, 30)));
+        rig.kill(leader);
+        rig.start(leader);
+        commits(&mut rig, 120)
+    };
+    assert!(elects(1200));
+    assert!(elects(1600), "no leader was elected on slow disks");
+}
+
+/// Cuts all power for this long. Returns the leader's alarms if the bank is then held.
+fn hold_after_power_cut(rig: &mut Rig, seconds: u64) -> Option<String> {
+    VOTERS.into_iter().for_each(|id| rig.cut_power(id));
+    hold_after(rig, seconds)
+}
+
+fn hold_after(rig: &mut Rig, seconds_down: u64) -> Option<String> {
+    rig.now += Duration::from_secs(seconds_down);
+    VOTERS.into_iter().for_each(|id| rig.start(id));
+    pass(rig, 5);
+    let leader = rig.leader();
+    let status = rig.status(leader);
+    status.is_held.then(|| status.alarms.concat())
+}
+
+#[test]
+#[ignore = "known bug: log-2"]
+#[should_panic(expected = "the hold gives a false time for the newest entry")]
+fn a_hold_after_two_power_cuts_gives_the_time_of_the_second() {
+    let mut rig = Rig::new(4);
+    rig.commit(0..1);
+    pass(&mut rig, 1);
+    if hold_after_power_cut(&mut rig, 540).is_some() {
+        let leader = rig.leader();
+        rig.order(leader, Action::ConfirmDisks);
+    }
+    pass(&mut rig, 20);
+    rig.commit(1..2);
+    let stopped_at = START + rig.now.as_secs();
+    if let Some(alarms) = hold_after_power_cut(&mut rig, 90) {
+        let is_true = (stopped_at - 5..=stopped_at).any(|time| alarms.contains(&format_time(time).to_string()));
+        assert!(is_true, "the hold gives a false time for the newest entry: {alarms}");
+    }
+}
+
+#[test]
+#[ignore = "known bug: log-6"]
+#[should_panic(expected = "the bank is held though a machine stayed up")]
+fn a_machine_that_stayed_up_spares_the_hold_even_if_its_sequencer_stopped_first() {
+    let is_held = |seconds_earlier| {
+        let mut rig = Rig::new(5);
+        let [one, two, first] = rig.roles();
+        rig.commit(0..1);
+        // The anchors are renewed every ten minutes.
+        pass(&mut rig, 570);
+        rig.kill(first);
+        pass(&mut rig, seconds_earlier);
+        [one, two].into_iter().for_each(|id| rig.cut_power(id));
+        hold_after(&mut rig, 3600).is_some()
+    };
+    assert!(!is_held(0));
+    assert!(!is_held(40), "the bank is held though a machine stayed up");
+}
