@@ -4,7 +4,7 @@ use crate::bank::{Bank, Paid, fail, free_ports};
 use rustix::process::Signal;
 
 /// A machine for the plan, with one node of each role given.
-fn machine(name: &str, zone: &str, roles: &[&str]) -> String {
+pub fn machine(name: &str, zone: &str, roles: &[&str]) -> String {
     let node = |role: &&str| {
         let [port, metrics] = free_ports();
         format!("{{ role = \"{role}\", port = {port}, metrics_port = {metrics} }}")

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tallow_wallet::Outcome;
 use tempfile::TempDir;
 
-fn copy_of(bank: &Bank, parts: &[&str]) -> TempDir {
+pub fn copy_of(bank: &Bank, parts: &[&str]) -> TempDir {
     let copy = TempDir::new().unwrap();
     fs::copy(bank.dir().join("bank.toml"), copy.path().join("bank.toml")).unwrap();
     parts.iter().for_each(|part| copy_folder(&bank.dir().join(part), &copy.path().join(part)));

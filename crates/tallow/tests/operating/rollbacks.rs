@@ -1,16 +1,15 @@
-//! Old disks that are put back, and that must not let a spent coin clear again.
+//! Old and altered disks, which must not let a spent coin clear again.
 
-use crate::bank::{Paid, verdict};
+use crate::bank::{Paid, copy_folder, verdict, within};
 use crate::rig::Rig;
+use rustix::process::Signal;
+use std::fs;
 use std::time::Duration;
+use tallow_wallet::{Swap, random};
+use tempfile::TempDir;
 
 /// How long a bank that should clear nothing is watched. The roll call gives up on silent nodes after 5 s.
 const WATCH: Duration = Duration::from_secs(30);
-
-/// A spend that has cleared, and that no operator's or treasury command has seen.
-fn pay(rig: &Rig, coins: Vec<tallow_cashu::token::Coin>) -> Paid {
-    Paid::new(&rig.client(), coins)
-}
 
 #[track_caller]
 fn stays_spent(rig: &Rig, gateways: &str, paid: &Paid) {
@@ -22,7 +21,7 @@ fn one_zones_old_disks_catch_up_after_a_cut() {
     let mut rig = Rig::new(&[]);
     let coins = rig.issue(1);
     let backup = rig.back_up("b");
-    let paid = pay(&rig, coins);
+    let paid = Paid::new(&rig.client(), coins);
     rig.cut("b", "a c");
     rig.restore(&backup);
     assert_eq!(verdict(&rig.client_of("b"), &paid.spent, Duration::from_secs(1)), None);
@@ -38,7 +37,86 @@ fn a_bank_that_is_restored_whole_from_fresh_backups_honours_no_coin_twice() {
     let mut rig = Rig::new(&[]);
     let coins = rig.issue(1);
     let backup = rig.back_up("all");
-    let paid = pay(&rig, coins);
+    let paid = Paid::new(&rig.client(), coins);
     rig.restore(&backup);
     stays_spent(&rig, "all", &paid);
+}
+
+#[test]
+#[ignore = "known bug: leads-1"]
+#[should_panic(expected = "a spent coin cleared again")]
+fn images_from_before_new_certificates_do_not_shut_out_the_nodes_that_remember() {
+    let imaged = "a-gateway a-sequencer b c";
+    let mut rig = Rig::new(&[]);
+    let (coins, bundles) = (rig.issue(1), TempDir::new().unwrap());
+    let backup = rig.back_up(imaged);
+    copy_folder(&rig.dir().join("machines"), bundles.path());
+    rig.await_health();
+    // The fourth step waits until every node has taken the third, which drops the old authority.
+    (0..4).for_each(|_| _ = rig.run(&["rotate", "certificates"]));
+    let paid = Paid::new(&rig.client(), coins);
+    paid.still_stands(&rig.gateways());
+
+    rig.put_back(&backup, imaged);
+    for node in rig.pick(imaged) {
+        let bundle = format!("{}/{}", node.zone, node.name);
+        copy_folder(&bundles.path().join(&bundle), &rig.dir().join("machines").join(&bundle));
+    }
+    rig.start(imaged);
+    stays_spent(&rig, "b", &paid);
+}
+
+#[test]
+#[ignore = "known bug: fork-known-3"]
+#[should_panic(expected = "a spent coin cleared again")]
+fn a_disk_that_comes_back_with_its_memory_folder_waits_for_the_zone_that_knows() {
+    let mut rig = Rig::new(&[]);
+    let (coins, image) = (rig.issue(1), TempDir::new().unwrap());
+    let memory = rig.node("b-sequencer").memory_dir.unwrap();
+    // Every sequencer then holds the coin, and zone c misses its spend.
+    rig.run(&["audit"]);
+    rig.end("c", Signal::TERM);
+    rig.end("b", Signal::TERM);
+    let backup = rig.back_up("b");
+    copy_folder(&memory, image.path());
+    rig.start("b");
+    let paid = Paid::new(&rig.client_of("a"), coins);
+
+    rig.end("a", Signal::KILL);
+    rig.put_back(&backup, "b");
+    copy_folder(image.path(), &memory);
+    fs::set_permissions(&memory, std::os::unix::fs::PermissionsExt::from_mode(0o700)).unwrap();
+    rig.start("b c");
+    stays_spent(&rig, "b", &paid);
+}
+
+#[test]
+#[ignore = "known bug: fork-known-4"]
+#[should_panic(expected = "a spent coin cleared again")]
+fn a_record_that_changed_on_one_store_under_a_good_checksum_frees_no_coin() {
+    const CRC_32_POLYNOMIAL: [u8; 5] = [0x41, 0x06, 0x71, 0xdb, 0x01];
+    let mut rig = Rig::new(&[]);
+    let (coins, client) = (rig.issue(1), rig.client_of("a"));
+    let keyset = client.active_keyset().into_result().unwrap();
+    let swap = Swap::exchange(&coins, keyset.info.id, 1, random);
+    client.swap(&swap, &keyset).into_result().unwrap();
+    // The audit waits until every store has the record, and a gentle stop writes it to a run.
+    rig.run(&["audit"]);
+    rig.end("a-store", Signal::TERM);
+
+    let mut changed = 0;
+    for file in fs::read_dir(rig.node("a-store").data_dir).unwrap().map(|entry| entry.unwrap().path()) {
+        let mut bytes = fs::read(&file).unwrap();
+        // A serial's row is its key, one byte, and the spend id.
+        if let Some(at) = bytes.windows(32).position(|window| window == swap.id().0.0) {
+            bytes[at - 6..].iter_mut().zip(CRC_32_POLYNOMIAL).for_each(|(byte, change)| *byte ^= change);
+            fs::write(&file, bytes).unwrap();
+            changed += 1;
+        }
+    }
+    assert_eq!(changed, 1);
+    rig.start("a-store");
+    // A signer asks another zone's store whenever its own is late.
+    let clears = within(WATCH, || verdict(&client, &coins, WATCH) == Some(200));
+    assert!(!clears, "a spent coin cleared again");
 }

@@ -1,0 +1,83 @@
+//! A node that was not asked, a link that carries nothing and a disk that syncs nothing must not count as well.
+
+use crate::bank::{Bank, Paid, tallow, verdict, within};
+use crate::changes::machine;
+use crate::keys::copy_of;
+use crate::rig::Rig;
+use rustix::process::Signal;
+use std::path::Path;
+use std::time::Duration;
+
+/// How long the bank gets to notice a fault.
+const GRACE: Duration = Duration::from_secs(15);
+
+/// Whether `status` exits with 0 at any time soon, and says this. A busy machine can make it fail for a moment.
+fn is_ever_green(folder: &Path, text: &str) -> bool {
+    within(GRACE, || {
+        let status = tallow(folder, &["status"]);
+        status.status.success() && String::from_utf8_lossy(&status.stdout).contains(text)
+    })
+}
+
+#[test]
+#[ignore = "known bug: operator-2"]
+#[should_panic(expected = "status is green with every gateway dead")]
+fn gateways_that_an_old_plan_does_not_name_do_not_count_as_working() {
+    let bank = Bank::start(&["--no-restart"]);
+    let desk = copy_of(&bank, &["admin"]);
+    bank.edit_plan(|plan| {
+        let mut plan: toml::Table = plan.parse().unwrap();
+        for machine in plan["machine"].as_array_mut().unwrap() {
+            machine["node"].as_array_mut().unwrap().retain(|node| node["role"].as_str() != Some("gateway"));
+        }
+        plan.to_string() + &machine("web1", "a", &["gateway"]) + &machine("web2", "b", &["gateway"])
+    });
+    bank.apply();
+    ["web1-gateway", "web2-gateway"].iter().for_each(|name| bank.end(name, Signal::KILL));
+    assert!(!tallow(bank.dir(), &["status"]).status.success());
+    assert!(!is_ever_green(desk.path(), ""), "status is green with every gateway dead");
+}
+
+#[test]
+#[ignore = "known bug: operator-13"]
+#[should_panic(expected = "status says that the bank would survive losing the one zone that reaches both others")]
+fn two_zones_that_cannot_reach_each_other_are_no_spare() {
+    let rig = Rig::new(&[]);
+    let leading_zone = || rig.status()["leader"].as_str().map(|name| name[..1].to_owned());
+    // The fault shows by other signs if a busy machine moves the lead to either end of the cut.
+    loop {
+        rig.await_health();
+        let Some(hub) = leading_zone() else { continue };
+        let ends: Vec<_> = ["a", "b", "c"].into_iter().filter(|zone| *zone != hub).collect();
+        rig.cut(ends[0], ends[1]);
+        std::thread::sleep(GRACE);
+        assert!(
+            !is_ever_green(rig.dir(), &format!("would survive losing {hub}.")),
+            "status says that the bank would survive losing the one zone that reaches both others"
+        );
+        if leading_zone() == Some(hub) {
+            break;
+        }
+        rig.network.heal();
+    }
+}
+
+#[test]
+#[ignore = "known bug: log-10"]
+#[should_panic(expected = "a signer signs what it cannot remember")]
+fn a_signer_whose_disk_hangs_signs_nothing_without_writing_its_mark() {
+    let mut rig = Rig::new(&[]);
+    let coins = [(); 2].map(|()| rig.issue(1));
+    rig.end("b-signer c-signer", Signal::TERM);
+    Paid::new(&rig.client(), coins[0].clone());
+    rig.set_sync_time("a-signer", Duration::from_hours(1));
+    // The log ticks each second, so the signer has a new mark to sync.
+    std::thread::sleep(GRACE);
+
+    let marks = || std::fs::read(rig.node("a-signer").data_dir.join("seen")).unwrap();
+    let before = marks();
+    let has_signed = verdict(&rig.client_of("a"), &coins[1], 2 * GRACE) == Some(200);
+    let is_forgetful = has_signed && !within(Duration::from_secs(2), || marks() != before);
+    rig.set_sync_time("a-signer", Duration::ZERO);
+    assert!(!is_forgetful, "a signer signs what it cannot remember");
+}

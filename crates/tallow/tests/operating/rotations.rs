@@ -1,0 +1,45 @@
+//! `tallow rotate certificates` from a folder that sees or holds less than it should.
+
+use crate::bank::{Bank, free_ports, succeed, tallow};
+use crate::keys::copy_of;
+use std::fs;
+
+#[test]
+#[ignore = "known bug: operator-14"]
+#[should_panic(expected = "the second step was taken while running nodes lack the first")]
+fn a_step_waits_for_running_nodes_whose_metrics_are_out_of_reach() {
+    let bank = Bank::start(&["--no-restart"]);
+    // The bundles that this folder writes reach no node.
+    let desk = copy_of(&bank, &["vault", "admin", "treasury", "machines"]);
+    succeed(desk.path(), &["rotate", "certificates"]);
+    let path = desk.path().join("bank.toml");
+    let mut plan: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+    for machine in plan["machine"].as_array_mut().unwrap() {
+        for node in machine["node"].as_array_mut().unwrap() {
+            let [closed] = free_ports();
+            node["metrics_port"] = i64::from(closed).into();
+        }
+    }
+    fs::write(&path, plan.to_string()).unwrap();
+
+    // On a busy machine the command can also fail for want of a leader.
+    let takes_a_step = || tallow(desk.path(), &["rotate", "certificates"]).status.success();
+    assert!(!(0..3).any(|_| takes_a_step()), "the second step was taken while running nodes lack the first");
+}
+
+#[test]
+#[ignore = "known bug: operator-15"]
+#[should_panic(expected = "the vault cannot start afresh without the old authority's key")]
+fn at_once_needs_no_key_of_the_authority_that_the_vault_lists() {
+    let bank = Bank::start(&["--no-restart"]);
+    let backup = copy_of(&bank, &["vault"]);
+    (0..3).for_each(|_| _ = bank.run(&["rotate", "certificates"]));
+    // A backup job with a fixed list of files misses the new authority's key.
+    for file in fs::read_dir(backup.path().join("vault")).unwrap().map(Result::unwrap) {
+        fs::copy(bank.dir().join("vault").join(file.file_name()), file.path()).unwrap();
+    }
+    let output = tallow(backup.path(), &["rotate", "certificates", "--at-once"]);
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!said.contains("lacks the key"), "the vault cannot start afresh without the old authority's key");
+    assert!(output.status.success(), "{said}");
+}
