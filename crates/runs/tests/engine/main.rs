@@ -8,4 +8,5 @@ mod model;
 mod random;
 mod released;
 mod rig;
+mod scrubbing;
 mod sizes;

@@ -10,3 +10,4 @@ mod procedures;
 mod reading;
 mod repair;
 mod rig;
+mod thrift;
