@@ -3,8 +3,9 @@
 //! A cut holds bytes back without a sign to either end, as a lost route does, and a heal delivers them late.
 
 use anyhow::Result;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -19,6 +20,8 @@ struct Conditions {
     cut: BTreeSet<Direction>,
     /// Counts calls of [`Network::lose_held_bytes`].
     losses: u64,
+    /// The bytes a second that each connection carries in these directions.
+    rates: BTreeMap<Direction, u32>,
 }
 
 /// The proxies, which end when this is dropped.
@@ -30,7 +33,7 @@ pub struct Network {
 impl Network {
     /// A network with no links yet.
     pub fn new() -> Result<Self> {
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_io().build()?;
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         Ok(Self { runtime, conditions: watch::Sender::default() })
     }
 
@@ -53,14 +56,19 @@ impl Network {
         self.conditions.send_modify(|conditions| conditions.cut.extend(directions));
     }
 
+    /// Lets each connection carry only so many bytes a second from one node to another, until the network is healed.
+    pub fn narrow(&self, sender: &str, receiver: &str, rate: u32) {
+        self.conditions.send_modify(|conditions| _ = conditions.rates.insert((sender.into(), receiver.into()), rate));
+    }
+
     /// Closes every connection with a direction that is cut, so that what it holds never arrives.
     pub fn lose_held_bytes(&self) {
         self.conditions.send_modify(|conditions| conditions.losses += 1);
     }
 
-    /// Ends every cut.
+    /// Ends every cut, and widens every link.
     pub fn heal(&self) {
-        self.conditions.send_modify(|conditions| conditions.cut.clear());
+        self.conditions.send_modify(|conditions| (conditions.cut, conditions.rates) = Default::default());
     }
 }
 
@@ -90,8 +98,14 @@ async fn pump(
 ) -> Result<()> {
     let mut buffer = vec![0; 64 << 10];
     loop {
+        let rate = conditions.borrow().rates.get(&direction).copied();
+        // A narrow link carries a steady trickle, which nobody takes for silence.
+        let room = rate.map_or(buffer.len(), |rate| (rate as usize / 50).clamp(1, buffer.len()));
         // The end of the stream is news too, and must wait like any other.
-        let length = source.read(&mut buffer).await.unwrap_or(0);
+        let length = source.read(&mut buffer[..room]).await.unwrap_or(0);
+        if let Some(rate) = rate {
+            tokio::time::sleep(Duration::from_secs(length as u64) / rate).await;
+        }
         let losses = conditions.borrow().losses;
         let is_lost =
             conditions.wait_for(|now| now.losses > losses || !now.cut.contains(&direction)).await?.losses > losses;

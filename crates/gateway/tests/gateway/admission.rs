@@ -73,6 +73,36 @@ fn overload_keeps_the_signers_busy_holds_a_bounded_backlog_and_passes() {
 }
 
 #[test]
+#[ignore = "known bug: load-3"]
+#[should_panic(expected = "the queue outgrew its two seconds")]
+fn connections_that_flood_in_turn_share_one_room() {
+    let slowest = |connections: u64| {
+        let (mut load, mut admitted) = (Load::new(), Vec::new());
+        // The lane learns its rate.
+        load.offer(CAPACITY, 3000, |_| {});
+        for connection in 0..connections {
+            load.offer(0, 250, |rig| {
+                for _ in 0..20 * CAPACITY {
+                    let n = 1 << 40 | admitted.len() as u64;
+                    if let Answer::Later(ticket) =
+                        rig.post_as(Caller { connection, network: 0 }, "/v1/swap", payment(n))
+                    {
+                        admitted.push((rig.now(), ticket));
+                    }
+                }
+            });
+        }
+        load.rig.run(15_000);
+        load.slowest(&admitted)
+    };
+    let [one, eight] = [1, 8].map(slowest);
+    assert!(
+        eight <= one.max(2100) * 11 / 10,
+        "the queue outgrew its two seconds: {eight} ms, against {one} for one connection"
+    );
+}
+
+#[test]
 fn a_sudden_burst_at_a_quiet_bank_is_not_shed() {
     let mut load = Load::new();
     let burst = load.offer(1900 * CAPACITY, 1, |_| {});

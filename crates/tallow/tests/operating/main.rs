@@ -13,6 +13,7 @@ mod losses;
 mod machines;
 mod monitoring;
 mod names;
+mod narrow_links;
 mod old_data;
 mod old_vaults;
 mod page;

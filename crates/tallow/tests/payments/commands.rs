@@ -8,30 +8,30 @@ use std::time::{Duration, Instant};
 use tallow::LocalBank;
 use tempfile::TempDir;
 
-struct Town {
+pub struct Town {
     bank: LocalBank,
-    url: String,
+    pub url: String,
     scratch: TempDir,
 }
 
 impl Town {
-    fn start(flags: &[&str]) -> Self {
+    pub fn start(flags: &[&str]) -> Self {
         let scratch = TempDir::new().unwrap();
         std::fs::create_dir(scratch.path().join("bank")).unwrap();
         let bank = LocalBank::start(Path::new(PROGRAM), &scratch.path().join("bank"), flags).unwrap();
         Self { url: bank.cluster().unwrap().gateways.remove(0), bank, scratch }
     }
 
-    fn path(&self, name: &str) -> PathBuf {
+    pub fn path(&self, name: &str) -> PathBuf {
         self.scratch.path().join(name)
     }
 
-    fn issue(&self, amount: u64) -> String {
+    pub fn issue(&self, amount: u64) -> String {
         issue(&self.path("bank"), amount)
     }
 
     /// A new wallet with 100 sat, whose words are in the file `NAME.words`.
-    fn user(&self, name: &str) -> User {
+    pub fn user(&self, name: &str) -> User {
         let user = User::new(self.path(name));
         std::fs::write(self.path(&format!("{name}.words")), user.init(&self.url)).unwrap();
         user.ok(&["receive", &self.issue(100)]);
@@ -45,7 +45,7 @@ impl Town {
     }
 }
 
-fn copy_folder(from: &User, to: &User) {
+pub fn copy_folder(from: &User, to: &User) {
     assert!(Command::new("cp").arg("-a").args([&from.folder, &to.folder]).status().unwrap().success());
 }
 

@@ -6,6 +6,7 @@
 mod commands;
 mod files;
 mod link;
+mod shortfalls;
 mod upgrade;
 mod user;
 
