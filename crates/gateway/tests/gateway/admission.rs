@@ -2,6 +2,7 @@
 
 use crate::rig::{FORGED, Rig, keyset, payment, point, swap};
 use serde_json::json;
+use std::time::Duration;
 use tallow_gateway::{Answer, Caller, Response, Ticket};
 
 /// Payments a step.
@@ -100,6 +101,30 @@ fn connections_that_flood_in_turn_share_one_room() {
         eight <= one.max(2100) * 11 / 10,
         "the queue outgrew its two seconds: {eight} ms, against {one} for one connection"
     );
+}
+
+#[test]
+#[ignore = "known bug: load-2"]
+#[should_panic(expected = "the overload outlasted its end by over two seconds")]
+fn a_starved_leaders_pause_does_not_excuse_an_overloads_backlog() {
+    let slowest_afterwards = |pause_millis: u64| {
+        let mut load = Load::new();
+        load.offer(10 * CAPACITY, 5000, |_| {});
+        load.offer(10 * CAPACITY, pause_millis, |rig| {
+            for signer in &mut rig.signers {
+                (signer.items_per_step, signer.stall) = (0, signer.stall + Duration::from_millis(1));
+            }
+        });
+        load.rig.signers.iter_mut().for_each(|signer| (signer.items_per_step, signer.stall) = (2, Duration::ZERO));
+        load.offer(10 * CAPACITY, 500, |_| {});
+        load.offer(CAPACITY / 2, 2000, |_| {});
+        let later = load.offer(CAPACITY / 2, 1000, |_| {});
+        load.rig.run(15_000);
+        load.slowest(&later)
+    };
+    assert!(slowest_afterwards(0) <= 50);
+    let slowest = slowest_afterwards(800);
+    assert!(slowest <= 50, "the overload outlasted its end by over two seconds: a payment then took {slowest} ms");
 }
 
 #[test]

@@ -104,3 +104,17 @@ fn a_gateway_that_is_cut_off_is_enough_to_write_an_invoice() {
     }
     payee.wallet.invoice(21, None, Some(600)).unwrap();
 }
+
+#[test]
+#[ignore = "known bug: seed-1"]
+#[should_panic(expected = "the refund opens only as the coins expire")]
+fn a_lock_leaves_its_payer_time_to_take_the_coins_back() {
+    let (mut bank, mut payer, mut payee) = world(0);
+    let expiry = bank.now + LIFE;
+    let invoice = payee.wallet.invoice(21, None, Some(LIFE as u32 - 1)).unwrap();
+    // A refund opens in the second after the locktime, and the real bank refuses coins from their expiry on.
+    match payer.pay(&mut bank, &invoice) {
+        Ok(token) => assert!(locktime(&token) + 1 < expiry, "the refund opens only as the coins expire"),
+        Err(error) => assert!(matches!(error, Error::Invoice(_)), "{error}"),
+    }
+}
