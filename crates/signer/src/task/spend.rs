@@ -6,10 +6,11 @@ use super::{Claimed, Need, Progress, Reading, Setting, Stop, blind_signature, on
 use crate::compact::Few;
 use crate::keyring::KeyName;
 use crate::work::{Check, Checked, Decoded, Raw};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use tallow_cashu::{Backing, Code, Hex, Refusal, SpendId, lock, note_digest};
 use tallow_protocol::message::operation::{Doubt, Outcome};
-use tallow_protocol::message::read::Answer;
+use tallow_protocol::message::read::{Answer, Lookup, Scope};
 use tallow_protocol::{Claim, EpochState, Kind, Position, Table, View, Write};
 
 pub(super) struct Spend {
@@ -22,8 +23,8 @@ pub(super) struct Spend {
     /// What the next claim will say of its keys.
     absent_at: Position,
     verified: Verified,
-    /// Whether any input is locked. It is noted while the secrets are still in the cache.
-    has_locks: bool,
+    /// The indexes of the inputs that are locked. They are noted while the secrets are still in the cache.
+    locked: Vec<usize>,
     /// Whether the bank signed every coin. It counts only after the read, since a retry need not bring the signatures.
     are_coins_genuine: bool,
     /// Whether a lock was checked after its locktime.
@@ -47,7 +48,7 @@ impl Spend {
             claim: Claim { spend: SpendId(Hex([0; 32])), writes: Default::default(), payout: deal.payout() },
             absent_at: 0,
             verified: Verified::Nothing,
-            has_locks: deal.inputs().iter().any(|input| lock::is_condition(&input.secret)),
+            locked: (0..deal.inputs().len()).filter(|&it| lock::is_condition(&deal.inputs()[it].secret)).collect(),
             are_coins_genuine: false,
             relies_on_time: false,
             barred: None,
@@ -97,7 +98,9 @@ impl Spend {
         let inputs = deal.inputs();
         let write = |(index, (name, decoded)): (usize, (&KeyName, &Decoded))| {
             let (kind, witness) = match inputs.get(index).map(|input| input.backing) {
-                Some(Backing::Coin(_)) if self.has_locks => (Kind::Coin, lock::witness_to_record(inputs, index)),
+                Some(Backing::Coin(_)) if !self.locked.is_empty() => {
+                    (Kind::Coin, lock::witness_to_record(inputs, index))
+                }
                 Some(Backing::Coin(_)) => (Kind::Coin, None),
                 Some(Backing::Note(_)) => (Kind::Note, None),
                 None => (Kind::Output, None),
@@ -118,15 +121,25 @@ impl Spend {
         self.claim.writes.partition_point(|write| write.kind != Kind::Output)
     }
 
-    /// Looks up every key that it will write, and then its prerequisite.
+    /// Looks up every key that it will write, then each locked secret under every keyset, and then its prerequisite.
     fn read(&self, position_min: Position, deal: Deal, setting: &Setting) -> Need {
+        let twins = self.locked.iter().map(|&index| Lookup { key: self.points[index].key, scope: Scope::AllSerials });
         let prerequisite = deal.prerequisite().into_iter().flat_map(|request| Traces::lookups(&request, setting.known));
-        Need::Read(self.claim.writes.iter().map(deal::lookup).chain(prerequisite).collect(), position_min)
+        Need::Read(self.claim.writes.iter().map(deal::lookup).chain(twins).chain(prerequisite).collect(), position_min)
+    }
+
+    /// Whether a locked secret is spent under another keyset, by an earlier spend or by this one. A witness signs the
+    /// secret alone and is published, so it would open every such coin. The leader goes by key alone, and so sends back
+    /// a claim whose twin commits after the read.
+    fn has_twin(&self, twins: &[Answer]) -> bool {
+        let keys: BTreeSet<_> = self.locked.iter().map(|&index| self.points[index].key).collect();
+        keys.len() < self.locked.len() || twins.iter().any(|answer| *answer != Answer::Absent)
     }
 
     /// Decides what the records mean for this spend.
     fn judge(&mut self, reading: &Reading, deal: Deal, setting: &Setting) -> Result<Need, Stop> {
-        let (answers, prerequisite) = reading.answers.split_at(self.claim.writes.len());
+        let (answers, rest) = reading.answers.split_at(self.claim.writes.len());
+        let (twins, prerequisite) = rest.split_at(self.locked.len());
         let (inputs, outputs) = answers.split_at(self.input_count());
         // A spend writes all of its inputs or none, so any one record settles it. A retry is recognised before
         // anything that can change with time.
@@ -148,7 +161,11 @@ impl Spend {
         let view = setting.known.view;
         let is_found = |answer: &Answer| matches!(answer, Answer::Found(_));
         if self.barred.is_none() {
-            self.barred = if outputs.iter().any(is_found) {
+            self.barred = if self.has_twin(twins) {
+                // After "already spent", a wallet would ask about its own coin, hear "unspent", and try again for ever.
+                let twin = Refusal::new(Code::ProofInvalid, "a locked input's secret is spent under another keyset");
+                Some((reading.found_by, Outcome::Refused(twin)))
+            } else if outputs.iter().any(is_found) {
                 Some((reading.found_by, Outcome::Refused(deal.output_taken())))
             } else {
                 self.epoch_objection(view).map(|outcome| (view.version, outcome))
@@ -158,8 +175,11 @@ impl Spend {
         if reading.absent_at < position_min {
             return Ok(self.read(position_min, deal, setting));
         }
-        if let Some((_, outcome)) = self.barred.take() {
-            return Err(Stop::Reply(outcome));
+        match self.barred.take() {
+            // In a zone that was cut off through a recovery, its grounds may be in the history that was given up.
+            Some((_, refusal @ Outcome::Refused(_))) => return Err(Stop::Unsure(refusal)),
+            Some((_, doubt)) => return Err(Stop::Reply(doubt)),
+            None => {}
         }
         // A store that a recovery took from a fork can have archived an epoch that issues here, and kept no outputs of it.
         if outputs.iter().any(|answer| *answer != Answer::Absent) {
@@ -219,7 +239,7 @@ impl Spend {
     /// Goes on once all that has been checked so far holds.
     fn check_locks_or_claim(&mut self, deal: Deal, setting: &Setting) -> Result<Need, Stop> {
         // Locks cost far more to check than coins do, so only real coins get that far.
-        if self.verified == Verified::Nothing && self.has_locks {
+        if self.verified == Verified::Nothing && !self.locked.is_empty() {
             self.verified = Verified::Signatures;
             let attempts = deal.lock_attempts().map_err(stays_locked)?;
             let (log_time, clock) = (setting.known.view.time, setting.known.clock);

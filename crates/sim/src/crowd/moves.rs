@@ -25,6 +25,8 @@ pub(super) enum Move {
     ReuseSecret,
     /// Gets a coin that is locked to the payee, with a refund to the payer.
     Lock,
+    /// Gets two such coins with one secret, under two keysets.
+    LockTwins,
     Retry,
     /// Sends an earlier spend with a bad signature or witness.
     Spoil,
@@ -46,7 +48,7 @@ impl Move {
         let others = [PayMany, Race, Overlap, ReuseOutput, ReuseSecret, Lock, Retry, Spoil, Cheat, Status, Restore];
         let others = others
             .into_iter()
-            .chain([Watch, Deposit, Melt, ReadPayouts])
+            .chain([LockTwins, Watch, Deposit, Melt, ReadPayouts])
             .map(|each| (each, random.pick(&[0, 1, 2, 4])));
         [(Issue, 2), (PayOne, 10)].into_iter().chain(others).collect()
     }
@@ -145,6 +147,15 @@ impl Crowd {
                     _ => Output::new(keyset, amount, self.locked_secret(world), world.random.bytes()),
                 };
                 self.pay(world, Form::Swap, inputs, outputs);
+            }
+            Move::LockTwins => {
+                let (secret, newest) = (self.locked_secret(world), self.keysets.known.last()?.info.id);
+                for id in [keyset, newest] {
+                    let inputs = vec![self.take_coin(world)?];
+                    let mut outputs = self.change(&inputs, keyset, world)?;
+                    outputs[0] = Output::new(id, outputs[0].message.amount, secret.clone(), world.random.bytes());
+                    self.pay(world, Form::Swap, inputs, outputs);
+                }
             }
             Move::Watch => {
                 self.play(Move::PayMany, world)?;

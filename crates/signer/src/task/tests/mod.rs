@@ -5,6 +5,7 @@ mod losses;
 mod queries;
 mod spends;
 mod treasury;
+mod twins;
 
 use super::*;
 use crate::work::Tools;
@@ -79,10 +80,14 @@ impl Rig {
     }
 
     fn coin(&self, secret: &str, amount: u64) -> Proof {
-        let key = self.tools.keyring.key(KeyName { epoch: 1, denomination: Denomination::of(amount).unwrap() });
+        self.coin_of(1, secret, amount)
+    }
+
+    fn coin_of(&self, epoch: EpochNumber, secret: &str, amount: u64) -> Proof {
+        let key = self.tools.keyring.key(KeyName { epoch, denomination: Denomination::of(amount).unwrap() });
         let y = self.tools.backend.hash_to_curve(&[secret.as_bytes()])[0];
         let c = Hex(self.tools.backend.sign(&[Blinded { key, b: y }]).unwrap()[0].c);
-        Proof { id: self.keyset(1), amount, secret: secret.into(), backing: Backing::Coin(c), witness: None }
+        Proof { id: self.keyset(epoch), amount, secret: secret.into(), backing: Backing::Coin(c), witness: None }
     }
 
     fn output(&self, secret: &str, amount: u64) -> BlindedMessage {

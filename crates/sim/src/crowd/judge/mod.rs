@@ -9,7 +9,7 @@ mod lost;
 mod mending;
 
 use super::Crowd;
-use super::history::{Answer, Booking, Exchange, Name, Question, Spend, Standing};
+use super::history::{Answer, Booking, Exchange, Input, Name, Question, Spend, Standing};
 use crate::report::require;
 use crate::world::true_wall_clock;
 use crate::{Breach, Committed, Violation, World};
@@ -93,6 +93,18 @@ impl Judge<'_> {
         self.lost.spends.contains(&one) || self.lost.spends.contains(&other)
     }
 
+    /// The committed spends of a locked input's secret under other keysets.
+    fn twins_of(&self, input: &Input) -> impl Iterator<Item = usize> {
+        let spends = self.serials.get(&input.y).filter(|_| lock::is_condition(&input.proof.secret));
+        spends.into_iter().flatten().filter(|(id, _)| **id != input.proof.id).map(|(_, spend)| *spend)
+    }
+
+    fn has_twin(&self, spend: &Spend) -> bool {
+        let is_beside = |one: &Input| spend.inputs.iter().any(|it| it.y == one.y && it.proof.id != one.proof.id);
+        let mut locked = spend.inputs.iter().filter(|input| lock::is_condition(&input.proof.secret));
+        locked.any(|input| is_beside(input) || self.twins_of(input).next().is_some())
+    }
+
     fn find_owners(&mut self, complete: bool) -> Result<(), Violation> {
         for Exchange { question, answer, .. } in &self.crowd.exchanges {
             match (question, answer) {
@@ -124,6 +136,8 @@ impl Judge<'_> {
                 let rival = self.serials.entry(input.y).or_default().insert(input.proof.id, index);
                 let rival = rival.filter(|rival| !self.is_either_lost(*rival, index));
                 require!(rival.is_none(), DoubleSpend, "spends {rival:?} and {index} both took serial {}", input.y);
+                let twin = self.twins_of(input).find(|twin| !self.is_either_lost(*twin, index));
+                require!(twin.is_none(), DoubleSpend, "spends {twin:?} and {index} both opened the lock {}", input.y);
             }
             for output in &spend.outputs {
                 let rival = self.outputs.insert(output.name(), (index, output.message.amount));
@@ -306,6 +320,8 @@ impl Judge<'_> {
             let reseeded = view.active_epoch().seed != view.epochs[0].seed;
             reseeded
                 || spend.outputs.iter().any(|output| has_come(self.world, retires_at(&output.message.id), exchange))
+        } else if refused.is(Code::ProofInvalid) && self.has_twin(spend) {
+            true
         } else {
             (refused.is(Code::ProofInvalid) || refused.is(Code::SignatureInvalid))
                 && matches!(spend.standing, Standing::Note(key) if self.is_replaced(&key))
