@@ -92,7 +92,7 @@ fn demote_silent(config: &Config, group: &Group) -> Option<Membership> {
 /// A running sequencer of the zone that has no voter. If there are two, the newer one is replacing the older.
 fn next_for_vacancy(view: &View, group: &Group, cx: &Context) -> Option<NodeId> {
     let listed = membership::vacant_zone_members(&group.state().membership, view).map(|member| member.id);
-    listed.filter(|&node| group.clocks(node, cx).is_some()).max()
+    listed.filter(|&node| group.hears(node, cx)).max()
 }
 
 fn fill_vacancy(view: &View, group: &Group, cx: &Context) -> Option<Membership> {

@@ -38,6 +38,10 @@ pub struct Hello {
     pub wants_answer: bool,
     /// What the sender's clocks show.
     pub clocks: Clocks,
+    /// When it was sent, in milliseconds of the sender's steady clock.
+    pub sent_at: u64,
+    /// The same, from the latest hello of the receiver's that the sender has had. This hello is no older than that one.
+    pub echo: Option<u64>,
     /// What the sender holds.
     pub report: Report,
     /// Of the newest view that it knows of.

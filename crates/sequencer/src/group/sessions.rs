@@ -33,8 +33,12 @@ pub(super) struct Sessions {
 #[derive(Debug, Default)]
 struct Session {
     report: Option<Report>,
-    /// What its clocks showed in its last hello, and when we heard.
-    heard: Option<(Clocks, Duration)>,
+    /// When we last had a hello from it.
+    heard_at: Option<Duration>,
+    /// The latest [`Hello::sent_at`] among them.
+    sent_at: Option<u64>,
+    /// What its clocks showed in the last one that was known to be recent, and when we had that.
+    clocks: Option<(Clocks, Duration)>,
     /// Of the newest view that it knows of.
     edition: Option<Edition>,
 }
@@ -73,12 +77,16 @@ impl Sessions {
 
     /// What the peer's clocks last showed and how long ago, if we heard lately.
     pub fn clocks(&self, node: NodeId, now: Duration) -> Option<(Clocks, Duration)> {
-        let (clocks, at) = self.peers.get(&node)?.heard?;
+        let (clocks, at) = self.peers.get(&node)?.clocks?;
         (now < at + CONTACT_LIFE).then(|| (clocks, now - at))
     }
 
     pub fn hears_a_peer(&self, now: Duration) -> bool {
-        self.peers.keys().any(|node| self.clocks(*node, now).is_some())
+        self.peers.keys().any(|node| self.hears(*node, now))
+    }
+
+    pub fn hears(&self, node: NodeId, now: Duration) -> bool {
+        self.peers.get(&node).and_then(|session| session.heard_at).is_some_and(|at| now < at + CONTACT_LIFE)
     }
 
     pub fn follow_view(&mut self, view: &View) {
@@ -97,7 +105,13 @@ impl Sessions {
         }
         if hello.incarnation == self.known.of(from.node) {
             let session = self.peers.entry(from.node).or_default();
-            (session.heard, session.edition) = (Some((hello.clocks, now)), Some(hello.edition));
+            (session.heard_at, session.edition) = (Some(now), Some(hello.edition));
+            session.sent_at = session.sent_at.max(Some(hello.sent_at));
+            // A hello can wait in a socket for minutes, and its uptime would then pass for a reboot.
+            let echo = hello.echo.filter(|_| hello.incarnations.of(self.id) == self.own);
+            if echo.is_some_and(|echo| now.saturating_sub(Duration::from_millis(echo)) < CONTACT_LIFE) {
+                session.clocks = Some((hello.clocks, now));
+            }
             if hello.is_synced && hello.incarnations.of(self.id) == self.own {
                 session.report = Some(hello.report);
             }
@@ -127,9 +141,11 @@ impl Sessions {
             incarnation: self.own,
             incarnations: self.known.clone(),
             is_synced,
-            is_in_contact: self.clocks(to.node, cx.now).is_some(),
+            is_in_contact: self.hears(to.node, cx.now),
             wants_answer,
             clocks: Clocks::new(cx.wall_clock, cx.uptime),
+            sent_at: cx.now.as_millis() as u64,
+            echo: self.peers.get(&to.node).and_then(|session| session.sent_at),
             report,
             edition,
             view: is_behind.then(|| Box::new(self.directory.clone())),
