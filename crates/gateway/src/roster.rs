@@ -37,7 +37,7 @@ impl Roster {
         } else if cx.now >= self.ask_at {
             self.ask_at = cx.now + ASK_EVERY;
             for sequencer in self.members.iter().filter(|member| member.role == Role::Sequencer) {
-                cx.send(sequencer.id, ViewQuery { edition: self.edition, seen: Default::default() });
+                cx.send(sequencer.id, ViewQuery { id: 0, edition: self.edition, seen: Default::default() });
             }
         }
     }

@@ -133,7 +133,7 @@ impl Store {
                 feed.handle_view(from.node, &reply, replica.position(), cx.now);
             }
             Message::Introduction(_) => {
-                cx.reply(from, ViewQuery { edition: directory.view().edition(), seen: seen.seen() });
+                cx.reply(from, ViewQuery { id: 0, edition: directory.view().edition(), seen: seen.seen() });
             }
             Message::Fetch(fetch) => self.server.handle(from, &fetch, self.config.chunk_bytes, replica, cx),
             Message::FetchReply(reply) => self.fetcher.handle(from.node, reply, &mut self.peers, cx),

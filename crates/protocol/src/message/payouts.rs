@@ -1,5 +1,6 @@
 //! Between a signer and the leader: the payout feed, and the length of the deposit feed.
 
+use super::view::Stamp;
 use crate::{Ledger, PayoutCursor};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::ops::RangeInclusive;
@@ -19,8 +20,8 @@ pub struct PayoutsQuery {
 pub struct PayoutsReply {
     /// From the query.
     pub id: u64,
-    /// The position.
-    pub position: crate::Position,
+    /// Its mark has the position.
+    pub stamp: Stamp,
     /// The payouts.
     pub page: PayoutPage,
     /// The numbers of the deposit feed. The stores hold its items.

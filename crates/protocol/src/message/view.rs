@@ -36,6 +36,8 @@ pub struct Stamp {
 /// Asks a sequencer what it knows. It answers at once, even while it is rejoining.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct ViewQuery {
+    /// Comes back in the answer.
+    pub id: u64,
     /// Of the view that the sender has.
     pub edition: Edition,
     /// What the sender has seen. A gateway must leave it empty.
@@ -49,6 +51,8 @@ pub struct Introduction;
 /// A sequencer's committed state, which may be behind the bank's.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct ViewReply {
+    /// From the query.
+    pub id: u64,
     /// Its Raft term.
     pub term: u64,
     /// Whether it leads in that term and takes claims.

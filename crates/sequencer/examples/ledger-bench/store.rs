@@ -95,7 +95,7 @@ impl Machine for Store {
             for &sequencer in &self.sequencers {
                 let (durable, complete) = (self.follow.after.position, self.follow.slots.clone());
                 cx.send(sequencer, Progress { durable, complete, ..Progress::default() });
-                cx.send(sequencer, ViewQuery { edition: Edition::MAX, seen: self.seen.clone() });
+                cx.send(sequencer, ViewQuery { id: 0, edition: Edition::MAX, seen: self.seen.clone() });
             }
             if std::mem::replace(&mut self.records_printed, self.records) != self.records {
                 println!("{}", self.records);

@@ -135,7 +135,13 @@ pub(crate) fn confirm(time: Timestamp, view: &View, group: &Group, cx: &Context)
     Some(Ok(Command::Timekeeping(Box::new(timekeeping))))
 }
 
-/// What operators and wallets should know about the clocks.
+/// The time from which a lock must be dated, unless that is in doubt. It is given even while log time agrees with it,
+/// since log time can go back.
+pub(crate) fn present(group: &Group, cx: &Context) -> Option<Timestamp> {
+    judge(&group.state().ledger, &read(group, cx)?).present.map(seconds)
+}
+
+/// What operators should know about the clocks.
 #[derive(Debug, Default)]
 pub(crate) struct Report {
     /// This machine's wall clock differs from the others'.
@@ -144,9 +150,6 @@ pub(crate) struct Report {
     pub log_time: Option<String>,
     /// The bank cannot tell what time it is until the clocks are mended or confirmed.
     pub time_in_doubt: Option<String>,
-    /// The time from which a lock must be dated, unless that is in doubt. It is given even while log time agrees with it,
-    /// since log time can go back before the next report is made.
-    pub present: Option<Timestamp>,
 }
 
 impl Report {
@@ -159,7 +162,6 @@ impl Report {
         };
         let mut report = Self { clock: apart(millis(cx.wall_clock.as_secs()), "its clock"), ..Self::default() };
         let Judgement { doubt, present, .. } = judge(ledger, &readings);
-        report.present = present.map(seconds);
         let doubt = match doubt {
             Some(Doubt::CatchingUp { gap, remaining }) if gap > TOLERANCE => {
                 let (gap, remaining) = (span(gap), span(remaining));

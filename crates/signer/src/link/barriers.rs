@@ -65,7 +65,9 @@ impl Barriers {
 
     /// Lets go the tasks whose barrier has been answered.
     pub fn release(&mut self, follower: &mut Follower, ready: &mut Vec<(TaskId, Progress)>) {
+        self.reply.take_if(|reply| reply.stamp.mark.generation() != follower.marks.generation());
         let Some(reply) = self.reply.take_if(|reply| follower.reach(reply)) else { return };
+        follower.marks.confirm(&reply);
         while let Some(waiting) = self.waiting.pop_front_if(|waiting| waiting.id_min <= reply.id) {
             ready.push((waiting.task, Progress::Refreshed(reply.stamp.mark.position)));
         }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 use tallow_protocol::message::claim::BarrierReply;
 use tallow_protocol::message::view::{ViewQuery, ViewReply};
-use tallow_protocol::{NodeId, Position, Role, View, Waits};
+use tallow_protocol::{NodeId, Position, Role, Timestamp, View, Waits};
 
 const POLL_CALM: Duration = Duration::from_millis(250);
 /// While the leader is missing or late. The longer that lasts the less often it polls, since the leader may be busy.
@@ -18,6 +18,8 @@ const POLL_PROMPTED: Duration = Duration::from_millis(2);
 /// A leader is out of reach once its answer to a poll is late, within these bounds. The signer is then not ready, which
 /// a load balancer acts on, so a hiccup must not count. Gateways move work sooner, by [`Follower::stall`].
 const SILENCE_MAX: Range<Duration> = Duration::from_millis(200)..Duration::from_millis(500);
+/// The leader's word on the present time counts for this long after the poll that it answers was sent.
+const PRESENT_LIFE: Duration = Duration::from_secs(2);
 const HALF_LIFE: Duration = Duration::from_millis(400);
 
 pub(crate) struct Follower {
@@ -30,8 +32,10 @@ pub(crate) struct Follower {
     pub is_v1_bank: bool,
     pub v2_feed: RefCell<V2Feed>,
     pub marks: Marks,
-    /// The leader's last [`ViewReply::present`].
-    pub present: Option<u64>,
+    /// The leader's last [`ViewReply::present`], and the id of the poll that it answers.
+    present: Option<(Timestamp, u64)>,
+    /// A poll's id is this plus the time in milliseconds, so an answer shows how old it may be.
+    first_poll: u64,
     /// How long commits have lately taken.
     commits: Waits,
     leader: Option<NodeId>,
@@ -45,7 +49,7 @@ pub(crate) struct Follower {
 }
 
 impl Follower {
-    pub fn new(genesis: View) -> Self {
+    pub fn new(genesis: View, random: &mut fastrand::Rng) -> Self {
         Self {
             is_v1_bank: genesis.registry.last_id.is_none(),
             view: genesis,
@@ -54,6 +58,7 @@ impl Follower {
             v2_feed: RefCell::default(),
             marks: Marks::default(),
             present: None,
+            first_poll: super::first_id(random),
             commits: Waits::new(HALF_LIFE),
             leader: None,
             is_outvoted: false,
@@ -72,6 +77,17 @@ impl Follower {
     pub fn hears_leader(&self, now: Duration) -> bool {
         let limit = |since| (self.late_at(since) - since).clamp(SILENCE_MAX.start, SILENCE_MAX.end);
         self.leader.is_some() && self.unanswered_since.is_none_or(|since| now - since < limit(since))
+    }
+
+    /// The present time, unless the leader doubts it or its word is old, as it is after a pause.
+    pub fn present(&self, now: Duration) -> Option<Timestamp> {
+        let is_recent =
+            |id| self.poll_id(now).checked_sub(id).is_some_and(|age| Duration::from_millis(age) < PRESENT_LIFE);
+        self.present.filter(|(_, id)| is_recent(*id)).map(|(present, _)| present)
+    }
+
+    fn poll_id(&self, now: Duration) -> u64 {
+        self.first_poll + now.as_millis() as u64
     }
 
     /// For how much longer than a commit takes our polls have gone without an answer from a leader.
@@ -133,7 +149,7 @@ impl Follower {
         if reply.leads && (reply.term >= self.term || !self.hears_leader(now)) {
             (self.leader, self.term, self.unanswered_since) = (Some(from), reply.term, None);
             self.is_outvoted = false;
-            self.present = reply.present;
+            self.present = reply.present.zip(Some(reply.id));
         } else if !reply.leads && reply.term >= self.term {
             self.lose(from);
         }
@@ -166,8 +182,8 @@ impl Follower {
         }
     }
 
-    pub fn query(&self) -> ViewQuery {
-        ViewQuery { edition: self.view.edition(), seen: self.marks.seen() }
+    pub fn query(&self, now: Duration) -> ViewQuery {
+        ViewQuery { id: self.poll_id(now), edition: self.view.edition(), seen: self.marks.seen() }
     }
 
     /// `waiting_since` is when the oldest work that needs the leader began to wait.
@@ -187,7 +203,7 @@ impl Follower {
         };
         if cx.now >= due(self) {
             for sequencer in self.view.members_with(Role::Sequencer) {
-                cx.send(sequencer.id, self.query());
+                cx.send(sequencer.id, self.query(cx.now));
             }
             self.unanswered_since.get_or_insert(cx.now);
             (self.polled_at, self.prompted) = (Some(cx.now), false);

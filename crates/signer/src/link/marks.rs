@@ -4,16 +4,27 @@
 //! gone back, and it keeps that evidence across restarts. It keeps one mark for each source, not just the highest, so
 //! that sources that are on different histories are all exposed to the leader.
 
+use std::collections::BTreeMap;
+use tallow_protocol::message::claim::BarrierReply;
 use tallow_protocol::message::view::{Seen, Stamp};
 use tallow_protocol::{Generation, LastSeen, Lineage, Mark, NodeId, Position, View};
 use tallow_seen::Contents;
 
-/// The source of the marks that the treasury shows. No member has this id.
-const TREASURY: NodeId = NodeId(0);
+/// How many of the treasury's marks can await the leader at once.
+const SHOWN_MAX: u32 = 16;
 
 #[derive(Default)]
 pub(crate) struct Marks {
     pub kept: Contents,
+    /// The first barrier to carry each mark that the treasury has shown. Any carries one that was read from the disk.
+    first_barriers: BTreeMap<NodeId, u64>,
+    /// From the barrier that last let tasks go.
+    confirmed: Mark,
+}
+
+/// Each mark that the treasury shows is a source of its own, since it may be of any history. No member has these ids.
+fn shown_sources() -> impl Iterator<Item = NodeId> {
+    (0..SHOWN_MAX).map(|index| NodeId(index.wrapping_neg()))
 }
 
 impl Marks {
@@ -46,19 +57,36 @@ impl Marks {
             && self.accept(from, stamp.mark)
     }
 
-    /// Takes note of a commit that the treasury has seen, if any, and returns the furthest that it now knows of.
-    pub fn exchange(&mut self, seen: Option<LastSeen>) -> LastSeen {
-        if let Some(LastSeen { mark, lineage }) = seen {
-            self.enter(&lineage);
-            self.accept(TREASURY, mark);
+    /// Keeps a commit that the treasury has seen until `barrier` or a later one is answered. Returns false if there is
+    /// no room for it.
+    pub fn show(&mut self, LastSeen { mark, lineage }: &LastSeen, barrier: u64) -> bool {
+        self.enter(lineage);
+        let holding = |mark| shown_sources().find(|source| self.kept.marks.get(source) == mark);
+        let Some(source) = holding(Some(mark)).or_else(|| holding(None)) else { return false };
+        self.first_barriers.insert(source, barrier);
+        self.accept(source, *mark);
+        true
+    }
+
+    /// Forgets the treasury's marks that a barrier carried. The leader holds them, so its own mark stands for them.
+    pub fn confirm(&mut self, barrier: &BarrierReply) {
+        self.confirmed = barrier.stamp.mark;
+        for source in shown_sources().filter(|it| self.first_barriers.get(it).is_none_or(|id| *id <= barrier.id)) {
+            self.kept.marks.remove(&source);
         }
-        LastSeen { mark: self.list().into_iter().max().unwrap_or_default(), lineage: self.kept.lineage.clone() }
+    }
+
+    /// The commit that the leader last confirmed.
+    pub fn confirmed(&self) -> LastSeen {
+        LastSeen { mark: self.confirmed, lineage: self.kept.lineage.clone() }
     }
 
     /// Forgets the nodes that have left, unless they told of more than the sequencer from which the view came.
     pub fn follow(&mut self, view: &View, from: NodeId) {
         let later = self.kept.marks.get(&from).copied();
-        self.kept.marks.retain(|source, mark| *source == from || view.member(*source).is_some() || Some(*mark) > later);
+        let has_left =
+            |source| source != from && view.member(source).is_none() && shown_sources().all(|it| it != source);
+        self.kept.marks.retain(|source, mark| !has_left(*source) || Some(*mark) > later);
     }
 
     /// The position of the furthest commit that it knows of.

@@ -33,7 +33,7 @@ impl Payouts {
     }
 
     pub fn handle(&mut self, reply: PayoutsReply, ready: &mut Vec<(TaskId, Progress)>) {
-        if self.waiting.get(&reply.id).is_some_and(|waiting| reply.position >= waiting.position_min) {
+        if self.waiting.get(&reply.id).is_some_and(|waiting| reply.stamp.mark.position >= waiting.position_min) {
             let progress = Progress::Feeds { payouts: reply.page, deposits: reply.deposits };
             ready.extend(self.waiting.remove(&reply.id).map(|waiting| (waiting.task, progress)));
         }

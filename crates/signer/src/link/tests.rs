@@ -43,7 +43,7 @@ impl Rig {
         reads.follow(&view, NodeId(4), cx.now);
         let store = |id| (id, Store { speed, lag: 0, queue: VecDeque::new(), done: 0, received: 0, queued_max: 0 });
         let stores = (10..13).map(store).collect();
-        let (follower, (began, waits)) = (Follower::new(view), Default::default());
+        let (follower, (began, waits)) = (Follower::new(view, &mut cx.random), Default::default());
         Self { reads, follower, cx, millis: 0, stores, began, waits }
     }
 
@@ -180,7 +180,8 @@ fn nothing_moves_when_every_store_stalls_alike() {
 /// A claim that waited here would go stale, and one that was given up at a time-out would reach a slow leader twice.
 #[test]
 fn claims_never_wait_for_each_other_and_are_given_up_only_once_a_barrier_has_overtaken_them() {
-    let (mut follower, mut cx, mut ready) = (Follower::new(fixture::view(1)), Context::new(1), Vec::new());
+    let (mut cx, mut ready) = (Context::new(1), Vec::new());
+    let mut follower = Follower::new(fixture::view(1), &mut cx.random);
     let (mut claims, mut barriers) = (Claims::new(&mut cx.random), Barriers::new(&mut cx.random));
     follower.handle(NodeId(1), ViewReply { term: 1, leads: true, is_reliable: true, ..ViewReply::default() }, cx.now);
     for task in 0..100 {

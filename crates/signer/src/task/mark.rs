@@ -1,7 +1,8 @@
 //! Takes the mark that the treasury kept, and gives it a new one.
 //!
 //! The signer adds the old mark to its own, and every barrier carries those. So the answer comes only from a leader whose
-//! log holds it, and a bank that lacks it stops.
+//! log holds it, and a bank that lacks it stops. The bank's own signature makes a mark evidence. The treasury's key
+//! guards only the new mark, since a bank that is stopped or restored may not know the present one.
 
 use super::treasury::{authorized, reply};
 use super::{Known, Need, Progress, Stop, unexpected};
@@ -9,42 +10,50 @@ use crate::work::{Check, Checked};
 use smallvec::smallvec;
 use tallow_cashu::treasury::{Answer, MarkQuery, SignedMark};
 use tallow_cashu::{Code, Refusal};
+use tallow_protocol::{Generation, LastSeen};
 
 pub(super) enum MarkExchange {
-    Checking,
-    Showing,
-    Confirmed,
+    CheckingMark,
+    /// With the generation of the old mark.
+    Showing(Generation),
+    /// These two have the new mark.
+    CheckingCaller(String),
     Attesting(String),
 }
 
 impl MarkExchange {
     pub fn start(query: &MarkQuery, known: &Known) -> (Self, Need) {
-        let bank = known.view.charter.receipt_key;
-        let caller = Check::treasury(known.view, MarkQuery::digest(&bank, query.seen.as_ref()), query.signature);
-        let is_ours = query.seen.iter().map(|seen| Check::Signature {
-            keys: vec![bank],
-            digests: vec![SignedMark::digest(&seen.mark)],
-            signature: Some(seen.signature),
-        });
-        (Self::Checking, Need::Check([caller].into_iter().chain(is_ours).collect()))
+        let Some(seen) = &query.seen else { return (Self::Showing(Generation::default()), Need::Refresh) };
+        let (keys, digests) = (vec![known.view.charter.receipt_key], vec![SignedMark::digest(&seen.mark)]);
+        (
+            Self::CheckingMark,
+            Need::Check(smallvec![Check::Signature { keys, digests, signature: Some(seen.signature) }]),
+        )
     }
 
-    pub fn advance(&mut self, progress: Progress, query: &MarkQuery) -> Result<Need, Stop> {
+    pub fn advance(&mut self, progress: Progress, query: &MarkQuery, known: &Known) -> Result<Need, Stop> {
         let need;
         (*self, need) = match (&*self, progress) {
-            (Self::Checking, Progress::Checked(results)) => {
-                authorized(&results[..1])?;
-                let is_signed = results.iter().all(|result| *result == Checked::Holds);
-                let foreign = || Refusal::new(Code::Malformed, "the mark is damaged, or not this bank's");
-                let seen = query.seen.as_ref().map(|seen| seen.decode().filter(|_| is_signed).ok_or_else(foreign));
-                (Self::Showing, Need::Mark(seen.transpose()?))
+            (Self::CheckingMark, Progress::Checked(results)) => {
+                let seen = query.seen.as_ref().filter(|_| results[..] == [Checked::Holds]).and_then(SignedMark::decode);
+                let seen: LastSeen =
+                    seen.ok_or_else(|| Refusal::new(Code::Malformed, "the mark is damaged, or not this bank's"))?;
+                (Self::Showing(seen.mark.generation()), Need::Show(seen))
             }
-            (Self::Showing, Progress::Mark(_)) => (Self::Confirmed, Need::Refresh),
-            (Self::Confirmed, Progress::Refreshed(_)) => (Self::Confirmed, Need::Mark(None)),
-            (Self::Confirmed, Progress::Mark(furthest)) => {
-                let mark = SignedMark::encode(&furthest);
-                let digest = SignedMark::digest(&mark);
-                (Self::Attesting(mark), Need::Attest(smallvec![digest]))
+            (Self::Showing(old), Progress::Refreshed(_)) => (Self::Showing(*old), Need::Mark),
+            // No barrier can carry such a mark, and a new one in its place would bury the evidence.
+            (Self::Showing(old), Progress::Mark(new)) if !new.lineage.includes(*old) => {
+                let detail = "the mark is of a rival history, which no recovery of this bank has met";
+                return Err(Refusal::new(Code::Malformed, detail).into());
+            }
+            (Self::Showing(_), Progress::Mark(new)) => {
+                let digest = MarkQuery::digest(&known.view.charter.receipt_key, query.seen.as_ref());
+                let caller = Check::treasury(known.view, digest, query.signature);
+                (Self::CheckingCaller(SignedMark::encode(&new)), Need::Check(smallvec![caller]))
+            }
+            (Self::CheckingCaller(mark), Progress::Checked(results)) => {
+                authorized(&results)?;
+                (Self::Attesting(mark.clone()), Need::Attest(smallvec![SignedMark::digest(mark)]))
             }
             (Self::Attesting(mark), Progress::Attested(signatures)) => {
                 return Ok(reply(Answer::Mark(SignedMark { mark: mark.clone(), signature: signatures[0] })));

@@ -93,7 +93,7 @@ impl Sources {
             let new = Sequencer { down_at: cx.now + DOWN, ..Sequencer::default() };
             let known = before.get(&id).copied().unwrap_or(new);
             self.sequencers.insert(id, Sequencer { asked_at: known.asked_at.or(Some(cx.now)), ..known });
-            cx.send(id, ViewQuery { edition: directory.view().edition(), seen: seen.seen() });
+            cx.send(id, ViewQuery { id: 0, edition: directory.view().edition(), seen: seen.seen() });
         }
     }
 

@@ -102,6 +102,7 @@ impl Log {
                 let is_reliable = true;
                 Some(
                     ViewReply {
+                        id: query.id,
                         term: 1,
                         leads,
                         is_crowded,

@@ -1,0 +1,231 @@
+//! A signer, and a model of the bank around it, a millisecond at a time.
+
+use std::time::Duration;
+use tallow_cashu::treasury::{Call, MarkQuery, SignedMark};
+use tallow_cashu::{Backing, BlindedMessage, Hex, KeysetId, Proof, StatusRequest, SwapRequest, note_digest};
+use tallow_curve::{Backend, schnorr, wallet};
+use tallow_disk::SimDisk;
+use tallow_protocol::message::claim::BarrierReply;
+use tallow_protocol::message::operation::{Operation, Outcome, Ping, Pong, Requests};
+use tallow_protocol::message::read::{Answer, ReadReply};
+use tallow_protocol::message::recover::Inspect;
+use tallow_protocol::message::view::{Stamp, ViewReply};
+use tallow_protocol::{Class, Context, Event, Generation, Job as _, Lineage, Machine, Mark, Message, NodeId, Peer};
+use tallow_protocol::{Position, Term, View, fixture};
+use tallow_signer::{Config, Job, Secrets, Signer, seed_fingerprint};
+
+pub const LEADER: u32 = 1;
+const GATEWAY: u32 = 7;
+
+/// What the leader holds.
+#[derive(Clone)]
+pub struct Log {
+    pub view: View,
+    pub lineage: Lineage,
+    pub head: Mark,
+}
+
+pub struct Rig {
+    signer: Signer,
+    cx: Context<Job>,
+    disk: SimDisk,
+    genesis: View,
+    pub log: Log,
+    /// The last entry of every store. They have no records.
+    pub stores_at: Mark,
+    pub answers_polls: bool,
+    pub answers_barriers: bool,
+    /// What the signer has sent, and the model has not answered.
+    pub sent: Vec<Message>,
+    pub treasury: schnorr::SecretKey,
+    next_request: u64,
+}
+
+fn secrets() -> Secrets {
+    Secrets::new([1; 32], [2; 32], vec![[3; 32]])
+}
+
+fn start(genesis: &View, disk: &SimDisk, cx: &mut Context<Job>) -> Signer {
+    let config = Config { id: NodeId(4), genesis: genesis.clone(), threads: 1, backend: Backend::library() };
+    Signer::new(config, secrets(), &*disk.mount(), cx).unwrap()
+}
+
+impl Log {
+    /// Goes on in a new term from this position.
+    pub fn elect(&mut self, position: Position) {
+        let term = Term { generation: self.lineage.generation, number: self.head.term.number + 1, nonce: 0 };
+        self.head = Mark { term, position, ..Mark::default() };
+    }
+
+    /// Goes on from this position in a generation that overrules the present one.
+    pub fn recover(&mut self, nonce: u32, position: Position) {
+        let generation = Generation { number: self.lineage.generation.number + 1, nonce };
+        (self.lineage, self.view.generation) = (Lineage::new(generation, self.lineage.generations()), generation);
+        self.elect(position);
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        Stamp { mark: self.head, ..Stamp::default() }
+    }
+
+    pub fn view_reply(&self, id: u64) -> ViewReply {
+        ViewReply {
+            id,
+            term: self.head.term.number,
+            leads: true,
+            stamp: self.stamp(),
+            lineage: self.lineage.clone(),
+            is_reliable: true,
+            time: self.view.time,
+            present: Some(self.view.time),
+            version: self.view.version,
+            view: Some(Box::new(self.view.clone())),
+            ..ViewReply::default()
+        }
+    }
+}
+
+impl Rig {
+    /// A signer that follows a leader at position 100.
+    pub fn new() -> Self {
+        let (treasury, mut view) = (schnorr::SecretKey::new(&[4; 32]).unwrap(), fixture::view(1));
+        view.epochs.iter_mut().for_each(|epoch| epoch.seed = seed_fingerprint(&[3; 32]));
+        (view.charter.bank, view.charter.receipt_key) = (secrets().bank(), secrets().receipt_key());
+        view.treasury_keys = vec![Hex(treasury.public())];
+        let (disk, mut cx) = (SimDisk::new(1), Context::new(1));
+        let mut log = Log { view: view.clone(), lineage: Lineage::default(), head: Mark::default() };
+        log.elect(100);
+        let mut rig = Self {
+            signer: start(&view, &disk, &mut cx),
+            cx,
+            disk,
+            genesis: view,
+            stores_at: log.head,
+            log,
+            answers_polls: true,
+            answers_barriers: true,
+            sent: Vec::new(),
+            treasury,
+            next_request: 0,
+        };
+        rig.run(300);
+        rig
+    }
+
+    pub fn restart(&mut self) {
+        self.disk.kill();
+        self.signer = start(&self.genesis, &self.disk, &mut self.cx);
+    }
+
+    /// The sequencers go out of reach, or come back.
+    pub fn reach_leader(&mut self, is_in_reach: bool) {
+        (self.answers_polls, self.answers_barriers) = (is_in_reach, is_in_reach);
+    }
+
+    /// Time passes, and the signer gets no turn.
+    pub fn pause(&mut self, duration: Duration) {
+        self.cx.now += duration;
+    }
+
+    pub fn tell(&mut self, from: u32, message: impl Into<Message>) {
+        self.signer.handle(Event::Message(Peer::dialled(NodeId(from)), message.into()), &mut self.cx);
+    }
+
+    pub fn run(&mut self, millis: u64) {
+        for _ in 0..millis {
+            self.cx.now += Duration::from_millis(1);
+            self.signer.flush(&mut self.cx);
+            for job in std::mem::take(&mut self.cx.jobs) {
+                self.signer.handle(Event::Done(job.run()), &mut self.cx);
+            }
+            for (to, message) in std::mem::take(&mut self.cx.messages) {
+                match self.answer(to.node.0, &message) {
+                    Some(answer) => self.tell(to.node.0, answer),
+                    None => self.sent.push(message),
+                }
+            }
+        }
+    }
+
+    fn answer(&self, to: u32, message: &Message) -> Option<Message> {
+        let Log { view, .. } = &self.log;
+        Some(match message {
+            Message::ViewQuery(query) if to == LEADER && self.answers_polls => self.log.view_reply(query.id).into(),
+            Message::Barrier(barrier) if self.answers_barriers => {
+                BarrierReply { id: barrier.id, stamp: self.log.stamp(), time: view.time, version: view.version }.into()
+            }
+            Message::Read(read) => ReadReply {
+                id: read.id,
+                mark: self.stores_at,
+                position_after: self.stores_at.position,
+                queue_delay_micros: 0,
+                held: Default::default(),
+                answers: vec![Answer::Absent; read.lookups.len()],
+            }
+            .into(),
+            _ => return None,
+        })
+    }
+
+    /// Starts an operation, runs for 20 ms, and returns the request's id.
+    pub fn ask(&mut self, operation: Operation) -> u64 {
+        self.next_request += 1;
+        let start = vec![(self.next_request, Class::Payment, operation.into())];
+        self.tell(GATEWAY, Requests { start, cancel: Vec::new() });
+        self.run(20);
+        self.next_request
+    }
+
+    pub fn outcome(&self, request: u64) -> Option<Outcome> {
+        let replies = self.sent.iter().filter_map(|it| if let Message::Replies(it) = it { Some(it) } else { None });
+        replies.flat_map(|it| &it.outcomes).find(|(id, _)| *id == request).map(|(_, outcome)| outcome.clone())
+    }
+
+    pub fn pong(&mut self) -> Pong {
+        self.tell(GATEWAY, Ping { id: 0, catalogue: None, is_needed: false });
+        let Some((_, Message::Pong(pong))) = self.cx.messages.pop() else { panic!("no pong") };
+        pong
+    }
+
+    /// The marks that it reports to `tallow recover`.
+    pub fn marks(&mut self) -> Vec<Mark> {
+        self.tell(0, Inspect { id: 0, fence: None, marks: Vec::new() });
+        let Some((_, Message::Inspected(inspected))) = self.cx.messages.pop() else { panic!("no answer") };
+        inspected.seen.marks
+    }
+
+    pub fn keyset(&mut self) -> KeysetId {
+        self.pong().catalogue.unwrap().keysets[0].id
+    }
+
+    /// Swaps a treasury note for a coin.
+    pub fn swap(&mut self) -> Operation {
+        let id = self.keyset();
+        let signature = self.treasury.sign(&note_digest(&id, 8, &Hex(wallet::hash_to_curve(b"a"))).0);
+        let note = Proof { id, amount: 8, secret: "a".into(), backing: Backing::Note(Hex(signature)), witness: None };
+        let output = BlindedMessage { id, amount: 8, b: Hex(wallet::blind(b"b", &[9; 32]).unwrap()) };
+        Operation::Swap(SwapRequest { inputs: vec![note], outputs: vec![output] })
+    }
+
+    pub fn status(&self) -> Operation {
+        Operation::Status(StatusRequest { ys: vec![Hex(wallet::hash_to_curve(b"a"))], keyset: None, receipts: false })
+    }
+
+    pub fn show(&mut self, seen: Option<SignedMark>) -> u64 {
+        let digest = MarkQuery::digest(&self.genesis.charter.receipt_key, seen.as_ref());
+        let query = MarkQuery { seen, signature: Hex(self.treasury.sign(&digest.0)) };
+        self.ask(Operation::Treasury(Box::new(Call::Mark(query))))
+    }
+
+    /// The mark that another signer of this log would give.
+    pub fn mark_of(log: &Log) -> SignedMark {
+        let mut other = Self::new();
+        other.log =
+            Log { view: View { treasury_keys: other.log.view.treasury_keys, ..log.view.clone() }, ..log.clone() };
+        other.run(300);
+        let request = other.show(None);
+        let Some(Outcome::Treasury(answer)) = other.outcome(request) else { panic!("no mark") };
+        let tallow_cashu::treasury::Answer::Mark(mark) = *answer else { panic!("no mark") };
+        mark
+    }
+}
