@@ -2,18 +2,18 @@
 //! is interrupted, or to a reader that drops the token.
 
 use crate::operate::print;
-use crate::treasury::client;
+use crate::treasury_mark::Treasury;
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use tallow_cashu::token::{Coin, Token};
-use tallow_cashu::{Code, StatusRequest};
+use tallow_cashu::{Code, KeysetId, StatusRequest};
 use tallow_setup::{BankFolder, write_atomically};
-use tallow_wallet::{Client, Failure, Keyset, Swap, random, serial, unix_now};
+use tallow_wallet::{Client, Failure, Keyset, KeysetInfo, Outcome, Swap, random, serial};
 
 /// How long a gateway may go on listing a keyset after the bank has moved to a new seed.
 const KEYSET_LAG_MAX: Duration = Duration::from_secs(10);
@@ -25,6 +25,9 @@ const ISSUED: &str = "issued";
 struct Issued {
     /// Seconds since 1970.
     time: u64,
+    /// Orders the tokens of one second.
+    #[serde(default)]
+    nanos: u32,
     unit: String,
     coins: Vec<Coin>,
 }
@@ -34,21 +37,18 @@ impl Issued {
         self.coins.iter().map(|coin| coin.amount).sum()
     }
 
-    fn into_token(self, client: &Client) -> Token {
-        Token { mint: client.gateways()[0].clone(), unit: self.unit, memo: None, coins: self.coins }
+    fn into_token(self, treasury: &Treasury) -> Token {
+        Token { mint: treasury.url().into(), unit: self.unit, memo: None, coins: self.coins }
     }
 }
 
 /// Prints a token worth `amount`: the one that an earlier run for that amount left unfinished, or else a new one.
 pub fn run(folder: &BankFolder, amount: u64) -> Result<()> {
-    crate::treasury_mark::guard(folder, || issue(folder, amount))
-}
-
-fn issue(folder: &BankFolder, amount: u64) -> Result<()> {
+    let treasury = Treasury::open(folder)?;
     let is_inactive = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Failure::Refused(it)) if it.is(Code::KeysetInactive));
     let began = Instant::now();
     loop {
-        match attempt(folder, amount) {
+        match attempt(&treasury, folder, amount) {
             // A refusal is final, so another swap cannot issue the money twice.
             Err(error) if is_inactive(&error) && began.elapsed() < KEYSET_LAG_MAX => {
                 std::thread::sleep(KEYSET_LAG_MAX / 100);
@@ -58,33 +58,53 @@ fn issue(folder: &BankFolder, amount: u64) -> Result<()> {
     }
 }
 
-fn attempt(folder: &BankFolder, amount: u64) -> Result<()> {
-    let (client, key, turn) = (client(folder)?, folder.treasury_key()?, take_turn(folder)?);
-    let path = unfinished_path(folder, amount);
-    let saved = match read(&path)? {
+fn attempt(treasury: &Treasury, folder: &BankFolder, amount: u64) -> Result<()> {
+    let (turn, path) = (take_turn(folder)?, unfinished_path(folder, amount));
+    let mut saved = read::<(Swap, Keyset)>(&path)?;
+    if let Some((_, keyset)) = &saved
+        && treasury.ask(|core| has_expired(core.client, keyset.info.id))?
+    {
+        eprintln!("an earlier run for this amount was left until its keyset expired, so this one makes new money");
+        saved = None;
+    }
+    let saved = match saved {
         Some(saved) => {
             eprintln!("finishing an earlier run for this amount, saved in {}", path.display());
             saved
         }
         None => {
-            let keyset = client.active_keyset().into_result()?;
-            let saved = (Swap::issue(&key, keyset.info.id, amount, random), keyset);
+            let keyset = treasury.ask(|core| core.client.active_keyset())?;
+            let saved = (Swap::issue(&folder.treasury_key()?, keyset.info.id, amount, random), keyset);
             write_atomically(&path, &serde_json::to_vec(&saved)?)?;
             saved
         }
     };
-    finish(&client, saved, &path, folder)?;
-    crate::setup::withdraw_permits(folder);
+    finish(treasury, saved, &path, folder)?;
     Ok(turn.sync_all()?)
 }
 
-fn finish(client: &Client, (swap, keyset): (Swap, Keyset), path: &Path, folder: &BankFolder) -> Result<()> {
+/// Whether no coin of the keyset can be spent any more.
+fn has_expired(client: &Client, id: KeysetId) -> Outcome<bool> {
+    #[derive(Deserialize)]
+    struct Listed {
+        keysets: [KeysetInfo; 1],
+    }
+    match client.call(&format!("/v1/keys/{id}"), None) {
+        Outcome::Refused(refused) if refused.is(Code::KeysetUnknown) => Outcome::Cleared(true),
+        listed => listed.map(|Listed { keysets: [info] }| info.expired),
+    }
+}
+
+/// Forgetting the swap comes last, since a run that is ended after that is taken for a finished one.
+fn finish(treasury: &Treasury, (swap, keyset): (Swap, Keyset), path: &Path, folder: &BankFolder) -> Result<()> {
     let again = "run the same command again to finish";
-    match client.swap(&swap, &keyset).into_result() {
+    match treasury.ask(|core| core.client.swap(&swap, &keyset)) {
         Ok(coins) => {
-            let issued = Issued { time: unix_now(), unit: keyset.info.unit, coins };
+            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+            let issued = Issued { time: now.as_secs(), nanos: now.subsec_nanos(), unit: keyset.info.unit, coins };
             write_atomically(&issued_path(folder, &swap)?, &serde_json::to_vec(&issued)?).context(again)?;
-            print(issued.into_token(client)).context(again)?;
+            crate::setup::withdraw_permits(folder);
+            print(issued.into_token(treasury)).context(again)?;
             Ok(fs::remove_file(path)?)
         }
         Err(refusal @ Failure::Refused(_)) => {
@@ -97,7 +117,7 @@ fn finish(client: &Client, (swap, keyset): (Swap, Keyset), path: &Path, folder: 
 
 /// Prints again what is unspent of each token that was issued, oldest first, and forgets the tokens that are spent.
 pub fn print_uncollected(folder: &BankFolder) -> Result<()> {
-    let (client, turn) = (client(folder)?, take_turn(folder)?);
+    let (treasury, turn) = (Treasury::open(folder)?, take_turn(folder)?);
     let (kept, mut tokens) = (folder.treasury_key_path().with_file_name(ISSUED), Vec::new());
     for entry in kept.exists().then(|| fs::read_dir(&kept)).transpose()?.into_iter().flatten() {
         let path = entry?.path();
@@ -106,17 +126,28 @@ pub fn print_uncollected(folder: &BankFolder) -> Result<()> {
             tokens.extend(read::<Issued>(&path)?.map(|issued| (issued, path)));
         }
     }
-    tokens.sort_by_key(|(issued, _)| issued.time);
+    tokens.sort_by_key(|(issued, _)| (issued.time, issued.nanos));
     for (mut issued, path) in tokens {
         let (amount, ys) = (issued.amount(), issued.coins.iter().map(|coin| serial(&coin.secret)).collect());
-        let states = client.status(&StatusRequest { ys, keyset: None, receipts: false }).into_result()?;
+        let id = issued.coins.first().with_context(|| format!("{} has no coins", path.display()))?.id;
+        let states = treasury.ask(|core| core.client.status(&StatusRequest { ys, keyset: Some(id), receipts: false }));
+        let states = match states {
+            // A recovery has undone its keyset.
+            Err(Failure::Refused(refused)) if refused.is(Code::KeysetUnknown) => vec![None; issued.coins.len()],
+            states => states?,
+        };
         issued.coins =
             issued.coins.into_iter().zip(states).filter(|(_, spent)| spent.is_none()).map(|it| it.0).collect();
         let is_collected = issued.coins.is_empty();
         if !is_collected {
             let (unspent, time) = (issued.amount(), tallow_protocol::format_time(issued.time));
-            eprintln!("{unspent} of the {amount} {} issued at {time} is not collected:", issued.unit);
-            print(issued.into_token(&client))?;
+            let what = format!("{unspent} of the {amount} {} issued at {time}", issued.unit);
+            if treasury.ask(|core| has_expired(core.client, id))? {
+                eprintln!("{what} was not collected, and can no longer be spent");
+            } else {
+                eprintln!("{what} is not collected:");
+                print(issued.into_token(&treasury))?;
+            }
         }
         // If its own run could not print it, the next run for that amount must not print it once more.
         let unfinished = unfinished_path(folder, amount);

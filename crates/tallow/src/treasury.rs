@@ -1,15 +1,16 @@
 //! `tallow treasury`. It reaches the bank through its public API, as a core system does.
 
 use crate::operate::print;
-use crate::treasury_mark;
+use crate::treasury_mark::Treasury;
 use anyhow::{Result, bail, ensure};
 use clap::Subcommand;
+use serde::Serialize;
 use std::process::ExitCode;
 use tallow_cashu::Code;
 use tallow_cashu::treasury::{DepositRequest, Gap};
 use tallow_setup::BankFolder;
 use tallow_wallet::cli::{EXIT_NOT_KNOWN_YET, EXIT_REFUSED};
-use tallow_wallet::{Client, CoreSystem, Failure};
+use tallow_wallet::{Failure, Refused};
 
 /// The payment has funded another request, so its money must not be given back.
 const EXIT_PAYMENT_REUSED: u8 = 5;
@@ -20,18 +21,24 @@ pub enum Order {
     ///
     /// Give the payment back only on exit status 3, which means that another payment has paid the request. Status 5 means
     /// that this payment has already funded another request.
+    // Its arguments are other people's text, and help would exit with 0.
+    #[command(disable_help_flag = true)]
     Deposit {
         /// The request, which begins with `deposit1-`; case and white space do not matter
+        #[arg(allow_hyphen_values = true)]
         request: DepositRequest,
         /// Your own id for the payment, which no other payment may ever have
+        #[arg(allow_hyphen_values = true)]
         payment: String,
     },
     /// End a deposit that has not been minted, such as one that was reported for a mistyped request
     ///
     /// Its payment id stays used, so report the payment for the right request under a new one. Exit status 3 means that
     /// the deposit has been minted, and stands. A request for which no deposit has been reported gets status 4.
+    #[command(disable_help_flag = true)]
     Cancel {
         /// The request, as it was reported
+        #[arg(allow_hyphen_values = true)]
         request: DepositRequest,
     },
     /// Print the deposits that the bank has recorded, one JSON object a line
@@ -64,8 +71,8 @@ pub enum Order {
 
 /// A core system returns a payment that is refused and repeats one that is in doubt, so each has its own exit status.
 pub fn run(folder: &BankFolder, order: Order) -> Result<ExitCode> {
-    let core = CoreSystem { client: &client(folder)?, key: &folder.treasury_key()?, bank: folder.receipt_key()? };
-    let Err(error) = treasury_mark::guard(folder, || carry_out(&core, &order)) else { return Ok(ExitCode::SUCCESS) };
+    let done = Treasury::open(folder).and_then(|treasury| carry_out(&treasury, &order));
+    let Err(error) = done else { return Ok(ExitCode::SUCCESS) };
     let status = match (error.downcast_ref(), order) {
         (Some(Failure::Unknown(_)), _) => EXIT_NOT_KNOWN_YET,
         (Some(Failure::Refused(refused)), _) if refused.is(Code::PaymentReused) => {
@@ -86,30 +93,30 @@ pub fn run(folder: &BankFolder, order: Order) -> Result<ExitCode> {
     Ok(status.into())
 }
 
-fn carry_out(core: &CoreSystem, order: &Order) -> Result<()> {
+fn carry_out(treasury: &Treasury, order: &Order) -> Result<()> {
     match *order {
-        Order::Deposit { request, ref payment } => Ok(core.deposit(request, payment).into_result()?),
-        Order::Cancel { request } => Ok(core.cancel(request).into_result()?),
-        Order::Deposits { after } => print_deposits(core, after),
-        Order::Payouts { after } => print_payouts(core, after),
-        Order::Doubtful { after } => print_doubtful(core, after),
-        Order::Acknowledge { through } => Ok(core.acknowledge(through).into_result()?),
+        Order::Deposit { request, ref payment } => Ok(treasury.ask(|core| core.deposit(request, payment))?),
+        Order::Cancel { request } => Ok(treasury.ask(|core| core.cancel(request))?),
+        Order::Deposits { after } => print_deposits(treasury, after),
+        Order::Payouts { after } => print_payouts(treasury, after),
+        Order::Doubtful { after } => print_doubtful(treasury, after),
+        Order::Acknowledge { through } => Ok(treasury.ask(|core| core.acknowledge(through))?),
     }
 }
 
 /// Stops at the end of the feed as the first page gives it, since a busy bank's feed has no other end.
-fn print_deposits(core: &CoreSystem, after: u64) -> Result<()> {
-    let mut page = core.deposits(after).into_result()?;
+fn print_deposits(treasury: &Treasury, after: u64) -> Result<()> {
+    let mut page = treasury.ask(|core| core.deposits(after))?;
     let (last, mut is_whole) = (page.last, true);
     ensure!(after <= last, "there is no deposit {after}: the last is number {last}");
     loop {
-        page.deposits.iter().try_for_each(|deposit| print(serde_json::to_string(deposit)?))?;
+        page.deposits.iter().try_for_each(print_item)?;
         for Gap { first, last } in &page.missing {
             eprintln!("the numbers {first} to {last} are missing, since the bank lost data");
             is_whole = false;
         }
         match page.end() {
-            Some(end) if end < last => page = core.deposits(end).into_result()?,
+            Some(end) if end < last => page = treasury.ask(|core| core.deposits(end))?,
             _ => break,
         }
     }
@@ -117,21 +124,24 @@ fn print_deposits(core: &CoreSystem, after: u64) -> Result<()> {
     Ok(())
 }
 
-fn print_doubtful(core: &CoreSystem, mut after: u64) -> Result<()> {
+fn print_doubtful(treasury: &Treasury, mut after: u64) -> Result<()> {
     loop {
-        let page = core.doubtful_payouts(after).into_result()?;
-        page.payouts.iter().try_for_each(|payout| print(serde_json::to_string(payout)?))?;
+        let page = treasury.ask(|core| core.doubtful_payouts(after))?;
+        page.payouts.iter().try_for_each(print_item)?;
         let Some(lowest) = page.payouts.last() else { return Ok(()) };
         after = lowest.number - 1;
     }
 }
 
-fn print_payouts(core: &CoreSystem, mut after: u64) -> Result<()> {
+fn print_payouts(treasury: &Treasury, mut after: u64) -> Result<()> {
     loop {
-        let page = core.payouts(after).into_result()?;
-        ensure!(after <= page.last, "there is no payout {after}: the last is number {}", page.last);
+        let page = treasury.ask(|core| core.payouts(after))?;
+        if after > page.last {
+            let detail = format!("there is no payout {after}: the last is number {}", page.last);
+            bail!(Failure::Refused(Refused { code: Code::Malformed.number(), detail }));
+        }
         for payout in &page.payouts {
-            print(serde_json::to_string(payout)?)?;
+            print_item(payout)?;
             after = payout.number;
         }
         // After an unknown loss, the last number can be one that was skipped.
@@ -141,7 +151,12 @@ fn print_payouts(core: &CoreSystem, mut after: u64) -> Result<()> {
     }
 }
 
-pub fn client(folder: &BankFolder) -> Result<Client> {
-    let plan = folder.plan()?;
-    Ok(Client::new(&plan.urls, plan.public_authority.as_deref())?)
+/// Prints JSON on one line. A customer's text may hold characters that some readers take for the end of a line, or that
+/// turn the rest of it round, so those are escaped.
+fn print_item(item: &impl Serialize) -> Result<()> {
+    let escape = |it: char| match it {
+        '\u{7f}'..='\u{9f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}' => format!("\\u{:04x}", u32::from(it)),
+        _ => it.into(),
+    };
+    print(serde_json::to_string(item)?.chars().map(escape).collect::<String>())
 }

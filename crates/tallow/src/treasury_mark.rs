@@ -1,68 +1,104 @@
-//! The mark in `treasury/`. A core system runs its commands far more often than an operator does, so it is the first to
-//! meet a bank that has gone back to a fresh backup.
+//! The treasury's way to the bank, and the mark in `treasury/` that covers every answer. A core system runs its commands
+//! far more often than an operator does, so it is the first to meet a bank that has gone back to a fresh backup.
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use std::fs;
+use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::path::Path;
-use std::time::Duration;
+use std::path::PathBuf;
+use std::time::{Duration, Instant, SystemTime};
 use tallow_cashu::Point;
 use tallow_cashu::treasury::SignedMark;
+use tallow_curve::schnorr::SecretKey;
 use tallow_setup::{BankFolder, write_atomically};
-use tallow_wallet::{CoreSystem, Failure};
+use tallow_wallet::{Client, CoreSystem, Failure, Outcome};
 
-/// A command that has done its work waits no longer than this for a new mark.
-const PATIENCE: Duration = Duration::from_secs(2);
+/// A command that has waited this long for others, which were waiting for the bank, gives up without a try of its own.
+const TURN_WAIT_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Serialize, Deserialize)]
 struct Saved {
     bank: Point,
     seen: SignedMark,
+    /// It makes each write a real one, so a disk that is full shows before any work is done.
+    #[serde(default)]
+    at: Option<SystemTime>,
 }
 
-/// Does `work` once the bank has shown that it holds all that earlier commands saw, and then keeps a new mark.
-pub fn guard<T>(folder: &BankFolder, work: impl FnOnce() -> Result<T>) -> Result<T> {
-    let (client, key) = (crate::treasury::client(folder)?, folder.treasury_key()?);
-    let core = CoreSystem { client: &client, key: &key, bank: folder.receipt_key()? };
-    let path = folder.treasury_key_path().with_file_name("seen.json");
-    let seen = read(&path, &core)?;
-    // A core system reads only the exit status, and must not go on without the protection that it counts on.
-    let treasury = path.parent().expect("the file is in a folder");
-    tempfile::tempfile_in(treasury).with_context(|| {
-        format!("nothing was done, since the bank's mark cannot be kept; make {} writable", treasury.display())
-    })?;
-    match seen.as_ref().map(|seen| core.mark(Some(seen)).into_result()) {
-        // This must not pass for a refusal of the work.
-        Some(Err(Failure::Refused(refused))) => bail!("the bank does not take {}: {refused}", path.display()),
-        Some(Err(unknown)) => return Err(unknown.into()),
-        Some(Ok(_)) | None => {}
+/// The treasury's commands reach the bank only through this, so none can act on an answer that no saved mark covers.
+pub struct Treasury {
+    client: Client,
+    key: SecretKey,
+    bank: Point,
+    path: PathBuf,
+}
+
+impl Treasury {
+    /// Succeeds once the bank has shown that it holds all that earlier commands saw.
+    pub fn open(folder: &BankFolder) -> Result<Self> {
+        let plan = folder.plan()?;
+        let treasury = Self {
+            client: Client::new(&plan.urls, plan.public_authority.as_deref())?,
+            key: folder.treasury_key()?,
+            bank: folder.receipt_key()?,
+            path: folder.treasury_key_path().with_file_name("seen.json"),
+        };
+        treasury.renew("nothing was done")?;
+        Ok(treasury)
     }
-    let outcome = work();
-    // The work stands whatever happens here.
-    let (bank, client) = (core.bank, &client.with_patience(PATIENCE));
-    if let Err(error) = renew(&path, &CoreSystem { client, key: &key, bank }, seen.as_ref())
-        && outcome.is_ok()
-    {
-        eprintln!("warning: it is done, but {} does not cover it until the next command: {error}", path.display());
+
+    /// The URL that tokens name.
+    pub fn url(&self) -> &str {
+        &self.client.gateways()[0]
     }
-    outcome
-}
 
-fn renew(path: &Path, core: &CoreSystem, seen: Option<&SignedMark>) -> Result<()> {
-    let Some(seen) = core.mark(seen).into_result()? else { return Ok(()) };
-    Ok(write_atomically(path, &serde_json::to_vec_pretty(&Saved { bank: core.bank, seen })?)?)
-}
+    /// Makes calls that are safe to repeat, and gives their answer once a saved mark covers it. Without such a mark the
+    /// answer is not known.
+    pub fn ask<T>(&self, call: impl FnOnce(&CoreSystem) -> Outcome<T>) -> Result<T, Failure> {
+        let answer = call(&self.core()).into_result();
+        if !matches!(answer, Err(Failure::Unknown(_))) {
+            self.renew("it may be done")
+                .map_err(|error| error.downcast().unwrap_or_else(|error| Failure::Unknown(format!("{error:#}"))))?;
+        }
+        answer
+    }
 
-/// One that a bank which was in this folder before has left counts for nothing.
-fn read(path: &Path, core: &CoreSystem) -> Result<Option<SignedMark>> {
-    let damaged = || format!("{} is damaged; delete it, or put back a copy", path.display());
-    let Saved { bank, seen } = match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        bytes => serde_json::from_slice(&bytes.with_context(|| format!("cannot read {}", path.display()))?)
-            .with_context(damaged)?,
-    };
-    let is_ours = core.has_signed(&seen);
-    ensure!(is_ours || bank != core.bank, damaged());
-    Ok(is_ours.then_some(seen))
+    fn core(&self) -> CoreSystem<'_> {
+        CoreSystem { client: &self.client, key: &self.key, bank: self.bank }
+    }
+
+    /// Shows the saved mark, and saves the answer. Commands take turns, so a mark is replaced only by one that covers it.
+    fn renew(&self, progress: &str) -> Result<()> {
+        let unwritable = || {
+            let folder = self.path.parent().expect("the file is in a folder").display();
+            format!("{progress}, but the bank's mark cannot be kept; make {folder} writable, with room on its disk")
+        };
+        let began = Instant::now();
+        let _turn = File::create(self.path.with_extension("lock"))
+            .and_then(|file| file.lock().map(|()| file))
+            .with_context(unwritable)?;
+        if began.elapsed() > TURN_WAIT_MAX {
+            bail!(Failure::Unknown("the bank has not answered the commands before this one".into()));
+        }
+        let seen = match self.core().mark(self.read()?.as_ref()).into_result() {
+            // This must not pass for a refusal of the work.
+            Err(Failure::Refused(refused)) => bail!("the bank does not take {}: {refused}", self.path.display()),
+            answer => answer?,
+        };
+        let saved = Saved { bank: self.bank, seen, at: Some(SystemTime::now()) };
+        write_atomically(&self.path, &serde_json::to_vec_pretty(&saved)?).with_context(unwritable)
+    }
+
+    /// One that a bank which was in this folder before has left counts for nothing.
+    fn read(&self) -> Result<Option<SignedMark>> {
+        let damaged = || format!("{} is damaged; delete it, or put back a copy", self.path.display());
+        let Saved { bank, seen, .. } = match fs::read(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            bytes => serde_json::from_slice(&bytes.with_context(|| format!("cannot read {}", self.path.display()))?)
+                .with_context(damaged)?,
+        };
+        let is_ours = self.core().has_signed(&seen);
+        ensure!(is_ours || bank != self.bank, damaged());
+        Ok(is_ours.then_some(seen))
+    }
 }

@@ -74,14 +74,12 @@ impl CoreSystem<'_> {
     }
 
     /// Shows the bank the last mark that it gave, and returns a new one to keep. A bank that has gone back to before `seen`
-    /// stops instead of answering. There is no new mark if the bank does not accept the key.
-    pub fn mark(&self, seen: Option<&SignedMark>) -> Outcome<Option<SignedMark>> {
+    /// stops instead of answering.
+    pub fn mark(&self, seen: Option<&SignedMark>) -> Outcome<SignedMark> {
         let query = MarkQuery { seen: seen.cloned(), signature: self.sign(MarkQuery::digest(&self.bank, seen)) };
-        self.send("/v1/treasury/mark", &query).and_then(|answer| match answer {
-            Ok(mark) if !self.has_signed(&mark) => {
-                Outcome::Unknown("a gateway gave a mark that the bank has not signed".into())
-            }
-            answer => Outcome::Cleared(answer.ok()),
+        self.post("/v1/treasury/mark", &query).and_then(|mark| match self.has_signed(&mark) {
+            true => Outcome::Cleared(mark),
+            false => Outcome::Unknown("a gateway gave a mark that the bank has not signed".into()),
         })
     }
 
@@ -117,11 +115,7 @@ impl CoreSystem<'_> {
     /// Like [`Client::post`], but gives up at once where only the caller can help: on bad credentials, and on a
     /// cancellation of a deposit that it has not reported.
     fn post<T: DeserializeOwned>(&self, path: &str, call: &impl Serialize) -> Outcome<T> {
-        self.send(path, call).and_then(|answer| answer.map_or_else(Outcome::Unknown, Outcome::Cleared))
-    }
-
-    /// The inner error says what the caller must mend.
-    fn send<T: DeserializeOwned>(&self, path: &str, call: &impl Serialize) -> Outcome<Result<T, String>> {
+        // The inner error says what the caller must mend.
         let read = |status, body: &[u8]| {
             if let Some(why) = serde_json::from_slice::<Refused>(body).ok().filter(|it| it.is(Code::SignatureInvalid)) {
                 return Outcome::Cleared(Err(format!("bad credentials, so mend them and send it again: {why}")));
@@ -131,6 +125,7 @@ impl CoreSystem<'_> {
             }
             Outcome::from_http(status, body).map(Ok)
         };
-        self.client.insist(path, Some(&to_json(call)), read)
+        let answer = self.client.insist(path, Some(&to_json(call)), read);
+        answer.and_then(|answer| answer.map_or_else(Outcome::Unknown, Outcome::Cleared))
     }
 }

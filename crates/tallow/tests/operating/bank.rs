@@ -140,6 +140,12 @@ impl Bank {
         read_token(&self.client(), &self.run(&["issue", &amount.to_string()])).coins
     }
 
+    /// Whether a note that is signed by the treasury key in this folder is refused for good.
+    pub fn refuses_notes_of(&self, folder: &Path) -> bool {
+        let key = tallow_setup::BankFolder::new(folder).unwrap().treasury_key().unwrap();
+        matches!(self.client().issue(&key, 1), Outcome::Refused(refused) if refused.is(Code::ProofInvalid))
+    }
+
     /// Keeps a chain of payments going through each of `gateways` during `work`. No request may need a second try.
     pub fn under_load(&self, gateways: &[String], work: impl FnOnce()) {
         let is_over = AtomicBool::new(false);

@@ -82,13 +82,12 @@ fn only_a_second_payment_of_a_request_gets_the_status_that_returns_money() {
     copy_folder(&bank.dir().join("treasury"), &old.path().join("treasury"));
     bank.run(&["rotate", "treasury"]);
     let reports = [(&three, "d"), (&one, "d"), (&one, "a")];
-    assert_eq!(reports.map(|(request, payment)| report(old.path(), text(request), payment)), [4, 4, 0]);
+    assert_eq!(reports.map(|(request, payment)| report(old.path(), text(request), payment)), [4; 3]);
     for order in [["deposits", "--after=0"], ["payouts", "--after=0"], ["acknowledge", "0"]] {
         let output = tallow(old.path(), &["treasury", order[0], order[1]]);
         assert!(output.status.code() == Some(4) && String::from_utf8_lossy(&output.stderr).contains("bad credentials"));
     }
     assert_eq!(report(bank.dir(), text(&three), "d"), 0);
-    fail(bank.dir(), &["treasury", "payouts", "--after=1"], "there is no payout 1");
 }
 
 #[test]

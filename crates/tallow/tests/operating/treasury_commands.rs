@@ -1,0 +1,185 @@
+//! What the exit status and the output of `tallow treasury` and `tallow issue` say, and the mark that covers them.
+
+use crate::bank::{Bank, TALLOW, exchange, fail, read_token, tallow, until};
+use crate::front::put_in_front;
+use crate::treasury::{money, quote, report, text};
+use serde_json::{Value, json};
+use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+use tallow_cashu::token::Coin;
+use tallow_cashu::treasury::SignedMark;
+use tallow_protocol::LastSeen;
+
+const MARK: &str = "/v1/treasury/mark";
+
+pub fn melt(bank: &Bank, coins: &[Coin], destination: &str) {
+    let post = |path, body: Value| bank.client().post::<Value>(path, &body).into_result().unwrap();
+    let amount: u64 = coins.iter().map(|coin| coin.amount).sum();
+    let quote = post("/v1/melt/quote/treasury", json!({ "amount": amount, "unit": "sat", "request": destination }));
+    let inputs: Vec<_> = coins.iter().map(Coin::to_input).collect();
+    post("/v1/melt/treasury", json!({ "quote": quote["quote"], "inputs": inputs }));
+}
+
+fn kept_mark(bank: &Bank) -> LastSeen {
+    let mut saved: Value =
+        serde_json::from_slice(&std::fs::read(bank.dir().join("treasury/seen.json")).unwrap()).unwrap();
+    serde_json::from_value::<SignedMark>(saved["seen"].take()).unwrap().decode().unwrap()
+}
+
+/// Once the bank has answered at `path`, marks get a 403 for as long as the flag that it returns is set.
+fn withhold_marks_after(bank: &Bank, path: &'static str) -> Arc<AtomicBool> {
+    let (is_on, has_answered) = (Arc::new(AtomicBool::new(true)), AtomicBool::new(false));
+    let switch = Arc::clone(&is_on);
+    put_in_front(bank, move |asked, reply| {
+        let is_withheld = has_answered.fetch_or(asked == path, SeqCst) && asked == MARK && is_on.load(SeqCst);
+        if is_withheld { (403, br#"{"code":20008,"detail":"no"}"#.into()) } else { reply }
+    });
+    switch
+}
+
+/// treasury-6
+#[test]
+fn text_from_a_customer_or_a_core_system_is_never_an_option() {
+    let bank = Bank::start(&[]);
+    let ids = ["-hQx7_kP2mZ9", "--help", "-h", "-x", "--after=3"];
+    for id in ids {
+        assert_eq!(report(bank.dir(), text(&quote(&bank, 5)["request"]), id), 0);
+    }
+    let feed = bank.run(&["treasury", "deposits", "--after=0"]);
+    assert!(feed.lines().map(|line| line.parse::<Value>().unwrap()["payment"].take()).eq(ids), "{feed}");
+    for reference in ["-h", "--help", "-hello"] {
+        assert_eq!(report(bank.dir(), reference, "a"), 2);
+        assert_eq!(tallow(bank.dir(), &["treasury", "cancel", reference]).status.code(), Some(2));
+    }
+    assert!(bank.run(&["treasury", "help", "deposit"]).contains("Give the payment back"));
+}
+
+/// treasury-8
+#[test]
+fn an_issue_that_is_ended_while_it_waits_for_its_mark_makes_its_money_once() {
+    let (bank, stage) = (Bank::start(&[]), Arc::new(Mutex::new("before the swap")));
+    let shared = Arc::clone(&stage);
+    put_in_front(&bank, move |path, reply| {
+        let mut stage = shared.lock().unwrap();
+        match (*stage, path) {
+            ("before the swap", "/v1/swap") => *stage = "swapped",
+            ("swapped" | "waiting", MARK) => {
+                *stage = "waiting";
+                return (503, Vec::new());
+            }
+            _ => {}
+        }
+        reply
+    });
+    let mut command = Command::new(TALLOW);
+    let mut first = command.current_dir(bank.dir()).args(["issue", "100"]).stdout(Stdio::null()).spawn().unwrap();
+    until("the call for a mark", || *stage.lock().unwrap() == "waiting");
+    first.kill().and_then(|()| first.wait()).unwrap();
+    *stage.lock().unwrap() = "over";
+    exchange(&bank.client(), &bank.issue(100)).into_result().unwrap();
+    assert_eq!(money(&bank)["outstanding"], 100);
+}
+
+/// treasury-7
+#[test]
+fn payouts_that_no_mark_covers_are_not_printed() {
+    let bank = Bank::start(&[]);
+    melt(&bank, &bank.issue(64), "Alice");
+    let is_withheld = withhold_marks_after(&bank, "/v1/treasury/payouts");
+    let output = tallow(bank.dir(), &["treasury", "payouts", "--after=0"]);
+    assert_eq!((output.status.code(), &output.stdout[..]), (Some(4), &[][..]));
+    is_withheld.store(false, SeqCst);
+    assert!(bank.run(&["treasury", "payouts", "--after=0"]).contains("Alice"));
+}
+
+/// treasury-15
+#[test]
+fn uncollected_tokens_that_no_mark_covers_are_not_printed() {
+    let bank = Bank::start(&[]);
+    bank.issue(64);
+    withhold_marks_after(&bank, "/v1/checkstate");
+    let output = tallow(bank.dir(), &["issue", "--uncollected"]);
+    assert!(!output.status.success() && output.stdout.is_empty());
+}
+
+/// treasury-14
+#[test]
+fn a_command_on_a_full_disk_does_nothing() {
+    let bank = Bank::start(&[]);
+    bank.issue(1);
+    let mut command = Command::new("sh");
+    command.args(["-c", "trap '' XFSZ; ulimit -f 0; exec \"$@\"", "sh", TALLOW, "treasury", "deposit"]);
+    let output = command.args([text(&quote(&bank, 5)["request"]), "a"]).current_dir(bank.dir()).output().unwrap();
+    assert!(output.status.code() == Some(1) && String::from_utf8_lossy(&output.stderr).contains("nothing was done"));
+    assert_eq!(bank.run(&["treasury", "deposits", "--after=0"]), "");
+}
+
+/// fork-4
+#[test]
+fn a_slow_command_shows_the_mark_that_a_quicker_one_has_kept_meanwhile() {
+    let (bank, holds) = (Bank::start(&[]), Arc::new([true, false].map(AtomicBool::new)));
+    bank.issue(1);
+    let shared = Arc::clone(&holds);
+    put_in_front(&bank, move |path, reply| {
+        if path == "/v1/treasury/deposits" {
+            shared[1].store(true, SeqCst);
+            until("the test", || !shared[0].load(SeqCst));
+        }
+        reply
+    });
+    std::thread::scope(|scope| {
+        let slow = scope.spawn(|| tallow(bank.dir(), &["treasury", "deposits", "--after=0"]));
+        until("the slow command", || holds[1].load(SeqCst));
+        let before = kept_mark(&bank);
+        bank.issue(1);
+        assert!(kept_mark(&bank).supersedes(&before));
+        // It stands for a mark that the bank does not take.
+        std::fs::write(bank.dir().join("treasury/seen.json"), "newer").unwrap();
+        holds[0].store(false, SeqCst);
+        assert!(!slow.join().unwrap().status.success());
+    });
+    assert_eq!(std::fs::read_to_string(bank.dir().join("treasury/seen.json")).unwrap(), "newer");
+}
+
+/// treasury-9
+#[test]
+fn an_unfinished_issue_whose_keyset_has_expired_gives_way_to_good_money() {
+    let bank = Bank::start(&["--epoch=3s", "--spendable=10s", "--retry-window=4s"]);
+    for amount in ["100", "200"] {
+        let mut unseen = Command::new(TALLOW);
+        unseen.args(["issue", amount]).current_dir(bank.dir()).stdout(std::fs::File::create("/dev/full").unwrap());
+        assert!(!unseen.output().unwrap().status.success());
+    }
+    let (client, keyset) = (bank.client(), bank.client().active_keyset().into_result().unwrap().info.id);
+    let listing = || client.keysets().into_result().unwrap().into_iter().find(|info| info.id == keyset);
+    until("the keyset to expire", || listing().is_none_or(|info| info.expired));
+    exchange(&client, &bank.issue(200)).into_result().unwrap();
+    until("the keyset to be archived", || listing().is_none());
+    exchange(&client, &bank.issue(100)).into_result().unwrap();
+    assert_eq!(bank.run(&["issue", "--uncollected"]), "");
+}
+
+/// treasury-11
+#[test]
+fn uncollected_tokens_come_oldest_first() {
+    let bank = Bank::start(&[]);
+    let issued: Vec<_> = (1..=12).map(|amount| bank.issue(amount)).collect();
+    let printed = bank.run(&["issue", "--uncollected"]);
+    assert!(printed.split_inclusive('\n').map(|line| read_token(&bank.client(), line).coins).eq(issued));
+}
+
+/// treasury-10, treasury-16
+#[test]
+fn a_feed_has_one_item_a_line_by_any_rules_and_a_number_past_its_end_is_refused() {
+    let (bank, awkward) = (Bank::start(&[]), "x\u{2028}y\u{2029}z\u{202e}é");
+    melt(&bank, &bank.issue(1), awkward);
+    assert_eq!(report(bank.dir(), text(&quote(&bank, 5)["request"]), "a\u{85}b"), 0);
+    for (feed, field, value) in [("payouts", "destination", awkward), ("deposits", "payment", "a\u{85}b")] {
+        let line = bank.run(&["treasury", feed, "--after=0"]);
+        assert!(line.chars().all(|it| it.is_ascii() || it == 'é'), "{line:?}");
+        assert_eq!(line.parse::<Value>().unwrap()[field], value);
+    }
+    assert_eq!(tallow(bank.dir(), &["treasury", "payouts", "--after=2"]).status.code(), Some(3));
+    fail(bank.dir(), &["treasury", "deposits", "--after=2"], "there is no deposit 2");
+}
