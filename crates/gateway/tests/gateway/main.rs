@@ -5,4 +5,5 @@ mod api;
 mod failover;
 mod parsing;
 mod rig;
+mod slow_commits;
 mod subscriptions;
