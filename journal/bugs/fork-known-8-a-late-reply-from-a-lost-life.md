@@ -1,0 +1,15 @@
+# fork-known-8: a late reply from a sequencer's unknown life is believed
+
+**Found by** the project's own work, which listed it as a limit. A tester (a model) then showed it on real processes.
+
+**How it shows.** A sequencer rebooted twice after a backup, and a proxy held one of its replies to a signer until the bank had been restored. The
+signer believed it, and the bank stopped. Here that is what exposed the restore.
+
+**Cause.** Incarnations are ordered by a count that comes from the disk, so the lost life's is above the restored one's, and `Incarnations::admit`
+takes it.
+
+**It is open.** No fix has been tried.
+
+**Test.** `a_late_answer_from_a_life_that_a_restore_undid_is_ignored`, in `crates/sequencer/tests/group/old_disks.rs`, is marked as expected to fail.
+It takes both lives from scripted sequencers, and applies the signer's rule to them. Its first draft showed nothing, because replies that were still
+on the wire told the restored nodes of the lost life.

@@ -1,0 +1,13 @@
+# wallet-20: Nutshell loses its change if the reply to a locked payment is lost
+
+**Found by** a tester of the wallet (a model).
+
+**How it shows.** Nutshell 0.21.0 held one coin of 1,024, and sent 21 under a lock. The reply was lost, and a restore from its seed found nothing.
+
+**Cause.** In a locked payment Nutshell gives the change random secrets too, and drops them when a connection breaks. The fault is Nutshell's, and no
+bank can mend it. Ours was the manual's assurance that a restore finds dropped outputs.
+
+**It is open.** No fix has been tried.
+
+**Test.** `nutshells_seed_restores_the_change_of_a_locked_payment`, in `crates/tallow/tests/payments/shortfalls.rs`, is marked as expected to fail. It
+loses no reply, since the seed does not restore that change in any case.
