@@ -46,6 +46,11 @@ impl Totals {
     pub fn inputs(&self) -> u128 {
         self.spent + self.notes
     }
+
+    /// The value of the inputs of all epochs. The deposit feed's totals are no money.
+    pub fn spent_in(books: &BTreeMap<EpochNumber, Self>) -> u128 {
+        books.iter().filter(|(epoch, _)| **epoch != DEPOSIT_FEED).map(|(_, totals)| totals.inputs()).sum()
+    }
 }
 
 impl std::ops::AddAssign for Totals {
@@ -221,6 +226,11 @@ impl Ledger {
             });
             self.losses.push(loss.clone());
         }
+    }
+
+    /// The value of all inputs that were ever spent.
+    pub fn spent(&self) -> u128 {
+        Totals::spent_in(&self.totals)
     }
 
     /// Applies the command that the log holds at `position`.

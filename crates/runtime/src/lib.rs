@@ -35,4 +35,4 @@ pub use driver::{Driver, Handle, Settings, block_on, new_context};
 pub use gather::Gather;
 pub use pace::Pace;
 pub use remote::{Remote, Report};
-pub use transport::{Rejection, VersionConflict, listen};
+pub use transport::{Rejection, VersionConflict, identify, listen};

@@ -46,12 +46,12 @@ pub enum Ending {
     Resumed,
 }
 
-/// A history that parted from the chosen one at a recovery, and that no recovery has given up yet.
+/// A history that has parted from the chosen one, and that no recovery has given up yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct RivalHistory {
     /// The number of its generation.
     pub generation: u32,
-    /// The nodes that hold it or have seen it. There are none if only `admin/` has.
+    /// The nodes that hold it or have seen it. There are none if only the operator's folder has.
     pub holders: Vec<String>,
     /// How far it is known to reach.
     pub position: u64,
@@ -82,8 +82,10 @@ pub struct RecoveryReport {
     pub is_running: bool,
     /// The other histories that are given up.
     pub rivals: Vec<RivalHistory>,
-    /// The node that holds the furthest history.
+    /// The node that holds the end of the history that is kept.
     pub origin: String,
+    /// The nodes that hold that history, or the start of it.
+    pub followers: Vec<String>,
     /// The position at which that history ends.
     pub position: u64,
     /// The log time of its newest entry, in seconds since 1970.
@@ -116,6 +118,7 @@ impl RecoveryReport {
             is_running: true,
             rivals: Vec::new(),
             origin: leader,
+            followers: Vec::new(),
             position: status.committed,
             time: status.ledger.view.time,
             may_be_restored: false,
@@ -139,6 +142,7 @@ impl fmt::Display for RecoveryReport {
             is_running,
             rivals,
             origin,
+            followers,
             position,
             time,
             may_be_restored,
@@ -155,7 +159,11 @@ impl fmt::Display for RecoveryReport {
             return accepted.iter().try_for_each(|raised| write!(f, "\n{raised}"));
         }
         let time = tallow_protocol::format_time(*time);
-        writeln!(f, "The furthest history is on {origin}, at position {position}. Its newest entry is of {time}.")?;
+        let which = if rivals.is_empty() { "furthest history" } else { "history to keep" };
+        writeln!(f, "The {which} is on {origin}, at position {position}. Its newest entry is of {time}.")?;
+        if !rivals.is_empty() {
+            writeln!(f, "These nodes are on it: {}.", followers.join(", "))?;
+        }
         rivals.iter().try_for_each(|rival| writeln!(f, "{rival}"))?;
         if !silent.is_empty() {
             writeln!(f, "Not answering: {}.", silent.join(", "))?;
@@ -189,6 +197,12 @@ impl fmt::Display for RecoveryReport {
                 )?;
             }
         }
+        if rivals.iter().any(|rival| !rival.holders.is_empty()) && !is_running && *ending != Ending::Recovered {
+            writeln!(
+                f,
+                "A recovery erases that other history. Copy those nodes' disks first if you want a record of it."
+            )?;
+        }
         if *may_be_restored && *ending == Ending::Declined {
             writeln!(
                 f,
@@ -196,6 +210,10 @@ impl fmt::Display for RecoveryReport {
             )?;
         }
         match (ending, loss, last_payout) {
+            (Ending::Declined, ..) if *is_running && rivals.is_empty() => f.write_str(
+                "The bank goes on, but one sequencer stays out until it is recovered. Start any node that is down and run this \
+                 again, or run `tallow recover --accept-loss AMOUNT` with the most that the bank will bear.",
+            ),
             (Ending::Declined, ..) if *is_running => f.write_str(
                 "The bank goes on without those nodes, and they keep their data. Copy what you need of it. To give it up and \
                  bring them back, run `tallow recover --accept-loss AMOUNT` with the most that the bank will bear.",

@@ -9,6 +9,7 @@ mod directory;
 mod frame;
 mod greeting;
 mod handshake;
+mod identify;
 mod listener;
 mod names;
 
@@ -16,6 +17,7 @@ use crate::pace::Busy;
 use crate::{Credentials, Settings};
 use directory::Directory;
 pub use greeting::VersionConflict;
+pub use identify::identify;
 pub use listener::listen;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;

@@ -4,7 +4,11 @@ use super::{Operator, print};
 use crate::cli::Folder;
 use anyhow::Result;
 use std::process::ExitCode;
-use tallow_admin::{Ending, RaiseLoss, Recover, RecoverOptions};
+use tallow_admin::{Applicant, Ending, RaiseLoss, Recover, RecoverOptions};
+use tallow_protocol::Role;
+use tallow_runtime::{block_on, identify};
+use tallow_setup::PlannedNode;
+use tokio::task::JoinSet;
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -35,10 +39,25 @@ pub fn run(Options { bank, dry_run, accept_loss, last_payout, disks_are_current,
     let options =
         RecoverOptions { dry_run, accepted_loss: accept_loss.map(u128::from), last_payout, disks_are_current };
     let operator = Operator { is_dry_run: dry_run, ..Operator::open(bank.open()?)? };
-    let mut report = operator.run(Recover::new(options))?;
+    let mut report = operator.run(prepare(&operator, options)?)?;
     if let (Ending::Healthy, Some(sum)) = (report.ending, options.accepted_loss) {
         report.accepted = Some(operator.run(RaiseLoss::new(sum, dry_run))?);
     }
     print(if json { serde_json::to_string_pretty(&report)? } else { report.to_string() })?;
     Ok(if report.ending == Ending::Declined { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+}
+
+/// Tells the procedure all that the folder knows beyond `admin/`, which may be older than `bank.toml`.
+fn prepare(operator: &Operator, options: RecoverOptions) -> Result<Recover> {
+    let (mut recover, settings) = (Recover::new(options), operator.folder.admin(&operator.plan)?);
+    let planned = operator.plan.nodes.iter().filter(|node| node.role != Role::Gateway);
+    let unlisted = planned.filter(|node| settings.members.iter().all(|member| member.name != node.name));
+    let unlisted: Vec<Applicant> = unlisted.map(PlannedNode::applicant).collect();
+    let ask = move |node: Applicant| {
+        let id = identify(settings.credentials.clone(), node.role, node.address.clone());
+        async { (node, id.await) }
+    };
+    let asked = block_on(async { unlisted.into_iter().map(ask).collect::<JoinSet<_>>().join_all().await })?;
+    asked.into_iter().for_each(|(node, id)| recover.expect(node, id));
+    Ok(recover)
 }

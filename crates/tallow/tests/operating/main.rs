@@ -15,6 +15,7 @@ mod machines;
 mod monitoring;
 mod names;
 mod narrow_links;
+mod newer_nodes;
 mod old_data;
 mod old_vaults;
 mod page;

@@ -1,5 +1,8 @@
 //! Plans for banks of two stores in each zone. Stores 10 to 12 hold the lower half of the slots, and 13 to 15 the upper.
 
+mod choices;
+
+use super::known::Known;
 use super::plan::{Base, Blocker, Inventory, Plan};
 use super::{Ending, Exposure, Recover, RecoverOptions};
 use crate::Admin;
@@ -114,7 +117,23 @@ impl Bank {
     }
 
     fn plan(&self) -> Result<Plan, Blocker> {
-        Inventory { answers: &self.answers, own_mark: None, roster: &[], expects_replay: true }.plan()
+        self.plan_for(&[])
+    }
+
+    /// The plan of an operator who has this roster.
+    fn plan_for(&self, roster: &[Member]) -> Result<Plan, Blocker> {
+        self.inventory(&self.known(roster)).plan()
+    }
+
+    fn known(&self, roster: &[Member]) -> Known {
+        let mut known = Known::default();
+        known.set_roster(roster);
+        self.answers.values().for_each(|answer| known.learn(answer));
+        known
+    }
+
+    fn inventory<'a>(&'a self, known: &'a Known) -> Inventory<'a> {
+        Inventory { answers: &self.answers, own_marks: &[], known, led: None, growing: None, expects_replay: true }
     }
 
     /// Gives the command a turn, and answers its questions. Returns the generation that it orders, if any.
@@ -122,7 +141,7 @@ impl Bank {
         admin.flush(cx);
         std::mem::take(&mut cx.messages).into_iter().find_map(|(to, message)| match message {
             Message::Inspect(Inspect { id, fence, .. }) => {
-                let answer = self.answers.get_mut(&to.node).unwrap();
+                let answer = self.answers.get_mut(&to.node)?;
                 if let (Some(fence), Holdings::Log(log)) = (fence, &mut answer.holdings) {
                     log.report.fence = log.report.fence.max(fence.generation);
                 }
@@ -206,7 +225,7 @@ fn a_silent_zone_makes_the_loss_unknown_unless_two_voters_are_proven() {
 fn a_longer_fork_that_one_store_is_on_does_not_pass_for_the_rest_of_the_log() {
     let mut bank = Bank::new(20, 10);
     bank.log(1, 10, 10);
-    bank.store_on(12, summary(2, 20, 15));
+    bank.store_on(12, summary(2, 10, 15));
     assert_eq!(bank.verdict(), (10, Exposure::Unknown, vec![]));
 }
 
@@ -290,8 +309,7 @@ fn a_generation_that_overrules_the_others_goes_on_even_from_one_zone() {
 fn a_generation_that_only_the_operator_remembers_is_stated() {
     let mark = Mark { term: Term { generation: FIRST, ..Term::default() }, position: 30, ..Mark::default() };
     let (bank, own) = (Bank::new(20, 10), LastSeen { mark, lineage: Lineage::new(FIRST, []) });
-    let plan =
-        Inventory { answers: &bank.answers, own_mark: Some(&own), roster: &[], expects_replay: true }.plan().unwrap();
+    let plan = Inventory { own_marks: &[own], ..bank.inventory(&bank.known(&[])) }.plan().unwrap();
     assert_eq!((plan.exposure(), plan.rivals[&FIRST].position), (Exposure::Unknown, 30));
 }
 
@@ -339,8 +357,7 @@ fn a_store_that_the_operator_has_removed_is_no_source_though_it_is_the_fullest()
     [10, 13].into_iter().for_each(|id| bank.store(id, 10));
     let verdict = |removed| {
         let roster: Vec<_> = fixture::view(2).members.into_iter().filter(|it| it.id != NodeId(removed)).collect();
-        let inventory = Inventory { answers: &bank.answers, own_mark: None, roster: &roster, expects_replay: true };
-        let plan = inventory.plan().unwrap();
+        let plan = bank.plan_for(&roster).unwrap();
         let Base::Stores(sources) = &plan.base else { panic!("no log reaches the stores") };
         (plan.exposure(), sources.iter().map(|source| source.store.0).collect::<Vec<_>>())
     };
@@ -401,10 +418,7 @@ fn a_generation_is_above_every_fence_that_a_store_remembers() {
     let mut bank = Bank::new(20, 10);
     let Holdings::Records(held) = &mut bank.answers.get_mut(&NodeId(11)).unwrap().holdings else { unreachable!() };
     held.fence = FIRST;
-    assert_eq!(
-        Inventory { answers: &bank.answers, own_mark: None, roster: &[], expects_replay: true }.highest_generation(),
-        FIRST
-    );
+    assert_eq!(bank.inventory(&Known::default()).highest_generation(), FIRST);
 }
 
 #[test]
@@ -422,7 +436,7 @@ fn slots_that_no_store_holds_completely_go_to_the_one_with_the_most_records_and_
     assert_eq!(orphans, [(10, false), (11, false), (12, false), (14, true)]);
 
     bank.silence(&[15]);
-    assert_eq!(bank.plan().unwrap_err(), Blocker::Slots(upper));
+    assert!(matches!(bank.plan(), Err(Blocker::Slots(slots, _)) if slots == upper));
 }
 
 #[test]
@@ -431,9 +445,7 @@ fn a_sequencer_that_the_operator_has_replaced_gets_no_vote_even_if_it_has_the_fu
     let mut roster = fixture::view(2).members;
     let heir = Member { id: NodeId(16), ..roster[2].clone() };
     bank.log(3, 10, 11).ledger.view.members.push(heir.clone());
-    let voters = |roster: &[Member]| {
-        Inventory { answers: &bank.answers, own_mark: None, roster, expects_replay: true }.plan().unwrap().voters
-    };
+    let voters = |roster: &[Member]| bank.plan_for(roster).unwrap().voters;
     roster.push(heir);
     assert_eq!(voters(&roster), [1, 2, 3].map(NodeId));
     roster.remove(2);
@@ -444,9 +456,10 @@ fn a_sequencer_that_the_operator_has_replaced_gets_no_vote_even_if_it_has_the_fu
 fn it_needs_two_sequencers_and_a_store_of_every_range() {
     let mut bank = Bank::new(20, 10);
     bank.silence(&[13, 14, 15]);
-    assert_eq!(bank.plan().unwrap_err(), Blocker::Slots(fixture::view(2).placement.owned_by(NodeId(13))));
+    let upper = fixture::view(2).placement.owned_by(NodeId(13));
+    assert!(matches!(bank.plan(), Err(Blocker::Slots(slots, _)) if slots == upper));
     bank.silence(&[1, 2]);
-    assert_eq!(bank.plan().unwrap_err(), Blocker::Sequencers);
+    assert!(matches!(bank.plan(), Err(Blocker::Sequencers(_))));
 }
 
 #[test]

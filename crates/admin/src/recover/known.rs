@@ -1,0 +1,115 @@
+//! Whom a recovery asks, and whom it must hear.
+//!
+//! Every disk may be older than the bank's newest nodes, and so may the operator's folder. So no one list of members is
+//! trusted: it asks all that any list names, and forgets none.
+
+use crate::Applicant;
+use std::collections::{BTreeMap, BTreeSet};
+use tallow_protocol::message::recover::{Holdings, Inspected};
+use tallow_protocol::{Member, NodeId, Role, View, admits};
+
+#[derive(Debug, Default)]
+pub(super) struct Known {
+    nodes: BTreeMap<NodeId, Member>,
+    /// Those that some list has as members. The rest were only enrolled, and may never have had a bundle.
+    listed: BTreeSet<NodeId>,
+    /// The operator's own list, which does not go back with the nodes' disks.
+    roster: Vec<Member>,
+    revoked: BTreeSet<NodeId>,
+    /// The nodes of the operator's plan that cannot be asked, since nothing has told their ids.
+    nameless: Vec<Applicant>,
+}
+
+/// A sequencer, store or signer that has not answered.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Silent {
+    pub id: Option<NodeId>,
+    pub name: String,
+    pub role: Role,
+    pub zone: String,
+    /// Whether its certificate has been revoked. Nothing waits for such a node.
+    pub is_removed: bool,
+}
+
+impl Known {
+    pub fn set_roster(&mut self, roster: &[Member]) {
+        self.roster = roster.into();
+        self.list(roster);
+    }
+
+    /// Adds a node that the operator's plan names and the roster lacks.
+    pub fn add_planned(&mut self, node: Applicant, id: Option<NodeId>) {
+        match id {
+            Some(id) => self.list(&[node.with_id(id)]),
+            None => self.nameless.push(node),
+        }
+    }
+
+    pub fn learn(&mut self, answer: &Inspected) {
+        let view = match &answer.holdings {
+            Holdings::Log(log) => &log.ledger.view,
+            Holdings::Records(held) => &held.summary.ledger.view,
+            Holdings::Nothing => return,
+        };
+        self.list(&view.members);
+        self.add(&view.registry.enrolled);
+        self.revoked.extend(&view.registry.access.revoked);
+    }
+
+    fn list(&mut self, members: &[Member]) {
+        self.listed.extend(members.iter().map(|member| member.id));
+        self.add(members);
+    }
+
+    fn add(&mut self, members: &[Member]) {
+        for member in members.iter().filter(|member| member.role != Role::Gateway) {
+            self.nodes.entry(member.id).or_insert_with(|| member.clone());
+            self.nameless.retain(|node| node.name != member.name);
+        }
+    }
+
+    /// Everyone to ask. A node that has been removed is among them, since it may hold the last copy of something.
+    pub fn nodes(&self) -> impl ExactSizeIterator<Item = &Member> {
+        self.nodes.values()
+    }
+
+    pub fn zone_of(&self, node: NodeId) -> Option<&str> {
+        self.nodes.get(&node).map(|member| member.zone.as_str())
+    }
+
+    /// Whether the node has been removed, perhaps in history that `view` lacks.
+    pub fn is_removed(&self, node: NodeId, view: Option<&View>) -> bool {
+        // Ids only rise, so a roster that is merely old lacks only higher ones.
+        let is_struck_off = self.roster.iter().all(|it| it.id != node) && self.roster.iter().any(|it| it.id > node);
+        is_struck_off || self.revoked.contains(&node) && !lists(view, node)
+    }
+
+    /// Whether the operator still counts on this sequencer.
+    pub fn keeps_sequencer(&self, node: NodeId) -> bool {
+        admits(&self.roster, node, Role::Sequencer)
+    }
+
+    /// Those that may know more than `view`'s history holds, and have not answered.
+    pub fn silent(&self, view: Option<&View>, has_answered: impl Fn(NodeId) -> bool) -> Vec<Silent> {
+        let silent = |Member { id, name, role, zone, .. }: &Member| {
+            let is_removed = self.is_removed(*id, view);
+            Silent { id: Some(*id), name: name.clone(), role: *role, zone: zone.clone(), is_removed }
+        };
+        let listed = self.nodes().filter(|node| self.listed.contains(&node.id) && !has_answered(node.id)).map(silent);
+        // One that was removed within this history took nothing with it.
+        let listed = listed.filter(|node| !node.is_removed || node.id.is_some_and(|id| lists(view, id)));
+        let nameless = self.nameless.iter().filter(|node| node.role != Role::Gateway).cloned();
+        let nameless =
+            nameless.map(|Applicant { name, role, zone, .. }| Silent { id: None, name, role, zone, is_removed: false });
+        listed.chain(nameless).collect()
+    }
+}
+
+/// Those of this role that a recovery may have to wait for.
+pub(super) fn awaited(silent: &[Silent], role: Role) -> impl Iterator<Item = &Silent> {
+    silent.iter().filter(move |node| node.role == role && !node.is_removed)
+}
+
+fn lists(view: Option<&View>, node: NodeId) -> bool {
+    view.is_some_and(|view| view.member(node).is_some())
+}

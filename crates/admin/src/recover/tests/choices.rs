@@ -1,0 +1,193 @@
+//! Whom a recovery hears before it begins, and which history it keeps.
+
+use super::*;
+use crate::Applicant;
+use crate::recover::RecoveryReport;
+use tallow_protocol::Role;
+use tallow_protocol::message::sequencer_admin::{OrderReply, Outcome, Replica, Standing, Status};
+
+/// A new node with the role and zone of a founder.
+fn heir_of(founder: u32, id: u32) -> Member {
+    let founder = fixture::view(2).member(NodeId(founder)).unwrap().clone();
+    Member { id: NodeId(id), name: format!("new-{id}"), ..founder }
+}
+
+fn names(ids: &[u32]) -> Vec<String> {
+    ids.iter().map(|id| fixture::view(2).member(NodeId(*id)).unwrap().name.clone()).collect()
+}
+
+impl Bank {
+    /// Gives a sequencer a log, all of which is committed.
+    fn log_on(&mut self, id: u32, Summary { history, ledger }: Summary) {
+        let (head, log) = (history.head(), self.log(id, 0, 0));
+        log.report.last = LogId { term: head.term.number, position: head.position };
+        (log.report.committed, log.report.history, log.committed_totals) = (Some(head), history, ledger.totals.clone());
+        log.ledger = ledger;
+        self.answers.get_mut(&NodeId(id)).unwrap().seen.marks = vec![head];
+    }
+
+    fn log_of(&mut self, id: u32) -> &mut LogHoldings {
+        let Holdings::Log(log) = &mut self.answers.get_mut(&NodeId(id)).unwrap().holdings else { unreachable!() };
+        log
+    }
+
+    /// Runs the command from the founders' roster, until it ends or has fenced a sequencer. Sequencer 1 says that it
+    /// leads, and 2 that it follows.
+    fn run_while_led(&mut self, recover: Recover) -> Option<RecoveryReport> {
+        let (mut admin, mut cx) = (Admin::new(recover, fixture::view(2).members), Context::new(1));
+        let fence = self.log_of(1).report.fence;
+        for tick in 0..400 {
+            cx.now = Duration::from_millis(25 * tick);
+            admin.flush(&mut cx);
+            for (to, message) in cx.messages.clone() {
+                if let (1 | 2, Message::Order(Order { id, action: Action::Status })) = (to.node.0, message) {
+                    let leader = crate::fixture::leader_status(NodeId(1), self.log_of(1).ledger.view.clone());
+                    let standing = if to.node.0 == 1 { Standing::Leader } else { Standing::Follower };
+                    let replicas = [1, 2, 3].map(|id| Replica { node: NodeId(id), voter: true, matched: None }).into();
+                    let outcome = Outcome::Status(Box::new(Status { standing, replicas, ..leader }));
+                    admin.handle(Event::Message(to, OrderReply { id, outcome }.into()), &mut cx);
+                }
+            }
+            self.serve(&mut admin, &mut cx);
+            if cx.halted.is_some() || self.log_of(1).report.fence != fence {
+                break;
+            }
+        }
+        admin.finish().ok()
+    }
+}
+
+/// fork-1
+#[test]
+fn a_sequencer_without_a_vote_does_not_stand_in_for_a_voter_that_is_not_fenced() {
+    let mut bank = Bank::new(20, 10);
+    bank.log(1, 10, 10).report.is_proven = true;
+    bank.log_of(1).ledger.view.members.push(heir_of(3, 16));
+    bank.log(16, 0, 0);
+    bank.silence(&[2, 3]);
+    assert!(matches!(bank.plan(), Err(Blocker::Quorum(silent)) if silent.len() == 2));
+
+    let mut roster = bank.log_of(1).ledger.view.members.clone();
+    roster.retain(|member| member.id != NodeId(3));
+    assert_eq!(bank.plan_for(&roster).unwrap().voters, [1, 2, 16].map(NodeId), "a revoked voter is not waited for");
+
+    let report = &mut bank.log_of(1).report;
+    (report.voters, report.voters_since) = ([1, 2].map(NodeId).into(), 9);
+    assert!(bank.plan().is_ok(), "one of two voters is enough");
+    bank.log_of(1).report.is_proven = false;
+    assert!(matches!(bank.plan(), Err(Blocker::Quorum(_))), "an old disk cannot know that there are only two");
+}
+
+#[test]
+fn two_voters_with_proof_need_not_hear_a_sequencer_that_was_never_started() {
+    let mut bank = Bank::new(20, 10);
+    let roster = [fixture::view(2).members, vec![heir_of(1, 16)]].concat();
+    bank.silence(&[3]);
+    assert!(matches!(bank.plan_for(&roster), Err(Blocker::Quorum(_))));
+    [1, 2].into_iter().for_each(|id| bank.log(id, 10, 10).report.is_proven = true);
+    assert_eq!(bank.plan_for(&roster).unwrap().exposure(), Exposure::Nothing);
+}
+
+fn applicant(Member { name, role, zone, address, .. }: Member) -> Applicant {
+    Applicant { name, role, zone, address }
+}
+
+/// operator-8: restored disks have elected a leader and idled, and a store that they do not list has ten more spends.
+#[test]
+fn a_store_that_the_leader_does_not_list_is_heard_and_its_spends_are_kept() {
+    let (mut bank, mut idle, mut later) = (Bank::new(20, 10), summary(1, 20, 10), summary(1, 20, 20));
+    idle.history.push(Some(Term { number: 2, nonce: 7, ..Term::default() }), [7; 16]);
+    (1..=3).for_each(|id| bank.log_on(id, idle.clone()));
+    (10..=15).for_each(|id| bank.store_on(id, idle.clone()));
+    later.ledger.view.members.push(heir_of(10, 16));
+    bank.store_holding(16, later, Slots::ALL.into());
+
+    let mut recover = Recover::new(RecoverOptions::default());
+    recover.expect(applicant(heir_of(10, 16)), Some(NodeId(16)));
+    let report = bank.run_while_led(recover).unwrap();
+    assert_eq!((&*report.origin, report.position, report.rivals[0].position), ("new-16", 20, 11));
+}
+
+/// operator-17
+#[test]
+fn nothing_is_called_safe_while_a_node_that_any_list_names_is_silent() {
+    let bank = Bank::new(20, 10);
+    let silent = |known: &Known| {
+        let plan = bank.inventory(known).plan().unwrap();
+        (plan.exposure(), plan.silent.into_iter().map(|node| node.name).collect::<Vec<_>>())
+    };
+    let unknown = (Exposure::Unknown, vec!["new-16".to_owned()]);
+    assert_eq!(silent(&bank.known(&[fixture::view(2).members, vec![heir_of(4, 16)]].concat())), unknown);
+    let mut known = bank.known(&fixture::view(2).members);
+    known.add_planned(Applicant { role: Role::Gateway, ..applicant(heir_of(4, 17)) }, None);
+    assert_eq!(silent(&known), (Exposure::Nothing, vec![]));
+    known.add_planned(applicant(heir_of(4, 16)), None);
+    assert_eq!(silent(&known), unknown);
+}
+
+/// fork-2
+#[test]
+fn the_generation_that_runs_goes_on_although_its_rival_has_a_store_in_as_many_zones() {
+    let [low, high] = [0, 1].map(|nonce| Lineage::new(Generation { number: 1, nonce }, []));
+    for (ours, theirs) in [(&low, &high), (&high, &low)] {
+        let mut bank = Bank::new(20, 10);
+        [1, 2].into_iter().for_each(|zone| move_zone(&mut bank, zone, ours, 2));
+        move_zone(&mut bank, 3, theirs, 5);
+        bank.answers.insert(NodeId(10), bank.answers[&NodeId(12)].clone());
+        assert_eq!(bank.plan().unwrap().parent.history.head().generation(), ours.generation);
+
+        // A sequencer that is being replaced gives the rival a log in as many zones too.
+        bank.answers.insert(NodeId(16), bank.answers[&NodeId(3)].clone());
+        let known = bank.known(&[fixture::view(2).members, vec![heir_of(2, 16)]].concat());
+        let plan = Inventory { led: Some(ours.generation), ..bank.inventory(&known) }.plan().unwrap();
+        assert_eq!(plan.parent.history.head().generation(), ours.generation);
+    }
+}
+
+/// fork-11
+#[test]
+fn of_two_forks_the_one_with_more_spends_is_kept_and_both_are_named() {
+    let mut bank = Bank::new(50, 50);
+    let short = summary(2, 5, 60);
+    (2..=3).for_each(|id| _ = bank.log(id, 50, 50));
+    bank.log_on(1, short.clone());
+    [10, 13].into_iter().for_each(|id| bank.store_on(id, short.clone()));
+    // The other sequencers repeat the marks that they lack.
+    let lacked = [7, 8, 9].map(|position| summary(2, 5, position).history.head());
+    (2..=3).for_each(|id| bank.answers.get_mut(&NodeId(id)).unwrap().seen.marks.extend(lacked));
+
+    let report = bank.run_while_led(Recover::new(RecoverOptions::default())).unwrap();
+    assert_eq!((report.position, &report.followers), (50, &names(&[2, 3, 11, 12, 14, 15])));
+    assert_eq!(
+        (report.rivals.len(), report.rivals[0].position, &report.rivals[0].holders),
+        (1, 60, &names(&[1, 10, 13]))
+    );
+    assert!(report.loss == Exposure::Unknown && !report.to_string().contains("no node"), "{report}");
+}
+
+/// fork-10
+#[test]
+fn the_loss_that_an_interrupted_run_wrote_down_costs_no_store_that_has_turned_up_its_records() {
+    let mut bank = Bank::new(20, 10);
+    (13..=14).for_each(|id| bank.store(id, 4));
+    bank.silence(&[15]);
+    let Base::Stores(sources) = bank.plan().unwrap().base else { panic!("the logs are empty") };
+    for id in 1..=3 {
+        let log = bank.log(id, 10, 10);
+        install(log, Some(None));
+        (log.after_min, log.sources, log.ledger.losses[0].intact) = (10, sources.clone(), 4);
+    }
+    assert_eq!(bank.verdict(), (11, Exposure::Unknown, vec![]));
+    bank.store(15, 10);
+    assert_eq!(bank.verdict(), (11, Exposure::Unknown, vec![10, 11, 12, 15]));
+}
+
+#[test]
+fn a_running_bank_is_not_fenced_for_a_recovery_that_would_then_be_declined() {
+    let mut bank = Bank::new(20, 10);
+    (1..=3).for_each(|id| _ = bank.log(id, 10, 10));
+    bank.log_of(3).report.fence = FIRST;
+    bank.silence(&[6]);
+    let report = bank.run_while_led(Recover::new(RecoverOptions::default())).expect("it fenced the bank");
+    assert_eq!((report.ending, report.is_running), (Ending::Declined, true));
+}

@@ -1,0 +1,48 @@
+//! Backups that are older than some of the bank's nodes, which keep running.
+
+use crate::bank::{Bank, Paid, copy_folder, page, succeed, until};
+use crate::changes::machine;
+use crate::rig::Rig;
+use std::fs;
+use tempfile::TempDir;
+
+/// Restores the first three machines to before a spend, and to before machine a2 took over zone a's records. Also
+/// returns a copy of the bank's folder from that time, with today's `bank.toml`.
+fn restore_beside_a_newer_machine() -> (Rig, Paid, TempDir) {
+    let (mut bank, old) = (Bank::start(&["--no-restart"]), TempDir::new().unwrap());
+    let (coins, founders) = (bank.issue(1), bank.nodes());
+    bank.stop();
+    copy_folder(bank.dir(), &old.path().join("bank"));
+    bank.restart(&["--no-restart"]);
+    bank.edit_plan(|plan| {
+        let mut plan: toml::Table = plan.parse().unwrap();
+        plan["machine"][0]["node"].as_array_mut().unwrap().retain(|node| node["role"].as_str() != Some("store"));
+        plan.to_string() + &machine("a2", "a", &["store", "signer"])
+    });
+    bank.apply();
+    fs::copy(bank.dir().join("bank.toml"), old.path().join("bank/bank.toml")).unwrap();
+
+    let mut rig = Rig::take_over(bank);
+    let paid = Paid::new(&rig.client(), coins);
+    rig.await_health();
+    rig.erase("a b c");
+    for node in founders.iter().filter(|node| node.name != "a-store") {
+        let copy = old.path().join("bank").join(node.data_dir.strip_prefix(rig.dir()).unwrap());
+        if copy.exists() {
+            copy_folder(&copy, &node.data_dir);
+        }
+    }
+    rig.start("a b c");
+    rig.pick("all").iter().for_each(|node| until("a node to start", || page(node, "/metrics").is_some()));
+    (rig, paid, old)
+}
+
+/// operator-8, operator-17
+#[test]
+fn a_recovery_keeps_the_spends_on_a_store_that_only_the_plan_names() {
+    let (rig, paid, old) = restore_beside_a_newer_machine();
+    let said = succeed(&old.path().join("bank"), &["recover", "--accept-loss=0"]);
+    assert!(said.contains("is on a2-store"), "{said}");
+    rig.await_health();
+    paid.still_stands(&rig.gateways());
+}

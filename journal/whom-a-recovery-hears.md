@@ -1,0 +1,38 @@
+# Whom a recovery hears, and which history it keeps
+
+Testers (models) broke `tallow recover` in eight ways that each lost confirmed spends. The command took its world from the disks that it
+was there to distrust: its members from one restored log, its history from a count of marks, and its sources from a flag. Each of those is
+now one rule, in one file of `crates/admin/src/recover/`.
+
+## Everyone is asked (`known.rs`)
+
+The set of nodes only grows: the roster, `bank.toml`, and the members and enrolled nodes of every view that any answer holds. A removed node is
+asked and never waited for. A node that was only enrolled in some view is asked, and does not count as silent, since it may never have had a
+bundle. When the set grows, the wait for answers starts again.
+
+`bank.toml` has no ids, and a connection checks the id. The first plan was to refuse, and to tell the operator to fetch a newer `admin/`. But
+that folder may be lost with the rest, while the node runs with every record. So the command dials an id that nobody has, and reads the real one
+from rustls's complaint. That is only a hint, and the connection that follows checks it.
+
+## The old generation cannot go on (`plan.rs`)
+
+The obvious rule is to fence a majority of the old voters. But empty and old disks do not know who votes, and stores keep no voters. What
+holds in every membership, joint or not, is that a quorum spans two zones. So the silent sequencers must all be in one zone. The exception
+is the proof that the verdict already uses: voters whose disks are current know the membership, and it cannot change without them. That
+covers one of two voters, and a replacement that was never started.
+
+## The history in which most was spent (`histories.rs`)
+
+Between rival *generations* it keeps the one in which the bank runs, as the manual always said.
+
+Between *forks* of one generation, "the one that runs" and "the one that most zones hold" were both considered, and both lose operator-8.
+There three restored zones have elected a leader and idled, and one store holds every spend since the backups. We also looked at "most zones,
+unless that fork has no spend of its own". Outlines cannot show that, and a single payment on the restored bank would then cost a month.
+
+The forks share their start, so the difference between their books is the difference between what each would let be spent again. It keeps
+the greater, and zones only break a tie. That is right even if the richer fork has stores for only some ranges, since the other ranges
+come from the other fork either way. The price is that two zones' history can be given up for one store's. The report names both, and who
+holds each, before anything is changed.
+
+Marks are now a set. A copy is passed over if another holds all of its marks and more, which disposes of prefixes and of tails that never
+committed. Only what remains is compared by value.
