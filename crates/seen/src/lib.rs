@@ -21,6 +21,8 @@ const MARKS_MAX: usize = 32;
 /// A write is enough to outlive the process, and costs far less than a sync.
 const WRITE_PERIOD: Duration = Duration::from_millis(10);
 const SYNC_PERIOD: Duration = Duration::from_millis(100);
+/// A write that takes longer than this is stuck.
+const WRITE_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// What a node remembers.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -72,7 +74,7 @@ pub struct SeenFile {
     written: (Contents, bool),
     /// Counts syncs. It picks the slot to write, and shows which slot is the newer.
     sequence: u64,
-    is_busy: bool,
+    busy_since: Option<Duration>,
     write_at: Duration,
     sync_at: Duration,
 }
@@ -102,12 +104,17 @@ impl SeenFile {
             contents.incarnations.merge(&older.incarnations);
         }
         let (written, write_at, sync_at) = ((Contents::default(), true), Duration::ZERO, Duration::ZERO);
-        Ok((Self { file, written, sequence, is_busy: false, write_at, sync_at }, contents))
+        Ok((Self { file, written, sequence, busy_since: None, write_at, sync_at }, contents))
     }
 
     /// Whether all of `current` would survive a power loss.
     pub fn is_synced(&self, current: &Contents) -> bool {
-        !self.is_busy && self.written.1 && self.written.0 == *current
+        self.busy_since.is_none() && self.written.1 && self.written.0 == *current
+    }
+
+    /// Whether the disk has stopped answering, so that the node would forget whatever it met now.
+    pub fn is_stuck(&self, now: Duration) -> bool {
+        self.busy_since.is_some_and(|since| now >= since + WRITE_TIME_MAX)
     }
 
     /// Has the next write start at once, and be synced.
@@ -117,7 +124,7 @@ impl SeenFile {
 
     /// Starts a write if one is due, and returns when the next may be.
     pub fn flush<J: From<Write>>(&mut self, current: &Contents, view: &View, cx: &mut Context<J>) -> Duration {
-        if self.is_busy || self.is_synced(current) {
+        if self.busy_since.is_some() || self.is_synced(current) {
             return Duration::MAX;
         }
         let due = if self.written.0 == *current { self.sync_at } else { self.write_at };
@@ -127,7 +134,8 @@ impl SeenFile {
         let (bytes, syncs) = (encode(&current.trimmed(view), self.sequence, view.charter.bank), cx.now >= self.sync_at);
         let offset = self.sequence % 2 * SLOT_BYTES as u64;
         cx.spawn(Write { file: self.file.clone(), bytes, offset, syncs }.into());
-        (self.written, self.is_busy, self.write_at) = ((current.clone(), syncs), true, cx.now + WRITE_PERIOD);
+        (self.written, self.busy_since, self.write_at) =
+            ((current.clone(), syncs), Some(cx.now), cx.now + WRITE_PERIOD);
         if syncs {
             (self.sequence, self.sync_at) = (self.sequence + 1, cx.now + SYNC_PERIOD);
         }
@@ -136,7 +144,7 @@ impl SeenFile {
 
     /// Takes note that the write has succeeded.
     pub fn finish(&mut self) {
-        self.is_busy = false;
+        self.busy_since = None;
     }
 }
 

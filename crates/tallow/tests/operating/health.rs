@@ -62,9 +62,8 @@ fn two_zones_that_cannot_reach_each_other_are_no_spare() {
     }
 }
 
+/// log-10
 #[test]
-#[ignore = "known bug: log-10"]
-#[should_panic(expected = "a signer signs what it cannot remember")]
 fn a_signer_whose_disk_hangs_signs_nothing_without_writing_its_mark() {
     let mut rig = Rig::new(&[]);
     let coins = [(); 2].map(|()| rig.issue(1));
