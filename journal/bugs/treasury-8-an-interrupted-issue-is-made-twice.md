@@ -13,4 +13,5 @@ token, and `--uncollected` lists it.
 
 **Cost.** That of treasury-7.
 
-**Test.** `an_issue_that_is_ended_while_it_waits_for_its_mark_makes_its_money_once`. Before, 200 was outstanding.
+**Test.** `an_issue_that_is_ended_while_it_waits_for_its_mark_makes_its_money_once`. Before, 200 was outstanding. The
+finder's script no longer gets through its set-up: it needs a run that is still waiting after it has printed, and the run has exited with 0 by then.

@@ -4,6 +4,8 @@ use crate::Cli;
 use clap::error::{ContextKind, ErrorKind};
 use clap::{CommandFactory, FromArgMatches};
 use std::process::ExitCode;
+use tallow_wallet::Failure;
+use tallow_wallet::cli::EXIT_NOT_KNOWN_YET;
 use tallow_wallet::secrets::{hide, hide_given, holds_secret};
 
 const EXIT_USAGE: u8 = 2;
@@ -19,7 +21,8 @@ pub fn main() -> ExitCode {
     };
     // Only these take free text. Anywhere else a secret would become a path or an address, and could reach any log.
     let wallet_command = matches.subcommand_matches("wallet").and_then(|wallet| wallet.subcommand_name());
-    if has_secret && !matches!(wallet_command, Some("receive" | "pay" | "settle" | "invoice")) {
+    let is_deposit = matches.subcommand_matches("treasury").and_then(|it| it.subcommand_name()) == Some("deposit");
+    if has_secret && !is_deposit && !matches!(wallet_command, Some("receive" | "pay" | "settle" | "invoice")) {
         eprintln!(
             "error: this command takes no token or seed words as an argument; it reads them from a file, if at all"
         );
@@ -29,7 +32,10 @@ pub fn main() -> ExitCode {
     crate::logs::finish();
     ended.unwrap_or_else(|error| {
         eprintln!("error: {}", hide_given(&format!("{error:#}"), if has_secret { &arguments } else { &[] }));
-        ExitCode::FAILURE
+        match error.downcast_ref() {
+            Some(Failure::Unknown(_)) => EXIT_NOT_KNOWN_YET.into(),
+            _ => ExitCode::FAILURE,
+        }
     })
 }
 

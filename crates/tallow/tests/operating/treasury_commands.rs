@@ -183,3 +183,24 @@ fn a_feed_has_one_item_a_line_by_any_rules_and_a_number_past_its_end_is_refused(
     assert_eq!(tallow(bank.dir(), &["treasury", "payouts", "--after=2"]).status.code(), Some(3));
     fail(bank.dir(), &["treasury", "deposits", "--after=2"], "there is no deposit 2");
 }
+
+/// clients-2
+#[test]
+fn a_payment_id_may_look_like_a_token_or_like_seed_words() {
+    let bank = Bank::start(&[]);
+    let session = format!("cs_live_{}", "aB".repeat(29));
+    for id in [&session, "payment from client account april order number twelve item blue chair"] {
+        assert_eq!(report(bank.dir(), text(&quote(&bank, 5)["request"]), id), 0);
+    }
+}
+
+/// clients-11
+#[test]
+fn an_issue_that_is_in_doubt_has_the_status_that_says_to_run_it_again() {
+    let bank = Bank::start(&[]);
+    let is_withheld = withhold_marks_after(&bank, "/v1/swap");
+    assert_eq!(tallow(bank.dir(), &["issue", "5"]).status.code(), Some(4));
+    is_withheld.store(false, SeqCst);
+    bank.issue(5);
+    assert_eq!(money(&bank)["outstanding"], 5);
+}
