@@ -8,3 +8,7 @@ pub const ARRAY_ITEMS_MAX: usize = 1000;
 pub const SECRET_BYTES_MAX: usize = 1024;
 /// Bytes in a coin's witness.
 pub const WITNESS_BYTES_MAX: usize = 1024;
+/// Bytes in the name of a unit.
+pub const UNIT_BYTES_MAX: usize = 16;
+/// Bytes in the text of a treasury's mark. The bank's own are several times shorter.
+pub const MARK_BYTES_MAX: usize = 16 << 10;

@@ -6,9 +6,9 @@ use serde::Serialize;
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tallow_cashu::{Code, KeysetId, Point, Refusal, limits, treasury};
-use tallow_protocol::message::operation::{Catalogue, Doubt};
-use tallow_protocol::{Edition, EpochState, Lineage, Timestamp};
+use tallow_cashu::{Code, KeysetId, Point, Refusal, StatusRequest, limits, treasury};
+use tallow_protocol::message::operation::{Catalogue, Doubt, Operation, Outcome, RequestId};
+use tallow_protocol::{Edition, EpochState, Lineage, Map, NodeId, Timestamp};
 
 /// Log time moves in whole seconds, so it is often this far behind without lagging.
 const TIME_STEP_SECONDS: u64 = 1;
@@ -37,6 +37,20 @@ pub(crate) struct Reader {
     /// cdk cannot receive from a keyset that it has not seen, so everyone else is.
     pub(crate) hide_upcoming: bool,
     pub(crate) since: Duration,
+    /// Present if it asks for a keyset that we did not have.
+    pub(crate) inquiry: Option<Inquiry>,
+}
+
+/// Whether the bank has a keyset that our catalogue lacks.
+///
+/// A refusal is final, and a pong cannot be the ground of one, since a ready signer may be a poll behind the leader. So a
+/// signer is asked about the keyset, and catches up with the leader before it refuses.
+#[derive(Clone, Copy)]
+pub(crate) enum Inquiry {
+    Asked(RequestId),
+    /// This signer knew it at this time. If its catalogue lacks it after that, it is archived.
+    Known(NodeId, Duration),
+    Unknown,
 }
 
 /// The pages, and the requests that wait for a signer to say that they are current.
@@ -49,12 +63,20 @@ pub(crate) struct Pages {
     time: Timestamp,
     /// The present time in that answer, which log time may be catching up with.
     present: Option<Timestamp>,
+    /// The same as `confirmed`, for each signer.
+    confirmed_by: Map<NodeId, Duration>,
     waiting: BTreeMap<Ticket, Reader>,
+    /// The readers whose inquiries have no outcome yet.
+    inquiries: Map<RequestId, Ticket>,
 }
 
 impl Pages {
     pub(crate) fn edition(&self) -> Option<Edition> {
         self.rendered.as_ref().map(|rendered| rendered.edition)
+    }
+
+    pub(crate) fn may_be_v1_bank(&self) -> bool {
+        self.rendered.as_ref().is_none_or(|rendered| rendered.is_v1_bank)
     }
 
     /// Takes in a catalogue, and says whether it is newer than the last.
@@ -71,7 +93,8 @@ impl Pages {
     }
 
     /// Notes that a ready signer had nothing newer, at this log time, when it answered a ping sent at `asked`.
-    pub(crate) fn confirm(&mut self, asked: Duration, time: Timestamp, present: Option<Timestamp>) {
+    pub(crate) fn confirm(&mut self, signer: NodeId, asked: Duration, time: Timestamp, present: Option<Timestamp>) {
+        self.confirmed_by.insert(signer, asked);
         if Some(asked) >= self.confirmed {
             (self.confirmed, self.time, self.present) = (Some(asked), time, present);
         }
@@ -80,8 +103,7 @@ impl Pages {
     /// The response, if it can be given yet.
     pub(crate) fn read(&self, reader: &Reader, now: Duration) -> Option<Response> {
         let waited = now - reader.since;
-        let confirmed_since = |time: Duration| self.confirmed.is_some_and(|confirmed| confirmed >= time);
-        let is_fresh = confirmed_since(reader.since.saturating_sub(FRESH_FOR));
+        let is_fresh = self.confirmed >= Some(reader.since.saturating_sub(FRESH_FOR));
         let found = match reader.page {
             // An old reading would make too short a lock, as would one from a leader that cannot yet say whether log time
             // lags. Either is good enough for a wallet's other needs.
@@ -90,47 +112,78 @@ impl Pages {
                 if let Some(present) = self.present.filter(|&present| present > self.time + TIME_STEP_SECONDS) {
                     page["lag"] = (present - self.time).into();
                 }
-                Some(render::json(&page, 0))
+                render::json(&page, 0)
             }),
-            _ => self.rendered.as_ref().map(|rendered| rendered.find(reader).cloned()),
+            _ => self.find(reader).cloned(),
+        };
+        let is_unlisted = || match reader.inquiry {
+            Some(Inquiry::Known(signer, at)) => self.confirmed_by.get(&signer).is_some_and(|&asked| asked >= at),
+            Some(Inquiry::Unknown) => true,
+            Some(Inquiry::Asked(_)) | None => false,
         };
         match found {
-            Some(Some(response)) => (is_fresh || waited >= CONFIRM_WAIT_MAX).then_some(response),
-            // A refusal is final, so it needs word from after the request arrived.
-            Some(None) if confirmed_since(reader.since) => {
+            Some(response) => (is_fresh || waited >= CONFIRM_WAIT_MAX).then_some(response),
+            None if is_unlisted() => {
                 Some(Refusal::new(Code::KeysetUnknown, "the keyset is not known, or is archived").into())
             }
-            _ => (waited >= HOLD_MAX).then(|| Doubt::Unavailable.into()),
+            None => (waited >= HOLD_MAX).then(|| Doubt::Unavailable.into()),
         }
     }
 
-    /// Holds a request, if there is room.
-    pub(crate) fn hold(&mut self, ticket: Ticket, reader: Reader) -> bool {
-        self.waiting.len() < WAITING_MAX && self.waiting.insert(ticket, reader).is_none()
+    fn find(&self, reader: &Reader) -> Option<&Response> {
+        self.rendered.as_ref()?.find(reader)
     }
 
-    pub(crate) fn cancel(&mut self, ticket: Ticket) {
-        self.waiting.remove(&ticket);
+    /// What a signer must be asked before this request can be refused.
+    pub(crate) fn question(&self, reader: &Reader) -> Option<Operation> {
+        let Page::Keys(id) = reader.page else { return None };
+        let query = StatusRequest { ys: Vec::new(), keyset: Some(id), receipts: false };
+        self.find(reader).is_none().then_some(Operation::Status(query))
+    }
+
+    pub(crate) fn has_room(&self) -> bool {
+        self.waiting.len() < WAITING_MAX
+    }
+
+    pub(crate) fn hold(&mut self, ticket: Ticket, reader: Reader) {
+        if let Some(Inquiry::Asked(id)) = reader.inquiry {
+            self.inquiries.insert(id, ticket);
+        }
+        self.waiting.insert(ticket, reader);
+    }
+
+    /// Forgets a request, and returns its inquiry if that is still under way.
+    pub(crate) fn cancel(&mut self, ticket: Ticket) -> Option<RequestId> {
+        let Inquiry::Asked(id) = self.waiting.remove(&ticket)?.inquiry? else { return None };
+        self.inquiries.remove(&id).map(|_| id)
+    }
+
+    /// Takes in an outcome, and says whether it was that of an inquiry. The next pong releases its reader.
+    pub(crate) fn finish(&mut self, signer: NodeId, id: RequestId, outcome: &Outcome, now: Duration) -> bool {
+        let Some(reader) = self.inquiries.remove(&id).and_then(|it| self.waiting.get_mut(&it)) else { return false };
+        reader.inquiry = match outcome {
+            Outcome::Status(_) => Some(Inquiry::Known(signer, now)),
+            Outcome::Refused(_) => Some(Inquiry::Unknown),
+            _ => None,
+        };
+        true
     }
 
     pub(crate) fn has_waiting(&self) -> bool {
         !self.waiting.is_empty()
     }
 
-    /// Answers the held requests that can be answered, or all of them if `give_up`.
-    pub(crate) fn release(&mut self, now: Duration, give_up: bool, mut respond: impl FnMut(Ticket, Response)) {
-        let mut waiting = std::mem::take(&mut self.waiting);
-        waiting.retain(|&ticket, reader| {
-            let response = self.read(reader, now).or_else(|| give_up.then(|| Doubt::Unavailable.into()));
-            response.map(|response| respond(ticket, response)).is_none()
-        });
-        self.waiting = waiting;
+    /// The responses to the held requests that can be answered, or to all of them if `give_up`.
+    pub(crate) fn responses(&self, now: Duration, give_up: bool) -> Vec<(Ticket, Response)> {
+        let respond = |reader| self.read(reader, now).or_else(|| give_up.then(|| Doubt::Unavailable.into()));
+        self.waiting.iter().filter_map(|(&ticket, reader)| Some((ticket, respond(reader)?))).collect()
     }
 }
 
 struct Rendered {
     edition: Edition,
     lineage: Lineage,
+    is_v1_bank: bool,
     info: Response,
     active_keys: Response,
     keysets: Response,
@@ -185,6 +238,7 @@ impl Rendered {
         Self {
             edition,
             lineage: catalogue.lineage.clone(),
+            is_v1_bank: catalogue.is_v1_bank,
             info,
             active_keys,
             keysets: list(&listed),

@@ -60,10 +60,10 @@ impl Keyring {
     }
 
     /// What gateways publish for `view`.
-    pub fn catalogue(&self, view: &View, lineage: &Lineage) -> Option<Catalogue> {
+    pub fn catalogue(&self, view: &View, lineage: &Lineage, is_v1_bank: bool) -> Option<Catalogue> {
         let listed = view.epochs.iter().zip(&self.epochs).filter(|(epoch, _)| epoch.state != EpochState::Archived);
         let keysets = listed.map(|(_, keys)| keys.public.clone()).collect();
-        self.covers(view).then(|| Catalogue { view: view.clone(), keysets, lineage: lineage.clone() })
+        self.covers(view).then(|| Catalogue { view: view.clone(), keysets, lineage: lineage.clone(), is_v1_bank })
     }
 }
 

@@ -159,11 +159,15 @@ struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
 impl Text<'_> {
     fn at_most(&self, bytes_max: usize, name: &str) -> Result<String, Refusal> {
-        if self.0.len() > bytes_max {
-            return Err(malformed(format!("a {name} is longer than {bytes_max} bytes")));
-        }
-        Ok(self.0.as_ref().to_owned())
+        at_most(&self.0, bytes_max, name).map(|()| self.0.as_ref().to_owned())
     }
+}
+
+fn at_most(text: &str, bytes_max: usize, name: &str) -> Result<(), Refusal> {
+    if text.len() > bytes_max {
+        return Err(malformed(format!("a {name} is longer than {bytes_max} bytes")));
+    }
+    Ok(())
 }
 
 /// Any JSON number.

@@ -1,8 +1,9 @@
 //! The requests of the `treasury` method.
 
-use super::{Amount, Input, Items, Output, Parsed, Text, json, malformed};
+use super::{Amount, Input, Items, Output, Parsed, Text, at_most, json, malformed};
+use tallow_cashu::limits::{MARK_BYTES_MAX, UNIT_BYTES_MAX};
 use tallow_cashu::treasury::{Call, MeltQuote, MeltQuoteRequest, MeltRequest, MintQuote, MintQuoteRequest};
-use tallow_cashu::treasury::{MintRequest, Unreadable};
+use tallow_cashu::treasury::{DESTINATION_BYTES_MAX, MintRequest, PAYMENT_BYTES_MAX, Unreadable};
 use tallow_cashu::{Code, Refusal};
 use tallow_protocol::message::operation::Operation;
 
@@ -76,6 +77,25 @@ pub(crate) fn melt(body: &[u8]) -> Result<Parsed, Refusal> {
     let Body { quote, inputs, outputs } = json(body)?;
     let inputs = inputs.convert(Code::TooManyInputs, "inputs", Input::convert)?;
     Ok(Call::Melt(MeltRequest { quote, inputs, outputs: outputs.map(|items| items.outputs()).transpose()? }).into())
+}
+
+/// Refuses a call whose text is longer than any that a signer would take.
+///
+/// Release 0.1.0 took payment ids of any length. So if it may have created the bank, a long one may be a retry.
+pub(crate) fn check_lengths(call: &Call, may_be_v1_bank: bool) -> Result<(), Refusal> {
+    let unit =
+        |text| at_most(text, UNIT_BYTES_MAX, "unit").map_err(|it| Refusal::new(Code::UnitUnsupported, it.detail));
+    let destination = |text| at_most(text, DESTINATION_BYTES_MAX, "destination");
+    match call {
+        Call::NewMintQuote(request) => unit(&request.unit),
+        Call::NewMeltQuote(request) => unit(&request.unit).and_then(|()| destination(&request.request)),
+        Call::MeltQuote(quote) | Call::Melt(MeltRequest { quote, .. }) => destination(&quote.destination),
+        Call::Deposit(_) if may_be_v1_bank => Ok(()),
+        Call::Deposit(report) => at_most(&report.payment, PAYMENT_BYTES_MAX, "payment id"),
+        Call::Mark(query) => query.seen.iter().try_for_each(|seen| at_most(&seen.mark, MARK_BYTES_MAX, "mark")),
+        Call::MintQuote(_) | Call::Mint(_) | Call::Cancel(_) | Call::Acknowledge(_) => Ok(()),
+        Call::Deposits(_) | Call::Payouts(_) | Call::Doubtful(_) => Ok(()),
+    }
 }
 
 impl From<Call> for Parsed {

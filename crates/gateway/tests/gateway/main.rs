@@ -3,6 +3,8 @@
 mod admission;
 mod api;
 mod failover;
+mod final_answers;
+mod long_fields;
 mod parsing;
 mod rig;
 mod slow_commits;

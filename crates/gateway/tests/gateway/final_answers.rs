@@ -1,0 +1,93 @@
+//! A final answer rests on a reading that is newer than the request.
+
+use crate::rig::{Rig, body, keyset, payment, point};
+use serde_json::json;
+use tallow_cashu::{Code, Refusal};
+use tallow_protocol::fixture::START;
+use tallow_protocol::message::operation::{Doubt, Outcome, Replies};
+use tallow_protocol::{Command, Event, NodeId, Peer};
+
+/// api-1, leads-4: the spend commits elsewhere after a signer has judged the first request, and before the second comes.
+#[test]
+fn a_retry_is_not_given_the_verdict_on_a_request_that_was_under_way_before_it() {
+    let outputs = [json!({ "id": keyset(1), "amount": 1, "B_": point(1) })];
+    let mint = json!({ "quote": format!("mint2-1-{}", "0".repeat(34)), "outputs": outputs }).to_string();
+    let refused = |code| Outcome::Refused(Refusal::new(code, "so it seemed"));
+    for (path, request, verdict, status) in [
+        ("/v1/swap", payment(1), refused(Code::ProofInvalid), 400),
+        ("/v1/swap", payment(1), refused(Code::KeysetUnknown), 400),
+        ("/v1/swap", payment(1), Outcome::Unknown(Doubt::TooOld), 503),
+        ("/v1/mint/treasury", mint, refused(Code::SignatureInvalid), 400),
+    ] {
+        let mut rig = Rig::new();
+        rig.signers[0].items_per_step = 0;
+        let first = rig.start(path, &request);
+        rig.run(5);
+        let retry = rig.start(path, &request);
+        let id = rig.signers[0].queue.remove(0).unwrap().0;
+        rig.event(Event::Message(Peer::dialled(NodeId(4)), Replies::from_iter([(id, verdict.clone())]).into()));
+        rig.signers[0].items_per_step = 100;
+        rig.run(3);
+        assert_eq!([first, retry].map(|ticket| rig.responses[&ticket].1.status), [status, 200], "{verdict:?}");
+    }
+}
+
+#[test]
+fn latecomers_share_a_success_and_one_second_run_after_a_refusal() {
+    let refusal = Outcome::Refused(Refusal::new(Code::ProofInvalid, "forged"));
+    for (verdict, status, runs) in [(None, 200, 1), (Some(refusal), 400, 2)] {
+        let mut rig = Rig::new();
+        (rig.signers[0].items_per_step, rig.signers[0].always) = (0, verdict);
+        let tickets = [(); 20].map(|()| (rig.start("/v1/swap", payment(1)), rig.run(1)).0);
+        rig.signers[0].items_per_step = 100;
+        rig.run(5);
+        assert!(tickets.iter().all(|ticket| rig.responses[ticket].1.status == status));
+        assert_eq!(rig.signers[0].started.len(), runs);
+    }
+}
+
+/// api-8, record-2: a signer is ready between two of its polls of the leader, and so can be behind another.
+#[test]
+fn a_keyset_that_our_signers_have_yet_to_hear_of_is_not_refused() {
+    let mut rig = Rig::new();
+    rig.signers.iter_mut().for_each(|signer| signer.stale_view = Some(rig.view.clone()));
+    rig.view.apply(1, &Command::Time(START + 10));
+    rig.signers[0].items_per_step = 0;
+    let asked = rig.ask(&format!("/v1/keys/{}", keyset(3)), false);
+    rig.run(100);
+    rig.signers[0].items_per_step = 100;
+    assert_eq!(body(&rig.wait(asked))["keysets"][0]["id"], json!(keyset(3)));
+}
+
+#[test]
+fn a_keyset_that_is_unknown_or_archived_is_refused_promptly() {
+    let unknown = Outcome::Refused(Refusal::new(Code::KeysetUnknown, "the keyset is not known"));
+    // A signer answers a status query about a keyset that is archived.
+    for verdict in [Some(unknown), None] {
+        let mut rig = Rig::new();
+        rig.signers[0].always = verdict;
+        assert_eq!(body(&rig.get(&format!("/v1/keys/{}", keyset(9)), false))["code"], 12001);
+        assert!(rig.now() < 50);
+    }
+}
+
+#[test]
+fn the_question_about_a_keyset_ends_with_its_request() {
+    for has_client_left in [false, true] {
+        let mut rig = Rig::new();
+        rig.signers[0].items_per_step = 0;
+        let tallow_gateway::Answer::Later(ticket) = rig.ask(&format!("/v1/keys/{}", keyset(3)), false) else {
+            panic!("it was answered at once");
+        };
+        rig.run(5);
+        assert_eq!(rig.signers[0].queue.len(), 1);
+        if has_client_left {
+            rig.cancel(ticket);
+        } else {
+            rig.view.apply(1, &Command::Time(START + 10));
+        }
+        rig.run(50);
+        assert!(rig.signers[0].queue.is_empty());
+        assert_eq!(rig.responses.len(), usize::from(!has_client_left));
+    }
+}
