@@ -3,11 +3,14 @@
 use crate::eviction::Use;
 use crate::lines::Line;
 use crate::meter::Meter;
+use crate::tables::STREAM_BYTES;
 use std::time::{Duration, Instant};
 use tallow_gateway::{Caller, Credits, Holding};
 
 /// What a client holds is weighed against its credit, in these units. One without any counts as having one.
 const CREDIT_UNIT: u64 = 2 << 10;
+/// HTTP/2's tables may have this much that no request needs before that counts against their connection.
+const SPARE_BYTES_MAX: usize = 32 << 10;
 
 pub(crate) struct Account {
     pub(crate) caller: Caller,
@@ -19,13 +22,18 @@ pub(crate) struct Account {
     pub(crate) at_bank: u32,
     /// Whether the body of its latest request has yet to be read to the end.
     pub(crate) has_unread_body: bool,
+    /// Whether any of its requests has ended.
+    pub(crate) is_served: bool,
     /// Whether it has been told to finish its requests and take no more.
     pub(crate) is_closing: bool,
     /// Memory that it keeps for life, besides what the meter estimates.
     pub(crate) kept_bytes: usize,
+    /// What the HTTP/2 library's tables have grown by.
+    pub(crate) table_bytes: usize,
     /// The memory of its own request or response, or of its queued notices.
     pub(crate) request_bytes: usize,
-    /// The ends of responses that the HTTP library still holds.
+    /// The ends of responses that the HTTP library still holds, and their memory.
+    pub(crate) unsent: u32,
     pub(crate) unsent_bytes: usize,
     pub(crate) meter: Meter,
 }
@@ -43,25 +51,28 @@ pub(crate) enum Kind {
 
 impl Account {
     pub(crate) fn new(caller: Caller, kind: Kind, kept_bytes: usize, since: Instant) -> Self {
-        let (requests, at_bank, has_unread_body, is_closing, request_bytes, unsent_bytes, meter) = Default::default();
         Self {
             caller,
             kind,
             since,
-            requests,
-            at_bank,
-            has_unread_body,
-            is_closing,
+            requests: 0,
+            at_bank: 0,
+            has_unread_body: false,
+            is_served: false,
+            is_closing: false,
             kept_bytes,
-            request_bytes,
-            unsent_bytes,
-            meter,
+            table_bytes: 0,
+            request_bytes: 0,
+            unsent: 0,
+            unsent_bytes: 0,
+            meter: Meter::default(),
         }
     }
 
     /// What it is charged. A connection counts as at least `least`, its share of the limit on open files.
     pub(crate) fn bytes(&self, least: usize) -> usize {
-        let bytes = self.kept_bytes + self.request_bytes + self.unsent_bytes + self.meter.buffer_bytes();
+        let library_bytes = self.table_bytes + self.unsent_bytes + self.meter.buffer_bytes();
+        let bytes = self.kept_bytes + self.request_bytes + library_bytes;
         if self.kind == Kind::Stream { bytes } else { bytes.max(least) }
     }
 
@@ -97,14 +108,18 @@ impl Account {
         let (age, has_credit) =
             (rules.now.saturating_duration_since(self.since), rules.credits.has_credit(self.caller));
         let is_midway = self.is_midway();
+        // Only a first request and a wait for the bank end by themselves. A client can keep anything else up for nothing.
+        let is_lean = self.table_bytes <= SPARE_BYTES_MAX + 2 * self.requests as usize * STREAM_BYTES;
+        let is_first_or_waiting = self.at_bank > 0 || !self.is_served && self.kind != Kind::Stream;
+        let busy = if is_lean && is_first_or_waiting { Use::Active } else { Use::Kept };
         let it = match (self.at_bank > 0, has_credit) {
-            (true, true) => Use::Active,
+            (true, true) => busy,
             (true, false) => Use::Unpaid,
-            _ if self.kind == Kind::WebSocket && !is_midway => Use::Subscriber,
+            _ if self.kind == Kind::WebSocket && (!is_midway || has_credit && age < rules.grace) => Use::Subscriber,
             _ if age >= rules.grace && !is_midway && !is_ready => Use::Idle,
-            (_, true) if age < rules.grace => Use::Active,
+            (_, true) if age < rules.grace => busy,
             // Its next request has come and has yet to be read, so the silence before that is no stall.
-            (_, true) if !is_midway && self.kind != Kind::Newcomer => Use::Active,
+            (_, true) if !is_midway && self.kind != Kind::Newcomer => busy,
             _ => Use::Slow,
         };
         // A connection may carry many clients' streams, so those go before it does.

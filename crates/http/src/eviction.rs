@@ -4,6 +4,7 @@
 //! Nothing is refused while there is room, and when there is none the least useful holdings go first.
 
 use tallow_gateway::{Holding, take_from_largest};
+use tallow_protocol::Map;
 
 /// What a connection or stream is doing with its memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,8 +16,18 @@ pub(crate) enum Use {
     /// It waits for the bank, and has no credit.
     Unpaid,
     Subscriber,
-    /// It has credit, and is new or is being served.
+    /// It has credit and is busy, but only its client decides for how long: it is between requests or sending one more, or
+    /// holds far more than its requests need.
+    Kept,
+    /// It has credit, and is new or waits for the bank.
     Active,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Networks {
+    All,
+    /// Those that hold over a sixteenth of the memory, besides what is idle or active.
+    Large,
 }
 
 /// The memory at which a thread takes no newcomers and makes room. The rest lets what it has begun finish.
@@ -34,20 +45,31 @@ pub(crate) fn choose<T>(mut holdings: Vec<(Use, Holding<T>)>, bytes_max: usize) 
     let (full, max) = (full_at(bytes_max) as u64, bytes_max as u64);
     // Choosing sorts the holdings, so it frees enough not to be needed again at once.
     let (goal, mut chosen) = (full - max / 32, Vec::new());
-    // Each step names the uses that it takes from, if together they hold more than so much.
-    let steps: [(&[Use], u64); 5] = [
+    // Each step names the uses that it takes from, if together they hold more than so much, and of which networks.
+    let steps: [(&[Use], u64, Networks); 8] = [
         // No honest crowd leaves this much unfinished, and a flood that does must not close every idle connection.
-        (&[Use::Slow], max / 4),
-        (&[Use::Idle], 0),
-        (&[Use::Slow, Use::Unpaid], 0),
+        (&[Use::Slow], max / 4, Networks::All),
+        (&[Use::Idle], 0, Networks::All),
+        // A network that fills the thread must neither cost the others a request, nor keep them out.
+        (&[Use::Slow, Use::Unpaid], 0, Networks::Large),
+        (&[Use::Subscriber], max / 2, Networks::Large),
+        (&[Use::Kept], 0, Networks::Large),
+        (&[Use::Slow, Use::Unpaid], 0, Networks::All),
         // Subscribers must not keep payers out, nor all be lost to the payers that an outage piles up.
-        (&[Use::Subscriber], max / 2),
+        (&[Use::Subscriber], max / 2, Networks::All),
         // Up to the limit, newcomers wait instead.
-        (&[Use::Subscriber, Use::Active], max),
+        (&[Use::Subscriber, Use::Kept, Use::Active], max, Networks::All),
     ];
     let mut held: u64 = holdings.iter().map(|(_, holding)| holding.amount).sum();
-    for (uses, allowed) in steps {
-        let is_named = |(it, _): &(Use, Holding<T>)| uses.contains(it);
+    let mut by_network = Map::<u64, u64>::default();
+    for (_, holding) in holdings.iter().filter(|(it, _)| !matches!(it, Use::Idle | Use::Active)) {
+        *by_network.entry(holding.network).or_default() += holding.amount;
+    }
+    by_network.retain(|_, amount| *amount > max / 16);
+    for (uses, allowed, networks) in steps {
+        let is_named = |(it, holding): &(Use, Holding<T>)| {
+            uses.contains(it) && (networks == Networks::All || by_network.contains_key(&holding.network))
+        };
         let named: u64 = holdings.iter().filter(|it| is_named(it)).map(|(_, holding)| holding.amount).sum();
         if held < full || named <= allowed {
             continue;
@@ -117,6 +139,27 @@ mod tests {
             let groups = [("merchants", Use::Idle, 10_000, 30, false), ("flood", flood, 11_000, 30, is_one_network)];
             assert_eq!(losers(&groups), ["flood"]);
         }
+    }
+
+    /// api-11.
+    #[test]
+    fn a_network_that_fills_the_thread_makes_room_whatever_it_does_and_costs_the_others_no_request() {
+        for flood in [Use::Slow, Use::Unpaid, Use::Subscriber, Use::Kept] {
+            let groups = [
+                ("large swaps", Use::Unpaid, 10, 1000, false),
+                ("merchants", Use::Kept, 1000, 30, false),
+                ("flood", flood, 19_000, 30, true),
+            ];
+            assert_eq!(losers(&groups), ["flood"], "{flood:?}");
+        }
+    }
+
+    #[test]
+    fn a_crowd_behind_one_address_keeps_its_payments_through_an_outage() {
+        let holding = |(it, n)| (it, Holding { network: 0, amount: 30, weight: n, item: () });
+        let crowd = (0..20_500).map(|n| holding((if n < 1000 { Use::Kept } else { Use::Active }, n)));
+        assert!(choose(crowd.collect(), MAX).is_empty());
+        assert!(losers(&[("merchants", Use::Kept, 20_500, 30, false)]).is_empty());
     }
 
     #[test]

@@ -44,6 +44,7 @@ impl<S: HttpService<Incoming, ResBody = Reply> + Unpin> Http1<S> {
                     return Poll::Ready(false);
                 }
                 self.parked = None;
+                worker.tasks.own(|account| account.meter.note_buffers_freed(stream.unread.len()));
                 if !worker.tasks.peek(|account| account.is_closing) && ready!(stream.poll_has_more(cx)).is_err() {
                     return Poll::Ready(false);
                 }
@@ -55,6 +56,8 @@ impl<S: HttpService<Incoming, ResBody = Reply> + Unpin> Http1<S> {
             }
             if self.parked.is_some() || worker.tasks.peek(Account::is_between_requests) {
                 self.rest();
+                let unread = self.idle.as_ref().map_or(0, |(stream, _)| stream.unread.len());
+                worker.tasks.own(|account| account.meter.note_buffers_freed(unread));
             }
             if self.parked.is_none() {
                 return Poll::Pending;

@@ -55,7 +55,7 @@ impl InProgress {
 impl Drop for InProgress {
     fn drop(&mut self) {
         self.tasks.update(self.connection, |account| {
-            account.requests -= 1;
+            (account.requests, account.is_served) = (account.requests - 1, true);
             account.at_bank -= u32::from(self.is_at_bank);
             // Over HTTP/1.1 the connection holds the request. Over HTTP/2 a stream does, and this is zero already.
             account.request_bytes = 0;
@@ -84,7 +84,9 @@ struct Unsent {
 
 impl Drop for Unsent {
     fn drop(&mut self) {
-        self.tasks.update(self.connection, |account| account.unsent_bytes -= self.bytes);
+        self.tasks.update(self.connection, |account| {
+            (account.unsent, account.unsent_bytes) = (account.unsent - 1, account.unsent_bytes - self.bytes);
+        });
     }
 }
 
@@ -97,7 +99,9 @@ impl Reply {
     fn charge_unsent(&self) -> Unsent {
         let (InProgress { tasks, connection, .. }, bytes) =
             (&self.request, held_bytes(self.length.min(CHUNK_BYTES_MAX)));
-        tasks.update(*connection, |account| account.unsent_bytes += bytes);
+        tasks.update(*connection, |account| {
+            (account.unsent, account.unsent_bytes) = (account.unsent + 1, account.unsent_bytes + bytes);
+        });
         Unsent { tasks: tasks.clone(), connection: *connection, bytes }
     }
 }

@@ -3,22 +3,26 @@
 use crate::account::Kind;
 use crate::connection::Stream;
 use crate::exchange::{HttpResponse, encode};
+use crate::frames::{Followed, Frames, Observer};
 use crate::worker::Worker;
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
 use hyper::Version;
 use hyper::body::Incoming;
 use hyper::header::{self, HeaderValue};
+use std::cell::RefCell;
 use std::future::poll_fn;
+use std::io::Cursor;
 use std::task::Poll;
 use std::time::Duration;
 use tallow_gateway::{Response, SOCKET_MESSAGE_BYTES_MAX, SocketId};
-use tokio::io::AsyncReadExt;
 use tokio::sync::mpsc::unbounded_channel;
 use tokio::time::{Instant, interval_at};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
+use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::OpCode;
 use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
 
 pub(crate) const PATH: &str = "/v1/ws";
@@ -65,11 +69,9 @@ impl Drop for Open<'_> {
 pub(crate) async fn serve(worker: &Worker, id: SocketId, stream: Box<dyn Stream>) {
     let (tasks, limit) = (&worker.tasks, Some(SOCKET_MESSAGE_BYTES_MAX));
     let config = WebSocketConfig::default().read_buffer_size(4096).max_message_size(limit).max_frame_size(limit);
-    // The limit is never reached, and serves to count the bytes that are read.
-    let (reader, writer) = tokio::io::split(stream);
-    let (reader, mut limit_between_frames) = (reader.take(u64::MAX), u64::MAX);
+    let (read, written) = (&RefCell::<Frames<Messages>>::default(), &RefCell::<Frames<()>>::default());
     let mut socket =
-        WebSocketStream::from_raw_socket(tokio::io::join(reader, writer), Role::Server, Some(config)).await;
+        WebSocketStream::from_raw_socket(Followed { stream, read, written }, Role::Server, Some(config)).await;
     let (sender, mut outgoing) = unbounded_channel();
     let _open = Open(worker, id);
     worker.front.poke(|front| front.sockets.insert(id, (sender, tasks.current())));
@@ -83,13 +85,15 @@ pub(crate) async fn serve(worker: &Worker, id: SocketId, stream: Box<dyn Stream>
             poll_fn(|_| if tasks.peek(|account| account.is_closing) { Poll::Ready(()) } else { Poll::Pending });
         let next = poll_fn(|cx| {
             let next = socket.poll_next_unpin(cx);
-            let is_midway = next.is_pending() && socket.get_ref().reader().limit() != limit_between_frames;
+            let frames = read.borrow();
+            let is_midway = !frames.is_between_frames() || frames.observer.unfinished.is_some();
             tasks.own(|account| {
-                account.requests = is_midway.into();
-                if is_midway {
-                    // The library makes room for a whole frame as soon as it has read the length.
-                    account.meter.assume_longest_message();
+                // The silence before a message is no stall.
+                if is_midway && account.requests == 0 {
+                    account.since = tasks.now();
                 }
+                account.requests = is_midway.into();
+                account.meter.note_promised(frames.observer.longest);
             });
             next
         });
@@ -103,7 +107,6 @@ pub(crate) async fn serve(worker: &Worker, id: SocketId, stream: Box<dyn Stream>
             _ = pings.tick() => socket.send(Message::Ping(Bytes::new())).await,
             incoming = next => {
                 let Some(Ok(incoming)) = incoming else { return };
-                limit_between_frames -= frame_bytes(incoming.len());
                 let is_request = incoming.is_text() || incoming.is_binary();
                 tasks.own(|account| {
                     account.since = tasks.now();
@@ -125,12 +128,24 @@ pub(crate) async fn serve(worker: &Worker, id: SocketId, stream: Box<dyn Stream>
     }
 }
 
-/// The length of a client's frame: two bytes, any longer form of the length, a mask and the payload (RFC 6455, 5.2).
-fn frame_bytes(payload: usize) -> u64 {
-    let length = match payload {
-        0..126 => 0,
-        126..65_536 => 2,
-        _ => 8,
-    };
-    2 + length + 4 + payload as u64
+/// The lengths of a client's messages. The library makes room for a whole frame as soon as it has read the length.
+#[derive(Default)]
+struct Messages {
+    longest: usize,
+    /// The length so far of a message that lacks its last frame.
+    unfinished: Option<usize>,
+}
+
+impl Observer for Messages {
+    fn head(&mut self, bytes: &[u8]) -> Option<u64> {
+        // The library ends the socket at a head that it cannot read.
+        let Ok(head) = FrameHeader::parse(&mut Cursor::new(bytes)) else { return Some(u64::MAX) };
+        let (head, length) = head?;
+        let message = self.unfinished.unwrap_or(0).saturating_add(length.try_into().unwrap_or(usize::MAX));
+        self.longest = self.longest.max(message);
+        if matches!(head.opcode, OpCode::Data(_)) {
+            self.unfinished = (!head.is_final).then_some(message);
+        }
+        Some(length)
+    }
 }

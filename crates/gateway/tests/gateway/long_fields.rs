@@ -8,7 +8,7 @@ use tallow_gateway::Answer;
 use tallow_protocol::{Generation, LastSeen, Lineage};
 
 fn deposit(payment_bytes: usize) -> (&'static str, Value) {
-    let quote: MintQuote = format!("mint2-1-{}", "0".repeat(34)).parse().unwrap();
+    let quote: MintQuote = format!("mint2-1-{}", "0".repeat(34)).parse().expect("it is a quote");
     ("/v1/treasury/deposit", json!({ "request": quote.request(), "payment": "x".repeat(payment_bytes) }))
 }
 

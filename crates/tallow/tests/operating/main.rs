@@ -7,6 +7,7 @@ mod clocks;
 mod creation;
 mod dev;
 mod front;
+mod gateway_memory;
 mod health;
 mod keys;
 mod logging;
