@@ -13,7 +13,7 @@ use tallow_protocol::message::read::Read;
 use tallow_protocol::message::sequencer_admin::{Action, Order};
 use tallow_protocol::message::view::ViewQuery;
 use tallow_protocol::{
-    Context, Event, Halt, Job, Machine, Member, Message, Metrics, NodeId, Peer, Pool, Role, fixture,
+    Context, Event, Halt, Job, Machine, Mark, Member, Message, Metrics, NodeId, Peer, Pool, Role, fixture,
 };
 use tallow_runtime::{
     Authority, Credentials, Driver, Handle, Identity, Remote, Settings, block_on, listen, new_context,
@@ -242,6 +242,22 @@ fn the_largest_message_gets_through() {
         gateway.send(SIGNER, large.clone());
         signer.until(|recorder| !recorder.messages.is_empty()).await;
         assert!(signer.messages() == [large]);
+    });
+}
+
+/// store-3, treasury-5: whatever held the bank's keysets or its ledger was dropped once it passed 16 MiB.
+#[test]
+fn a_message_of_any_size_gets_through_between_the_inner_nodes_and_so_does_the_next() {
+    run(async |mut bank| {
+        let (sequencer, signer) = (bank.start(SEQUENCER), bank.start(SIGNER));
+        let marks = vec![Default::default(); (40 << 20) / borsh::object_length(&Mark::default()).unwrap()];
+        let sent = [Barrier { id: 1, marks }, barrier(2)].map(Message::from);
+        sent.iter().for_each(|message| signer.send(SEQUENCER, message.clone()));
+        while sequencer.handle.peek(|recorder| recorder.messages.len() < sent.len()) {
+            assert_eq!(signer.metric("peer_dropped_messages").await, 0.0);
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+        assert!(sequencer.messages() == sent);
     });
 }
 

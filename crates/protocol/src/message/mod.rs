@@ -19,8 +19,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 /// The version of the encoding. Nodes of different versions refuse each other.
 pub const VERSION: u16 = 4;
 
-/// The longest encoded message.
+/// The longest encoded message of a gateway, and the bound for any that is filled with clients' input or with records.
 pub const BYTES_MAX: usize = 16 << 20;
+
+/// The longest encoded message that a node in this role may send.
+///
+/// The view, the catalogue and the ledger grow with a bank's age, and a node that could not send them would stop it for
+/// good. So only a gateway, which faces the public and sends none of them, is held to less than a frame can say.
+pub fn bytes_max(from: Role) -> usize {
+    if from == Role::Gateway { BYTES_MAX } else { u32::MAX as usize }
+}
 
 macro_rules! messages {
     ($($tag:literal $name:ident($body:ty): $($from:ident)|+ => $($to:ident)|+;)*) => {

@@ -64,6 +64,8 @@ struct Attempts {
     /// Held by an attempt while it shakes hands. The kernel of a paused peer accepts every connection, and a handshake
     /// on each would keep both ends busy just as the peer wakes.
     handshake: Rc<Mutex<()>>,
+    /// Each begins one further down the list of a host's addresses, so that a silent or wrong one hides no other.
+    count: usize,
 }
 
 async fn connect(
@@ -78,8 +80,12 @@ async fn connect(
         if attempts.handshake.try_lock().is_ok() {
             let (own, tls) = (transport.credentials.identity(), transport.credentials.current());
             let (address, turn) = (address.to_owned(), attempts.handshake.clone());
+            let number = attempts.count;
+            attempts.count += 1;
             let attempt = async move {
-                let addresses = names::resolve(&address).await.map_err(LinkError::UnknownName)?;
+                let mut addresses = names::resolve(&address).await.map_err(LinkError::UnknownName)?;
+                let first = number.checked_rem(addresses.len()).unwrap_or(0);
+                addresses.rotate_left(first);
                 let socket = TcpStream::connect(&addresses[..]).await?;
                 let _turn = turn.lock().await;
                 handshake::dial(own, tls, peer, socket).await
@@ -96,4 +102,45 @@ async fn connect(
         }
     }
     Err(if names::is_pending(address) { LinkError::SlowName } else { LinkError::Silent })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Authority, Credentials, Remote, Settings, block_on};
+    use socket2::{Domain, Socket, Type};
+    use std::net::SocketAddr;
+    use tallow_protocol::message::view::ViewQuery;
+    use tallow_protocol::{NodeId, Role, fixture};
+
+    /// reports-4: every attempt began with the first address, and ran out of time there.
+    #[test]
+    fn a_hosts_second_address_is_tried_when_the_first_is_silent() {
+        // The kernel neither accepts nor refuses a connection to a listener whose queue is full.
+        let silent = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        silent.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).and_then(|()| silent.listen(0)).unwrap();
+        let first = silent.local_addr().unwrap().as_socket().unwrap();
+        let _filler = std::net::TcpStream::connect(first).unwrap();
+
+        let reached = block_on(async move {
+            let second = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            names::pin("twice.invalid:1", vec![first, second.local_addr().unwrap()]);
+            let (view, authority) = (fixture::view(1), Authority::generate().unwrap());
+            let identity = Identity { bank: view.charter.bank, role: Role::Signer, id: NodeId(4) };
+            let (trusted, own) = (authority.export().unwrap().certificate, authority.issue(identity).unwrap());
+            let credentials = Credentials::new(identity, &trusted, &own).unwrap();
+            let routes = [(view.members[0].name.clone(), "twice.invalid:1".to_owned())].into();
+            let settings =
+                Settings { credentials, members: view.members, routes, threads: 1, remote: Remote::default() };
+            let transport = Transport::new(settings, Rc::default());
+            let keep_asking = async {
+                loop {
+                    transport.send(Peer::dialled(NodeId(1)), &ViewQuery::default().into());
+                    sleep(PAUSE).await;
+                }
+            };
+            tokio::select! { accepted = timeout(Duration::from_secs(30), second.accept()) => accepted.is_ok(), never = keep_asking => never }
+        });
+        assert!(reached.unwrap(), "the second address was never dialled");
+    }
 }

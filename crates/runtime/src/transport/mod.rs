@@ -107,6 +107,9 @@ impl LinkError {
 #[derive(Default)]
 struct Link {
     queue: RefCell<Vec<u8>>,
+    /// By how much the longest of them exceeds [`message::BYTES_MAX`]. That does not count towards a full queue, or a
+    /// long message would always cost the one after it.
+    excess: Cell<usize>,
     /// Wakes the link's task.
     queued: Notify,
     /// Whether the task holds frames that the kernel has not taken yet.
@@ -188,9 +191,11 @@ impl Transport {
             let mut queue = link.queue.borrow_mut();
             if queue.is_empty() {
                 link.queued.notify_one();
+                link.excess.set(0);
             }
-            queue.len() < QUEUE_BYTES_MAX
-                && frame::encode(message, &mut queue)
+            queue.len() < QUEUE_BYTES_MAX + link.excess.get()
+                && frame::encode(message, self.credentials.identity().role, &mut queue)
+                    .map(|length| link.excess.update(|most| most.max(length.saturating_sub(message::BYTES_MAX))))
                     .inspect_err(|error| tracing::error!(peer = %to.node, %error, "cannot send a message"))
                     .is_ok()
         });

@@ -70,3 +70,10 @@ pub(crate) async fn resolve_most(addresses: impl Iterator<Item = String>) {
     };
     _ = tokio::time::timeout(FIRST_WAIT_MAX, wait).await;
 }
+
+/// Gives a name these addresses for good, by making it seem that a look-up is still running.
+#[cfg(test)]
+pub(super) fn pin(address: &str, found: Vec<SocketAddr>) {
+    let name = watch::Sender::new(Name { found: Some(Ok(found)), idle_since: None });
+    NAMES.lock().expect("nothing panics under this lock").insert(address.into(), name);
+}
