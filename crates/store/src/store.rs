@@ -51,7 +51,8 @@ pub struct Store {
 
 impl Store {
     /// Starts from whatever the disk holds. An empty disk is position zero, and an old one an earlier position.
-    pub fn open(config: Config, disk: Arc<dyn Disk>, cx: &mut Context) -> Result<Self, OpenError> {
+    pub fn open(mut config: Config, disk: Arc<dyn Disk>, cx: &mut Context) -> Result<Self, OpenError> {
+        config.engine.number_jump = cx.random.u32(..);
         let replica = Replica::open(&config, &disk)?;
         tracing::info!(position = replica.position(), complete = %replica.complete(), "opened the store");
         Ok(Self {

@@ -43,7 +43,7 @@ impl Engine {
         }
         let losses: Vec<_> = shelves.runs().filter_map(|owned| owned.run.loss()).collect();
         let mut engine = Self {
-            folder: Arc::new(Folder::new(disk, next_run)),
+            folder: Arc::new(Folder::new(disk, next_run.after_jump(config.number_jump))),
             config: config.within_budget(),
             memtable: Memtable::default(),
             current: settled.clone(),

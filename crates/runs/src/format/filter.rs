@@ -2,7 +2,7 @@
 //!
 //! Keys are keyed hashes that no client can aim, so their own bits serve as the hash.
 
-use crate::rows::{Place, prefix};
+use crate::rows::{Place, Rows, prefix};
 use memmap2::MmapMut;
 use twox_hash::XxHash3_128;
 
@@ -121,6 +121,10 @@ impl Filter {
         let lines: &mut [Line] = self.as_bytes_mut().as_chunks_mut().0;
         let words = lines[pattern.line_among(lines.len())].as_chunks_mut().0.iter_mut().zip(pattern.bits);
         words.for_each(|(word, bit)| *word = (u64::from_le_bytes(*word) | 1 << (bit & 63)).to_le_bytes());
+    }
+
+    pub fn insert_rows(&mut self, rows: &Rows) {
+        rows.iter().for_each(|row| self.insert(&Pattern::of_row(rows.place, row.bytes)));
     }
 
     #[inline]

@@ -1,14 +1,14 @@
 //! A run: an immutable file of blocks, then their index, then a filter.
 
+use super::Filter;
 use super::block::{self, Address};
-use super::{Filter, Pattern};
 use crate::rows::{Place, Rows};
 use crate::slots::{Stretch, slot_of};
 use crate::{Config, Damage};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use tallow_disk::{Disk, File};
 use tallow_protocol::Slots;
 
@@ -24,6 +24,15 @@ const READ_BYTES_MAX: u64 = 256 << 10;
 pub(crate) struct RunId(pub u64);
 
 impl RunId {
+    /// Releases up to 0.3.0 counted from zero in every store, so a lower number may be that of another store's run too.
+    const UNIQUE_MIN: Self = Self(1 << 32);
+
+    /// Where a start of the engine goes on counting. Every block's checksum covers its run's number, so with this jump no
+    /// file of another store, or of another life of this one, can pass for one of ours.
+    pub fn after_jump(self, random: u32) -> Self {
+        Self(self.max(Self::UNIQUE_MIN).0 + u64::from(random))
+    }
+
     pub fn file_name(self) -> String {
         format!("{:010}.run", self.0)
     }
@@ -112,13 +121,15 @@ pub(crate) struct Run {
     /// Missing if the file is, or if its index is damaged.
     file: Option<Arc<dyn File>>,
     index: Index,
+    /// Whether the file is the one that the manifest describes, once its contents have been compared with that.
+    is_genuine: OnceLock<bool>,
 }
 
 impl Run {
     pub(super) fn new(summary: Summary, file: Arc<dyn File>, mut index: Index) -> Self {
         index.firsts.shrink_to_fit();
         index.ends.shrink_to_fit();
-        Self { summary, file: Some(file), index }
+        Self { summary, file: Some(file), index, is_genuine: OnceLock::new() }
     }
 
     /// Loads the index. A run that has lost it, or its file, opens as one damaged block that covers all its slots.
@@ -131,8 +142,10 @@ impl Run {
             let index: Index = borsh::from_slice(&summary.index.read(&*file)?).ok()?;
             index.fits(&summary).then(|| Self::new(summary, file, index))
         };
-        let lost =
-            || Self { summary, file: None, index: Index { firsts: vec![summary.slots.prefixes().0], ends: vec![1] } };
+        let lost = || {
+            let index = Index { firsts: vec![summary.slots.prefixes().0], ends: vec![1] };
+            Self { summary, file: None, index, is_genuine: false.into() }
+        };
         Ok(file.and_then(with_index).unwrap_or_else(lost))
     }
 
@@ -198,6 +211,51 @@ impl Run {
         Damage { run: self.id(), slots: Slots { first: slot_of(self.index.firsts[block]), last } }
     }
 
+    fn total_damage(&self) -> Damage {
+        Damage { run: self.id(), slots: self.summary.slots }
+    }
+
+    /// Whether nothing is to be done before its blocks are believed, or disbelieved.
+    fn is_judged(&self) -> bool {
+        self.id() >= RunId::UNIQUE_MIN || self.is_genuine.get().is_some()
+    }
+
+    /// Must come before any block is believed. It blocks, once, for a run whose number does not show whose it is.
+    fn vouch(&self) -> Result<(), Damage> {
+        if !self.is_judged() {
+            self.is_genuine.get_or_init(|| self.matches_summary());
+        }
+        if self.is_genuine.get() == Some(&false) { Err(self.total_damage()) } else { Ok(()) }
+    }
+
+    fn matches_summary(&self) -> bool {
+        self.read_filter().is_some() || self.blocks_match_summary()
+    }
+
+    /// The filter depends on every key, so a file in which it has the manifest's checksum is the manifest's.
+    fn read_filter(&self) -> Option<Filter> {
+        let file = self.file.as_ref().filter(|_| self.summary.place != Place::Tombstones)?;
+        let mut filter = Filter::empty(self.summary.filter.bytes);
+        self.summary.filter.read_into(&**file, filter.as_bytes_mut()).then_some(filter)
+    }
+
+    /// Whether the blocks have the manifest's count of rows, and the keys from which its filter was made.
+    fn blocks_match_summary(&self) -> bool {
+        let Summary { place, slots, filter: section, .. } = self.summary;
+        let mut filter = (place != Place::Tombstones).then(|| Filter::empty(section.bytes));
+        let (mut blocks, mut rows, mut count) = (self.blocks(slots.prefixes()), Rows::new(place), 0);
+        loop {
+            match blocks.read_next_unvouched(&mut rows) {
+                Ok(true) => count += rows.len() as u64,
+                Ok(false) => break,
+                // With a bad block nothing can be compared. That leaves a doubt only where the filter was the sole proof.
+                Err(_) => return self.id() >= RunId::UNIQUE_MIN || filter.is_none(),
+            }
+            filter.iter_mut().for_each(|filter| filter.insert_rows(&rows));
+        }
+        count == self.summary.rows && filter.is_none_or(|it| crc32fast::hash(it.as_bytes()) == section.checksum)
+    }
+
     fn decode(&self, block: usize, bytes: &[u8], rows: &mut Rows) -> Result<(), Damage> {
         rows.place = self.summary.place;
         block::decode(Address { run: self.id(), page: self.page(block) }, bytes, rows).ok_or_else(|| self.damage(block))
@@ -205,6 +263,20 @@ impl Run {
 
     /// Reads a block into `rows`, by way of `buffer`. Unless it may `wait`, returns `false` for one that is not cached.
     pub fn read_block(&self, block: usize, wait: bool, buffer: &mut Vec<u8>, rows: &mut Rows) -> Result<bool, Damage> {
+        if !wait && !self.is_judged() {
+            return Ok(false);
+        }
+        self.vouch()?;
+        self.read_block_unvouched(block, wait, buffer, rows)
+    }
+
+    fn read_block_unvouched(
+        &self,
+        block: usize,
+        wait: bool,
+        buffer: &mut Vec<u8>,
+        rows: &mut Rows,
+    ) -> Result<bool, Damage> {
         let file = self.file.as_ref().ok_or_else(|| self.damage(block))?;
         buffer.resize(self.size(block..block + 1), 0);
         if wait {
@@ -234,21 +306,24 @@ impl Run {
         }
         // Damage to the index would otherwise lie hidden until the next start.
         let is_sound = self.file.as_ref().is_some_and(|file| self.summary.index.read(&**file).is_some());
-        is_sound.then_some(None).ok_or(Damage { run: self.id(), slots: self.summary.slots })
+        // So would a file that was overwritten since it was vouched for.
+        let is_sound = is_sound && (self.id() >= RunId::UNIQUE_MIN || self.matches_summary());
+        is_sound.then_some(None).ok_or_else(|| self.total_damage())
     }
 
     /// Reads the filter, or builds it again from the blocks in `slots` if it is damaged.
     pub fn load_filter(&self, slots: &[Slots]) -> Result<Filter, Damage> {
-        let section = self.summary.filter;
-        let mut filter = Filter::empty(section.bytes);
-        if self.file.as_ref().is_some_and(|file| section.read_into(&**file, filter.as_bytes_mut())) {
+        let stored = self.read_filter();
+        // A bad filter may be the one sign of a foreign file, whose blocks would make a filter that hides our records.
+        self.is_genuine.get_or_init(|| stored.is_some() || self.blocks_match_summary());
+        self.vouch()?;
+        if let Some(filter) = stored {
             return Ok(filter);
         }
-        filter = Filter::empty(section.bytes);
-        let mut rows = Rows::new(self.summary.place);
+        let (mut filter, mut rows) = (Filter::empty(self.summary.filter.bytes), Rows::new(self.summary.place));
         for mut blocks in slots.iter().map(|slots| self.blocks(slots.prefixes())) {
             while blocks.read_next(&mut rows)? {
-                rows.iter().for_each(|row| filter.insert(&Pattern::of_row(rows.place, row.bytes)));
+                filter.insert_rows(&rows);
             }
         }
         Ok(filter)
@@ -268,6 +343,11 @@ pub(crate) struct Blocks<'a> {
 impl Blocks<'_> {
     /// Replaces `rows` with the next block's, or returns `false` at the end.
     pub fn read_next(&mut self, rows: &mut Rows) -> Result<bool, Damage> {
+        self.run.vouch()?;
+        self.read_next_unvouched(rows)
+    }
+
+    fn read_next_unvouched(&mut self, rows: &mut Rows) -> Result<bool, Damage> {
         let Some(block) = self.unread.next() else { return Ok(false) };
         let run = self.run;
         if self.used == self.buffer.len() {
@@ -277,7 +357,7 @@ impl Blocks<'_> {
             self.used = 0;
             if run.file.as_ref().is_none_or(|file| file.read_at(&mut self.buffer, run.offset(block)).is_err()) {
                 // Find out whether this very block is the unreadable one.
-                let result = run.read_block(block, true, &mut self.buffer, rows);
+                let result = run.read_block_unvouched(block, true, &mut self.buffer, rows);
                 self.buffer.clear();
                 return result;
             }

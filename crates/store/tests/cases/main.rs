@@ -4,6 +4,7 @@
 
 mod copying;
 mod following;
+mod foreign_files;
 mod log;
 mod overload;
 mod procedures;
