@@ -78,7 +78,7 @@ impl Procedure for ChangeStores {
         let Some((_, leader)) = bank.leader() else { return Ok(Step::waiting_for_leader()) };
         let view = &leader.ledger.view;
         members::check(view, &self.add, &self.remove, &[Role::Store])?;
-        let zones = self.zones(view)?;
+        let mut zones = self.zones(view)?;
 
         let listed = members::edited(view, &self.add, &[]);
         if listed != view.members {
@@ -86,13 +86,20 @@ impl Procedure for ChangeStores {
             return Ok(Step::waiting("listing the new stores"));
         }
 
-        let mut planned = view.placement.clone();
-        zones.iter().for_each(|zone| zone.balance(&mut planned));
-        if planned != view.placement {
-            // The log is kept for an incoming store, so one that never starts must not be given a range.
-            if let Some(silent) = self.add.iter().find(|store| bank.store(store.id).is_none()) {
-                return Ok(Step::waiting(format!("waiting for {} to start", silent.name)));
+        let (mut planned, mut awaited) = (view.placement.clone(), None);
+        zones.retain(|zone| {
+            let mut balanced = planned.clone();
+            zone.balance(&mut balanced);
+            // The log is kept for an incoming store, so one that never starts must not be given a range. It holds up only its zone.
+            let gains = |store: NodeId| !balanced.followed_by(store).without(&planned.followed_by(store)).is_empty();
+            let silent = zone.staying.iter().copied().find(|store| gains(*store) && bank.store(*store).is_none());
+            if silent.is_none() {
+                planned = balanced;
             }
+            awaited = awaited.or(silent);
+            silent.is_none()
+        });
+        if planned != view.placement {
             bank.propose(Command::Place(planned), cx);
             return Ok(Step::waiting("splitting ranges"));
         }
@@ -101,6 +108,9 @@ impl Procedure for ChangeStores {
         self.committed = leader.committed;
         if let Some(progress) = progress {
             return Ok(Step::Working(progress));
+        }
+        if let Some(silent) = awaited {
+            return Ok(Step::waiting(format!("waiting for {} to start", bank.name(silent))));
         }
 
         let remaining = members::edited(view, &[], &self.remove);

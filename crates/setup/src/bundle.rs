@@ -5,8 +5,8 @@ use crate::{SignerKeys, files};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
-use tallow_protocol::{Member, View, v1};
+use std::path::{Component, Path, PathBuf};
+use tallow_protocol::{Member, Role, View, v1};
 use tallow_runtime::{Credentials, Identity, KeyedCertificate};
 
 pub(crate) const SETTINGS: &str = "node.json";
@@ -75,7 +75,8 @@ impl Bundle {
         let mut settings: NodeSettings = files::read_json(&file)?;
         let member = settings.members.iter().find(|member| member.name == settings.name).cloned();
         let member = member.ok_or("the node is not among the members").at(&file)?;
-        settings.data_dir = beside(&path, &settings.data_dir);
+        // A running node then needs no link that is among the bundles, which the next copy of those removes.
+        settings.data_dir = without_links(&beside(&path, &settings.data_dir));
         if let Some(PublicTls { certificate, key }) = &mut settings.public_tls {
             (*certificate, *key) = (beside(&path, certificate), beside(&path, key));
         }
@@ -87,6 +88,27 @@ impl Bundle {
         let mut paths = files::list(machine, |_| true)?;
         paths.retain(|path| path.join(SETTINGS).exists());
         Ok(paths)
+    }
+
+    /// Whether its data is in its machine's folder, which is copied over with every change of keys or members.
+    ///
+    /// A bundle that has been renamed, or is mounted at the root, is in no such folder.
+    pub fn has_data_among_bundles(&self) -> bool {
+        let machine = self.path.parent().filter(|it| it.parent().is_some() && self.path.ends_with(&self.member.name));
+        machine.is_some_and(|machine| self.settings.data_dir.starts_with(machine))
+    }
+
+    /// Refuses to begin a log or a store's records where a copy of the bundles would erase them.
+    pub fn check_new_data(&self) -> Result<(), Error> {
+        let data_dir = &self.settings.data_dir;
+        let is_new = || data_dir.read_dir().map_or(true, |mut entries| entries.next().is_none());
+        if matches!(self.member.role, Role::Sequencer | Role::Store) && self.has_data_among_bundles() && is_new() {
+            let cause = "it is inside the machine's folder of bundles, where each copy of those would erase the bank's \
+                         records; in bank.toml set `data` to a folder outside it, such as \"/var/lib/tallow\", run \
+                         `tallow bundles`, and copy them again";
+            return Err(Error::file(data_dir, cause));
+        }
+        Ok(())
     }
 
     /// Its certificate, and the authorities that it trusts.
@@ -109,6 +131,19 @@ pub(crate) fn beside(bundle: &Path, path: &Path) -> PathBuf {
         (path, base) = (rest, parent);
     }
     base.join(path)
+}
+
+/// Follows the links in as much of an absolute path as exists.
+fn without_links(path: &Path) -> PathBuf {
+    let resolve = |base: &Path| Some(by_name(&base.canonicalize().ok()?.join(path.strip_prefix(base).ok()?)));
+    path.ancestors().find_map(resolve).unwrap_or_else(|| path.into())
+}
+
+/// Where an absolute path leads if it has no links.
+pub(crate) fn by_name(path: &Path) -> PathBuf {
+    let mut plain = PathBuf::new();
+    path.components().for_each(|part| if part == Component::ParentDir { _ = plain.pop() } else { plain.push(part) });
+    plain
 }
 
 pub(crate) fn read_credentials(folder: &Path, identity: Identity) -> Result<Credentials, Error> {

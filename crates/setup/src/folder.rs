@@ -66,6 +66,7 @@ impl BankFolder {
         if self.has_bank() {
             return Err(Error::file(&self.path, "it already holds a bank; `tallow apply` changes that one"));
         }
+        plan.refuse_hazards(&self.plan_path())?;
         let staged = self.path.join(STAGED);
         if !PARTS.iter().any(|part| staged.join(part).exists()) {
             let draft = tempfile::Builder::new().prefix(STAGED).tempdir_in(&self.path).at(&self.path)?;

@@ -21,6 +21,7 @@ pub struct InitOptions {
 
 pub fn check(file: &Path, traffic: &Traffic) -> Result<()> {
     let plan = Plan::read(file)?;
+    plan.refuse_hazards(file)?;
     let days = |seconds| match seconds % 86_400 {
         0 => format!("{} days", seconds / 86_400),
         _ => format!("{seconds} s"),

@@ -37,7 +37,7 @@ fn replica(records: &[Record], state: EpochState, jump: Option<u32>) -> (SimDisk
         engine.folder = Arc::new(Folder::new(disk.mount(), RunId(0)));
     }
     records.iter().for_each(|record| engine.insert(record.clone()));
-    engine.set_epochs(&[Epoch { state, ..fixture::view(1).epochs[0].clone() }]);
+    engine.set_epochs(&[Epoch { state, ..fixture::view(1).epochs[0] }]);
     engine.checkpoint(Vec::new());
     settle(&mut engine);
     let part = engine.shelves.parts().find(|part| part.run.summary.place != Place::Locator).unwrap();

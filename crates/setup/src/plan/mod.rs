@@ -7,6 +7,7 @@ mod topology;
 use crate::error::Error;
 use crate::{PublicTls, files};
 use ipnet::IpNet;
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -50,6 +51,8 @@ pub struct Plan {
     pub public_authority: Option<PathBuf>,
     /// In the order of the file.
     pub nodes: Vec<PlannedNode>,
+    /// Mistakes that earlier releases accepted, so that a running bank may have them.
+    pub hazards: BTreeSet<Mistake>,
 }
 
 /// One node of a plan.
@@ -100,11 +103,19 @@ impl Plan {
 
     /// Checks a file's text. Past its syntax, every mistake is reported at once.
     pub fn parse(text: &str) -> Result<Self, Vec<Mistake>> {
-        let mut checker = Checker { text, mistakes: Vec::new() };
+        let mut checker = Checker { text, mistakes: Vec::new(), hazards: BTreeSet::new() };
         let plan = checker.file().map(|file| checker.plan(&file));
         checker.mistakes.sort();
         checker.mistakes.dedup();
         plan.filter(|_| checker.mistakes.is_empty()).ok_or(checker.mistakes)
+    }
+
+    /// Refuses a plan under which a copy of the bundles would erase data. `path` is its file.
+    ///
+    /// This is apart from [`Self::read`], since a bank that has such a plan must still start, and be looked after.
+    pub fn refuse_hazards(&self, path: &Path) -> Result<(), Error> {
+        let mistakes = Vec::from_iter(self.hazards.iter().cloned());
+        if mistakes.is_empty() { Ok(()) } else { Err(Error::Plan { path: path.to_owned(), mistakes }) }
     }
 
     /// The node of this name.
@@ -116,6 +127,7 @@ impl Plan {
 struct Checker<'a> {
     text: &'a str,
     mistakes: Vec<Mistake>,
+    hazards: BTreeSet<Mistake>,
 }
 
 impl Checker<'_> {
@@ -175,6 +187,7 @@ impl Checker<'_> {
             urls: front.map_or_else(|| nodes.iter().filter_map(|node| node.url.clone()).collect(), |url| vec![url]),
             public_authority: public.authority.clone(),
             nodes,
+            hazards: std::mem::take(&mut self.hazards),
         }
     }
 

@@ -1,17 +1,19 @@
 //! Checks each machine and node, and fills in their defaults.
 
-use super::{Checker, PlannedNode, syntax};
+use super::{Checker, Mistake, PlannedNode, syntax};
 use crate::roster::node_role;
 use bytesize::{ByteSize, GIB, MIB};
 use rustls::pki_types::DnsName;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZeroU16;
-use std::path::Path;
+use std::path::{Component, Path, PathBuf};
 use tallow_protocol::Role;
 use toml::Spanned;
 
 const DATA: &str = "/var/lib/tallow";
+/// Where the manual puts a machine's bundles. Only the machine knows whether they are anywhere else.
+const BUNDLES: &str = "/etc/tallow";
 const THREADS_MAX: usize = 1024;
 const MEMORY_BYTES: u64 = GIB;
 const MEMORY_BYTES_MIN: u64 = 16 * MIB;
@@ -70,13 +72,30 @@ impl Checker<'_> {
             metrics_address: join(host, metrics_port),
             metrics_listen: SocketAddr::new(private, metrics_port),
             url: (role == Role::Gateway).then(|| node.url.as_ref().map_or(usual_url, |url| self.url(url))),
-            data_dir: node.data.as_deref().or(machine.data.as_deref()).unwrap_or(Path::new(DATA)).join(&name),
+            data_dir: self.data_dir(node.data.as_ref().or(machine.data.as_ref()), &name),
             threads: node.threads.as_ref().map(|threads| *threads.get_ref()),
             memory_bytes: node.memory.as_ref().map_or(MEMORY_BYTES, |memory| self.memory(memory)),
             span: node.role.span(),
             name,
             address,
         })
+    }
+
+    fn data_dir(&mut self, given: Option<&Spanned<PathBuf>>, name: &str) -> PathBuf {
+        let Some(given) = given else { return Path::new(DATA).join(name) };
+        let (path, line) = (given.get_ref(), self.line(&given.span()));
+        let first = path.components().find(|part| *part != Component::CurDir);
+        let goes_out = matches!(first, Some(Component::ParentDir | Component::RootDir));
+        let data_dir = path.join(name);
+        if !goes_out || crate::bundle::by_name(&Path::new(BUNDLES).join(&data_dir)).starts_with(BUNDLES) {
+            let note = if goes_out { "" } else { " (a relative path starts there, and `~` and `$` mean nothing)" };
+            let cause = format!(
+                "{path:?} is inside the machine's folder of bundles{note}, where each copy of those would erase the \
+                 bank's records; write an absolute path outside it, such as {DATA:?}"
+            );
+            self.hazards.insert(Mistake { line, cause });
+        }
+        data_dir
     }
 
     /// Names become folders, so they must be safe as such, also where case is ignored.

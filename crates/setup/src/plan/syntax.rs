@@ -63,7 +63,7 @@ pub struct Machine {
     pub zone: Spanned<String>,
     pub address: Spanned<String>,
     pub listen: Option<IpAddr>,
-    pub data: Option<PathBuf>,
+    pub data: Option<Spanned<PathBuf>>,
     pub node: Vec<Node>,
 }
 
@@ -77,7 +77,7 @@ pub struct Node {
     pub address: Option<Spanned<String>>,
     pub listen: Option<IpAddr>,
     pub url: Option<Spanned<String>>,
-    pub data: Option<PathBuf>,
+    pub data: Option<Spanned<PathBuf>>,
     pub threads: Option<Spanned<usize>>,
     pub memory: Option<Spanned<String>>,
 }

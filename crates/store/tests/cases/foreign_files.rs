@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tallow_disk::SimDisk;
 
 fn runs(disk: &SimDisk) -> BTreeSet<String> {
-    disk.mount().list().unwrap().into_iter().filter(|name| name.ends_with(".run")).collect()
+    disk.mount().list().expect("the disk is sound").into_iter().filter(|name| name.ends_with(".run")).collect()
 }
 
 /// store-1: only its number ties a block to a run, and every store counted from zero.

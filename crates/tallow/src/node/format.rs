@@ -31,8 +31,12 @@ impl Machine {
         let paths = Bundle::paths_in(&self.bundles)?;
         ensure!(!paths.is_empty(), "{} holds no bundle", self.bundles.display());
         let mut refused = Vec::new();
-        for path in paths {
-            let bundle = Bundle::open(&path)?;
+        let bundles: Vec<_> = paths.iter().map(|path| Bundle::open(path)).collect::<Result<_, _>>()?;
+        // Before any permit is used up. Without one the bank is not new, and a node that can start must be let.
+        if bundles.iter().any(|bundle| bundle.permit().is_ok_and(|permit| permit.is_some())) {
+            bundles.iter().try_for_each(Bundle::check_new_data)?;
+        }
+        for bundle in bundles {
             if bundle.member.role == Role::Sequencer {
                 refused.extend(format(&bundle, Some(&self.used_permits))?.err().map(|why| (bundle.member.name, why)));
             }

@@ -10,6 +10,8 @@ pub struct KeysReport {
     pub id: NodeId,
     pub authorities: Authorities,
     pub seeds: Vec<Fingerprint>,
+    /// Whether a copy of new keys to its machine would erase its data.
+    pub has_data_among_bundles: bool,
 }
 
 impl KeysReport {
@@ -21,7 +23,8 @@ impl KeysReport {
             .label("id", self.id)
             .label("authorities_version", self.authorities.version)
             .label("authorities", join(&self.authorities.trusted))
-            .label("seeds", join(&self.seeds));
+            .label("seeds", join(&self.seeds))
+            .label("data_among_bundles", self.has_data_among_bundles);
     }
 
     /// Finds it in a page of metrics. No value has a character that would be escaped.
@@ -38,6 +41,7 @@ impl KeysReport {
                 trusted: list("authorities")?,
             },
             seeds: list("seeds")?,
+            has_data_among_bundles: value("data_among_bundles") == Some("true"),
         })
     }
 }

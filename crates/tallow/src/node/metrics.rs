@@ -16,7 +16,8 @@ pub fn report(bundle: &Bundle, credentials: &Credentials, seeds: &[Fingerprint],
         .label("certificates", credentials.digest());
     metrics.counter("log_lines_dropped", "Lines of the log that could not be written.", crate::logs::lines_dropped());
     let authorities = credentials.access().borrow().authorities.clone();
-    KeysReport { bank: genesis.charter.bank, id: member.id, authorities, seeds: seeds.into() }.add_to(metrics);
+    let (bank, has_data_among_bundles) = (genesis.charter.bank, bundle.has_data_among_bundles());
+    KeysReport { bank, id: member.id, authorities, seeds: seeds.into(), has_data_among_bundles }.add_to(metrics);
     if matches!(member.role, Role::Sequencer | Role::Store)
         && let Ok(disk) = rustix::fs::statvfs(&settings.data_dir)
     {

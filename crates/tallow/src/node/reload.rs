@@ -32,8 +32,8 @@ impl Watcher {
         self.public_tls.clone()
     }
 
-    /// Replaces certificates in place. It returns only for new signing keys, which take a restart.
-    pub async fn until_new_signer_keys(&mut self) {
+    /// Replaces certificates in place. It returns only for new signing keys or a new id, which take a restart.
+    pub async fn until_restart_is_due(&mut self) {
         // The first look always reads them, since they may have changed while the node was starting.
         let mut seen = Vec::new();
         loop {
@@ -58,6 +58,11 @@ impl Watcher {
     }
 
     fn reload(&mut self) -> Result<bool> {
+        // A name that was removed and then taken back has a new id. Ids only rise, so an old bundle never counts.
+        if let Some(successor) = Bundle::open(&self.bundle.path).ok().filter(|it| it.member.id > self.bundle.member.id)
+        {
+            return Ok(successor.credentials().map(|_| true)?);
+        }
         let credentials = self.bundle.credentials()?;
         let is_new = credentials.digest() != self.credentials.digest();
         self.credentials.replace(&credentials)?;

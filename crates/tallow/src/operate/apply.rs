@@ -1,16 +1,19 @@
 //! Makes the running bank's members those of `bank.toml`.
 //!
 //! The log lists a node from before its bundle is written until it has left, and each procedure can be repeated, so
-//! after an interruption the same command carries on.
+//! after an interruption the same command carries on. Each step is therefore guarded by the state of the bank, and never by
+//! what this run has added: an earlier one may have added it.
 
 use super::vault::{self, Checked};
-use super::{Operator, print};
+use super::{Operator, print, status};
 use crate::cli::Folder;
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use std::collections::BTreeSet;
-use tallow_admin::{ChangeMembers, ChangeStores, Enrol, Error, ReadView, ReplaceSequencer};
+use tallow_admin::{
+    ChangeMembers, ChangeStores, Enrol, Error, Health, ReadView, ReplaceSequencer, Status, StatusReport,
+};
 use tallow_protocol::{Member, NodeId, Role, View};
-use tallow_setup::PlannedNode;
+use tallow_setup::{PlannedNode, Vault, admin_settings};
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -45,16 +48,21 @@ pub fn run(options: Options) -> Result<()> {
         call_off: call_off.map(|node| node.id).collect(),
         last_id_on_file: checked.vault.roster.last_id(),
     };
-    Changes::new(&view, &enrol.work_out(&view)?.0, plan.dev)?.describe()?;
+    let changes = Changes::new(&view, &enrol.work_out(&view)?.0, plan.dev)?;
+    changes.refuse_to_move_running_nodes(&operator, &checked.vault, &view)?;
+    changes.describe()?;
     if options.dry_run {
         return Ok(());
     }
 
+    let running = checked.running.clone();
     let mut vault = checked.settle(&operator)?;
     let wanted = operator.run(enrol)?;
     vault.roster.follow(&operator.run(ReadView)?, true);
     vault::publish(&operator, &vault)?;
-    let new = plan.nodes.iter().zip(&wanted).filter(|(_, member)| view.member(member.id).is_none());
+    let is_settled =
+        |member: &Member| vault.genesis.members.contains(member) || running.iter().any(|node| node.id == member.id);
+    let new = plan.nodes.iter().zip(&wanted).filter(|(_, member)| !is_settled(member));
     for machine in new.map(|(node, _)| &node.machine).collect::<BTreeSet<_>>() {
         print(format_args!("Now copy machines/{machine} to that machine, and have `tallow start` run there."))?;
     }
@@ -74,8 +82,7 @@ struct Changes {
     /// New members, and those with a new address.
     add: Vec<Member>,
     remove: Vec<Member>,
-    /// The stores that are to stay. Evening them out again finishes a move that was interrupted.
-    stores: Vec<Member>,
+    wanted: Vec<Member>,
     /// Each old sequencer, and its zone's new one.
     sequencers: Vec<(NodeId, Member)>,
 }
@@ -100,7 +107,30 @@ impl Changes {
                 "a sequencer cannot change its address; give {name} a new name, and it will be replaced"
             );
         }
-        Ok(Self { add, remove, stores: with(wanted, &[Role::Store]), sequencers })
+        Ok(Self { add, remove, wanted: wanted.into(), sequencers })
+    }
+
+    /// A node binds its port when it starts, so the bank would lose one that still runs at its old address.
+    fn refuse_to_move_running_nodes(&self, operator: &Operator, vault: &Vault, view: &View) -> Result<()> {
+        let moved = with(&self.add, &[Role::Store, Role::Signer]);
+        let moved: Vec<_> = moved.iter().filter_map(|member| view.member(member.id)).collect();
+        if moved.is_empty() {
+            return Ok(());
+        }
+        // The vault's certificate, since admin/ may not have been written yet.
+        let credentials = vault.admin_credentials(&vault.authorities)?;
+        let planned = admin_settings(&operator.plan, credentials, view.members.clone());
+        let mut listed = planned.clone();
+        listed.routes.extend(moved.iter().map(|old| (old.name.clone(), old.address.clone())));
+        let (at_old, at_new) = (operator.run_as(listed, Status::new())?, operator.run_as(planned, Status::new())?);
+        for member @ Member { name, address, .. } in moved {
+            ensure!(
+                health(&at_old, member) == Health::Down || health(&at_new, member) != Health::Down,
+                "{name} is running at {address}, and does not answer at its new address; nothing was changed.\nGive it a \
+                 new name, and it will be replaced. Or stop it, run this again, copy its bundle and start it, one zone at a time."
+            );
+        }
+        Ok(())
     }
 
     fn describe(&self) -> Result<()> {
@@ -118,7 +148,7 @@ impl Changes {
         let stateless = &[Role::Signer, Role::Gateway];
         // An interrupted run can leave two to remove from one zone, and the one with the vote must go first.
         let mut later = Vec::new();
-        for (old, new) in self.sequencers {
+        for (old, new) in self.sequencers.iter().cloned() {
             match operator.run(ReplaceSequencer::new(old, new.clone())) {
                 Err(error) if matches!(error.downcast_ref(), Some(Error::Refused(_))) => later.push((old, new)),
                 outcome => outcome?,
@@ -126,17 +156,41 @@ impl Changes {
         }
         later.into_iter().try_for_each(|(old, new)| operator.run(ReplaceSequencer::new(old, new)))?;
         operator.run(ChangeMembers { add: with(&self.add, stateless), remove: Vec::new() })?;
-        let is_unfinished = view.placement.ranges.iter().any(|range| !range.incoming.is_empty())
-            || self.stores.iter().any(|store| view.placement.owned_by(store.id).is_empty());
-        let stores = if is_unfinished { self.stores } else { with(&self.add, &[Role::Store]) };
-        operator.run(ChangeStores::new(stores, ids(&[Role::Store])))?;
-        let old: Vec<_> = ids(stateless);
+        operator.run(ChangeStores::new(self.stores_to_even_out(view), ids(&[Role::Store])))?;
+        let old = with(&self.remove, stateless);
         if !old.is_empty() {
-            super::status::wait_until_up(operator, &with(&self.add, stateless))?;
-            operator.run(ChangeMembers { add: Vec::new(), remove: old })?;
+            let obstacle = |report: &StatusReport| old.iter().find_map(|old| self.obstacle_to_removing(old, report));
+            let report = status::look_until(operator, operator.patience, |report| obstacle(report).is_none())?;
+            obstacle(&report).map_or(Ok(()), |cause| Err(anyhow!(cause)))?;
+            operator.run(ChangeMembers { add: Vec::new(), remove: ids(stateless) })?;
         }
         Ok(())
     }
+
+    /// The stores that are to be listed, or whose move has not begun or not ended. Other zones are left as they are.
+    fn stores_to_even_out(&self, view: &View) -> Vec<Member> {
+        let mut stores = with(&self.wanted, &[Role::Store]);
+        let is_incoming = |id| view.placement.ranges.iter().any(|range| range.incoming.contains(&id));
+        stores.retain(|it| self.add.contains(it) || view.placement.owned_by(it.id).is_empty() || is_incoming(it.id));
+        stores
+    }
+
+    /// Why a signer or gateway must stay for now. Its removal revokes it for good.
+    ///
+    /// The log does not say which nodes are new, so one that runs waits for all that the plan has in its zone.
+    fn obstacle_to_removing(&self, old: &Member, report: &StatusReport) -> Option<String> {
+        let all = with(&self.wanted, &[old.role]);
+        let near: Vec<_> = all.iter().filter(|member| member.zone == old.zone).cloned().collect();
+        let needs_each = !near.is_empty() && health(report, old) != Health::Down;
+        let heirs = if near.is_empty() { all } else { near };
+        let (up, missing): (Vec<_>, Vec<_>) = heirs.iter().partition(|heir| health(report, heir) == Health::Up);
+        let name = &missing.first().filter(|_| needs_each || up.is_empty())?.name;
+        Some(format!("{name} is not up, so {} was not removed; start it, and run this again", old.name))
+    }
+}
+
+fn health(report: &StatusReport, member: &Member) -> Health {
+    report.nodes.iter().find(|node| node.id == member.id.0).map_or(Health::Down, |node| node.health)
 }
 
 fn with(members: &[Member], roles: &[Role]) -> Vec<Member> {

@@ -3,12 +3,12 @@
 use super::{Operator, page, print};
 use crate::cli::Folder;
 use crate::probe::{self, Readiness};
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
 use std::net::SocketAddr;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 use tallow_admin::{Error, Health, Status, StatusReport};
-use tallow_protocol::{Member, Role};
+use tallow_protocol::Role;
 
 /// How long to wait for any sequencer at all.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -65,18 +65,11 @@ pub fn look(operator: &Operator) -> Result<StatusReport> {
     })
 }
 
-pub fn wait_until_up(operator: &Operator, members: &[Member]) -> Result<()> {
-    let is_up = |report: &StatusReport, member: &Member| {
-        report.nodes.iter().any(|node| node.id == member.id.0 && node.health == Health::Up)
-    };
-    let report = look_until(operator, operator.patience, |report| members.iter().all(|it| is_up(report, it)))?;
-    for member in members {
-        ensure!(is_up(&report, member), "{} is not up; start it, and run this again", member.name);
-    }
-    Ok(())
-}
-
-fn look_until(operator: &Operator, longest: Duration, is_good: impl Fn(&StatusReport) -> bool) -> Result<StatusReport> {
+pub fn look_until(
+    operator: &Operator,
+    longest: Duration,
+    is_good: impl Fn(&StatusReport) -> bool,
+) -> Result<StatusReport> {
     let began = Instant::now();
     loop {
         let report = look(operator);

@@ -7,7 +7,7 @@
 use super::{Operator, print};
 use crate::node::KeysReport;
 use crate::probe;
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, bail};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -17,6 +17,9 @@ use tallow_setup::{BankFolder, Error, Plan, PlannedNode, Vault, admin_settings};
 
 /// How long a command that can do without the bank waits for it.
 pub const GLANCE: Duration = Duration::from_secs(3);
+const MOVE_DATA: &str = "Nothing was changed. Copy no bundles until the data is moved: on each machine in turn, stop its \
+    nodes, move the data out of the folder of bundles, leave a symbolic link to it in its place, and start them. Then set \
+    `data` in bank.toml to the new folder, and run this again.";
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// A vault that is as new as all the evidence. Its roster and authorities are up to date, but not yet saved.
@@ -26,6 +29,8 @@ pub struct Checked {
     view: Option<View>,
     /// The nodes that this folder knew before the check.
     pub known_before: Vec<Member>,
+    /// The nodes that answered on their metrics ports.
+    pub running: Vec<Member>,
     /// Whether any running node or the log was heard.
     has_heard_bank: bool,
     /// Whether the authorities are sure enough for the log of an upgraded bank to record them.
@@ -46,12 +51,18 @@ pub struct Inquiry<'a> {
 impl<'a> Inquiry<'a> {
     pub fn begin(operator: &'a Operator) -> Result<Self> {
         let Operator { folder, plan, .. } = operator;
+        // Every command that begins here ends in a copy of the bundles.
+        plan.refuse_hazards(&folder.plan_path()).map_err(|error| anyhow!("{error}\n{MOVE_DATA}"))?;
         let vault = folder.vault(plan)?;
         let evidence = folder.evidence(plan, &vault)?;
         let mut inquiry = Self { operator, vault, evidence, running: Vec::new(), unexplained: Vec::new() };
         for (node, report) in plan.nodes.iter().zip(ask_keys(&plan.nodes)) {
             match report {
-                Some(KeysReport { bank, id, authorities, seeds }) if bank == inquiry.vault.genesis.charter.bank => {
+                Some(KeysReport { has_data_among_bundles: true, .. }) => bail!(
+                    "{} keeps its data in its machine's folder of bundles, where the next copy of those would erase it.\n{MOVE_DATA}",
+                    node.name
+                ),
+                Some(KeysReport { bank, id, authorities, seeds, .. }) if bank == inquiry.vault.genesis.charter.bank => {
                     inquiry.evidence.push(Evidence { source: Source::Node(node.name.clone()), seeds, authorities });
                     inquiry.running.push(node.applicant().with_id(id));
                 }
@@ -118,7 +129,7 @@ impl Checked {
         vault.authorities = authorities;
         let has_heard_bank = answer.is_some() || !running.is_empty();
         let view = answer.and_then(|(view, is_current)| is_current.then_some(view));
-        Ok(Self { vault, view, known_before, has_heard_bank, may_record })
+        Ok(Self { vault, view, known_before, running, has_heard_bank, may_record })
     }
 
     /// Brings the files up to date, which completes any command that was interrupted, and has the log record what it

@@ -14,13 +14,13 @@ pub fn machine(name: &str, zone: &str, roles: &[&str]) -> String {
     format!("\n[[machine]]\nname = \"{name}\"\nzone = \"{zone}\"\n{place}\nnode = [{nodes}]\n")
 }
 
-fn without_machine(plan: &str, name: &str) -> String {
+pub fn without_machine(plan: &str, name: &str) -> String {
     let mut plan: toml::Table = plan.parse().unwrap();
     plan["machine"].as_array_mut().unwrap().retain(|machine| machine["name"].as_str() != Some(name));
     plan.to_string()
 }
 
-const EVERY_ROLE: &[&str] = &["gateway", "signer", "sequencer", "store"];
+pub const EVERY_ROLE: &[&str] = &["gateway", "signer", "sequencer", "store"];
 
 #[test]
 fn a_store_is_added_and_removed() {

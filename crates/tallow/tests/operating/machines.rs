@@ -24,7 +24,7 @@ fn a_bank_comes_up_from_its_plan_and_serves_tls() {
     let mut plan = format!("version = 1\n[bank]\nname = 'B'\n[public]\ncertificate = {certificate:?}\nkey = {key:?}\n");
     plan += "authority = 'public.pem'\n";
     for zone in ["a", "b", "c"] {
-        plan += &format!("[[machine]]\nname = '{zone}'\nzone = '{zone}'\naddress = '127.0.0.1'\ndata = 'data'\n");
+        plan += &format!("[[machine]]\nname = '{zone}'\nzone = '{zone}'\naddress = '127.0.0.1'\ndata = '../data'\n");
         for role in ["gateway", "signer", "sequencer", "store"] {
             let [port, metrics] = free_ports();
             plan +=
