@@ -7,7 +7,8 @@
 **Cause.** The lock ended one second before its coins did. `Payment::check_lock` refuses only a locktime at or after the expiry, but a refund opens in
 the second after the locktime. Any lock that ends very near the expiry leaves too little time.
 
-**It is open.** No fix has been tried.
+**Fix.** A lock must end before the last tenth of its coins' life, which is when the wallet takes uncollected tokens back.
 
-**Test.** `a_lock_leaves_its_payer_time_to_take_the_coins_back`, in `crates/wallet/tests/wallet/locks.rs`, is marked as expected to fail. It is
-scripted, so it depends on no seed.
+**Cost.** Such an invoice gets 1. With the default epochs no lock is that long.
+
+**Test.** `a_lock_leaves_its_payer_time_to_take_the_coins_back`. It is scripted, so it depends on no seed.

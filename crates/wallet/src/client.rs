@@ -15,11 +15,22 @@ use tallow_curve::schnorr;
 use ureq::http::Uri;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
-/// A gateway that is silent for this long is given up. The request is safe to repeat.
+/// A first attempt is given up after this long. The request is safe to repeat.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How long an attempt may take after so many have timed out. It grows, since a slow line cannot be told from a dead
+/// one: the bytes wait in buffers on the way.
+pub(crate) fn attempt_limit(timeouts: u32) -> Duration {
+    ATTEMPT_TIMEOUT * (1 << timeouts.min(4))
+}
 
 /// A reply's status and bytes, or why there is none.
 type Reply = Result<(u16, Vec<u8>), String>;
+
+#[derive(Deserialize)]
+struct Info {
+    pubkey: Point,
+}
 
 /// Secret random bytes from the operating system.
 pub fn random() -> [u8; 32] {
@@ -103,17 +114,26 @@ impl Client {
     pub fn attempt(&self, path: &str, body: Option<&[u8]>, timeout: Duration) -> Reply {
         let gateway = self.current.load(Ordering::Relaxed);
         let reply = exchange(&self.agent, &self.url(gateway, path), body, timeout.min(ATTEMPT_TIMEOUT));
-        if !is_answer(&reply) {
+        if !matches!(reply, Ok((200 | 400, _))) {
             self.move_on(gateway, gateway + 1);
         }
         reply
     }
 
     /// The same, but while gateways are silent it tries further ones too, and takes the first answer. A gateway whose
-    /// zone is cut off holds a request for as long as it may.
-    fn hedged_attempt(&self, path: &str, body: Option<&[u8]>) -> Reply {
+    /// zone is cut off holds a request for as long as it may. `read` is told which gateway replied, and one whose reply
+    /// it finds to be no answer is left.
+    fn hedged_attempt<T>(
+        &self,
+        path: &str,
+        body: Option<&[u8]>,
+        limit: Duration,
+        read: impl Fn(usize, u16, &[u8]) -> Outcome<T>,
+    ) -> Outcome<T> {
+        let read =
+            |gateway, reply: Reply| reply.map_or_else(Outcome::Unknown, |(status, it)| read(gateway, status, &it));
         if self.gateways.len() == 1 {
-            return self.attempt(path, body, ATTEMPT_TIMEOUT);
+            return read(0, exchange(&self.agent, &self.url(0, path), body, limit));
         }
         let ((sender, replies), body) = (mpsc::channel(), body.map(Arc::<[u8]>::from));
         let send = |gateway: usize| {
@@ -121,24 +141,25 @@ impl Client {
                 (self.agent.clone(), self.url(gateway, path), body.clone(), sender.clone());
             std::thread::spawn(move || {
                 let began = Instant::now();
-                _ = sender.send((gateway, exchange(&agent, &url, body.as_deref(), ATTEMPT_TIMEOUT), began.elapsed()));
+                _ = sender.send((gateway, exchange(&agent, &url, body.as_deref(), limit), began.elapsed()));
             });
         };
         let first = self.current.load(Ordering::Relaxed);
         let (mut tried, mut failed) = (vec![first], 0);
         send(first);
         loop {
-            match replies.recv_timeout(self.hedging.wait()) {
-                Ok((gateway, reply, latency)) if is_answer(&reply) => {
+            let reply = replies.recv_timeout(self.hedging.wait());
+            match reply.map(|(gateway, reply, latency)| (gateway, read(gateway, reply), latency)) {
+                Ok((_, unknown @ Outcome::Unknown(_), _)) if failed + 1 == tried.len() => {
+                    self.move_on(first, first + 1);
+                    return unknown;
+                }
+                Ok((_, Outcome::Unknown(_), _)) => failed += 1,
+                Ok((gateway, outcome, latency)) => {
                     self.hedging.note_answer(latency);
                     self.move_on(first, gateway);
-                    return reply;
+                    return outcome;
                 }
-                Ok((_, reply, _)) if failed + 1 == tried.len() => {
-                    self.move_on(first, first + 1);
-                    return reply;
-                }
-                Ok(_) => failed += 1,
                 Err(_) => {
                     if let Some(gateway) = self.hedge_target(&tried) {
                         send(gateway);
@@ -170,6 +191,12 @@ impl Client {
         _ = self.current.compare_exchange(from, to % self.gateways.len(), Ordering::Relaxed, Ordering::Relaxed);
     }
 
+    /// Leaves a gateway whose answer was of no use.
+    pub(crate) fn try_next_gateway(&self) {
+        let gateway = self.current.load(Ordering::Relaxed);
+        self.move_on(gateway, gateway + 1);
+    }
+
     /// Repeats a request until it has a final answer or patience runs out.
     pub fn call<T: DeserializeOwned>(&self, path: &str, body: Option<&[u8]>) -> Outcome<T> {
         self.insist(path, body, Outcome::from_http)
@@ -183,12 +210,12 @@ impl Client {
     ) -> Outcome<T> {
         let began = Instant::now();
         let mut jitter = seeded();
-        let mut failures = 0;
+        let (mut failures, mut timeouts) = (0, 0);
         loop {
-            let outcome = match self.hedged_attempt(path, body) {
-                Ok((status, reply)) => read(status, &reply),
-                Err(reason) => Outcome::Unknown(reason),
-            };
+            let left = self.patience.saturating_sub(began.elapsed());
+            let (sent, limit) = (Instant::now(), attempt_limit(timeouts).min(left).max(ATTEMPT_TIMEOUT));
+            let outcome = self.hedged_attempt(path, body, limit, |_, status, reply| read(status, reply));
+            timeouts += u32::from(sent.elapsed() >= limit);
             failures += 1;
             let pause = backoff(failures, &mut jitter);
             if !matches!(outcome, Outcome::Unknown(_)) || began.elapsed() + pause >= self.patience {
@@ -205,20 +232,44 @@ impl Client {
 
     /// The key that signs the bank's receipts.
     pub fn receipt_key(&self) -> Outcome<Point> {
-        #[derive(Deserialize)]
-        struct Info {
-            pubkey: Point,
-        }
         self.call("/v1/info", None).map(|info: Info| info.pubkey)
     }
 
     /// Carries one of a wallet's calls to the bank.
     pub fn perform(&self, call: &Call) -> Outcome<Answer> {
-        let outcome = self.ask(call, |status, body| call.read(status, body));
-        // That gateway is cut off from the rest of the bank.
+        self.leave_if_cut_off(self.ask(call, |status, body| call.read(status, body)))
+    }
+
+    /// Makes one attempt at a call. An outcome that `needs_proof` counts only if its gateway then shows the key `bank`.
+    pub(crate) fn perform_once(
+        &self,
+        call: &Call,
+        limit: Duration,
+        bank: &Point,
+        needs_proof: impl Fn(&Outcome<Answer>) -> bool,
+    ) -> Outcome<Answer> {
+        let read = |gateway: usize, status, body: &[u8]| {
+            let outcome = call.read(status, body);
+            if !needs_proof(&outcome) {
+                return outcome;
+            }
+            let reply = exchange(&self.agent, &self.url(gateway, "/v1/info"), None, limit);
+            let info = reply.map_or_else(Outcome::Unknown, |(status, body)| Outcome::from_http(status, &body));
+            match info {
+                Outcome::Cleared(Info { pubkey }) if pubkey == *bank => outcome,
+                Outcome::Cleared(Info { pubkey }) => {
+                    Outcome::Unknown(format!("{} is another bank: its key is {pubkey}", self.gateways[gateway]))
+                }
+                Outcome::Refused(refused) => Outcome::Unknown(refused.to_string()),
+                Outcome::Unknown(reason) => Outcome::Unknown(reason),
+            }
+        };
+        self.leave_if_cut_off(self.hedged_attempt(&call.path(), call.body().as_deref(), limit, read))
+    }
+
+    fn leave_if_cut_off(&self, outcome: Outcome<Answer>) -> Outcome<Answer> {
         if matches!(outcome, Outcome::Cleared(Answer::OldTime(_))) {
-            let gateway = self.current.load(Ordering::Relaxed);
-            self.move_on(gateway, gateway + 1);
+            self.try_next_gateway();
         }
         outcome
     }
@@ -277,8 +328,4 @@ fn exchange(agent: &ureq::Agent, url: &str, body: Option<&[u8]>, timeout: Durati
     };
     let reply = sent.and_then(|mut reply| Ok((reply.status().as_u16(), reply.body_mut().read_to_vec()?)));
     reply.map_err(|error| format!("{url}: {error}"))
-}
-
-fn is_answer(reply: &Reply) -> bool {
-    matches!(reply, Ok((200 | 400, _)))
 }

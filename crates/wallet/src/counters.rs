@@ -22,7 +22,7 @@ const INVOICE_REACH: u64 = 200;
 /// own swaps after that.
 const CONTESTED_REACH: u64 = INVOICE_REACH + 64;
 
-/// So many unsigned counters are remembered for [`Counters::first_of_a_copy`].
+/// So many unsigned counters wait for the end of their keyset before they are probed.
 const UNSIGNED_MAX: usize = 750;
 
 /// What outputs are for, which says how likely they are to stay unsigned.
@@ -48,7 +48,7 @@ pub struct Counters {
     /// A lost wallet with this seed may have written invoices on the counters below this one.
     #[serde(default)]
     invoices_from: u64,
-    /// The latest counters that were used or skipped, and are not known to be signed.
+    /// The counters that were used or skipped, and are not known to be signed. Only a probe lets one be forgotten.
     #[serde(default)]
     unsigned: BTreeSet<u64>,
     /// The counters of refused swaps. They are used again once every later one is free too.
@@ -86,7 +86,7 @@ impl Counters {
 
     /// Uses up `count` counters, unless that could leave too long a gap.
     pub fn take(&mut self, count: usize, purpose: Purpose) -> Option<Range<u64>> {
-        if purpose == Purpose::Invoice {
+        if purpose != Purpose::Own {
             self.advance_to(self.invoices_from);
         }
         let reach = match purpose {
@@ -103,10 +103,16 @@ impl Counters {
 
     fn advance_to(&mut self, next: u64) {
         self.unsigned.extend(self.next..next);
-        while self.unsigned.len() > UNSIGNED_MAX {
-            self.unsigned.pop_first();
-        }
         self.next = self.next.max(next);
+    }
+
+    /// If too many counters are unsigned: the older half of them lies below this one.
+    pub fn overflow(&self) -> Option<u64> {
+        self.unsigned.iter().nth_back(UNSIGNED_MAX / 2).copied().filter(|_| self.unsigned.len() > UNSIGNED_MAX)
+    }
+
+    pub fn forget_unsigned_below(&mut self, end: u64) {
+        self.unsigned = self.unsigned.split_off(&end);
     }
 
     /// The counters among which another copy of the wallet would have had its first output signed, in order.
@@ -150,8 +156,8 @@ impl Counters {
         self.free = self.free.split_off(&self.signed_end);
     }
 
-    /// Keeps new invoices off every counter that a lost wallet's invoices can have used. A payer who held two invoices
-    /// with the same outputs could show one payment as evidence for both.
+    /// Keeps new invoices, and swaps of coins that others know, off every counter that a lost wallet's invoices can have
+    /// used. A payer could show a spend that had a lost invoice's outputs as evidence that it had paid that too.
     pub fn avoid_lost_invoices(&mut self) {
         self.invoices_from = self.signed_end + INVOICE_REACH;
     }

@@ -54,6 +54,9 @@ pub enum Error {
     /// The token cannot be received.
     #[error("the token cannot be received: {0}")]
     Coins(&'static str),
+    /// The token is this wallet's own, and cannot come back until this time of the bank's, which is over a week off.
+    #[error("the token is locked until second {0} of the bank's time")]
+    LockedUntil(u64),
     /// The token's keysets are not this bank's.
     #[error(transparent)]
     Token(#[from] TokenError),

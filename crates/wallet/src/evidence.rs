@@ -1,10 +1,10 @@
 //! Evidence of who got a payment's coins, which anyone who knows the bank's key can check offline.
 
-use crate::{Invoice, serial};
+use crate::{Invoice, Keyset, serial};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use tallow_cashu::lock::{Condition, Path, Witness, secret_digest};
-use tallow_cashu::{Point, Receipt, SpendId, side_digest};
+use tallow_cashu::{KeysetId, Point, Receipt, SpendId, fee, side_digest};
 use tallow_curve::schnorr;
 
 /// The bank's receipts for a payment's spent coins, with what is needed to read them. It holds nothing spendable.
@@ -14,6 +14,9 @@ pub struct Evidence {
     pub invoice: Option<Box<Invoice>>,
     /// The spent coins. Those of an archived keyset have no receipt, and are left out.
     pub coins: Vec<SpentCoin>,
+    /// The keysets of locked coins that paid a fee. Their ids prove by how much the coins may exceed the invoice.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub keysets: Vec<Keyset>,
 }
 
 /// A coin that the bank says is spent.
@@ -61,6 +64,10 @@ pub fn is_signed(receipt: &Receipt, bank: &Point) -> bool {
 }
 
 impl Evidence {
+    pub(crate) fn new(invoice: Option<&Invoice>, coins: Vec<SpentCoin>) -> Self {
+        Self { invoice: invoice.cloned().map(Box::new), coins, keysets: Vec::new() }
+    }
+
     /// Checks every signature, and says who got the coins. `bank` is `pubkey` in `/v1/info`.
     pub fn verify(&self, bank: &Point) -> Result<Finding, Forged> {
         let mut seen = BTreeSet::new();
@@ -75,14 +82,31 @@ impl Evidence {
     /// What it proves, if its receipts are genuine. A wallet checks those as they arrive.
     pub fn finding(&self) -> Finding {
         let mut finding = Finding { by_invoice: self.is_by_invoice(), ..Finding::default() };
-        for coin in &self.coins {
-            *match finding.by_invoice.then_some(Path::Payee).or_else(|| self.path(coin)) {
+        let paths: Vec<_> = self.coins.iter().map(|coin| self.path(coin)).collect();
+        let fits = self.fit_invoice(self.coins.iter().zip(&paths).filter_map(|(coin, path)| path.map(|_| coin)));
+        for (coin, path) in self.coins.iter().zip(paths) {
+            *match finding.by_invoice.then_some(Path::Payee).or(path.filter(|_| fits)) {
                 Some(Path::Payee) => &mut finding.to_payee,
                 Some(Path::Refund) => &mut finding.to_payer,
                 None => &mut finding.to_other,
             } += u128::from(coin.receipt.amount);
         }
         finding
+    }
+
+    /// Whether the invoice's key signed for every coin.
+    pub(crate) fn is_signed_by_payee(&self) -> bool {
+        !self.coins.is_empty() && self.coins.iter().all(|coin| self.path(coin) == Some(Path::Payee))
+    }
+
+    /// Whether the coins buy no more than the invoice asks for. A wallet signs for no more, so dearer coins were spent
+    /// with the signature of a cheap twin, as banks up to 0.3.0 allowed.
+    fn fit_invoice<'a>(&self, coins: impl Iterator<Item = &'a SpentCoin> + Clone) -> bool {
+        let is_proven = |keyset: &&Keyset| matches!(keyset.info.id, KeysetId::V2(_)) && keyset.matches_id();
+        let fees: BTreeMap<_, _> = self.keysets.iter().filter(is_proven).map(|it| (it.info.id, &it.info)).collect();
+        let fee = fee(coins.clone().filter_map(|coin| Some(fees.get(&coin.receipt.id)?.input_fee_ppk)));
+        let value: u128 = coins.map(|coin| u128::from(coin.receipt.amount)).sum();
+        self.invoice.as_ref().is_some_and(|invoice| value <= u128::from(invoice.amount) + fee)
     }
 
     fn is_by_invoice(&self) -> bool {

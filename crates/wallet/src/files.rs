@@ -51,6 +51,13 @@ pub fn read_versioned<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> Resul
     }
 }
 
+pub fn exists(disk: &dyn Disk, name: &str) -> Result<bool, Error> {
+    match disk.open(&format!("{name}.json")) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        file => Ok(file.map(|_| true)?),
+    }
+}
+
 pub fn missing(name: &str) -> Error {
     Error::File(format!("{name}.json"), "it is missing".into())
 }

@@ -19,6 +19,7 @@ mod invoice;
 mod keyset;
 mod online;
 mod outcome;
+mod patience;
 mod purse;
 pub mod secrets;
 mod seed;

@@ -42,14 +42,22 @@ impl Seed {
         self.key(&[b"Tallow_Identity_v1"])
     }
 
-    /// The key that one invoice's coins are locked to. The bank sees it, so it is used once.
-    pub(crate) fn payee_key(&self, invoice: Id) -> SecretKey {
-        self.key(&[b"Tallow_PayeeKey_v1", &invoice.0])
+    /// The keys that one invoice's coins may be locked to. The bank sees them, so they are used once.
+    pub(crate) fn payee_keys(&self, invoice: Id, amount: u64) -> [SecretKey; 2] {
+        self.keys_of_payment(b"Tallow_PayeeKey_v1", invoice, amount)
     }
 
-    /// The key that takes back the coins paid for one invoice.
-    pub(crate) fn refund_key(&self, invoice: Id) -> SecretKey {
-        self.key(&[b"Tallow_RefundKey_v1", &invoice.0])
+    /// The keys that may take back the coins paid for one invoice.
+    pub(crate) fn refund_keys(&self, invoice: Id, amount: u64) -> [SecretKey; 2] {
+        self.keys_of_payment(b"Tallow_RefundKey_v1", invoice, amount)
+    }
+
+    /// The key for new locks, and that of releases up to 0.3.0.
+    ///
+    /// A signature for a cheap coin that has a dear one's secret kills the dear one. The new key depends on the amount,
+    /// so that even a wallet which has forgotten the payment cannot sign for coins of another value.
+    fn keys_of_payment(&self, label: &[u8], invoice: Id, amount: u64) -> [SecretKey; 2] {
+        [self.key(&[label, &invoice.0, &amount.to_be_bytes()]), self.key(&[label, &invoice.0])]
     }
 
     fn key(&self, parts: &[&[u8]]) -> SecretKey {

@@ -129,13 +129,34 @@ impl Swap {
     }
 
     /// Exchanges `coins` for `outputs`, signing their locks with `keys`. Fails if no passing of time would open them.
+    ///
+    /// The witnesses that the coins carry are used only if `keys` are not enough, since a payer could add a signature of
+    /// its own that leaves a receipt in doubt.
     pub fn unlocking(coins: &[Coin], outputs: Vec<Output>, keys: &[&schnorr::SecretKey]) -> Result<Self, lock::Error> {
-        let mut inputs: Vec<_> = coins.iter().map(Coin::to_input).collect();
-        let messages: Vec<_> = outputs.iter().map(|output| output.message).collect();
-        lock::sign(&mut inputs, &messages, None, keys, None)?;
-        match lock::check(&lock::Spend { inputs: &inputs, outputs: &messages, quote: None }, u64::MAX) {
+        let mut own = Self { inputs: coins.iter().map(Coin::to_input).collect(), outputs };
+        let messages = own.request().outputs;
+        lock::sign(&mut own.inputs, &messages, None, keys, None)?;
+        let opens_at = own.opens_at();
+        if opens_at != Ok(0) && coins.iter().any(|coin| coin.witness.is_some()) {
+            let mut joint = own.clone();
+            for (input, coin) in joint.inputs.iter_mut().zip(coins).filter(|(it, _)| lock::is_condition(&it.secret)) {
+                let mut witness = lock::Witness::parse(coin.witness.as_deref()).unwrap_or_default();
+                witness.signatures.extend(lock::Witness::parse(input.witness.as_deref())?.signatures);
+                input.witness = Some(witness.to_json());
+            }
+            if joint.opens_at().is_ok_and(|from| from < opens_at.unwrap_or(u64::MAX)) {
+                return Ok(joint);
+            }
+        }
+        opens_at.map(|_| own)
+    }
+
+    /// The first second of the bank's time at which its witnesses open all its locks.
+    pub(crate) fn opens_at(&self) -> Result<u64, lock::Error> {
+        match lock::check(&lock::Spend { inputs: &self.inputs, outputs: &self.request().outputs, quote: None }, 0) {
+            lock::Verdict::Unlocked => Ok(0),
+            lock::Verdict::NotYet { from } => Ok(from),
             lock::Verdict::Refused(error) => Err(error),
-            lock::Verdict::Unlocked | lock::Verdict::NotYet { .. } => Ok(Self { inputs, outputs }),
         }
     }
 

@@ -1,53 +1,10 @@
 //! What `tallow wallet` tells a user who repeats, forwards, mistypes or forgets things.
 
 use crate::link;
-use crate::user::{PROGRAM, Reply, User, issue};
-use std::path::{Path, PathBuf};
+use crate::town::{Town, copy_folder};
+use crate::user::{PROGRAM, Reply, User};
 use std::process::Command;
 use std::time::{Duration, Instant};
-use tallow::LocalBank;
-use tempfile::TempDir;
-
-pub struct Town {
-    bank: LocalBank,
-    pub url: String,
-    scratch: TempDir,
-}
-
-impl Town {
-    pub fn start(flags: &[&str]) -> Self {
-        let scratch = TempDir::new().unwrap();
-        std::fs::create_dir(scratch.path().join("bank")).unwrap();
-        let bank = LocalBank::start(Path::new(PROGRAM), &scratch.path().join("bank"), flags).unwrap();
-        Self { url: bank.cluster().unwrap().gateways.remove(0), bank, scratch }
-    }
-
-    pub fn path(&self, name: &str) -> PathBuf {
-        self.scratch.path().join(name)
-    }
-
-    pub fn issue(&self, amount: u64) -> String {
-        issue(&self.path("bank"), amount)
-    }
-
-    /// A new wallet with 100 sat, whose words are in the file `NAME.words`.
-    pub fn user(&self, name: &str) -> User {
-        let user = User::new(self.path(name));
-        std::fs::write(self.path(&format!("{name}.words")), user.init(&self.url)).unwrap();
-        user.ok(&["receive", &self.issue(100)]);
-        user
-    }
-
-    fn restore(&self, name: &str, more: &[&str]) -> Reply {
-        let words = self.path(&format!("{name}.words")).display().to_string();
-        User::new(self.path(&format!("{name}-restored")))
-            .once(&[&["restore", &words, "--url", &self.url], more].concat())
-    }
-}
-
-pub fn copy_folder(from: &User, to: &User) {
-    assert!(Command::new("cp").arg("-a").args([&from.folder, &to.folder]).status().unwrap().success());
-}
 
 #[test]
 fn a_token_sells_one_thing() {
@@ -173,10 +130,11 @@ fn no_coin_expires_behind_a_scan_that_the_bank_does_not_answer() {
                 copy_folder(&user, &copy);
                 let began = Instant::now();
                 while began.elapsed() < Duration::from_secs(42) {
-                    copy.ok(&["balance", "--patience", patience]);
+                    assert_eq!(copy.once(&["balance", "--patience", patience]).status, 4);
                 }
-                assert_eq!(copy.ok(&["receive", &town.issue(5)]), "cleared: 5 sat");
-                assert_eq!(copy.ok(&["balance", "--patience=1s"]), "105 sat");
+                // The token is collected, but its coins wait for the scan before the words can restore them.
+                assert_eq!(copy.once(&["receive", &town.issue(5), "--patience=1s"]).status, 4);
+                assert_eq!(copy.once(&["balance", "--patience=1s"]).out, "105 sat");
             });
         }
     });
@@ -190,16 +148,7 @@ fn a_shop_collects_invoices_that_it_wrote_before_the_bank_changed_its_seed() {
     let invoices = locks.map(|lock| shop.ok(&[&["invoice", "21"], lock].concat()));
     invoices[..2].iter().for_each(|invoice| _ = payer.ok(&["pay", invoice]));
 
-    let client = tallow_wallet::Client::new(std::slice::from_ref(&town.url), None).unwrap();
-    let active = || client.active_keyset().into_result().unwrap().info.id;
-    let (old, began) = (active(), Instant::now());
-    let rotated = Command::new(PROGRAM).args(["rotate", "seed", "--dir"]).arg(town.path("bank")).output().unwrap();
-    assert!(rotated.status.success(), "{rotated:?}");
-    while active() == old {
-        assert!(began.elapsed() < Duration::from_secs(60), "the bank has not moved to the new seed");
-        std::thread::sleep(Duration::from_millis(100));
-    }
-
+    town.rotate_seed();
     for (invoice, lock) in invoices.iter().zip(locks) {
         let token = payer.ok(&["pay", invoice]);
         assert_eq!(shop.ok(&["receive", &token, "--invoice", invoice]), "cleared: 21 sat");

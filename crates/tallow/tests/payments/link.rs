@@ -29,27 +29,29 @@ pub fn proxy(gateway: &str) -> String {
 
 /// Starts a proxy that answers 503 at one path, and returns its URL.
 pub fn proxy_without(gateway: &str, refused: &'static str) -> String {
+    proxy_with(gateway, move |path| (path == refused).then(|| (503, Vec::new())))
+}
+
+/// Starts a proxy that passes on each request for whose path `intercept` has no reply, and returns its URL.
+pub fn proxy_with(gateway: &str, intercept: impl Fn(&str) -> Option<(u16, Vec<u8>)> + Send + Sync + 'static) -> String {
+    let intercept = Arc::new(intercept);
     serve(gateway, move |socket, client| {
         let mut reader = BufReader::new(socket);
         loop {
             let (path, body) = read_request(&mut reader)?;
-            let reply = if path == refused {
-                Ok((503, Vec::new()))
-            } else {
-                client.attempt(&path, body.as_deref(), Duration::MAX)
-            };
+            let reply = intercept(&path).map_or_else(|| client.attempt(&path, body.as_deref(), Duration::MAX), Ok);
             write_reply(socket, reply.map_err(io::Error::other)?)?;
         }
     })
 }
 
-fn serve(gateway: &str, relay: impl Fn(&TcpStream, &Arc<Client>) -> io::Result<()> + Copy + Send + 'static) -> String {
+fn serve(gateway: &str, relay: impl Fn(&TcpStream, &Arc<Client>) -> io::Result<()> + Clone + Send + 'static) -> String {
     let client = Arc::new(Client::new(&[gateway.to_owned()], None).unwrap());
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     spawn(move || {
         for socket in listener.incoming().flatten() {
-            let client = Arc::clone(&client);
+            let (client, relay) = (Arc::clone(&client), relay.clone());
             spawn(move || relay(&socket, &client));
         }
     });

@@ -7,6 +7,8 @@ mod commands;
 mod files;
 mod link;
 mod shortfalls;
+mod statuses;
+mod town;
 mod upgrade;
 mod user;
 

@@ -1,9 +1,10 @@
 //! Sales and coins that a kill, a snapshot or a stock wallet's restore can still cost.
 
-use crate::commands::{Town, copy_folder};
+use crate::town::{Town, copy_folder};
 use crate::user::User;
 use std::fs;
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -37,7 +38,6 @@ fn an_old_token_pays_no_invoice_that_was_written_after_a_rollback() {
     let token = payer.ok(&["send", "21"]);
     shop.ok(&["receive", &token, "--invoice", &shop.ok(&["invoice", "21"])]);
 
-    // A disk that goes back to a snapshot leaves no sign on the files that had not changed.
     for file in fs::read_dir(&shop.folder).unwrap().map(Result::unwrap) {
         match fs::read(snapshot.folder.join(file.file_name())) {
             Ok(old) if old == fs::read(file.path()).unwrap() => {}
@@ -45,6 +45,13 @@ fn an_old_token_pays_no_invoice_that_was_written_after_a_rollback() {
             Err(_) => fs::remove_file(file.path()).unwrap(),
         }
     }
+    // A disk that goes back to a snapshot has its files' old times too, so the stamp still fits.
+    let path = shop.folder.join("state.json");
+    let mut state: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    let stamp = &mut state["content"]["stamp"];
+    let status = shop.folder.join(stamp["file"].as_str().unwrap()).metadata().unwrap();
+    stamp["changed_at"] = serde_json::json!([status.ctime(), status.ctime_nsec()]);
+    fs::write(path, state.to_string()).unwrap();
     let (unpaid, moved) = (shop.ok(&["invoice", "21"]), User::new(town.path("moved")));
     copy_folder(&shop, &moved);
     let reply = moved.once(&["receive", &token, "--invoice", &unpaid]);

@@ -5,6 +5,7 @@
 use crate::user::{PROGRAM, User, issue};
 use serde_json::{Value, json};
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Command;
 use tallow::LocalBank;
@@ -35,7 +36,7 @@ impl Fixture {
         self.folder.path().join(name).display().to_string()
     }
 
-    /// One of the wallets, told where the bank listens now. Unpacking has made it a copy, which 0.2.0 can tell.
+    /// One of the wallets, told where the bank listens now. Unpacking has made it a copy, if 0.2.0 stamped it.
     fn user(&self, name: &str) -> User {
         let line = self.folder.path().join(name).join("line.json");
         if line.exists() {
@@ -173,6 +174,12 @@ fn run_killed_commands_again(fixture: &Fixture) {
     let (_, not_killed) = receivers.pop().unwrap();
     assert_eq!(not_killed.ok(&["balance"]), "121 sat");
     for (path, user) in receivers {
+        // A copy could not know that the sale was never reported, so this is made the original again.
+        let (line, stamp) = (user.folder.join("line.json").metadata().unwrap(), user.folder.join("stamp.json"));
+        if stamp.exists() {
+            fs::write(stamp, json!({ "version": 2, "content": [line.ctime(), line.ctime_nsec()] }).to_string())
+                .unwrap();
+        }
         assert_eq!(user.ok(&["receive", &format!("{path}.token")]), "cleared: 21 sat");
         assert_eq!(user.ok(&["balance"]), "121 sat");
     }

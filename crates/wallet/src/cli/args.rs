@@ -14,13 +14,14 @@ pub struct Args {
     /// The wallet's folder.
     #[arg(long, short, global = true, default_value = "wallet", value_name = "FOLDER")]
     pub(super) wallet: PathBuf,
-    /// How long to keep trying while the bank does not answer.
+    /// How long to keep trying after the last progress.
     #[arg(long, global = true, default_value = "1m", value_parser = humantime::parse_duration)]
     pub(super) patience: Duration,
     #[command(subcommand)]
     pub(super) command: Command,
 }
 
+// The commands that take a stranger's text have no flag for help, which would end with status 0.
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
     /// Make a wallet, and print the twelve words that can restore it.
@@ -52,15 +53,17 @@ pub enum Command {
         /// What to ask for.
         amount: u64,
         /// A note for the payer.
-        #[arg(long)]
+        #[arg(long, allow_hyphen_values = true)]
         memo: Option<String>,
         /// Have the coins locked to this wallet for this long, so that either side can prove who took them.
         #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
         lock: Option<Duration>,
     },
     /// Print the token that pays an invoice. The same invoice always gives the same token.
+    #[command(disable_help_flag = true)]
     Pay {
         /// The invoice, a file that holds it, or - for standard input.
+        #[arg(allow_hyphen_values = true)]
         invoice: String,
         /// Refuse an invoice for more than this.
         #[arg(long, value_name = "AMOUNT")]
@@ -72,8 +75,10 @@ pub enum Command {
         amount: u64,
     },
     /// Swap a token's coins for new ones. A token that was received before gives exit status 5.
+    #[command(disable_help_flag = true)]
     Receive {
         /// The token, a link or message with it, a file that holds that, or - for standard input.
+        #[arg(allow_hyphen_values = true)]
         token: String,
         /// Take the token only as the payment of this invoice: its id, its text, or a file that holds it.
         #[arg(long)]
@@ -83,8 +88,10 @@ pub enum Command {
         evidence: Option<PathBuf>,
     },
     /// Take a payment's coins back, or learn which spend has them.
+    #[command(disable_help_flag = true)]
     Settle {
         /// The payment's id, its invoice, or a file that holds the invoice.
+        #[arg(allow_hyphen_values = true)]
         payment: String,
         /// First give the payee this long to take the coins.
         #[arg(long, default_value = "0s", value_name = "TIME", value_parser = humantime::parse_duration)]
@@ -94,8 +101,10 @@ pub enum Command {
         evidence: Option<PathBuf>,
     },
     /// Check receipts offline, and say who got the coins. It needs no wallet.
+    #[command(disable_help_flag = true)]
     Verify {
         /// A file from --evidence.
+        #[arg(allow_hyphen_values = true)]
         evidence: PathBuf,
         /// The bank's key: pubkey in its /v1/info.
         #[arg(long, value_name = "HEX")]

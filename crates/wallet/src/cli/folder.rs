@@ -1,6 +1,7 @@
 //! A wallet's folder on a real disk: making it, opening it, and noticing that it is a copy.
 
 use super::args::Line;
+use crate::wallet::Stamp;
 use crate::{Client, Error, GAP, Online, Origin, Seed, Settings, Wallet, files, random};
 use anyhow::{Context, Result, ensure};
 use bip39::Mnemonic;
@@ -23,8 +24,7 @@ impl Folder<'_> {
         ensure!(files::read::<Settings>(&*disk, "settings")?.is_none(), Error::Exists);
         let settings = self.prepare(&*disk, line, words)?;
         show()?;
-        Wallet::create(disk, &settings, random())?;
-        Ok(())
+        self.stamp_anew(&*disk, &mut Wallet::create(Arc::clone(&disk), &settings, random())?)
     }
 
     /// Makes a wallet from its words. If they have made this one already, it carries on with its scan, or scans again.
@@ -32,8 +32,7 @@ impl Folder<'_> {
         let disk = self.disk()?;
         let Some(settings) = files::read::<Settings>(&*disk, "settings")? else {
             let settings = self.prepare(&*disk, line, words)?;
-            Wallet::restore(disk, &settings, origin, gap, random())?;
-            return Ok(());
+            return self.stamp_anew(&*disk, &mut Wallet::restore(Arc::clone(&disk), &settings, origin, gap, random())?);
         };
         ensure!(settings.seed.0.0 == words.to_seed(""), Error::Exists);
         let mut wallet = Wallet::open(disk, random())?;
@@ -43,7 +42,7 @@ impl Folder<'_> {
 
     pub fn open(&self) -> Result<Online> {
         let (_, wallet, line) = self.open_wallet()?;
-        Ok(Online::new(wallet, Client::new(&line.urls, line.ca.as_deref())?, self.patience))
+        Ok(Online::new(wallet, Client::new(&line.urls, line.ca.as_deref())?, self.patience).for_one_command())
     }
 
     /// Replaces the wallet's gateways. It asks each of the new ones and none of the old, which may be gone.
@@ -67,14 +66,22 @@ impl Folder<'_> {
         let disk = self.disk()?;
         let line: Line = files::read(&*disk, "line")?.with_context(hint)?;
         let mut wallet = Wallet::open(Arc::clone(&disk), random())?;
-        let (stamp, recorded) = (self.stamp()?, files::read(&*disk, "stamp")?);
-        if recorded != Some(stamp) {
+        // Releases up to 0.3.0 kept the stamp of the file of gateways, in a file of its own.
+        let legacy = files::read(&*disk, "stamp")?.map(|changed_at| Stamp { file: "line.json".into(), changed_at });
+        let is_copy = match wallet.stamp().or(legacy.as_ref()) {
+            Some(recorded) => self.stamp(&recorded.file).ok().as_ref() != Some(recorded),
             // A folder of version 1 has no stamp, and is scanned anyway.
-            if recorded.is_some() || wallet.scan_gap().is_none() {
-                eprintln!("This folder may be an old copy, so its coins will be checked against the bank.");
-                wallet.rescan_copy(GAP)?;
-            }
-            files::write(&*disk, "stamp", &stamp)?;
+            None => wallet.scan_gap().is_none(),
+        };
+        if is_copy {
+            eprintln!("This folder may be an old copy, so its coins will be checked against the bank.");
+            wallet.rescan_copy(GAP)?;
+        }
+        self.stamp_anew(&*disk, &mut wallet)?;
+        if legacy.is_some() {
+            // A backup from before the upgrade must not match either.
+            self.write_line(&*disk, &line)?;
+            disk.remove("stamp.json")?;
         }
         Ok((disk, wallet, line))
     }
@@ -98,14 +105,26 @@ impl Folder<'_> {
 
     fn write_line(&self, disk: &dyn Disk, line: &Line) -> Result<()> {
         let ca = line.ca.as_ref().map(std::path::absolute).transpose()?;
-        files::write(disk, "line", &Line { ca, ..line.clone() })?;
-        Ok(files::write(disk, "stamp", &self.stamp()?)?)
+        Ok(files::write(disk, "line", &Line { ca, ..line.clone() })?)
     }
 
-    /// When the status of the file of gateways last changed. No tool that copies files can preserve that.
-    fn stamp(&self) -> Result<(i64, i64)> {
-        let file = self.path.join("line.json").metadata()?;
-        Ok((file.ctime(), file.ctime_nsec()))
+    /// Ties the state to a file that lasts until the next command, so that an older state is noticed even if it is put
+    /// back by a tool that skips unchanged files. Two names take turns, so that no crash makes a folder look like a copy.
+    fn stamp_anew(&self, disk: &dyn Disk, wallet: &mut Wallet) -> Result<()> {
+        let [new, old] = match wallet.stamp() {
+            Some(stamp) if stamp.file == "stamp-a" => ["stamp-b", "stamp-a"],
+            _ => ["stamp-a", "stamp-b"],
+        };
+        disk.create(new)?.sync()?;
+        disk.sync_names()?;
+        wallet.set_stamp(self.stamp(new)?)?;
+        disk.create(old)?;
+        Ok(())
+    }
+
+    fn stamp(&self, file: &str) -> Result<Stamp> {
+        let status = self.path.join(file).metadata()?;
+        Ok(Stamp { file: file.into(), changed_at: (status.ctime(), status.ctime_nsec()) })
     }
 }
 

@@ -8,7 +8,8 @@ mod session;
 
 pub use args::Args;
 
-use crate::{Evidence, Id, Invoice, Origin, Settings, files, find_invoice, find_token, random, read_text, words};
+use crate::{Evidence, Failure, Id, Invoice, Origin, Settings};
+use crate::{files, find_invoice, find_token, random, read_text, words};
 use anyhow::{Context, Result, ensure};
 use args::Command;
 use bip39::Mnemonic;
@@ -28,6 +29,16 @@ pub const EXIT_ALREADY_RECEIVED: u8 = 5;
 
 /// Does what the command line says.
 pub fn run(args: &Args) -> Result<ExitCode> {
+    match carry_out(args) {
+        Err(error) if matches!(error.downcast_ref(), Some(Failure::Unknown(_))) => {
+            eprintln!("{}", crate::secrets::hide(&format!("{error:#}")));
+            Ok(EXIT_NOT_KNOWN_YET.into())
+        }
+        result => result,
+    }
+}
+
+fn carry_out(args: &Args) -> Result<ExitCode> {
     let folder = Folder { path: &args.wallet, patience: args.patience };
     let session = || folder.open().map(Session::new);
     match &args.command {

@@ -10,10 +10,14 @@ use tallow_cashu::{Code, KeysetId, Point, Refusal, RestoreRequest, RestoreRespon
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Question {
     Swap(Swap),
-    /// About these coins. Their keyset is named if they share one.
+    /// About these coins, one keyset at a time. A query that names none may answer for a coin's twin: another coin with
+    /// the same secret.
     Status {
         coins: Vec<Coin>,
         receipts: bool,
+        /// The answers so far.
+        #[serde(skip)]
+        heard: BTreeMap<KeysetId, Vec<Option<Spent>>>,
     },
     Restore(Vec<Output>),
 }
@@ -52,6 +56,32 @@ impl Reply {
 }
 
 impl Question {
+    pub fn status(coins: Vec<Coin>, receipts: bool) -> Self {
+        Self::Status { coins, receipts, heard: BTreeMap::new() }
+    }
+
+    /// The one keyset that its next call is about, unless it is a swap.
+    pub fn subject(&self) -> Option<KeysetId> {
+        match self {
+            Self::Swap(_) => None,
+            Self::Status { coins, heard, .. } => coins.iter().map(|coin| coin.id).find(|id| !heard.contains_key(id)),
+            Self::Restore(_) => self.output_keyset(),
+        }
+    }
+
+    /// Returns the answer to the whole question, once that of its last call has come.
+    pub fn gather(&mut self, answer: Answer) -> Option<Answer> {
+        let subject = self.subject();
+        let (Self::Status { coins, heard, .. }, Answer::Status(states), Some(keyset)) = (self, &answer, subject) else {
+            return Some(answer);
+        };
+        heard.insert(keyset, states.iter().rev().cloned().collect());
+        coins.iter().all(|coin| heard.contains_key(&coin.id)).then(|| {
+            let mut heard = std::mem::take(heard);
+            Answer::Status(coins.iter().filter_map(|coin| heard.get_mut(&coin.id)?.pop()).collect())
+        })
+    }
+
     /// The bank no longer answers a swap of archived coins, so `archived` asks whether its outputs were signed instead.
     pub fn call(&self, archived: bool) -> Call {
         let restore =
@@ -60,11 +90,11 @@ impl Question {
             Self::Swap(swap) if archived => restore(&swap.outputs),
             Self::Swap(swap) => Call::Swap(swap.request()),
             Self::Restore(outputs) => restore(outputs),
-            Self::Status { coins, receipts } => Call::Status(StatusRequest {
-                ys: coins.iter().map(|coin| serial(&coin.secret)).collect(),
-                keyset: coins.first().map(|coin| coin.id).filter(|id| coins.iter().all(|coin| coin.id == *id)),
-                receipts: *receipts,
-            }),
+            Self::Status { coins, receipts, .. } => {
+                let keyset = self.subject();
+                let ys = coins.iter().filter(|coin| Some(coin.id) == keyset).map(|coin| serial(&coin.secret)).collect();
+                Call::Status(StatusRequest { ys, keyset, receipts: *receipts })
+            }
         }
     }
 
@@ -120,17 +150,16 @@ fn restored(outputs: &[Output], reply: RestoreResponse, keyset: &Keyset) -> Resu
 fn status(coins: &[Coin], states: Vec<Option<Spent>>, bank: &Point) -> Result<Reply, String> {
     let (mut unspent, mut receipts) = (Vec::new(), Vec::new());
     for (coin, state) in coins.iter().zip(states) {
-        // The same secret under another keyset is another coin.
-        let state = state.filter(|spent| spent.keyset.is_none_or(|keyset| keyset == coin.id));
+        let named =
+            state.iter().flat_map(|spent| spent.keyset.into_iter().chain(spent.receipt.as_ref().map(|it| it.id)));
+        if named.into_iter().any(|keyset| keyset != coin.id) {
+            return Err("the bank answered about another keyset".into());
+        }
         match state.map(|spent| spent.receipt) {
             None => unspent.push(coin.clone()),
             Some(None) => {}
             Some(Some(receipt)) if receipt.y == serial(&coin.secret) && is_signed(&receipt, bank) => {
-                if receipt.id == coin.id {
-                    receipts.push(SpentCoin { secret: coin.secret.clone(), receipt: *receipt });
-                } else {
-                    unspent.push(coin.clone());
-                }
+                receipts.push(SpentCoin { secret: coin.secret.clone(), receipt: *receipt });
             }
             Some(Some(_)) => return Err("a receipt from the bank does not verify".into()),
         }

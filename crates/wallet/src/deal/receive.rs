@@ -3,11 +3,11 @@
 use super::{Closing, Means, Move, Question, Reply};
 use crate::counters::Purpose;
 use crate::purse::{Leaks, Purse, value};
-use crate::{Error, Evidence, Id, Invoice, Lock, Output, Refused, Seed, Swap};
+use crate::{Error, Evidence, Id, Invoice, Lock, Output, Refused, Seed, SpentCoin, Swap};
 use serde::{Deserialize, Serialize};
 use tallow_cashu::lock::{Condition, Signers};
 use tallow_cashu::token::Coin;
-use tallow_cashu::{Code, Refusal};
+use tallow_cashu::{Code, Hex, Refusal};
 
 /// By how much two gateways' readings of the bank's time may differ.
 const TIME_SLACK_SECONDS: u64 = 5;
@@ -41,6 +41,18 @@ pub struct Receive {
     /// The token has cleared, and the user has not been told yet.
     #[serde(default)]
     pub is_unreported: bool,
+    /// The round in which the swap that cleared was first asked for.
+    #[serde(default)]
+    pub round: u64,
+    /// That swap put the money where the words may not find it.
+    #[serde(default)]
+    pub needs_second_swap: bool,
+    /// When the coins' locks open to this wallet. `None` if a release up to 0.3.0 took the token in, which took any.
+    #[serde(default)]
+    pub opens_at: Option<u64>,
+    /// What the look before the swap found.
+    #[serde(default)]
+    pub earlier_spends: Vec<SpentCoin>,
 }
 
 /// What a payee should know of a token that has cleared.
@@ -50,7 +62,8 @@ pub struct Received {
     pub invoice: Option<Invoice>,
     /// The invoice that it names, if this wallet has no record of that.
     pub unknown_invoice: Option<Id>,
-    /// Whether it was [acknowledged](crate::Wallet::acknowledge) before, so that it brings no new money.
+    /// Whether it was [acknowledged](crate::Wallet::acknowledge) before, so that it brings no new money. A copy of a
+    /// folder says so of every token that was under way when it was made, since the original may have gone on.
     pub is_repeat: bool,
     /// Present if its coins were not locked for as long as the invoice asked.
     pub short_lock: Option<ShortLock>,
@@ -107,8 +120,9 @@ impl Receive {
         self.own_invoice().filter(|_| !self.is_redirected)
     }
 
-    pub fn is_locked_to(&self, lock: &Lock) -> bool {
-        self.coins.iter().all(|coin| locktime(coin, lock).is_some())
+    /// Whether the bank has yet to give a final answer to a swap of the coins.
+    pub fn is_undecided(&self) -> bool {
+        self.closing.is_none() && self.refusal.is_none()
     }
 
     /// Whether a deal was refused because its swap repeated that of another copy of the wallet.
@@ -121,7 +135,7 @@ impl Receive {
             return Ok(Move::Close(closing));
         }
         if self.look_first || self.refusal.is_some() {
-            return Ok(Move::Ask(Question::Status { coins: self.coins.clone(), receipts: true }));
+            return Ok(Move::Ask(Question::status(self.coins.clone(), true)));
         }
         let outputs = match self.invoice.as_ref().filter(|_| !self.is_redirected) {
             // A past payee may know these outputs, and only the end of the scan has their coins moved.
@@ -129,31 +143,35 @@ impl Receive {
             Some((_, outputs)) => outputs.clone(),
             None => means.split(means.purse.net(&self.coins)?, Purpose::Contested)?,
         };
-        Ok(Move::Ask(Question::Swap(self.swap(means.seed, outputs)?)))
+        Ok(Move::Ask(Question::Swap(self.swap(means.seed, means.purse, outputs)?)))
     }
 
     pub fn look_again(&mut self) {
         self.look_first = self.refusal.is_none();
     }
 
-    /// Fails if the wallet's keys can never open the coins.
-    pub fn check_locks(&self, seed: &Seed) -> Result<(), Error> {
-        self.swap(seed, Vec::new()).map(drop)
+    /// Whether the coins come back to this wallet by the refund key of a payment of their value.
+    pub fn is_own_refund(&self, seed: &Seed, purse: &Purse) -> bool {
+        let Some((id, net)) = self.named.zip(purse.net(&self.coins).ok()) else { return false };
+        let own = seed.refund_keys(id, net).map(|key| Signers::one(Hex(key.public())));
+        self.coins.iter().all(|coin| matches!(Condition::parse(&coin.secret), Ok(Some(it)) if own.contains(&it.refund)))
     }
 
-    fn swap(&self, seed: &Seed, outputs: Vec<Output>) -> Result<Swap, Error> {
-        let keys = self.named.into_iter().flat_map(|id| [seed.payee_key(id), seed.refund_key(id)]);
-        let keys: Vec<_> = keys.chain([seed.identity()]).collect();
+    /// Fails if the wallet's keys can never open the coins.
+    pub fn swap(&self, seed: &Seed, purse: &Purse, outputs: Vec<Output>) -> Result<Swap, Error> {
+        let net = purse.net(&self.coins)?;
+        let keys = self.named.into_iter().flat_map(|id| [seed.payee_keys(id, net), seed.refund_keys(id, net)]);
+        let keys: Vec<_> = keys.flatten().chain([seed.identity()]).collect();
         Ok(Swap::unlocking(&self.coins, outputs, &keys.iter().collect::<Vec<_>>())?)
     }
 
     pub fn hear(&mut self, reply: Reply, purse: &mut Purse) {
-        let invoice = self.invoice.as_ref().map(|(invoice, _)| Box::new(invoice.clone()));
+        let invoice = self.invoice.as_ref().map(|(invoice, _)| invoice);
         match reply {
             // The lost copy may have written another invoice on these outputs, so the token cannot count for this one.
             Reply::Swapped(coins) if self.was_spent && invoice.is_some() => {
                 let refusal = Refusal::new(Code::AlreadySpent, RECEIVED_BY_A_COPY);
-                let evidence = Evidence { invoice, coins: Vec::new() };
+                let evidence = Evidence::new(invoice, Vec::new());
                 self.closing = Some(Closing::Refused { refusal: refusal.into(), evidence });
                 purse.add(coins);
             }
@@ -166,13 +184,14 @@ impl Receive {
             Reply::Refused { refusal, .. } if refusal.is(Code::KeysetInactive) => self.is_redirected = true,
             Reply::Refused { refusal, .. } if refusal.is(Code::AlreadySpent) => self.refusal = Some(refusal),
             Reply::Refused { refusal, .. } => {
-                self.closing = Some(Closing::Refused { refusal, evidence: Evidence { invoice, coins: Vec::new() } });
+                self.closing = Some(Closing::Refused { refusal, evidence: Evidence::new(invoice, Vec::new()) });
             }
-            Reply::Status { unspent, .. } if self.look_first => {
+            Reply::Status { unspent, receipts } if self.look_first => {
+                self.earlier_spends = receipts;
                 (self.look_first, self.was_spent) = (false, unspent.len() < self.coins.len());
             }
             Reply::Status { receipts, .. } => {
-                let evidence = Evidence { invoice, coins: receipts };
+                let evidence = Evidence::new(invoice, receipts);
                 self.closing = self.refusal.take().map(|refusal| Closing::Refused { refusal, evidence });
             }
             Reply::Restored { .. } => unreachable!("a reply is checked against the question that was asked"),

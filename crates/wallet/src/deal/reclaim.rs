@@ -40,7 +40,7 @@ impl Reclaim {
     /// `None` once there is nothing more to try. `keys` open the coins' locks.
     pub fn plan(&self, means: &mut Means, purpose: Purpose, keys: &[&SecretKey]) -> Result<Option<Question>, Error> {
         if self.look_first {
-            return Ok(Some(Question::Status { coins: self.coins.clone(), receipts: true }));
+            return Ok(Some(Question::status(self.coins.clone(), true)));
         }
         if self.coins.is_empty() || self.refusal.is_some() {
             return Ok(None);

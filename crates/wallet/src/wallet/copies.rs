@@ -2,7 +2,7 @@
 
 use super::Wallet;
 use crate::deal::{Deal, Receive, Task};
-use crate::{Closing, Error, Evidence, Id, Invoice, Output, Received, serial};
+use crate::{Closing, Error, Evidence, Id, Invoice, Output, Received, SpentCoin, serial};
 use tallow_cashu::{Code, Denomination, SpendId, side_digest};
 
 /// How many of the latest counters that scans have found are searched, since anybody can hand in a spent token.
@@ -34,22 +34,22 @@ impl Wallet {
         let mut received = Received { is_repeat: true, short_lock: None, ..receive.received() };
         if let Some(invoice) = received.invoice.take() {
             let has_its_outputs = Receive::is_repeat_of_a_copy(&refusal) && !receive.is_redirected;
-            received.invoice = self.was_paid_by(&invoice, &receive, has_its_outputs)?.then_some(invoice);
+            let receipts = if is_whole { evidence.coins } else { receive.earlier_spends };
+            received.invoice = self.was_paid_by(&invoice, receipts, has_its_outputs)?.then_some(invoice);
         }
         Ok(Some((amount, received)))
     }
 
     /// A wallet that was rolled back unawares writes new invoices on the outputs of paid ones, and a memo can be changed.
-    /// So outputs name an invoice only if that is older than the copy. A lock always does.
-    fn was_paid_by(&self, invoice: &Invoice, receive: &Receive, has_its_outputs: bool) -> Result<bool, Error> {
+    /// So outputs name an invoice only if that is older than the copy. The signature of its key always does.
+    fn was_paid_by(&self, invoice: &Invoice, receipts: Vec<SpentCoin>, has_its_outputs: bool) -> Result<bool, Error> {
         let is_older = self.written(invoice.id())?.is_some_and(|written| written.serial < self.state.copied_at);
-        Ok(has_its_outputs && is_older || invoice.lock.as_ref().is_some_and(|lock| receive.is_locked_to(lock)))
+        Ok(has_its_outputs && is_older || Evidence::new(Some(invoice), receipts).is_signed_by_payee())
     }
 
     /// Whether the spend in the receipts bought `amount` in outputs that a scan has found, or had this wallet's signature.
     fn went_to_own_outputs(&self, evidence: &Evidence, amount: u64) -> bool {
-        let finding = evidence.finding();
-        if finding.to_payee > 0 && finding.to_payer + finding.to_other == 0 {
+        if evidence.finding().by_invoice || evidence.is_signed_by_payee() {
             return true;
         }
         let Some(receipt) = evidence.coins.first().map(|coin| &coin.receipt) else { return false };

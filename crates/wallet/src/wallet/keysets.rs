@@ -1,8 +1,10 @@
 //! What a wallet learns of the bank before it takes orders: the keysets, their keys, and the time.
 
 use super::Wallet;
+use super::state::State;
 use crate::purse::Entry;
-use crate::{Error, Keyset, KeysetInfo, files};
+use crate::{Error, Evidence, Keyset, KeysetInfo, files};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use tallow_cashu::KeysetId;
 
@@ -14,7 +16,43 @@ impl Wallet {
     }
 
     pub(super) fn unfetched(&self) -> impl Iterator<Item = &KeysetInfo> {
-        self.listing.iter().flatten().filter(|info| !self.state.purse.keysets.contains_key(&info.id))
+        let is_unfetched = |id| !self.state.purse.keysets.contains_key(&id) || self.lost_keys.contains(&id);
+        self.listing.iter().flatten().filter(move |info| is_unfetched(info.id))
+    }
+
+    /// What to say of a token or an invoice whose keyset is not listed. `error` is certain only if the list is.
+    pub(super) fn unlisted(&mut self, error: Error) -> Error {
+        if !self.is_informed() {
+            return Error::NotReady;
+        }
+        self.look_for_new_keysets();
+        if self.is_time_old { Error::NotReady } else { error }
+    }
+
+    pub(super) fn note_lost_keys(&mut self) -> Result<(), Error> {
+        for (id, _) in self.state.purse.keysets.iter().filter(|(_, entry)| !entry.is_gone()) {
+            if !files::exists(&*self.disk, &format!("keyset-{id}"))? {
+                self.lost_keys.insert(*id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the latest list of keysets had this one.
+    pub(crate) fn has_seen_listed(&self, id: KeysetId) -> bool {
+        self.state.purse.keysets.get(&id).is_some_and(|entry| entry.listed)
+    }
+
+    /// Gives evidence about a locked invoice the keysets that charged its coins a fee.
+    pub(super) fn prove_fees(&self, evidence: &mut Evidence) -> Result<(), Error> {
+        let is_locked = evidence.invoice.as_ref().is_some_and(|invoice| invoice.lock.is_some());
+        let charges = |id: &KeysetId| self.state.purse.keysets.get(id).is_some_and(|it| it.info.input_fee_ppk > 0);
+        let ids: BTreeSet<_> =
+            evidence.coins.iter().map(|it| it.receipt.id).filter(|id| is_locked && charges(id)).collect();
+        for id in ids {
+            evidence.keysets.extend(files::read::<Keyset>(&*self.disk, &format!("keyset-{id}"))?);
+        }
+        Ok(())
     }
 
     pub(crate) fn is_informed(&self) -> bool {
@@ -28,6 +66,9 @@ impl Wallet {
         for (id, entry) in keysets.iter_mut() {
             let listed = listing.iter().find(|info| info.id == *id);
             entry.listed = listed.is_some();
+            if entry.listed && std::mem::take(&mut entry.disowned) {
+                entry.expired = false;
+            }
             entry.info.active = listed.is_some_and(|info| info.active);
             entry.info.frozen = listed.is_some_and(|info| info.frozen);
             entry.expired |= listed.is_some_and(|info| info.expired);
@@ -44,14 +85,17 @@ impl Wallet {
         let KeysetInfo { active, frozen, expired, .. } = *listed;
         let entry = Entry::new(KeysetInfo { active, frozen, expired, ..keyset.info.clone() });
         files::write(&*self.disk, &format!("keyset-{}", entry.info.id), &keyset)?;
-        self.state.purse.keysets.insert(entry.info.id, entry);
+        self.lost_keys.remove(&entry.info.id);
+        self.state.purse.keysets.entry(entry.info.id).or_insert(entry);
         self.unsaved = true;
         Ok(None)
     }
 
-    /// A wallet that slept until a keyset was archived never saw it listed as expired.
+    /// A wallet that slept until a keyset was archived never saw it listed as expired, and may have a question about it.
     pub(super) fn note_archived(&mut self, time: u64) {
-        self.state.purse.keysets.values_mut().for_each(|entry| entry.expired |= entry.is_archived(time));
+        let State { purse, deals, .. } = &mut self.state;
+        purse.keysets.values_mut().for_each(|entry| entry.expired |= entry.is_archived(time));
+        deals.values_mut().for_each(|deal| self.unsaved |= deal.drop_unanswerable(purse, time));
     }
 
     pub(super) fn keyset(&mut self, id: KeysetId) -> Result<Arc<Keyset>, Error> {

@@ -2,14 +2,17 @@
 
 use super::{Wallet, check_amount, check_lock};
 use crate::deal::{Deal, Payment, Task};
-use crate::{Error, Evidence, Id, Invoice};
+use crate::{Closing, Error, Evidence, Id, Invoice};
 
 impl Wallet {
-    /// The payment that this wallet has made for an invoice, if any.
+    /// The payment that this wallet has made for an invoice, if any. A [false start](Closing::is_false_start) is none.
     pub fn payment_for(&self, invoice: &Invoice) -> Result<Option<Id>, Error> {
         for id in [invoice.id()].into_iter().chain(invoice.legacy_id()) {
             let at_rest = self.at_rest(id)?;
             let Some(deal) = self.state.deals.get(&id).or(at_rest.as_ref()) else { continue };
+            if deal.closing.as_ref().is_some_and(Closing::is_false_start) {
+                continue;
+            }
             if matches!(&deal.task, Task::Pay(payment) if payment.invoice.as_ref() == Some(invoice)) {
                 return Ok(Some(id));
             } else if id == invoice.id() {
@@ -27,8 +30,7 @@ impl Wallet {
         let time = self.check_ready()?;
         check_lock(invoice.lock.as_ref().map(|lock| lock.seconds))?;
         if !self.state.purse.keysets.contains_key(&invoice.keyset) {
-            self.listing = None;
-            return Err(Error::Invoice("it is for another bank, or very old"));
+            return Err(self.unlisted(Error::Invoice("it is for another bank, or very old")));
         }
         self.start_payment(invoice.id(), Payment::new(invoice.amount, Some(invoice.clone())), time)
     }

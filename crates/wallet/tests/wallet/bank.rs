@@ -16,10 +16,12 @@ pub struct Bank {
     pub archived: usize,
     /// The index of a keyset that is frozen.
     pub frozen: Option<usize>,
+    /// Whether a locked secret can be spent once in each keyset, as up to 0.3.0.
+    pub allows_locked_twins: bool,
     fee_ppk: u64,
     receipts: schnorr::SecretKey,
     keysets: Vec<(Keyset, BTreeMap<u64, SigningKey>)>,
-    spent: BTreeMap<Point, Receipt>,
+    spent: BTreeMap<(KeysetId, Point), Receipt>,
     signed: BTreeMap<Point, BlindedMessage>,
 }
 
@@ -27,8 +29,9 @@ impl Bank {
     pub fn new(fee_ppk: u64) -> Self {
         let receipts = schnorr::SecretKey::new(&[1; 32]).expect("a scalar");
         let (spent, signed) = Default::default();
+        let (keysets, allows_locked_twins) = (Vec::new(), false);
         let mut bank =
-            Self { now: 1, archived: 0, frozen: None, fee_ppk, receipts, keysets: Vec::new(), spent, signed };
+            Self { now: 1, archived: 0, frozen: None, allows_locked_twins, fee_ppk, receipts, keysets, spent, signed };
         bank.rotate();
         bank
     }
@@ -51,7 +54,24 @@ impl Bank {
 
     pub fn issue(&mut self, amount: u64) -> Token {
         let keyset = &self.keysets[self.keysets.len() - 1].0;
-        let outputs = Output::split(keyset.info.id, amount, tallow_wallet::random);
+        self.token(&Output::split(keyset.info.id, amount, tallow_wallet::random))
+    }
+
+    /// A token of the newest keyset whose coins have these amounts and secrets, as anybody can buy.
+    pub fn issue_with(&self, coins: &[(u64, &str)]) -> Token {
+        let id = self.keysets[self.keysets.len() - 1].0.info.id;
+        let output = |&(amount, secret): &(u64, &str)| Output::new(id, amount, secret.into(), tallow_wallet::random());
+        self.token(&coins.iter().map(output).collect::<Vec<_>>())
+    }
+
+    /// Forgets the newest keyset, as a recovery can.
+    pub fn undo_rotation(&mut self) {
+        self.keysets.pop();
+        self.keysets.last_mut().expect("it has rotated").0.info.active = true;
+    }
+
+    fn token(&self, outputs: &[Output]) -> Token {
+        let keyset = &self.keysets[self.keysets.len() - 1].0;
         let coins =
             outputs.iter().map(|output| output.unblind(keyset, &self.sign(&output.message)).expect("a sound proof"));
         Token { mint: "bank".into(), unit: "sat".into(), memo: None, coins: coins.collect() }
@@ -64,6 +84,15 @@ impl Bank {
     }
 
     pub fn answer(&mut self, call: &Call) -> Outcome<Answer> {
+        let named = match call {
+            Call::Status(request) => request.keyset,
+            Call::Restore(request) => request.outputs.first().map(|output| output.id),
+            Call::Swap(request) => request.inputs.first().map(|input| input.id),
+            Call::Keysets | Call::Keys(_) | Call::Time => None,
+        };
+        if named.is_some_and(|id| self.keysets.iter().all(|(keyset, _)| keyset.info.id != id)) {
+            return Outcome::Refused(Refusal::new(Code::KeysetUnknown, "no").into());
+        }
         Outcome::Cleared(match call {
             Call::Keysets => {
                 let listed = |(index, (Keyset { info, .. }, _)): (usize, &(Keyset, _))| KeysetInfo {
@@ -78,7 +107,13 @@ impl Bank {
             Call::Swap(request) => return self.swap(request).map(Answer::Swap),
             Call::Status(request) => {
                 let spent = |receipt: &Receipt| Spent { receipt: Some(Box::new(receipt.clone())), ..Spent::default() };
-                Answer::Status(request.ys.iter().map(|y| self.spent.get(y).map(spent)).collect())
+                let ids = self.keysets.iter().rev().map(|(keyset, _)| keyset.info.id);
+                let ids = ids.filter(|id| request.keyset.is_none_or(|named| named == *id));
+                let newest = |y: &Point| ids.clone().find_map(|id| self.spent.get(&(id, *y)));
+                Answer::Status(request.ys.iter().map(|y| newest(y).map(spent)).collect())
+            }
+            Call::Restore(_) if named.is_some_and(|id| self.index(id) < self.archived) => {
+                return Outcome::Unknown("too old to tell".into());
             }
             Call::Restore(request) => {
                 let outputs: Vec<_> =
@@ -100,7 +135,7 @@ impl Bank {
             &side_digest(inputs.iter().zip(&ys).map(|(input, y)| (input.id, input.amount, *y))),
             &side_digest(outputs.iter().map(|output| (output.id, output.amount, output.b))),
         );
-        if self.spent.get(&ys[0]).is_none_or(|receipt| receipt.spent_by != spend.spent_by(&ys[0])) {
+        if self.spent.get(&(inputs[0].id, ys[0])).is_none_or(|receipt| receipt.spent_by != spend.spent_by(&ys[0])) {
             if let Some(code) = self.objection(request, &ys) {
                 return Outcome::Refused(Refusal::new(code, "no").into());
             }
@@ -117,7 +152,7 @@ impl Bank {
                 let mut receipt =
                     Receipt { id: input.id, amount: input.amount, y, spent_by, witness, signature: Hex([0; 64]) };
                 receipt.signature = Hex(self.receipts.sign(&receipt.digest().0));
-                self.spent.insert(y, receipt);
+                self.spent.insert((input.id, y), receipt);
             }
             self.signed.extend(outputs.iter().map(|output| (output.b, *output)));
         }
@@ -134,8 +169,12 @@ impl Bank {
         };
         let owed =
             outputs.iter().map(|output| output.amount).sum::<u64>() + fee(inputs.iter().map(|_| self.fee_ppk)) as u64;
+        let is_twin = |(input, y): (&tallow_cashu::Proof, &Point)| {
+            lock::is_condition(&input.secret) && self.spent.keys().any(|(_, spent)| spent == y)
+        };
         let objections = [
-            (ys.iter().any(|y| self.spent.contains_key(y)), Code::AlreadySpent),
+            (inputs.iter().zip(ys).any(|(input, y)| self.spent.contains_key(&(input.id, *y))), Code::AlreadySpent),
+            (!self.allows_locked_twins && inputs.iter().zip(ys).any(is_twin), Code::ProofInvalid),
             (outputs.iter().any(|output| self.signed.contains_key(&output.b)), Code::AlreadySigned),
             (inputs.iter().any(|input| info(input.id).final_expiry < Some(self.now)), Code::KeysetExpired),
             (outputs.iter().any(|output| !info(output.id).active), Code::KeysetInactive),

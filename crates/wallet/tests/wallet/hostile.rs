@@ -60,7 +60,7 @@ fn a_copy_with_an_oversized_witness_does_not_block_the_true_token() {
     let (mut bank, _, mut payee, _, token) = paid(None);
     let mut copy = token.clone();
     copy.coins[0].witness = Some("x".repeat(1025));
-    assert!(is_refused(&payee.receive(&mut bank, &copy).unwrap(), Code::Malformed));
+    assert!(matches!(payee.receive(&mut bank, &copy), Err(Error::Coins(_))));
     assert_eq!(payee.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 21 });
 }
 

@@ -105,9 +105,8 @@ fn a_gateway_that_is_cut_off_is_enough_to_write_an_invoice() {
     payee.wallet.invoice(21, None, Some(600)).unwrap();
 }
 
+/// seed-1
 #[test]
-#[ignore = "known bug: seed-1"]
-#[should_panic(expected = "the refund opens only as the coins expire")]
 fn a_lock_leaves_its_payer_time_to_take_the_coins_back() {
     let (mut bank, mut payer, mut payee) = world(0);
     let expiry = bank.now + LIFE;

@@ -3,12 +3,15 @@
 #![cfg(test)]
 
 mod bank;
+mod copies;
 mod expiry;
 mod hostile;
 mod locks;
 mod repeats;
 mod restoring;
 mod selection;
+mod stuck;
+mod twins;
 
 use bank::{Bank, LIFE};
 use tallow_cashu::token::Token;

@@ -1,0 +1,281 @@
+//! When a command of `tallow wallet` ends, and with which status, on a link that fails in chosen ways.
+
+use crate::link;
+use crate::town::{Town, copy_folder};
+use crate::user::{PROGRAM, User};
+use std::fs;
+use std::process::Command;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use tallow_wallet::Client;
+
+type Reply = Option<(u16, Vec<u8>)>;
+type Rule = Box<dyn FnMut(&str) -> Reply + Send>;
+
+/// A wallet whose requests pass a rule, which may answer in the bank's place.
+struct Customer {
+    user: User,
+    rule: Arc<Mutex<Rule>>,
+}
+
+impl Customer {
+    fn new(town: &Town, name: &str) -> Self {
+        let rule: Arc<Mutex<Rule>> = Arc::new(Mutex::new(Box::new(|_| None)));
+        let (shared, user) = (Arc::clone(&rule), User::new(town.path(name)));
+        let url = link::proxy_with(&town.url, move |path| shared.lock().unwrap()(path));
+        fs::write(town.path(&format!("{name}.words")), user.init(&url)).unwrap();
+        Self { user, rule }
+    }
+
+    fn set(&self, rule: impl FnMut(&str) -> Reply + Send + 'static) {
+        *self.rule.lock().unwrap() = Box::new(rule);
+    }
+
+    /// Loses the requests for a path whose numbers, from 0, are in a range.
+    fn lose(&self, lost: &'static str, numbers: std::ops::Range<usize>) {
+        let mut count = 0..;
+        self.set(move |path| (path == lost && numbers.contains(&count.next()?)).then(|| (503, Vec::new())));
+    }
+
+    fn status(&self, arguments: &[&str]) -> i32 {
+        self.user.once(&[arguments, &["--patience=1s"]].concat()).status
+    }
+
+    /// Receives more coins than a wallet keeps, so that its next command refreshes them.
+    fn crowd(&self, town: &Town) {
+        (0..5).for_each(|_| _ = self.user.ok(&["receive", &town.issue((1 << 52) - 1)]));
+    }
+}
+
+/// wallet-1
+#[test]
+fn balance_repeats_a_refresh_and_gives_0_only_once_it_is_done() {
+    let town = Town::start(&[]);
+    let ann = Customer::new(&town, "ann");
+    ann.crowd(&town);
+    ann.lose("/v1/swap", 0..usize::MAX);
+    assert_eq!(ann.status(&["balance"]), 4);
+    ann.lose("/v1/swap", 0..3);
+    assert_eq!(ann.user.ok(&["balance"]), format!("{} sat", 5 * ((1u64 << 52) - 1)));
+}
+
+/// wallet-known-4
+#[test]
+fn a_sale_gives_0_once_and_only_when_the_words_restore_it() {
+    let town = Town::start(&[]);
+    let (payer, shop) = (town.user("payer"), Customer::new(&town, "shop"));
+    (0..4).for_each(|_| _ = shop.user.ok(&["invoice", &((1u64 << 50) - 1).to_string()]));
+    let token = payer.ok(&["pay", &shop.user.ok(&["invoice", "21"])]);
+    shop.lose("/v1/swap", 1..usize::MAX);
+    assert_eq!([(); 2].map(|()| shop.status(&["receive", &token])), [4, 4]);
+    shop.set(|_| None);
+    assert_eq!([(); 2].map(|()| shop.user.once(&["receive", &token]).status), [0, 5]);
+    assert_eq!(town.restore("shop", &["--gap=300"]).out, "cleared: 21 sat");
+}
+
+/// wallet-3
+#[test]
+fn answers_that_go_round_in_a_circle_are_no_progress() {
+    let town = Town::start(&[]);
+    let ann = Customer::new(&town, "ann");
+    ann.user.ok(&["receive", &town.issue(100)]);
+    let mut count = 0..;
+    // A wallet that spins is let go in the end, so that the test fails and does not hang.
+    ann.set(move |path| {
+        (path == "/v1/swap" && count.next()? < 100).then(|| (400, br#"{"code":11001,"detail":""}"#.into()))
+    });
+    assert_eq!(ann.status(&["send", "21"]), 4);
+}
+
+/// wallet-7
+#[test]
+fn a_payment_that_meets_a_freeze_gives_4_and_then_its_token() {
+    let town = Town::start(&[]);
+    let (ann, invoice) = (Customer::new(&town, "ann"), town.user("shop").ok(&["invoice", "21"]));
+    ann.user.ok(&["receive", &town.issue(100)]);
+    ann.lose("/v1/checkstate", 0..usize::MAX);
+    assert_eq!(ann.status(&["pay", &invoice]), 4);
+    ann.set(|_| None);
+    let client = Client::new(std::slice::from_ref(&town.url), None).unwrap();
+    for (order, status) in [("freeze", 4), ("unfreeze", 0)] {
+        let done = Command::new(PROGRAM).args([order, "1", "--dir"]).arg(town.path("bank")).output().unwrap();
+        assert!(done.status.success(), "{done:?}");
+        while client.active_keyset().into_result().unwrap().info.frozen != (order == "freeze") {
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        assert_eq!(ann.user.once(&["pay", &invoice]).status, status);
+    }
+}
+
+/// wallet-8
+#[test]
+fn tokens_that_wait_do_not_lengthen_a_command_in_an_outage() {
+    let town = Town::start(&[]);
+    let (shop, silent) = (User::new(town.path("shop")), Arc::new(Mutex::new(None)));
+    let count = Arc::clone(&silent);
+    shop.init(&link::proxy_with(&town.url, move |path| {
+        (path == "/v1/checkstate").then_some(())?;
+        if count.lock().unwrap().as_mut().map(|count| *count += 1).is_some() {
+            std::thread::sleep(Duration::from_secs(12));
+        }
+        Some((503, Vec::new()))
+    }));
+    let receive = || shop.once(&["receive", &town.issue(1), "--patience=0s"]).status;
+    (0..5).for_each(|_| assert_eq!(receive(), 4));
+    *silent.lock().unwrap() = Some(0);
+    assert_eq!(receive(), 4);
+    assert!(silent.lock().unwrap().unwrap() <= 2, "it waited for every token");
+}
+
+/// reports-3
+#[test]
+fn a_swap_that_takes_longer_than_a_first_attempt_gets_a_longer_one() {
+    let town = Town::start(&[]);
+    let ann = Customer::new(&town, "ann");
+    ann.crowd(&town);
+    let slow = link::proxy_with(&town.url, |path| {
+        std::thread::sleep(Duration::from_secs(if path == "/v1/swap" { 11 } else { 0 }));
+        None
+    });
+    ann.user.ok(&["gateways", "--url", &slow]);
+    let began = Instant::now();
+    assert_eq!(ann.user.ok(&["balance", "--patience=2m"]).lines().count(), 1);
+    assert!(began.elapsed() > Duration::from_secs(11));
+}
+
+/// wallet-16
+#[test]
+fn a_wallet_leaves_a_gateway_that_answers_with_a_web_page() {
+    let town = Town::start(&[]);
+    for status in [200, 400] {
+        let page = link::proxy_with(&town.url, move |_| Some((status, b"<html>".into())));
+        let shop = User::new(town.path(&status.to_string()));
+        shop.init(&format!("{page},{}", town.url));
+        (0..8).for_each(|_| _ = shop.ok(&["invoice", "1", "--patience=10s"]));
+    }
+}
+
+/// wallet-10
+#[test]
+fn an_old_state_is_noticed_though_unchanged_files_were_left_alone() {
+    let town = Town::start(&[]);
+    let (shop, backup) = (town.user("shop"), User::new(town.path("backup")));
+    copy_folder(&shop, &backup);
+    shop.ok(&["receive", &town.issue(500)]);
+    for file in fs::read_dir(&backup.folder).unwrap().map(Result::unwrap) {
+        let (bytes, place) = (fs::read(file.path()).unwrap(), shop.folder.join(file.file_name()));
+        if fs::read(&place).ok().as_ref() != Some(&bytes) {
+            fs::write(place, bytes).unwrap();
+        }
+    }
+    assert_eq!(shop.ok(&["balance"]), "600 sat");
+}
+
+/// wallet-11
+#[test]
+fn a_copy_does_not_refuse_a_spent_token_before_its_scan_has_ended() {
+    let town = Town::start(&[]);
+    let (shop, copy, token) = (Customer::new(&town, "shop"), User::new(town.path("copy")), town.issue(34));
+    copy_folder(&shop.user, &copy);
+    shop.user.ok(&["receive", &token]);
+    shop.lose("/v1/restore", 0..usize::MAX);
+    assert_eq!(copy.once(&["receive", &token, "--patience=1s"]).status, 4);
+    shop.set(|_| None);
+    assert_eq!(copy.once(&["receive", &token]).status, 5);
+}
+
+/// clients-6
+#[test]
+fn a_damaged_copy_that_is_in_doubt_does_not_refuse_the_true_token() {
+    let town = Town::start(&[]);
+    let (shop, token) = (Customer::new(&town, "shop"), town.issue(3));
+    let mut damaged = tallow_wallet::find_token(&token).unwrap();
+    (damaged.coins[0].c, damaged.coins[0].dleq) = (damaged.coins[1].c, None);
+    shop.lose("/v1/swap", 0..usize::MAX);
+    assert_eq!(shop.status(&["receive", &damaged.to_string()]), 4);
+    shop.set(|_| None);
+    assert_eq!(shop.user.ok(&["receive", &token]), "cleared: 3 sat");
+}
+
+/// clients-5
+#[test]
+fn the_old_list_of_a_gateway_that_is_cut_off_turns_no_token_away() {
+    let town = Town::start(&[]);
+    let (shop, client) = (Customer::new(&town, "shop"), Client::new(std::slice::from_ref(&town.url), None).unwrap());
+    let old_list = client.attempt("/v1/keysets", None, Duration::MAX).unwrap();
+    town.rotate_seed();
+    let token = town.issue(21);
+    let cut_off = |mut requests: usize| {
+        let old_list = old_list.clone();
+        move |path: &str| {
+            requests = requests.checked_sub(usize::from(["/v1/keysets", "/v1/time"].contains(&path)))?;
+            match path {
+                "/v1/keysets" => Some(old_list.clone()),
+                "/v1/time" => Some((200, br#"{"time":1,"current":false}"#.into())),
+                _ => None,
+            }
+        }
+    };
+    shop.set(cut_off(usize::MAX));
+    assert_eq!(shop.status(&["receive", &token]), 4);
+    shop.set(cut_off(4));
+    assert_eq!(shop.user.ok(&["receive", &token]), "cleared: 21 sat");
+}
+
+/// clients-9
+#[test]
+fn a_scan_ends_behind_a_balancer_that_gives_every_third_request_to_a_gateway_that_is_cut_off() {
+    let town = Town::start(&[]);
+    let ann = Customer::new(&town, "ann");
+    let mut count = None;
+    ann.set(move |path| {
+        count = count.map(|count| count + 1).or((path == "/v1/restore").then_some(0));
+        (path == "/v1/restore" && count? % 3 == 0).then(|| std::thread::sleep(Duration::from_secs(3)))?;
+        Some((503, Vec::new()))
+    });
+    assert_eq!(ann.user.ok(&["rescan", "--gap=1"]), "cleared: 0 sat");
+}
+
+/// reports-2
+#[test]
+fn another_bank_at_the_wallets_url_gives_no_answer() {
+    let (town, other) = (Town::start(&[]), Town::start(&[]));
+    let shop = Customer::new(&town, "shop");
+    let (own, foreign) = (town.issue(64), other.issue(1000));
+    shop.lose("/v1/swap", 0..usize::MAX);
+    assert_eq!(shop.status(&["receive", &own]), 4);
+    let client = Client::new(std::slice::from_ref(&other.url), None).unwrap();
+    shop.set(move |path| match path {
+        "/v1/swap" | "/v1/checkstate" | "/v1/restore" => Some((400, br#"{"code":12001,"detail":""}"#.into())),
+        _ => client.attempt(path, None, Duration::MAX).ok(),
+    });
+    assert_eq!([&own, &foreign].map(|token| shop.status(&["receive", token])), [4, 4]);
+    shop.set(|_| None);
+    assert_eq!(shop.user.ok(&["receive", &own]), "cleared: 64 sat");
+    assert_eq!(shop.user.ok(&["rescan", "--gap=300"]), "cleared: 64 sat");
+}
+
+/// leads-9
+#[test]
+fn a_wallet_that_cannot_be_made_for_want_of_an_answer_gives_4() {
+    let town = Town::start(&[]);
+    let (words, url) = (town.path("words"), link::proxy_without(&town.url, "/v1/keysets"));
+    fs::write(&words, User::new(town.path("lost")).init(&town.url)).unwrap();
+    for command in [&["init"][..], &["restore", words.to_str().unwrap()]] {
+        let reply = User::new(town.path("new")).once(&[command, &["--url", &url, "--patience=0s"]].concat());
+        assert_eq!(reply.status, 4, "{reply:?}");
+    }
+}
+
+/// clients-1
+#[test]
+fn a_strangers_text_is_never_a_call_for_help() {
+    let folder = tempfile::tempdir().unwrap();
+    let shop = User::new(folder.path().into());
+    for text in ["-h", "--help", "-help", "-V", "--version"] {
+        for command in [&["receive"][..], &["pay"], &["settle"], &["verify"], &["invoice", "1", "--memo"]] {
+            assert_ne!(shop.once(&[command, &[text]].concat()).status, 0, "{command:?} {text}");
+        }
+    }
+    assert!(shop.ok(&["help", "receive"]).contains("--invoice"));
+}

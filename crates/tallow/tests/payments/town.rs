@@ -1,0 +1,62 @@
+//! A bank, and a folder for the wallets of its users.
+
+use crate::user::{PROGRAM, Reply, User, issue};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+use tallow::LocalBank;
+use tempfile::TempDir;
+
+pub struct Town {
+    pub bank: LocalBank,
+    pub url: String,
+    scratch: TempDir,
+}
+
+impl Town {
+    pub fn start(flags: &[&str]) -> Self {
+        let scratch = TempDir::new().unwrap();
+        std::fs::create_dir(scratch.path().join("bank")).unwrap();
+        let bank = LocalBank::start(Path::new(PROGRAM), &scratch.path().join("bank"), flags).unwrap();
+        Self { url: bank.cluster().unwrap().gateways.remove(0), bank, scratch }
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.scratch.path().join(name)
+    }
+
+    pub fn issue(&self, amount: u64) -> String {
+        issue(&self.path("bank"), amount)
+    }
+
+    /// A new wallet with 100 sat, whose words are in the file `NAME.words`.
+    pub fn user(&self, name: &str) -> User {
+        let user = User::new(self.path(name));
+        std::fs::write(self.path(&format!("{name}.words")), user.init(&self.url)).unwrap();
+        user.ok(&["receive", &self.issue(100)]);
+        user
+    }
+
+    /// Returns once the bank issues from a new seed.
+    pub fn rotate_seed(&self) {
+        let client = tallow_wallet::Client::new(std::slice::from_ref(&self.url), None).unwrap();
+        let active = || client.active_keyset().into_result().unwrap().info.id;
+        let (old, began) = (active(), Instant::now());
+        let rotated = Command::new(PROGRAM).args(["rotate", "seed", "--dir"]).arg(self.path("bank")).output().unwrap();
+        assert!(rotated.status.success(), "{rotated:?}");
+        while active() == old {
+            assert!(began.elapsed() < Duration::from_secs(60), "the bank has not moved to the new seed");
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    }
+
+    pub fn restore(&self, name: &str, more: &[&str]) -> Reply {
+        let words = self.path(&format!("{name}.words")).display().to_string();
+        User::new(self.path(&format!("{name}-restored")))
+            .once(&[&["restore", &words, "--url", &self.url], more].concat())
+    }
+}
+
+pub fn copy_folder(from: &User, to: &User) {
+    assert!(Command::new("cp").arg("-a").args([&from.folder, &to.folder]).status().unwrap().success());
+}

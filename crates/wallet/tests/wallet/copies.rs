@@ -1,0 +1,133 @@
+//! What a copy of a folder, or a restored wallet, may claim of a sale.
+
+use super::*;
+use tallow_cashu::lock::Condition;
+
+fn noticed_copy(bank: &mut Bank, disk: SimDisk) -> User {
+    User::start(bank, disk, |disk| {
+        let mut wallet = Wallet::open(disk.mount(), random())?;
+        wallet.rescan_copy(300).map(|()| wallet)
+    })
+}
+
+/// wallet-4
+#[test]
+fn a_copy_does_not_call_a_token_new_that_was_under_way_when_it_was_made() {
+    let (mut bank, _, mut lost, _, token) = paid(None);
+    let id = lost.wallet.receive(&token).unwrap();
+    lost.next_swap(&mut bank);
+    let in_flight = lost.copy_of_disk();
+    lost.work(&mut bank).unwrap();
+    let unreported = lost.copy_of_disk();
+    assert!(!lost.wallet.received(id).unwrap().unwrap().is_repeat);
+    for disk in [in_flight, unreported] {
+        let mut copy = noticed_copy(&mut bank, disk);
+        assert!(copy.wallet.received(id).unwrap().unwrap().is_repeat);
+        let later = copy.wallet.receive(&bank.issue(1)).unwrap();
+        copy.work(&mut bank).unwrap();
+        assert!(!copy.wallet.received(later).unwrap().unwrap().is_repeat);
+    }
+}
+
+/// wallet-6
+#[test]
+fn a_lock_names_an_invoice_only_if_its_key_signed() {
+    let (mut bank, _, mut lost) = world(0);
+    let [paid, unpaid] = [(); 2].map(|()| lost.wallet.invoice(64, None, Some(600)).unwrap());
+    let disk = lost.copy_of_disk();
+    let open_to_all = Condition { locktime: Some(0), ..Condition::to_key(unpaid.lock.as_ref().unwrap().key) };
+    let token = bank.issue_with(&[(64, &open_to_all.to_secret(&random()).unwrap())]);
+    let id = lost.wallet.receive_for(&token, paid.id()).unwrap();
+    assert_eq!(closed(lost.finish(&mut bank, id).unwrap()), Closing::Cleared { amount: 64 });
+
+    let mut copy = noticed_copy(&mut bank, disk);
+    let credited = [&paid, &unpaid].map(|invoice| {
+        let id = copy.wallet.receive_for(&token, invoice.id()).unwrap();
+        copy.work(&mut bank).unwrap();
+        copy.wallet.received_by_copy(id).unwrap().unwrap().1.invoice
+    });
+    assert_eq!(credited, [Some(paid), None]);
+}
+
+/// wallet-11
+#[test]
+fn a_token_that_paid_an_invoice_is_a_repeat_without_it() {
+    let (mut bank, _, mut shop) = world(0);
+    let (invoice, token) = (shop.wallet.invoice(21, None, None).unwrap(), bank.issue(21));
+    let id = shop.wallet.receive_for(&token, invoice.id()).unwrap();
+    shop.work(&mut bank).unwrap();
+    shop.wallet.acknowledge(id).unwrap();
+    for memo in [None, Some(format!("invoice {}", Hex([7; 12])))] {
+        let again = shop.wallet.receive(&Token { memo, ..token.clone() }).unwrap();
+        shop.work(&mut bank).unwrap();
+        let received = shop.wallet.received(again).unwrap().unwrap();
+        assert_eq!((received.is_repeat, received.invoice.as_ref()), (true, Some(&invoice)));
+    }
+}
+
+/// wallet-18
+#[test]
+fn a_snapshot_finds_a_sale_however_many_invoices_go_unpaid_afterwards() {
+    let (mut bank, _, mut lost) = world(0);
+    let mut snapshot = lost.copy(&mut bank);
+    lost.fund(&mut bank, 500);
+    for _ in 0..4 {
+        (0..24).for_each(|_| _ = snapshot.wallet.invoice(255, None, None).unwrap());
+        snapshot.fund(&mut bank, 1);
+        snapshot.catch_up(&mut bank);
+    }
+    bank.now += 1;
+    bank.rotate();
+    snapshot.catch_up(&mut bank);
+    assert_eq!(snapshot.available(), 504);
+}
+
+/// wallet-19
+#[test]
+fn a_restored_shop_does_not_collect_on_the_outputs_of_a_lost_invoice() {
+    let (mut bank, mut payer, mut lost) = world(0);
+    let [unpaid, paid] = [(); 2].map(|()| lost.wallet.invoice(64, None, Some(600)).unwrap());
+    let token = payer.pay(&mut bank, &paid).unwrap();
+    User::restore(&mut bank, 2, Origin::Current, 300).receive(&mut bank, &token).unwrap();
+    let mut shown = evidence(payer.settle(&mut bank, paid.id()).unwrap());
+    assert_eq!(shown.verify(&bank.key()).unwrap().to_payee, 64);
+    shown.invoice = Some(Box::new(unpaid));
+    assert_eq!(shown.verify(&bank.key()), Ok(Finding { to_other: 64, ..Finding::default() }));
+}
+
+/// A shop that has cleared a token for an invoice with random outputs, and has yet to send the second swap.
+fn between_two_swaps(fee_ppk: u64, amount: u64) -> (Bank, User, Id) {
+    let (mut bank, mut payer, mut shop) = world(fee_ppk);
+    (0..40).for_each(|_| _ = shop.wallet.invoice(31, None, None).unwrap());
+    let token = payer.pay(&mut bank, &shop.wallet.invoice(amount, None, None).unwrap()).unwrap();
+    let id = shop.wallet.receive(&token).unwrap();
+    let swap = shop.next_swap(&mut bank);
+    shop.wallet.handle(swap.ticket, bank.answer(&swap.call), bank.now).unwrap();
+    (bank, shop, id)
+}
+
+/// wallet-known-4
+#[test]
+fn a_sale_waits_for_its_second_swap_only_while_that_can_be_made() {
+    let (mut bank, mut shop, id) = between_two_swaps(0, 500);
+    assert!(shop.wallet.awaits_second_swap(id).unwrap());
+    bank.frozen = Some(0);
+    shop.restart(&mut bank);
+    assert!(!shop.wallet.awaits_second_swap(id).unwrap() && shop.wallet.awaits_thaw());
+    bank.frozen = None;
+    shop.restart(&mut bank);
+    assert!(!shop.wallet.awaits_second_swap(id).unwrap() && !shop.wallet.awaits_thaw());
+    assert_eq!(User::restore(&mut bank, 2, Origin::Current, 300).available(), 500);
+
+    let (_, shop, dust) = between_two_swaps(1000, 1);
+    assert!(!shop.wallet.awaits_second_swap(dust).unwrap());
+}
+
+#[test]
+#[ignore = "known bug: wallet-known-4"]
+#[should_panic(expected = "the words did not restore the sale")]
+fn the_words_restore_a_sale_from_its_first_swap() {
+    let (mut bank, ..) = between_two_swaps(0, 500);
+    let found = User::restore(&mut bank, 2, Origin::Current, GAP).available();
+    assert!(found == 500, "the words did not restore the sale");
+}

@@ -1,0 +1,245 @@
+//! What could stop a wallet for good, and folders that earlier releases left so.
+
+use super::*;
+use serde_json::{Value, json};
+use tallow_cashu::lock::Condition;
+use tallow_cashu::{Refusal, token::Coin};
+use tallow_wallet::Swap;
+
+const FAR_OFF: u64 = 7_258_118_400;
+
+fn edit_state(user: &User, edit: impl FnOnce(&mut Value)) {
+    let disk = user.disk.mount();
+    let mut file: Value = serde_json::from_slice(&disk.open("state.json").unwrap().read_all().unwrap()).unwrap();
+    edit(&mut file["content"]);
+    disk.replace("state.json", file.to_string().as_bytes()).unwrap();
+}
+
+fn remove_files(user: &User, prefix: &str) {
+    let disk = user.disk.mount();
+    disk.list().unwrap().iter().filter(|name| name.starts_with(prefix)).for_each(|name| disk.remove(name).unwrap());
+    disk.sync_names().unwrap();
+}
+
+/// Answers all but restores, until those are as small as they get.
+fn lose_restores(user: &mut User, bank: &mut Bank) {
+    for _ in 0..10 {
+        for Request { ticket, call } in user.wallet.requests().unwrap() {
+            let outcome =
+                if let Call::Restore(_) = call { Outcome::Unknown("lost".into()) } else { bank.answer(&call) };
+            user.wallet.handle(ticket, outcome, bank.now).unwrap();
+        }
+        _ = user.wallet.refresh();
+    }
+}
+
+/// A bank late in the life of its first keyset, and a user with 7 in the second.
+fn late_world() -> (Bank, User) {
+    let mut bank = Bank::new(0);
+    bank.now = LIFE * 9 / 10;
+    bank.rotate();
+    let mut user = User::create(&mut bank, 1);
+    user.fund(&mut bank, 7);
+    (bank, user)
+}
+
+fn locked_to_a_stranger(bank: &Bank, amount: u64) -> Token {
+    let key = Hex(tallow_curve::schnorr::SecretKey::new(&[9; 32]).unwrap().public());
+    let condition = Condition { locktime: Some(FAR_OFF), ..Condition::to_key(key) };
+    bank.issue_with(&[(amount, &condition.to_secret(&random()).unwrap())])
+}
+
+fn oversized(bank: &mut Bank, count: usize, secret: &str) -> Token {
+    let token = bank.issue(1);
+    let coin = |number| Coin { secret: format!("{number}{secret}"), dleq: None, ..token.coins[0].clone() };
+    Token { coins: (0..count).map(coin).collect(), ..token.clone() }
+}
+
+/// wallet-12, reports-1
+#[test]
+fn a_scan_passes_over_a_keyset_that_is_archived_while_it_asks() {
+    let (mut bank, mut user) = late_world();
+    user.wallet.rescan(300).unwrap();
+    lose_restores(&mut user, &mut bank);
+    (bank.now, bank.archived) = (LIFE + 2, 1);
+    user.restart(&mut bank);
+    assert_eq!(user.wallet.scan_gap(), None);
+    user.send(&mut bank, 7);
+}
+
+/// leads-3
+#[test]
+fn a_probe_of_an_archived_keyset_holds_up_no_later_one() {
+    let (mut bank, mut lost) = late_world();
+    lose_restores(&mut lost, &mut bank);
+    (bank.now, bank.archived) = (LIFE + 2, 1);
+    let mut snapshot = lost.copy(&mut bank);
+    lost.fund(&mut bank, 500);
+    bank.rotate();
+    snapshot.catch_up(&mut bank);
+    assert_eq!(snapshot.available(), 507);
+}
+
+/// clients-10
+#[test]
+fn a_swap_ends_once_the_keyset_of_its_outputs_is_archived_too() {
+    let (mut bank, mut payer, _) = world(0);
+    let id = payer.wallet.send(21).unwrap();
+    payer.next_swap(&mut bank);
+    (bank.now, bank.archived) = (LIFE + 2, 1);
+    bank.rotate();
+    payer.restart(&mut bank);
+    assert!(matches!(closed(payer.finish(&mut bank, id).unwrap()), Closing::NotPaid { .. }));
+    assert_eq!((payer.wallet.balance().tied_up, payer.wallet.balance().expired), (0, 1000));
+}
+
+/// reports-2
+#[test]
+fn a_keyset_that_the_bank_does_not_know_stops_no_scan_and_no_payment() {
+    for scans_first in [true, false] {
+        let (mut bank, mut user, _) = world(0);
+        bank.now += 1;
+        bank.rotate();
+        user.restart(&mut bank);
+        user.fund(&mut bank, 1);
+        bank.undo_rotation();
+        bank.now += 1;
+        bank.rotate();
+        user.restart(&mut bank);
+        if scans_first {
+            user.wallet.rescan(300).unwrap();
+            user.work(&mut bank).unwrap();
+        }
+        user.send(&mut bank, 500);
+        assert_eq!((user.available(), user.wallet.balance().expired), (500, 1));
+    }
+}
+
+/// reports-2
+#[test]
+fn a_token_that_another_bank_refused_is_tried_again() {
+    let (mut bank, _, mut shop, _, token) = paid(None);
+    let id = shop.wallet.receive(&token).unwrap();
+    let swap = shop.next_swap(&mut bank);
+    let refusal = Outcome::Refused(Refusal::new(Code::KeysetUnknown, "no").into());
+    shop.wallet.handle(swap.ticket, refusal, bank.now).unwrap();
+    assert!(is_refused(&closed(shop.finish(&mut bank, id).unwrap()), Code::KeysetUnknown));
+    assert_eq!(shop.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 21 });
+}
+
+/// wallet-7
+#[test]
+fn an_invoice_whose_payment_a_freeze_stopped_is_paid_after_the_thaw() {
+    let (mut bank, mut payer, mut shop) = world(0);
+    let invoice = shop.wallet.invoice(21, None, None).unwrap();
+    payer.wallet.pay(&invoice).unwrap();
+    bank.frozen = Some(0);
+    payer.restart(&mut bank);
+    assert!(matches!(payer.wallet.pay(&invoice), Err(Error::Funds { .. })));
+    bank.frozen = None;
+    payer.restart(&mut bank);
+    let token = payer.pay(&mut bank, &invoice).unwrap();
+    assert_eq!(payer.pay(&mut bank, &invoice).unwrap(), token);
+    assert_eq!(shop.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 21 });
+}
+
+/// wallet-9, wallet-15
+#[test]
+fn a_token_that_the_bank_cannot_answer_for_is_not_kept() {
+    let (mut bank, _, mut shop) = world(0);
+    let (long, escaped) = ("x".repeat(5 << 20), "\u{1}".repeat(1000));
+    for token in [locked_to_a_stranger(&bank, 64), oversized(&mut bank, 1, &long), oversized(&mut bank, 1000, &escaped)]
+    {
+        assert!(matches!(shop.wallet.receive(&token), Err(Error::Coins(_))));
+        assert_eq!(shop.wallet.requests().unwrap(), []);
+    }
+}
+
+/// wallet-9, wallet-15, wallet-22
+#[test]
+fn such_tokens_that_an_earlier_release_kept_are_dropped_and_others_are_not() {
+    let (mut bank, mut payer, mut shop) = world(0);
+    let invoice = shop.wallet.invoice(64, None, None).unwrap();
+    bank.now += 1;
+    bank.rotate();
+    shop.restart(&mut bank);
+    let strangers = [locked_to_a_stranger(&bank, 64), oversized(&mut bank, 1, &"x".repeat(2000))];
+    let ids = [
+        shop.wallet.receive_for(&bank.issue(64), invoice.id()).unwrap(),
+        shop.wallet.receive(&bank.issue(1)).unwrap(),
+        shop.wallet.receive(&bank.issue(2)).unwrap(),
+    ];
+    while let Some(look) = shop.wallet.requests().unwrap().into_iter().find(|it| matches!(it.call, Call::Status(_))) {
+        shop.wallet.handle(look.ticket, bank.answer(&look.call), bank.now).unwrap();
+    }
+    edit_state(&shop, |state| {
+        for (place, id) in ids.iter().enumerate() {
+            let deal = &mut state["deals"][id.to_string()];
+            deal["task"]["Receive"].as_object_mut().unwrap().remove("opens_at");
+            if let Some(Token { coins, .. }) = strangers.get(place) {
+                deal["task"]["Receive"]["coins"] = json!(coins);
+                deal["task"]["Receive"]["is_redirected"] = json!(true);
+                deal["asked"][1]["Swap"]["inputs"] = json!(Swap::unlocking(coins, Vec::new(), &[]).unwrap().inputs);
+            }
+        }
+    });
+    shop.wallet = Wallet::open(shop.disk.mount(), random()).unwrap();
+    let time = shop.wallet.requests().unwrap().into_iter().find(|it| it.call == Call::Time).unwrap();
+    shop.wallet.handle(time.ticket, bank.answer(&time.call), bank.now).unwrap();
+    assert_eq!(ids.map(|id| shop.wallet.standing(id).unwrap()), [None, None, Some(Standing::Open)]);
+    shop.work(&mut bank).unwrap();
+    let honest = payer.pay(&mut bank, &invoice).unwrap();
+    assert_eq!(shop.receive(&mut bank, &honest).unwrap(), Closing::Cleared { amount: 64 });
+    assert_eq!(shop.available(), 66);
+}
+
+#[test]
+fn a_restored_payer_keeps_its_own_locked_token_until_the_lock_opens() {
+    let (mut bank, _, _, _, token) = paid(Some(60));
+    let mut restored = User::restore(&mut bank, 1, Origin::Current, 300);
+    let id = restored.wallet.receive(&token).unwrap();
+    restored.restart(&mut bank);
+    assert!(restored.wallet.is_up_to_date() && restored.wallet.standing(id).unwrap() == Some(Standing::Open));
+    bank.now += 61;
+    restored.restart(&mut bank);
+    assert_eq!(restored.available(), 1000);
+}
+
+/// wallet-17
+#[test]
+fn a_backup_that_lacks_a_payments_file_works_past_the_day_of_its_take_back() {
+    for is_noticed in [true, false] {
+        let (mut bank, mut payer, mut payee) = world(0);
+        let (id, token) = payer.send(&mut bank, 21);
+        payee.receive(&mut bank, &token).unwrap();
+        remove_files(&payer, &format!("deal-{id}"));
+        if is_noticed {
+            payer.wallet.rescan_copy(300).unwrap();
+        }
+        bank.now = 901;
+        bank.rotate();
+        payer.catch_up(&mut bank);
+        assert_eq!((payer.available(), payer.wallet.balance().unsettled.len()), (979, 0));
+    }
+}
+
+#[test]
+fn a_backup_that_lacks_a_keysets_file_fetches_it_again() {
+    let (mut bank, mut payer, _) = world(0);
+    let id = payer.wallet.send(21).unwrap();
+    payer.next_swap(&mut bank);
+    remove_files(&payer, "keyset-");
+    payer.restart(&mut bank);
+    assert!(matches!(payer.finish(&mut bank, id).unwrap(), Standing::Handed(_)));
+    assert_eq!(payer.available(), 979);
+}
+
+/// reports-3
+#[test]
+fn no_refresh_is_too_large_for_a_slow_line() {
+    let (mut bank, _, mut shop) = world(0);
+    (0..40).for_each(|_| shop.fund(&mut bank, 255));
+    shop.wallet.refresh().unwrap();
+    let Call::Swap(swap) = shop.next_swap(&mut bank).call else { unreachable!() };
+    assert_eq!(swap.inputs.len(), 256);
+}

@@ -1,0 +1,172 @@
+//! Coins that have the secret of another: of another keyset, or of another amount.
+
+use super::*;
+use tallow_cashu::lock::{Condition, Witness, secret_digest};
+use tallow_cashu::{StatusRequest, token::Coin};
+use tallow_wallet::{SpentCoin, Swap, serial};
+
+/// Spends a token to outputs that no wallet has.
+fn spend(bank: &mut Bank, coins: &[Coin]) -> Outcome<Answer> {
+    let amount = coins.iter().map(|coin| coin.amount).sum();
+    let swap = Swap::exchange(coins, bank.issue(1).coins[0].id, amount, random);
+    bank.answer(&Call::Swap(swap.request()))
+}
+
+/// Spends a coin of 1 with this secret, under a new keyset.
+fn spend_twin(bank: &mut Bank, secret: &str) {
+    bank.now += 1;
+    bank.rotate();
+    let twin = bank.issue_with(&[(1, secret)]);
+    assert!(matches!(spend(bank, &twin.coins), Outcome::Cleared(_)));
+}
+
+fn receipt(bank: &mut Bank, coin: &Coin) -> Option<SpentCoin> {
+    let request = StatusRequest { ys: vec![serial(&coin.secret)], keyset: Some(coin.id), receipts: true };
+    let Outcome::Cleared(Answer::Status(mut states)) = bank.answer(&Call::Status(request)) else { panic!() };
+    Some(SpentCoin { secret: coin.secret.clone(), receipt: *states.remove(0)?.receipt? })
+}
+
+/// A coin of 1 with the secret of a token's first coin, and with its memo.
+fn cheap_twin(bank: &mut Bank, token: &Token) -> Token {
+    bank.now += 1;
+    bank.rotate();
+    Token { memo: token.memo.clone(), ..bank.issue_with(&[(1, &token.coins[0].secret)]) }
+}
+
+/// wallet-2
+#[test]
+fn spent_twins_do_not_make_an_old_token_new_to_a_snapshot() {
+    let (mut bank, _, mut lost) = world(0);
+    let mut token = bank.issue(16);
+    bank.now += 1;
+    bank.rotate();
+    token.coins.extend(bank.issue(16).coins);
+    token.coins.iter().for_each(|coin| spend_twin(&mut bank, &coin.secret));
+    lost.restart(&mut bank);
+    let mut snapshot = lost.copy(&mut bank);
+    let [first, second] = [&mut lost, &mut snapshot].map(|shop| {
+        let invoice = shop.wallet.invoice(32, None, None).unwrap();
+        let id = shop.wallet.receive_for(&token, invoice.id()).unwrap();
+        closed(shop.finish(&mut bank, id).unwrap())
+    });
+    assert_eq!(first, Closing::Cleared { amount: 32 });
+    assert!(is_refused(&second, Code::AlreadySpent), "{second:?}");
+}
+
+/// wallet-3
+#[test]
+fn a_spent_twin_does_not_hide_that_a_coin_of_a_payment_is_spent() {
+    let (mut bank, mut lost, mut payee) = world(0);
+    let (_, token) = lost.send(&mut bank, 1);
+    bank.now += 1;
+    bank.rotate();
+    lost.restart(&mut bank);
+    lost.fund(&mut bank, 7);
+    let mut restored = User::restore(&mut bank, 1, Origin::Current, 300);
+    payee.receive(&mut bank, &token).unwrap();
+    spend_twin(&mut bank, &token.coins[0].secret);
+
+    let id = restored.wallet.send(21).unwrap();
+    for _ in 0..100 {
+        for request in restored.wallet.requests().unwrap() {
+            restored.wallet.handle(request.ticket, bank.answer(&request.call), bank.now).unwrap();
+        }
+    }
+    assert!(matches!(restored.wallet.standing(id).unwrap(), Some(Standing::Handed(_))));
+    assert_eq!(restored.available(), 1006 - 21);
+}
+
+/// wallet-13
+#[test]
+fn a_payee_that_has_forgotten_an_invoice_signs_only_for_its_amount() {
+    let (mut bank, _, _, _, token) = paid(Some(60));
+    let twin = cheap_twin(&mut bank, &token);
+    let mut restored = User::restore(&mut bank, 2, Origin::Current, 300);
+    assert!(matches!(restored.receive(&mut bank, &twin), Err(Error::Lock(_))));
+    assert_eq!(restored.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 21 });
+}
+
+/// wallet-14
+#[test]
+fn a_refund_key_signs_only_for_the_amount_of_its_payment() {
+    for is_restored in [false, true] {
+        let (mut bank, mut payer, mut payee) = world(0);
+        let token = payer.pay(&mut bank, &payee.wallet.invoice(64, None, Some(1)).unwrap()).unwrap();
+        bank.now += 5;
+        let twin = cheap_twin(&mut bank, &token);
+        if is_restored {
+            payer = User::restore(&mut bank, 1, Origin::Current, 300);
+        }
+        payer.restart(&mut bank);
+        assert!(matches!(payer.receive(&mut bank, &twin), Err(Error::Lock(_) | Error::Coins(_))));
+        assert_eq!(payer.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 64 });
+    }
+}
+
+/// wallet-5. A bank of 0.3.0 has given such receipts.
+#[test]
+fn a_signature_is_no_evidence_for_coins_that_are_worth_more_than_the_invoice() {
+    let (mut bank, mut payer, mut shop) = world(0);
+    bank.allows_locked_twins = true;
+    let invoice = shop.wallet.invoice(1, None, Some(60)).unwrap();
+    let token = payer.pay(&mut bank, &invoice).unwrap();
+    shop.receive(&mut bank, &token).unwrap();
+    let mut shown = evidence(payer.settle(&mut bank, invoice.id()).unwrap());
+
+    bank.now += 1;
+    bank.rotate();
+    let mut dear = bank.issue_with(&[(4096, &token.coins[0].secret)]).coins;
+    dear[0].witness = shown.coins[0].receipt.witness.clone();
+    assert!(matches!(spend(&mut bank, &dear), Outcome::Cleared(_)));
+    shown.coins = vec![receipt(&mut bank, &dear[0]).unwrap()];
+    assert_eq!(shown.verify(&bank.key()), Ok(Finding { to_other: 4096, ..Finding::default() }));
+}
+
+#[test]
+fn evidence_proves_the_fee_by_which_a_token_exceeds_its_invoice() {
+    let (mut bank, mut payer, mut shop) = world(700);
+    let invoice = shop.wallet.invoice(21, None, Some(60)).unwrap();
+    let token = payer.pay(&mut bank, &invoice).unwrap();
+    User::restore(&mut bank, 2, Origin::Current, 300).receive(&mut bank, &token).unwrap();
+    let mut shown = evidence(payer.settle(&mut bank, invoice.id()).unwrap());
+    assert_eq!(shown.verify(&bank.key()), Ok(Finding { to_payee: token.amount(), ..Finding::default() }));
+    shown.keysets[0].info.input_fee_ppk += 1;
+    assert_eq!(shown.verify(&bank.key()), Ok(Finding { to_other: token.amount(), ..Finding::default() }));
+}
+
+#[test]
+#[ignore = "known bug: twin-1"]
+#[should_panic(expected = "a twin killed the real coin")]
+fn a_cheap_twin_does_not_kill_a_coin_that_is_locked_to_the_lasting_key() {
+    let (mut bank, _, mut shop) = world(0);
+    let key = Hex(shop.wallet.settings().seed.identity().public());
+    let token = bank.issue_with(&[(4096, &Condition::to_key(key).to_secret(&random()).unwrap())]);
+    let twin = cheap_twin(&mut bank, &token);
+    shop.restart(&mut bank);
+    _ = shop.receive(&mut bank, &twin);
+    let closing = shop.receive(&mut bank, &token).unwrap();
+    assert!(closing == Closing::Cleared { amount: 4096 }, "a twin killed the real coin");
+}
+
+/// reports-6
+#[test]
+fn the_witness_that_a_coin_carries_is_used() {
+    use tallow_cashu::lock::Signers;
+    let (mut bank, _, mut shop) = world(0);
+    let other = tallow_curve::schnorr::SecretKey::new(&[9; 32]).unwrap();
+    let [own, theirs] = [shop.wallet.settings().seed.identity().public(), other.public()].map(Hex);
+    let preimage = "p".repeat(32);
+    let hashed = Condition::to_hash(secret_digest(&preimage), Signers::anyone());
+    for condition in [
+        Condition::to_key(theirs),
+        Condition { payee: Signers { keys: vec![own, theirs], needed: 2 }, ..Condition::to_key(own) },
+        hashed.clone().with_refund(900, own),
+        Condition { locktime: Some(900), ..hashed },
+    ] {
+        let secret = condition.to_secret(&random()).unwrap();
+        let mut token = bank.issue_with(&[(8, &secret)]);
+        let witness = Witness::new(&secret_digest(&secret), &[&other], condition.hash.map(|_| Hex([b'p'; 32])));
+        token.coins[0].witness = Some(witness.to_json());
+        assert_eq!(shop.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 8 });
+    }
+}

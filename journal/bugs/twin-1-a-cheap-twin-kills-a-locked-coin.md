@@ -1,0 +1,26 @@
+# twin-1: a cheap twin kills a locked coin (partly open)
+
+**Found by** reading the fix of [wallet-13](wallet-13-a-witness-opens-a-twin.md) (a model).
+
+**How it showed.** Once a locked secret is spent once in all, a payee who signs for a coin of 1 with the secret of a dear one leaves the dear one
+dead.
+
+**Cause.** A lock's signature covers only the secret. The wallet signed with the keys of whatever id a memo named, for any amount.
+
+**Fix.** An invoice's key and a payment's refund key are now derived from the amount too, and `receive` derives them from what the token is worth. So
+a token of another value meets no key, even in a wallet that has only its words. Checking the amount against the wallet's records was the first plan,
+and does nothing after a restore. The old keys are still tried, for locks that 0.3.0 made, and for those the records are checked if there are any.
+
+Evidence credits a signature only for coins that are worth no more than the invoice and the fee, which ends wallet-5 for receipts that a bank of 0.3.0
+has given. A third party does not know the fee, so evidence now carries the keysets that charged one, whose ids commit to it. Old receipts of
+wallet-14 are of exactly the token's coins, and nothing can tell them from true ones.
+
+The lasting key stays open to this, as every stock wallet's does. A token that is locked to it says nothing of what it should be worth. `SIG_ALL` does
+not help, since the secret is spent whatever was signed. The manual has the safe recipe.
+
+**Cost.** Evidence of a locked payment at a bank with a fee grows by about 5 kB, and a file from 0.3.0 must be written again. A wallet of 0.3.0 that
+is given the words cannot open new locks.
+
+**Test.** `a_payee_that_has_forgotten_an_invoice_signs_only_for_its_amount`, `a_refund_key_signs_only_for_the_amount_of_its_payment`,
+`a_signature_is_no_evidence_for_coins_that_are_worth_more_than_the_invoice`. Expected to fail:
+`a_cheap_twin_does_not_kill_a_coin_that_is_locked_to_the_lasting_key`.

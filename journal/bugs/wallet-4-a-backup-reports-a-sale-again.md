@@ -1,0 +1,20 @@
+# wallet-4: a backup reports a sale with 0 again
+
+**Found by** a tester of the wallet (a model).
+
+**How it showed.** A folder was backed up while a token's swap had no answer. The sale was reported, the backup was put back, and the same token gave
+0 again.
+
+**Cause.** The copy repeated the saved swap, and took the bank's answer to that retry for its own first.
+
+**Fix.** A token's deal records the round of the swap that cleared. One from before the copy was noticed is a repeat, whether it was in flight or only
+unreported.
+
+The rule does not apply after a plain `rescan`, or a scan that the wallet began by itself. Neither proves a copy, and both would then cost sales their
+0 in ordinary use. So a snapshot of the disk that was taken with a token in flight can still report it twice. Its files are exactly those of a wallet
+that crashed, which must give 0.
+
+**Cost.** A folder that is moved by copying, between a 4 and the next run, gives 5 for that token and never 0. The upgrade test's killed receivers are
+copies, since they come from an archive, so it now gives them a stamp that fits.
+
+**Test.** `a_copy_does_not_call_a_token_new_that_was_under_way_when_it_was_made`.
