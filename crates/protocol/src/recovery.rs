@@ -38,6 +38,17 @@ impl Source {
     }
 }
 
+/// Slots that a store does not hold completely, and of which it has kept what it had.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Remnant {
+    /// The slots.
+    pub slots: SlotSet,
+    /// They are about as full as those of a complete replica whose books count this much less as spent.
+    pub lacks: u128,
+    /// Whether some of their records are of a history that the store has left.
+    pub is_foreign: bool,
+}
+
 /// Spends that may have been answered and are not on record, so that their coins can be spent again.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Loss {

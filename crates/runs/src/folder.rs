@@ -39,8 +39,18 @@ impl Folder {
 
 /// Renames an engine's files so that the next [`Engine::open`](crate::Engine::open) starts empty. Nothing is deleted.
 pub fn set_aside(disk: &dyn Disk) -> io::Result<()> {
-    for name in disk.list()?.iter().filter(|name| *name == MANIFEST || RunId::of_file(name).is_some()) {
-        disk.rename(name, &format!("{ASIDE}{name}"))?;
+    set_aside_if(disk, |name| name == MANIFEST || RunId::of_file(name).is_some())
+}
+
+/// Sets some files aside, under names that no earlier ones have.
+pub(crate) fn set_aside_if(disk: &dyn Disk, is_chosen: impl Fn(&str) -> bool) -> io::Result<()> {
+    let names = disk.list()?;
+    for name in names.iter().filter(|name| is_chosen(name)) {
+        let mut aside = format!("{ASIDE}{name}");
+        while names.contains(&aside) {
+            aside.push('+');
+        }
+        disk.rename(name, &aside)?;
     }
     disk.sync_names()
 }

@@ -3,9 +3,9 @@
 use crate::Config;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_protocol::message::feed::Progress;
-use tallow_protocol::{Fingerprint, History, Ledger, NodeId, Position, SlotSet, v1};
+use tallow_protocol::{Fingerprint, History, Ledger, NodeId, Position, Remnant, SlotSet, v1};
 
-const VERSION: u16 = 2;
+const VERSION: u16 = 3;
 
 /// Why a store cannot start. Damage is no such reason: the store repairs that by itself.
 #[derive(Debug, thiserror::Error)]
@@ -38,6 +38,8 @@ pub(crate) struct Note {
     pub(crate) has_books: bool,
     /// The slots of which every record up to that entry was stored. Some may have been damaged since.
     pub(crate) held: SlotSet,
+    /// The slots whose records are out of use until a copy replaces them. Format version 2 did not say.
+    pub(crate) withdrawn: Vec<Remnant>,
 }
 
 impl Note {
@@ -45,17 +47,15 @@ impl Note {
     pub(crate) fn genesis(config: &Config) -> Self {
         let held = config.genesis.placement.followed_by(config.id);
         let ledger = Ledger::new(config.genesis.clone());
-        Self { store: config.id, history: History::default(), ledger, has_books: true, held }
+        Self { store: config.id, history: History::default(), ledger, has_books: true, held, withdrawn: Vec::new() }
     }
 
     fn from_v1((store, position, view, held): (NodeId, Position, v1::View, SlotSet)) -> Self {
-        Self {
-            store,
-            history: History::before_chain(position),
-            ledger: Ledger::new(view.into()),
-            has_books: false,
-            held,
-        }
+        Self::from_v2((store, History::before_chain(position), Ledger::new(view.into()), false, held))
+    }
+
+    fn from_v2((store, history, ledger, has_books, held): (NodeId, History, Ledger, bool, SlotSet)) -> Self {
+        Self { store, history, ledger, has_books, held, withdrawn: Vec::new() }
     }
 
     pub(crate) fn progress(&self) -> Progress {
@@ -71,6 +71,7 @@ impl Note {
         let (version, body) = bytes.split_first_chunk().ok_or(OpenError::Format)?;
         let note = match u16::from_le_bytes(*version) {
             1 => borsh::from_slice(body).map(Self::from_v1).ok(),
+            2 => borsh::from_slice(body).map(Self::from_v2).ok(),
             VERSION => borsh::from_slice(body).ok(),
             _ => None,
         };
@@ -101,6 +102,13 @@ mod tests {
         assert!(matches!(Note::decode(&bytes, &config(11)), Err(OpenError::Foreign { store: NodeId(10), .. })));
         bytes[0] += 1;
         assert!(matches!(Note::decode(&bytes, &config(10)), Err(OpenError::Format)));
+    }
+
+    #[test]
+    fn a_note_of_version_2_is_read() {
+        let note = Note::genesis(&config(10));
+        let bytes = borsh::to_vec(&(2u16, note.store, &note.history, &note.ledger, true, &note.held)).unwrap();
+        assert_eq!(Note::decode(&bytes, &config(10)).unwrap(), note);
     }
 
     proptest! {

@@ -3,6 +3,7 @@
 use crate::copy::{Fetcher, Peers, Server};
 use crate::directory::Directory;
 use crate::feed::Feed;
+use crate::feed::reread::{self, Reread};
 use crate::job::{Outcome, Work};
 use crate::reads::Reads;
 use crate::recount::{Finding, Recounts};
@@ -30,6 +31,7 @@ pub struct Store {
     seen: SeenFile,
     directory: Directory,
     feed: Feed,
+    reread: Reread,
     reads: Reads,
     peers: Peers,
     fetcher: Fetcher,
@@ -63,6 +65,7 @@ impl Store {
             config,
             replica,
             feed: Feed::default(),
+            reread: Reread::default(),
             reads: Reads::default(),
             peers: Peers::default(),
             fetcher: Fetcher::default(),
@@ -112,10 +115,15 @@ impl Store {
         match message {
             Message::Read(read) => self.reads.handle(from, read, replica, cx),
             Message::Span(span) if seen.current.incarnations.admit(from.node, span.stamp.incarnation) => {
-                feed.handle_span(from.node, span, seen, cx);
+                if span.stream == reread::STREAM {
+                    self.reread.handle_span(from.node, span, cx);
+                } else {
+                    feed.handle_span(from.node, span, seen, cx);
+                }
             }
             Message::Trimmed(trimmed) if seen.current.incarnations.admit(from.node, trimmed.incarnation) => {
                 directory.learn(&trimmed.summary.ledger.view, cx);
+                self.reread.handle_trimmed(&trimmed, cx.now);
                 feed.handle_trimmed(from.node, trimmed, cx.now);
             }
             Message::ViewReply(reply) if !reply.lineage.is_rival_of(&seen.current.lineage) => {
@@ -160,7 +168,9 @@ impl Store {
             id,
             seen: self.seen.seen(),
             is_synced,
-            holdings: Holdings::Records(Box::new(self.replica.holdings(self.seen.current.fence))),
+            holdings: Holdings::Records(Box::new(
+                self.replica.holdings(self.seen.current.fence, self.reread.entries()),
+            )),
         }
     }
 
@@ -188,7 +198,8 @@ impl Store {
     }
 
     fn apply(&mut self, hash: ChainHash, item: &Item, cx: &mut Context) {
-        let period = |replica: &Replica| replica.view().time.checked_div(self.config.compare_seconds);
+        let seconds = self.config.compare_seconds;
+        let period = |replica: &Replica| replica.view().time.checked_div(seconds);
         let period_before = period(&self.replica);
         self.replica.apply(hash, item);
         match item {
@@ -198,7 +209,7 @@ impl Store {
             }
             Item::Command(command) => {
                 self.directory.learn(self.replica.view(), cx);
-                self.fetcher.keep_within(self.replica.followed(), cx);
+                self.keep_copies_within(&self.replica.followed().clone(), cx);
                 if *command == Command::Audit {
                     self.recounts.mark_audit(&self.replica, cx.now);
                 } else if period(&self.replica) != period_before {
@@ -210,9 +221,14 @@ impl Store {
         }
     }
 
+    fn keep_copies_within(&mut self, slots: &SlotSet, cx: &mut Context) {
+        self.fetcher.keep_within(slots, cx);
+        self.reread.keep_within(slots);
+    }
+
     /// Abandons the copies under way, in both directions, which no longer fit the entries that follow.
     fn drop_copies(&mut self, cx: &mut Context) {
-        self.fetcher.keep_within(&SlotSet::default(), cx);
+        self.keep_copies_within(&SlotSet::default(), cx);
         self.server.forget_snapshot();
         self.directory.learn(self.replica.view(), cx);
     }
@@ -257,7 +273,7 @@ impl Store {
         let held = self.replica.leaving().intersection(&self.peers.held_by_owners(self.directory.view()));
         if !held.is_empty() {
             self.replica.release(&held);
-            self.fetcher.keep_within(self.replica.followed(), cx);
+            self.keep_copies_within(&self.replica.followed().clone(), cx);
         }
     }
 
@@ -267,7 +283,7 @@ impl Store {
         self.server.forget_snapshot();
         if finding == Finding::Outvoted {
             self.replica.engine.discard(slots);
-            self.fetcher.keep_within(&self.replica.followed().without(&slots.into()), cx);
+            self.keep_copies_within(&self.replica.followed().without(&slots.into()), cx);
         }
     }
 
@@ -278,6 +294,8 @@ impl Store {
             self.reported = (progress.durable, cx.now + PROGRESS_INTERVAL);
             self.directory.sequencers().for_each(|sequencer| cx.send(sequencer, progress.clone()));
             let rebuilt = self.ready && progress.durable > 0 && progress.complete == *self.replica.followed();
+            // An accepted loss makes slots complete without replacing their records.
+            let rebuilt = rebuilt && !self.replica.has_lost_slots();
             self.unswept.take_if(|_| rebuilt).into_iter().for_each(|disk| cx.spawn(Work::DiscardAside(disk).into()));
         }
         if cx.now >= self.scrub_at {
@@ -324,6 +342,8 @@ impl Machine for Store {
         let wanted = self.skip_if_stranded(cx).union(self.replica.gaps()).union(self.replica.leaving());
         self.peers.poll(self.config.id, &wanted, &self.directory, cx);
         self.fetcher.flush(&self.config, &mut self.replica, &mut self.peers, &self.directory, cx);
+        let offered = self.peers.held_at(self.replica.generation(), 0);
+        self.reread.flush(&offered, &mut self.replica, &self.directory, cx);
         self.server.flush(cx.now);
         for (slots, finding) in self.recounts.flush(self.config.chunk_bytes, cx) {
             self.distrust(slots, finding, cx);

@@ -1,13 +1,17 @@
 //! Which stores a new generation takes its records from, if no log can bring them there.
 //!
 //! Records only accumulate, so what a complete replica lacks is bounded by what the books have counted since its
-//! position. Slots that no store holds completely go to the replica with the most records, and may lack anything.
+//! position. But an empty disk is complete too, as of position zero. So a store that is damaged or refilling takes
+//! the slots of which it has more. They are then *orphans*, and may lack anything.
 
 use super::histories::Candidate;
 use super::plan::Inventory;
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use tallow_protocol::message::recover::{LogHoldings, RecordHoldings};
-use tallow_protocol::{EpochNumber, Loss, Mark, NodeId, Position, SlotSet, Slots, Source, Totals, View};
+use tallow_protocol::{
+    EpochNumber, Ledger, Loss, Mark, NodeId, Position, Remnant, SlotSet, Slots, Source, Summary, Totals, View,
+};
 
 pub(super) type Books = BTreeMap<EpochNumber, Totals>;
 
@@ -47,6 +51,20 @@ impl<'a> Inventory<'a> {
             None => (head.position, held.has_books.then_some(&held.summary.ledger.totals)),
         };
         Replica { node, held, slots: held.complete.clone(), descends, is_reprieved, position, books }
+    }
+
+    /// Whether a store can be counted on to read some of these slots from the start of a log.
+    pub fn can_reread(&self, slots: &SlotSet, replica: &Replica, view: &View) -> bool {
+        let (head, own) = (replica.head(), &replica.held.summary.ledger.view);
+        // A log that is growing may have answered before the store did.
+        let reaches = |end: &Mark, log: &LogHoldings| log.report.history.covers(&head) || end.term == head.term;
+        let feeds = |(node, log): (NodeId, &LogHoldings)| {
+            log.after_min == 0
+                && view.member(node).is_some()
+                && log.report.committed.is_some_and(|end| reaches(&end, log))
+        };
+        let is_wanted = !own.placement.followed_by(replica.node).intersection(slots).is_empty();
+        self.expects_replay && replica.descends && is_wanted && self.logs().any(feeds)
     }
 
     /// Drops the stores that were removed in history that is lost, unless one alone holds some slots.
@@ -99,17 +117,80 @@ pub(super) fn fullest<'r, 'a>(replicas: &'r [Replica<'a>], books: &Books) -> (Sh
     (fullest, open)
 }
 
-/// Gives each slot that nobody holds completely to one of its owners: the one with the most records.
-pub(super) fn adopt<'r, 'a>(orphans: &SlotSet, replicas: &'r [Replica<'a>], view: &View, shares: &mut Shares<'r, 'a>) {
-    for range in &view.placement.ranges {
-        let slots = orphans.intersection(&range.slots.into());
-        let owners = replicas.iter().filter(|replica| range.replicas.contains(&replica.node) && !slots.is_empty());
-        let Some(best) = owners.max_by_key(|replica| (replica.held.records, replica.descends)) else { continue };
-        match shares.iter_mut().find(|(replica, _)| replica.node == best.node) {
-            Some((_, share)) => *share = share.union(&slots),
-            None => shares.push((best, slots)),
+/// What a store could give for slots of which [`fullest`] has not made it a source.
+struct Offer<'r, 'a> {
+    replica: &'r Replica<'a>,
+    slots: SlotSet,
+    /// It is about as full as a complete replica of the chosen history whose books count this much as spent.
+    spent: u128,
+    is_complete: bool,
+    is_foreign: bool,
+}
+
+impl<'a> Replica<'a> {
+    fn offers(&self, view: &View) -> Vec<Offer<'_, 'a>> {
+        let (spent, owned) = (self.held.summary.ledger.spent(), view.placement.owned_by(self.node));
+        let offer = |slots: SlotSet, spent, is_complete, is_foreign| Offer {
+            replica: self,
+            slots,
+            spent,
+            is_complete,
+            is_foreign,
+        };
+        let remnants = self.held.remnants.iter().map(|Remnant { slots, lacks, is_foreign }| {
+            let spent = if *is_foreign || !self.descends { 0 } else { spent.saturating_sub(*lacks) };
+            offer(slots.intersection(&owned), spent, false, *is_foreign)
+        });
+        let strayed = (!self.descends).then(|| offer(self.slots.clone(), spent, true, false));
+        remnants.chain(strayed).chain([offer(owned.without(&self.slots), 0, false, false)]).collect()
+    }
+}
+
+impl Offer<'_, '_> {
+    /// Whether it has more than a replica that is complete, if only as of long ago.
+    fn beats(&self, holder: &Replica) -> bool {
+        let (Some(books), Summary { history, .. }) = (holder.books, &self.replica.held.summary) else { return false };
+        let has_passed = || {
+            let head = holder.head();
+            holder.descends
+                && !holder.is_replaying()
+                && history.head().generation() == head.generation()
+                && history.covers(&head)
+        };
+        let is_fuller = self.spent > Totals::spent_in(books);
+        match books.is_empty() {
+            true => is_fuller || self.replica.held.records > 0,
+            false => is_fuller && (!self.is_complete || has_passed()),
         }
     }
+}
+
+/// Gives each slot to whoever has most of it, unless a complete replica has all that the `books` count.
+///
+/// Returns the orphans, whose sources are not complete, and whether any of those has records of another history.
+pub(super) fn adopt<'r, 'a>(
+    replicas: &'r [Replica<'a>],
+    Ledger { view, totals: books, .. }: &Ledger,
+    shares: &mut Shares<'r, 'a>,
+) -> (SlotSet, bool) {
+    let mut offers: Vec<Offer> = replicas.iter().flat_map(|replica| replica.offers(view)).collect();
+    offers.sort_by_key(|it| Reverse((it.spent, it.is_complete, it.replica.held.records, it.replica.descends)));
+    let (mut taken, mut orphans, mut is_foreign) = (SlotSet::default(), SlotSet::default(), false);
+    for offer in offers {
+        let stands = |holder: &Replica| holder.descends && holder.books == Some(books) || !offer.beats(holder);
+        let kept = shares.iter().filter(|(holder, _)| stands(holder));
+        let slots = kept.fold(offer.slots.without(&taken), |slots, (_, share)| slots.without(share));
+        shares.iter_mut().for_each(|(_, share)| *share = share.without(&slots));
+        match shares.iter_mut().find(|(replica, _)| replica.node == offer.replica.node) {
+            Some((_, share)) => *share = share.union(&slots),
+            None => shares.push((offer.replica, slots.clone())),
+        }
+        shares.retain(|(_, share)| !share.is_empty());
+        orphans = if offer.is_complete { orphans } else { orphans.union(&slots) };
+        is_foreign |= offer.is_foreign && !slots.is_empty();
+        taken = taken.union(&slots);
+    }
+    (orphans, is_foreign)
 }
 
 /// Whether some complete replica of each slot can follow this log to its end, and none that is fuller would be dropped.

@@ -3,7 +3,8 @@
 use super::peer::Report;
 use super::view::Seen;
 use crate::{
-    EpochNumber, Generation, Incarnation, Incarnations, Ledger, Mark, Position, SlotSet, Source, Summary, Totals,
+    EpochNumber, Generation, Incarnation, Incarnations, Ledger, Mark, Position, Remnant, SlotSet, Source, Summary,
+    Totals,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
@@ -83,6 +84,10 @@ pub struct RecordHoldings {
     pub has_books: bool,
     /// The slots of which it holds every record up to that entry.
     pub complete: SlotSet,
+    /// What it has of other slots.
+    pub remnants: Vec<Remnant>,
+    /// How many entries it has read again, to make slots complete from the start of the log.
+    pub reread: u64,
     /// About how many records it has, complete or not.
     pub records: u64,
     /// The highest generation that a recovery has set out to begin. A sequencer on a new disk has forgotten it.

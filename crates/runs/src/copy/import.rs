@@ -57,6 +57,12 @@ impl Import {
         self.slots
     }
 
+    /// Ends it with no chunk. The owner has inserted the records itself, or does without those that are damaged.
+    pub fn without_chunks(mut self) -> Self {
+        self.cursor = None;
+        self
+    }
+
     /// Where the next chunk must start, unless the copy is complete.
     pub fn cursor(&self) -> Option<Cursor> {
         self.cursor

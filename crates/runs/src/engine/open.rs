@@ -4,7 +4,7 @@ use super::budget::Need;
 use super::report::Counters;
 use super::shelves::{Part, Shelves};
 use super::{Engine, upkeep};
-use crate::folder::Folder;
+use crate::folder::{Folder, set_aside_if};
 use crate::format::{Manifest, Run, RunId, Summary};
 use crate::memtable::Memtable;
 use crate::{Config, Error};
@@ -36,12 +36,14 @@ impl Engine {
             |(summary, slots): (Summary, _)| Part { slots, filter: None, run: runs[&summary.id].clone(), since: 0 };
         parts.into_iter().for_each(|listed| shelves.add_part(part(listed)));
         withdrawn.into_iter().for_each(|listed| shelves.add_withdrawn(part(listed)));
-        for name in disk.list()? {
-            if RunId::of_file(&name).is_some_and(|id| shelves.run(id).is_none()) {
-                disk.remove(&name)?;
-            }
-        }
         let losses: Vec<_> = shelves.runs().filter_map(|owned| owned.run.loss()).collect();
+        let is_unlisted = |name: &str| RunId::of_file(name).is_some_and(|id| shelves.run(id).is_none());
+        if losses.is_empty() {
+            disk.list()?.iter().filter(|name| is_unlisted(name)).try_for_each(|name| disk.remove(name))?;
+        } else {
+            // In a copy of a running store, a run that is newer than the manifest may hold the records of those it lacks.
+            set_aside_if(&*disk, is_unlisted)?;
+        }
         let mut engine = Self {
             folder: Arc::new(Folder::new(disk, next_run.after_jump(config.number_jump))),
             config: config.within_budget(),

@@ -6,7 +6,7 @@
 use super::Engine;
 use super::removal::Kind;
 use crate::copy::Imported;
-use crate::format::RunId;
+use crate::format::{Run, RunId};
 use crate::rows::Place;
 use crate::slots::Stretch;
 use crate::{Damage, Import};
@@ -17,6 +17,17 @@ impl Engine {
     /// The slots in which damage has been found, and for which no import has been adopted since.
     pub fn damaged(&self) -> Vec<Slots> {
         self.damage.iter().flat_map(|damage| self.live_slots(*damage)).collect::<SlotSet>().stretches().to_vec()
+    }
+
+    /// About what share of the rows in these slots is in damaged parts of runs.
+    pub fn damaged_share(&self, slots: Slots) -> f64 {
+        let rows =
+            |run: &Run, within: Slots| within.overlap(slots).map_or(0.0, |it| run.density() * f64::from(it.count()));
+        let parts = self.shelves.parts().filter(|part| part.run.summary.place != Place::Locator);
+        let all: f64 = parts.map(|part| rows(&part.run, part.slots)).sum();
+        let damaged =
+            self.damage.iter().filter_map(|damage| Some(rows(&self.shelves.run(damage.run)?.run, damage.slots)));
+        (damaged.sum::<f64>() / all).min(1.0)
     }
 
     /// Takes note of damage that a [`Snapshot`](crate::Snapshot) met. Look-ups and tasks report their own.

@@ -1,5 +1,6 @@
 //! Following the committed log.
 
+pub(crate) mod reread;
 mod sources;
 
 use crate::Context;

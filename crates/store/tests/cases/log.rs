@@ -16,8 +16,8 @@ pub struct Sequencer {
     /// It is cut off from the leader, and knows of no commit after this one.
     pub stuck_at: Option<Position>,
     pub trimmed: Position,
-    /// For each store, its last `Follow` with `after` moved on to what was sent.
-    streams: BTreeMap<NodeId, Follow>,
+    /// For each store and stream, its last `Follow` with `after` moved on to what was sent.
+    streams: BTreeMap<(NodeId, u8), Follow>,
 }
 
 pub struct Log {
@@ -119,11 +119,11 @@ impl Log {
                 )
             }
             Message::Follow(follow) => {
-                let sequencer = self.sequencer(id.0);
-                if sequencer.streams.get(&from).is_none_or(|stream| stream.attempt != follow.attempt) {
-                    sequencer.streams.insert(from, follow);
+                let (sequencer, key) = (self.sequencer(id.0), (from, follow.stream));
+                if sequencer.streams.get(&key).is_none_or(|stream| stream.attempt != follow.attempt) {
+                    sequencer.streams.insert(key, follow);
                 }
-                Some(self.span(id, from))
+                Some(self.span(id, key))
             }
             Message::Order(order) => Some(OrderReply { id: order.id, outcome: self.obey(id, order.action) }.into()),
             _ => None,
@@ -162,25 +162,21 @@ impl Log {
     pub fn push(&mut self) -> Vec<(NodeId, NodeId, Message)> {
         let behind = self.sequencers.iter().flat_map(|(id, sequencer)| {
             let committed = self.committed(*id);
-            sequencer
-                .streams
-                .iter()
-                .filter(move |(_, it)| it.after.position < committed)
-                .map(|(store, _)| (*id, *store))
+            sequencer.streams.iter().filter(move |(_, it)| it.after.position < committed).map(|(key, _)| (*id, *key))
         });
-        behind.collect::<Vec<_>>().into_iter().map(|(id, store)| (id, store, self.span(id, store))).collect()
+        behind.collect::<Vec<_>>().into_iter().map(|(id, key)| (id, key.0, self.span(id, key))).collect()
     }
 
-    fn span(&mut self, id: NodeId, store: NodeId) -> Message {
+    fn span(&mut self, id: NodeId, key @ (store, _): (NodeId, u8)) -> Message {
         let (committed, Sequencer { stuck_at, trimmed, streams }) = (self.committed(id), &self.sequencers[&id]);
-        let Follow { stream, attempt, ref slots, after: Mark { position: after, .. }, .. } = streams[&store];
+        let Follow { stream, attempt, ref slots, after: Mark { position: after, .. }, .. } = streams[&key];
         if after < *trimmed {
             let (history, ledger) = (History::before_chain(committed), self.ledgers[committed as usize].clone());
             let (summary, incarnation) = (Box::new(Summary { history, ledger }), Default::default());
             let orphans = if self.orphaned == Some(store) { slots.clone() } else { Default::default() };
             let keep = orphans.clone();
             let trimmed = Trimmed { stream, attempt, incarnation, after_min: *trimmed, summary, keep, orphans };
-            self.sequencer(id.0).streams.remove(&store);
+            self.sequencer(id.0).streams.remove(&key);
             return trimmed.into();
         }
         let through = committed.clamp(after, after + 20);
@@ -206,7 +202,7 @@ impl Log {
         end.mark.hash = fork_hash(through).unwrap_or_default();
         let after_hash = fork_hash(after).unwrap_or(self.claimed_hash);
         let has_leader = stuck_at.is_none();
-        self.sequencer(id.0).streams.entry(store).and_modify(|follow| follow.after = stamp(through).mark);
+        self.sequencer(id.0).streams.entry(key).and_modify(|follow| follow.after = stamp(through).mark);
         Span { stream, attempt, after, after_hash, stamp: end, committed, has_leader, items, books: None }.into()
     }
 }

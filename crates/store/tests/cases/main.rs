@@ -9,6 +9,7 @@ mod log;
 mod overload;
 mod procedures;
 mod reading;
+mod remnants;
 mod repair;
 mod rig;
 mod thrift;

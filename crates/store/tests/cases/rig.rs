@@ -6,6 +6,7 @@ use std::time::Duration;
 use tallow_admin::{Admin, Audit, Error, Procedure, Verdict};
 use tallow_disk::SimDisk;
 use tallow_protocol::message::read::{Answer, Lookup, Read, ReadReply, Scope};
+use tallow_protocol::message::recover::{Holdings, Inspect, Inspected, RecordHoldings};
 use tallow_protocol::{
     Claim, Command, Context, Entry, EpochState, Event, Halt, Job as _, Kind, Machine, Member, Message, Metrics, NodeId,
     Peer, Pool, Position, Role, Table, View, fixture,
@@ -254,6 +255,16 @@ impl Rig {
         let id = self.send_read(store, read);
         self.run_until("the read is answered", |rig| rig.reply(id).is_some());
         self.replies[&id].clone()
+    }
+
+    /// What a store tells a recovery.
+    pub fn inspect(&mut self, store: u32) -> RecordHoldings {
+        self.send(OPERATOR, NodeId(store), Inspect { id: 0, fence: None, marks: Vec::new() }.into());
+        self.run_until("it answers", |rig| !rig.to_operator.is_empty());
+        match self.to_operator.pop() {
+            Some((_, Message::Inspected(Inspected { holdings: Holdings::Records(held), .. }))) => *held,
+            other => panic!("the store answered {other:?}"),
+        }
     }
 
     /// One look-up at the end of the log.

@@ -1,6 +1,7 @@
 //! Plans for banks of two stores in each zone. Stores 10 to 12 hold the lower half of the slots, and 13 to 15 the upper.
 
 mod choices;
+mod sources;
 
 use super::known::Known;
 use super::plan::{Base, Blocker, Inventory, Plan};
@@ -108,7 +109,15 @@ impl Bank {
 
     fn store_holding(&mut self, id: u32, summary: Summary, complete: SlotSet) {
         let marks = vec![summary.history.head()];
-        let held = RecordHoldings { summary, has_books: true, complete, records: 0, fence: Generation::default() };
+        let held = RecordHoldings {
+            summary,
+            has_books: true,
+            complete,
+            remnants: Vec::new(),
+            reread: 0,
+            records: 0,
+            fence: Generation::default(),
+        };
         self.answer(id, marks, Holdings::Records(Box::new(held)));
     }
 
@@ -424,7 +433,7 @@ fn a_generation_is_above_every_fence_that_a_store_remembers() {
 #[test]
 fn slots_that_no_store_holds_completely_go_to_the_one_with_the_most_records_and_may_lack_anything() {
     let mut bank = Bank::new(20, 10);
-    (1..=3).for_each(|id| _ = bank.log(id, 10, 10));
+    (1..=3).for_each(|id| bank.log(id, 10, 10).after_min = 1);
     (13..=15).for_each(|id| bank.store_holding(id, summary(1, 20, 10), SlotSet::default()));
     let Holdings::Records(held) = &mut bank.answers.get_mut(&NodeId(14)).unwrap().holdings else { unreachable!() };
     held.records = 7;
@@ -486,7 +495,7 @@ fn run_with_orphans(accepted_loss: Option<u128>, spends: impl Fn(u64) -> Positio
     let has_ended = (0..200).any(|tick| {
         let position = spends(tick);
         let mut bank = Bank::new(position, position);
-        (1..=3).for_each(|id| _ = bank.log(id, position, position));
+        (1..=3).for_each(|id| bank.log(id, position, position).after_min = 1);
         (13..=15).for_each(|id| bank.store_holding(id, summary(1, position, position), SlotSet::default()));
         cx.now = Duration::from_millis(25 * tick);
         bank.serve(&mut admin, &mut cx);
