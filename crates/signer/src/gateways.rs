@@ -51,6 +51,11 @@ impl Gateways {
         silent.flat_map(|(_, gateway)| gateway.tasks.into_values()).collect()
     }
 
+    /// Forgets a connection that has ended, and returns its tasks. No reply can reach it, and no withdrawal come from it.
+    pub fn take_closed(&mut self, peer: Peer) -> Vec<TaskId> {
+        self.0.remove(&peer).into_iter().flat_map(|gateway| gateway.tasks.into_values()).collect()
+    }
+
     pub fn flush(&mut self, cx: &mut Context) {
         self.0.iter_mut().for_each(|(peer, gateway)| gateway.flush(*peer, cx));
     }

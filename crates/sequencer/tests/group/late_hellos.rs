@@ -40,6 +40,20 @@ fn hellos_that_arrive_a_minute_late_do_not_move_the_time() {
     }
 }
 
+/// core-1
+#[test]
+fn old_hellos_of_both_followers_do_not_set_log_time_back() {
+    let mut rig = Rig::new(3);
+    rig.commit(0..1);
+    let leader = rig.leader();
+    let hellos = hellos_for(&mut rig, leader);
+    rig.run(ms(14_100));
+    let time = |rig: &Rig| rig.status(leader).ledger.view.time;
+    let before = time(&rig);
+    hellos.into_iter().for_each(|(from, hello)| rig.post(from, leader, hello));
+    assert_eq!(rig.until(ms(1000), |rig| Some(time(rig)).filter(|now| *now < before)), None);
+}
+
 /// record-1
 #[test]
 fn a_leader_that_wakes_gives_no_old_time_as_the_present() {

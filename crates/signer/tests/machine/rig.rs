@@ -15,7 +15,7 @@ use tallow_protocol::{Position, Term, View, fixture};
 use tallow_signer::{Config, Job, Secrets, Signer, seed_fingerprint};
 
 pub const LEADER: u32 = 1;
-const GATEWAY: u32 = 7;
+pub const GATEWAY: u32 = 7;
 
 /// What the leader holds.
 #[derive(Clone)]
@@ -129,6 +129,10 @@ impl Rig {
 
     pub fn tell(&mut self, from: u32, message: impl Into<Message>) {
         self.signer.handle(Event::Message(Peer::dialled(NodeId(from)), message.into()), &mut self.cx);
+    }
+
+    pub fn hang_up(&mut self, node: u32) {
+        self.signer.handle(Event::Unreachable(Peer::dialled(NodeId(node))), &mut self.cx);
     }
 
     pub fn run(&mut self, millis: u64) {
