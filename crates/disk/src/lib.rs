@@ -14,6 +14,24 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+/// The unit in which a device fails to read.
+pub const SECTOR_BYTES: usize = 512;
+
+/// Whether an error means that stored bytes are lost, as with a bad sector or a file system's own checksum. Any other,
+/// such as a lack of rights or descriptors, says nothing about the data.
+pub fn is_damage(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::InvalidData
+}
+
+/// What can be read of a file.
+#[derive(Debug, Default)]
+pub struct Salvage {
+    /// The whole file, with zeros for each sector that cannot be read.
+    pub bytes: Vec<u8>,
+    /// The offsets of those sectors.
+    pub unreadable: Vec<usize>,
+}
+
 /// A folder of files. A new, renamed or removed name may be undone by a crash until [`Disk::sync_names`].
 pub trait Disk: Debug + Send + Sync {
     /// Creates an empty file, replacing any of that name.
@@ -64,5 +82,24 @@ pub trait File: Debug + Send + Sync {
         let mut bytes = vec![0; usize::try_from(self.size()?).map_err(io::Error::other)?];
         self.read_at(&mut bytes, 0)?;
         Ok(bytes)
+    }
+
+    /// The file up to `bytes_max`, for a reader whose checksums will find what [damage](is_damage) has cost it.
+    fn salvage(&self, bytes_max: u64) -> io::Result<Salvage> {
+        let mut bytes = vec![0; usize::try_from(self.size()?.min(bytes_max)).map_err(io::Error::other)?];
+        let is_lost = |buffer: &mut [u8], offset: usize| match self.read_at(buffer, offset as u64) {
+            Err(error) if is_damage(&error) => Ok(true),
+            result => result.map(|()| false),
+        };
+        let mut unreadable = Vec::new();
+        if is_lost(&mut bytes, 0)? {
+            for (sector, offset) in bytes.chunks_mut(SECTOR_BYTES).zip((0..).step_by(SECTOR_BYTES)) {
+                if is_lost(sector, offset)? {
+                    sector.fill(0);
+                    unreadable.push(offset);
+                }
+            }
+        }
+        Ok(Salvage { bytes, unreadable })
     }
 }

@@ -1,11 +1,18 @@
 //! A real folder.
 
 use crate::{Disk, File};
+use rustix::io::Errno;
 use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+
+/// What devices and file systems say of bytes that are lost: ext4 and XFS use the second and third, and ZFS the last.
+#[cfg(target_os = "linux")]
+const DAMAGE: [Errno; 4] = [Errno::IO, Errno::BADMSG, Errno::UCLEAN, Errno::BADE];
+#[cfg(not(target_os = "linux"))]
+const DAMAGE: [Errno; 1] = [Errno::IO];
 
 /// A folder that this process has to itself, for as long as this value or any file opened through it lives.
 #[derive(Debug)]
@@ -42,7 +49,7 @@ impl OsDisk {
         let mut options = fs::File::options();
         let file = options.read(true).write(true).create_new(create).mode(0o600).open(&path).map_err(naming(&path))?;
         cache::stop_readahead(&file);
-        Ok(Arc::new(OsFile { file, _lock: self.folder.clone() }))
+        Ok(Arc::new(OsFile { file, path, _lock: self.folder.clone() }))
     }
 }
 
@@ -55,7 +62,13 @@ fn create_durably(path: &Path) -> io::Result<()> {
 }
 
 fn naming(path: &Path) -> impl Fn(io::Error) -> io::Error {
-    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+    move |error| {
+        let is_damage = Errno::from_io_error(&error).is_some_and(|errno| DAMAGE.contains(&errno));
+        io::Error::new(
+            if is_damage { ErrorKind::InvalidData } else { error.kind() },
+            format!("{}: {error}", path.display()),
+        )
+    }
 }
 
 impl Disk for OsDisk {
@@ -102,6 +115,8 @@ impl Disk for OsDisk {
 #[derive(Debug)]
 struct OsFile {
     file: fs::File,
+    /// As it was opened. It is only for errors.
+    path: PathBuf,
     _lock: Arc<fs::File>,
 }
 
@@ -111,7 +126,7 @@ impl File for OsFile {
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.file.read_exact_at(buffer, offset)
+        self.file.read_exact_at(buffer, offset).map_err(naming(&self.path))
     }
 
     fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool> {

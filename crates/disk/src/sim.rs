@@ -3,9 +3,9 @@
 //! At a power cut, each write since its file's last sync is kept, lost or torn, and each change to a name
 //! since the last [`Disk::sync_names`] is kept or undone, independently of the others.
 
-use crate::{Disk, File};
+use crate::{Disk, File, SECTOR_BYTES};
 use fastrand::Rng;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -44,6 +44,9 @@ struct Contents {
     current: Arc<Vec<u8>>,
     synced: Arc<Vec<u8>>,
     unsynced: Vec<Change>,
+    /// The numbers of the sectors that cannot be read.
+    spoilt: BTreeSet<usize>,
+    is_unopenable: bool,
 }
 
 #[derive(Debug)]
@@ -169,8 +172,28 @@ impl SimDisk {
     /// # Panics
     /// If there is no such file.
     pub fn flip(&self, name: &str, bit: u64) {
-        let inode = lock(&self.0).names.get(name).cloned();
-        lock(&inode.expect("the file exists")).flip(bit);
+        lock(&self.inode(name)).flip(bit);
+    }
+
+    /// Makes the sector with this byte unreadable, until all of it is written again.
+    ///
+    /// # Panics
+    /// If there is no such file.
+    pub fn spoil_sector(&self, name: &str, byte: usize) {
+        lock(&self.inode(name)).spoilt.insert(byte / SECTOR_BYTES);
+    }
+
+    /// Makes a file impossible to open.
+    ///
+    /// # Panics
+    /// If there is no such file.
+    pub fn spoil_inode(&self, name: &str) {
+        lock(&self.inode(name)).is_unopenable = true;
+    }
+
+    fn inode(&self, name: &str) -> Inode {
+        let inode = lock(&self.0).find(name);
+        inode.expect("the file exists")
     }
 
     /// An independent disk that holds what a reader would see now, all synced. Bytes are shared until they change.
@@ -178,7 +201,7 @@ impl SimDisk {
         let mut device = lock(&self.0);
         let copy = |(name, inode): (&String, &Inode)| {
             let bytes = lock(inode).current.clone();
-            let contents = Contents { synced: bytes.clone(), current: bytes, unsynced: Vec::new() };
+            let contents = Contents { synced: bytes.clone(), current: bytes, ..Contents::default() };
             (name.clone(), Arc::new(Mutex::new(contents)))
         };
         Self::holding(device.names.iter().map(copy).collect(), device.random.u64(..))
@@ -293,7 +316,11 @@ impl Disk for Mount {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(Handle { mount: self.clone(), inode: self.for_reading()?.find(name)? }))
+        let inode = self.for_reading()?.find(name)?;
+        if lock(&inode).is_unopenable {
+            return Err(ErrorKind::InvalidData.into());
+        }
+        Ok(Arc::new(Handle { mount: self.clone(), inode }))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -336,10 +363,12 @@ impl Handle {
         if growth > 0 && device.capacity.is_some_and(|capacity| device.used() + growth > capacity) {
             return Err(ErrorKind::StorageFull.into());
         }
-        if let Change::Write(_, bytes) = &change {
-            device.bytes_written += bytes.len() as u64;
-        }
         let mut contents = lock(&self.inode);
+        if let Change::Write(offset, bytes) = &change {
+            device.bytes_written += bytes.len() as u64;
+            let rewritten = offset.div_ceil(SECTOR_BYTES)..change.end() / SECTOR_BYTES;
+            contents.spoilt.retain(|sector| !rewritten.contains(sector));
+        }
         change.apply(Arc::make_mut(&mut contents.current));
         contents.unsynced.push(change);
         Ok(())
@@ -355,6 +384,10 @@ impl File for Handle {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let _device = self.mount.for_reading()?;
         let contents = lock(&self.inode);
+        let sectors = offset as usize / SECTOR_BYTES..(offset as usize + buffer.len()).div_ceil(SECTOR_BYTES);
+        if contents.spoilt.range(sectors).next().is_some() {
+            return Err(ErrorKind::InvalidData.into());
+        }
         let bytes = contents.current.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
         buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
-use tallow_disk::{Disk, File};
+use tallow_disk::{Disk, File, is_damage};
 use tallow_protocol::message::view::Seen;
 use tallow_protocol::{Context, Fingerprint, Generation, Incarnations, Lineage, Mark, NodeId, Role, View, admits};
 
@@ -83,7 +83,7 @@ impl SeenFile {
     /// A slot that is torn, damaged or another bank's counts for nothing.
     pub fn open(disk: &dyn Disk, bank: Fingerprint, node: NodeId) -> io::Result<(Self, Contents)> {
         let file = match disk.open(NAME) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
+            Err(error) if error.kind() == ErrorKind::NotFound || is_damage(&error) => {
                 disk.replace(NAME, &[0; 2 * SLOT_BYTES])?;
                 disk.open(NAME)?
             }
@@ -91,7 +91,7 @@ impl SeenFile {
         };
         file.sync()?;
         let mut slots = Vec::new();
-        for (index, bytes) in (0..2).zip(file.read_all()?.chunks(SLOT_BYTES)) {
+        for (index, bytes) in (0..2).zip(file.salvage(u64::MAX)?.bytes.chunks(SLOT_BYTES)) {
             slots.extend(decode(bytes, bank, node)?.map(|(sequence, found)| (sequence, index, found)));
         }
         // Version 2 has no sequence numbers, so there the marks show which is the newer.

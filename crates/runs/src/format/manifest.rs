@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use tallow_disk::Disk;
+use tallow_disk::{Disk, is_damage};
 use tallow_protocol::{EpochNumber, SlotSet, Slots};
 
 pub(crate) const MANIFEST: &str = "manifest";
@@ -67,7 +67,8 @@ impl Manifest {
                 manifest.write(disk)?;
                 Ok(manifest)
             }
-            file => Self::decode(&file?.read_all()?),
+            Err(error) if is_damage(&error) => Err(Error::DamagedManifest),
+            file => Self::decode(&file?.salvage(u64::MAX)?.bytes),
         }
     }
 
@@ -88,8 +89,10 @@ impl Manifest {
     }
 
     fn decode(file: &[u8]) -> Result<Self, Error> {
-        let halves = <[&[u8]; 2]>::from(file.split_at(file.len() / 2));
-        let mut copies = halves.into_iter().filter_map(<[u8]>::split_last_chunk);
+        // If the file has been cut short, only the second half's magic shows where the first ends.
+        let magics = (1..file.len()).filter(|at| file[*at..].starts_with(&MAGIC));
+        let halves = [file.len() / 2].into_iter().chain(magics).flat_map(|at| <[&[u8]; 2]>::from(file.split_at(at)));
+        let mut copies = halves.filter_map(<[u8]>::split_last_chunk);
         let sound = copies.find(|(body, checksum)| crc32fast::hash(body).to_le_bytes() == **checksum);
         let mut body = sound.ok_or(Error::DamagedManifest)?.0;
         let from_v1 = |(settled, next_run, parts)| Self { settled, next_run, parts, ..Self::default() };

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
-use tallow_disk::{Disk, File};
+use tallow_disk::{Disk, File, is_damage};
 use tallow_protocol::Slots;
 
 /// Far beyond any run, and small enough that sums of sizes cannot overflow.
@@ -135,7 +135,7 @@ impl Run {
     /// Loads the index. A run that has lost it, or its file, opens as one damaged block that covers all its slots.
     pub fn open(disk: &dyn Disk, summary: Summary) -> io::Result<Self> {
         let file = match disk.open(&summary.id.file_name()) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            Err(error) if error.kind() == io::ErrorKind::NotFound || is_damage(&error) => None,
             file => Some(file?),
         };
         let with_index = |file: Arc<dyn File>| {

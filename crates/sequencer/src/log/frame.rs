@@ -153,6 +153,21 @@ pub(super) struct Scan {
     pub corrupt: bool,
     /// The furthest reach in any whole header.
     pub reach: Option<LogId>,
+    /// Where the last frame with a whole header ends.
+    end: usize,
+}
+
+impl Scan {
+    /// Whether a sector that cannot be read lies in a frame that is not intact. Such a frame is not merely torn.
+    pub fn is_spoilt_by(&self, unreadable: &[usize]) -> bool {
+        let intact_end = self.frames[..self.intact].last().map_or(0, |(_, end)| end.offset as usize);
+        unreadable.iter().any(|offset| (intact_end..self.end).contains(offset))
+    }
+
+    /// Whether one lies where the header of a further frame would be.
+    pub fn may_go_on_in(&self, unreadable: &[usize]) -> bool {
+        unreadable.contains(&self.end)
+    }
 }
 
 /// Reads a file. If its salt is not given, it is taken from the first header.
@@ -178,6 +193,7 @@ pub(super) fn scan(bytes: &[u8], sequence: u64, mut salt: Option<u64>) -> Result
         scan.corrupt |= offset > intact_bytes;
         let body = offset + HEADER_BYTES..offset + HEADER_BYTES + header.body_bytes as usize;
         offset = body.end.next_multiple_of(BLOCK_BYTES);
+        scan.end = offset;
         let body = bytes.get(body).filter(|body| crc32fast::hash(body) == header.body_checksum);
         let decode = |body| match header.version {
             v1::VERSION => v1::decode(body),

@@ -127,7 +127,7 @@ impl Load {
     }
 
     fn scan(&self) -> Result<frame::Scan, Error> {
-        let bytes = self.disk.open(&Segment::name(self.segment.sequence))?.read_all()?;
+        let bytes = self.disk.open(&Segment::name(self.segment.sequence))?.salvage(u64::MAX)?.bytes;
         frame::scan(&bytes, self.segment.sequence, Some(self.segment.salt))
     }
 }

@@ -13,9 +13,9 @@ use super::writer::{Tail, Writer};
 use crate::group::{check_zones, membership};
 use crate::state::State;
 use crate::{Config, Error, encode};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use tallow_disk::Disk;
+use tallow_disk::{Disk, Salvage, is_damage};
 use tallow_protocol::message::peer::LogId;
 use tallow_protocol::{NodeId, Role, View, admits};
 
@@ -71,15 +71,18 @@ pub(crate) fn recover(
     memory: &dyn Disk,
     random: &mut fastrand::Rng,
 ) -> Result<Recovered, Error> {
-    name_used_spare(&*disk)?;
+    let is_spare_unreadable = name_used_spare(&*disk)?;
     // A killed process may have left changes that we can see but that a power loss would undo.
     disk.sync_names()?;
     let sequences = sequences(&*disk)?;
-    let (Replay { mut log, state, mut promises, ends }, mut lost) = replay_newest(config, &*disk, &sequences)?;
+    let (Replay { mut log, state, mut promises, ends }, mut lost, may_go_on) =
+        replay_newest(config, &*disk, &sequences)?;
     let held = log.segments.iter().rposition(|segment| sequences.binary_search(&segment.sequence).is_err());
     log.segments.drain(..held.map_or(0, |missing| missing + 1));
 
     let (marker, note) = Marker::open(memory, config.genesis.charter.bank, config.id)?;
+    // What cannot be read may hide a last frame. Only a marker can say that it does not.
+    lost = lost.max((note.is_none() && (may_go_on || is_spare_unreadable)).then_some(LogId::MAX));
     lost = lost.max(note.map(|note| note.reach).filter(|&reach| reach > log.last()));
     let is_current = lost.is_none() && note.is_some_and(|note| note.trusted && ends.contains(&note.synced));
     promises.lost = promises.lost.max(lost);
@@ -94,7 +97,7 @@ pub(crate) fn recover(
     let has_spare = disk.open(SPARE).and_then(|file| file.size()).is_ok_and(|size| size >= config.segment_bytes);
     let is_stray = |sequence: &u64| log.segments.iter().all(|segment| segment.sequence != *sequence);
     let strays = sequences.iter().copied().filter(is_stray).collect();
-    let spare = if has_spare { Spare::Ready } else { Spare::None };
+    let spare = if has_spare && !is_spare_unreadable { Spare::Ready } else { Spare::None };
     let spares = Spares::new(disk.clone(), config.segment_bytes, spare, strays);
     let (node, segment_bytes, written) = (config.id, config.segment_bytes, (promises.clone(), is_current));
     let mut writer = Writer { disk, spares, node, segment_bytes, marker, tail: None, written };
@@ -111,35 +114,49 @@ fn sequences(disk: &dyn Disk) -> Result<Vec<u64>, Error> {
     Ok(disk.list()?.iter().filter_map(|name| Segment::sequence_in(name)).collect())
 }
 
-/// Names the spare as the next segment if it had become that, and the new name was lost or not yet given.
-fn name_used_spare(disk: &dyn Disk) -> Result<(), Error> {
-    let Some(sequence) = sequences(disk)?.last().map(|last| last + 1) else { return Ok(()) };
-    let spare = match disk.open(SPARE) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
-        other => other?,
+/// What can be read of a file, which is synced first. One that cannot be opened is like one unreadable sector.
+fn salvage(disk: &dyn Disk, name: &str, bytes_max: u64) -> io::Result<Salvage> {
+    let salvage = match disk.open(name) {
+        Err(error) if is_damage(&error) => Salvage { bytes: Vec::new(), unreadable: vec![0] },
+        file => file.and_then(|file| file.sync().and_then(|()| file.salvage(bytes_max)))?,
     };
-    let mut head = vec![0; spare.size()?.min(frame::BLOCK_BYTES as u64) as usize];
-    spare.read_at(&mut head, 0)?;
-    if frame::scan(&head, sequence, None)?.reach.is_none() {
-        return Ok(());
+    if !salvage.unreadable.is_empty() {
+        tracing::error!(file = name, sectors = salvage.unreadable.len(), "part of a log file cannot be read");
     }
-    spare.sync()?;
-    // A first frame that is merely torn was never relied on.
-    let scan = frame::scan(&spare.read_all()?, sequence, None)?;
-    if scan.intact > 0 || scan.corrupt {
-        disk.rename(SPARE, &Segment::name(sequence))?;
-    }
-    Ok(())
+    Ok(salvage)
 }
 
-/// Replays the newest segment whose checkpoint is whole. Also says how far entries that are now lost reached.
-fn replay_newest(config: &Config, disk: &dyn Disk, sequences: &[u64]) -> Result<(Replay, Option<LogId>), Error> {
-    let mut lost = None;
+/// Names the spare as the next segment if it had become that, and the new name was lost or not yet given.
+///
+/// Returns whether a read error leaves that unknown.
+fn name_used_spare(disk: &dyn Disk) -> Result<bool, Error> {
+    let Some(sequence) = sequences(disk)?.last().map(|last| last + 1) else { return Ok(false) };
+    let head = match salvage(disk, SPARE, frame::BLOCK_BYTES as u64) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+        other => other?,
+    };
+    if frame::scan(&head.bytes, sequence, None)?.reach.is_none() && !head.unreadable.contains(&0) {
+        return Ok(false);
+    }
+    // A first frame that is merely torn was never relied on.
+    let Salvage { bytes, unreadable } = salvage(disk, SPARE, u64::MAX)?;
+    let scan = frame::scan(&bytes, sequence, None)?;
+    if scan.intact > 0 || scan.corrupt || scan.is_spoilt_by(&unreadable) {
+        disk.rename(SPARE, &Segment::name(sequence))?;
+        return Ok(false);
+    }
+    Ok(scan.may_go_on_in(&unreadable))
+}
+
+/// Replays the newest segment whose checkpoint is whole. Also says how far entries that are now lost reached, and whether
+/// a read error may hide more.
+fn replay_newest(config: &Config, disk: &dyn Disk, sequences: &[u64]) -> Result<(Replay, Option<LogId>, bool), Error> {
+    let (mut lost, mut may_go_on) = (None, false);
     for &sequence in sequences.iter().rev() {
-        let file = disk.open(&Segment::name(sequence))?;
-        file.sync()?;
-        let bytes = file.read_all()?;
+        let Salvage { bytes, unreadable } = salvage(disk, &Segment::name(sequence), u64::MAX)?;
         let mut scan = frame::scan(&bytes, sequence, None)?;
+        scan.corrupt |= scan.is_spoilt_by(&unreadable);
+        may_go_on |= scan.may_go_on_in(&unreadable);
         scan.frames.truncate(scan.intact);
         let checkpoint = scan.frames.first_mut().and_then(|(frame, _)| frame.checkpoint.take());
         if scan.corrupt || checkpoint.is_none() {
@@ -148,12 +165,13 @@ fn replay_newest(config: &Config, disk: &dyn Disk, sequences: &[u64]) -> Result<
         }
         if let Some(mut checkpoint) = checkpoint {
             checkpoint.segments.last_mut().into_iter().for_each(|segment| segment.bytes = bytes.len() as u64);
-            return Ok((replay(config, checkpoint, scan.frames)?, lost));
+            return Ok((replay(config, checkpoint, scan.frames)?, lost, may_go_on));
         }
     }
     let state = State::genesis(&config.genesis);
     let log = Log::starting_at(&state, vec![state.id], Vec::new());
-    Ok((Replay { log, state, promises: Promises::default(), ends: Default::default() }, lost.or(Some(LogId::MAX))))
+    let empty = Replay { log, state, promises: Promises::default(), ends: Default::default() };
+    Ok((empty, lost.or(Some(LogId::MAX)), may_go_on))
 }
 
 fn replay(config: &Config, checkpoint: Checkpoint, frames: Vec<(Frame, FrameEnd)>) -> Result<Replay, Error> {

@@ -2,6 +2,7 @@
 //!
 //! Payments and random look-ups run throughout, and the rig checks every answer against the log.
 
+mod bad_sectors;
 mod copying;
 mod following;
 mod foreign_files;

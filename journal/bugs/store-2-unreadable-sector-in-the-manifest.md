@@ -1,0 +1,14 @@
+# store-2: one bad sector in the manifest, or in `seen`, kept a store down
+
+**Found by** a tester of the stores (a model), who made reads of the manifest's last sector fail.
+
+**How it showed.** The store exited at every start, though the other half of the file was whole. A manifest that had lost its last bytes was set aside whole.
+
+**Cause.** Both files hold two copies, and were read in one call, whose error was fatal. The halves were found by the file's present length.
+
+**Fix.** Both are read with `File::salvage`, as in [log-5](log-5-unreadable-sector-in-the-log.md). The second half's magic also shows where the first ends. A
+manifest, a run or a `seen` that cannot be opened for damage is like a missing one. Signers share the code of `seen`.
+
+**Cost.** None.
+
+**Tests.** `crates/store/tests/cases/bad_sectors.rs`.
