@@ -1,13 +1,9 @@
-# operator-15: `rotate certificates --at-once` fails without the key that it is meant to replace
+# operator-15: `rotate certificates --at-once` needed the key that it exists to do without
 
-**Found by** a tester of the operator's tools (a model).
+**Found by** a tester of the operator's tools (a model), with a vault whose list named an authority whose key the backup had missed.
 
-**How it shows.** A restored vault had the current list of authorities, but not the newest one's key. The command refused, and the manual gives no
-other way on.
+**Cause.** The command first asks the log, if it can, and the failure to make a certificate for that was fatal.
 
-**Cause.** It first asks the log with a certificate from the vault's present authority, and passes on the error if none can be made.
+**Fix.** It asks only if it has the key. The nodes' metrics still guard against an old vault. It costs nothing.
 
-**It is open.** No fix has been tried.
-
-**Test.** `at_once_needs_no_key_of_the_authority_that_the_vault_lists`, in `crates/tallow/tests/operating/rotations.rs`, is marked as expected to
-fail. It runs on real processes.
+**Test.** `at_once_needs_no_key_of_the_authority_that_the_vault_lists`, in `crates/tallow/tests/operating/rotations.rs`.

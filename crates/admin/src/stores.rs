@@ -3,6 +3,7 @@
 use crate::plan::Zone;
 use crate::{Error, Procedure, Progress, Step, Survey, members};
 use std::collections::BTreeSet;
+use tallow_protocol::message::store_admin::StoreStatus;
 use tallow_protocol::{Command, Context, Member, NoJob, NodeId, Position, Role, SlotSet, View};
 
 /// Changes the set of stores, and evens out the keys in each zone that it touches.
@@ -44,7 +45,14 @@ impl ChangeStores {
     }
 
     /// Hands over every range that is ready. Returns `None` once nothing is in motion.
-    fn cut_over(&mut self, bank: &Survey, view: &View, zones: &[Zone], cx: &mut Context<NoJob>) -> Option<Progress> {
+    fn cut_over(
+        &mut self,
+        bank: &Survey,
+        view: &View,
+        zones: &[Zone],
+        committed: Position,
+        cx: &mut Context<NoJob>,
+    ) -> Option<Progress> {
         let mut placement = view.placement.clone();
         let (mut moving, mut missing, mut copiers) = (0, 0, BTreeSet::new());
         for range in &mut placement.ranges {
@@ -56,7 +64,7 @@ impl ChangeStores {
                 moving += u64::from(range.slots.count());
                 missing += u64::from(lacking.count());
                 copiers.insert(new);
-                if lacking.is_empty() && status.is_some_and(|status| status.position >= self.committed) {
+                if lacking.is_empty() && status.is_some_and(|status| status.position >= committed) {
                     zone.cut_over(range);
                 }
             }
@@ -80,7 +88,16 @@ impl Procedure for ChangeStores {
         members::check(view, &self.add, &self.remove, &[Role::Store])?;
         let mut zones = self.zones(view)?;
 
-        let listed = members::edited(view, &self.add, &[]);
+        let committed = std::mem::replace(&mut self.committed, leader.committed);
+        // A new address may lead to an empty disk. Once it is listed, nobody would copy from the old one.
+        let is_ready = |store: &Member| {
+            let owned = view.placement.owned_by(store.id);
+            let holds_all =
+                |status: &StoreStatus| status.position >= committed && owned.without(&status.complete).is_empty();
+            owned.is_empty() || view.members.contains(store) || bank.store(store.id).is_some_and(holds_all)
+        };
+        let (ready, moving): (Vec<_>, Vec<_>) = self.add.iter().cloned().partition(is_ready);
+        let listed = members::edited(view, &ready, &[]);
         if listed != view.members {
             bank.propose(Command::Members(listed), cx);
             return Ok(Step::waiting("listing the new stores"));
@@ -104,13 +121,17 @@ impl Procedure for ChangeStores {
             return Ok(Step::waiting("splitting ranges"));
         }
 
-        let progress = self.cut_over(bank, view, &zones, cx);
-        self.committed = leader.committed;
-        if let Some(progress) = progress {
+        if let Some(progress) = self.cut_over(bank, view, &zones, committed, cx) {
             return Ok(Step::Working(progress));
         }
         if let Some(silent) = awaited {
             return Ok(Step::waiting(format!("waiting for {} to start", bank.name(silent))));
+        }
+        if let Some(Member { id, name, address, .. }) = moving.first() {
+            let (owned, held) = (view.placement.owned_by(*id), bank.store(*id).map(|status| &status.complete));
+            let done = held.map_or(0, |held| owned.intersection(held).count()).into();
+            let text = format!("waiting for {name} to hold its records at {address}");
+            return Ok(Step::Working(Progress { text, done, total: owned.count().into() }));
         }
 
         let remaining = members::edited(view, &[], &self.remove);

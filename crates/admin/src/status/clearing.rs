@@ -75,7 +75,8 @@ impl Look<'_> {
         if !self.outside(Role::Signer, lost).any(|signer| self.is_up(signer)) {
             lacking.push("no working signer".into());
         }
-        if self.outside(Role::Gateway, lost).all(|it| self.gateways.contains_key(&it.name) && !self.is_up(it)) {
+        // A caller that has asked no gateway is told nothing about them.
+        if !self.gateways.is_empty() && !self.outside(Role::Gateway, lost).any(|gateway| self.is_up(gateway)) {
             lacking.push("no working gateway".into());
         }
         lacking

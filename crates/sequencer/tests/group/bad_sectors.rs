@@ -6,6 +6,8 @@ use tallow_disk::SimDisk;
 
 const BLOCK: usize = 4096;
 
+type Fault = Box<dyn Fn(&SimDisk)>;
+
 /// Where the last frame of the newest file begins.
 fn last_frame(disk: &SimDisk) -> usize {
     let bytes = disk.mount().open(&newest_file(disk)).unwrap().read_all().unwrap();
@@ -14,7 +16,7 @@ fn last_frame(disk: &SimDisk) -> usize {
 
 #[test]
 fn a_sequencer_starts_and_is_repaired_whatever_cannot_be_read() {
-    let mut faults: Vec<Box<dyn Fn(&SimDisk)>> = vec![
+    let mut faults: Vec<Fault> = vec![
         Box::new(|disk| disk.spoil_sector("spare", 0)),
         Box::new(|disk| disk.spoil_inode("spare")),
         Box::new(|disk| disk.spoil_inode(&newest_file(disk))),

@@ -4,8 +4,8 @@ mod nodes;
 mod syntax;
 mod topology;
 
-use crate::error::Error;
-use crate::{PublicTls, files};
+use crate::PublicTls;
+use crate::error::{At, Error};
 use ipnet::IpNet;
 use std::collections::BTreeSet;
 use std::net::IpAddr;
@@ -95,8 +95,14 @@ impl PlannedNode {
 impl Plan {
     /// Reads and checks a file.
     pub fn read(path: &Path) -> Result<Self, Error> {
-        let text = files::read_text(path)?;
-        let mut plan = Self::parse(&text).map_err(|mistakes| Error::Plan { path: path.to_owned(), mistakes })?;
+        let text = String::from_utf8(std::fs::read(path).at(path)?).map_err(|error| {
+            let sound = &error.as_bytes()[..error.utf8_error().valid_up_to()];
+            let cause = "this line is not UTF-8; save the file in that encoding".into();
+            vec![Mistake { line: sound.split(|byte| *byte == b'\n').count(), cause }]
+        });
+        let mut plan = text
+            .and_then(|text| Self::parse(&text))
+            .map_err(|mistakes| Error::Plan { path: path.to_owned(), mistakes })?;
         plan.public_authority = plan.public_authority.map(|file| path.parent().unwrap_or(path).join(file));
         Ok(plan)
     }

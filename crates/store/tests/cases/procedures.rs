@@ -2,7 +2,7 @@
 
 use crate::rig::Rig;
 use tallow_admin::{Audit, Change, ChangeMembers, ChangeStores, Error, Health, Status, Verdict};
-use tallow_protocol::{Command, Entry, Kind, NodeId, fixture};
+use tallow_protocol::{Command, Entry, Kind, Member, NodeId, fixture};
 
 fn share(rig: &Rig, store: u32) -> u32 {
     rig.log.ledger().view.placement.owned_by(NodeId(store)).count()
@@ -235,4 +235,20 @@ fn an_audit_takes_fewer_turns_than_a_store_has_chunks() {
     rig.assert_audit_passes();
     // A job takes 4.5 ms on average in the rig.
     assert!(rig.now - start < 2 * chunks, "{} ms for {chunks} chunks", rig.now - start);
+}
+
+/// tools-1: the log took the new address at once, whatever was there.
+#[test]
+fn a_stores_new_address_is_listed_only_once_it_holds_its_records_there() {
+    let mut rig = Rig::new(8, 1);
+    rig.run(2000);
+    let listed = |rig: &Rig| rig.log.ledger().view.member(NodeId(10)).cloned().unwrap();
+    let (old, new) = (listed(&rig), Member { address: "elsewhere:1".into(), ..listed(&rig) });
+    rig.cut_off.extend([11, 12].map(NodeId));
+    rig.wipe(10);
+    assert!(matches!(rig.operate(ChangeStores::new(vec![new.clone()], Vec::new())), Err(Error::Stalled(_))));
+    assert_eq!(listed(&rig), old);
+    rig.cut_off.clear();
+    assert_eq!(rig.operate(ChangeStores::new(vec![new.clone()], Vec::new())), Ok(()));
+    assert_eq!((listed(&rig), rig.store(10).status().complete.count()), (new, 1 << 16));
 }

@@ -10,6 +10,8 @@ pub struct KeysReport {
     pub id: NodeId,
     pub authorities: Authorities,
     pub seeds: Vec<Fingerprint>,
+    /// The nodes that it knows to have been removed.
+    pub revoked: Vec<NodeId>,
     /// Whether a copy of new keys to its machine would erase its data.
     pub has_data_among_bundles: bool,
 }
@@ -24,6 +26,7 @@ impl KeysReport {
             .label("authorities_version", self.authorities.version)
             .label("authorities", join(&self.authorities.trusted))
             .label("seeds", join(&self.seeds))
+            .label("revoked", self.revoked.iter().map(ToString::to_string).collect::<Vec<_>>().join(" "))
             .label("data_among_bundles", self.has_data_among_bundles);
     }
 
@@ -41,6 +44,7 @@ impl KeysReport {
                 trusted: list("authorities")?,
             },
             seeds: list("seeds")?,
+            revoked: value("revoked").unwrap_or("").split_whitespace().flat_map(str::parse).map(NodeId).collect(),
             has_data_among_bundles: value("data_among_bundles") == Some("true"),
         })
     }

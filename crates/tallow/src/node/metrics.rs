@@ -1,7 +1,7 @@
 //! The numbers that belong to a node's process, whatever its role.
 
 use super::KeysReport;
-use tallow_protocol::{Fingerprint, Metrics, Role};
+use tallow_protocol::{Access, Fingerprint, Metrics, Role};
 use tallow_runtime::Credentials;
 use tallow_setup::Bundle;
 
@@ -15,9 +15,11 @@ pub fn report(bundle: &Bundle, credentials: &Credentials, seeds: &[Fingerprint],
         .label("version", env!("CARGO_PKG_VERSION"))
         .label("certificates", credentials.digest());
     metrics.counter("log_lines_dropped", "Lines of the log that could not be written.", crate::logs::lines_dropped());
-    let authorities = credentials.access().borrow().authorities.clone();
+    let Access { authorities, revoked } = credentials.access().borrow().clone();
+    let revoked = revoked.into_iter().collect();
     let (bank, has_data_among_bundles) = (genesis.charter.bank, bundle.has_data_among_bundles());
-    KeysReport { bank, id: member.id, authorities, seeds: seeds.into(), has_data_among_bundles }.add_to(metrics);
+    KeysReport { bank, id: member.id, authorities, seeds: seeds.into(), revoked, has_data_among_bundles }
+        .add_to(metrics);
     if matches!(member.role, Role::Sequencer | Role::Store)
         && let Ok(disk) = rustix::fs::statvfs(&settings.data_dir)
     {

@@ -49,6 +49,7 @@ pub fn run(options: Options) -> Result<()> {
         last_id_on_file: checked.vault.roster.last_id(),
     };
     let changes = Changes::new(&view, &enrol.work_out(&view)?.0, plan.dev)?;
+    changes.refuse_to_change_machines(&operator, &view)?;
     changes.refuse_to_move_running_nodes(&operator, &checked.vault, &view)?;
     changes.describe()?;
     if options.dry_run {
@@ -108,6 +109,21 @@ impl Changes {
             );
         }
         Ok(Self { add, remove, wanted: wanted.into(), sequencers })
+    }
+
+    /// A node with a `name` of its own keeps it when its machine is replaced. It would keep its id too, so nothing would
+    /// be copied to it, and the old machine's certificate would go on working.
+    fn refuse_to_change_machines(&self, Operator { folder, plan, .. }: &Operator, view: &View) -> Result<()> {
+        let bundles = if folder.path().join("machines").exists() { folder.bundle_paths()? } else { Vec::new() };
+        let moved = self.add.iter().filter(|member| view.member(member.id).is_some());
+        for node @ PlannedNode { name, machine, .. } in moved.filter_map(|member| plan.node(&member.name)) {
+            ensure!(
+                bundles.iter().all(|path| !path.ends_with(name) || *path == folder.bundle_path(node)),
+                "{name} cannot move to another machine, {machine}, and nothing was changed. Give it a new `name` too, and it \
+                 will be replaced."
+            );
+        }
+        Ok(())
     }
 
     /// A node binds its port when it starts, so the bank would lose one that still runs at its old address.

@@ -4,11 +4,11 @@ use super::vault::{self, Checked, Inquiry};
 use super::{Operator, print};
 use crate::cli::Folder;
 use crate::probe;
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use std::time::{Duration, Instant, SystemTime};
 use tallow_admin::{Change, ReadView};
 use tallow_protocol::Authorities;
-use tallow_setup::{BankFolder, Bundle, Error, TreasuryRotation, Vault};
+use tallow_setup::{BankFolder, Bundle, Error, PlannedNode, TreasuryRotation, Vault};
 
 /// Long enough for a person to copy bundles.
 const COPY_PATIENCE: Duration = Duration::from_secs(600);
@@ -88,7 +88,9 @@ fn certificates(operator: &Operator) -> Result<()> {
 fn certificates_at_once(operator: &Operator) -> Result<()> {
     let mut inquiry = Inquiry::begin(operator)?;
     let holdings = inquiry.vault.holdings();
-    if let Ok(likely) = holdings.likely_authorities(&inquiry.evidence) {
+    if let Ok(likely) = holdings.likely_authorities(&inquiry.evidence)
+        && inquiry.vault.admin_credentials(&likely).is_ok()
+    {
         inquiry.ask_log(&likely, vault::GLANCE)?;
     }
     holdings.check_seeds(&inquiry.evidence).map_err(Error::from)?;
@@ -125,7 +127,7 @@ fn await_certificates(Operator { folder, plan, .. }: &Operator, vault: &Vault) -
             match page {
                 Some((200, page)) if page.contains(digest) => {}
                 Some((200, _)) => behind.push(node.name.as_str()),
-                _ => silent.push(node.name.as_str()),
+                _ => silent.push(*node),
             }
         }
         if behind.is_empty() && silent.is_empty() {
@@ -133,6 +135,14 @@ fn await_certificates(Operator { folder, plan, .. }: &Operator, vault: &Vault) -
         }
         if began.elapsed() >= RELOAD_TIME {
             ensure!(behind.is_empty(), "first copy machines/ again; these nodes lack it: {}", behind.join(", "));
+            if let Some(node) = silent.iter().find(|node| vault::is_listening(node)) {
+                let PlannedNode { name, metrics_address, .. } = node;
+                bail!(
+                    "{name} takes connections, but its metrics at {metrics_address} cannot be read, so it may lack the \
+                     last step. Run this where that port can be reached, or stop the node."
+                );
+            }
+            let silent: Vec<_> = silent.iter().map(|node| node.name.as_str()).collect();
             eprintln!("warning: no answer, so make sure that they get their bundles: {}", silent.join(", "));
             return Ok(());
         }

@@ -65,6 +65,19 @@ impl Operator {
         Ok(self.folder.admin(&self.plan)?.members)
     }
 
+    /// `admin/` may be older than `bank.toml`, so the sequencers that only the plan names are asked for their ids.
+    fn own_settings(&self) -> Result<Settings> {
+        let mut settings = self.folder.admin(&self.plan)?;
+        let sequencers = self.plan.nodes.iter().filter(|node| node.role == Role::Sequencer);
+        let new: Vec<_> = sequencers.filter(|node| settings.members.iter().all(|it| it.name != node.name)).collect();
+        for (node, report) in new.iter().zip(vault::ask_keys(new.iter().copied())) {
+            let is_unknown = |id| settings.members.iter().all(|member| member.id != id);
+            let report = report.filter(|it| it.bank == settings.credentials.identity().bank && is_unknown(it.id));
+            settings.members.extend(report.map(|report| node.applicant().with_id(report.id)));
+        }
+        Ok(settings)
+    }
+
     fn drive<P: Procedure + 'static>(
         &self,
         other_settings: Option<Settings>,
@@ -72,7 +85,7 @@ impl Operator {
         mut show: impl FnMut(&Progress) + 'static,
     ) -> Result<P::Output> {
         let is_own_certificate = other_settings.is_none();
-        let settings = other_settings.map_or_else(|| self.folder.admin(&self.plan), Ok)?;
+        let settings = other_settings.map_or_else(|| self.own_settings(), Ok)?;
         let settings = block_on(async {
             settings.look_up_members().await;
             settings

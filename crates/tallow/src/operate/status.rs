@@ -44,7 +44,15 @@ pub fn run(options: Options) -> Result<ExitCode> {
 /// Gateways take no calls from operators, so they are asked on their metrics ports.
 pub fn look(operator: &Operator) -> Result<StatusReport> {
     let gateways: Vec<_> = operator.plan.nodes.iter().filter(|node| node.role == Role::Gateway).collect();
-    let readiness = probe::readiness(gateways.iter().map(|node| node.metrics_address.as_str()));
+    let mut readiness = probe::readiness(gateways.iter().map(|node| node.metrics_address.as_str()));
+    // A gateway's predecessor may be answering at its address.
+    let heard: Vec<_> = gateways.iter().zip(&mut readiness).filter(|(_, it)| it.0 != Readiness::Silent).collect();
+    let pages = probe::ask(heard.iter().map(|(node, _)| node.metrics_address.as_str()), "/metrics");
+    for ((node, readiness), page) in heard.into_iter().zip(pages) {
+        if !page.is_some_and(|(_, page)| page.contains(&format!("tallow_info{{node=\"{}\"", node.name))) {
+            *readiness = (Readiness::Silent, Vec::new());
+        }
+    }
     let health = |ready| match ready {
         // The report names the cause of a stoppage, and it is no fault of the gateway's.
         Readiness::Ready | Readiness::Stopped => Health::Up,
@@ -57,6 +65,9 @@ pub fn look(operator: &Operator) -> Result<StatusReport> {
     let concerns = nodes().flat_map(|(name, (_, concerns))| concerns.iter().map(move |it| format!("{name}: {it}")));
     let with_concerns = |mut report: StatusReport| {
         report.alarms.extend(concerns);
+        let unasked = report.nodes.iter().filter(|node| node.health == Health::Unasked);
+        let unasked = unasked.map(|node| format!("{}: not in this bank.toml, so it could not be asked", node.name));
+        report.alarms.extend(unasked);
         report
     };
     operator.quietly(status).map(with_concerns).map_err(|error| match error.downcast_ref() {

@@ -12,7 +12,7 @@ use std::net::{TcpStream, ToSocketAddrs};
 use std::path::PathBuf;
 use std::time::Duration;
 use tallow_admin::{Change, Enrol, Evidence, ReadAnyView, ReadView, Source};
-use tallow_protocol::{Authorities, Member, Role, View};
+use tallow_protocol::{Authorities, Member, NodeId, Role, View};
 use tallow_setup::{BankFolder, Error, Plan, PlannedNode, Vault, admin_settings};
 
 /// How long a command that can do without the bank waits for it.
@@ -31,8 +31,8 @@ pub struct Checked {
     pub known_before: Vec<Member>,
     /// The nodes that answered on their metrics ports.
     pub running: Vec<Member>,
-    /// Whether any running node or the log was heard.
-    has_heard_bank: bool,
+    /// Whether any sequencer has shown its members.
+    has_heard_log: bool,
     /// Whether the authorities are sure enough for the log of an upgraded bank to record them.
     may_record: bool,
 }
@@ -44,6 +44,8 @@ pub struct Inquiry<'a> {
     pub evidence: Vec<Evidence>,
     /// The bank's nodes that answered on their metrics ports, with the ids that they gave.
     running: Vec<Member>,
+    /// The ids that those know to have been removed.
+    revoked: Vec<NodeId>,
     /// Sequencers that take connections, but whose metrics could not be read.
     unexplained: Vec<&'a PlannedNode>,
 }
@@ -55,16 +57,20 @@ impl<'a> Inquiry<'a> {
         plan.refuse_hazards(&folder.plan_path()).map_err(|error| anyhow!("{error}\n{MOVE_DATA}"))?;
         let vault = folder.vault(plan)?;
         let evidence = folder.evidence(plan, &vault)?;
-        let mut inquiry = Self { operator, vault, evidence, running: Vec::new(), unexplained: Vec::new() };
+        let mut inquiry =
+            Self { operator, vault, evidence, running: Vec::new(), revoked: Vec::new(), unexplained: Vec::new() };
         for (node, report) in plan.nodes.iter().zip(ask_keys(&plan.nodes)) {
             match report {
                 Some(KeysReport { has_data_among_bundles: true, .. }) => bail!(
                     "{} keeps its data in its machine's folder of bundles, where the next copy of those would erase it.\n{MOVE_DATA}",
                     node.name
                 ),
-                Some(KeysReport { bank, id, authorities, seeds, .. }) if bank == inquiry.vault.genesis.charter.bank => {
+                Some(KeysReport { bank, id, authorities, seeds, revoked, .. })
+                    if bank == inquiry.vault.genesis.charter.bank =>
+                {
                     inquiry.evidence.push(Evidence { source: Source::Node(node.name.clone()), seeds, authorities });
                     inquiry.running.push(node.applicant().with_id(id));
+                    inquiry.revoked.extend(revoked);
                 }
                 None if node.role == Role::Sequencer && is_listening(node) => inquiry.unexplained.push(node),
                 _ => {}
@@ -82,13 +88,22 @@ impl<'a> Inquiry<'a> {
         let answer = Operator { patience, ..self.operator.clone() }.run_as(settings, ReadAnyView)?;
         if let Some((view, is_current)) = &answer {
             self.evidence.push(Evidence::of_log(view));
+            // The log knows better, even where a recovery has undone a removal.
+            self.revoked.clear();
             self.vault.roster.follow(view, *is_current);
         }
         Ok(answer)
     }
 
-    /// Refuses a vault that could not write the bundle of a node that is running.
+    /// Refuses a vault that could not write the bundle of a node that is running, or whose bundles would list removed ones.
     pub fn check_roster(&self) -> Result<()> {
+        if let Some(Member { name, .. }) = self.vault.roster.members().iter().find(|it| self.revoked.contains(&it.id)) {
+            bail!(
+                "vault/ is older than the bank, and nothing was changed: it lists {name}, which has been removed, and no \
+                 sequencer that it knows answers.\nRestore a newer backup of vault/, or put the present sequencers into \
+                 bank.toml."
+            );
+        }
         match self.running.iter().find(|node| node.id > self.vault.roster.last_id()) {
             Some(Member { name, .. }) => bail!(
                 "vault/ is older than the bank, and nothing was changed: it does not know the running node {name}.\n\
@@ -127,9 +142,9 @@ impl Checked {
         // Only a node can show whether an upgraded bank has gone further in the rotation that this vault is in.
         let may_record = authorities.is_numbered() || authorities.step() == 0 || !running.is_empty();
         vault.authorities = authorities;
-        let has_heard_bank = answer.is_some() || !running.is_empty();
+        let has_heard_log = answer.is_some();
         let view = answer.and_then(|(view, is_current)| is_current.then_some(view));
-        Ok(Self { vault, view, known_before, running, has_heard_bank, may_record })
+        Ok(Self { vault, view, known_before, running, has_heard_log, may_record })
     }
 
     /// Brings the files up to date, which completes any command that was interrupted, and has the log record what it
@@ -168,15 +183,15 @@ pub fn refresh_stopped(folder: &BankFolder, plan: &Plan) -> Result<()> {
 }
 
 fn is_unexplained(node: &PlannedNode) -> bool {
-    is_listening(node) && ask_keys(std::slice::from_ref(node)) == [None]
+    is_listening(node) && ask_keys([node]) == [None]
 }
 
-fn ask_keys(nodes: &[PlannedNode]) -> Vec<Option<KeysReport>> {
-    let pages = probe::ask(nodes.iter().map(|node| node.metrics_address.as_str()), "/metrics");
+pub fn ask_keys<'a>(nodes: impl IntoIterator<Item = &'a PlannedNode>) -> Vec<Option<KeysReport>> {
+    let pages = probe::ask(nodes.into_iter().map(|node| node.metrics_address.as_str()), "/metrics");
     pages.into_iter().map(|page| KeysReport::parse(&page?.1)).collect()
 }
 
-fn is_listening(node: &PlannedNode) -> bool {
+pub fn is_listening(node: &PlannedNode) -> bool {
     let mut addresses = node.address.to_socket_addrs().into_iter().flatten();
     addresses.any(|address| TcpStream::connect_timeout(&address, CONNECT_TIME_MAX).is_ok())
 }
@@ -185,7 +200,7 @@ fn is_listening(node: &PlannedNode) -> bool {
 pub fn bundles(folder: BankFolder) -> Result<()> {
     let operator = Operator::open(folder)?;
     let checked = Checked::open(&operator, GLANCE)?;
-    let has_heard_bank = checked.has_heard_bank;
+    let (has_heard_log, has_heard_node) = (checked.has_heard_log, !checked.running.is_empty());
     let vault = checked.settle(&operator)?;
     for PlannedNode { name, .. } in operator.plan.nodes.iter().filter(|node| vault.roster.named(&node.name).is_none()) {
         eprintln!("warning: {name} is in bank.toml but not in the bank, so it has no bundle until `tallow apply`");
@@ -193,7 +208,9 @@ pub fn bundles(folder: BankFolder) -> Result<()> {
     for Member { name, .. } in vault.roster.members().iter().filter(|it| operator.plan.node(&it.name).is_none()) {
         eprintln!("warning: {name} is in the bank but not in bank.toml, so `tallow apply` would remove it");
     }
-    if !has_heard_bank {
+    if !has_heard_log && has_heard_node {
+        eprintln!("No sequencer answers, so the members may be out of date. Run this again once one does.");
+    } else if !has_heard_log {
         eprintln!(
             "No node answers, so the vault was checked only against the files here. Run this again once one does."
         );

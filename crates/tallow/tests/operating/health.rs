@@ -19,9 +19,8 @@ fn is_ever_green(folder: &Path, text: &str) -> bool {
     })
 }
 
+/// operator-2
 #[test]
-#[ignore = "known bug: operator-2"]
-#[should_panic(expected = "status is green with every gateway dead")]
 fn gateways_that_an_old_plan_does_not_name_do_not_count_as_working() {
     let bank = Bank::start(&["--no-restart"]);
     let desk = copy_of(&bank, &["admin"]);

@@ -109,10 +109,34 @@ fn a_node_changes_its_port_only_while_it_is_stopped() {
         });
         fail(bank.dir(), &["apply"], &format!("{name} is running at {}", bank.node(name).address));
         bank.end(name, Signal::TERM);
-        bank.run(&["apply"]);
+        // It writes the bundle, and a store is then waited for.
+        assert_eq!(tallow(bank.dir(), &["apply", "--patience=3s"]).status.success(), name == "a-signer");
         let command = bank.node(name).command;
         let mut start = std::process::Command::new(&command[0]);
         moved.push(tallow::Process::spawn(start.args(&command[1..]).stderr(std::process::Stdio::null())).unwrap());
+        bank.run(&["apply"]);
         bank.await_health();
     }
+}
+
+/// tools-1: a store with a name of its own kept its id on the new machine, so nothing was copied to it.
+#[test]
+fn a_named_node_does_not_move_with_its_machine_dead_or_alive() {
+    let bank = Bank::start(&["--no-restart"]);
+    edit_nodes(&bank, |nodes| nodes.retain(|node| node["name"].as_str() != Some("a-store")));
+    bank.edit_plan(|plan| plan + &machine("a2", "a", &["store"]).replace("role =", "name = \"a-store\", role ="));
+    fail(bank.dir(), &["apply"], "a-store cannot move to another machine");
+    bank.end("a-store", Signal::KILL);
+    fail(bank.dir(), &["apply"], "a-store cannot move to another machine");
+}
+
+/// tools-2: the old gateway's answer, on the same port, was taken for its successor's.
+#[test]
+fn a_gateway_is_not_removed_for_a_successor_at_its_own_address_until_that_runs() {
+    let bank = Bank::start(&[]);
+    let (client, coins) = (bank.client(), bank.issue(7));
+    ["a", "b", "c"].iter().for_each(|zone| _ = block(&bank, &format!("{zone}-edge")));
+    bank.edit_plan(|plan| plan.replace("-gateway\"", "-edge\""));
+    fail(bank.dir(), &["apply", "--patience=3s"], "run this again");
+    Paid::new(&client, coins);
 }

@@ -20,6 +20,7 @@ mod names;
 mod narrow_links;
 mod newer_nodes;
 mod old_data;
+mod old_folders;
 mod old_vaults;
 mod page;
 mod public;

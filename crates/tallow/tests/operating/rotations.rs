@@ -4,9 +4,8 @@ use crate::bank::{Bank, free_ports, succeed, tallow};
 use crate::keys::copy_of;
 use std::fs;
 
+/// operator-14
 #[test]
-#[ignore = "known bug: operator-14"]
-#[should_panic(expected = "the second step was taken while running nodes lack the first")]
 fn a_step_waits_for_running_nodes_whose_metrics_are_out_of_reach() {
     let bank = Bank::start(&["--no-restart"]);
     // The bundles that this folder writes reach no node.
@@ -27,9 +26,8 @@ fn a_step_waits_for_running_nodes_whose_metrics_are_out_of_reach() {
     assert!(!(0..3).any(|_| takes_a_step()), "the second step was taken while running nodes lack the first");
 }
 
+/// operator-15
 #[test]
-#[ignore = "known bug: operator-15"]
-#[should_panic(expected = "the vault cannot start afresh without the old authority's key")]
 fn at_once_needs_no_key_of_the_authority_that_the_vault_lists() {
     let bank = Bank::start(&["--no-restart"]);
     let backup = copy_of(&bank, &["vault"]);
