@@ -20,7 +20,7 @@ const RESET_BYTES: usize = 1024;
 const DATA_FRAME_BYTES: usize = 640;
 const DATA_FRAMES_FREE: usize = 4;
 /// A header block is decoded as it comes, and 500 bytes of it can make this much.
-const OPEN_BLOCK_BYTES: usize = 96 << 10;
+const OPEN_BLOCK_BYTES: usize = 128 << 10;
 /// HPACK's table has 4,096 bytes, and an entry takes over 32.
 const ENTRIES_MAX: usize = 128;
 /// The most that one of those entries can keep alive: the buffers of the longest block that is taken.

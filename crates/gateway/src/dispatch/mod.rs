@@ -29,7 +29,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_cashu::StatusRequest;
-use tallow_protocol::message::operation::{Doubt, Operation, Outcome, Pong, RequestId};
+use tallow_protocol::message::operation::{Doubt, OUTAGE_AFTER, Operation, Outcome, Pong, RequestId};
 use tallow_protocol::{Context, Edition, Map, Member, Metrics, NoJob, NodeId, Stoppage};
 use timing::Timing;
 
@@ -39,8 +39,6 @@ const TICK: Duration = Duration::from_millis(100);
 const REST_STEP: Duration = Duration::from_millis(100);
 /// The longest rest, and the longest time between repeats of a late operation.
 const PAUSE_MAX: Duration = Duration::from_secs(2);
-/// With no signer able to commit for this long there is an outage, and not just a failover or a busy leader.
-const OUTAGE_AFTER: Duration = Duration::from_secs(1);
 /// With no outcome for this long, and for longer than payments have been taking, the bank is down, not overloaded.
 const STALLED_AFTER: Duration = Duration::from_millis(300);
 /// One signer is given up to this much work before the next is chosen, so that batches stay whole.
@@ -171,8 +169,8 @@ impl Dispatcher {
     /// Takes in a signer's reply, and says whether it is the operation's outcome.
     pub(crate) fn handle_reply(&mut self, from: NodeId, id: RequestId, outcome: &Outcome, now: Duration) -> bool {
         self.signers.get_mut(from).into_iter().for_each(|signer| signer.heard());
-        if let Outcome::Unknown(Doubt::Busy | Doubt::Unavailable) = outcome {
-            self.rebuffed(from, id, now);
+        if let Outcome::Unknown(doubt @ (Doubt::Busy | Doubt::Unavailable | Doubt::NoLeader)) = outcome {
+            self.rebuffed(from, id, *doubt, now);
             return false;
         }
         let sent = self.sent_to(from, id);
@@ -191,6 +189,11 @@ impl Dispatcher {
         let flight = self.flights.get(&id).filter(|flight| flight.is_with(signer))?;
         let Stage::Sent { at, .. } = flight.stage else { return None };
         Some((at, flight.tried.len() > 1 || flight.rebuffs > 0))
+    }
+
+    /// Whether a signer is working on an operation, and none has given it back.
+    pub(crate) fn is_at_first_try(&self, id: RequestId) -> bool {
+        self.flights.get(&id).is_some_and(|flight| matches!(flight.stage, Stage::Sent { .. }) && flight.rebuffs == 0)
     }
 
     /// Takes in a pong, and returns when its ping was sent. One for an earlier life is ignored.
@@ -306,11 +309,18 @@ impl Dispatcher {
         Some(flight)
     }
 
-    /// A signer has turned an operation down. At first it goes straight to another.
-    fn rebuffed(&mut self, from: NodeId, id: RequestId, now: Duration) {
+    /// A signer has turned an operation down. At first it goes straight to another, unless that has no leader either.
+    fn rebuffed(&mut self, from: NodeId, id: RequestId, doubt: Doubt, now: Duration) {
+        let must_wait = doubt == Doubt::NoLeader && self.is_outage(now);
         let Some(flight) = self.flights.get_mut(&id).filter(|flight| flight.is_with(from)) else { return };
         flight.rebuffs += 1;
-        if flight.rebuffs <= 2 {
+        if must_wait {
+            // The window goes on following how fast the signer sorts out what it can answer.
+            if let (Stage::Sent { at, .. }, Some(signer)) = (flight.stage, self.signers.get_mut(from)) {
+                signer.windows[flight.lane as usize].record(at, now);
+            }
+            flight.enter(Stage::Resting { until: now + PAUSE_MAX * flight.rebuffs }, &mut self.signers);
+        } else if flight.rebuffs <= 2 {
             flight.enter(Stage::Again, &mut self.signers);
             self.again[flight.lane as usize].insert(id);
             self.failovers += 1;
@@ -339,14 +349,18 @@ impl Dispatcher {
         let has_outage_ended = std::mem::replace(&mut self.was_outage, is_outage) && !is_outage;
         for (&id, flight) in &mut self.flights {
             let Timing { limit, latest_answered, .. } = self.timings[flight.lane as usize];
+            let signer = flight.tried.last().filter(|_| is_outage).and_then(|&node| self.signers.get_mut(node));
+            let without_store = signer.filter(|signer| signer.stoppage == Some(Stoppage::NoStore));
             match &mut flight.stage {
-                // It makes room for what needs no leader. If it stayed at its signer, the whole backlog would be there
-                // when the outage ends, and a new leader would be deposed while it worked through the claims.
-                Stage::Sent { at, .. } if now - *at > limit && is_outage => {
-                    let signer = flight.tried.last().and_then(|&node| self.signers.get_mut(node));
-                    signer.into_iter().for_each(|signer| signer.outbox.cancel.push(id));
-                    flight.rebuffs += 1;
-                    flight.enter(Stage::Resting { until: now + PAUSE_MAX * flight.rebuffs }, &mut self.signers);
+                // It makes room for what the other stores can answer. If it stayed at its signer, the whole backlog would be
+                // there when the outage ends, and the leader would be deposed while it worked through the claims. It may
+                // only be slow, so each try is given longer.
+                Stage::Sent { at, .. } if let Some(signer) = without_store => {
+                    if now - *at > limit + (TICK * flight.rebuffs.pow(2)).min(PAUSE_MAX) {
+                        signer.outbox.cancel.push(id);
+                        flight.rebuffs += 1;
+                        flight.enter(Stage::Resting { until: now + PAUSE_MAX * flight.rebuffs }, &mut self.signers);
+                    }
                 }
                 Stage::Sent { at, repeated_at, .. } if now - *at > limit => {
                     let is_overtaken = latest_answered > *at + limit;
@@ -374,11 +388,27 @@ impl Dispatcher {
     /// Sends as much of a lane as the windows and its share allow.
     fn start(&mut self, lane: Lane, screen: &Screen, cx: &mut Context<NoJob>) {
         let has_waited = self.has_waited(lane, cx.now);
+        // In an outage, what has not been tried may be a retry, and what has is all but sure to need the leader.
+        if self.is_outage(cx.now) {
+            self.start_queued(lane, has_waited, screen, cx);
+            self.start_again(lane, has_waited, cx);
+        } else {
+            self.start_again(lane, has_waited, cx);
+            if self.again[lane as usize].is_empty() {
+                self.start_queued(lane, has_waited, screen, cx);
+            }
+        }
+    }
+
+    fn start_again(&mut self, lane: Lane, has_waited: bool, cx: &mut Context<NoJob>) {
         while let Some(&id) = self.again[lane as usize].first() {
             let Some(index) = self.signers.choose(lane, &self.flights[&id].tried, has_waited) else { return };
             self.again[lane as usize].remove(&id);
             self.send(id, index, cx);
         }
+    }
+
+    fn start_queued(&mut self, lane: Lane, has_waited: bool, screen: &Screen, cx: &mut Context<NoJob>) {
         while self.may_start(lane) {
             let Some(index) = self.signers.choose(lane, &[], has_waited) else { return };
             let mut batch_work = 0;

@@ -5,6 +5,7 @@ mod api;
 mod failover;
 mod final_answers;
 mod long_fields;
+mod outages;
 mod parsing;
 mod rig;
 mod slow_commits;

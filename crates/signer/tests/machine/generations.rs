@@ -73,11 +73,12 @@ fn a_zone_that_is_cut_off_refuses_nothing_for_the_state_of_a_keyset() {
     rig.log.view.apply(90, &Command::Time(fixture::START + 12));
     rig.run(300);
     rig.reach_leader(false);
-    let request = rig.ask(swap);
-    rig.run(1000);
-    assert_eq!(rig.outcome(request), None);
+    let request = rig.ask(swap.clone());
+    rig.run(1500);
+    assert_eq!(rig.outcome(request), Some(Outcome::Unknown(Doubt::NoLeader)));
     rig.reach_leader(true);
     rig.run(500);
+    let request = rig.ask(swap);
     assert!(matches!(rig.outcome(request), Some(Outcome::Refused(_))));
 }
 

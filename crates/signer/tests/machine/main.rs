@@ -4,5 +4,6 @@
 mod gateways;
 mod generations;
 mod marks;
+mod outages;
 mod rig;
 mod time;
