@@ -5,6 +5,8 @@ info:
   description: >-
     A clearing bank for anonymous digital cash. It speaks Cashu, with spend ids, receipts and treasury notes added.
     protocol.md gives the limits, the error codes and the hashes, and treasury.md how money goes in and out.
+    On any path, an HTTP/1.1 request whose head cannot be read gets the response `Refused`, with the code 10000, and an
+    HTTP/2 request whose headers are past their limit gets 431 with no body.
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 servers:
   - { url: "http://127.0.0.1:3338", description: The first gateway of `tallow dev`. }

@@ -22,6 +22,8 @@ pub(crate) struct Account {
     pub(crate) at_bank: u32,
     /// Whether the body of its latest request has yet to be read to the end.
     pub(crate) has_unread_body: bool,
+    /// Over HTTP/1.1, whether the library has a request whose response it has yet to write in full.
+    pub(crate) owes_response: bool,
     /// Whether any of its requests has ended.
     pub(crate) is_served: bool,
     /// Whether it has been told to finish its requests and take no more.
@@ -58,6 +60,7 @@ impl Account {
             requests: 0,
             at_bank: 0,
             has_unread_body: false,
+            owes_response: false,
             is_served: false,
             is_closing: false,
             kept_bytes,

@@ -6,10 +6,10 @@
 
 use crate::exchange;
 use crate::front::Held;
-use crate::http1::Rewind;
 use crate::reply::{CHUNK_BYTES_MAX, InProgress, held_bytes};
+use crate::rewind::Rewind;
 use crate::worker::Worker;
-use hyper::header::{CONNECTION, EXPECT};
+use hyper::header::{CONNECTION, EXPECT, TRANSFER_ENCODING};
 use hyper::{Method, StatusCode, Version};
 use std::cell::RefCell;
 use std::io;
@@ -25,7 +25,10 @@ const HEAD_BYTES: usize = 256;
 /// Whether the response needs nothing but a status, fixed headers and a body, and leaves the connection open.
 pub(crate) fn is_plain<B>(request: &hyper::Request<B>) -> bool {
     let asks_more = |(name, value): (_, &hyper::header::HeaderValue)| {
-        name == EXPECT || name == CONNECTION && !value.as_bytes().eq_ignore_ascii_case(b"keep-alive")
+        // The library closes the connection after a request that has both an encoding and a length (RFC 9112, 6.1).
+        name == EXPECT
+            || name == TRANSFER_ENCODING
+            || name == CONNECTION && !value.as_bytes().eq_ignore_ascii_case(b"keep-alive")
     };
     (request.method(), request.version()) == (&Method::POST, Version::HTTP_11)
         && !request.headers().iter().any(asks_more)
@@ -54,7 +57,7 @@ impl Parked {
                 Stage::Held(held) => {
                     let Some(response) = held.take_response() else {
                         // A client that goes has its request cancelled.
-                        return if ready!(stream.poll_has_more(cx))? { Poll::Pending } else { Poll::Ready(Ok(false)) };
+                        return stream.poll_gone(cx).map(|()| Ok(false));
                     };
                     self.progress.set_at_bank(false);
                     let is_last = worker.tasks.own(|account| {
@@ -78,7 +81,7 @@ impl Parked {
 }
 
 /// Gives the bytes that the library would.
-fn encode(worker: &Worker, response: &Response, is_last: bool) -> Vec<u8> {
+pub(crate) fn encode(worker: &Worker, response: &Response, is_last: bool) -> Vec<u8> {
     let status = StatusCode::from_u16(response.status).expect("the gateway's statuses are valid");
     let mut bytes = Vec::with_capacity(HEAD_BYTES + response.body.len());
     let mut line = |parts: &[&str]| {

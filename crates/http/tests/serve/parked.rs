@@ -8,15 +8,15 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::spawn_local;
 
-const CLOSE: &str = "connection: close\r\n";
+pub const CLOSE: &str = "connection: close\r\n";
 
-fn status(coins: usize, headers: &str) -> String {
+pub fn status(coins: usize, headers: &str) -> String {
     let body = json!({ "Ys": vec![Y; coins] }).to_string();
     format!("POST /v1/checkstate HTTP/1.1\r\n{headers}content-length: {}\r\n\r\n{body}", body.len())
 }
 
 /// How many states each response holds.
-fn states(responses: &str) -> Vec<usize> {
+pub fn states(responses: &str) -> Vec<usize> {
     responses.split("HTTP/1.1 200 OK").skip(1).map(|response| response.matches("UNSPENT").count()).collect()
 }
 
