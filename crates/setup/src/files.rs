@@ -87,7 +87,7 @@ pub(crate) fn read_text(path: &Path) -> Result<String, Error> {
 
 /// Refuses a secret that is open to everyone, or that its group can change. Its group may read it, which is how systemd
 /// and container runtimes hand a secret to a service.
-pub(crate) fn read_secret(path: &Path) -> Result<Zeroizing<String>, Error> {
+pub fn read_secret(path: &Path) -> Result<Zeroizing<String>, Error> {
     if fs::metadata(path).at(path)?.permissions().mode() & 0o027 != 0 {
         return Err(Error::file(path, "it holds a secret, but other users have access to it; run chmod 600 on it"));
     }

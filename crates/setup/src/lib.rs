@@ -28,7 +28,7 @@ mod vault;
 pub use access::{read_access, write_access};
 pub use bundle::{Bundle, NodeSettings, PublicTls};
 pub use error::Error;
-pub use files::write_atomically;
+pub use files::{read_secret, write_atomically};
 pub use folder::{BankFolder, admin_settings};
 pub use keys::SignerKeys;
 pub use plan::{Mistake, Plan, PlannedNode};

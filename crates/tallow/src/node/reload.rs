@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 use tallow_http::Tls;
 use tallow_protocol::{Fingerprint, Role};
@@ -89,6 +89,7 @@ impl Watcher {
 }
 
 fn read_public(files: &PublicTls) -> Result<(String, Zeroizing<String>)> {
-    let read = |path: &Path| std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
-    Ok((read(&files.certificate)?, read(&files.key)?.into()))
+    let chain = std::fs::read_to_string(&files.certificate);
+    let chain = chain.with_context(|| format!("cannot read {}", files.certificate.display()))?;
+    Ok((chain, tallow_setup::read_secret(&files.key)?))
 }

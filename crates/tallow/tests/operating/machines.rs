@@ -12,7 +12,7 @@ use tempfile::TempDir;
 fn renew_public_certificate(folder: &Path) {
     let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
     fs::write(folder.join("public.pem"), made.cert.pem()).unwrap();
-    fs::write(folder.join("public.key"), made.signing_key.serialize_pem()).unwrap();
+    tallow_setup::write_atomically(&folder.join("public.key"), made.signing_key.serialize_pem().as_bytes()).unwrap();
 }
 
 #[test]

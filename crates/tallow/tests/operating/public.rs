@@ -1,17 +1,21 @@
 //! The public side as operators set it up: behind the proxies of `deploy/`, and with a certificate that runs out.
 
-use crate::bank::{Bank, PATIENCE, exchange, free_ports, page, until};
+use crate::bank::{Bank, PATIENCE, exchange, free_ports, page, until, within};
 use crate::monitoring::{Tool, read};
+use crate::rig::Rig;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::fs;
+use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 use tallow_cashu::Hex;
+use tallow_cashu::limits::BODY_BYTES_MAX;
 use tallow_wallet::{Client, Output, Swap, random, serial};
 use tokio_tungstenite::tungstenite;
 
@@ -25,8 +29,22 @@ fn write_certificate(folder: &Path, age_days: u32) {
     (params.not_before, params.not_after) = (from.into(), (from + 90 * DAY).into());
     let (chain, key) = (params.self_signed(&key).unwrap().pem(), key.serialize_pem());
     for (name, text) in [("public-and-key.pem", chain.clone() + &key), ("public.pem", chain), ("public.key", key)] {
-        fs::write(folder.join(name), text).unwrap();
+        tallow_setup::write_atomically(&folder.join(name), text.as_bytes()).unwrap();
     }
+}
+
+type Connection = rustls::StreamOwned<rustls::ClientConnection, TcpStream>;
+
+/// A bank whose gateways end TLS themselves.
+fn bank_with_tls(flags: &[&str]) -> Bank {
+    let mut bank = Bank::start(&[]);
+    bank.stop();
+    write_certificate(bank.dir(), 1);
+    let (certificate, key) = (bank.dir().join("public.pem"), bank.dir().join("public.key"));
+    let public = format!("certificate = {certificate:?}\nkey = {key:?}\nauthority = 'public.pem'");
+    bank.edit_plan(|plan| plan.replace("proxy = true", &public));
+    bank.restart(flags);
+    bank
 }
 
 /// A proxy in front of a bank's gateways.
@@ -51,25 +69,24 @@ impl Proxy {
         let config = config.replace("/etc/tallow", folder).replace(" :443 ", &listen).replace(" 443 ", &listen);
         let (flag, config) = match program {
             "nginx" => {
-                let own = format!("daemon off; master_process off; pid {folder}/nginx.pid; error_log stderr;");
-                let temporary =
-                    ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(|it| format!("{it}_temp_path {folder};"));
+                let own =
+                    format!("daemon off; master_process off; pid {folder}/nginx.pid; error_log {folder}/nginx.log;");
+                let temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
+                    .map(|it| format!("{it}_temp_path {folder}/{it};"));
                 ("-c", format!("{own} events {{}} http {{ {}\n{config} }}", temporary.concat()))
             }
             _ => ("-f", config),
         };
         let path = bank.dir().join("proxy.conf");
         fs::write(&path, config).unwrap();
-        let _tool = Tool(Command::new(program).arg(flag).arg(path).spawn().unwrap());
+        let log = fs::File::options().append(true).create(true).open(format!("{folder}/{program}.log")).unwrap();
+        let _tool = Tool(Command::new(program).arg(flag).arg(path).stderr(log).spawn().unwrap());
         let client = Client::new(&[format!("https://127.0.0.1:{port}")], Some(&bank.dir().join("public.pem"))).unwrap();
         until("the proxy", || client.attempt("/v1/info", None, PATIENCE).is_ok_and(|(status, _)| status == 200));
         Self { _tool, port, client: client.with_patience(Duration::ZERO) }
     }
 
-    fn websocket(
-        &self,
-        bank: &Bank,
-    ) -> tungstenite::WebSocket<rustls::StreamOwned<rustls::ClientConnection, TcpStream>> {
+    fn connect(&self, bank: &Bank) -> Connection {
         let mut roots = rustls::RootCertStore::empty();
         roots.add_parsable_certificates(tallow_wallet::tls::read_authority(&bank.dir().join("public.pem")).unwrap());
         let config = rustls::ClientConfig::builder_with_provider(tallow_wallet::tls::provider());
@@ -78,7 +95,19 @@ impl Proxy {
             rustls::ClientConnection::new(Arc::new(config.with_no_client_auth()), "127.0.0.1".try_into().unwrap());
         let socket = TcpStream::connect(("127.0.0.1", self.port)).unwrap();
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
-        tungstenite::client("wss://127.0.0.1/v1/ws", rustls::StreamOwned::new(session.unwrap(), socket)).unwrap().0
+        rustls::StreamOwned::new(session.unwrap(), socket)
+    }
+
+    fn websocket(&self, bank: &Bank) -> tungstenite::WebSocket<Connection> {
+        tungstenite::client("wss://127.0.0.1/v1/ws", self.connect(bank)).unwrap().0
+    }
+
+    /// Sends a status query, whose headers end with `rest`.
+    fn begin_query(&self, bank: &Bank, rest: &str) -> Connection {
+        let mut connection = self.connect(bank);
+        connection.write_all(format!("POST /v1/checkstate HTTP/1.1\r\nhost: bank\r\n{rest}").as_bytes()).unwrap();
+        connection.flush().unwrap();
+        connection
     }
 }
 
@@ -138,15 +167,79 @@ fn a_gateway_that_stops_behind_haproxy_fails_no_payment() {
     });
 }
 
+/// leads-2.
+#[test]
+#[ignore = "needs nginx"]
+fn nginx_uses_a_gateway_as_soon_as_it_is_back_and_logs_no_client() {
+    let mut rig = Rig::new(&[]);
+    let proxy = Proxy::start(&rig, "nginx", read("deploy/nginx.conf"));
+    let ask = || proxy.client.attempt("/v1/keysets", None, PATIENCE).unwrap().0;
+    // A rolling restart bans each gateway in turn. This bans them at once, however slow the machine is.
+    rig.end("gateway", Signal::KILL);
+    assert_eq!(ask(), 502);
+    rig.start("a-gateway");
+    until("the gateway", || page(&rig.node("a-gateway"), "/ready").is_some());
+    assert_eq!(ask(), 200);
+    let log = fs::read_to_string(rig.dir().join("nginx.log")).unwrap();
+    assert!(!log.contains("client:") && !log.contains("/v1/"), "{log}");
+}
+
+/// leads-11.
+#[test]
+#[ignore = "needs nginx and HAProxy"]
+fn each_proxy_passes_on_that_a_client_has_gone() {
+    let mut rig = Rig::new(&[]);
+    for (program, file) in [("nginx", "deploy/nginx.conf"), ("haproxy", "deploy/haproxy.cfg")] {
+        let proxy = Proxy::start(&rig, program, read(file));
+        rig.signal("store", Signal::STOP);
+        let is_held = || {
+            let pages: String = rig.pick("gateway").iter().filter_map(|node| page(node, "/metrics")).collect();
+            pages.lines().any(|line| line.starts_with("tallow_gateway_held") && !line.ends_with(" 0"))
+        };
+        let body = json!({ "Ys": [serial("a")] }).to_string();
+        let connection = proxy.begin_query(&rig, &format!("content-length: {}\r\n\r\n{body}", body.len()));
+        until("the request", is_held);
+        drop(connection);
+        // The gateway gives up by itself after 55 s.
+        assert!(within(Duration::from_secs(30), || !is_held()), "{program} kept the request");
+        rig.signal("store", Signal::CONT);
+    }
+}
+
+/// leads-12.
+#[test]
+#[ignore = "needs nginx"]
+fn nginx_writes_no_chunked_body_to_disk() {
+    let bank = Bank::start(&[]);
+    let proxy = Proxy::start(&bank, "nginx", read("deploy/nginx.conf"));
+    // Without its folder, a request that needs a file gets a 500.
+    fs::remove_dir(bank.dir().join("client_body")).unwrap();
+    fs::write(bank.dir().join("client_body"), "").unwrap();
+    let padding = format!("10\r\n{:16}\r\n", "").repeat(BODY_BYTES_MAX / 16 - 1);
+    let rest = format!("transfer-encoding: chunked\r\n\r\n9\r\n{{\"Ys\":[]}}\r\n{padding}0\r\n\r\n");
+    let mut status = [0; 12];
+    proxy.begin_query(&bank, &rest).read_exact(&mut status).unwrap();
+    assert_eq!(&status, b"HTTP/1.1 200");
+}
+
+/// operator-16.
+#[test]
+fn a_gateway_refuses_a_public_key_that_others_can_read() {
+    let bank = bank_with_tls(&["--no-restart"]);
+    let (gateway, key) = (bank.node("a-gateway"), bank.dir().join("public.key"));
+    bank.end("a-gateway", Signal::KILL);
+    fs::set_permissions(&key, fs::Permissions::from_mode(0o644)).unwrap();
+    let (mut command, log) = (Command::new(&gateway.command[0]), bank.dir().join("refusal.log"));
+    command.args(&gateway.command[1..]).stderr(fs::File::create(&log).unwrap());
+    let mut process = tallow::Process::spawn(&mut command).unwrap();
+    until("the gateway to end or serve", || !process.is_running() || page(&gateway, "/ready").is_some());
+    let log = fs::read_to_string(log).unwrap();
+    assert!(!process.is_running() && log.contains("public.key") && log.contains("other users"), "it served: {log}");
+}
+
 #[test]
 fn a_public_certificate_that_is_running_out_shows_in_status_readiness_and_metrics() {
-    let mut bank = Bank::start(&[]);
-    bank.stop();
-    write_certificate(bank.dir(), 1);
-    let (certificate, key) = (bank.dir().join("public.pem"), bank.dir().join("public.key"));
-    let public = format!("certificate = {certificate:?}\nkey = {key:?}\nauthority = 'public.pem'");
-    bank.edit_plan(|plan| plan.replace("proxy = true", &public));
-    bank.restart(&[]);
+    let bank = bank_with_tls(&[]);
     let gateway = bank.node("a-gateway");
     for (age_days, state, words, is_ready) in
         [(80, "expiring", "expires at", true), (91, "invalid", "expired at", false)]
