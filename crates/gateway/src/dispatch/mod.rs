@@ -355,12 +355,13 @@ impl Dispatcher {
                 // It makes room for what the other stores can answer. If it stayed at its signer, the whole backlog would be
                 // there when the outage ends, and the leader would be deposed while it worked through the claims. It may
                 // only be slow, so each try is given longer.
-                Stage::Sent { at, .. } if let Some(signer) = without_store => {
-                    if now - *at > limit + (TICK * flight.rebuffs.pow(2)).min(PAUSE_MAX) {
-                        signer.outbox.cancel.push(id);
-                        flight.rebuffs += 1;
-                        flight.enter(Stage::Resting { until: now + PAUSE_MAX * flight.rebuffs }, &mut self.signers);
-                    }
+                Stage::Sent { at, .. }
+                    if let Some(signer) = without_store
+                        && now - *at > limit + (TICK * flight.rebuffs.pow(2)).min(PAUSE_MAX) =>
+                {
+                    signer.outbox.cancel.push(id);
+                    flight.rebuffs += 1;
+                    flight.enter(Stage::Resting { until: now + PAUSE_MAX * flight.rebuffs }, &mut self.signers);
                 }
                 Stage::Sent { at, repeated_at, .. } if now - *at > limit => {
                     let is_overtaken = latest_answered > *at + limit;
