@@ -19,10 +19,10 @@ pub struct LostPayouts {
 impl LostPayouts {
     /// Leaves out the gaps that have no number.
     pub(crate) fn list<'a>(gaps: impl Iterator<Item = &'a FeedGap>) -> Vec<Self> {
-        let lost = |&FeedGap { after, last, .. }| Self {
+        let lost = |&FeedGap { after, overlaps, last, .. }| Self {
             first: after.map(|after| after + 1),
             last,
-            is_exact: after.is_some() && !last.is_multiple_of(Loss::NUMBERS_PER_SECOND),
+            is_exact: after.is_some() && !overlaps && !last.is_multiple_of(Loss::NUMBERS_PER_SECOND),
         };
         gaps.filter(|gap| gap.last > gap.after.unwrap_or(0)).map(lost).collect()
     }

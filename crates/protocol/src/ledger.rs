@@ -334,7 +334,7 @@ mod tests {
     fn an_accepted_loss_lets_the_keysets_together_be_overdrawn_by_that_much() {
         let (mut ledger, generation) = (funded(), Default::default());
         let (unrecorded, uncounted_through) = (BTreeMap::new(), None);
-        let feed_gap = FeedGap { after: Some(0), last: 7, last_deposit: 9, doubtful: Vec::new() };
+        let feed_gap = FeedGap { after: Some(0), last: 7, last_deposit: 9, ..FeedGap::default() };
         let loss = Loss { generation, accepted: 6, bound: None, intact: 0, unrecorded, uncounted_through, feed_gap };
         let recovery = Recovery { term: Default::default(), voters: Vec::new(), sources: None, loss: Some(loss) };
         ledger.apply_recovery(2, &recovery);

@@ -18,8 +18,10 @@ pub enum PayoutStep {
 /// The numbers that a recovery passes over. Any payouts or deposits that had them are lost.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FeedGap {
-    /// The last payout number that the books had reached. Format version 2 did not record it.
+    /// The last payout number that the books share with the lost history. Format version 2 did not record it.
     pub after: Option<u64>,
+    /// Whether that is only the least that they share, since the books have numbered later payouts that it may lack.
+    pub overlaps: bool,
     /// Payouts go on after this number. It is zero if the books lack none.
     pub last: u64,
     /// The same for deposits. Format version 2 passed over a fixed count of them instead.
@@ -31,11 +33,16 @@ pub struct FeedGap {
 
 /// Set in the encoding of [`FeedGap::last`] if the rest follows it. Version 2 had that number alone, and never this bit.
 const AFTER_FOLLOWS: u64 = 1 << 63;
+/// Set in the encoding of [`FeedGap::after`] for [`FeedGap::overlaps`].
+const OVERLAPS: u64 = 1 << 63;
 
 impl BorshSerialize for FeedGap {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         match self.after {
-            Some(after) => (self.last | AFTER_FOLLOWS, after, self.last_deposit, &self.doubtful).serialize(writer),
+            Some(after) => {
+                let after = if self.overlaps { after | OVERLAPS } else { after };
+                (self.last | AFTER_FOLLOWS, after, self.last_deposit, &self.doubtful).serialize(writer)
+            }
             None => self.last.serialize(writer),
         }
     }
@@ -47,8 +54,9 @@ impl BorshDeserialize for FeedGap {
         if head & AFTER_FOLLOWS == 0 {
             return Ok(Self { last: head, ..Self::default() });
         }
-        let (after, last_deposit, doubtful) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { after: Some(after), last: head & !AFTER_FOLLOWS, last_deposit, doubtful })
+        let (after, last_deposit, doubtful): (u64, _, _) = BorshDeserialize::deserialize_reader(reader)?;
+        let (after, overlaps) = (Some(after & !OVERLAPS), after & OVERLAPS != 0);
+        Ok(Self { after, overlaps, last: head & !AFTER_FOLLOWS, last_deposit, doubtful })
     }
 }
 
@@ -118,6 +126,11 @@ impl Payouts {
     /// While this many await acknowledgement, melts must wait.
     pub const OWED_MAX: usize = 10_000;
 
+    /// The last that the core system has acknowledged.
+    pub fn acknowledged(&self) -> u64 {
+        self.acknowledged
+    }
+
     /// How many await acknowledgement.
     pub fn owed_count(&self) -> usize {
         self.owed.len()
@@ -170,7 +183,7 @@ mod tests {
     #[test]
     fn a_gap_of_version_2_keeps_its_encoding() {
         let old = FeedGap { last: 7, ..FeedGap::default() };
-        let new = FeedGap { after: Some(3), last: 7, last_deposit: 9, doubtful: vec![(3, quote(10))] };
+        let new = FeedGap { after: Some(3), overlaps: true, last: 7, last_deposit: 9, doubtful: vec![(3, quote(10))] };
         assert_eq!(borsh::to_vec(&old).unwrap(), 7u64.to_le_bytes());
         let both = [new, old];
         assert_eq!(borsh::from_slice::<[FeedGap; 2]>(&borsh::to_vec(&both).unwrap()).unwrap(), both);

@@ -32,8 +32,18 @@ pub struct Source {
 
 impl Source {
     /// What a store keeps if it now stands at `head`. A store whose disk has gone back since keeps nothing.
-    pub fn find<'a>(sources: &'a [Self], store: NodeId, head: &Mark, history: &History) -> Option<&'a Self> {
-        let has_reached = |source: &Self| *head == source.head || *head > source.head && history.covers(head);
+    ///
+    /// It may have got more of the old log before it heard of the recovery that `history` ends with. But only the disk
+    /// that the recovery saw has its `fence`. Any other may hold spends that its peers never get.
+    pub fn find<'a>(
+        sources: &'a [Self],
+        store: NodeId,
+        head: &Mark,
+        fence: Generation,
+        history: &History,
+    ) -> Option<&'a Self> {
+        let may_be_ahead = fence >= history.head().generation() && history.covers(head);
+        let has_reached = |source: &Self| *head == source.head || *head > source.head && may_be_ahead;
         sources.iter().find(|source| source.store == store && has_reached(source))
     }
 }
@@ -107,6 +117,22 @@ mod tests {
     fn a_second_restore_of_one_backup_passes_the_numbers_that_followed_the_first() {
         let first = Loss::jump(7, START, START + 60);
         assert!(Loss::jump(7, START, START + 61) >= first + Loss::NUMBERS_PER_SECOND);
+    }
+
+    /// fork-3
+    #[test]
+    fn a_later_disk_of_a_source_that_the_recovery_never_saw_keeps_nothing() {
+        let (mut history, generation) = (History::default(), Generation { number: 1, nonce: 0 });
+        let [named, later, _] =
+            [Some(Term::default()), None, Some(Term { generation, ..Term::default() })].map(|opens| {
+                history.push(opens, [1; 16]);
+                history.head()
+            });
+        let sources =
+            [Source { store: NodeId(10), head: named, slots: SlotSet::default(), orphans: SlotSet::default() }];
+        let keeps = |head, fence| Source::find(&sources, NodeId(10), head, fence, &history).is_some();
+        assert!(keeps(&named, Generation::default()) && keeps(&later, generation));
+        assert!(!keeps(&later, Generation::default()));
     }
 
     #[test]

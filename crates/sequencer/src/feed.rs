@@ -14,7 +14,7 @@ use tallow_protocol::message::feed::{Follow, Item, KEEP_ALIVE, STREAMS_MAX, Span
 use tallow_protocol::message::peer::{LogEntry, Payload};
 use tallow_protocol::message::view::Stamp;
 use tallow_protocol::{
-    ChainHash, EncodedWrite, Key, Mark, Peer, Position, Records, SlotSet, Source, Summary, Turnover,
+    ChainHash, EncodedWrite, Generation, Key, Mark, Peer, Position, Records, SlotSet, Source, Summary, Turnover,
 };
 
 const SILENCE_MAX: Duration = KEEP_ALIVE.saturating_mul(20);
@@ -48,6 +48,7 @@ struct Stream {
     sent: Mark,
     /// The furthest commit that the store had met when it opened the stream.
     seen: Mark,
+    fence: Generation,
     /// Whether our log holds both of those. Until it does, the stream is sent nothing.
     is_admitted: bool,
     /// Whether an entry of ours has been seen to hash on from the store's last.
@@ -76,7 +77,7 @@ impl Feed {
     }
 
     pub fn handle_follow(&mut self, store: Peer, follow: Follow, now: Duration) {
-        let Follow { stream: number, attempt, slots, after, seen, wants_books, .. } = follow;
+        let Follow { stream: number, attempt, slots, after, seen, fence, wants_books, .. } = follow;
         let index = self.streams.iter().position(|stream| (stream.store.node, stream.number) == (store.node, number));
         if let Some(stream) = index.map(|index| &mut self.streams[index]).filter(|stream| stream.attempt == attempt) {
             while let Some((_, weight)) = stream.unacknowledged.pop_front_if(|(through, _)| *through <= after.position)
@@ -97,6 +98,7 @@ impl Feed {
                 owes_answer: true,
                 sent: after,
                 seen,
+                fence,
                 is_admitted: false,
                 is_chained: false,
                 wants_books,
@@ -274,7 +276,7 @@ impl Stream {
         if let Some(Restart { summary, sources }) = state.restart.as_deref()
             && let head = summary.history.head()
             && (self.sent.generation() < head.generation() && after_min <= head.position)
-            && let source @ Some(_) = Source::find(sources, self.store.node, &self.sent, &summary.history)
+            && let source @ Some(_) = Source::find(sources, self.store.node, &self.sent, self.fence, &summary.history)
         {
             self.close(after_min, summary.clone(), source, group, cx);
         } else if !self.is_admitted || !state.history.descends_from(&self.sent, &state.ledger.losses) {

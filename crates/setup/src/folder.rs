@@ -217,14 +217,24 @@ impl BankFolder {
         Ok(admin_settings(plan, bundle::read_credentials(&path, identity)?, members))
     }
 
+    /// The bank's first view, as `admin/` has it.
+    pub fn genesis(&self) -> Result<View, Error> {
+        bundle::read_genesis(&self.admin_path())
+    }
+
     /// The furthest commit that commands run from this folder have seen.
     pub fn last_seen(&self) -> Result<Option<LastSeen>, Error> {
         crate::last_seen::read(&self.admin_path())
     }
 
-    /// Keeps a later one.
+    /// Keeps a later one, unless another command has meanwhile kept one that it does not supersede.
     pub fn save_last_seen(&self, mark: &LastSeen) -> Result<(), Error> {
-        crate::last_seen::write(&self.admin_path(), mark)
+        let admin = self.admin_path();
+        let _turn = fs::File::open(&admin).and_then(|folder| folder.lock().map(|()| folder)).at(&admin)?;
+        if self.last_seen()?.is_some_and(|kept| !mark.supersedes(&kept)) {
+            return Ok(());
+        }
+        crate::last_seen::write(&admin, mark)
     }
 
     /// The key that issues money.

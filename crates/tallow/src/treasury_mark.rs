@@ -5,11 +5,12 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 use tallow_cashu::Point;
 use tallow_cashu::treasury::SignedMark;
 use tallow_curve::schnorr::SecretKey;
+use tallow_protocol::LastSeen;
 use tallow_setup::{BankFolder, write_atomically};
 use tallow_wallet::{Client, CoreSystem, Failure, Outcome};
 
@@ -41,7 +42,7 @@ impl Treasury {
             client: Client::new(&plan.urls, plan.public_authority.as_deref())?,
             key: folder.treasury_key()?,
             bank: folder.receipt_key()?,
-            path: folder.treasury_key_path().with_file_name("seen.json"),
+            path: path_in(folder),
         };
         treasury.renew("nothing was done")?;
         Ok(treasury)
@@ -80,7 +81,7 @@ impl Treasury {
         if began.elapsed() > TURN_WAIT_MAX {
             bail!(Failure::Unknown("the bank has not answered the commands before this one".into()));
         }
-        let seen = match self.core().mark(self.read()?.as_ref()).into_result() {
+        let seen = match self.core().mark(read(&self.path, &self.bank)?.as_ref()).into_result() {
             // This must not pass for a refusal of the work.
             Err(Failure::Refused(refused)) => bail!("the bank does not take {}: {refused}", self.path.display()),
             answer => answer?,
@@ -88,17 +89,27 @@ impl Treasury {
         let saved = Saved { bank: self.bank, seen, at: Some(SystemTime::now()) };
         write_atomically(&self.path, &serde_json::to_vec_pretty(&saved)?).with_context(unwritable)
     }
+}
 
-    /// One that a bank which was in this folder before has left counts for nothing.
-    fn read(&self) -> Result<Option<SignedMark>> {
-        let damaged = || format!("{} is damaged; delete it, or put back a copy", self.path.display());
-        let Saved { bank, seen, .. } = match fs::read(&self.path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            bytes => serde_json::from_slice(&bytes.with_context(|| format!("cannot read {}", self.path.display()))?)
-                .with_context(damaged)?,
-        };
-        let is_ours = self.core().has_signed(&seen);
-        ensure!(is_ours || bank != self.bank, damaged());
-        Ok(is_ours.then_some(seen))
-    }
+/// The commit that `treasury/` vouches for, if that part of this bank's folder is here.
+pub fn kept(folder: &BankFolder) -> Result<Option<LastSeen>> {
+    let seen = read(&path_in(folder), &folder.genesis()?.charter.receipt_key)?;
+    Ok(seen.and_then(|seen| seen.decode()))
+}
+
+fn path_in(folder: &BankFolder) -> PathBuf {
+    folder.treasury_key_path().with_file_name("seen.json")
+}
+
+/// One that a bank which was in this folder before has left counts for nothing.
+fn read(path: &Path, own: &Point) -> Result<Option<SignedMark>> {
+    let damaged = || format!("{} is damaged; delete it, or put back a copy", path.display());
+    let Saved { bank, seen, .. } = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        bytes => serde_json::from_slice(&bytes.with_context(|| format!("cannot read {}", path.display()))?)
+            .with_context(damaged)?,
+    };
+    let is_ours = CoreSystem::is_signed_by(own, &seen);
+    ensure!(is_ours || bank != *own, damaged());
+    Ok(is_ours.then_some(seen))
 }

@@ -77,15 +77,15 @@ impl CoreSystem<'_> {
     /// stops instead of answering.
     pub fn mark(&self, seen: Option<&SignedMark>) -> Outcome<SignedMark> {
         let query = MarkQuery { seen: seen.cloned(), signature: self.sign(MarkQuery::digest(&self.bank, seen)) };
-        self.post("/v1/treasury/mark", &query).and_then(|mark| match self.has_signed(&mark) {
+        self.post("/v1/treasury/mark", &query).and_then(|mark| match Self::is_signed_by(&self.bank, &mark) {
             true => Outcome::Cleared(mark),
             false => Outcome::Unknown("a gateway gave a mark that the bank has not signed".into()),
         })
     }
 
-    /// Whether this bank gave the mark.
-    pub fn has_signed(&self, mark: &SignedMark) -> bool {
-        schnorr::verify(&self.bank.0, &SignedMark::digest(&mark.mark).0, &mark.signature.0)
+    /// Whether the bank with this key gave the mark.
+    pub fn is_signed_by(bank: &Point, mark: &SignedMark) -> bool {
+        schnorr::verify(&bank.0, &SignedMark::digest(&mark.mark).0, &mark.signature.0)
     }
 
     fn payout_query(&self, after: u64) -> PayoutQuery {

@@ -65,6 +65,13 @@ impl Candidate<'_> {
         self.log.map_or(LogId { term: head.term.number, position: head.position }, |log| log.report.last)
     }
 
+    /// The last payout that it surely shares with the history of a commit that it lacks.
+    pub fn last_shared_payout(&self, lost: &Mark) -> u64 {
+        let (head, payouts) = (self.history.head(), &self.ledger.payouts);
+        // Otherwise it may have run on from a restore. The core system's mark would have stopped it before any acknowledgement.
+        if lost.term == head.term && lost.position > head.position { payouts.last() } else { payouts.acknowledged() }
+    }
+
     /// The hash of a store's last entry can show which version it holds of a term that was written twice.
     fn holds(&self, mark: &Mark) -> bool {
         self.history.covers(mark) || self.history.head() == mark.forked()

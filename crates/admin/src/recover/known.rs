@@ -32,9 +32,10 @@ pub(super) struct Silent {
 }
 
 impl Known {
-    pub fn set_roster(&mut self, roster: &[Member]) {
-        self.roster = roster.into();
-        self.list(roster);
+    pub fn new(roster: &[Member]) -> Self {
+        let mut known = Self { roster: roster.into(), ..Self::default() };
+        known.list(roster);
+        known
     }
 
     /// Adds a node that the operator's plan names and the roster lacks.

@@ -62,7 +62,7 @@ pub struct RivalHistory {
 impl fmt::Display for RivalHistory {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { generation, holders, position, last_payout } = self;
-        let holders = if holders.is_empty() { "admin/seen.json".into() } else { holders.join(", ") };
+        let holders = if holders.is_empty() { "this folder's seen.json".into() } else { holders.join(", ") };
         write!(f, "Another history is known to {holders}: generation {generation}, up to position {position}")?;
         last_payout.iter().try_for_each(|last| write!(f, " and payout {last}"))?;
         f.write_str(".")

@@ -198,7 +198,7 @@ pub(super) fn reaches_every_slot(log: &LogHoldings, replicas: &[Replica], fulles
     let reached =
         |replica: &Replica| match replica.descends && !replica.is_reprieved && replica.position >= log.after_min {
             true => replica.slots.clone(),
-            false => Source::find(&log.sources, replica.node, &replica.head(), &log.report.history)
+            false => Source::find(&log.sources, replica.node, &replica.head(), log.report.fence, &log.report.history)
                 .map(|source| source.slots.intersection(&replica.slots).union(&source.orphans))
                 .unwrap_or_default(),
         };

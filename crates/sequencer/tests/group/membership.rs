@@ -3,6 +3,7 @@
 use crate::rig::*;
 use std::collections::BTreeSet;
 use tallow_protocol::message::sequencer_admin::{Action, Outcome, Standing};
+use tallow_protocol::message::view::ViewQuery;
 use tallow_protocol::{Command, Member, Message, NodeId};
 
 pub const NEW: u32 = 20;
@@ -141,4 +142,21 @@ fn a_leader_is_replaced_by_a_node_that_will_not_talk_to_it() {
     replace(&mut rig, leader, NEW);
     rig.commit(0..1);
     assert_eq!(rig.status(NEW).standing, Standing::Follower);
+}
+
+/// leads-7
+#[test]
+fn a_member_that_gets_no_log_does_not_call_the_newest_commits_lost() {
+    let mut rig = Rig::new(4);
+    let [leader, old, _] = rig.roles();
+    enlist(&mut rig, NEW, old);
+    for deposit in 0..100 {
+        rig.run(ms(30));
+        rig.commit(deposit..deposit + 1);
+        let seen = rig.status(leader).mark.unwrap().into();
+        rig.post(CLIENT, NEW, ViewQuery { seen, ..ViewQuery::default() });
+        rig.run(ms(2));
+        let stoppage = rig.status(NEW).stoppage;
+        assert!(stoppage.as_ref().is_none_or(|it| !it.starts_with("history lost")), "{stoppage:?}");
+    }
 }

@@ -6,7 +6,7 @@
 use crate::world::{Cut, Death};
 use crate::{Breach, Dice, World};
 use std::time::Duration;
-use tallow_admin::{Ending, Error, Exposure, Recover, RecoverOptions, RecoveryReport};
+use tallow_admin::{Ending, Error, Exposure, RecoverOptions, RecoveryReport};
 use tallow_protocol::NodeId;
 
 /// What the operator accepts when the loss is unknown. It is more than all the money of a run.
@@ -150,7 +150,7 @@ impl Rescuer {
                 (has_mishap && !is_raced).then_some(Interruption::AfterFences(world.observer.fences_sent));
             world.coverage.add("recover: two commands at once", self.commands.len() as u64);
             tracing::info!("the operator runs recover at {now:?}: {options:?}");
-            let admin = world.administer_recovery(Recover::new(options));
+            let admin = world.administer_recovery(options);
             if has_mishap && world.random.percent(40) {
                 hide_leader_from(admin, world);
             }

@@ -7,7 +7,7 @@ use crate::observer::Inquiry;
 use crate::setup::SKEW_MAX;
 use crate::{Breach, Dice};
 use std::time::Duration;
-use tallow_admin::{Admin, Procedure, Recover};
+use tallow_admin::{Admin, Procedure, Recover, RecoverOptions};
 use tallow_disk::SimDisk;
 use tallow_protocol::{Member, Metrics, NodeId, Role, SampleKind};
 
@@ -62,9 +62,9 @@ impl World {
     }
 
     /// Runs `tallow recover`, which cannot count on the log, and so goes by the operator's own list of members.
-    pub(crate) fn administer_recovery(&mut self, recover: Recover) -> NodeId {
+    pub(crate) fn administer_recovery(&mut self, options: RecoverOptions) -> NodeId {
         let members: Vec<_> = self.ids(|_| true).iter().map(|id| self.nodes[id].member.clone()).collect();
-        let id = self.run_command(Admin::new(recover, members.clone()), members);
+        let id = self.run_command(Admin::new(Recover::new(options, &members), members.clone()), members);
         self.observer.excuses.inquiries.insert(id, Inquiry::new(self.now));
         id
     }

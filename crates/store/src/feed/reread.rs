@@ -128,8 +128,11 @@ impl Pass {
         if cx.now >= self.follow_at || self.items.is_empty() && self.unacknowledged >= ACKNOWLEDGE_BYTES {
             (self.follow_at, self.unacknowledged) = (cx.now + KEEP_ALIVE, 0);
             let (bank, attempt, slots) = (replica.view().charter.bank, self.attempt, self.slots.clone());
-            let (after, seen) = (self.applied, self.end);
-            cx.send(self.source, Follow { bank, stream: STREAM, attempt, slots, after, seen, wants_books: false });
+            let (after, seen, fence) = (self.applied, self.end, Default::default());
+            cx.send(
+                self.source,
+                Follow { bank, stream: STREAM, attempt, slots, after, seen, fence, wants_books: false },
+            );
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use super::{Operator, print};
 use crate::cli::Folder;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use std::process::ExitCode;
 use tallow_admin::{Applicant, Ending, RaiseLoss, Recover, RecoverOptions};
 use tallow_protocol::Role;
@@ -22,8 +22,8 @@ pub struct Options {
     /// The coins of lost spends can be spent again. The amount is no limit on what that costs: it does not cover lost payouts
     /// that your core system has paid. On a running bank that has had a loss, it raises the sum of all accepted losses to
     /// this much.
-    #[arg(long, value_name = "AMOUNT")]
-    accept_loss: Option<u64>,
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_amount)]
+    accept_loss: Option<u128>,
     /// The last payout that the core system has saved. Without it, numbers jump ahead after an unknown loss
     #[arg(long, value_name = "NUMBER", requires = "accept_loss", value_parser = clap::value_parser!(u64).range(..1 << 53))]
     last_payout: Option<u64>,
@@ -35,9 +35,15 @@ pub struct Options {
     json: bool,
 }
 
+/// A bound counts turnover, which can pass 2^64. The books add up all losses, so each leaves room for that.
+fn parse_amount(text: &str) -> Result<u128> {
+    let amount: u128 = text.parse()?;
+    ensure!(amount < 1 << 112, "it must be below 2^112");
+    Ok(amount)
+}
+
 pub fn run(Options { bank, dry_run, accept_loss, last_payout, disks_are_current, json }: Options) -> Result<ExitCode> {
-    let options =
-        RecoverOptions { dry_run, accepted_loss: accept_loss.map(u128::from), last_payout, disks_are_current };
+    let options = RecoverOptions { dry_run, accepted_loss: accept_loss, last_payout, disks_are_current };
     let operator = Operator { is_dry_run: dry_run, ..Operator::open(bank.open()?)? };
     let mut report = operator.run(prepare(&operator, options)?)?;
     if let (Ending::Healthy, Some(sum)) = (report.ending, options.accepted_loss) {
@@ -49,7 +55,13 @@ pub fn run(Options { bank, dry_run, accept_loss, last_payout, disks_are_current,
 
 /// Tells the procedure all that the folder knows beyond `admin/`, which may be older than `bank.toml`.
 fn prepare(operator: &Operator, options: RecoverOptions) -> Result<Recover> {
-    let (mut recover, settings) = (Recover::new(options), operator.folder.admin(&operator.plan)?);
+    let settings = operator.folder.admin(&operator.plan)?;
+    let mut recover = Recover::new(options, &settings.members);
+    // That folder may be another user's, and the bank must be recoverable without it.
+    match crate::treasury_mark::kept(&operator.folder) {
+        Ok(seen) => seen.into_iter().for_each(|seen| recover.remember(seen)),
+        Err(error) => eprintln!("warning: the treasury's mark is left out: {error:#}"),
+    }
     let planned = operator.plan.nodes.iter().filter(|node| node.role != Role::Gateway);
     let unlisted = planned.filter(|node| settings.members.iter().all(|member| member.name != node.name));
     let unlisted: Vec<Applicant> = unlisted.map(PlannedNode::applicant).collect();

@@ -187,6 +187,7 @@ fn every_report_names_the_lost_payouts_and_says_that_the_amount_does_not_cover_t
         let bank = Bank::start(&["--no-restart"]);
         let coins = [(); 3].map(|()| bank.issue(100));
         melt(&bank, &coins[0]);
+        bank.run(&["treasury", "acknowledge", "1"]);
         let mut victims = Victims::back_up(&bank, has_disk);
         coins[1..].iter().for_each(|coins| melt(&bank, coins));
         roll_back(&bank, &mut victims);

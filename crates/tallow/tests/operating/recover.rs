@@ -1,6 +1,7 @@
 //! `tallow recover` on a healthy bank, from an `admin/` that is damaged or out of date.
 
-use crate::bank::{Bank, Paid, copy_folder, fail, tallow};
+use crate::bank::{Bank, Paid, copy_folder, fail, tallow, until};
+use crate::rig::Rig;
 use std::fs;
 use tempfile::TempDir;
 
@@ -31,4 +32,30 @@ fn a_refused_certificate_is_named_and_nobody_is_told_to_empty_a_disk() {
         assert!(!output.status.success() && said.contains("your certificate was refused"), "{command:?}: {said}");
         assert!(said.contains("tallow bundles") && !said.contains("disk") && !said.contains("leader"), "{said}");
     }
+}
+
+/// tools-6
+#[test]
+fn an_amount_can_be_as_large_as_any_bound_that_is_stated() {
+    let nowhere = TempDir::new().unwrap();
+    fail(nowhere.path(), &["recover", "--accept-loss=21689335805416308736"], "there is no bank.toml");
+    let output = tallow(nowhere.path(), &["recover", &format!("--accept-loss={}", u128::MAX)]);
+    assert!(output.status.code() == Some(2) && String::from_utf8_lossy(&output.stderr).contains("below 2^112"));
+}
+
+#[test]
+fn a_spend_that_only_the_treasurys_mark_remembers_is_not_called_safe() {
+    let mut rig = Rig::new(&[]);
+    let backup = rig.back_up("all");
+    rig.issue(1);
+    fs::remove_file(rig.dir().join("admin/seen.json")).unwrap();
+    rig.put_back(&backup, "all");
+    rig.erase("sequencer");
+    rig.start("all");
+    until("a verdict", || {
+        let output = tallow(rig.dir(), &["recover", "--dry-run", "--disks-are-current"]);
+        let said = String::from_utf8_lossy(&output.stdout);
+        assert!(!said.contains("Nothing is lost"), "{said}");
+        said.contains("was committed, and no node holds it")
+    });
 }

@@ -3,8 +3,9 @@
 use super::*;
 use crate::Applicant;
 use crate::recover::RecoveryReport;
-use tallow_protocol::Role;
+use tallow_cashu::treasury::MeltQuote;
 use tallow_protocol::message::sequencer_admin::{OrderReply, Outcome, Replica, Standing, Status};
+use tallow_protocol::{Claim, PayoutStep, Role};
 
 /// A new node with the role and zone of a founder.
 fn heir_of(founder: u32, id: u32) -> Member {
@@ -102,7 +103,7 @@ fn a_store_that_the_leader_does_not_list_is_heard_and_its_spends_are_kept() {
     later.ledger.view.members.push(heir_of(10, 16));
     bank.store_holding(16, later, Slots::ALL.into());
 
-    let mut recover = Recover::new(RecoverOptions::default());
+    let mut recover = recover(RecoverOptions::default());
     recover.expect(applicant(heir_of(10, 16)), Some(NodeId(16)));
     let report = bank.run_while_led(recover).unwrap();
     assert_eq!((&*report.origin, report.position, report.rivals[0].position), ("new-16", 20, 11));
@@ -156,7 +157,7 @@ fn of_two_forks_the_one_with_more_spends_is_kept_and_both_are_named() {
     let lacked = [7, 8, 9].map(|position| summary(2, 5, position).history.head());
     (2..=3).for_each(|id| bank.answers.get_mut(&NodeId(id)).unwrap().seen.marks.extend(lacked));
 
-    let report = bank.run_while_led(Recover::new(RecoverOptions::default())).unwrap();
+    let report = bank.run_while_led(recover(RecoverOptions::default())).unwrap();
     assert_eq!((report.position, &report.followers), (50, &names(&[2, 3, 11, 12, 14, 15])));
     assert_eq!(
         (report.rivals.len(), report.rivals[0].position, &report.rivals[0].holders),
@@ -188,6 +189,27 @@ fn a_running_bank_is_not_fenced_for_a_recovery_that_would_then_be_declined() {
     (1..=3).for_each(|id| _ = bank.log(id, 10, 10));
     bank.log_of(3).report.fence = FIRST;
     bank.silence(&[6]);
-    let report = bank.run_while_led(Recover::new(RecoverOptions::default())).expect("it fenced the bank");
+    let report = bank.run_while_led(recover(RecoverOptions::default())).expect("it fenced the bank");
     assert_eq!((report.ending, report.is_running), (Ending::Declined, true));
+}
+
+/// treasury-17
+#[test]
+fn a_payout_number_that_the_surviving_books_have_used_again_is_named_as_perhaps_lost() {
+    let lost_payouts = |term: Term, position| {
+        let mut bank = Bank::new(20, 10);
+        let quote = MeltQuote { amount: 8, nonce: tallow_cashu::Hex([0; 16]), destination: "x".into() };
+        let melt = Claim { payout: Some(Box::new(PayoutStep::Owe(quote))), ..claim([]) };
+        bank.log(1, 10, 10).ledger.apply_claim(&melt);
+        let mut command = recover(RecoverOptions { last_payout: Some(3), ..RecoverOptions::default() });
+        command.remember(LastSeen { mark: Mark { term, position, hash: [9; 16] }, ..LastSeen::default() });
+        bank.run_while_led(command).unwrap().lost_payouts[0].to_string()
+    };
+    let own = summary(1, 20, 10).history.head().term;
+    assert_eq!(lost_payouts(own, 12), "numbers 2 to 3");
+    for (term, position) in
+        [(Term { nonce: 2, ..own }, 12), (Term { number: 2, ..own }, 12), (Term { number: 2, ..own }, 8)]
+    {
+        assert_eq!(lost_payouts(term, position), "any with a number from 1 to 3");
+    }
 }

@@ -60,6 +60,11 @@ fn open_term(LogHoldings { report, .. }: &mut LogHoldings) -> Mark {
     report.history.head()
 }
 
+/// The command of an operator whose roster has the founders.
+fn recover(options: RecoverOptions) -> Recover {
+    Recover::new(options, &fixture::view(2).members)
+}
+
 struct Bank {
     busy: Position,
     answers: BTreeMap<NodeId, Inspected>,
@@ -135,8 +140,7 @@ impl Bank {
     }
 
     fn known(&self, roster: &[Member]) -> Known {
-        let mut known = Known::default();
-        known.set_roster(roster);
+        let mut known = Known::new(roster);
         self.answers.values().for_each(|answer| known.learn(answer));
         known
     }
@@ -477,7 +481,7 @@ fn of_two_runs_at_once_one_gets_through_even_if_it_must_wait_out_a_replay() {
         // The stores never get the last entry, which spends nothing.
         let mut bank = Bank::new(5, 9);
         bank.log(1, 10, 10);
-        let admin = || Admin::new(Recover::new(RecoverOptions::default()), fixture::view(2).members);
+        let admin = || Admin::new(recover(RecoverOptions::default()), fixture::view(2).members);
         let mut runs = [2 * seed, 2 * seed + 1].map(|seed| (admin(), Context::new(seed)));
         let mut installs = |tick: u64| {
             let (admin, cx) = &mut runs[tick as usize % 2];
@@ -491,7 +495,7 @@ fn of_two_runs_at_once_one_gets_through_even_if_it_must_wait_out_a_replay() {
 /// Runs the command on a bank in which no store holds the upper slots, and whose log has this many spends at each tick.
 fn run_with_orphans(accepted_loss: Option<u128>, spends: impl Fn(u64) -> Position) -> Option<Exposure> {
     let options = RecoverOptions { accepted_loss, dry_run: true, ..RecoverOptions::default() };
-    let (mut admin, mut cx) = (Admin::new(Recover::new(options), fixture::view(2).members), Context::new(1));
+    let (mut admin, mut cx) = (Admin::new(recover(options), fixture::view(2).members), Context::new(1));
     let has_ended = (0..200).any(|tick| {
         let position = spends(tick);
         let mut bank = Bank::new(position, position);
@@ -518,7 +522,7 @@ fn a_generation_that_begins_from_nothing_follows_on_from_an_empty_log() {
     let mut bank = Bank::new(0, 0);
     (1..=3).for_each(|id| bank.log(id, 0, 0).after_min = 1);
     let (mut admin, mut cx) =
-        (Admin::new(Recover::new(RecoverOptions::default()), fixture::view(2).members), Context::new(1));
+        (Admin::new(recover(RecoverOptions::default()), fixture::view(2).members), Context::new(1));
     let install = (0..800).find_map(|tick| {
         cx.now = Duration::from_millis(25 * tick);
         bank.serve(&mut admin, &mut cx)
