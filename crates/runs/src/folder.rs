@@ -31,7 +31,8 @@ impl Folder {
 
     pub fn remove_run(&self, id: RunId) -> io::Result<()> {
         match self.disk.remove(&id.file_name()) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            // A file whose inode is damaged cannot be removed either, and does no harm where it is.
+            Err(error) if error.kind() == io::ErrorKind::NotFound || tallow_disk::is_damage(&error) => Ok(()),
             result => result,
         }
     }

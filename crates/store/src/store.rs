@@ -270,7 +270,7 @@ impl Store {
         if self.replica.leaving().is_empty() {
             return;
         }
-        let held = self.replica.leaving().intersection(&self.peers.held_by_owners(self.directory.view()));
+        let held = self.replica.leaving().intersection(&self.peers.held_by_heirs(&self.directory));
         if !held.is_empty() {
             self.replica.release(&held);
             self.keep_copies_within(&self.replica.followed().clone(), cx);

@@ -1,7 +1,7 @@
 //! Writes a peer's chunks straight into runs, past the memtable and without merging.
 
 use super::chunk::Batch;
-use super::{Chunk, Cursor};
+use super::{Chunk, Cursor, Sound};
 use crate::folder::Folder;
 use crate::format::{NewRun, RunWriter};
 use crate::rows::Place;
@@ -22,6 +22,7 @@ pub struct Import {
     is_broken: bool,
     /// While this is held, the engine leaves memory for the filter of the open run.
     _room: Arc<()>,
+    sound: Sound,
     open: Option<OpenRun>,
     imported: Imported,
 }
@@ -49,7 +50,23 @@ struct OpenRun {
 impl Import {
     pub(crate) fn new(folder: Arc<Folder>, config: Config, slots: Slots, repairs: Vec<Damage>, room: Arc<()>) -> Self {
         let (cursor, imported) = (Some(Cursor::START), Imported { repairs, ..Imported::default() });
-        Self { folder, config, slots, cursor, is_broken: false, _room: room, open: None, imported }
+        Self {
+            folder,
+            config,
+            slots,
+            cursor,
+            is_broken: false,
+            _room: room,
+            sound: Sound::default(),
+            open: None,
+            imported,
+        }
+    }
+
+    /// Has it leave out the rows that these parts hold.
+    pub(crate) fn beside(mut self, sound: Sound) -> Self {
+        self.sound = sound;
+        self
     }
 
     /// The slots being copied.
@@ -81,7 +98,10 @@ impl Import {
             return Err(Error::BadChunk("comes from a store that is behind the last"));
         }
         self.is_broken = true;
-        chunk.batches.iter().try_for_each(|batch| self.write(batch))?;
+        for batch in &chunk.batches {
+            let lacking = self.sound.lacking(batch);
+            self.write(lacking.as_ref().unwrap_or(batch))?;
+        }
         if chunk.next.is_none() {
             self.close(self.slots.last)?;
         }

@@ -3,10 +3,12 @@
 mod chunk;
 mod import;
 mod snapshot;
+mod sound;
 mod tally;
 
 pub use chunk::{Chunk, Cursor};
 pub use import::Import;
 pub(crate) use import::Imported;
 pub use snapshot::Snapshot;
+pub(crate) use sound::Sound;
 pub use tally::Tally;

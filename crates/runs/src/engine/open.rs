@@ -38,14 +38,16 @@ impl Engine {
         withdrawn.into_iter().for_each(|listed| shelves.add_withdrawn(part(listed)));
         let losses: Vec<_> = shelves.runs().filter_map(|owned| owned.run.loss()).collect();
         let is_unlisted = |name: &str| RunId::of_file(name).is_some_and(|id| shelves.run(id).is_none());
+        let folder = Folder::new(disk.clone(), next_run.after_jump(config.number_jump));
         if losses.is_empty() {
-            disk.list()?.iter().filter(|name| is_unlisted(name)).try_for_each(|name| disk.remove(name))?;
+            let unlisted = disk.list()?.into_iter().filter(|name| is_unlisted(name));
+            unlisted.filter_map(|name| RunId::of_file(&name)).try_for_each(|id| folder.remove_run(id))?;
         } else {
             // In a copy of a running store, a run that is newer than the manifest may hold the records of those it lacks.
             set_aside_if(&*disk, is_unlisted)?;
         }
         let mut engine = Self {
-            folder: Arc::new(Folder::new(disk, next_run.after_jump(config.number_jump))),
+            folder: Arc::new(folder),
             config: config.within_budget(),
             memtable: Memtable::default(),
             current: settled.clone(),

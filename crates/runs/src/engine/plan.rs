@@ -6,17 +6,19 @@
 
 use super::shelves::Part;
 use crate::Config;
-use crate::format::Run;
+use crate::format::{Run, Summary};
 use crate::rows::Place;
 use crate::slots::{Stretch, aligned_around};
 use std::sync::Arc;
-use tallow_protocol::Slots;
+use tallow_protocol::{SlotSet, Slots};
 
 const TOMBSTONE_DEPTH: usize = 3;
 /// The locator takes a small run at nearly every flush, so it cannot be kept as shallow as that.
 const LOCATOR_DEPTH: usize = 6;
 /// Bounds a merge's buffers, and its cost for each row.
 pub(super) const FAN_IN_MAX: usize = 24;
+/// Runs that lie side by side are joined until they have this fraction of the size at which runs are cut.
+const SLIVERS_DIVISOR: u64 = 8;
 /// Runs within this factor of each other count as the same size.
 const LIKE_SIZE: f64 = 1.2;
 
@@ -124,6 +126,30 @@ impl<'a> Family<'a> {
         Merge { place: self.place, slots, inputs: within(slots).map(|(run, slots)| (run.clone(), slots)).collect() }
     }
 
+    /// Joins small runs that lie side by side. A copy leaves one for each of its pieces on every shelf, and each keeps a
+    /// file open. No stack is the deeper for them, so no other merge would ever take them.
+    pub fn join_slivers(&self, held: &SlotSet, config: &Config) -> Option<Merge> {
+        let bytes_max = config.run_bytes / SLIVERS_DIVISOR;
+        let is_sliver = |part: &&&Part| {
+            let Summary { place, slots, .. } = part.run.summary;
+            place == self.place && part.slots == slots && part.run.disk_bytes() <= bytes_max
+        };
+        let slivers: Vec<_> = self.parts.iter().filter(is_sliver).collect();
+        slivers.iter().enumerate().find_map(|(index, first)| {
+            let (mut slots, mut bytes) = (first.slots, first.run.disk_bytes());
+            let mut inputs = vec![(first.run.clone(), slots)];
+            for part in slivers[index + 1..].iter().take(FAN_IN_MAX - 1) {
+                let wider = Slots { last: part.slots.last, ..slots };
+                // Slots that are not held would be cut out of the new run, and it would be split again.
+                if part.slots.first > slots.last && bytes + part.run.disk_bytes() <= bytes_max && held.covers(wider) {
+                    (slots, bytes) = (wider, bytes + part.run.disk_bytes());
+                    inputs.push((part.run.clone(), part.slots));
+                }
+            }
+            (inputs.len() > 1).then_some(Merge { place: self.place, slots, inputs })
+        })
+    }
+
     /// Rewrites a part of a run that is mostly dead, to get back its disk and its filter.
     fn reclaim(&self) -> Option<Merge> {
         let is_wasteful = |part: &&&Part| {
@@ -139,7 +165,9 @@ impl<'a> Family<'a> {
 /// Whether the part was imported on top of much of what it holds. Left alone, a rebuild would double the disk.
 fn is_second_copy(part: &Part, stack: &[&Part]) -> bool {
     let older = stack.iter().filter(|other| other.run.id() < part.run.id()).map(|other| other.run.density());
-    part.since > 0 && older.sum::<f64>() * 8.0 > part.run.density()
+    let (older, own) = (older.sum::<f64>(), part.run.density());
+    // A repair brings only what was lost, which is no reason to rewrite all that lies under it.
+    part.since > 0 && older * 8.0 > own && own * 8.0 > older
 }
 
 /// The depth of the deepest stack.

@@ -5,7 +5,7 @@
 
 use super::Engine;
 use super::removal::Kind;
-use crate::copy::Imported;
+use crate::copy::{Imported, Sound};
 use crate::format::{Run, RunId};
 use crate::rows::Place;
 use crate::slots::Stretch;
@@ -50,12 +50,29 @@ impl Engine {
 
     /// Starts a copy of `slots`, which also repairs the damage known in them so far.
     ///
-    /// Every chunk must come from a store that holds all that this one should by now.
+    /// Every chunk must come from a store that holds all that this one should by now. A repair relies on the sound
+    /// records that are here, so it must be dropped if any of its slots are given up or removed meanwhile.
     pub fn begin_import(&mut self, slots: Slots) -> Import {
         self.upkeep.is_stale = true;
         let repairs =
             self.damage.iter().filter_map(|damage| Some(Damage { slots: damage.slots.overlap(slots)?, ..*damage }));
-        Import::new(self.folder.clone(), self.config, slots, repairs.collect(), self.importing.clone())
+        let repairs: Vec<_> = repairs.collect();
+        let sound = if repairs.is_empty() { Sound::default() } else { self.sound_in(slots) };
+        Import::new(self.folder.clone(), self.config, slots, repairs, self.importing.clone()).beside(sound)
+    }
+
+    fn sound_in(&self, slots: Slots) -> Sound {
+        // A checkpoint that is not flushed yet may still take away the records of slots that have since come back.
+        let settled = self.pending.iter().map(|pending| &pending.settled).chain([&self.current]);
+        let lasting =
+            settled.fold(SlotSet::from(slots).without(&self.discarding()), |all, it| all.intersection(&it.held));
+        let mut sound = Sound::default();
+        for part in self.shelves.parts().filter(|part| part.slots.overlap(slots).is_some()) {
+            let damaged = self.known_damage().filter(|damage| damage.run == part.run.id()).map(|it| it.slots).collect();
+            let whole = lasting.intersection(&part.slots.into()).without(&damaged);
+            whole.stretches().iter().for_each(|slots| sound.add(&part.run, *slots));
+        }
+        sound
     }
 
     /// Adds a complete import. It shows at once, and is saved with the next checkpoint. Tasks load its filters.

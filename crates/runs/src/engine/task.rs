@@ -44,10 +44,8 @@ pub(super) enum Work {
         run: Arc<Run>,
         slots: Vec<Slots>,
     },
-    Scrub {
-        run: Arc<Run>,
-        prefixes: (u64, u64),
-    },
+    /// Checks these prefixes of these runs, as far as one step goes. There is at least one.
+    Scrub(Vec<(Arc<Run>, (u64, u64))>),
     Sweep(Litter),
 }
 
@@ -93,7 +91,7 @@ impl Job for Task {
     /// Checkpoints, filters and freed memory must not queue behind long merges.
     fn pool(&self) -> Pool {
         match self.work {
-            Work::Merge { is_urgent: false, .. } | Work::Scrub { .. } => Pool::Background,
+            Work::Merge { is_urgent: false, .. } | Work::Scrub(_) => Pool::Background,
             Work::Merge { is_urgent: true, .. } => Pool::Disk,
             Work::Flush { .. } | Work::Save { .. } | Work::LoadFilter { .. } | Work::Sweep(_) => Pool::Disk,
         }
@@ -111,15 +109,24 @@ impl Job for Task {
                 manifest.write(&*folder.disk).map(|()| Outcome::Saved { checkpoint })
             }
             Work::LoadFilter { run, slots } => Ok(Outcome::FilterLoaded(run.id(), run.load_filter(&slots))),
-            Work::Scrub { run, prefixes } => Ok(match run.scrub(prefixes, config.scrub_bytes) {
-                Ok(next) => Outcome::Scrubbed((run.id(), next.map_or(prefixes.1, |next| next - 1)), None),
-                Err(damage) => Outcome::Scrubbed((run.id(), damage.slots.prefixes().1), Some(damage)),
-            }),
+            Work::Scrub(stretches) => Ok(scrub(&stretches, config.scrub_bytes)),
             Work::Sweep(litter) => {
                 litter.runs.iter().try_for_each(|owned| folder.remove_run(owned.run.id())).map(|()| Outcome::Swept)
             }
         })
     }
+}
+
+fn scrub(stretches: &[(Arc<Run>, (u64, u64))], bytes: u64) -> Outcome {
+    let mut done = Default::default();
+    for (run, prefixes) in stretches {
+        match run.scrub(*prefixes, bytes) {
+            Ok(None) => done = (run.id(), prefixes.1),
+            Ok(Some(next)) => return Outcome::Scrubbed((run.id(), next - 1), None),
+            Err(damage) => return Outcome::Scrubbed((run.id(), damage.slots.prefixes().1), Some(damage)),
+        }
+    }
+    Outcome::Scrubbed(done, None)
 }
 
 /// Turns scans into runs.

@@ -8,7 +8,8 @@ use crate::format::{Filter, Manifest, NewRun, RunId};
 use crate::rows::Place;
 use crate::slots::Stretch;
 use crate::{Damage, Error};
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
 use tallow_protocol::{SlotSet, Slots};
 
@@ -18,6 +19,8 @@ pub(super) const MERGES_MAX: usize = 2;
 /// payments, which will soon be waiting for it.
 pub(super) const URGENT_MERGES_MAX: usize = 1;
 const FILTER_LOADS_MAX: usize = 4;
+/// How many small parts one step of the scrub takes. Each costs a few reads, however little it holds.
+const SCRUB_PARTS_MAX: u64 = 64;
 
 /// What is under way, and what is due.
 #[derive(Debug, Default)]
@@ -43,6 +46,8 @@ pub(super) struct Upkeep {
     planned: Vec<Work>,
     /// The run being scrubbed, and its last prefix that is done with.
     scrubbed: Option<(RunId, u64)>,
+    /// The first run that is too new for this round of the scrub.
+    scrub_end: RunId,
 }
 
 /// A merge that is under way.
@@ -199,18 +204,32 @@ impl Engine {
         is_sweeping.then_some(Work::Sweep(litter))
     }
 
-    /// Goes round the parts in order of run and slot.
+    /// Goes round the parts in order of run and slot. Runs that are written meanwhile wait for the next round, or a busy
+    /// store would follow its newest files for ever.
     fn next_scrub(&mut self) -> Option<Work> {
         if self.upkeep.is_scrubbing || !std::mem::take(&mut self.upkeep.is_scrub_due) {
             return None;
         }
-        let scrubbed = self.upkeep.scrubbed;
         let end = |part: &Part| Some((part.run.id(), part.slots.prefixes().1));
-        let part = self.shelves.parts().min_by_key(|part| (end(part) <= scrubbed, end(part)))?;
-        let (first, last) = part.slots.prefixes();
-        let resume = scrubbed.filter(|(id, done)| *id == part.run.id() && (first..last).contains(done));
-        self.upkeep.is_scrubbing = true;
-        Some(Work::Scrub { run: part.run.clone(), prefixes: (resume.map_or(first, |(_, done)| done + 1), last) })
+        let Upkeep { scrubbed, scrub_end, .. } = &mut self.upkeep;
+        if !self.shelves.parts().any(|part| end(part) > *scrubbed && part.run.id() < *scrub_end) {
+            (*scrubbed, *scrub_end) = (None, self.folder.next_run());
+        }
+        let due = self.shelves.parts().filter(|part| end(part) > *scrubbed && part.run.id() < *scrub_end);
+        let mut due: BinaryHeap<_> = due.map(|part| Reverse((end(part), part.slots))).collect();
+        let (mut stretches, mut bytes) = (Vec::new(), 0);
+        while let Some(Reverse((Some((id, last)), slots))) = due.pop() {
+            let run = &self.shelves.run(id)?.run;
+            bytes += run.bytes_in(slots).max(self.config.scrub_bytes / SCRUB_PARTS_MAX);
+            if bytes > self.config.scrub_bytes && !stretches.is_empty() {
+                break;
+            }
+            let first = slots.prefixes().0;
+            let resume = scrubbed.filter(|(last_id, done)| *last_id == id && (first..last).contains(done));
+            stretches.push((run.clone(), (resume.map_or(first, |(_, done)| done + 1), last)));
+        }
+        self.upkeep.is_scrubbing = !stretches.is_empty();
+        self.upkeep.is_scrubbing.then_some(Work::Scrub(stretches))
     }
 
     fn plan(&mut self) {
@@ -259,8 +278,10 @@ impl Engine {
         let only_open = is_urgent || merges.iter().any(|merging| !merging.is_open);
         let for_locator = if only_open { None } else { self.locator_merge(&families) };
         let due = families.into_iter().filter(|(place, _)| !only_open || stages.is_open(*place));
-        let due =
-            due.filter_map(|(place, parts)| Family::new(place, stages.is_open(place), parts).best_merge(&self.config));
+        let due = due.map(|(place, parts)| Family::new(place, stages.is_open(place), parts)).filter_map(|family| {
+            let join = || family.join_slivers(&self.flushed.held, &self.config).filter(|_| !is_urgent);
+            family.best_merge(&self.config).or_else(|| join().map(|merge| (0, merge)))
+        });
         for_locator.into_iter().chain(due).max_by_key(|(depth, _)| *depth).map(|(_, merge)| merge)
     }
 }

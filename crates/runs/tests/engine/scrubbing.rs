@@ -28,9 +28,8 @@ fn finds_old_damage(keysets: u32) -> bool {
     !rig.engine.damaged().is_empty()
 }
 
+/// store-7
 #[test]
-#[ignore = "known bug: store-7"]
-#[should_panic(expected = "the scrub never came back to an old run")]
 fn the_scrub_reaches_old_runs_however_many_keysets_are_in_use() {
     assert!(finds_old_damage(3));
     assert!(finds_old_damage(12), "the scrub never came back to an old run");

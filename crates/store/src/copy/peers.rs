@@ -31,7 +31,7 @@ impl Peers {
         let ranges = directory.view().placement.ranges.iter();
         let ranges = ranges.filter(|range| slots.stretches().iter().any(|each| each.overlap(range.slots).is_some()));
         let mut stores: BTreeSet<NodeId> = ranges.flat_map(|range| range.stores()).collect();
-        if !slots.without(&self.held_by_owners(directory.view())).is_empty() {
+        if !slots.without(&self.held_by_owners(directory.view(), |_| true)).is_empty() {
             stores.extend(directory.view().members_with(Role::Store).map(|member| member.id));
         }
         stores.into_iter().filter(|id| *id != me).for_each(|store| cx.send(store, StoreQuery { id: 0 }));
@@ -54,12 +54,20 @@ impl Peers {
         current.map(|(id, (status, _))| (*id, &status.complete))
     }
 
-    /// The slots that some peer holds, and is given by this view, which it has reached. Such a peer will not drop them
+    /// The slots that have moved away and may be dropped: this zone's new holder has them, if the zone is to have one.
+    pub(crate) fn held_by_heirs(&self, directory: &Directory) -> SlotSet {
+        let (view, is_near) = (directory.view(), |store| directory.is_near(store));
+        let stays_near = view.placement.ranges.iter().filter(|range| range.stores().any(is_near));
+        let anywhere = self.held_by_owners(view, |_| true).without(&stays_near.map(|range| range.slots).collect());
+        self.held_by_owners(view, is_near).union(&anywhere)
+    }
+
+    /// The slots that some chosen peer holds, and is given by this view, which it has reached. Such a peer will not drop them
     /// in turn on the strength of our copy.
-    pub(crate) fn held_by_owners(&self, view: &View) -> SlotSet {
+    fn held_by_owners(&self, view: &View, is_chosen: impl Fn(NodeId) -> bool) -> SlotSet {
         let has_reached =
             |status: &StoreStatus| status.generation == view.generation && status.position >= view.version;
-        let current = self.answers.iter().filter(|(_, (status, _))| has_reached(status));
+        let current = self.answers.iter().filter(|(id, (status, _))| is_chosen(**id) && has_reached(status));
         let shares = current.map(|(id, (status, _))| status.complete.intersection(&view.placement.followed_by(*id)));
         shares.fold(SlotSet::default(), |all, share| all.union(&share))
     }

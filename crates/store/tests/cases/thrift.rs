@@ -34,9 +34,8 @@ fn runs(rig: &Rig, store: u32) -> Vec<String> {
         .collect()
 }
 
+/// store-5
 #[test]
-#[ignore = "known bug: store-5"]
-#[should_panic(expected = "a copy takes many times the files of its source")]
 fn a_store_that_has_copied_a_small_bank_has_about_as_many_files_as_its_source() {
     let mut rig = full_sized(1, 200);
     rig.wipe(10);
@@ -46,13 +45,13 @@ fn a_store_that_has_copied_a_small_bank_has_about_as_many_files_as_its_source() 
     assert!(copy <= 4 * source, "a copy takes many times the files of its source: {copy} against {source}");
 }
 
+/// store-8
 #[test]
-#[ignore = "known bug: store-8"]
-#[should_panic(expected = "mending one block took more than the spare fifth of the disk")]
 fn one_bad_block_is_mended_on_a_disk_that_is_four_fifths_full() {
-    let mut rig = full_sized(2, 20_000);
-    // The damage is counted from the block's first key on, so its cost depends on that key.
-    for _ in 0..4 {
+    // The damage is counted from the block's first key on, so its cost depends on that key. Each round has a new bank,
+    // since the first epoch soon closes, and the merge that follows needs the room that the manual keeps for merges.
+    for round in 0..4 {
+        let mut rig = full_sized(2, 20_000 + 100 * round);
         let old = runs(&rig, 10);
         let payment = rig.pay();
         rig.run_until_whole(10);
@@ -70,9 +69,8 @@ fn one_bad_block_is_mended_on_a_disk_that_is_four_fifths_full() {
     }
 }
 
+/// store-6
 #[test]
-#[ignore = "known bug: store-6"]
-#[should_panic(expected = "the zone's last copy of the moved range was deleted")]
 fn an_old_store_keeps_a_moved_range_until_it_sees_the_new_store_hold_it() {
     let keeps = |peers_down: &[u32]| {
         let mut rig = Rig::new(3, 1);
