@@ -8,6 +8,8 @@ use twox_hash::XxHash3_128;
 
 const BITS_PER_KEY: u64 = 16;
 const LINE_BYTES: usize = 64;
+/// Ten times what a run of the usual size needs. But no run is cut within a slot, and the whole deposit feed is in one.
+const BYTES_MAX: u64 = (1 << 29) - LINE_BYTES as u64;
 
 /// Smaller filters are not worth a system call.
 const MAPPED_BYTES_MIN: usize = 256 << 10;
@@ -69,14 +71,14 @@ pub(crate) enum Filter {
 }
 
 impl Filter {
-    /// The size of a filter for this many keys.
+    /// The size of a filter for this many keys. Past the largest size it only passes more of them.
     pub fn bytes_for(keys: u64) -> u64 {
-        (keys.max(1) * BITS_PER_KEY / 8).next_multiple_of(LINE_BYTES as u64)
+        (keys.max(1).saturating_mul(BITS_PER_KEY) / 8).next_multiple_of(LINE_BYTES as u64).min(BYTES_MAX)
     }
 
-    /// Whether a filter can have this size. The bound is ten times what the largest run needs.
+    /// Whether a filter can have this size.
     pub fn is_size(bytes: u64) -> bool {
-        (1..1 << 29).contains(&bytes) && bytes.is_multiple_of(LINE_BYTES as u64)
+        (1..=BYTES_MAX).contains(&bytes) && bytes.is_multiple_of(LINE_BYTES as u64)
     }
 
     pub fn empty(bytes: u64) -> Self {
@@ -138,6 +140,12 @@ mod tests {
     use super::*;
     use std::ops::Range;
     use tallow_protocol::fixture::key;
+
+    /// A manifest that lists a filter of any other size is damaged, on every replica at once.
+    #[test]
+    fn a_run_of_any_length_gets_a_filter_that_its_manifest_may_list() {
+        assert!([0, 1, 1 << 28, 1 << 40].into_iter().all(|keys| Filter::is_size(Filter::bytes_for(keys))));
+    }
 
     #[test]
     fn it_passes_every_key_and_few_others() {

@@ -30,5 +30,6 @@ mod rig;
 mod rollbacks;
 mod rotations;
 mod status;
+mod taken_ports;
 mod treasury;
 mod treasury_commands;
