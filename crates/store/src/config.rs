@@ -30,6 +30,8 @@ pub struct Config {
     pub chunk_bytes: usize,
     /// A store copies its slots in about this many pieces. A restart loses only the unfinished ones.
     pub copy_pieces: u32,
+    /// But a piece writes a file for each shelf, so it should bring at least about this much for each.
+    pub piece_shelf_bytes: u64,
     /// How long to wait for a chunk before asking again.
     pub fetch_timeout: Duration,
 }
@@ -50,6 +52,7 @@ impl Config {
             cold_jobs: 32,
             chunk_bytes: 1 << 20,
             copy_pieces: 16,
+            piece_shelf_bytes: 1 << 20,
             fetch_timeout: Duration::from_secs(2),
         }
     }
@@ -73,6 +76,7 @@ impl Config {
             cold_jobs: 4,
             chunk_bytes: 1024,
             copy_pieces: 3,
+            piece_shelf_bytes: 0,
             fetch_timeout: Duration::from_millis(300),
             ..Self::new(id, genesis)
         }

@@ -225,3 +225,20 @@ fn an_import_replaces_withdrawn_records_and_frees_their_files() {
     rig.check(Slots::ALL);
     assert_eq!(rig.engine.usage().records, 80);
 }
+
+/// store-5
+#[test]
+fn runs_that_lie_side_by_side_are_joined() {
+    let (source, mut rig) = (source(), Rig::new(1, Config { open_threads: 1, ..Config::default() }));
+    let [third, fourth] = [0x8000..=0xbfff, 0xc000..=0xffff].map(|it| Slots { first: *it.start(), last: *it.end() });
+    rig.engine.retain(&[LOW, fourth]);
+    for first in (0..=u16::MAX).step_by(0x1000).filter(|first| !(third.first..=third.last).contains(first)) {
+        let mut import = rig.engine.begin_import(Slots { first, last: first + 0xfff });
+        rig::copy(&mut import, &source.engine.snapshot(), 1000).unwrap();
+        rig.engine.adopt(import);
+    }
+    rig.save();
+    assert_eq!(rig.engine.usage().runs, 3 * 2 * 2, "one for each shelf, on each side of the slots that are not held");
+    rig.model = source.model;
+    [LOW, fourth].into_iter().for_each(|slots| rig.check(slots));
+}

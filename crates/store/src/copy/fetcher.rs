@@ -11,7 +11,7 @@ use crate::replica::{HASHES_MAX, Replica};
 use crate::{Config, Context};
 use std::time::Duration;
 use tallow_protocol::message::copy::{Fetch, FetchReply};
-use tallow_protocol::{Mark, Metrics, NodeId, Position, SlotSet, Slots};
+use tallow_protocol::{EpochState, Mark, Metrics, NodeId, Position, SlotSet, Slots};
 use tallow_runs::{Error, Import};
 
 /// How many pieces are copied at one time.
@@ -195,7 +195,10 @@ impl Fetcher {
         let offers = peers.at(0).filter_map(|(_, complete)| open.intersection(complete).stretches().first().copied());
         let Slots { first, last } = offers.min()?;
         let size = replica.followed().count().div_ceil(config.copy_pieces.max(1));
-        Some(Slots { first, last: last.min(first.saturating_add((size - 1) as u16)) })
+        let shelves =
+            2 * replica.view().epochs.iter().filter(|epoch| epoch.state != EpochState::Archived).count() as u64;
+        let size = u64::from(size).max(shelves * config.piece_shelf_bytes / peers.slot_bytes().max(1));
+        Some(Slots { first, last: last.min(first.saturating_add((size - 1).try_into().unwrap_or(u16::MAX))) })
     }
 
     /// How much has been received from peers.

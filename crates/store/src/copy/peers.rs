@@ -54,6 +54,12 @@ impl Peers {
         current.map(|(id, (status, _))| (*id, &status.complete))
     }
 
+    /// About how much one slot holds, by the fullest peer.
+    pub(crate) fn slot_bytes(&self) -> u64 {
+        let each = |status: &StoreStatus| status.disk_bytes.checked_div(status.complete.count().into());
+        self.answers.values().filter_map(|(status, _)| each(status)).max().unwrap_or(0)
+    }
+
     /// The slots that have moved away and may be dropped: this zone's new holder has them, if the zone is to have one.
     pub(crate) fn held_by_heirs(&self, directory: &Directory) -> SlotSet {
         let (view, is_near) = (directory.view(), |store| directory.is_near(store));
