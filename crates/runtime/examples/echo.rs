@@ -49,7 +49,7 @@ impl Machine for Echo {
     fn flush(&mut self, cx: &mut Context<Nothing>) -> Duration {
         for _ in 0..std::mem::take(&mut self.window) {
             match self.bytes {
-                Some(bytes) => cx.send(SIGNER, Requests { start: Vec::new(), cancel: vec![0; bytes / 8] }),
+                Some(bytes) => cx.send(SIGNER, Requests { cancel: vec![0; bytes / 8], ..Requests::default() }),
                 None => cx.spawn(Nothing),
             }
         }

@@ -238,7 +238,7 @@ fn the_largest_message_gets_through() {
     run(async |mut bank| {
         let (signer, gateway) = (bank.start(SIGNER), bank.start(GATEWAY));
         let cancel = (0..tallow_protocol::message::BYTES_MAX as u64 / 8 - 2).collect();
-        let large = Message::from(Requests { start: Vec::new(), cancel });
+        let large = Message::from(Requests { cancel, ..Requests::default() });
         gateway.send(SIGNER, large.clone());
         signer.until(|recorder| !recorder.messages.is_empty()).await;
         assert!(signer.messages() == [large]);
@@ -423,7 +423,7 @@ fn a_silent_path_is_given_up_and_old_messages_with_it() {
 fn a_full_queue_drops_messages_instead_of_growing() {
     run(async |mut bank| {
         let gateway = bank.start(GATEWAY);
-        (0..100).for_each(|_| gateway.send(SIGNER, Requests { start: Vec::new(), cancel: vec![0; 1 << 17] }));
+        (0..100).for_each(|_| gateway.send(SIGNER, Requests { cancel: vec![0; 1 << 17], ..Requests::default() }));
         while gateway.metric("peer_dropped_messages").await == 0.0 {
             tokio::task::yield_now().await;
         }

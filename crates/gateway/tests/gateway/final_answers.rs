@@ -91,3 +91,14 @@ fn the_question_about_a_keyset_ends_with_its_request() {
         assert_eq!(rig.responses.len(), usize::from(!has_client_left));
     }
 }
+
+/// core-4.
+#[test]
+fn requests_are_dated_by_their_signers_latest_pong() {
+    let mut rig = Rig::new();
+    rig.signers[0].boot = 7;
+    rig.run(100_000);
+    assert_eq!(rig.post("/v1/swap", payment(1)).status, 200);
+    let date = rig.signers[0].sent_after;
+    assert!(date.boot == 7 && date.time == rig.view.time && rig.now() - date.steady_millis < 300, "{date:?}");
+}

@@ -52,7 +52,7 @@ mod tests {
     use tallow_protocol::message::operation::Requests;
 
     fn message(cancel: Vec<u64>) -> Message {
-        Requests { start: Vec::new(), cancel }.into()
+        Requests { cancel, ..Requests::default() }.into()
     }
 
     proptest! {

@@ -173,11 +173,17 @@ impl Rig {
 
     /// Starts an operation, runs for 20 ms, and returns the request's id.
     pub fn ask(&mut self, operation: Operation) -> u64 {
-        self.next_request += 1;
-        let start = vec![(self.next_request, Class::Payment, operation.into())];
-        self.tell(GATEWAY, Requests { start, cancel: Vec::new() });
+        let requests = self.requests(operation);
+        self.tell(GATEWAY, requests);
         self.run(20);
         self.next_request
+    }
+
+    /// What a gateway would send now, to start an operation.
+    pub fn requests(&mut self, operation: Operation) -> Requests {
+        self.next_request += 1;
+        let start = vec![(self.next_request, Class::Payment, operation.into())];
+        Requests { start, cancel: Vec::new(), sent_after: self.pong().moment() }
     }
 
     pub fn outcome(&self, request: u64) -> Option<Outcome> {

@@ -36,6 +36,7 @@ impl Machine for Signer {
                     Pong {
                         id,
                         boot: 0,
+                        steady_millis: 0,
                         ready: true,
                         stoppage: None,
                         time: 0,
