@@ -131,6 +131,23 @@ fn without_refund_keys_anyone_may_spend_after_the_locktime() {
     assert_eq!(swap(&[coin(p2pk(json!([["locktime", "99"]])))], 100), Unlocked);
 }
 
+/// api-9.
+#[test]
+fn a_witness_that_cannot_be_read_is_only_a_wrong_one() {
+    let open = p2pk(json!([["locktime", "1000"]]));
+    let refundable = p2pk(json!([["locktime", "1000"], ["refund", public(2)]]));
+    for text in ["x", "null", r#"{"signatures":"x"}"#] {
+        let input = |secret: &str| [Proof { witness: Some(text.into()), ..coin(secret) }];
+        assert_eq!(swap(&input(&open), 1001), Unlocked);
+        assert_eq!(lock::witness_to_record(&input(&open), 0), None);
+        assert_eq!(swap(&input(&refundable), 1001), Refused(Error::UnreadableWitness));
+
+        let attempts = lock::attempts(&Spend { inputs: &input(&open), outputs: &[], quote: None }).unwrap();
+        let verdicts = [0, 900].map(|now| attempts[0].judge(now, now, &|claim| claim.holds()));
+        assert_eq!(verdicts, [Refused(Error::UnreadableWitness), NotYet { from: 1001 }]);
+    }
+}
+
 #[test]
 fn an_invalid_locktime_or_an_empty_refund_leaves_only_the_payee() {
     let times = ["-1", "+1", " 1", "1.0", "1e1", "soon", "9007199254740992", "18446744073709551616"];

@@ -60,6 +60,8 @@ pub struct Attempt {
     digest: Digest,
     witness: Witness,
     is_blank: bool,
+    /// What to say if the witness does not do. One that cannot be read shows nothing, which some locks allow.
+    fault: Error,
 }
 
 impl Attempt {
@@ -75,7 +77,8 @@ impl Attempt {
 
     /// The first second at which the lock is open. Time does not enter, which is why verdicts are monotone in it.
     pub fn opens_at(&self, verify: Verifier) -> Result<u64, Error> {
-        self.condition.opens_at(&self.digest, &self.witness, verify)
+        let opens_at = self.condition.opens_at(&self.digest, &self.witness, verify);
+        opens_at.map_err(|error| if error == Error::NotMet { self.fault } else { error })
     }
 
     /// Whether the time may be what opens the lock.
@@ -93,7 +96,7 @@ impl Attempt {
         let is_far = self.condition.locktime > Some(log_time.max(clock).saturating_add(LOCKTIME_MARGIN));
         match self.opens_at(verify) {
             Ok(from) if from <= log_time => Verdict::Unlocked,
-            Ok(_) if is_wrong && is_far => Verdict::Refused(Error::NotMet),
+            Ok(_) if is_wrong && is_far => Verdict::Refused(self.fault),
             Ok(from) => Verdict::NotYet { from },
             Err(error) => Verdict::Refused(error),
         }
@@ -113,11 +116,13 @@ pub fn check(spend: &Spend, now: u64) -> Verdict {
 /// The cheap half of [`check`], for a caller that shares out the signature checks. Every attempt must open.
 pub fn attempts(spend: &Spend) -> Result<Vec<Attempt>, Error> {
     let attempt = |lock: Lock| {
-        let spelled = Spelled::parse(spend.inputs[lock.input].witness.as_deref())?;
-        let (witness, is_blank) = (spelled.witness(), spelled.is_blank());
-        Ok(Attempt { digest: lock.digest(spend), condition: lock.condition, witness, is_blank })
+        let (witness, is_blank, fault) = match Spelled::parse(spend.inputs[lock.input].witness.as_deref()) {
+            Ok(spelled) => (spelled.witness(), spelled.is_blank(), Error::NotMet),
+            Err(error) => (Witness::default(), false, error),
+        };
+        Attempt { digest: lock.digest(spend), condition: lock.condition, witness, is_blank, fault }
     };
-    let attempts = locks(spend.inputs)?.into_iter().map(attempt).collect::<Result<Vec<_>, _>>()?;
+    let attempts: Vec<_> = locks(spend.inputs)?.into_iter().map(attempt).collect();
     if attempts.iter().map(Attempt::work).sum::<usize>() > SIGNATURE_CHECKS_MAX {
         return Err(Error::TooMuchWork);
     }
@@ -178,7 +183,8 @@ pub fn witness_to_record(inputs: &[Proof], index: usize) -> Option<&str> {
         return None;
     }
     let sig_all = matches!(Terms::parse(secret), Ok(Some(terms)) if terms.condition().is_ok_and(|c| c.sig_all));
-    inputs[if sig_all { 0 } else { index }].witness.as_deref()
+    // Wallets parse the witnesses in a status, and one that they cannot read might spoil it all.
+    inputs[if sig_all { 0 } else { index }].witness.as_deref().filter(|text| Spelled::parse(Some(text)).is_ok())
 }
 
 /// Gives each locked input its witness: a signature from each of `keys` that its condition names, and the preimage if it
