@@ -64,6 +64,9 @@ paths:
                   keysets:
                     type: array
                     items: { $ref: "#/components/schemas/Keyset", unevaluatedProperties: false }
+                  current:
+                    const: false
+                    description: Present if no signer has confirmed the list, so that the newest keysets may be missing. Never sent with `Client-version`.
         "503": { $ref: "#/components/responses/Unknown" }
 
   /v1/keys:

@@ -5,12 +5,12 @@
 **How it showed.** With a zone cut off at a rotation, a good token was "from another bank", and `send` asked the same gateway for its list until
 patience ran out.
 
-**Cause.** A gateway that is cut off gives its old list, with status 200.
+**Cause.** A gateway that is cut off gave its old list, with nothing to say so.
 
-**Fix.** A keyset that is not listed is an error only if the time that came with the list was current. Otherwise the wallet asks again, at the next
-gateway, and ends with 4. It also leaves a gateway whose list it cannot use. Behind a balancer the list and the time can still come from different
-gateways.
+**Fix.** The list now says so ([clients-8](clients-8-a-restore-on-an-old-list.md)), and a keyset that such a list lacks is no error. The wallet asks
+again, at the next gateway, and ends with 4. It also leaves a gateway whose list it cannot use. The first fix went by whether the time was current,
+but behind a balancer that can come from another gateway.
 
-**Cost.** While the bank is in doubt of the time, another bank's token gets 4.
+**Cost.** None.
 
 **Test.** `the_old_list_of_a_gateway_that_is_cut_off_turns_no_token_away`.

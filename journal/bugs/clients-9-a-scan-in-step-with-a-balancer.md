@@ -6,7 +6,9 @@
 
 **Cause.** Its 503 took a whole turn, and each turn had exactly three requests.
 
-**Fix.** A coin toss decides whether a turn ends by asking for the keysets again, so no period lasts.
+**Fix.** A coin toss decides whether a turn ends by asking for the keysets again, so no period lasts. That alone was not enough: half of the restores
+still failed, each failure halved the batch, and the script's scan had not ended after 120 s. So a first failure is also repeated at once, within its
+turn.
 
 **Cost.** None.
 

@@ -15,6 +15,9 @@ Evidence credits a signature only for coins that are worth no more than the invo
 has given. A third party does not know the fee, so evidence now carries the keysets that charged one, whose ids commit to it. Old receipts of
 wallet-14 are of exactly the token's coins, and nothing can tell them from true ones.
 
+A payee can still kill one coin of a token with its own key. The payer's take-back then gets 10001, and swaps the coins one at a time, so that the
+rest come back (`the_rest_of_a_token_comes_back_if_its_payee_has_killed_one_coin`).
+
 The lasting key stays open to this, as every stock wallet's does. A token that is locked to it says nothing of what it should be worth. `SIG_ALL` does
 not help, since the secret is spent whatever was signed. The manual has the safe recipe.
 

@@ -7,7 +7,7 @@
 **Cause.** In a locked payment Nutshell gives the change random secrets too, and drops them when a connection breaks. The fault is Nutshell's, and no
 bank can mend it. Ours was the manual's assurance that a restore finds dropped outputs.
 
-**It is open.** No fix has been tried.
+**It is open.** The manual now says what is lost, and how to risk little.
 
 **Test.** `nutshells_seed_restores_the_change_of_a_locked_payment`, in `crates/tallow/tests/payments/shortfalls.rs`, is marked as expected to fail. It
 loses no reply, since the seed does not restore that change in any case.

@@ -114,6 +114,9 @@ impl Pages {
                 }
                 render::json(&page, 0)
             }),
+            Page::Keysets if !is_fresh && !reader.hide_upcoming => {
+                self.rendered.as_ref().map(|it| it.old_keysets.clone())
+            }
             _ => self.find(reader).cloned(),
         };
         let is_unlisted = || match reader.inquiry {
@@ -187,6 +190,8 @@ struct Rendered {
     info: Response,
     active_keys: Response,
     keysets: Response,
+    /// The same with a mark, for a wallet that must know whether the newest keysets may be missing.
+    old_keysets: Response,
     keysets_so_far: Response,
     keys: BTreeMap<KeysetId, Response>,
 }
@@ -242,6 +247,7 @@ impl Rendered {
             info,
             active_keys,
             keysets: list(&listed),
+            old_keysets: render::json(&json!({ "keysets": listed, "current": false }), listed.len()),
             keysets_so_far: list(&so_far),
             keys,
         }

@@ -44,6 +44,8 @@ pub enum Call {
 pub enum Answer {
     /// Every keyset that the bank lists.
     Keysets(Vec<KeysetInfo>),
+    /// The same from a gateway that could not confirm its list, so that the newest keysets may be missing.
+    OldKeysets(Vec<KeysetInfo>),
     /// One keyset.
     Keys(Keyset),
     /// The time by which the bank opens locks, in seconds since 1970. `None` from a mint that has no such call.
@@ -63,6 +65,13 @@ pub enum Answer {
     Status(Vec<Option<Spent>>),
     /// The outputs that were signed.
     Restore(RestoreResponse),
+}
+
+impl Answer {
+    /// Whether its gateway says that it may be cut off from the rest of the bank.
+    pub(crate) fn is_old(&self) -> bool {
+        matches!(self, Self::OldTime(_) | Self::OldKeysets(_))
+    }
 }
 
 impl Call {
@@ -91,7 +100,10 @@ impl Call {
     /// Reads its HTTP reply.
     pub fn read(&self, status: u16, body: &[u8]) -> Outcome<Answer> {
         match self {
-            Self::Keysets => read_keysets(status, body).map(Answer::Keysets),
+            Self::Keysets => Outcome::from_http(status, body).map(|Page { keysets, current }| match current {
+                Some(false) => Answer::OldKeysets(keysets),
+                _ => Answer::Keysets(keysets),
+            }),
             Self::Keys(info) => read_keys(info, status, body).map(Answer::Keys),
             Self::Time if status == 404 => Outcome::Cleared(Answer::Time(None)),
             Self::Time => Outcome::from_http(status, body).map(|clock| match clock {
@@ -116,6 +128,7 @@ struct Clock {
 #[derive(Deserialize)]
 struct Page<T> {
     keysets: Vec<T>,
+    current: Option<bool>,
 }
 
 pub fn to_json(request: &impl Serialize) -> Vec<u8> {

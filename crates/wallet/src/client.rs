@@ -268,7 +268,7 @@ impl Client {
     }
 
     fn leave_if_cut_off(&self, outcome: Outcome<Answer>) -> Outcome<Answer> {
-        if matches!(outcome, Outcome::Cleared(Answer::OldTime(_))) {
+        if matches!(&outcome, Outcome::Cleared(answer) if answer.is_old()) {
             self.try_next_gateway();
         }
         outcome

@@ -4,7 +4,7 @@ use crate::{Invoice, Keyset, serial};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tallow_cashu::lock::{Condition, Path, Witness, secret_digest};
-use tallow_cashu::{KeysetId, Point, Receipt, SpendId, fee, side_digest};
+use tallow_cashu::{Digest, KeysetId, Point, Receipt, SpendId, fee, side_digest};
 use tallow_curve::schnorr;
 
 /// The bank's receipts for a payment's spent coins, with what is needed to read them. It holds nothing spendable.
@@ -17,6 +17,9 @@ pub struct Evidence {
     /// The keysets of locked coins that paid a fee. Their ids prove by how much the coins may exceed the invoice.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub keysets: Vec<Keyset>,
+    /// The keyset that signed the invoice's spare outputs, if the coins bought those.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub spare_keyset: Option<KeysetId>,
 }
 
 /// A coin that the bank says is spent.
@@ -31,7 +34,7 @@ pub struct SpentCoin {
 /// What evidence proves. The three amounts add up to the value of its coins.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Finding {
-    /// The coins were exchanged for exactly the invoice's outputs.
+    /// The coins were exchanged for exactly the invoice's outputs, or its spare ones.
     pub by_invoice: bool,
     /// What went to the payee: into the invoice's outputs, or under the signature of the invoice's key.
     pub to_payee: u128,
@@ -65,7 +68,7 @@ pub fn is_signed(receipt: &Receipt, bank: &Point) -> bool {
 
 impl Evidence {
     pub(crate) fn new(invoice: Option<&Invoice>, coins: Vec<SpentCoin>) -> Self {
-        Self { invoice: invoice.cloned().map(Box::new), coins, keysets: Vec::new() }
+        Self { invoice: invoice.cloned().map(Box::new), coins, keysets: Vec::new(), spare_keyset: None }
     }
 
     /// Checks every signature, and says who got the coins. `bank` is `pubkey` in `/v1/info`.
@@ -110,10 +113,21 @@ impl Evidence {
     }
 
     fn is_by_invoice(&self) -> bool {
-        let Some(invoice) = self.invoice.as_ref().filter(|_| !self.coins.is_empty()) else { return false };
+        self.invoice.as_ref().is_some_and(|invoice| self.bought(&invoice.outputs))
+            || self.find_spare_keyset(self.spare_keyset).is_some()
+    }
+
+    /// Under which of these keysets the coins bought the invoice's spare outputs.
+    pub(crate) fn find_spare_keyset(&self, keysets: impl IntoIterator<Item = KeysetId>) -> Option<KeysetId> {
+        let invoice = self.invoice.as_ref()?;
+        keysets.into_iter().find(|id| invoice.spare_digest(*id).is_some_and(|outputs| self.bought(&outputs)))
+    }
+
+    /// Whether the coins, and no others, were exchanged for the outputs with this digest.
+    fn bought(&self, outputs: &Digest) -> bool {
         let receipts = || self.coins.iter().map(|coin| &coin.receipt);
-        let spend = SpendId::new(&side_digest(receipts().map(|coin| (coin.id, coin.amount, coin.y))), &invoice.outputs);
-        receipts().all(|receipt| receipt.spent_by == spend.spent_by(&receipt.y))
+        let spend = SpendId::new(&side_digest(receipts().map(|coin| (coin.id, coin.amount, coin.y))), outputs);
+        !self.coins.is_empty() && receipts().all(|receipt| receipt.spent_by == spend.spent_by(&receipt.y))
     }
 
     /// Only a lock to the invoice's key alone counts: under any other, the payer might hold a key of the payee's path.

@@ -123,9 +123,10 @@ pub(crate) mod tests {
         }
 
         #[test]
-        fn an_invoice_is_found_however_it_is_forwarded(memo: Option<String>) {
+        fn an_invoice_is_found_however_it_is_forwarded(memo: Option<String>, has_spare: bool) {
             let (keyset, outputs) = (KeysetId::V2(Hex([1; 33])), Hex([2; 32]));
-            let invoice = Invoice { mint: "bank".into(), keyset, amount: 1, memo, outputs, lock: None, nonce: None };
+            let spare = vec![Hex([7; 33]); usize::from(has_spare)];
+            let invoice = Invoice { mint: "bank".into(), keyset, amount: 1, memo, outputs, lock: None, nonce: None, spare };
             for form in forms(&invoice.to_string()) {
                 assert_eq!(find_invoice(&form), Ok(invoice.clone()), "{form}");
             }
@@ -136,6 +137,17 @@ pub(crate) mod tests {
         #[test]
         fn other_text_is_refused(text in "(cashu|tallowinvoice|[ABeo%= ]|.){0,60}") {
             assert!(find_token(&text).is_err() && find_invoice(&text).is_err());
+        }
+    }
+
+    #[test]
+    #[ignore = "known bug: clients-7"]
+    #[should_panic(expected = "a message with one whole token was not read")]
+    fn neither_ordinary_words_nor_other_quoting_hide_a_token() {
+        let (token, text) = (token("a"), token("a").to_string());
+        let signed = format!("{text}\nThanks for paying with cashu\nBob Smith\n{}", "Long Lane ".repeat(9));
+        for message in [signed, wrapped(&text, "<br>"), wrapped(&text, "\n| "), wrapped(&text, "\\n")] {
+            assert!(find_token(&message).as_ref() == Ok(&token), "a message with one whole token was not read");
         }
     }
 

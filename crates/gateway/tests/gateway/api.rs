@@ -147,6 +147,18 @@ fn a_gateway_that_is_cut_off_serves_what_it_knows_and_refuses_nothing() {
     assert_eq!(rig.get(&format!("/v1/keys/{}", keyset(9)), false).status, 503);
 }
 
+/// clients-8
+#[test]
+fn a_gateway_that_is_cut_off_says_that_its_list_is_old() {
+    let mut rig = Rig::new();
+    let mut list = body(&rig.get("/v1/keysets", false));
+    assert_eq!(list.get("current"), None);
+    rig.signers.iter_mut().for_each(|signer| signer.silent = true);
+    rig.run(2000);
+    list["current"] = json!(false);
+    assert_eq!(body(&rig.get("/v1/keysets", false)), list);
+}
+
 #[test]
 fn the_list_says_which_keysets_are_frozen_or_expired() {
     let mut rig = Rig::new();

@@ -179,7 +179,7 @@ impl Market {
     }
 
     fn receive(&mut self, caller: Caller, outcome: Outcome<Answer>, world: &mut World) -> Result<(), Violation> {
-        if let Outcome::Cleared(Answer::Keysets(keysets)) = &outcome {
+        if let Outcome::Cleared(Answer::Keysets(keysets) | Answer::OldKeysets(keysets)) = &outcome {
             self.expiries.extend(keysets.iter().map(|info| (info.id, info.final_expiry.unwrap_or(u64::MAX))));
         }
         match (caller, outcome) {

@@ -40,7 +40,7 @@ impl Treasurer {
         match (outcome, &*self) {
             // The keyset or the treasury's key was replaced meanwhile.
             (Outcome::Refused(_), _) => *self = Self::Listing,
-            (Outcome::Cleared(Answer::Keysets(list)), _) => {
+            (Outcome::Cleared(Answer::Keysets(list) | Answer::OldKeysets(list)), _) => {
                 *self = list.into_iter().find(|info| info.active).map_or(Self::Listing, Self::Fetching);
             }
             (Outcome::Cleared(Answer::Keys(keyset)), _) => {

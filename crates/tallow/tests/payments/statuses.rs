@@ -202,23 +202,16 @@ fn a_damaged_copy_that_is_in_doubt_does_not_refuse_the_true_token() {
 fn the_old_list_of_a_gateway_that_is_cut_off_turns_no_token_away() {
     let town = Town::start(&[]);
     let (shop, client) = (Customer::new(&town, "shop"), Client::new(std::slice::from_ref(&town.url), None).unwrap());
-    let old_list = client.attempt("/v1/keysets", None, Duration::MAX).unwrap();
+    let old_list = serde_json::json!({ "keysets": client.keysets().into_result().unwrap(), "current": false });
     town.rotate_seed();
     let token = town.issue(21);
-    let cut_off = |mut requests: usize| {
-        let old_list = old_list.clone();
-        move |path: &str| {
-            requests = requests.checked_sub(usize::from(["/v1/keysets", "/v1/time"].contains(&path)))?;
-            match path {
-                "/v1/keysets" => Some(old_list.clone()),
-                "/v1/time" => Some((200, br#"{"time":1,"current":false}"#.into())),
-                _ => None,
-            }
-        }
+    let cut_off = |lists: usize| {
+        let (old_list, mut count) = (old_list.to_string(), 0..);
+        move |path: &str| (path == "/v1/keysets" && count.next()? < lists).then(|| (200, old_list.clone().into()))
     };
     shop.set(cut_off(usize::MAX));
     assert_eq!(shop.status(&["receive", &token]), 4);
-    shop.set(cut_off(4));
+    shop.set(cut_off(2));
     assert_eq!(shop.user.ok(&["receive", &token]), "cleared: 21 sat");
 }
 
@@ -253,6 +246,16 @@ fn another_bank_at_the_wallets_url_gives_no_answer() {
     shop.set(|_| None);
     assert_eq!(shop.user.ok(&["receive", &own]), "cleared: 64 sat");
     assert_eq!(shop.user.ok(&["rescan", "--gap=300"]), "cleared: 64 sat");
+}
+
+#[test]
+fn a_restore_with_a_mistyped_gap_or_a_dead_gateway_can_be_run_again_with_others() {
+    let town = Town::start(&[]);
+    town.user("ann");
+    let (words, user) = (town.path("ann.words").display().to_string(), User::new(town.path("ann-restored")));
+    let dead = link::proxy_without(&town.url, "/v1/restore");
+    assert_eq!(user.once(&["restore", &words, "--url", &dead, "--gap=30000000000", "--patience=0s"]).status, 4);
+    assert_eq!(town.restore("ann", &["--gap=300"]).out, "cleared: 100 sat");
 }
 
 /// leads-9

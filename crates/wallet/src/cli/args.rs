@@ -38,9 +38,9 @@ pub enum Command {
     },
     /// Check the wallet's coins against the bank and look for others, as after going back to a snapshot of its disk.
     Rescan {
-        /// Stop searching after this many unused outputs in a row.
-        #[arg(long, default_value_t = crate::GAP, value_parser = clap::value_parser!(u64).range(1..))]
-        gap: u64,
+        /// Stop searching after this many unused outputs in a row [default: 3000]
+        #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+        gap: Option<u64>,
     },
     /// Finish what was interrupted, refresh old coins, take back tokens that are about to expire, and show where the money is.
     Balance {

@@ -28,16 +28,21 @@ impl Folder<'_> {
     }
 
     /// Makes a wallet from its words. If they have made this one already, it carries on with its scan, or scans again.
-    pub fn restore(&self, line: &Line, words: &Mnemonic, origin: Origin, gap: u64) -> Result<()> {
+    pub fn restore(&self, line: &Line, words: &Mnemonic, origin: Origin, gap: Option<u64>) -> Result<()> {
         let disk = self.disk()?;
         let Some(settings) = files::read::<Settings>(&*disk, "settings")? else {
-            let settings = self.prepare(&*disk, line, words)?;
+            let (settings, gap) = (self.prepare(&*disk, line, words)?, gap.unwrap_or(origin.gap()));
             return self.stamp_anew(&*disk, &mut Wallet::restore(Arc::clone(&disk), &settings, origin, gap, random())?);
         };
         ensure!(settings.seed.0.0 == words.to_seed(""), Error::Exists);
-        let mut wallet = Wallet::open(disk, random())?;
+        let mut wallet = Wallet::open(Arc::clone(&disk), random())?;
         ensure!(wallet.is_restored(), "{}; `tallow wallet rescan` looks for its coins", Error::Exists);
-        scan_unless_scanning(&mut wallet, gap)
+        if files::read::<Line>(&*disk, "line")?.is_none_or(|old| old.urls != line.urls) {
+            drop((wallet, disk));
+            self.change_line(line)?;
+            wallet = self.open_wallet()?.1;
+        }
+        scan_unless_scanning(&mut wallet, gap, origin.gap())
     }
 
     pub fn open(&self) -> Result<Online> {
@@ -128,10 +133,12 @@ impl Folder<'_> {
     }
 }
 
-/// A command that is run again after a timeout must carry on with its scan, or a long one might never end.
-pub fn scan_unless_scanning(wallet: &mut Wallet, gap: u64) -> Result<()> {
+/// A command that is run again after a timeout must carry on with its scan, or a long one might never end. Only a
+/// gap that the user has `given` may shorten it.
+pub fn scan_unless_scanning(wallet: &mut Wallet, given: Option<u64>, usual: u64) -> Result<()> {
+    let gap = given.unwrap_or(usual);
     if wallet.scan_gap() < Some(gap) {
         wallet.rescan(gap)?;
     }
-    Ok(())
+    Ok(given.map_or(Ok(()), |gap| wallet.shorten_scan(gap))?)
 }

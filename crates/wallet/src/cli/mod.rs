@@ -54,8 +54,8 @@ fn carry_out(args: &Args) -> Result<ExitCode> {
             ensure!(words == "-" || words.exists(), "there is no such file of words; name one, or - to type them");
             let words = Mnemonic::parse(read_text(words)?.to_lowercase()).context("these are not a wallet's words")?;
             let origin = Origin::of(&words);
+            folder.restore(line, &words, origin, *gap)?;
             let gap = gap.unwrap_or(origin.gap());
-            folder.restore(line, &words, origin, gap)?;
             if origin == Origin::Unknown {
                 eprintln!(
                     "These words are from an older wallet or another. The search ends after {gap} unused outputs"
@@ -66,7 +66,7 @@ fn carry_out(args: &Args) -> Result<ExitCode> {
         }
         Command::Rescan { gap } => {
             let mut online = folder.open()?;
-            folder::scan_unless_scanning(&mut online.wallet, *gap)?;
+            folder::scan_unless_scanning(&mut online.wallet, *gap, crate::GAP)?;
             Session::new(online).finish_scan()
         }
         Command::Balance { json } => session()?.balance(*json),
@@ -83,9 +83,11 @@ fn carry_out(args: &Args) -> Result<ExitCode> {
         Command::Send { amount } => session()?.pay(|wallet| wallet.send(*amount)),
         Command::Receive { token, invoice, evidence } => {
             let token = find_token(&text_or_file(token, "cashu", "a token")?)?;
-            let id_of = |given: &String| given.parse::<Id>().or_else(|_| read_invoice(given).map(|found| found.id()));
-            let invoice = invoice.as_ref().map(id_of).transpose()?;
-            session()?.receive(&token, invoice, evidence.as_deref())
+            let id = invoice.as_ref().and_then(|given| given.parse::<Id>().ok());
+            let whole = invoice.as_deref().filter(|_| id.is_none()).map(read_invoice).transpose()?;
+            let mut online = folder.open()?;
+            whole.iter().try_for_each(|invoice| online.wallet.recall(invoice))?;
+            Session::new(online).receive(&token, id.or(whole.as_ref().map(Invoice::id)), evidence.as_deref())
         }
         Command::Settle { payment, wait, evidence } => {
             if let Ok(id) = payment.parse() {

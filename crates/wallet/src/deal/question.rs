@@ -50,6 +50,10 @@ impl Reply {
         Self::Refused { refusal: Refusal::new(code, detail).into(), try_other_outputs: false }
     }
 
+    pub fn already_paid() -> Self {
+        Self::refused(Code::AlreadySigned, "another token has paid the invoice")
+    }
+
     pub fn long_expired() -> Self {
         Self::refused(Code::KeysetExpired, "the coins expired long ago")
     }

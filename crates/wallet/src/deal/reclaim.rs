@@ -6,10 +6,11 @@ use crate::purse::{Purse, value};
 use crate::{Error, Refused, SpentCoin, Swap};
 use serde::{Deserialize, Serialize};
 use tallow_cashu::Code;
+use tallow_cashu::lock::is_condition;
 use tallow_cashu::token::Coin;
 use tallow_curve::schnorr::SecretKey;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Reclaim {
     /// The coins whose fate is open.
     pub coins: Vec<Coin>,
@@ -25,11 +26,14 @@ pub struct Reclaim {
     /// Whether a swap has been refused, after which only a look can say what is left.
     #[serde(default)]
     was_refused: bool,
+    /// Whether a twin has killed one of the locked coins, so that each must be swapped alone.
+    #[serde(default)]
+    goes_singly: bool,
 }
 
 impl Reclaim {
     pub fn new(coins: Vec<Coin>, look_first: bool) -> Self {
-        Self { coins, back: 0, taken: false, receipts: Vec::new(), refusal: None, look_first, was_refused: false }
+        Self { coins, look_first, ..Self::default() }
     }
 
     /// Gives up the look before its first swap, which only saves work. Says whether it did.
@@ -45,18 +49,31 @@ impl Reclaim {
         if self.coins.is_empty() || self.refusal.is_some() {
             return Ok(None);
         }
-        let outputs = means.split(means.purse.net(&self.coins)?, purpose)?;
-        Ok(Some(Question::Swap(Swap::unlocking(&self.coins, outputs, keys)?)))
+        let coins = &self.coins[..self.batch()];
+        let outputs = means.split(means.purse.net(coins)?, purpose)?;
+        Ok(Some(Question::Swap(Swap::unlocking(coins, outputs, keys)?)))
+    }
+
+    /// How many of the coins go into the next swap.
+    fn batch(&self) -> usize {
+        if self.goes_singly { 1 } else { self.coins.len() }
     }
 
     pub fn hear(&mut self, reply: Reply, purse: &mut Purse) {
         match reply {
             Reply::Swapped(coins) => {
                 self.back += value(&coins);
-                self.coins.clear();
+                self.coins.drain(..self.batch());
                 purse.add(coins);
             }
             Reply::Refused { try_other_outputs: true, .. } | Reply::Restored { .. } => {}
+            Reply::Refused { refusal, .. } if refusal.is(Code::ProofInvalid) && is_condition(&self.coins[0].secret) => {
+                if self.batch() == 1 {
+                    self.coins.remove(0);
+                    self.taken = true;
+                }
+                self.goes_singly = true;
+            }
             // Whatever the reason, only status can say whether another spend got there first.
             Reply::Refused { refusal, .. } => {
                 self.refusal = Some(refusal).filter(|refusal| !refusal.is(Code::AlreadySpent));

@@ -1,9 +1,10 @@
-//! Recognising a spent token as one that another copy of the wallet received.
+//! Recognising a spend as the wallet's own, though another deal or another copy of the wallet made it.
 
 use super::Wallet;
-use crate::deal::{Deal, Receive, Task};
+use super::receiving::name_of;
+use crate::deal::{Deal, Payment, Receive, Task};
 use crate::{Closing, Error, Evidence, Id, Invoice, Output, Received, SpentCoin, serial};
-use tallow_cashu::{Code, Denomination, SpendId, side_digest};
+use tallow_cashu::{Code, Denomination, Digest, SpendId, side_digest};
 
 /// How many of the latest counters that scans have found are searched, since anybody can hand in a spent token.
 const SEARCHED_MAX: u64 = 20_000;
@@ -40,6 +41,52 @@ impl Wallet {
         Ok(Some((amount, received)))
     }
 
+    /// The unsettled payment whose own token a deal receives, which is how other wallets take one back.
+    pub(super) fn payment_of(&self, receive: &Receive) -> Result<Option<Id>, Error> {
+        let net = self.state.purse.net(&receive.coins)?;
+        let has_token = |deal: &Deal| matches!(&deal.task, Task::Pay(it) if it.coins().iter().all(|coin| receive.coins.iter().any(|other| other.secret == coin.secret)));
+        let alike =
+            self.state.unsettled.iter().filter(|(_, amount)| **amount == net && receive.own_invoice().is_none());
+        for (&id, _) in alike {
+            if !self.is_open(id) && self.at_rest(id)?.as_ref().is_some_and(has_token) {
+                return Ok(Some(id));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Lets a payment close as taken only once the wallet knows all that it can of who has the coins.
+    pub(super) fn check_taken(&self, deal: &mut Deal) {
+        if let (Task::Pay(payment), Some(Closing::Taken { evidence, back: 0 })) = (&deal.task, &deal.closing) {
+            match self.is_own_spend(payment, evidence.clone()) {
+                Ok(true) => deal.closing = Some(Closing::Back { amount: payment.amount.into() }),
+                Ok(false) => {}
+                Err(_) => deal.closing = None,
+            }
+        }
+    }
+
+    /// Whether this wallet, or a lost copy, took a payment's coins back by another swap than the payment's own.
+    fn is_own_spend(&self, payment: &Payment, mut evidence: Evidence) -> Result<bool, Error> {
+        self.complete(&mut evidence)?;
+        let is_payees = evidence.finding().to_payee > 0 || evidence.is_signed_by_payee();
+        let Some(first) = evidence.coins.first().filter(|_| !is_payees) else { return Ok(false) };
+        let is_receiving = |other: &Deal| matches!(&other.task, Task::Receive(it) if it.coins.iter().any(|coin| coin.secret == first.secret));
+        // A keyset that the wallet has not heard of may have signed the spare outputs.
+        let lacks_keysets = payment.has_spare_outputs() && (!self.is_informed() || self.is_listing_old);
+        if lacks_keysets || self.state.deals.values().any(is_receiving) {
+            return Err(Error::NotReady);
+        }
+        if let Some(id) = self.first_deal_for(name_of(&digest_of(&evidence), None))? {
+            // One that has paid an invoice of the wallet's own is a sale like any other.
+            return Ok(self.received(id)?.is_some_and(|received| received.invoice.is_none()));
+        }
+        match payment.serial < self.state.shared_below {
+            true if self.state.scan().is_some() => Err(Error::NotReady),
+            may_be_copys => Ok(may_be_copys && self.went_to_own_outputs(&evidence, payment.amount)),
+        }
+    }
+
     /// A wallet that was rolled back unawares writes new invoices on the outputs of paid ones, and a memo can be changed.
     /// So outputs name an invoice only if that is older than the copy. The signature of its key always does.
     fn was_paid_by(&self, invoice: &Invoice, receipts: Vec<SpentCoin>, has_its_outputs: bool) -> Result<bool, Error> {
@@ -53,8 +100,7 @@ impl Wallet {
             return true;
         }
         let Some(receipt) = evidence.coins.first().map(|coin| &coin.receipt) else { return false };
-        let inputs =
-            side_digest(evidence.coins.iter().map(|it| (it.receipt.id, it.receipt.amount, serial(&it.secret))));
+        let inputs = digest_of(evidence);
         let amounts: Vec<_> = Denomination::split(amount).map(Denomination::amount).collect();
         let is_the_spend = |outputs: &[Output]| {
             let outputs = outputs.iter().zip(&amounts).map(|(it, &amount)| (it.message.id, amount, it.message.b));
@@ -71,4 +117,8 @@ impl Wallet {
             outputs.windows(amounts.len()).any(is_the_spend)
         })
     }
+}
+
+fn digest_of(evidence: &Evidence) -> Digest {
+    side_digest(evidence.coins.iter().map(|it| (it.receipt.id, it.receipt.amount, serial(&it.secret))))
 }

@@ -2,6 +2,7 @@
 
 use super::Wallet;
 use super::state::State;
+use crate::deal::{Deal, Task};
 use crate::purse::Entry;
 use crate::{Error, Evidence, Keyset, KeysetInfo, files};
 use std::collections::BTreeSet;
@@ -26,7 +27,17 @@ impl Wallet {
             return Error::NotReady;
         }
         self.look_for_new_keysets();
-        if self.is_time_old { Error::NotReady } else { error }
+        if self.is_listing_old { Error::NotReady } else { error }
+    }
+
+    /// Whether the list may lack some keysets, while a scan or the settling of a payment waits to know them all.
+    pub(super) fn awaits_listing(&self) -> bool {
+        let waits = |deal: &Deal| match &deal.task {
+            _ if deal.asked.is_some() || deal.is_at_rest() => false,
+            Task::Pay(payment) => payment.is_unsettled() && payment.has_spare_outputs(),
+            task => matches!(task, Task::Scan(_)),
+        };
+        self.is_listing_old && self.state.deals.values().any(waits)
     }
 
     pub(super) fn note_lost_keys(&mut self) -> Result<(), Error> {
@@ -43,8 +54,9 @@ impl Wallet {
         self.state.purse.keysets.get(&id).is_some_and(|entry| entry.listed)
     }
 
-    /// Gives evidence about a locked invoice the keysets that charged its coins a fee.
-    pub(super) fn prove_fees(&self, evidence: &mut Evidence) -> Result<(), Error> {
+    /// Adds what a reader who has no keysets needs: which signed spare outputs, and those that charged locked coins a fee.
+    pub(super) fn complete(&self, evidence: &mut Evidence) -> Result<(), Error> {
+        evidence.spare_keyset = evidence.find_spare_keyset(self.state.purse.keysets.keys().copied());
         let is_locked = evidence.invoice.as_ref().is_some_and(|invoice| invoice.lock.is_some());
         let charges = |id: &KeysetId| self.state.purse.keysets.get(id).is_some_and(|it| it.info.input_fee_ppk > 0);
         let ids: BTreeSet<_> =
@@ -59,7 +71,11 @@ impl Wallet {
         !self.is_time_due && self.listing.is_some() && self.unfetched().next().is_none()
     }
 
-    pub(super) fn take_listing(&mut self, mut listing: Vec<KeysetInfo>) -> Option<String> {
+    pub(super) fn take_listing(&mut self, mut listing: Vec<KeysetInfo>, is_old: bool) -> Option<String> {
+        if is_old && self.is_informed() && self.awaits_listing() {
+            return Some("the wallet needs every keyset, and the gateway cannot confirm its list".into());
+        }
+        self.is_listing_old = is_old;
         // Version 1 ids need another derivation from the seed, and do not commit to their keys.
         listing.retain(|info| info.unit == self.settings.unit && matches!(info.id, KeysetId::V2(_)));
         let keysets = &mut self.state.purse.keysets;

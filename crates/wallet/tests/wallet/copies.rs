@@ -3,7 +3,7 @@
 use super::*;
 use tallow_cashu::lock::Condition;
 
-fn noticed_copy(bank: &mut Bank, disk: SimDisk) -> User {
+pub fn noticed_copy(bank: &mut Bank, disk: SimDisk) -> User {
     User::start(bank, disk, |disk| {
         let mut wallet = Wallet::open(disk.mount(), random())?;
         wallet.rescan_copy(300).map(|()| wallet)
@@ -27,6 +27,20 @@ fn a_copy_does_not_call_a_token_new_that_was_under_way_when_it_was_made() {
         copy.work(&mut bank).unwrap();
         assert!(!copy.wallet.received(later).unwrap().unwrap().is_repeat);
     }
+}
+
+#[test]
+#[ignore = "known bug: snapshot-1"]
+#[should_panic(expected = "a snapshot reported a sale again")]
+fn a_snapshot_does_not_call_a_token_new_that_was_under_way_when_it_was_taken() {
+    let (mut bank, _, mut lost, _, token) = paid(None);
+    let id = lost.wallet.receive(&token).unwrap();
+    lost.next_swap(&mut bank);
+    let disk = lost.copy_of_disk();
+    lost.work(&mut bank).unwrap();
+    lost.wallet.acknowledge(id).unwrap();
+    let snapshot = User::start(&mut bank, disk, |disk| Wallet::open(disk.mount(), random()));
+    assert!(snapshot.wallet.received(id).unwrap().unwrap().is_repeat, "a snapshot reported a sale again");
 }
 
 /// wallet-6
@@ -63,6 +77,51 @@ fn a_token_that_paid_an_invoice_is_a_repeat_without_it() {
         let received = shop.wallet.received(again).unwrap().unwrap();
         assert_eq!((received.is_repeat, received.invoice.as_ref()), (true, Some(&invoice)));
     }
+}
+
+/// clients-3
+#[test]
+fn a_payment_is_back_if_its_payer_has_received_the_token() {
+    let (mut bank, mut payer, _) = world(0);
+    let (id, token) = payer.send(&mut bank, 21);
+    payer.receive(&mut bank, &token).unwrap();
+    assert_eq!((payer.available(), payer.wallet.balance().unsettled.len()), (1000, 0));
+    assert_eq!(payer.settle(&mut bank, id).unwrap(), Closing::Back { amount: 21 });
+}
+
+/// clients-3
+#[test]
+fn a_copy_tells_a_payment_that_the_lost_wallet_took_back_from_one_that_was_collected() {
+    let (mut bank, mut lost, mut payee) = world(0);
+    let [(back, _), (taken, token)] = [(); 2].map(|()| lost.send(&mut bank, 34));
+    let disk = lost.copy_of_disk();
+    lost.settle(&mut bank, back).unwrap();
+    payee.receive(&mut bank, &token).unwrap();
+    let mut copy = noticed_copy(&mut bank, disk);
+    assert_eq!(copy.settle(&mut bank, back).unwrap(), Closing::Back { amount: 34 });
+    assert!(matches!(copy.settle(&mut bank, taken).unwrap(), Closing::Taken { back: 0, .. }));
+    assert_eq!(copy.available(), 966);
+}
+
+/// clients-4
+#[test]
+fn a_restored_shop_knows_its_locked_invoices_by_their_signature() {
+    let (mut bank, mut payer, mut lost) = world(0);
+    let [paid, unpaid] = [(); 2].map(|()| lost.wallet.invoice(21, None, Some(600)).unwrap());
+    let [old, new] = [&paid, &unpaid].map(|invoice| payer.pay(&mut bank, invoice).unwrap());
+    lost.receive(&mut bank, &old).unwrap();
+    let mut restored = User::restore(&mut bank, 2, Origin::Current, 300);
+    let mut sell = |token: &Token, invoice: &Invoice, bank: &mut Bank| {
+        restored.wallet.recall(invoice).unwrap();
+        let id = restored.wallet.receive_for(token, invoice.id()).unwrap();
+        let closing = closed(restored.finish(bank, id).unwrap());
+        (closing, restored.wallet.received_by_copy(id).unwrap().and_then(|(_, received)| received.invoice))
+    };
+    assert_eq!(sell(&old, &paid, &mut bank).1.as_ref(), Some(&paid));
+    assert_eq!(sell(&new, &unpaid, &mut bank).0, Closing::Cleared { amount: 21 });
+    assert!(is_refused(&sell(&bank.issue(21), &unpaid, &mut bank).0, Code::AlreadySigned));
+    payer.wallet.recall(&paid).unwrap();
+    assert!(matches!(payer.wallet.receive_for(&new, paid.id()), Err(Error::NoSuchInvoice(_))));
 }
 
 /// wallet-18

@@ -234,6 +234,50 @@ fn a_backup_that_lacks_a_keysets_file_fetches_it_again() {
     assert_eq!(payer.available(), 979);
 }
 
+/// leads-8
+#[test]
+fn a_frozen_coin_in_an_unanswered_swap_does_not_tie_up_the_others() {
+    for has_committed in [false, true] {
+        let (mut bank, _, mut payer) = world(0);
+        payer.fund(&mut bank, 1);
+        bank.now += 1;
+        bank.rotate();
+        payer.restart(&mut bank);
+        payer.fund(&mut bank, 1024);
+        let id = payer.wallet.send(10).unwrap();
+        let lost = payer.next_swap(&mut bank);
+        if has_committed {
+            let _lost = bank.answer(&lost.call);
+        }
+        bank.frozen = Some(0);
+        payer.wallet.look_for_new_keysets();
+        payer.work_but_for(&mut bank, &lost);
+        payer.wallet.handle(lost.ticket, Outcome::Unknown("frozen or lost".into()), bank.now).unwrap();
+        payer.restart(&mut bank);
+        let Standing::Handed(token) = payer.finish(&mut bank, id).unwrap() else { panic!("no token") };
+        bank.frozen = None;
+        assert_eq!(matches!(bank.answer(&lost.call), Outcome::Cleared(_)), has_committed);
+        payer.restart(&mut bank);
+        assert_eq!((token.amount(), payer.available()), (10, 1015));
+        assert_eq!(User::restore(&mut bank, 2, Origin::Current, 300).available(), 1025);
+    }
+}
+
+/// clients-12
+#[test]
+fn payments_that_fall_due_together_are_taken_back_a_few_at_a_time() {
+    let (mut bank, mut payer, _) = world(0);
+    (0..50).for_each(|_| _ = payer.send(&mut bank, 1));
+    bank.now = 901;
+    bank.rotate();
+    payer.restart(&mut bank);
+    for left in [18, 0] {
+        payer.wallet.refresh().unwrap();
+        payer.work(&mut bank).unwrap();
+        assert_eq!(payer.wallet.balance().unsettled.len(), left);
+    }
+}
+
 /// reports-3
 #[test]
 fn no_refresh_is_too_large_for_a_slow_line() {

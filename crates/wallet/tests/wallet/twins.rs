@@ -135,6 +135,19 @@ fn evidence_proves_the_fee_by_which_a_token_exceeds_its_invoice() {
 }
 
 #[test]
+fn the_rest_of_a_token_comes_back_if_its_payee_has_killed_one_coin() {
+    let (mut bank, mut payer, mut payee, id, token) = paid(Some(1));
+    let killed = token.coins.iter().find(|coin| coin.amount == 4).unwrap();
+    bank.now += 5;
+    bank.rotate();
+    let mut twin = bank.issue_with(&[(1, &killed.secret), (16, "a"), (4, "b")]);
+    twin.memo = token.memo.clone();
+    payee.restart(&mut bank);
+    assert_eq!(payee.receive(&mut bank, &twin).unwrap(), Closing::Cleared { amount: 21 });
+    assert!(matches!(payer.settle(&mut bank, id).unwrap(), Closing::Taken { back: 17, .. }));
+}
+
+#[test]
 #[ignore = "known bug: twin-1"]
 #[should_panic(expected = "a twin killed the real coin")]
 fn a_cheap_twin_does_not_kill_a_coin_that_is_locked_to_the_lasting_key() {
