@@ -22,6 +22,7 @@ pub(crate) struct Vitals {
     /// A node that has another bank's secret or data, and about when it was last heard.
     stranger: Option<(NodeId, Duration)>,
     books: BooksAlarm,
+    is_disk_stuck: bool,
     watch_at: Duration,
 }
 
@@ -44,6 +45,7 @@ impl Vitals {
             self.stranger.take_if(|(_, at)| cx.now >= *at + books_alarm::MEMORY);
             self.time = time::Report::new(group, cx);
         }
+        self.is_disk_stuck = group.is_disk_stuck(cx.now);
         self.clocks = Some(Clocks::new(cx.wall_clock, cx.uptime));
     }
 }
@@ -109,6 +111,13 @@ impl Sequencer {
         })
     }
 
+    fn disk_trouble(&self) -> Option<String> {
+        if self.vitals.is_disk_stuck {
+            return Some("its disk hangs, so it takes no part in the log until its write ends".into());
+        }
+        self.group.tidying_failure().map(|error| format!("it cannot prepare or delete a log file: {error}"))
+    }
+
     fn names(&self, nodes: &[NodeId]) -> String {
         let member = |&node| self.group.directory().member(node).ok_or(node);
         let name = |node| member(node).map_or_else(|node| format!("node {node}"), |member| member.name.clone());
@@ -141,7 +150,7 @@ impl Sequencer {
             ("repair", repair),
             ("history", history),
             ("budget", budget),
-            ("disk", group.tidying_failure().map(|error| format!("it cannot prepare or delete a log file: {error}"))),
+            ("disk", self.disk_trouble()),
             ("books", objection.map(|objection| format!("a claim was turned away because {objection}"))),
             ("payouts", payouts),
             ("stranger", vitals.stranger.map(|(node, _)| format!("node {node} has another bank's secret or data"))),

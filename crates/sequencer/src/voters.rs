@@ -85,7 +85,7 @@ fn demote_silent(config: &Config, group: &Group) -> Option<Membership> {
     if !voters.iter().all(|&voter| group.is_in_contact(voter)) {
         return None;
     }
-    tracing::warn!(node = %silent, "demoting a voter that has been silent");
+    tracing::warn!(voter = %silent, "demoting a voter that has been silent");
     Some(Membership { voters, outgoing: current.voters.clone(), learner: None })
 }
 

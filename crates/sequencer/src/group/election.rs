@@ -27,6 +27,10 @@ const LAST_WORDS: Duration = Duration::from_millis(8);
 const RETRY: Range<u64> = 15..30;
 /// How long a real election is given. It doubles with each that fails, since slow disks may be the cause.
 const PATIENCE: Range<Duration> = Duration::from_millis(150)..Duration::from_secs(3);
+/// It goes on doubling up to this many of our own writes. An election takes two, and each may queue behind another.
+const PATIENCE_WRITES: u32 = 5;
+/// A write that takes this long shows a disk that hangs.
+const WRITE_TIME_MAX: Duration = Duration::from_secs(10);
 /// How long a follower is silent before the leader counts it as gone.
 const CONTACT: Duration = Duration::from_millis(600);
 const HAND_OVER: Duration = Duration::from_millis(300);
@@ -43,6 +47,8 @@ pub(super) struct Timers {
     suspect_until: Duration,
     stand_at: Duration,
     patience: Duration,
+    /// How long the latest write was seen to take.
+    write_time: Duration,
     /// Whether we have stepped aside for a candidate, or pushed ahead of one, since we last had a leader.
     has_broken_tie: bool,
     heard_at: BTreeMap<NodeId, Duration>,
@@ -62,6 +68,7 @@ impl Timers {
             suspect_until: Duration::ZERO,
             stand_at: TIMEOUT_MAX + draw(JITTER, cx),
             patience: PATIENCE.start,
+            write_time: Duration::ZERO,
             has_broken_tie: false,
             heard_at: BTreeMap::new(),
             elected: (0, Duration::ZERO),
@@ -97,7 +104,7 @@ impl Timers {
     /// Gives a real election, ours or another's, time to finish.
     pub fn wait_for_election(&mut self, cx: &mut Context) {
         self.stand_at = self.awake + self.patience + draw(RETRY, cx);
-        self.patience = (2 * self.patience).min(PATIENCE.end);
+        self.patience = (2 * self.patience).min(PATIENCE.end.max(PATIENCE_WRITES * self.write_time));
     }
 }
 
@@ -177,8 +184,18 @@ impl Group {
         }
     }
 
+    /// Whether its disk has stopped answering.
+    pub fn is_disk_stuck(&self, now: Duration) -> bool {
+        self.write_age(now) >= WRITE_TIME_MAX
+    }
+
     /// Notes a message in the timers, and says whether Raft should see it.
     pub(super) fn admits(&mut self, from: NodeId, term: u64, step: &Step, cx: &mut Context) -> bool {
+        // Heartbeats are answered without a sync, so a voter that can promise nothing would look well for ever. Once it is
+        // silent, the others do without it as they would without a dead one.
+        if self.is_disk_stuck(cx.now) {
+            return false;
+        }
         let awake = self.timers.awake;
         if let Step::Pong { silence_millis, .. } = *step {
             self.timers.silences.note_report(from, Duration::from_millis(silence_millis.into()), awake);
@@ -241,6 +258,11 @@ impl Group {
     }
 
     pub(super) fn run_timers(&mut self, cx: &mut Context) {
+        if let age = self.write_age(cx.now)
+            && !age.is_zero()
+        {
+            self.timers.write_time = age.min(WRITE_TIME_MAX);
+        }
         if self.is_elected() {
             return self.run_leader_timers(cx);
         }

@@ -18,9 +18,8 @@ fn survives_reboot(rig: &mut Rig, id: u32) -> bool {
     rig.until(ms(60_000), |rig| (rig.status(id).committed > committed + 1).then_some(())).is_some()
 }
 
+/// log-3
 #[test]
-#[ignore = "known bug: log-3"]
-#[should_panic(expected = "a hung disk and one reboot stopped the bank")]
 fn a_voter_whose_disk_hangs_is_done_without_like_a_dead_one() {
     let survives = |harm: fn(&mut Rig, u32)| {
         let mut rig = Rig::new(1);
@@ -62,9 +61,8 @@ fn a_lost_zones_minute_is_not_started_again_by_restarts() {
     assert!(survives(true), "a reboot 100 s after a zone was lost stopped the bank");
 }
 
+/// log-9
 #[test]
-#[ignore = "known bug: log-9"]
-#[should_panic(expected = "no leader was elected on slow disks")]
 fn disks_that_are_fast_enough_to_commit_are_fast_enough_to_elect() {
     let elects = |sync_millis| {
         let mut rig = Rig::new(3);
