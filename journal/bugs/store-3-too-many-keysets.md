@@ -15,6 +15,10 @@ would always cost the message after it. Nothing stored changes, so a bank that h
 Splitting a message into frames was proposed. It does the same with more code, and beyond 4 GiB the log's own frames and the nodes' memory end anyway.
 Sending only new keysets would be cheaper to run, but mends one message of six.
 
+**What still grows.** A bank was aged to 18,360 keysets on 0.3.0, where it had stopped, and then upgraded. It cleared payments, passed four audits, and refilled an empty sequencer and
+store in 3 s. But in a debug build on a busy machine, signers took 76 s to start and up to 1 GB, and each new keyset held payments up for as long as 4 s. So `check` and `init` now
+refuse a new bank with over 20,000 live keysets, unless it is for trials. Archived keysets still cost a signer's start and memory for ever, since a retry may need their keys.
+
 **Cost.** None for short messages. A node with a valid certificate, other than a gateway, can make a peer buffer more than before.
 
-**Test.** `a_message_of_any_size_gets_through_between_the_inner_nodes_and_so_does_the_next`, in `crates/runtime/tests/transport.rs`.
+**Test.** `a_message_of_any_size_gets_through_between_the_inner_nodes_and_so_does_the_next`, in `crates/runtime/tests/transport.rs`, and `crates/tallow/tests/operating/many_keysets.rs`.

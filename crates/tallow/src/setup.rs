@@ -10,6 +10,10 @@ use std::time::{Duration, SystemTime};
 use tallow_admin::Permit;
 use tallow_setup::{BankFolder, Plan, PlannedNode};
 
+const KEYSETS_MANY: u64 = 1000;
+/// A little over what `active = "1h"` gives with the other defaults, which is the most that has been tried.
+const KEYSETS_MAX: u64 = 20_000;
+
 #[derive(Debug, clap::Args)]
 pub struct InitOptions {
     #[command(flatten)]
@@ -22,6 +26,7 @@ pub struct InitOptions {
 pub fn check(file: &Path, traffic: &Traffic) -> Result<()> {
     let plan = Plan::read(file)?;
     plan.refuse_hazards(file)?;
+    check_keysets(&plan)?;
     let days = |seconds| match seconds % 86_400 {
         0 => format!("{} days", seconds / 86_400),
         _ => format!("{seconds} s"),
@@ -40,6 +45,22 @@ pub fn check(file: &Path, traffic: &Traffic) -> Result<()> {
     traffic.print_needs(&plan)
 }
 
+/// Every change of keysets sends all their keys to every gateway, and a signer derives them all when it starts.
+///
+/// The epochs never change, so this is no mistake of the plan's for a bank that exists, whose commands must go on working.
+fn check_keysets(Plan { schedule, dev, .. }: &Plan) -> Result<()> {
+    let count = (schedule.active + schedule.spendable + schedule.retry_window) / schedule.active;
+    let cause = format!("these epochs keep {count} keysets live, and each change of keysets then holds payments up");
+    ensure!(
+        *dev || count <= KEYSETS_MAX,
+        "{cause}; a new bank may have at most {KEYSETS_MAX}, so make `active` longer or `spendable` shorter"
+    );
+    if count > KEYSETS_MANY {
+        eprintln!("warning: {cause}; see docs/sizing.md");
+    }
+    Ok(())
+}
+
 pub fn targets(folder: &BankFolder) -> Result<()> {
     let target = |node: &PlannedNode| {
         let labels = json!({ "node": node.name, "role": node.role.name(), "zone": node.zone });
@@ -54,6 +75,7 @@ pub fn init(InitOptions { bank, start_within }: InitOptions) -> Result<()> {
         "--start-within can be at most 30days, since a machine may remember no longer that it has created the bank"
     );
     let folder = bank.open()?;
+    check_keysets(&folder.plan()?)?;
     create_bank(&folder, *start_within)?;
     print(format_args!(
         "Created a bank in {}.\n\n\

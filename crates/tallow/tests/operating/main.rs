@@ -15,6 +15,7 @@ mod keys;
 mod logging;
 mod losses;
 mod machines;
+mod many_keysets;
 mod monitoring;
 mod names;
 mod narrow_links;
