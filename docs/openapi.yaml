@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Tallow
-  version: 0.1.0
+  version: 0.4.0
   description: >-
     A clearing bank for anonymous digital cash. It speaks Cashu, with spend ids, receipts and treasury notes added.
     protocol.md gives the limits, the error codes and the hashes, and treasury.md how money goes in and out.
@@ -511,7 +511,7 @@ components:
               last: { type: integer, minimum: 0 }
               signature: { $ref: "#/components/schemas/Schnorr" }
     Payouts:
-      description: The next payouts that are not acknowledged.
+      description: The next payouts that are not acknowledged, or some of the doubtful ones, highest first.
       content:
         application/json:
           schema:
@@ -523,6 +523,7 @@ components:
               acknowledged: { type: integer, minimum: 0 }
               last: { type: integer, minimum: 0 }
               signature: { $ref: "#/components/schemas/Schnorr" }
+              fresh_signature: { $ref: "#/components/schemas/Schnorr" }
     Recorded:
       description: It is committed.
       content: { application/json: { schema: { type: object, additionalProperties: false } } }

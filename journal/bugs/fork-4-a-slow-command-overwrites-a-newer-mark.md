@@ -6,10 +6,9 @@
 
 **Cause.** The file was read at a command's start and written at its end, with no lock.
 
-**Fix.** Reading the file, showing its mark and saving the answer are one step under a lock, so a mark is replaced only by one that the bank has shown to
-cover it. Comparing marks offline cannot do that, since a restored bank's are greater. Trying again whenever the file has changed needs no lock, but costs the
-square of the number of commands.
+**Fix.** A mark replaces only the one that was shown for it. Comparing marks offline cannot do that, since a restored bank's are greater. Our first version held
+a lock across the call to the bank, which caused [signer-2](signer-2-a-suspended-command-holds-the-lock.md).
 
-**Cost.** Commands take turns for a barrier and a synced write. In an outage those that have waited 30 s for their turn give 4.
+**Cost.** A command that finds the file changed asks once more.
 
 **Test.** `a_slow_command_shows_the_mark_that_a_quicker_one_has_kept_meanwhile`, which failed before.

@@ -3,7 +3,7 @@
 use crate::{Metrics, View};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// A cause, outside a signer or gateway, for which new payments through it get no answer.
+/// A cause for which new payments through a signer or gateway get no answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum Stoppage {
     /// Wallets ask for new coins in the active epoch only, so no payment has anywhere to go.
@@ -12,6 +12,9 @@ pub enum Stoppage {
     /// Any payment may need any range.
     #[error("some range has no current store within reach")]
     NoStore,
+    /// A signer could not remember what it signed.
+    #[error("its disk does not answer")]
+    StuckDisk,
 }
 
 impl Stoppage {
@@ -22,7 +25,7 @@ impl Stoppage {
 
     /// Adds a gauge for each cause, which is one for the cause that holds.
     pub fn report(current: Option<Self>, metrics: &mut Metrics) {
-        for (cause, name) in [(Self::Frozen, "frozen"), (Self::NoStore, "no_store")] {
+        for (cause, name) in [(Self::Frozen, "frozen"), (Self::NoStore, "no_store"), (Self::StuckDisk, "stuck_disk")] {
             let help = "Whether this cause stops payments through the node.";
             metrics.gauge("payments_stopped", help, (current == Some(cause)).into()).label("cause", name);
         }

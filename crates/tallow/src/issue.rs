@@ -130,8 +130,8 @@ pub fn print_uncollected(folder: &BankFolder) -> Result<()> {
     for (mut issued, path) in tokens {
         let (amount, ys) = (issued.amount(), issued.coins.iter().map(|coin| serial(&coin.secret)).collect());
         let id = issued.coins.first().with_context(|| format!("{} has no coins", path.display()))?.id;
-        let states = treasury.ask(|core| core.client.status(&StatusRequest { ys, keyset: Some(id), receipts: false }));
-        let states = match states {
+        let request = StatusRequest { ys, keyset: Some(id), receipts: false };
+        let states = match treasury.ask(|core| core.client.status(&request)) {
             // A recovery has undone its keyset.
             Err(Failure::Refused(refused)) if refused.is(Code::KeysetUnknown) => vec![None; issued.coins.len()],
             states => states?,

@@ -3,8 +3,9 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::cell::RefCell;
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 use tallow_cashu::Point;
@@ -14,8 +15,11 @@ use tallow_protocol::LastSeen;
 use tallow_setup::{BankFolder, write_atomically};
 use tallow_wallet::{Client, CoreSystem, Failure, Outcome};
 
-/// A command that has waited this long for others, which were waiting for the bank, gives up without a try of its own.
+/// Another command holds the file only while it writes, unless it has been suspended there.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(30);
+const TURN_POLL: Duration = Duration::from_millis(2);
+/// How many times a call is made while the bank keeps changing its leader.
+const CALLS_MAX: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 struct Saved {
@@ -32,6 +36,8 @@ pub struct Treasury {
     key: SecretKey,
     bank: Point,
     path: PathBuf,
+    /// The mark that it last knew to be saved.
+    mark: RefCell<Option<SignedMark>>,
 }
 
 impl Treasury {
@@ -43,6 +49,7 @@ impl Treasury {
             key: folder.treasury_key()?,
             bank: folder.receipt_key()?,
             path: path_in(folder),
+            mark: RefCell::default(),
         };
         treasury.renew("nothing was done")?;
         Ok(treasury)
@@ -55,39 +62,67 @@ impl Treasury {
 
     /// Makes calls that are safe to repeat, and gives their answer once a saved mark covers it. Without such a mark the
     /// answer is not known.
-    pub fn ask<T>(&self, call: impl FnOnce(&CoreSystem) -> Outcome<T>) -> Result<T, Failure> {
-        let answer = call(&self.core()).into_result();
-        if !matches!(answer, Err(Failure::Unknown(_))) {
-            self.renew("it may be done")
-                .map_err(|error| error.downcast().unwrap_or_else(|error| Failure::Unknown(format!("{error:#}"))))?;
+    pub fn ask<T>(&self, call: impl Fn(&CoreSystem) -> Outcome<T>) -> Result<T, Failure> {
+        for _ in 0..CALLS_MAX {
+            let answer = match call(&self.core()).into_result() {
+                doubt @ Err(Failure::Unknown(_)) => return doubt,
+                answer => answer,
+            };
+            let in_doubt =
+                |error: anyhow::Error| error.downcast().unwrap_or_else(|it| Failure::Unknown(format!("{it:#}")));
+            // Between marks of two terms the bank may have been restored, and the later would then not cover the answer.
+            if self.renew("it may be done").map_err(in_doubt)? {
+                return answer;
+            }
         }
-        answer
+        Err(Failure::Unknown("the bank keeps changing its leader".into()))
     }
 
     fn core(&self) -> CoreSystem<'_> {
         CoreSystem { client: &self.client, key: &self.key, bank: self.bank }
     }
 
-    /// Shows the saved mark, and saves the answer. Commands take turns, so a mark is replaced only by one that covers it.
-    fn renew(&self, progress: &str) -> Result<()> {
+    /// Has a mark saved that the bank gives from now on, and returns whether that is of the same term as the last.
+    ///
+    /// A mark replaces only the one that was shown for it. If other commands get in first twice, the second of them asked
+    /// after we began, so its mark will do.
+    fn renew(&self, progress: &str) -> Result<bool> {
         let unwritable = || {
             let folder = self.path.parent().expect("the file is in a folder").display();
             format!("{progress}, but the bank's mark cannot be kept; make {folder} writable, with room on its disk")
         };
-        let began = Instant::now();
-        let _turn = File::create(self.path.with_extension("lock"))
-            .and_then(|file| file.lock().map(|()| file))
-            .with_context(unwritable)?;
-        if began.elapsed() > TURN_WAIT_MAX {
-            bail!(Failure::Unknown("the bank has not answered the commands before this one".into()));
+        let mut saved = read(&self.path, &self.bank)?;
+        for _ in 0..2 {
+            let seen = match self.core().mark(saved.as_ref()).into_result() {
+                // This must not pass for a refusal of the work.
+                Err(Failure::Refused(refused)) => bail!("the bank does not take {}: {refused}", self.path.display()),
+                answer => answer?,
+            };
+            let _turn = self.take_turn().with_context(unwritable)?.ok_or_else(|| {
+                Failure::Unknown(format!("another command is stuck while it writes {}", self.path.display()))
+            })?;
+            let shown = std::mem::replace(&mut saved, read(&self.path, &self.bank)?);
+            if saved == shown || saved.is_none() {
+                let new = Saved { bank: self.bank, seen, at: Some(SystemTime::now()) };
+                write_atomically(&self.path, &serde_json::to_vec_pretty(&new)?).with_context(unwritable)?;
+                saved = Some(new.seen);
+                break;
+            }
         }
-        let seen = match self.core().mark(read(&self.path, &self.bank)?.as_ref()).into_result() {
-            // This must not pass for a refusal of the work.
-            Err(Failure::Refused(refused)) => bail!("the bank does not take {}: {refused}", self.path.display()),
-            answer => answer?,
-        };
-        let saved = Saved { bank: self.bank, seen, at: Some(SystemTime::now()) };
-        write_atomically(&self.path, &serde_json::to_vec_pretty(&saved)?).with_context(unwritable)
+        let last = self.mark.replace(saved.clone());
+        Ok(last.zip(saved).is_some_and(|(last, new)| last.term() == new.term()))
+    }
+
+    /// Locks the file of the mark, unless that takes too long.
+    fn take_turn(&self) -> io::Result<Option<File>> {
+        let (file, began) = (File::create(self.path.with_extension("lock"))?, Instant::now());
+        while began.elapsed() < TURN_WAIT_MAX {
+            match file.try_lock() {
+                Err(TryLockError::WouldBlock) => std::thread::sleep(TURN_POLL),
+                locked => return Ok(Some(locked.map(|()| file)?)),
+            }
+        }
+        Ok(None)
     }
 }
 

@@ -6,7 +6,7 @@ use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use std::time::Duration;
 use tallow_cashu::treasury::{Acknowledgement, Cancellation, Deposit, DepositPage, DepositQuery, DepositRequest};
-use tallow_cashu::treasury::{MarkQuery, PayoutPage, PayoutQuery, SignedMark, SignedPage};
+use tallow_cashu::treasury::{FreshPayoutPage, MarkQuery, PayoutPage, PayoutQuery, SignedMark, SignedPage};
 use tallow_cashu::{Code, Digest, Hex, Point, Reason, Signature, Unanswered};
 use tallow_curve::schnorr;
 
@@ -57,7 +57,10 @@ impl CoreSystem<'_> {
 
     /// The next unacknowledged payouts after a number. A page that the bank has not signed is no answer.
     pub fn payouts(&self, after: u64) -> Outcome<PayoutPage> {
-        self.page("/v1/treasury/payouts", &self.payout_query(after), |page: &PayoutPage| page.digest(after))
+        let query = self.payout_query(after);
+        self.post("/v1/treasury/payouts", &query).and_then(|FreshPayoutPage { signed, fresh_signature }| {
+            self.if_signed(signed.page.fresh_digest(&query), fresh_signature, signed.page)
+        })
     }
 
     /// The payouts that were owed when history was lost, and that a reader of the feed who resumes `after` this number has
@@ -103,13 +106,15 @@ impl CoreSystem<'_> {
         query: &impl Serialize,
         digest: impl Fn(&P) -> Digest,
     ) -> Outcome<P> {
-        self.post(path, query).and_then(|SignedPage { page, signature }| {
-            if schnorr::verify(&self.bank.0, &digest(&page).0, &signature.0) {
-                Outcome::Cleared(page)
-            } else {
-                Outcome::Unknown("a gateway gave a page that the bank has not signed".into())
-            }
-        })
+        self.post(path, query).and_then(|SignedPage { page, signature }| self.if_signed(digest(&page), signature, page))
+    }
+
+    fn if_signed<P>(&self, digest: Digest, signature: Signature, page: P) -> Outcome<P> {
+        if schnorr::verify(&self.bank.0, &digest.0, &signature.0) {
+            Outcome::Cleared(page)
+        } else {
+            Outcome::Unknown("a gateway gave a page that the bank has not signed".into())
+        }
     }
 
     /// Like [`Client::post`], but gives up at once where only the caller can help: on bad credentials, and on a

@@ -120,6 +120,9 @@ impl Look<'_> {
                 let mut live = self.view.epochs.iter().filter(|epoch| epoch.state != EpochState::Archived);
                 match live.find(|epoch| !pong.seeds.contains(&epoch.seed)) {
                     Some(epoch) => (false, None, format!("lacks the seed of epoch {}", epoch.number)),
+                    None if pong.stoppage == Some(Stoppage::StuckDisk) => {
+                        (false, None, Stoppage::StuckDisk.to_string())
+                    }
                     None if !pong.ready => (false, None, "hears no leader".into()),
                     None if pong.stoppage == Some(Stoppage::NoStore) => (false, None, Stoppage::NoStore.to_string()),
                     None => (true, None, format!("{} threads", pong.threads)),

@@ -43,6 +43,11 @@ impl SignedMark {
         borsh::from_slice(&const_hex::decode(&self.mark).ok()?).ok()
     }
 
+    /// The part that names a leader's time in office. No restore lies between two marks that share it.
+    pub fn term(&self) -> &str {
+        self.mark.get(..48).unwrap_or(&self.mark)
+    }
+
     /// The hash that the bank signs.
     pub fn digest(mark: &str) -> Digest {
         digest("Tallow_Mark_v1", &mark)

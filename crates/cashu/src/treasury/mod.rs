@@ -70,8 +70,10 @@ pub enum Answer {
     MintQuote(MintQuoteResponse),
     /// A melt quote.
     MeltQuote(MeltQuoteResponse),
-    /// Part of the payout feed, or of the doubtful payouts.
-    Payouts(SignedPage<PayoutPage>),
+    /// Part of the payout feed.
+    Payouts(FreshPayoutPage),
+    /// Some of the doubtful payouts.
+    Doubtful(SignedPage<PayoutPage>),
     /// Part of the deposit feed.
     Deposits(SignedPage<DepositPage>),
     /// The furthest commit.
@@ -88,6 +90,16 @@ pub struct SignedPage<P> {
     pub page: P,
     /// By the key that signs receipts, over the page's digest.
     pub signature: Signature,
+}
+
+/// A page of the payout feed. Its first signature does not show which query it answers, so it has a second.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct FreshPayoutPage {
+    /// The page, signed over [`PayoutPage::digest`].
+    #[serde(flatten)]
+    pub signed: SignedPage<PayoutPage>,
+    /// By the same key, over [`PayoutPage::fresh_digest`].
+    pub fresh_signature: Signature,
 }
 
 /// Asks for a mint quote.

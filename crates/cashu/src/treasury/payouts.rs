@@ -71,6 +71,11 @@ impl PayoutPage {
         digest("Tallow_PayoutPage_v1", &(after, self.acknowledged, self.last, self.lines()))
     }
 
+    /// The hash by which the bank also ties it to one query, so that it cannot be given as the answer to a later one.
+    pub fn fresh_digest(&self, query: &PayoutQuery) -> Digest {
+        digest("Tallow_FreshPayoutPage_v1", &(query.after, query.expiry, self.acknowledged, self.last, self.lines()))
+    }
+
     /// The hash that the bank signs when this answers a query for the doubtful payouts.
     pub fn doubtful_digest(&self, query: &PayoutQuery) -> Digest {
         digest("Tallow_DoubtfulPage_v1", &(query.after, query.expiry, self.last, self.lines()))

@@ -43,7 +43,8 @@ impl MarkExchange {
             (Self::Showing(old), Progress::Refreshed(_)) => (Self::Showing(*old), Need::Mark),
             // No barrier can carry such a mark, and a new one in its place would bury the evidence.
             (Self::Showing(old), Progress::Mark(new)) if !new.lineage.includes(*old) => {
-                let detail = "the mark is of a rival history, which no recovery of this bank has met";
+                let detail = "the mark is of a rival history, which no recovery of this bank has met; \
+                              `tallow recover` states that loss if it finds the mark in treasury/seen.json";
                 return Err(Refusal::new(Code::Malformed, detail).into());
             }
             (Self::Showing(_), Progress::Mark(new)) => {

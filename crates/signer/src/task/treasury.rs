@@ -6,7 +6,7 @@ use super::traces::Traces;
 use super::{Claimed, Known, Need, Progress, Stop, terms, unexpected};
 use crate::work::{Check, Checked};
 use smallvec::smallvec;
-use tallow_cashu::treasury::{Acknowledgement, Answer, Call, MeltQuote, MeltQuoteResponse, MintQuote};
+use tallow_cashu::treasury::{Acknowledgement, Answer, Call, FreshPayoutPage, MeltQuote, MeltQuoteResponse, MintQuote};
 use tallow_cashu::treasury::{MintQuoteResponse, PayoutPage, PayoutQuery, QuoteState, QuoteVersion, SignedPage};
 use tallow_cashu::{Code, Digest, Hex, Refusal, Signature, SpendId};
 use tallow_protocol::message::operation::{Doubt, Outcome};
@@ -101,14 +101,19 @@ impl Treasury {
                 Err(Refusal::new(Code::Malformed, detail).into())
             }
             (Call::Payouts(query), Progress::Feeds { payouts: page, .. }) => {
-                Ok(Need::Attest(smallvec![self.page.insert(page).digest(query.after)]))
+                let page = self.page.insert(page);
+                Ok(Need::Attest(smallvec![page.digest(query.after), page.fresh_digest(query)]))
             }
             (Call::Doubtful(query), Progress::Feeds { payouts: page, .. }) => {
                 Ok(Need::Attest(smallvec![self.page.insert(page).doubtful_digest(query)]))
             }
             (Call::Payouts(_) | Call::Doubtful(_), Progress::Attested(signatures)) => {
                 let page = self.page.take().expect("only a page is attested");
-                Ok(reply(Answer::Payouts(SignedPage { page, signature: signatures[0] })))
+                let signed = SignedPage { page, signature: signatures[0] };
+                Ok(reply(match call {
+                    Call::Payouts(_) => Answer::Payouts(FreshPayoutPage { signed, fresh_signature: signatures[1] }),
+                    _ => Answer::Doubtful(signed),
+                }))
             }
             (Call::Acknowledge(_), Progress::Checked(results)) => {
                 authorized(&results).map(|()| Need::Feeds(PayoutCursor::END, self.confirmed))

@@ -111,3 +111,20 @@ fn a_mark_that_the_bank_did_not_sign_is_no_evidence() {
     let request = rig.show(Some(SignedMark { signature: Hex([1; 64]), ..mark }));
     assert!(matches!(rig.outcome(request), Some(Outcome::Refused(_))) && !rig.marks().contains(&lost));
 }
+
+/// signer-4
+#[test]
+fn marks_whose_callers_gave_up_in_an_outage_leave_room_after_it() {
+    let mut rig = Rig::new();
+    rig.answers_barriers = false;
+    for _ in 0..16 {
+        rig.log.head.position += 1;
+        rig.show(Some(Rig::mark_of(&rig.log)));
+    }
+    rig.hang_up(crate::rig::GATEWAY);
+    rig.run(2000);
+    rig.answers_barriers = true;
+    rig.log.head.position += 1;
+    let [_, again] = [(); 2].map(|()| rig.show(Some(Rig::mark_of(&rig.log))));
+    assert!(matches!(rig.outcome(again), Some(Outcome::Treasury(_))));
+}

@@ -140,10 +140,12 @@ impl Bank {
         read_token(&self.client(), &self.run(&["issue", &amount.to_string()])).coins
     }
 
-    /// Whether a note that is signed by the treasury key in this folder is refused for good.
-    pub fn refuses_notes_of(&self, folder: &Path) -> bool {
+    /// Checks that the treasury key in this folder gets no mark, and that its notes are refused for good.
+    pub fn has_replaced_key_of(&self, folder: &Path) {
+        let Output { status, stderr, .. } = tallow(folder, &["issue", "1"]);
+        assert!(status.code() == Some(4) && String::from_utf8_lossy(&stderr).contains("bad credentials"));
         let key = tallow_setup::BankFolder::new(folder).unwrap().treasury_key().unwrap();
-        matches!(self.client().issue(&key, 1), Outcome::Refused(refused) if refused.is(Code::ProofInvalid))
+        assert!(matches!(self.client().issue(&key, 1), Outcome::Refused(refused) if refused.is(Code::ProofInvalid)));
     }
 
     /// Keeps a chain of payments going through each of `gateways` during `work`. No request may need a second try.

@@ -11,7 +11,12 @@ pub type Reply = (u16, Vec<u8>);
 
 /// Names a proxy as the bank's URL in `bank.toml`. `edit` is given each request's path and the bank's reply.
 pub fn put_in_front(bank: &Bank, edit: impl Fn(&str, Reply) -> Reply + Send + Sync + 'static) {
-    let (listener, shared) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new((bank.client(), edit)));
+    put_around(bank, move |path, pass_on| edit(path, pass_on()));
+}
+
+/// The same, but it is for `handle` to pass the request on.
+pub fn put_around(bank: &Bank, handle: impl Fn(&str, &dyn Fn() -> Reply) -> Reply + Send + Sync + 'static) {
+    let (listener, shared) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new((bank.client(), handle)));
     let setting = format!("[public]\nurl = \"http://{}\"\n", listener.local_addr().unwrap());
     bank.edit_plan(|plan| plan.replace("[public]\n", &setting));
     std::thread::spawn(move || {
@@ -22,13 +27,13 @@ pub fn put_in_front(bank: &Bank, edit: impl Fn(&str, Reply) -> Reply + Send + Sy
     });
 }
 
-fn relay(mut socket: &TcpStream, bank: &Client, edit: &impl Fn(&str, Reply) -> Reply) -> io::Result<()> {
+fn relay(mut socket: &TcpStream, bank: &Client, handle: &impl Fn(&str, &dyn Fn() -> Reply) -> Reply) -> io::Result<()> {
     let mut reader = BufReader::new(socket);
     let head: Vec<_> = reader.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty()).collect();
     let path = head.first().and_then(|line| line.split(' ').nth(1)).ok_or(io::ErrorKind::UnexpectedEof)?;
     let mut body = head.iter().find_map(|it| Some(vec![0; it.strip_prefix("content-length: ")?.parse().ok()?]));
     body.as_mut().map(|body| reader.read_exact(body)).transpose()?;
-    let (status, reply) = edit(path, bank.attempt(path, body.as_deref(), PATIENCE).map_err(io::Error::other)?);
+    let (status, reply) = handle(path, &|| bank.attempt(path, body.as_deref(), PATIENCE).unwrap_or((502, Vec::new())));
     write!(socket, "HTTP/1.1 {status} -\r\nconnection: close\r\ncontent-length: {}\r\n\r\n", reply.len())?;
     socket.write_all(&reply)
 }

@@ -72,6 +72,8 @@ fn a_signer_whose_disk_hangs_signs_nothing_without_writing_its_mark() {
     // The log ticks each second, so the signer has a new mark to sync.
     std::thread::sleep(GRACE);
 
+    // signer-5
+    assert!(rig.status().to_string().contains("disk does not answer"));
     let marks = || std::fs::read(rig.node("a-signer").data_dir.join("seen")).unwrap();
     let before = marks();
     let has_signed = verdict(&rig.client_of("a"), &coins[1], 2 * GRACE) == Some(200);

@@ -34,3 +34,4 @@ mod status;
 mod taken_ports;
 mod treasury;
 mod treasury_commands;
+mod treasury_losses;

@@ -1,10 +1,12 @@
 //! What `tallow treasury` promises to a core system.
 
 use crate::bank::{Bank, Paid, TALLOW, copy_folder, exchange, fail, read_token, tallow, until};
+use crate::front::put_in_front;
 use serde_json::{Value, json};
 use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 use tallow_cashu::token::Coin;
 use tallow_cashu::treasury::{DepositQuery, PayoutQuery};
@@ -309,20 +311,22 @@ fn a_gateway_cannot_change_or_hide_a_payout() {
     let inputs: Vec<_> = bank.issue(8).iter().map(Coin::to_input).collect();
     post("/v1/melt/treasury", json!({ "quote": quote["quote"], "inputs": inputs }));
     let folder = BankFolder::new(bank.dir()).unwrap();
-    let [first, rest] = [0, 1].map(|after| {
-        let digest = PayoutQuery::digest(&folder.receipt_key().unwrap(), after, u64::MAX);
-        let signature = Hex(folder.treasury_key().unwrap().sign(&digest.0));
-        post("/v1/treasury/payouts", json!(PayoutQuery { after, expiry: u64::MAX, signature })).to_string()
-    });
+    let digest = PayoutQuery::digest(&folder.receipt_key().unwrap(), 1, u64::MAX);
+    let signature = Hex(folder.treasury_key().unwrap().sign(&digest.0));
+    let rest = post("/v1/treasury/payouts", json!(PayoutQuery { after: 1, expiry: u64::MAX, signature })).to_string();
 
-    let collect = |page: String| {
-        let client = liar(page);
-        let (key, bank) = (&folder.treasury_key().unwrap(), folder.receipt_key().unwrap());
-        CoreSystem { client: &client, key, bank }.payouts(0).into_result()
-    };
-    assert_eq!(collect(first.clone()).unwrap().payouts[0].destination, "customer");
-    for lie in [first.replace("customer", "thief"), first.replace("\"amount\":8", "\"amount\":9"), rest] {
-        assert!(collect(lie).unwrap_err().to_string().contains("has not signed"));
+    let asked = AtomicUsize::new(0);
+    put_in_front(&bank, move |_, (status, page)| {
+        let page = String::from_utf8(page).unwrap();
+        let (thief, nine) = (page.replace("customer", "thief"), page.replace("\"amount\":8", "\"amount\":9"));
+        (status, [&page, &thief, &nine, &rest][asked.fetch_add(1, Ordering::SeqCst)].clone().into())
+    });
+    let (client, key) = (Client::new(&folder.plan().unwrap().urls, None).unwrap(), folder.treasury_key().unwrap());
+    let collect =
+        || CoreSystem { client: &client, key: &key, bank: folder.receipt_key().unwrap() }.payouts(0).into_result();
+    assert_eq!(collect().unwrap().payouts[0].destination, "customer");
+    for _ in 0..3 {
+        assert!(collect().unwrap_err().to_string().contains("has not signed"));
     }
 }
 

@@ -1,24 +1,32 @@
 //! What the exit status and the output of `tallow treasury` and `tallow issue` say, and the mark that covers them.
 
 use crate::bank::{Bank, TALLOW, exchange, fail, read_token, tallow, until};
-use crate::front::put_in_front;
+use crate::front::{put_around, put_in_front};
 use crate::treasury::{money, quote, report, text};
 use serde_json::{Value, json};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
+use tallow::Process;
 use tallow_cashu::token::Coin;
 use tallow_cashu::treasury::SignedMark;
 use tallow_protocol::LastSeen;
+use tallow_wallet::{Client, Outcome};
 
 const MARK: &str = "/v1/treasury/mark";
 
 pub fn melt(bank: &Bank, coins: &[Coin], destination: &str) {
-    let post = |path, body: Value| bank.client().post::<Value>(path, &body).into_result().unwrap();
-    let amount: u64 = coins.iter().map(|coin| coin.amount).sum();
-    let quote = post("/v1/melt/quote/treasury", json!({ "amount": amount, "unit": "sat", "request": destination }));
-    let inputs: Vec<_> = coins.iter().map(Coin::to_input).collect();
-    post("/v1/melt/treasury", json!({ "quote": quote["quote"], "inputs": inputs }));
+    try_melt(&bank.client(), coins, destination).into_result().unwrap();
+}
+
+pub fn try_melt(client: &Client, coins: &[Coin], destination: &str) -> Outcome<Value> {
+    let (amount, inputs): (u64, Vec<_>) =
+        (coins.iter().map(|it| it.amount).sum(), coins.iter().map(Coin::to_input).collect());
+    let quote =
+        client.post("/v1/melt/quote/treasury", &json!({ "amount": amount, "unit": "sat", "request": destination }));
+    quote.and_then(|quote: Value| {
+        client.post("/v1/melt/treasury", &json!({ "quote": quote["quote"], "inputs": inputs }))
+    })
 }
 
 fn kept_mark(bank: &Bank) -> LastSeen {
@@ -203,4 +211,63 @@ fn an_issue_that_is_in_doubt_has_the_status_that_says_to_run_it_again() {
     is_withheld.store(false, SeqCst);
     bank.issue(5);
     assert_eq!(money(&bank)["outstanding"], 5);
+}
+
+/// treasury-20
+#[test]
+fn a_gateway_cannot_hide_a_payout_behind_an_old_page() {
+    let (bank, first) = (Bank::start(&[]), Mutex::new(None));
+    put_in_front(&bank, move |path, reply| match path {
+        "/v1/treasury/payouts" => first.lock().unwrap().get_or_insert(reply).clone(),
+        _ => reply,
+    });
+    assert_eq!(bank.run(&["treasury", "payouts", "--after=0"]), "");
+    // A query's expiry counts whole seconds.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    melt(&bank, &bank.issue(64), "Alice");
+    assert_eq!(tallow(bank.dir(), &["treasury", "payouts", "--after=0"]).status.code(), Some(4));
+}
+
+#[test]
+#[ignore = "known bug: treasury-known-edge-10"]
+#[should_panic(expected = "a payment that funded its request is to be returned")]
+fn a_gateway_cannot_have_a_payment_returned() {
+    let bank = Bank::start(&[]);
+    put_in_front(&bank, |path, reply| match path {
+        "/v1/treasury/deposit" => (400, br#"{"code":20006,"detail":"another payment has paid this request"}"#.into()),
+        _ => reply,
+    });
+    let status = report(bank.dir(), text(&quote(&bank, 5)["request"]), "a");
+    assert_ne!(status, 3, "a payment that funded its request is to be returned");
+}
+
+/// signer-2
+#[test]
+fn a_command_that_is_suspended_while_it_waits_for_a_mark_holds_up_no_other() {
+    let (bank, is_held) = (Bank::start(&[]), Arc::new(AtomicBool::new(false)));
+    let shared = Arc::clone(&is_held);
+    put_around(&bank, move |_, pass_on| {
+        if !shared.swap(true, SeqCst) {
+            std::thread::sleep(crate::bank::PATIENCE);
+        }
+        pass_on()
+    });
+    let spawn =
+        || Process::spawn(Command::new(TALLOW).current_dir(bank.dir()).args(["treasury", "payouts", "--after=0"]));
+    let mut first = spawn().unwrap();
+    until("the first command's call", || is_held.load(SeqCst));
+    first.signal(rustix::process::Signal::STOP).unwrap();
+    let mut second = spawn().unwrap();
+    until("the second command to end", || !second.is_running());
+}
+
+#[test]
+fn commands_that_run_at_once_all_succeed() {
+    let bank = Bank::start(&[]);
+    let quotes = [(); 24].map(|()| quote(&bank, 5));
+    std::thread::scope(|scope| {
+        for quote in &quotes {
+            scope.spawn(|| assert_eq!(report(bank.dir(), text(&quote["request"]), text(&quote["quote"])), 0));
+        }
+    });
 }

@@ -1,0 +1,325 @@
+//! A core system that follows the manual through a restore and an accepted loss.
+
+use crate::bank::{Bank, PATIENCE, TALLOW, fail, tallow, until};
+use crate::front::put_around;
+use crate::rig::{Backup, Rig};
+use crate::treasury::{money, quote, report, text, try_mint};
+use crate::treasury_commands::{melt, try_melt};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
+use std::thread::sleep;
+use std::time::Duration;
+use tallow_chaos::WrongClocks;
+use tallow_setup::BankFolder;
+use tallow_wallet::{CoreSystem, Outcome, Output, Swap, random};
+use tempfile::TempDir;
+
+/// How long a melt that should clear is given.
+const WAIT: Duration = Duration::from_secs(20);
+const FIRST_STORES: &str = "a-store b-store c-store";
+
+fn as_core<T>(bank: &Bank, patience: Duration, calls: impl FnOnce(&CoreSystem) -> T) -> T {
+    let (folder, client) = (BankFolder::new(bank.dir()).unwrap(), bank.client().with_patience(patience));
+    calls(&CoreSystem { client: &client, key: &folder.treasury_key().unwrap(), bank: folder.receipt_key().unwrap() })
+}
+
+/// Reports a deposit over HTTP, which leaves no mark in `treasury/`.
+fn deposit(bank: &Bank, quote: &Value, payment: &str) {
+    as_core(bank, PATIENCE, |core| core.deposit(text(&quote["request"]).parse().unwrap(), payment))
+        .into_result()
+        .unwrap();
+}
+
+fn cancel(bank: &Bank, quote: &Value) -> Outcome<()> {
+    as_core(bank, PATIENCE, |core| core.cancel(text(&quote["request"]).parse().unwrap()))
+}
+
+/// What a command of the treasury lists, whatever its exit status.
+fn listed(bank: &Bank, list: &str, after: u64) -> Vec<Value> {
+    let printed = tallow(bank.dir(), &["treasury", list, &format!("--after={after}")]).stdout;
+    String::from_utf8(printed).unwrap().lines().map(|line| line.parse().unwrap()).collect()
+}
+
+fn await_loss(bank: &Bank) {
+    let said = || String::from_utf8(tallow(bank.dir(), &["recover"]).stdout).unwrap();
+    until("the loss to be stated", || ["The loss is unknown", "at most"].iter().any(|it| said().contains(it)));
+}
+
+fn accept(bank: &Bank, flags: &[&str]) {
+    await_loss(bank);
+    bank.run(&[&["recover"], flags].concat());
+}
+
+/// Every node goes back, and only the operator's folder knows that there was more.
+fn restore(rig: &mut Rig, backup: &Backup) {
+    rig.await_health();
+    rig.restore(backup);
+}
+
+/// Every node goes back, and the operator takes it for a power cut.
+fn restore_unnoticed(rig: &mut Rig, backup: &Backup) {
+    rig.restore(backup);
+    until("a leader", || rig.status()["leader"].is_string());
+    rig.run(&["recover", "--disks-are-current"]);
+}
+
+/// The logs are lost, and one store of each zone goes back.
+fn lose_half(rig: &mut Rig, backup: &Backup) {
+    rig.erase("sequencer");
+    rig.put_back(backup, FIRST_STORES);
+    rig.start("all");
+    accept(rig, &["--accept-loss=10000"]);
+}
+
+#[test]
+#[ignore = "known bug: treasury-13"]
+#[should_panic(expected = "a cancelled deposit was minted")]
+fn a_cancelled_deposit_stays_so_while_the_reports_are_sent_again() {
+    let mut rig = Rig::new(&[]);
+    let (wrong, backup) = (quote(&rig, 1024), rig.back_up("all"));
+    assert_eq!(report(rig.dir(), text(&wrong["request"]), "a"), 0);
+    cancel(&rig, &wrong).into_result().unwrap();
+    restore(&mut rig, &backup);
+    accept(&rig, &["--accept-loss=0", "--last-payout=0"]);
+    // The manual has the reports sent first. A cancellation that goes before its report is not taken either.
+    _ = cancel(&rig, &wrong);
+    deposit(&rig, &wrong, "a");
+    assert_eq!(try_mint(&rig, &wrong), Err(20002), "a cancelled deposit was minted");
+}
+
+#[test]
+#[ignore = "known bug: treasury-18"]
+#[should_panic(expected = "a payout that nobody has read is in no list")]
+fn an_acknowledgement_that_is_sent_again_after_a_restore_takes_no_other_payout() {
+    let mut rig = Rig::new(&[]);
+    let ([alices, bobs], backup) = ([64, 32].map(|amount| rig.issue(amount)), rig.back_up("all"));
+    melt(&rig, &alices, "Alice");
+    let mark = as_core(&rig, PATIENCE, |core| {
+        assert_eq!(core.payouts(0).into_result().unwrap().last, 1);
+        core.mark(None).into_result().unwrap()
+    });
+    restore_unnoticed(&mut rig, &backup);
+    melt(&rig, &bobs, "Bob");
+    as_core(&rig, Duration::from_secs(5), |core| _ = (core.acknowledge(1), core.mark(Some(&mark))));
+    accept(&rig, &["--accept-loss=0", "--last-payout=1"]);
+    let owed = [listed(&rig, "payouts", 1), listed(&rig, "doubtful", 1)].concat();
+    assert!(owed.iter().any(|payout| payout["destination"] == "Bob"), "a payout that nobody has read is in no list");
+}
+
+/// signer-1
+#[test]
+fn an_answer_from_before_a_restore_is_not_covered_by_a_mark_from_after_it() {
+    let [asked, melted, answered, restored] = [1, 2, 3, 4];
+    let (mut rig, stage) = (Rig::new(&[]), Arc::new(AtomicU8::new(0)));
+    let (coins, folder, shared) = (rig.issue(64), rig.dir().to_owned(), Arc::clone(&stage));
+    let reach = |stage: &AtomicU8, wanted| until("the next stage", || stage.load(Ordering::SeqCst) >= wanted);
+    put_around(&rig, move |path, pass_on| {
+        if path == "/v1/treasury/payouts" && shared.fetch_max(asked, Ordering::SeqCst) < answered {
+            reach(&shared, melted);
+            let reply = pass_on();
+            shared.fetch_max(if reply.0 == 200 { answered } else { melted }, Ordering::SeqCst);
+            return reply;
+        }
+        if shared.load(Ordering::SeqCst) == answered {
+            reach(&shared, restored);
+        }
+        pass_on()
+    });
+    let command = std::thread::spawn(move || tallow(&folder, &["treasury", "payouts", "--after=0"]));
+    reach(&stage, asked);
+    let backup = rig.back_up("all");
+    melt(&rig, &coins, "Alice");
+    stage.store(melted, Ordering::SeqCst);
+    until("an answer", || stage.load(Ordering::SeqCst) == answered || command.is_finished());
+    restore_unnoticed(&mut rig, &backup);
+    stage.store(restored, Ordering::SeqCst);
+    assert_eq!(String::from_utf8(command.join().unwrap().stdout).unwrap(), "");
+}
+
+/// signer-3
+#[test]
+fn a_rival_history_that_only_the_treasury_remembers_can_be_given_up() {
+    let mut rig = Rig::new(&[]);
+    let (backup, admin) = (rig.back_up("all"), rig.dir().join("admin/seen.json"));
+    let remembered = std::fs::read(&admin).unwrap();
+    let mark = rig.dir().join("treasury/seen.json");
+    let marks = [(); 2].map(|()| {
+        // `treasury/` is on another machine, so the second recovery knows nothing of the first.
+        _ = std::fs::remove_file(&mark);
+        std::fs::write(&admin, &remembered).unwrap();
+        rig.put_back(&backup, "all");
+        rig.erase("sequencer");
+        rig.start("all");
+        until("a recovery", || tallow(rig.dir(), &["recover", "--disks-are-current"]).status.success());
+        rig.run(&["treasury", "payouts", "--after=0"]);
+        std::fs::read(&mark).unwrap()
+    });
+    std::fs::write(&mark, &marks[0]).unwrap();
+    fail(rig.dir(), &["treasury", "payouts", "--after=0"], "rival history");
+    assert!(!tallow(rig.dir(), &["recover"]).status.success(), "no loss is stated");
+    rig.run(&["recover", "--accept-loss=0"]);
+    let is_served = tallow(rig.dir(), &["treasury", "payouts", "--after=0"]).status.success();
+    assert!(is_served, "no recovery gives up the treasury's history");
+}
+
+#[test]
+#[ignore = "known bug: mark-1"]
+#[should_panic(expected = "a mark of lost history was passed")]
+fn a_mark_that_comes_after_a_recovery_which_knew_of_no_loss_is_not_passed() {
+    let mut rig = Rig::new(&[]);
+    let (coins, backup) = (rig.issue(64), rig.back_up("all"));
+    melt(&rig, &coins, "Alice");
+    let mark = as_core(&rig, PATIENCE, |core| core.mark(None)).into_result().unwrap();
+    rig.put_back(&backup, "all");
+    rig.erase("sequencer");
+    rig.start("all");
+    until("a recovery", || tallow(rig.dir(), &["recover", "--disks-are-current"]).status.success());
+    let answer = as_core(&rig, WAIT, |core| core.mark(Some(&mark)));
+    assert!(!matches!(answer, Outcome::Cleared(_)), "a mark of lost history was passed");
+}
+
+#[test]
+#[ignore = "known bug: treasury-known-edge-11"]
+#[should_panic(expected = "more was paid out than was issued")]
+fn a_melt_that_the_core_system_has_paid_is_not_paid_again_beyond_the_accepted_loss() {
+    let mut rig = Rig::new(&[]);
+    let (coins, backup) = (rig.issue(128), rig.back_up("all"));
+    melt(&rig, &coins, "first");
+    assert_eq!(listed(&rig, "payouts", 0).len(), 1);
+    restore(&mut rig, &backup);
+    accept(&rig, &["--accept-loss=0", "--last-payout=1"]);
+    let again = try_melt(&rig.client().with_patience(WAIT), &coins, "second");
+    assert!(!matches!(again, Outcome::Cleared(_)), "more was paid out than was issued");
+}
+
+#[test]
+#[ignore = "known bug: treasury-known-edge-12, treasury-19"]
+#[should_panic(expected = "the books are wrong")]
+fn reports_and_cancellations_that_are_sent_again_are_counted_once() {
+    let mut rig = Rig::new(&["--stores=2"]);
+    let (quotes, backup) = (Vec::from_iter((0..120).map(|_| quote(&rig, 1))), rig.back_up(FIRST_STORES));
+    let send_all = |bank: &Bank| {
+        quotes.iter().enumerate().for_each(|(index, quote)| deposit(bank, quote, &index.to_string()));
+        quotes[..60].iter().for_each(|quote| cancel(bank, quote).into_result().unwrap());
+    };
+    send_all(&rig);
+    money(&rig);
+    lose_half(&mut rig, &backup);
+    send_all(&rig);
+    let books = money(&rig);
+    assert_eq!([&books["deposits_owed"], &books["deposits_cancelled"]], [60, 60], "the books are wrong");
+}
+
+#[test]
+#[ignore = "known bug: treasury-known-edge-13"]
+#[should_panic(expected = "the feed lacks deposits that got a 200")]
+fn deposits_that_survive_on_a_store_of_a_fork_are_listed() {
+    let mut rig = Rig::new(&["--stores=2"]);
+    let (quotes, before) = (Vec::from_iter((0..10).map(|_| quote(&rig, 1))), rig.back_up("all"));
+    let send_all =
+        |bank: &Bank| quotes.iter().enumerate().for_each(|(index, it)| deposit(bank, it, &format!("p{index}")));
+    send_all(&rig);
+    let fork = rig.back_up(FIRST_STORES);
+    restore_unnoticed(&mut rig, &before);
+    // The running history must get further than the fork.
+    (0..30).for_each(|_| _ = rig.issue(100));
+    money(&rig);
+    lose_half(&mut rig, &fork);
+    send_all(&rig);
+    let payments = listed(&rig, "deposits", 0).into_iter().filter(|item| text(&item["payment"]).starts_with('p'));
+    assert_eq!(payments.count(), 10, "the feed lacks deposits that got a 200");
+}
+
+#[test]
+#[ignore = "known bug: treasury-known-core-9"]
+#[should_panic(expected = "a payout's number was used twice")]
+fn two_restores_of_one_backup_under_a_slow_clock_use_no_payout_number_twice() {
+    let (mut rig, tools) = (Rig::new(&[]), TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+    let (coins, backup, clock) = (rig.issue(1), rig.back_up("all"), WrongClocks::build(tools.path()).unwrap());
+    clock.set(&["dev"], -3600).unwrap();
+    let numbers = ["Alice", "Bob"].map(|customer| {
+        rig.issue(1);
+        restore(&mut rig, &backup);
+        await_loss(&rig);
+        // Nothing remembers the first recovery when the second is made.
+        let mut command = Command::new("env");
+        command.args(clock.environment()).args([TALLOW, "recover", "--accept-loss=0"]).current_dir(rig.dir());
+        assert!(command.output().unwrap().status.success());
+        melt(&rig, &coins, customer);
+        listed(&rig, "payouts", 0)[0]["number"].take()
+    });
+    assert_ne!(numbers[0], numbers[1], "a payout's number was used twice");
+}
+
+#[test]
+#[ignore = "known bug: treasury-known-core-9b"]
+#[should_panic(expected = "a deposit's number has changed its meaning")]
+fn the_deposits_of_an_uncommitted_tail_take_no_number_that_was_given_out() {
+    let feed = |bank: &Bank| -> BTreeMap<_, _> {
+        listed(bank, "deposits", 0).iter().map(|item| (item["number"].as_u64(), item["payment"].clone())).collect()
+    };
+    // The leader is not always left with a deposit that no follower has.
+    for _ in 0..30 {
+        let mut rig = Rig::new(&[]);
+        let leader = text(&rig.status()["leader"]).to_owned();
+        let followers = rig.pick("sequencer").into_iter().map(|node| node.name).filter(|name| *name != leader);
+        let (followers, late) = (followers.collect::<Vec<_>>().join(" "), quote(&rig, 2));
+        let (folder, client) = (BankFolder::new(rig.dir()).unwrap(), rig.client().with_patience(Duration::ZERO));
+        let core =
+            CoreSystem { client: &client, key: &folder.treasury_key().unwrap(), bank: folder.receipt_key().unwrap() };
+        let report_one = || {
+            let quote = client.post::<Value>("/v1/mint/quote/treasury", &json!({ "amount": 1, "unit": "sat" }));
+            quote.and_then(|quote| core.deposit(text(&quote["request"]).parse().unwrap(), text(&quote["quote"])))
+        };
+        let is_over = AtomicBool::new(false);
+        std::thread::scope(|scope| {
+            for _ in 0..48 {
+                scope.spawn(|| {
+                    while !is_over.load(Ordering::Relaxed) {
+                        _ = report_one();
+                    }
+                });
+            }
+            sleep(Duration::from_millis(500));
+            rig.signal(&followers, Signal::STOP);
+            is_over.store(true, Ordering::Relaxed);
+            sleep(Duration::from_millis(500));
+            rig.end("all", Signal::KILL);
+        });
+        let backup = rig.back_up("all");
+        rig.start(&format!("{followers} store signer gateway"));
+        deposit(&rig, &late, "late");
+        let before = feed(&rig);
+        rig.start("all");
+        rig.await_health();
+        rig.put_back(&backup, "all");
+        rig.erase(&followers);
+        rig.start("all");
+        accept(&rig, &["--accept-loss=1000"]);
+        let has_changed = feed(&rig).iter().any(|(number, payment)| before.get(number).is_some_and(|it| it != payment));
+        assert!(!has_changed, "a deposit's number has changed its meaning");
+    }
+}
+
+#[test]
+#[ignore = "known bug: treasury-known-core-15"]
+#[should_panic(expected = "one customer's small melts hold up another's")]
+fn ten_thousand_melts_of_one_do_not_stall_a_large_one() {
+    let bank = Bank::start(&[]);
+    let (client, key) = (bank.client(), BankFolder::new(bank.dir()).unwrap().treasury_key().unwrap());
+    let keyset = client.active_keyset().into_result().unwrap();
+    let melt_ones = || {
+        let mut swap = Swap::issue(&key, keyset.info.id, 500, random);
+        swap.outputs = (0..500).flat_map(|_| Output::split(keyset.info.id, 1, random)).collect();
+        let (coins, client) = (client.swap(&swap, &keyset).into_result().unwrap(), bank.client().with_patience(WAIT));
+        // A bank may make this customer wait.
+        coins.chunks(1).all(|coin| matches!(try_melt(&client, coin, "one"), Outcome::Cleared(_)))
+    };
+    std::thread::scope(|scope| (0..20).for_each(|_| _ = scope.spawn(melt_ones)));
+    let large = try_melt(&bank.client().with_patience(WAIT), &bank.issue(1024), "another");
+    assert!(matches!(large, Outcome::Cleared(_)), "one customer's small melts hold up another's");
+}
