@@ -29,6 +29,8 @@ const PAUSE_MAX: Duration = Duration::from_secs(2);
 pub struct Options {
     #[command(flatten)]
     machine: Machine,
+    // It lets sequencers write an empty first log. There is no gain to measure. It is off since a lost disk must never
+    // pass for a new bank, so turn it on for the first start only. See journal/created-once.md.
     /// For the first start of a bank that `tallow init` has just made; later it has no effect
     #[arg(long)]
     new_bank: bool,

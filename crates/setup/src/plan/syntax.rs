@@ -31,6 +31,9 @@ pub struct Bank {
     pub unit: Option<Spanned<String>>,
     #[serde(default)]
     pub fee_ppk: u32,
+    // It allows short retry windows and any number of keysets, so that a trial sees epochs turn in seconds. There is no
+    // gain to measure. It is off since such a bank breaks the promise of 30 days, so turn it on only for one that holds
+    // no real money. See journal/setting-up.md.
     #[serde(default)]
     pub dev: bool,
 }
@@ -48,8 +51,14 @@ pub struct Epochs {
 pub struct Public {
     pub certificate: Option<PathBuf>,
     pub key: Option<PathBuf>,
+    // It lets a proxy end TLS, which spares gateways the handshakes. That gain was not measured by itself. It is off
+    // since coins then travel in the clear as far as the proxy, so turn it on only with one in front, on a private
+    // network. See journal/http-cost.md.
     #[serde(default)]
     pub proxy: bool,
+    // It lets a gateway tell a proxy's clients apart, so that a flood is held against its sender alone. That gain was
+    // not measured by itself. It is empty since whoever is listed can claim any address, so list only your own proxies.
+    // See journal/one-client.md.
     #[serde(default)]
     pub trusted_proxies: Vec<Spanned<String>>,
     pub url: Option<Spanned<String>>,

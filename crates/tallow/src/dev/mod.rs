@@ -40,6 +40,8 @@ pub struct Options {
     /// The first of up to 100 ports, or 0 for any that are free [default: as last time, or 3338]
     #[arg(long)]
     port: Option<u16>,
+    // It lets a test choose when a node comes back. There is no gain to measure. It is off since a trial bank should
+    // outlive a crash, so turn it on to make faults by hand. `tallow dev` is in journal/setting-up.md.
     /// Leave dead nodes dead
     #[arg(long)]
     no_restart: bool,

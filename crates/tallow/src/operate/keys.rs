@@ -27,6 +27,9 @@ pub enum Rotate {
     Certificates {
         #[command(flatten)]
         bank: Folder,
+        // It takes one copy of the bundles in place of three, and no old key. The time saved was not measured. It is
+        // off since the bank stops during the copy, so turn it on when the authority's key is lost or stolen. See
+        // journal/old-vaults.md.
         /// Take all three in one, without the old authority's key. The bank stops until the bundles are copied
         #[arg(long)]
         at_once: bool,
