@@ -528,7 +528,7 @@ components:
       description: It is committed.
       content: { application/json: { schema: { type: object, additionalProperties: false } } }
     Refused:
-      description: The bank will never accept this request.
+      description: The bank will never accept this spend, unless what was wrong is only a signature or a witness.
       content:
         application/json:
           schema:
@@ -550,7 +550,7 @@ components:
               code: { const: 20008 }
               detail: { type: string }
     Unknown:
-      description: This is no answer. Keep the outputs and send the same request again.
+      description: This is no answer. Keep the outputs and send the same request again, or for the reason `archived` use restore.
       headers:
         Retry-After: { description: Seconds to wait., schema: { type: integer, minimum: 1, maximum: 5 } }
       content:
