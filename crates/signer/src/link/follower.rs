@@ -26,8 +26,12 @@ pub(crate) struct Follower {
     pub view: View,
     /// The committed position as of which we have the view.
     pub position: Position,
-    /// Whether any sequencer has answered since the start. Until then the view is that of a new bank.
+    /// Whether a sequencer whose log holds our marks has answered since the start. Until then the view is that of a new
+    /// bank, or is borrowed.
     pub synced: bool,
+    /// The bank's first view, while `view` is borrowed from a sequencer that lacks one of our marks. That one may only lag, and
+    /// a retry needs just keys and the stores' places. But it may be of a lost history, so the first reliable word replaces it.
+    genesis: Option<View>,
     /// Whether the bank was created in format version 1.
     pub is_v1_bank: bool,
     pub v2_feed: RefCell<V2Feed>,
@@ -55,6 +59,7 @@ impl Follower {
             view: genesis,
             position: 0,
             synced: false,
+            genesis: None,
             v2_feed: RefCell::default(),
             marks: Marks::default(),
             present: None,
@@ -127,6 +132,21 @@ impl Follower {
         self.view.generation == self.marks.generation() && !self.is_outvoted
     }
 
+    pub fn is_borrowed(&self) -> bool {
+        self.genesis.is_some()
+    }
+
+    /// Takes a view for which nobody vouches, if we have no better. Returns whether it did.
+    fn borrow(&mut self, view: Option<Box<View>>) -> bool {
+        let is_of_use = |view: &View| {
+            let is_ours = view.generation == self.marks.generation() && view.charter == self.view.charter;
+            !self.synced && is_ours && view.edition() > self.view.edition()
+        };
+        let Some(view) = view.filter(|view| is_of_use(view)) else { return false };
+        self.genesis.get_or_insert(std::mem::replace(&mut self.view, *view));
+        true
+    }
+
     /// Returns whether the view has been replaced.
     pub fn handle(&mut self, from: NodeId, reply: ViewReply, now: Duration) -> bool {
         if reply.lineage.is_rival_of(&self.marks.kept.lineage) {
@@ -143,7 +163,7 @@ impl Follower {
             if reply.term >= self.term {
                 self.lose(from);
             }
-            return false;
+            return !reply.is_reliable && self.borrow(reply.view);
         }
         // Terms can go back with the sequencers' disks, so any leader beats none.
         if reply.leads && (reply.term >= self.term || !self.hears_leader(now)) {
@@ -154,8 +174,9 @@ impl Follower {
             self.lose(from);
         }
         self.synced = true;
+        let was_borrowed = self.genesis.take().map(|genesis| self.view = genesis).is_some();
         let newer = reply.view.filter(|view| view.edition() > self.view.edition() && view.charter == self.view.charter);
-        let is_replaced = newer.is_some();
+        let is_replaced = newer.is_some() || was_borrowed;
         if let Some(view) = newer {
             if view.generation != self.view.generation {
                 self.position = 0;
@@ -183,7 +204,8 @@ impl Follower {
     }
 
     pub fn query(&self, now: Duration) -> ViewQuery {
-        ViewQuery { id: self.poll_id(now), edition: self.view.edition(), seen: self.marks.seen() }
+        let edition = self.genesis.as_ref().unwrap_or(&self.view).edition();
+        ViewQuery { id: self.poll_id(now), edition, seen: self.marks.seen() }
     }
 
     /// `waiting_since` is when the oldest work that needs the leader began to wait.

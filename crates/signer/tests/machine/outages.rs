@@ -1,7 +1,10 @@
 //! A signer without a leader.
 
 use crate::rig::Rig;
-use tallow_protocol::message::operation::{Doubt, Outcome};
+use tallow_cashu::StatusRequest;
+use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
+use tallow_protocol::message::view::ViewReply;
+use tallow_protocol::{Command, fixture};
 
 /// api-3, record-3: a gateway cannot tell such work from work that is slow.
 #[test]
@@ -21,4 +24,41 @@ fn work_that_needs_a_leader_waits_through_a_failover_and_is_given_back_in_an_out
     rig.run(300);
     let request = rig.ask(rig.status());
     assert_eq!(rig.outcome(request), Some(Outcome::Status(vec![None])));
+}
+
+/// A signer that has started again, and can reach only a follower that lacks the last entry that it saw.
+fn beside_a_lagging_sequencer() -> (Rig, Operation) {
+    let mut rig = Rig::new();
+    rig.log.view.apply(90, &Command::Time(fixture::START + 12));
+    // Long enough for its marks to be saved.
+    rig.run(3000);
+    let keyset = rig.pong().catalogue.unwrap().keysets.last().map(|keyset| keyset.id);
+    rig.reach_leader(false);
+    rig.restart();
+    rig.run(10);
+    rig.tell(2, ViewReply { leads: false, is_reliable: false, ..rig.log.view_reply(0) });
+    (rig, Operation::Status(StatusRequest { ys: Vec::new(), keyset, receipts: false }))
+}
+
+/// log-7: like a retry, this query needs only a keyset that is newer than the bank's first view.
+#[test]
+fn a_signer_that_starts_beside_a_lagging_sequencer_answers_what_needs_no_leader() {
+    let (mut rig, query) = beside_a_lagging_sequencer();
+    let request = rig.ask(query);
+    assert_eq!(rig.outcome(request), Some(Outcome::Status(Vec::new())));
+    let pong = rig.pong();
+    assert!(!pong.ready && pong.catalogue.is_none());
+}
+
+#[test]
+fn a_view_that_nobody_vouched_for_gives_way_to_the_leaders_even_if_that_is_older() {
+    let (mut rig, query) = beside_a_lagging_sequencer();
+    let waiting = rig.ask(rig.status());
+    rig.log.view = Rig::new().log.view;
+    rig.reach_leader(true);
+    rig.run(300);
+    assert_eq!(rig.outcome(waiting), Some(Outcome::Unknown(Doubt::Unavailable)));
+    assert_eq!(rig.pong().catalogue.unwrap().view, rig.log.view);
+    let request = rig.ask(query);
+    assert!(matches!(rig.outcome(request), Some(Outcome::Refused(_))));
 }

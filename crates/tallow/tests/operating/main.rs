@@ -13,6 +13,7 @@ mod health;
 mod interrupted_changes;
 mod keys;
 mod logging;
+mod lone_zone;
 mod losses;
 mod machines;
 mod many_keysets;

@@ -1,0 +1,27 @@
+# log-7: the one zone that came back answered no retry, if its sequencer had been a little behind
+
+**Found by** a tester of the log (a model).
+
+**How it showed.** A sequencer missed one commit, every node was killed, and only its zone came back. Retries and "spent" got 503 for as long as the others stayed down.
+
+**Cause.** A signer takes a view only from a sequencer whose log holds every mark that the signer has seen, so that it never follows a history that has gone back. After a
+restart it then had only the bank's first view, though a retry needs just the keys and the stores' places.
+
+**Half a fix.** Until a reliable sequencer answers, a signer *borrows* the view of an unreliable one of its own generation. It cannot tell one that lags from one of a lost history,
+so nothing lasting rests on that view:
+
+- It finds no leader by it, so it can neither claim nor confirm an absence, and it changes neither its members nor its marks.
+- It publishes no catalogue from it, since a gateway never goes back to an older one. So `/v1/keysets` still waits, at a gateway that has restarted too.
+- The first reliable answer replaces it even if that is older. The tasks and the keyring go with it, since the two may give one epoch different keys.
+
+Simply accepting the view would have been shorter. But a signer keeps the view with the highest version, so that of a lost history could have stayed.
+
+**What remains.** With this the report's script still failed, for a second cause that the report had not seen. In its young bank the first view was enough. Its store had been killed with the record only in memory, and
+a sequencer feeds no store whose mark it lacks (`Stream::admit`, in `sequencer/src/feed.rs`). So the zone now answers for the spends that its store had saved, and gives 503 for those
+that were only in its log. A store cannot borrow as a signer does, since what it takes in it keeps. The sequencer would have to show that its log is a prefix of the store's history. We did not
+try that, since the same rule is what keeps a lost history out of the stores.
+
+**Cost.** While it borrows, each of a signer's polls is answered with a whole view.
+
+**Tests.** `a_signer_that_starts_beside_a_lagging_sequencer_answers_what_needs_no_leader` and the one after it, in `crates/signer/tests/machine/outages.rs`.
+`crates/tallow/tests/operating/lone_zone.rs` has both halves on real processes, the second marked as expected to fail.
