@@ -21,8 +21,8 @@ rest come back (`the_rest_of_a_token_comes_back_if_its_payee_has_killed_one_coin
 The lasting key stays open to this, as every stock wallet's does. A token that is locked to it says nothing of what it should be worth. `SIG_ALL` does
 not help, since the secret is spent whatever was signed. The manual has the safe recipe.
 
-**Cost.** Evidence of a locked payment at a bank with a fee grows by about 5 kB, and a file from 0.3.0 must be written again. A wallet of 0.3.0 that
-is given the words cannot open new locks.
+**Cost.** Evidence of a locked payment at a bank with a fee grows by about 5 kB. [purse-4](purse-4-old-evidence-blames-a-thief.md) has what becomes of older
+files. A wallet of 0.3.0 that is given the words cannot open new locks.
 
 **Test.** `a_payee_that_has_forgotten_an_invoice_signs_only_for_its_amount`, `a_refund_key_signs_only_for_the_amount_of_its_payment`,
 `a_signature_is_no_evidence_for_coins_that_are_worth_more_than_the_invoice`. Expected to fail:

@@ -7,11 +7,9 @@ missed it, and 500 expired.
 
 **Cause.** Only the latest 750 unsigned counters were remembered.
 
-**Fix.** No counter is forgotten before a probe has asked about it. Past 750, the older half is probed at once. The lost self signed them before this
-folder took them, so one look is enough. Remembering all of them would grow the state with every unpaid invoice. Counters that 0.3.0 has forgotten
-stay so until a `rescan`.
+**Fix.** All are remembered until their keyset is archived, and are saved as runs. Counters that 0.3.0 has forgotten stay so until a `rescan`. The first
+fix kept the bound, and probed the older half before forgetting it. That was wrong: see [purse-5](purse-5-an-early-probe-forgets-open-invoices.md).
 
-**Cost.** A shop shows the bank the outputs of old unpaid invoices before the epoch ends. If one is paid later, the bank can link that sale to the
-probe.
+**Cost.** The state grows by about 14 bytes for each run of unpaid invoices, and the probe by a request for every 62 counters. The files' version is 4.
 
 **Test.** `a_snapshot_finds_a_sale_however_many_invoices_go_unpaid_afterwards`.

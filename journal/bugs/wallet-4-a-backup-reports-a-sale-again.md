@@ -14,7 +14,8 @@ The rule does not apply after a plain `rescan`, or a scan that the wallet began 
 0 in ordinary use. So a snapshot of the disk that was taken with a token in flight can still report it twice. Its files are exactly those of a wallet
 that crashed, which must give 0.
 
-**Cost.** A folder that is moved by copying, between a 4 and the next run, gives 5 for that token and never 0. The upgrade test's killed receivers are
-copies, since they come from an archive, so it now gives them a stamp that fits.
+**Cost.** A folder that is moved by copying, after a swap has committed and before it is reported, gives 5 for that token and never 0. The upgrade test's
+killed receivers are copies, since they come from an archive, so it now gives them a stamp that fits. The first version cost more:
+[purse-2](purse-2-an-old-sale-counts-as-a-copys.md), [purse-3](purse-3-chown-costs-a-sale.md).
 
 **Test.** `a_copy_does_not_call_a_token_new_that_was_under_way_when_it_was_made`.

@@ -22,9 +22,6 @@ const INVOICE_REACH: u64 = 200;
 /// own swaps after that.
 const CONTESTED_REACH: u64 = INVOICE_REACH + 64;
 
-/// So many unsigned counters wait for the end of their keyset before they are probed.
-const UNSIGNED_MAX: usize = 750;
-
 /// What outputs are for, which says how likely they are to stay unsigned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
@@ -48,8 +45,8 @@ pub struct Counters {
     /// A lost wallet with this seed may have written invoices on the counters below this one.
     #[serde(default)]
     invoices_from: u64,
-    /// The counters that were used or skipped, and are not known to be signed. Only a probe lets one be forgotten.
-    #[serde(default)]
+    /// The counters that were used or skipped, and are not known to be signed.
+    #[serde(default, with = "runs")]
     unsigned: BTreeSet<u64>,
     /// The counters of refused swaps. They are used again once every later one is free too.
     #[serde(default)]
@@ -106,13 +103,9 @@ impl Counters {
         self.next = self.next.max(next);
     }
 
-    /// If too many counters are unsigned: the older half of them lies below this one.
-    pub fn overflow(&self) -> Option<u64> {
-        self.unsigned.iter().nth_back(UNSIGNED_MAX / 2).copied().filter(|_| self.unsigned.len() > UNSIGNED_MAX)
-    }
-
-    pub fn forget_unsigned_below(&mut self, end: u64) {
-        self.unsigned = self.unsigned.split_off(&end);
+    /// For a keyset that the bank will never answer about again.
+    pub fn forget_unsigned(&mut self) {
+        self.unsigned.clear();
     }
 
     /// The counters among which another copy of the wallet would have had its first output signed, in order.
@@ -165,5 +158,31 @@ impl Counters {
     pub fn move_high(&mut self) {
         // A scan starts at the first high counter, so that is within reach as if its predecessor were signed.
         self.note_signed(HIGH_START - 1);
+    }
+}
+
+/// Saves a set of counters as its runs, so that unpaid invoices in a row take the room of one.
+mod runs {
+    use super::*;
+
+    /// Versions up to 3 list each counter alone.
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum Run {
+        One(u64),
+        Between(u64, u64),
+    }
+
+    pub fn serialize<S: serde::Serializer>(counters: &BTreeSet<u64>, serializer: S) -> Result<S::Ok, S::Error> {
+        let counters: Vec<_> = counters.iter().collect();
+        serializer.collect_seq(counters.chunk_by(|a, b| **a + 1 == **b).map(|run| (run[0], run[run.len() - 1])))
+    }
+
+    pub fn deserialize<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<BTreeSet<u64>, D::Error> {
+        let counters = |run| match run {
+            Run::One(counter) => counter..=counter,
+            Run::Between(first, last) => first..=last,
+        };
+        Ok(Vec::deserialize(deserializer)?.into_iter().flat_map(counters).collect())
     }
 }

@@ -7,6 +7,9 @@ use tallow_cashu::lock::{Condition, Path, Witness, secret_digest};
 use tallow_cashu::{Digest, KeysetId, Point, Receipt, SpendId, fee, side_digest};
 use tallow_curve::schnorr;
 
+/// The most that a coin is taken to have paid in fees if its keyset is not shown, as in evidence from 0.3.0 or earlier.
+const FEE_PPK_ASSUMED: u64 = 64_000;
+
 /// The bank's receipts for a payment's spent coins, with what is needed to read them. It holds nothing spendable.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Evidence {
@@ -59,6 +62,9 @@ pub enum Forged {
     /// The invoice's signature is wrong.
     #[error("the invoice is not signed by the payee that it names")]
     Invoice,
+    /// The signatures may be those of cheap twins, or the evidence is from 0.3.0 and of a bank with a very high fee.
+    #[error("the signed coins are worth more than the invoice, and no fee is shown that explains it")]
+    Overpaid,
 }
 
 /// Whether the bank with this key signed the receipt.
@@ -79,7 +85,11 @@ impl Evidence {
             (serial(secret) == receipt.y).then_some(()).ok_or(Forged::Coin)?;
             seen.insert((receipt.id, receipt.y)).then_some(()).ok_or(Forged::Repeated)?;
         }
-        self.invoice.as_deref().is_none_or(Invoice::is_genuine).then(|| self.finding()).ok_or(Forged::Invoice)
+        self.invoice.as_deref().is_none_or(Invoice::is_genuine).then_some(()).ok_or(Forged::Invoice)?;
+        let finding = self.finding();
+        let is_signed_for = |coin: &SpentCoin| self.path(coin).is_some();
+        let is_overpaid = finding.to_payee + finding.to_payer == 0 && self.coins.iter().any(is_signed_for);
+        (!is_overpaid).then_some(finding).ok_or(Forged::Overpaid)
     }
 
     /// What it proves, if its receipts are genuine. A wallet checks those as they arrive.
@@ -107,7 +117,8 @@ impl Evidence {
     fn fit_invoice<'a>(&self, coins: impl Iterator<Item = &'a SpentCoin> + Clone) -> bool {
         let is_proven = |keyset: &&Keyset| matches!(keyset.info.id, KeysetId::V2(_)) && keyset.matches_id();
         let fees: BTreeMap<_, _> = self.keysets.iter().filter(is_proven).map(|it| (it.info.id, &it.info)).collect();
-        let fee = fee(coins.clone().filter_map(|coin| Some(fees.get(&coin.receipt.id)?.input_fee_ppk)));
+        let fee =
+            fee(coins.clone().map(|coin| fees.get(&coin.receipt.id).map_or(FEE_PPK_ASSUMED, |it| it.input_fee_ppk)));
         let value: u128 = coins.map(|coin| u128::from(coin.receipt.amount)).sum();
         self.invoice.as_ref().is_some_and(|invoice| value <= u128::from(invoice.amount) + fee)
     }

@@ -7,7 +7,9 @@ use std::io::ErrorKind;
 use tallow_disk::Disk;
 
 /// The version that is written. Files of earlier versions lack some fields, and are read as they are.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
+/// Evidence has only gained fields that an earlier `verify` can do without, and a third party may have that.
+pub const EVIDENCE_VERSION: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 pub struct Versioned<T> {

@@ -1,7 +1,7 @@
 //! A command's one deadline: how long it goes on asking, and how long each attempt may take.
 
 use crate::client::attempt_limit;
-use crate::{Call, Id, Request, Wallet, backoff, seeded};
+use crate::{Call, Id, Request, backoff, seeded};
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::mem::{Discriminant, discriminant};
@@ -119,7 +119,12 @@ impl Patience {
 
     /// Returns `false` if the question has been answered so often that this counts as a failure. That is never so of
     /// the keysets and the time while the wallet is not `informed`, since every turn asks for them.
-    pub fn note_answer(&mut self, request @ Request { ticket, call }: &Request, informed: bool) -> bool {
+    pub fn note_answer(
+        &mut self,
+        request @ Request { ticket, call }: &Request,
+        informed: bool,
+        is_scans_step: bool,
+    ) -> bool {
         // A swap that goes round in a circle may have new outputs each time.
         let body = match call {
             Call::Swap(swap) => Some(swap.inputs.iter().flat_map(|input| input.secret.bytes()).collect()),
@@ -128,7 +133,7 @@ impl Patience {
         let is_routine = ticket.deal.is_none() && !informed;
         let count = self.answers.entry(self.hasher.hash_one((ticket.deal, is_routine, call.path(), body))).or_default();
         *count += 1;
-        let is_progress = *count == 1 && ticket.deal.is_some() || ticket.deal == Some(Wallet::restore_id());
+        let is_progress = *count == 1 && ticket.deal.is_some() || is_scans_step;
         let is_circle = *count > REPEATS_MAX && !is_progress && !is_routine;
         if is_progress {
             self.progress_at = Instant::now();

@@ -12,6 +12,11 @@ pub fn serial(secret: &str) -> Point {
     Hex(wallet::hash_to_curve(secret.as_bytes()))
 }
 
+/// Whether a coin has a lock whose witness holds for any outputs. One under SIG_ALL was made for another swap.
+fn can_carry_witness(coin: &Coin) -> bool {
+    matches!(lock::Condition::parse(&coin.secret), Ok(Some(condition)) if !condition.sig_all)
+}
+
 /// New money: an input that the treasury's signature backs. It pays no fee.
 pub fn note(treasury: &schnorr::SecretKey, id: KeysetId, amount: u64, secret: String) -> Proof {
     let signature = treasury.sign(&note_digest(&id, amount, &serial(&secret)).0);
@@ -144,7 +149,7 @@ impl Swap {
         let opens_at = own.opens_at();
         if opens_at != Ok(0) && coins.iter().any(|coin| coin.witness.is_some()) {
             let mut joint = own.clone();
-            for (input, coin) in joint.inputs.iter_mut().zip(coins).filter(|(it, _)| lock::is_condition(&it.secret)) {
+            for (input, coin) in joint.inputs.iter_mut().zip(coins).filter(|(_, coin)| can_carry_witness(coin)) {
                 let mut witness = lock::Witness::parse(coin.witness.as_deref()).unwrap_or_default();
                 witness.signatures.extend(lock::Witness::parse(input.witness.as_deref())?.signatures);
                 input.witness = Some(witness.to_json());

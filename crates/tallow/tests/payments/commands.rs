@@ -133,8 +133,12 @@ fn no_coin_expires_behind_a_scan_that_the_bank_does_not_answer() {
                     assert_eq!(copy.once(&["balance", "--patience", patience]).status, 4);
                 }
                 // The token is collected, but its coins wait for the scan before the words can restore them.
-                assert_eq!(copy.once(&["receive", &town.issue(5), "--patience=1s"]).status, 4);
+                let token = town.issue(5);
+                assert_eq!(copy.once(&["receive", &token, "--patience=1s"]).status, 4);
                 assert_eq!(copy.once(&["balance", "--patience=1s"]).out, "105 sat");
+                copy.ok(&["gateways", "--url", &town.url]);
+                copy.run(&["rescan", "--gap=20"]);
+                assert_eq!(copy.ok(&["receive", &token]), "cleared: 5 sat");
             });
         }
     });

@@ -4,7 +4,6 @@ use crate::town::{Town, copy_folder};
 use crate::user::User;
 use std::fs;
 use std::io::Write;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -50,7 +49,8 @@ fn an_old_token_pays_no_invoice_that_was_written_after_a_rollback() {
     let mut state: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
     let stamp = &mut state["content"]["stamp"];
     let status = shop.folder.join(stamp["file"].as_str().unwrap()).metadata().unwrap();
-    stamp["changed_at"] = serde_json::json!([status.ctime(), status.ctime_nsec()]);
+    let born = status.created().unwrap().duration_since(std::time::UNIX_EPOCH).unwrap();
+    stamp["made_at"] = serde_json::json!([born.as_secs(), born.subsec_nanos()]);
     fs::write(path, state.to_string()).unwrap();
     let (unpaid, moved) = (shop.ok(&["invoice", "21"]), User::new(town.path("moved")));
     copy_folder(&shop, &moved);

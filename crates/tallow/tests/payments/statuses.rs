@@ -171,6 +171,19 @@ fn an_old_state_is_noticed_though_unchanged_files_were_left_alone() {
     assert_eq!(shop.ok(&["balance"]), "600 sat");
 }
 
+/// purse-3
+#[test]
+fn a_folder_whose_modes_or_links_change_is_no_copy_but_its_old_links_are() {
+    let town = Town::start(&[]);
+    let (shop, links) = (town.user("shop"), User::new(town.path("links")));
+    assert!(Command::new("chmod").args(["-R", "go-rwx"]).arg(&shop.folder).status().unwrap().success());
+    assert!(Command::new("cp").arg("-al").args([&shop.folder, &links.folder]).status().unwrap().success());
+    let sale = shop.once(&["receive", &town.issue(500)]);
+    // A file system that keeps no time of birth cannot tell.
+    assert_eq!((sale.status, sale.remarks.is_empty()), (0, shop.folder.metadata().unwrap().created().is_ok()));
+    assert_eq!(links.ok(&["balance"]), "600 sat");
+}
+
 /// wallet-11
 #[test]
 fn a_copy_does_not_refuse_a_spent_token_before_its_scan_has_ended() {

@@ -5,10 +5,11 @@ use crate::wallet::Stamp;
 use crate::{Client, Error, GAP, Online, Origin, Seed, Settings, Wallet, files, random};
 use anyhow::{Context, Result, ensure};
 use bip39::Mnemonic;
+use std::fs::Metadata;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use tallow_cashu::Hex;
 use tallow_disk::{Disk, OsDisk};
 
@@ -71,12 +72,13 @@ impl Folder<'_> {
         let disk = self.disk()?;
         let line: Line = files::read(&*disk, "line")?.with_context(hint)?;
         let mut wallet = Wallet::open(Arc::clone(&disk), random())?;
-        // Releases up to 0.3.0 kept the stamp of the file of gateways, in a file of its own.
-        let legacy = files::read(&*disk, "stamp")?.map(|changed_at| Stamp { file: "line.json".into(), changed_at });
-        let is_copy = match wallet.stamp().or(legacy.as_ref()) {
-            Some(recorded) => self.stamp(&recorded.file).ok().as_ref() != Some(recorded),
+        // Releases up to 0.3.0 kept the time at which the file of gateways last changed status, in a file of its own.
+        let legacy = files::read(&*disk, "stamp")?;
+        let is_copy = match (wallet.stamp(), legacy) {
+            (Some(recorded), _) => self.stamp(&recorded.file).as_ref().ok() != Some(recorded),
+            (None, Some(recorded)) => changed_at(&self.path.join("line.json").metadata()?) != recorded,
             // A folder of version 1 has no stamp, and is scanned anyway.
-            None => wallet.scan_gap().is_none(),
+            (None, None) => wallet.scan_gap().is_none(),
         };
         if is_copy {
             eprintln!("This folder may be an old copy, so its coins will be checked against the bank.");
@@ -123,14 +125,26 @@ impl Folder<'_> {
         disk.create(new)?.sync()?;
         disk.sync_names()?;
         wallet.set_stamp(self.stamp(new)?)?;
+        // A backup that is made of hard links has the very file, and sees this.
+        if let Ok(file) = disk.open(old) {
+            file.set_size(1)?;
+        }
         disk.create(old)?;
         Ok(())
     }
 
+    /// It goes by the file's birth, which `chown` and `chmod` leave alone, if the file system keeps that.
     fn stamp(&self, file: &str) -> Result<Stamp> {
         let status = self.path.join(file).metadata()?;
-        Ok(Stamp { file: file.into(), changed_at: (status.ctime(), status.ctime_nsec()) })
+        ensure!(status.len() == 0, "{file} has been replaced");
+        let born = status.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let born = born.map(|time| (time.as_secs().cast_signed(), time.subsec_nanos().into()));
+        Ok(Stamp { file: file.into(), made_at: born.unwrap_or(changed_at(&status)) })
     }
+}
+
+fn changed_at(status: &Metadata) -> (i64, i64) {
+    (status.ctime(), status.ctime_nsec())
 }
 
 /// A command that is run again after a timeout must carry on with its scan, or a long one might never end. Only a

@@ -2,10 +2,8 @@
 //!
 //! A folder that was rolled back finds out when it uses those counters again, but after a rotation it never would. The
 //! look waits until then since it shows the bank outputs: ones that were still to be used would link the wallet's swaps.
-//! Only a wallet with very many unpaid invoices looks sooner, at the oldest of them.
 
 use super::{Batch, Closing, Means, Move, Question};
-use crate::purse::Purse;
 use serde::{Deserialize, Serialize};
 use tallow_cashu::KeysetId;
 
@@ -15,9 +13,6 @@ pub struct Probe {
     /// When the keyset expires that was active as it began. Probes that begin together share this, and go together.
     #[serde(default)]
     pub turn: u64,
-    /// If its keyset is still active: it looks only below this counter, so that the wallet may forget those.
-    #[serde(default)]
-    end: Option<u64>,
     is_answered: bool,
     /// The bank has answered for the counters below this.
     #[serde(default)]
@@ -32,29 +27,24 @@ pub struct Probe {
 }
 
 impl Probe {
-    pub fn new(keyset: KeysetId, turn: u64, end: Option<u64>) -> Self {
-        Self { keyset, turn, end, is_answered: false, next: 0, rest: None, batch: Batch::small() }
+    pub fn new(keyset: KeysetId, turn: u64) -> Self {
+        Self { keyset, turn, is_answered: false, next: 0, rest: None, batch: Batch::small() }
     }
 
     pub fn plan(&mut self, Means { purse, seed, .. }: &mut Means) -> Move {
-        let entry = &purse.keysets[&self.keyset];
-        let is_due = |counter: &u64| *counter >= self.next && self.end.is_none_or(|end| *counter < end);
-        let mut counters = entry.counters.first_of_a_copy().filter(is_due);
+        let mut counters = purse.keysets[&self.keyset].counters.first_of_a_copy().filter(|it| *it >= self.next);
         let batch: Vec<_> = counters.by_ref().take(self.batch.size()).map(|counter| (counter, 1)).collect();
-        if self.is_answered || batch.is_empty() || entry.is_gone() {
+        if self.is_answered || batch.is_empty() || purse.keysets[&self.keyset].is_gone() {
             return Move::Close(Closing::Cleared { amount: 0 });
         }
         self.rest = counters.next();
         Move::Ask(Question::Restore(seed.outputs(self.keyset, batch.into_iter())))
     }
 
-    pub fn hear(&mut self, purse: &mut Purse) {
+    pub fn hear(&mut self) {
         match self.rest {
             Some(rest) => self.next = rest,
             None => self.is_answered = true,
-        }
-        if let Some(end) = self.end.filter(|_| self.is_answered) {
-            purse.counters(self.keyset).forget_unsigned_below(end);
         }
     }
 }

@@ -50,7 +50,7 @@ pub struct Receive {
     /// The token has cleared, and the user has not been told yet.
     #[serde(default)]
     pub is_unreported: bool,
-    /// The round in which the swap that cleared was first asked for.
+    /// The last round at which the coins were known to be unspent: that of the swap, or of a later look.
     #[serde(default)]
     pub round: u64,
     /// That swap put the money where the words may not find it.
@@ -72,7 +72,7 @@ pub struct Received {
     /// The invoice that it names, if this wallet has no record of that.
     pub unknown_invoice: Option<Id>,
     /// Whether it was [acknowledged](crate::Wallet::acknowledge) before, so that it brings no new money. A copy of a
-    /// folder says so of every token that was under way when it was made, since the original may have gone on.
+    /// folder says so of a token that was under way when it was made and is spent by now, since the original may have gone on.
     pub is_repeat: bool,
     /// Present if its coins were not locked for as long as the invoice asked.
     pub short_lock: Option<ShortLock>,

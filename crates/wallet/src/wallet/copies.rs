@@ -13,8 +13,15 @@ impl Wallet {
     /// Starts the scan for a folder that has been copied since it was last used. Unlike [`rescan`](Self::rescan), it
     /// tells the wallet that all of its invoices are older than the copy.
     pub fn rescan_copy(&mut self, gap: u64) -> Result<(), Error> {
-        self.state.copied_at = self.state.next_serial();
+        (self.state.copied_at, self.state.is_copy_recent) = (self.state.next_serial(), true);
+        let round = self.state.next_serial();
+        self.state.deals.values_mut().for_each(|deal| deal.look_before_repeating(round));
         self.rescan(gap)
+    }
+
+    /// Whether the original of this folder may have reported a token that has cleared.
+    pub(super) fn may_have_reported(&self, receive: &Receive) -> bool {
+        if receive.round == 0 { self.state.is_copy_recent } else { receive.round < self.state.copied_at }
     }
 
     /// If a token was refused as spent because another copy of this wallet had received it: its value, and what there

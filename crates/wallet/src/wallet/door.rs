@@ -13,14 +13,17 @@ use tallow_cashu::token::{Coin, CoinDleq};
 /// More than the outputs for any amount take in a request.
 const OUTPUTS_BYTES_MAX: usize = 16 << 10;
 
-pub fn check_sizes(coins: &[Coin]) -> Result<(), Error> {
-    let is_long = |coin: &Coin| {
-        coin.secret.len() > SECRET_BYTES_MAX || coin.witness.as_ref().is_some_and(|it| it.len() > WITNESS_BYTES_MAX)
+/// Takes the secret and the witness of each coin.
+pub fn check_sizes<'a>(
+    mut coins: impl ExactSizeIterator<Item = (&'a String, &'a Option<String>)>,
+) -> Result<(), Error> {
+    let is_long = |(secret, witness): (&String, &Option<String>)| {
+        secret.len() > SECRET_BYTES_MAX || witness.as_ref().is_some_and(|it| it.len() > WITNESS_BYTES_MAX)
     };
     if coins.len() > ARRAY_ITEMS_MAX {
         return Err(Error::Coins("it has more coins than the bank takes in one swap"));
     }
-    if coins.iter().any(is_long) {
+    if coins.any(is_long) {
         return Err(Error::Coins("a coin's secret or witness is longer than the bank allows"));
     }
     Ok(())
@@ -58,11 +61,11 @@ impl Wallet {
     /// token is this wallet's own and its lock is no longer than an invoice can ask for.
     pub(super) fn opens_at(&self, receive: &Receive, saved: Option<&Swap>, time: u64) -> Result<u64, Error> {
         let (seed, purse) = (&self.settings.seed, &self.state.purse);
-        check_sizes(&receive.coins)?;
         let (swap, room) = match saved {
             Some(swap) => (swap, BODY_BYTES_MAX),
             None => (&receive.swap(seed, purse, Vec::new())?, BODY_BYTES_MAX - OUTPUTS_BYTES_MAX),
         };
+        check_sizes(swap.inputs.iter().map(|input| (&input.secret, &input.witness)))?;
         if to_json(&swap.request()).len() > room {
             return Err(Error::Coins("it is larger than the bank takes in one swap"));
         }
@@ -89,7 +92,7 @@ impl Wallet {
         let unchecked: Vec<_> = self.state.deals.keys().copied().filter(|id| self.is_unchecked(*id)).collect();
         for id in unchecked {
             let mut deal = self.state.deals.remove(&id).expect("listed above");
-            let swap = deal.swap().cloned();
+            let swap = deal.swaps_in_doubt().next().cloned();
             let Task::Receive(receive) = &mut deal.task else { unreachable!("only a token is unchecked") };
             receive.opens_at = self.opens_at(receive, swap.as_ref(), time.saturating_add(LOCKTIME_MARGIN)).ok();
             if receive.opens_at.is_some() {

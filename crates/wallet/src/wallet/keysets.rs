@@ -111,6 +111,7 @@ impl Wallet {
     pub(super) fn note_archived(&mut self, time: u64) {
         let State { purse, deals, .. } = &mut self.state;
         purse.keysets.values_mut().for_each(|entry| entry.expired |= entry.is_archived(time));
+        purse.keysets.values_mut().filter(|it| it.is_archived(time)).for_each(|it| it.counters.forget_unsigned());
         deals.values_mut().for_each(|deal| self.unsaved |= deal.drop_unanswerable(purse, time));
     }
 

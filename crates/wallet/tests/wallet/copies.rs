@@ -43,6 +43,59 @@ fn a_snapshot_does_not_call_a_token_new_that_was_under_way_when_it_was_taken() {
     assert!(snapshot.wallet.received(id).unwrap().unwrap().is_repeat, "a snapshot reported a sale again");
 }
 
+/// purse-3
+#[test]
+fn a_copy_calls_a_token_new_if_the_original_never_cleared_it() {
+    let (mut bank, _, mut moved, _, token) = paid(None);
+    let id = moved.wallet.receive(&token).unwrap();
+    moved.next_swap(&mut bank);
+    let copy = noticed_copy(&mut bank, moved.copy_of_disk());
+    assert!(!copy.wallet.received(id).unwrap().unwrap().is_repeat);
+}
+
+/// purse-2
+#[test]
+fn an_earlier_releases_unreported_sale_is_new_until_the_folder_is_copied_again() {
+    let (mut bank, _, shop, _, token) = paid(None);
+    let mut moved = noticed_copy(&mut bank, shop.copy_of_disk());
+    let id = moved.wallet.receive(&token).unwrap();
+    moved.work(&mut bank).unwrap();
+    stuck::edit_file(&moved, "state.json", |state| state["is_copy_recent"] = false.into());
+    stuck::edit_file(&moved, &format!("deal-{id}.json"), |deal| deal["task"]["Receive"]["round"] = 0.into());
+    moved.restart(&mut bank);
+    let copy = noticed_copy(&mut bank, moved.copy_of_disk());
+    assert_eq!([moved, copy].map(|shop| shop.wallet.received(id).unwrap().unwrap().is_repeat), [false, true]);
+}
+
+/// purse-7
+#[test]
+fn a_token_whose_swap_for_an_invoice_is_in_doubt_gets_no_rival() {
+    let (mut bank, _, mut shop) = world(0);
+    let (invoice, token) = (shop.wallet.invoice(21, None, None).unwrap(), bank.issue(21));
+    let id = shop.wallet.receive_for(&token, invoice.id()).unwrap();
+    shop.next_swap(&mut bank);
+    assert_eq!(shop.wallet.receive(&token).unwrap(), id);
+}
+
+/// purse-5
+#[test]
+fn a_snapshot_finds_the_payment_of_an_invoice_that_was_open_among_many() {
+    let (mut bank, mut payer, mut lost) = world(0);
+    let late = lost.wallet.invoice(500, None, None).unwrap();
+    for _ in 0..5 {
+        (0..23).for_each(|_| _ = lost.wallet.invoice(255, None, None).unwrap());
+        lost.fund(&mut bank, 1);
+        lost.catch_up(&mut bank);
+    }
+    let mut snapshot = lost.copy(&mut bank);
+    let token = payer.pay(&mut bank, &late).unwrap();
+    lost.receive(&mut bank, &token).unwrap();
+    bank.now += 1;
+    bank.rotate();
+    snapshot.catch_up(&mut bank);
+    assert_eq!(snapshot.available(), 505);
+}
+
 /// wallet-6
 #[test]
 fn a_lock_names_an_invoice_only_if_its_key_signed() {

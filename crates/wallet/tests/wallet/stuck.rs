@@ -8,11 +8,12 @@ use tallow_wallet::Swap;
 
 const FAR_OFF: u64 = 7_258_118_400;
 
-fn edit_state(user: &User, edit: impl FnOnce(&mut Value)) {
+/// Makes a file as an earlier release would have left it.
+pub fn edit_file(user: &User, name: &str, edit: impl FnOnce(&mut Value)) {
     let disk = user.disk.mount();
-    let mut file: Value = serde_json::from_slice(&disk.open("state.json").unwrap().read_all().unwrap()).unwrap();
+    let mut file: Value = serde_json::from_slice(&disk.open(name).unwrap().read_all().unwrap()).unwrap();
     edit(&mut file["content"]);
-    disk.replace("state.json", file.to_string().as_bytes()).unwrap();
+    disk.replace(name, file.to_string().as_bytes()).unwrap();
 }
 
 fn remove_files(user: &User, prefix: &str) {
@@ -172,7 +173,7 @@ fn such_tokens_that_an_earlier_release_kept_are_dropped_and_others_are_not() {
     while let Some(look) = shop.wallet.requests().unwrap().into_iter().find(|it| matches!(it.call, Call::Status(_))) {
         shop.wallet.handle(look.ticket, bank.answer(&look.call), bank.now).unwrap();
     }
-    edit_state(&shop, |state| {
+    edit_file(&shop, "state.json", |state| {
         for (place, id) in ids.iter().enumerate() {
             let deal = &mut state["deals"][id.to_string()];
             deal["task"]["Receive"].as_object_mut().unwrap().remove("opens_at");
@@ -191,6 +192,21 @@ fn such_tokens_that_an_earlier_release_kept_are_dropped_and_others_are_not() {
     let honest = payer.pay(&mut bank, &invoice).unwrap();
     assert_eq!(shop.receive(&mut bank, &honest).unwrap(), Closing::Cleared { amount: 64 });
     assert_eq!(shop.available(), 66);
+}
+
+/// purse-6
+#[test]
+fn an_earlier_releases_swap_is_judged_by_the_witness_that_it_sent() {
+    let (mut bank, _, mut shop, _, token) = paid(Some(60));
+    let id = shop.wallet.receive(&token).unwrap();
+    let swap = shop.next_swap(&mut bank);
+    let _lost = bank.answer(&swap.call);
+    edit_file(&shop, "state.json", |state| {
+        let receive = &mut state["deals"][id.to_string()]["task"]["Receive"];
+        (receive["opens_at"], receive["coins"][0]["witness"]) = (Value::Null, json!("x".repeat(2000)));
+    });
+    shop.restart(&mut bank);
+    assert_eq!(shop.available(), 21);
 }
 
 #[test]

@@ -119,19 +119,36 @@ fn a_signature_is_no_evidence_for_coins_that_are_worth_more_than_the_invoice() {
     dear[0].witness = shown.coins[0].receipt.witness.clone();
     assert!(matches!(spend(&mut bank, &dear), Outcome::Cleared(_)));
     shown.coins = vec![receipt(&mut bank, &dear[0]).unwrap()];
-    assert_eq!(shown.verify(&bank.key()), Ok(Finding { to_other: 4096, ..Finding::default() }));
+    assert_eq!((shown.verify(&bank.key()), shown.finding().to_payee), (Err(Forged::Overpaid), 0));
 }
 
+/// purse-4
 #[test]
-fn evidence_proves_the_fee_by_which_a_token_exceeds_its_invoice() {
-    let (mut bank, mut payer, mut shop) = world(700);
-    let invoice = shop.wallet.invoice(21, None, Some(60)).unwrap();
-    let token = payer.pay(&mut bank, &invoice).unwrap();
-    User::restore(&mut bank, 2, Origin::Current, 300).receive(&mut bank, &token).unwrap();
-    let mut shown = evidence(payer.settle(&mut bank, invoice.id()).unwrap());
-    assert_eq!(shown.verify(&bank.key()), Ok(Finding { to_payee: token.amount(), ..Finding::default() }));
-    shown.keysets[0].info.input_fee_ppk += 1;
-    assert_eq!(shown.verify(&bank.key()), Ok(Finding { to_other: token.amount(), ..Finding::default() }));
+fn evidence_proves_a_high_fee_and_is_believed_of_a_low_one() {
+    for fee_ppk in [700, 100_000] {
+        let (mut bank, mut payer, mut shop) = world(fee_ppk);
+        payer.fund(&mut bank, 4096);
+        let invoice = shop.wallet.invoice(28, None, Some(60)).unwrap();
+        let token = payer.pay(&mut bank, &invoice).unwrap();
+        User::restore(&mut bank, 2, Origin::Current, 300).receive(&mut bank, &token).unwrap();
+        let mut shown = evidence(payer.settle(&mut bank, invoice.id()).unwrap());
+        let truth = Ok(Finding { to_payee: token.amount(), ..Finding::default() });
+        assert_eq!(shown.verify(&bank.key()), truth);
+        // A keyset that does not match its id counts as none, which is what evidence from 0.3.0 has.
+        shown.keysets[0].info.input_fee_ppk += 1;
+        assert_eq!(shown.verify(&bank.key()), if fee_ppk == 700 { truth } else { Err(Forged::Overpaid) });
+    }
+}
+
+/// purse-1
+#[test]
+fn a_witness_for_other_outputs_opens_nothing() {
+    let (bank, _, mut shop) = world(0);
+    let key = tallow_curve::schnorr::SecretKey::new(&[9; 32]).unwrap();
+    let secret = Condition { sig_all: true, ..Condition::to_key(Hex(key.public())) }.to_secret(&random()).unwrap();
+    let mut token = bank.issue_with(&[(8, &secret)]);
+    token.coins[0].witness = Swap::unlocking(&token.coins, Vec::new(), &[&key]).unwrap().inputs.remove(0).witness;
+    assert!(matches!(shop.wallet.receive(&token), Err(Error::Lock(_))));
 }
 
 #[test]

@@ -1,0 +1,13 @@
+# purse-6: the upgrade drops a swap that has cleared
+
+**Found by** a tester of the fixes to the wallet (a model).
+
+**How it showed.** 0.3.0 had replaced a coin's oversized witness, and lost the reply to its swap. The upgrade dropped the deal.
+
+**Cause.** The door judged the token's witness, and not the one that was sent.
+
+**Fix.** A saved swap is judged by its own inputs.
+
+**Cost.** None.
+
+**Test.** `an_earlier_releases_swap_is_judged_by_the_witness_that_it_sent`.
