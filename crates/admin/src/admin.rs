@@ -3,7 +3,7 @@
 use crate::Survey;
 use std::fmt;
 use std::time::Duration;
-use tallow_protocol::{Context, Event, Halt, LastSeen, Machine, Member, Message, Metrics, NoJob, NodeId};
+use tallow_protocol::{Context, Event, Halt, LastSeen, Machine, Member, Message, Metrics, NoJob, NodeId, View};
 
 /// One thing that an operator can ask for.
 pub trait Procedure {
@@ -120,9 +120,10 @@ impl<P: Procedure> Admin<P> {
     }
 
     /// The mark to keep for the next visit, if the leader's latest commit supersedes the one that it was given.
-    pub fn new_mark(&self) -> Option<&LastSeen> {
-        let latest = self.bank.leader().and_then(|(_, leader)| leader.mark.as_ref());
-        latest.filter(|latest| self.bank.mark().is_none_or(|known| latest.supersedes(known)))
+    /// It comes with the view as of that commit.
+    pub fn new_mark(&self) -> Option<(&LastSeen, &View)> {
+        let latest = self.bank.leader().and_then(|(_, leader)| Some((leader.mark.as_ref()?, &leader.ledger.view)));
+        latest.filter(|(latest, _)| self.bank.mark().is_none_or(|known| latest.supersedes(known)))
     }
 
     /// How far it has got.

@@ -217,6 +217,7 @@ impl Ledger {
 
     /// Applies the first entry of a generation, which the log holds at `position`.
     pub fn apply_recovery(&mut self, position: Position, recovery: &Recovery) {
+        self.view = self.view.amended(recovery.amendment.as_ref());
         (self.view.generation, self.view.version) = (recovery.term.generation, position);
         if let Some(loss) = &recovery.loss {
             self.payouts.last = self.payouts.last.max(loss.feed_gap.last);
@@ -336,7 +337,8 @@ mod tests {
         let (unrecorded, uncounted_through) = (BTreeMap::new(), None);
         let feed_gap = FeedGap { after: Some(0), last: 7, last_deposit: 9, ..FeedGap::default() };
         let loss = Loss { generation, accepted: 6, bound: None, intact: 0, unrecorded, uncounted_through, feed_gap };
-        let recovery = Recovery { term: Default::default(), voters: Vec::new(), sources: None, loss: Some(loss) };
+        let recovery =
+            Recovery { term: Default::default(), voters: Vec::new(), sources: None, loss: Some(loss), amendment: None };
         ledger.apply_recovery(2, &recovery);
         let over = claim([write(Coin, 1, 3, 8), write(Coin, 1, 4, 4)]);
         assert_eq!(ledger.check(&over), Ok(()));

@@ -1,11 +1,14 @@
 //! The entry with which `tallow recover` begins a generation, and the loss that an operator may accept with it.
 
+use crate::{Epoch, Member, Placement, View};
 use crate::{EpochNumber, FeedGap, Generation, History, Mark, NodeId, Position, SlotSet, Term, Timestamp, Totals};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
+use std::io;
+use tallow_cashu::Point;
 
 /// The first entry of a generation. It follows the furthest copy of the log that could be found.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Recovery {
     /// The term that it opens, and is the only entry of.
     pub term: Term,
@@ -15,6 +18,60 @@ pub struct Recovery {
     pub sources: Option<Vec<Source>>,
     /// What may have been lost, unless nothing was.
     pub loss: Option<Loss>,
+    /// Present if the operator had made changes in the history that is lost.
+    pub amendment: Option<Amendment>,
+}
+
+/// The parts of the view that an operator changes, as a recovery leaves them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Amendment {
+    /// The keys that may sign treasury notes.
+    pub treasury_keys: Vec<Point>,
+    /// Every epoch. None is left out, or goes back to an earlier stage.
+    pub epochs: Vec<Epoch>,
+    /// Every node. One that is left out is revoked.
+    pub members: Vec<Member>,
+    /// Which stores hold which keys.
+    pub placement: Placement,
+}
+
+/// The bits of the byte that says what follows the sources. Release 0.3.0 had the first alone.
+const LOSS_FOLLOWS: u8 = 1;
+const AMENDMENT_FOLLOWS: u8 = 2;
+
+impl BorshSerialize for Recovery {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { term, voters, sources, loss, amendment } = self;
+        let follows = loss.as_ref().map_or(0, |_| LOSS_FOLLOWS) | amendment.as_ref().map_or(0, |_| AMENDMENT_FOLLOWS);
+        (term, voters, sources, follows).serialize(writer)?;
+        loss.iter().try_for_each(|loss| loss.serialize(writer))?;
+        amendment.iter().try_for_each(|amendment| amendment.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Recovery {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (term, voters, sources, follows): (_, _, _, u8) = BorshDeserialize::deserialize_reader(reader)?;
+        if follows > LOSS_FOLLOWS | AMENDMENT_FOLLOWS {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a recovery has a part of an unknown kind"));
+        }
+        let loss = (follows & LOSS_FOLLOWS != 0).then(|| Loss::deserialize_reader(reader)).transpose()?;
+        let amendment =
+            (follows & AMENDMENT_FOLLOWS != 0).then(|| Amendment::deserialize_reader(reader)).transpose()?;
+        Ok(Self { term, voters, sources, loss, amendment })
+    }
+}
+
+impl View {
+    /// The view with the changes of a recovery, if it has any.
+    pub fn amended(&self, amendment: Option<&Amendment>) -> Self {
+        let Some(Amendment { treasury_keys, epochs, members, placement }) = amendment.cloned() else {
+            return self.clone();
+        };
+        let mut registry = self.registry.clone();
+        registry.change_members(&self.members, &members);
+        Self { treasury_keys, epochs, members, placement, registry, ..self.clone() }
+    }
 }
 
 /// A store that holds the fullest copy of some slots. It goes straight to the new generation, and stays complete.
@@ -117,6 +174,19 @@ mod tests {
     fn a_second_restore_of_one_backup_passes_the_numbers_that_followed_the_first() {
         let first = Loss::jump(7, START, START + 60);
         assert!(Loss::jump(7, START, START + 61) >= first + Loss::NUMBERS_PER_SECOND);
+    }
+
+    #[test]
+    fn a_recovery_of_release_0_3_keeps_its_encoding() {
+        let old =
+            Recovery { term: Term::default(), voters: vec![NodeId(1)], sources: None, loss: None, amendment: None };
+        let bytes = borsh::to_vec(&(old.term, &old.voters, &old.sources, &old.loss)).unwrap();
+        assert_eq!(borsh::to_vec(&old).unwrap(), bytes);
+        let View { treasury_keys, epochs, members, placement, .. } = crate::fixture::view(1);
+        let new = Recovery { amendment: Some(Amendment { treasury_keys, epochs, members, placement }), ..old.clone() };
+        for recovery in [old, new] {
+            assert_eq!(borsh::from_slice::<Recovery>(&borsh::to_vec(&recovery).unwrap()).unwrap(), recovery);
+        }
     }
 
     /// fork-3

@@ -224,17 +224,22 @@ impl BankFolder {
 
     /// The furthest commit that commands run from this folder have seen.
     pub fn last_seen(&self) -> Result<Option<LastSeen>, Error> {
-        crate::last_seen::read(&self.admin_path())
+        Ok(crate::last_seen::read(&self.admin_path())?.map(|(seen, _)| seen))
+    }
+
+    /// The view as of that commit, unless an earlier release kept it.
+    pub fn last_view(&self) -> Result<Option<View>, Error> {
+        Ok(crate::last_seen::read(&self.admin_path())?.and_then(|(_, view)| view))
     }
 
     /// Keeps a later one, unless another command has meanwhile kept one that it does not supersede.
-    pub fn save_last_seen(&self, mark: &LastSeen) -> Result<(), Error> {
+    pub fn save_last_seen(&self, mark: &LastSeen, view: &View) -> Result<(), Error> {
         let admin = self.admin_path();
         let _turn = fs::File::open(&admin).and_then(|folder| folder.lock().map(|()| folder)).at(&admin)?;
         if self.last_seen()?.is_some_and(|kept| !mark.supersedes(&kept)) {
             return Ok(());
         }
-        crate::last_seen::write(&admin, mark)
+        crate::last_seen::write(&admin, mark, view)
     }
 
     /// The key that issues money.

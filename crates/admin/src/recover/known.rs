@@ -47,11 +47,14 @@ impl Known {
     }
 
     pub fn learn(&mut self, answer: &Inspected) {
-        let view = match &answer.holdings {
-            Holdings::Log(log) => &log.ledger.view,
-            Holdings::Records(held) => &held.summary.ledger.view,
-            Holdings::Nothing => return,
-        };
+        match &answer.holdings {
+            Holdings::Log(log) => self.learn_view(&log.ledger.view),
+            Holdings::Records(held) => self.learn_view(&held.summary.ledger.view),
+            Holdings::Nothing => {}
+        }
+    }
+
+    pub fn learn_view(&mut self, view: &View) {
         self.list(&view.members);
         self.add(&view.registry.enrolled);
         self.revoked.extend(&view.registry.access.revoked);
@@ -72,6 +75,10 @@ impl Known {
     /// Everyone to ask. A node that has been removed is among them, since it may hold the last copy of something.
     pub fn nodes(&self) -> impl ExactSizeIterator<Item = &Member> {
         self.nodes.values()
+    }
+
+    pub fn roster(&self) -> &[Member] {
+        &self.roster
     }
 
     pub fn zone_of(&self, node: NodeId) -> Option<&str> {

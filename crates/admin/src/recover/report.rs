@@ -92,6 +92,8 @@ pub struct RecoveryReport {
     pub time: u64,
     /// Whether one reason is that every disk may be a backup, which `--disks-are-current` would answer.
     pub may_be_restored: bool,
+    /// The operator's changes that the history lacks, and that are made again.
+    pub changes_kept: Vec<String>,
     /// The nodes that did not answer.
     pub silent: Vec<String>,
     /// The stores that must copy records from their peers.
@@ -122,6 +124,7 @@ impl RecoveryReport {
             position: status.committed,
             time: status.ledger.view.time,
             may_be_restored: false,
+            changes_kept: Vec::new(),
             silent: Vec::new(),
             refilling: Vec::new(),
             last_payout: None,
@@ -146,6 +149,7 @@ impl fmt::Display for RecoveryReport {
             position,
             time,
             may_be_restored,
+            changes_kept,
             silent,
             refilling,
             last_payout,
@@ -165,6 +169,9 @@ impl fmt::Display for RecoveryReport {
             writeln!(f, "These nodes are on it: {}.", followers.join(", "))?;
         }
         rivals.iter().try_for_each(|rival| writeln!(f, "{rival}"))?;
+        if !changes_kept.is_empty() {
+            writeln!(f, "It lacks these changes, which a recovery keeps: {}.", changes_kept.join("; "))?;
+        }
         if !silent.is_empty() {
             writeln!(f, "Not answering: {}.", silent.join(", "))?;
         }
@@ -226,7 +233,7 @@ impl fmt::Display for RecoveryReport {
                  most by which keysets may be overdrawn. Add `--last-payout NUMBER`, the last that your core system has saved, or \
                  payout numbers will jump ahead.",
             ),
-            (Ending::Recovered, _, Some(last)) => write!(f, "Payments clear again. Payouts go on after number {last}. Your own last changes may be lost too, so run any recent `freeze`, `rotate` or `apply` again. {SEND_AGAIN}"),
+            (Ending::Recovered, _, Some(last)) => write!(f, "Payments clear again. Payouts go on after number {last}. Changes that were made from another folder may be lost too, so run any recent `freeze`, `rotate` or `apply` again. {SEND_AGAIN}"),
             (Ending::Recovered, Exposure::AtMost(_), _) => write!(f, "Payments clear again. {SEND_AGAIN}"),
             (Ending::Recovered | Ending::Resumed, ..) => f.write_str("Payments clear again."),
             _ => f.write_str("Nothing was changed. Run it again without `--dry-run`."),

@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use tallow_protocol::message::recover::{LogHoldings, RecordHoldings};
 use tallow_protocol::{
-    EpochNumber, Ledger, Loss, Mark, NodeId, Position, Remnant, SlotSet, Slots, Source, Summary, Totals, View,
+    EpochNumber, Loss, Mark, NodeId, Position, Remnant, SlotSet, Slots, Source, Summary, Totals, View,
 };
 
 pub(super) type Books = BTreeMap<EpochNumber, Totals>;
@@ -20,7 +20,7 @@ pub(super) struct Replica<'a> {
     pub node: NodeId,
     pub held: &'a RecordHoldings,
     /// What it holds completely, which may have moved to other stores since.
-    slots: SlotSet,
+    pub slots: SlotSet,
     /// Whether it is on the chosen history.
     pub descends: bool,
     /// Whether only the loss that an interrupted run wrote down would make it drop its records.
@@ -72,9 +72,10 @@ impl<'a> Inventory<'a> {
     /// Their certificates are revoked all the same, so nobody could read or copy from them.
     pub fn pass_over_removed(&self, replicas: &mut Vec<Replica>, view: &View) {
         let is_removed = |replica: &Replica| self.known.is_removed(replica.node, Some(view));
-        let kept = replicas.iter().filter(|replica| !is_removed(replica));
+        let kept = replicas.iter().filter(|replica| !is_removed(replica) && replica.position > 0);
         let held = kept.fold(SlotSet::default(), |slots, replica| slots.union(&replica.slots));
-        replicas.retain(|replica| !is_removed(replica) || !replica.slots.without(&held).is_empty());
+        let is_needed = |replica: &Replica| replica.position > 0 && !replica.slots.without(&held).is_empty();
+        replicas.retain(|replica| !is_removed(replica) || is_needed(replica));
     }
 }
 
@@ -170,7 +171,8 @@ impl Offer<'_, '_> {
 /// Returns the orphans, whose sources are not complete, and whether any of those has records of another history.
 pub(super) fn adopt<'r, 'a>(
     replicas: &'r [Replica<'a>],
-    Ledger { view, totals: books, .. }: &Ledger,
+    view: &View,
+    books: &Books,
     shares: &mut Shares<'r, 'a>,
 ) -> (SlotSet, bool) {
     let mut offers: Vec<Offer> = replicas.iter().flat_map(|replica| replica.offers(view)).collect();

@@ -41,7 +41,9 @@ impl Procedure for Status {
     fn step(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Result<Step<StatusReport>, Error> {
         let Some((position, ledger)) = bank.books() else { return Ok(Step::waiting("waiting for any sequencer")) };
         let (began, position_min) = *self.first_answer.get_or_insert((cx.now, position));
-        let view = &ledger.view;
+        // Without a leader, the furthest log may be older than every node that runs.
+        let members = if bank.leader().is_some() { &ledger.view.members } else { bank.members() };
+        let view = &View { members: members.into(), ..ledger.view.clone() };
         for store in view.members_with(Role::Store) {
             if let Some(status) = bank.store(store.id) {
                 self.first_positions.entry(store.id).or_insert(status.position);

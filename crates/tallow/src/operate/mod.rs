@@ -117,8 +117,8 @@ impl Operator {
             crate::setup::withdraw_permits(&self.folder);
         }
         // A full or read-only disk must not keep an operator from looking at the bank or mending it.
-        if let Some(mark) = admin.new_mark().filter(|_| !self.is_dry_run)
-            && let Err(error) = self.folder.save_last_seen(mark)
+        if let Some((mark, view)) = admin.new_mark().filter(|_| !self.is_dry_run)
+            && let Err(error) = self.folder.save_last_seen(mark, view)
         {
             static WARNING: Once = Once::new();
             WARNING.call_once(|| {

@@ -57,6 +57,7 @@ pub fn run(Options { bank, dry_run, accept_loss, last_payout, disks_are_current,
 fn prepare(operator: &Operator, options: RecoverOptions) -> Result<Recover> {
     let settings = operator.folder.admin(&operator.plan)?;
     let mut recover = Recover::new(options, &settings.members);
+    operator.folder.last_view()?.into_iter().for_each(|view| recover.remember_view(view));
     // That folder may be another user's, and the bank must be recoverable without it.
     match crate::treasury_mark::kept(&operator.folder) {
         Ok(seen) => seen.into_iter().for_each(|seen| recover.remember(seen)),

@@ -1,5 +1,6 @@
 //! Plans for banks of two stores in each zone. Stores 10 to 12 hold the lower half of the slots, and 13 to 15 the upper.
 
+mod changes;
 mod choices;
 mod sources;
 
@@ -47,7 +48,10 @@ fn install(log: &mut LogHoldings, loss: Option<Option<u128>>) {
     });
     (log.report.lineage.generation, log.report.fence, log.report.is_proven) = (FIRST, FIRST, true);
     let Mark { term, position, .. } = open_term(log);
-    log.ledger.apply_recovery(position, &Recovery { term, voters: log.report.voters.clone(), sources: None, loss });
+    log.ledger.apply_recovery(
+        position,
+        &Recovery { term, voters: log.report.voters.clone(), sources: None, loss, amendment: None },
+    );
     log.report.committed = None;
 }
 
@@ -146,7 +150,15 @@ impl Bank {
     }
 
     fn inventory<'a>(&'a self, known: &'a Known) -> Inventory<'a> {
-        Inventory { answers: &self.answers, own_marks: &[], known, led: None, growing: None, expects_replay: true }
+        Inventory {
+            answers: &self.answers,
+            own_marks: &[],
+            own_view: None,
+            known,
+            led: None,
+            growing: None,
+            expects_replay: true,
+        }
     }
 
     /// Gives the command a turn, and answers its questions. Returns the generation that it orders, if any.

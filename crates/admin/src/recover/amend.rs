@@ -1,0 +1,109 @@
+//! The operator's changes that the chosen history lacks, and that the new generation begins with.
+//!
+//! A key that was replaced or a node that was removed may be a thief's, and coins of a later seed exist whatever the books
+//! say. Nor could a bank whose listed nodes are gone elect a leader to hear of the new ones.
+
+use super::histories::Candidate;
+use super::plan::Inventory;
+use super::sources::Replica;
+use std::cmp::Reverse;
+use tallow_protocol::{Amendment, Epoch, EpochState, Member, NodeId, Placement, Role, View};
+
+impl<'a> Inventory<'a> {
+    /// The latest view that the operator's folder or any node has, if it follows on from this copy's.
+    pub fn later_view(&self, tip: Candidate<'a>) -> Option<&'a View> {
+        let own = &tip.ledger.view;
+        let changed_in = tip.history.term_at(own.version);
+        let knows_own = |copy: &Candidate| changed_in.is_some() && copy.history.term_at(own.version) == changed_in;
+        let views = self.candidates().filter(knows_own).map(|copy| &copy.ledger.view).chain(self.own_view);
+        let is_later =
+            |view: &&View| view.edition() > own.edition() && self.lineage(view.generation).includes(own.generation);
+        views.filter(is_later).max_by_key(|view| view.edition())
+    }
+
+    /// The nodes to add to `view`. There are none unless it lacks a change of members, since some may only be enrolled.
+    pub fn newcomers(&self, view: &View, later: &View) -> Vec<Member> {
+        let mut new: Vec<Member> = self.known.roster().iter().chain(&later.members).cloned().collect();
+        new.retain(|node| {
+            let is_free = view.registry.check_ids(std::slice::from_ref(node), &[]).is_ok();
+            is_free && view.member(node.id).is_none() && !self.known.is_removed(node.id, Some(later))
+        });
+        new.sort_by_key(|node| node.id);
+        new.dedup_by_key(|node| node.id);
+        let is_behind = new.iter().any(|node| node.id > view.registry.last_taken() || later.member(node.id).is_some())
+            || view.members.iter().any(|node| self.known.is_removed(node.id, Some(later)));
+        if is_behind { new } else { Vec::new() }
+    }
+
+    /// A removed store stays if it is among the `replicas`, and so does any node that nothing could take over from.
+    pub fn amendment(&self, view: &View, later: &View, newcomers: Vec<Member>, replicas: &[Replica]) -> Amendment {
+        let all = [&view.members[..], &newcomers].concat();
+        let is_removed = |node: &Member| self.known.is_removed(node.id, Some(later));
+        let has_heir = |old: &Member| {
+            let is_anywhere = matches!(old.role, Role::Signer | Role::Gateway);
+            all.iter().any(|new| !is_removed(new) && new.role == old.role && (is_anywhere || new.zone == old.zone))
+        };
+        let stays =
+            |node: &&Member| !is_removed(node) || !has_heir(node) || replicas.iter().any(|it| it.node == node.id);
+        let members: Vec<Member> = all.iter().filter(stays).cloned().collect();
+        let (treasury_keys, epochs) = (later.treasury_keys.clone(), epochs(&view.epochs, &later.epochs));
+        Amendment { treasury_keys, epochs, placement: placement(view, &members, replicas), members }
+    }
+}
+
+/// Freezes what was frozen later, and opens again the epochs of a later seed. Log time takes every other step.
+fn epochs(own: &[Epoch], later: &[Epoch]) -> Vec<Epoch> {
+    let is_same = |one: &Epoch, other: &Epoch| (one.seed, one.starts_at) == (other.seed, other.starts_at);
+    let is_prefix = own.iter().zip(later).all(|(own, later)| is_same(own, later));
+    let opened = later.get(own.len()..).unwrap_or_default();
+    let is_reseeded = is_prefix && opened.iter().any(|new| own.iter().all(|old| old.seed != new.seed));
+    let follow = |epoch: &Epoch| match later.iter().find(|it| it.number == epoch.number && is_same(epoch, it)) {
+        Some(it) if is_reseeded => Epoch {
+            frozen: epoch.frozen || it.frozen,
+            state: epoch.state.max(it.state.min(EpochState::Retired)),
+            ..*epoch
+        },
+        it => Epoch { frozen: epoch.frozen || it.is_some_and(|it| it.frozen), ..*epoch },
+    };
+    let opened =
+        opened.iter().filter(|_| is_reseeded).map(|it| Epoch { state: it.state.min(EpochState::Retired), ..*it });
+    own.iter().map(follow).chain(opened).collect()
+}
+
+/// Gives each range of a store that is no longer listed to one of its zone: one that holds it, or else the least busy.
+fn placement(view: &View, members: &[Member], replicas: &[Replica]) -> Placement {
+    let is_listed = |id: &NodeId| members.iter().any(|member| member.id == *id);
+    let mut placement = view.placement.clone();
+    for index in 0..placement.ranges.len() {
+        let mut range = placement.ranges[index].clone();
+        for old in range.replicas.iter_mut().filter(|id| !is_listed(id)) {
+            let zone = view.member(*old).map(|member| &member.zone);
+            let heirs = members.iter().filter(|it| it.role == Role::Store && Some(&it.zone) == zone).map(|it| it.id);
+            let merit = |id: &NodeId| {
+                let holds = replicas.iter().find(|it| it.node == *id).map(|it| it.slots.covers(range.slots));
+                (holds, Reverse(placement.owned_by(*id).count()))
+            };
+            *old = heirs.max_by_key(merit).expect("a store is dropped only if its zone has another");
+        }
+        range.incoming.retain(|id| is_listed(id) && !range.replicas.contains(id));
+        placement.ranges[index] = range;
+    }
+    placement
+}
+
+/// What differs, in words for an operator.
+pub(super) fn describe(before: &View, after: &View) -> Vec<String> {
+    let unlisted = |view: &View, other: &View, what: &str| -> Vec<String> {
+        view.members
+            .iter()
+            .filter(|it| other.member(it.id).is_none())
+            .map(|it| format!("{} is {what}", it.name))
+            .collect()
+    };
+    let frozen = after.epochs.iter().filter(|it| it.frozen && before.epoch(it.number).is_none_or(|old| !old.frozen));
+    let mut lines = [unlisted(after, before, "added"), unlisted(before, after, "removed")].concat();
+    lines.extend(frozen.map(|epoch| format!("epoch {} is frozen", epoch.number)));
+    lines.extend((after.epochs.len() > before.epochs.len()).then(|| "the seed is rotated".into()));
+    lines.extend((after.treasury_keys != before.treasury_keys).then(|| "the treasury's key is replaced".into()));
+    lines
+}

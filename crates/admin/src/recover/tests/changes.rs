@@ -1,0 +1,103 @@
+//! The operator's changes that a lost history held.
+
+use super::*;
+use tallow_cashu::Hex;
+use tallow_protocol::{EpochState, Role, View};
+
+/// The founders' view with every node of these zones replaced by one whose id is 20 higher.
+fn replaced(zones: &[u32]) -> Vec<Member> {
+    let mut members = fixture::view(2).members;
+    for member in members.iter_mut().filter(|it| zones.contains(&((it.id.0 - 1) % 3 + 1))) {
+        (member.id, member.name) = (NodeId(member.id.0 + 20), format!("new-{}", member.name));
+    }
+    members
+}
+
+impl Bank {
+    /// Switches off the nodes that the roster lacks, and starts its new ones on empty disks.
+    fn follow(&mut self, roster: &[Member]) {
+        self.answers.retain(|node, _| roster.iter().any(|member| member.id == *node));
+        for Member { id: NodeId(id), role, .. } in roster.iter().filter(|member| member.id.0 > 20) {
+            match role {
+                Role::Sequencer => self.log(*id, 0, 0).report.lost = Some(LogId::MAX),
+                Role::Store => self.store(*id, 0),
+                Role::Signer => self.answer(*id, Vec::new(), Holdings::Nothing),
+                Role::Gateway | Role::Admin => {}
+            }
+        }
+    }
+}
+
+fn view_after(plan: &Plan) -> View {
+    plan.parent.ledger.view.amended(plan.amendment.as_ref())
+}
+
+/// leads-5, tools-8
+#[test]
+fn a_copy_from_before_the_machines_were_replaced_goes_on_with_the_new_ones() {
+    for (zones, voters, position) in [(&[1, 3][..], [21, 2, 23], 10), (&[1, 2, 3], [21, 22, 23], 0)] {
+        let (mut bank, roster) = (Bank::new(20, 10), replaced(zones));
+        bank.follow(&roster);
+        let plan = bank.plan_for(&roster).unwrap();
+        assert_eq!((&plan.voters[..], plan.parent.history.head().position), (&voters.map(NodeId)[..], position));
+        let view = view_after(&plan);
+        assert!(view.members.len() == roster.len() && roster.iter().all(|node| view.members.contains(node)));
+        assert!(view.placement.ranges.iter().flat_map(|range| range.stores()).all(|id| view.member(id).is_some()));
+        assert!(view.registry.access.revoked.contains(&NodeId(1)) && plan.exposure() == Exposure::Unknown);
+    }
+}
+
+/// leads-13
+#[test]
+fn a_move_that_was_finished_in_lost_history_gives_the_ranges_to_the_stores_that_hold_them() {
+    let (mut bank, roster, mut moving) = (Bank::new(20, 10), replaced(&[1, 2, 3]), summary(1, 20, 10));
+    let view = &mut moving.ledger.view;
+    view.apply(9, &Command::Members([&view.members[..], &roster].concat()));
+    view.placement
+        .ranges
+        .iter_mut()
+        .for_each(|it| it.incoming = it.replicas.iter().map(|id| NodeId(id.0 + 20)).collect());
+    let finished: Vec<_> = view.placement.ranges.iter().map(|range| (range.incoming.clone(), Vec::new())).collect();
+    bank.follow(&roster);
+    (30..=35).for_each(|id| bank.store_on(id, moving.clone()));
+    let ranges = view_after(&bank.plan_for(&roster).unwrap()).placement.ranges;
+    assert!(ranges.into_iter().map(|range| (range.replicas, range.incoming)).eq(finished));
+}
+
+#[test]
+fn a_removed_store_stays_listed_while_it_alone_has_records() {
+    let (mut bank, roster) = (Bank::new(20, 10), replaced(&[1]));
+    bank.follow(&roster);
+    bank.store(13, 10);
+    [14, 15].into_iter().for_each(|id| bank.store(id, 0));
+    bank.answer(5, vec![summary(1, 20, 11).history.head()], Holdings::Nothing);
+    let view = view_after(&bank.plan_for(&roster).unwrap());
+    assert_eq!([10, 13].map(|id| view.member(NodeId(id)).is_some()), [false, true]);
+}
+
+/// operator-12, operator-3
+#[test]
+fn a_freeze_a_seed_a_key_and_a_removal_that_only_the_folder_remembers_are_kept() {
+    let (bank, mut later) = (Bank::new(20, 10), fixture::view(2));
+    let members = later.members.iter().filter(|member| member.id != NodeId(4)).cloned().collect();
+    let freeze = Command::Freeze { epoch: 1, frozen: true };
+    let commands =
+        [freeze, Command::Members(members), Command::Reseed(Hex([7; 16])), Command::TreasuryKeys(Vec::new())];
+    (11..).zip(&commands).for_each(|(position, command)| later.apply(position, command));
+    let own_marks = &[LastSeen { mark: summary(1, 20, 14).history.head(), ..LastSeen::default() }];
+    let mut known = bank.known(&fixture::view(2).members);
+    known.learn_view(&later);
+    let view = view_after(&Inventory { own_marks, own_view: Some(&later), ..bank.inventory(&known) }.plan().unwrap());
+    assert_eq!(View { version: later.version, ..view }, later);
+    assert!(later.epochs[0].frozen && later.epochs[0].state == EpochState::Retired);
+}
+
+#[test]
+fn a_fork_that_never_saw_the_new_key_does_not_bring_back_the_old() {
+    let (mut bank, mut own, mut fork) = (Bank::new(20, 10), summary(1, 20, 10), summary(2, 5, 30));
+    own.ledger.view.apply(10, &Command::TreasuryKeys(Vec::new()));
+    fork.ledger.view.apply(30, &Command::Freeze { epoch: 1, frozen: false });
+    (10..15).for_each(|id| bank.store_on(id, own.clone()));
+    bank.store_on(15, fork);
+    assert_eq!(view_after(&bank.plan().unwrap()).treasury_keys, []);
+}
