@@ -169,7 +169,7 @@ impl Store {
             seen: self.seen.seen(),
             is_synced,
             holdings: Holdings::Records(Box::new(
-                self.replica.holdings(self.seen.current.fence, self.reread.entries()),
+                self.replica.holdings(self.seen.current.fence, self.reread.furthest()),
             )),
         }
     }

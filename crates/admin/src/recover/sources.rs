@@ -55,7 +55,7 @@ impl<'a> Inventory<'a> {
 
     /// Whether a store can be counted on to read some of these slots from the start of a log.
     pub fn can_reread(&self, slots: &SlotSet, replica: &Replica, view: &View) -> bool {
-        let (head, own) = (replica.head(), &replica.held.summary.ledger.view);
+        let head = replica.head();
         // A log that is growing may have answered before the store did.
         let reaches = |end: &Mark, log: &LogHoldings| log.report.history.covers(&head) || end.term == head.term;
         let feeds = |(node, log): (NodeId, &LogHoldings)| {
@@ -63,7 +63,7 @@ impl<'a> Inventory<'a> {
                 && view.member(node).is_some()
                 && log.report.committed.is_some_and(|end| reaches(&end, log))
         };
-        let is_wanted = !own.placement.followed_by(replica.node).intersection(slots).is_empty();
+        let is_wanted = !replica.followed().intersection(slots).is_empty();
         self.expects_replay && replica.descends && is_wanted && self.logs().any(feeds)
     }
 
@@ -82,6 +82,10 @@ impl<'a> Inventory<'a> {
 impl Replica<'_> {
     pub fn head(&self) -> Mark {
         self.held.summary.history.head()
+    }
+
+    fn followed(&self) -> SlotSet {
+        self.held.summary.ledger.view.placement.followed_by(self.node)
     }
 
     pub fn is_replaying(&self) -> bool {
@@ -195,10 +199,11 @@ pub(super) fn adopt<'r, 'a>(
     (orphans, is_foreign)
 }
 
-/// Whether some complete replica of each slot can follow this log to its end, and none that is fuller would be dropped.
+/// Whether some replica of each slot can be complete at the end of this log, and none that is fuller would be dropped.
 pub(super) fn reaches_every_slot(log: &LogHoldings, replicas: &[Replica], fullest: &Shares) -> bool {
     let reached =
         |replica: &Replica| match replica.descends && !replica.is_reprieved && replica.position >= log.after_min {
+            true if log.after_min == 0 => replica.slots.union(&replica.followed()),
             true => replica.slots.clone(),
             false => Source::find(&log.sources, replica.node, &replica.head(), log.report.fence, &log.report.history)
                 .map(|source| source.slots.intersection(&replica.slots).union(&source.orphans))

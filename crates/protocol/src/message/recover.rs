@@ -86,8 +86,8 @@ pub struct RecordHoldings {
     pub complete: SlotSet,
     /// What it has of other slots.
     pub remnants: Vec<Remnant>,
-    /// How many entries it has read again, to make slots complete from the start of the log.
-    pub reread: u64,
+    /// How far it has read the log again from its start, to make slots complete.
+    pub reread: Position,
     /// About how many records it has, complete or not.
     pub records: u64,
     /// The highest generation that a recovery has set out to begin. A sequencer on a new disk has forgotten it.

@@ -7,7 +7,7 @@ use crate::world::{Cut, Death};
 use crate::{Breach, Dice, World};
 use std::time::Duration;
 use tallow_admin::{Ending, Error, Exposure, RecoverOptions, RecoveryReport};
-use tallow_protocol::NodeId;
+use tallow_protocol::{Mark, NodeId};
 
 /// What the operator accepts when the loss is unknown. It is more than all the money of a run.
 const UNKNOWN_LOSS: u128 = 1 << 20;
@@ -49,6 +49,8 @@ struct Command {
     options: RecoverOptions,
     /// Whether the simulator has known, ever since it began, that all history is in reach.
     is_all_in_reach: bool,
+    /// The stores that the log did not list when it began, and that knew of commits which the log lacked.
+    outsiders: Vec<(NodeId, Mark)>,
     interruption: Option<Interruption>,
 }
 
@@ -158,6 +160,7 @@ impl Rescuer {
                 admin,
                 options,
                 is_all_in_reach: world.is_all_history_in_reach(),
+                outsiders: world.outsiders(),
                 interruption,
             });
         }
@@ -183,6 +186,14 @@ impl Rescuer {
         let is_only_outage = world.may_doubt_outage() && report.may_be_restored && report.reasons.len() == 1;
         if command.is_all_in_reach && report.loss != Exposure::Nothing && !is_only_outage {
             world.fail(Breach::FalseReport.because(format!("nothing is lost, but recover says {report:?}")));
+        }
+        let absent = &world.observer.excuses.inquiries[&command.admin].absent;
+        let overlooked =
+            command.outsiders.iter().find(|(store, mark)| !absent.contains(store) && !world.log().holds(*mark));
+        if let Some((store, mark)) = overlooked.filter(|_| report.ending == Ending::Healthy) {
+            world.fail(
+                Breach::FalseReport.because(format!("recover finds nothing wrong, but node {store} has {mark:?}")),
+            );
         }
         match report.ending {
             Ending::Possible => {}

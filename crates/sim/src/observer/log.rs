@@ -172,6 +172,12 @@ impl Log {
         self.ledger_at(self.entries.partition_point(|logged| logged.at < at) as Position).payouts.last()
     }
 
+    /// The first position at which the payout feed had got this far, or the end of the log.
+    pub(crate) fn position_of_payout(&self, number: u64) -> Position {
+        let positions: Vec<Position> = (0..self.position()).collect();
+        positions.partition_point(|at| self.ledger_at(*at).payouts.last() < number) as Position
+    }
+
     /// The log as it was at an earlier position.
     pub(super) fn up_to(&self, position: Position) -> Self {
         let mut log = Self::new(self.view_at(0).clone(), self.time_error_max);

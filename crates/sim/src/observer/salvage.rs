@@ -10,7 +10,7 @@ use crate::report::require;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_protocol::message::recover::{Holdings, Inspected};
-use tallow_protocol::{Claim, Loss, Mark, NodeId, Position, SlotSet};
+use tallow_protocol::{Claim, Loss, Mark, NodeId, Position, SlotSet, Source};
 
 /// One run of `tallow recover`, and what it could reach.
 #[derive(Default)]
@@ -85,6 +85,12 @@ impl Salvage {
     /// If it is a log of this history, the position after which it has the hash of every entry.
     pub fn hashes_after(&self, survivor: &Log) -> Option<Position> {
         self.trimmed.filter(|_| survivor.holds(self.head))
+    }
+
+    /// The slots that go to an incomplete source which had got further than this copy, and so may have more of them.
+    pub fn outdone(&self, sources: &[Source]) -> SlotSet {
+        let further = sources.iter().filter(|source| source.head > self.head);
+        further.fold(SlotSet::default(), |slots, source| slots.union(&source.orphans))
     }
 
     /// Checks the recovery that `survivor` holds at `position`. Nothing is demanded of the `excused` slots.

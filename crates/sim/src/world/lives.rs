@@ -63,7 +63,9 @@ impl World {
 
     /// Runs `tallow recover`, which cannot count on the log, and so goes by the operator's own list of members.
     pub(crate) fn administer_recovery(&mut self, options: RecoverOptions) -> NodeId {
-        let members: Vec<_> = self.ids(|_| true).iter().map(|id| self.nodes[id].member.clone()).collect();
+        let mut members: Vec<_> = self.ids(|_| true).iter().map(|id| self.nodes[id].member.clone()).collect();
+        // A real roster also has the members whose machines were never started.
+        members.extend(self.log().view().members.iter().filter(|it| !self.nodes.contains_key(&it.id)).cloned());
         let id = self.run_command(Admin::new(Recover::new(options, &members), members.clone()), members);
         self.observer.excuses.inquiries.insert(id, Inquiry::new(self.now));
         id

@@ -9,7 +9,7 @@ use crate::replica::Replica;
 use std::collections::VecDeque;
 use std::time::Duration;
 use tallow_protocol::message::feed::{ACKNOWLEDGE_BYTES, Follow, Item, KEEP_ALIVE, Span, Trimmed, Unfollow};
-use tallow_protocol::{ChainHash, Mark, NodeId, SlotSet};
+use tallow_protocol::{ChainHash, Mark, NodeId, Position, SlotSet};
 use tallow_runs::Import;
 
 /// The number of its stream.
@@ -23,7 +23,7 @@ pub(crate) struct Reread {
     /// When to ask the next sequencer, while some slots are wanted.
     due_at: Option<Duration>,
     passes: usize,
-    entries: u64,
+    furthest: Position,
 }
 
 struct Pass {
@@ -42,9 +42,9 @@ struct Pass {
 }
 
 impl Reread {
-    /// How many entries it has read since the store started.
-    pub(crate) fn entries(&self) -> u64 {
-        self.entries
+    /// How far any pass has got since slots were last wanted.
+    pub(crate) fn furthest(&self) -> Position {
+        self.furthest
     }
 
     pub(crate) fn handle_span(&mut self, from: NodeId, span: Span, cx: &mut Context) {
@@ -78,7 +78,7 @@ impl Reread {
     pub(crate) fn flush(&mut self, offered: &SlotSet, replica: &mut Replica, directory: &Directory, cx: &mut Context) {
         let wanted = replica.fillable().without(offered);
         if wanted.is_empty() {
-            (self.pass, self.due_at) = (None, None);
+            (self.pass, self.due_at, self.furthest) = (None, None, 0);
         } else if self.pass.is_none() && cx.now >= *self.due_at.get_or_insert(cx.now + PATIENCE) {
             let sequencers: Vec<NodeId> = directory.sequencers().collect();
             self.passes += 1;
@@ -91,7 +91,7 @@ impl Reread {
             if !replica.history().covers(&pass.applied) {
                 return;
             }
-            self.entries += 1;
+            self.furthest = self.furthest.max(pass.applied.position);
             if let Item::Claims(records, _) = item {
                 records.iter().for_each(|record| replica.engine.insert(record));
             }

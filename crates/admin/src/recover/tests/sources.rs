@@ -58,6 +58,8 @@ fn no_loss_is_offered_while_a_log_that_reaches_back_to_its_start_can_make_the_st
     (13..=15).for_each(|id| _ = bank.remnant(id, 8, false));
     bank.log(1, 10, 10);
     assert!(matches!(bank.plan(), Err(Blocker::Rereading(_))));
+    let stalled = Inventory { expects_replay: false, ..bank.inventory(&bank.known(&[])) }.plan().unwrap();
+    assert_eq!(stalled.exposure(), Exposure::Nothing, "a log may not know how far it is committed until it goes on");
     bank.log(1, 10, 10).after_min = 1;
     assert_eq!(bank.verdict().1, Exposure::AtMost(80));
 }

@@ -26,8 +26,12 @@ impl Nemesis {
             .add("disaster: while nodes or ranges are being changed", self.operator.is_changing_nodes().into());
         bring_back(&course.lagging, world);
         world.network.news_held_until = None;
-        if matches!(kind, LongOutage | RestoredWhole) {
-            return self.black_out(course, world);
+        match kind {
+            LongOutage | RestoredWhole => return self.black_out(course, world),
+            Newcomer => return self.part_from_voters(course, world),
+            OlderThanNodes => return self.restore_older_nodes(course, world),
+            SecondLoss => return self.begin_refill(course, world),
+            _ => {}
         }
         if matches!(kind, FlippedBit | TwoZonesBack)
             || !matches!(kind, CopiedDisk | RunningImage | ClonedProcess | LateNews | StaggeredDisks)
@@ -102,7 +106,7 @@ impl Nemesis {
         let mut stores = world.ids(|member| member.role == Role::Store);
         let choice = match course.kind {
             Disaster::LoneZone => 0,
-            Disaster::EveryDiskOld => 3,
+            Disaster::EveryDiskOld | Disaster::HotBackups => 3,
             _ => world.random.u8(..10),
         };
         match choice {
@@ -119,7 +123,13 @@ impl Nemesis {
         for id in stores {
             let Some(backup) = course.backups.get(&id) else { continue };
             world.coverage.hit("disaster: a store is rolled back too");
-            self.lose_disk(id, backup.disk.clone(), world);
+            let disk = backup.disk.copy();
+            let is_torn = course.kind == Disaster::HotBackups && remove_run(&disk, world).is_some();
+            self.lose_disk(id, disk, world);
+            if is_torn {
+                self.damaged.insert(id, Damage::Rot);
+                world.observer.saved.rot(id);
+            }
         }
     }
 
@@ -152,6 +162,14 @@ fn choose_absent(kind: Disaster, leader: NodeId, world: &mut World) -> (Vec<Node
         5 | 6 => (world.ids(|member| member.role == Role::Signer), long),
         _ => (Vec::new(), world.random.millis(500, 5000)),
     }
+}
+
+/// Most often it is the newest, which a copy in order of name misses.
+fn remove_run(disk: &SimDisk, world: &mut World) -> Option<()> {
+    let files = disk.mount();
+    let runs: Vec<_> = files.list().ok()?.into_iter().filter(|name| name.ends_with(".run")).collect();
+    let name = if world.random.percent(70) { runs.last() } else { world.random.choice(&runs) };
+    files.remove(name?).and_then(|()| files.sync_names()).ok()
 }
 
 /// Flips a bit that is not padding in the newest log file. In its last frame, that passes for a torn write.

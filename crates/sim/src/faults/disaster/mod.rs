@@ -7,6 +7,7 @@ mod blow;
 mod outage;
 mod rival;
 mod scripts;
+mod sequels;
 
 use super::strike::{cast, cut_both_ways};
 use super::{INDEFINITELY, Later, Nemesis};
@@ -69,6 +70,14 @@ pub enum Disaster {
     RivalGeneration,
     /// Every log is lost, and every replica of one range gets its backup back, so that spends lose some of their records.
     ShortRange,
+    /// A new sequencer has no vote yet, and is cut off with one voter and the operator.
+    Newcomer,
+    /// Nodes are replaced, and then all the others get backups from before that.
+    OlderThanNodes,
+    /// Every log is lost, and then the disks from which the recovery has the other stores refill.
+    SecondLoss,
+    /// Every store gets a copy that was made while it ran, and that lacks a run.
+    HotBackups,
 }
 
 impl Disaster {
@@ -87,6 +96,8 @@ pub(super) struct Course {
     began_at: Duration,
     /// How many recoveries came before the latest blow.
     recoveries_before: usize,
+    /// The number of the generation that the first blow ended.
+    generation_before: u32,
     lagging: Vec<NodeId>,
     absent: Vec<NodeId>,
     twin: Option<NodeId>,
@@ -104,6 +115,11 @@ pub(super) enum Act {
     /// One sequencer gets its backup ahead of the rest.
     GoBack(NodeId),
     Blow,
+    /// Waits until this time for the operator to get to the right point.
+    Watch(Duration),
+    /// The operator runs `tallow recover`, although the bank may seem well.
+    Inquire,
+    LoseSource,
     /// The power returns after a long outage.
     Dawn,
     /// Waits until this time for a recovery, and then undoes it in two zones.
@@ -146,6 +162,9 @@ impl Nemesis {
                 self.lose_disk(id, disk, world);
             }
             (Act::Blow, Some(_)) => self.blow(world),
+            (Act::Watch(deadline), Some(_)) => self.watch(deadline, world),
+            (Act::Inquire, Some(_)) => self.rescuer.act_on_a_whim(world),
+            (Act::LoseSource, Some(_)) => self.lose_source(world),
             (Act::Dawn, Some(_)) => self.dawn(world),
             (Act::Relapse(deadline), Some(_)) => self.relapse(deadline, world),
             (Act::Ripen, Some(course)) => {
@@ -183,6 +202,7 @@ impl Nemesis {
             Disaster::OverwrittenTail => self.overwrite_tail(cast, holders, world),
             Disaster::LateNews => self.delay_news(cast, holders, world),
             Disaster::StaggeredDisks => self.stagger(cast, holders, world),
+            Disaster::Newcomer | Disaster::OlderThanNodes => self.prepare_change(kind, holders, world),
             _ => self.prepare(world.now(), holders, world),
         }
         if world.random.percent(30) {
@@ -197,6 +217,7 @@ impl Nemesis {
             spends_before,
             began_at: world.now(),
             recoveries_before: 0,
+            generation_before: 0,
             lagging,
             absent,
             twin,

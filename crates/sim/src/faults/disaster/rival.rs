@@ -1,5 +1,6 @@
 //! Two zones go back to before a recovery while the third is away, so that the next recovery makes a rival generation.
 
+use super::sequels::wipe_signer;
 use super::{Act, keep_away, zone_of};
 use crate::faults::{Later, Nemesis};
 use crate::world::Death;
@@ -36,10 +37,7 @@ impl Nemesis {
             world.end(id, Death::PowerLoss);
             match (world.nodes[&id].member.role, backups.get(&id)) {
                 (Role::Gateway, _) => {}
-                (Role::Signer, _) => {
-                    world.node(id).disk = world.empty_disk();
-                    world.observer.memories.wipe(id);
-                }
+                (Role::Signer, _) => wipe_signer(id, world),
                 (_, Some(backup)) => self.lose_disk(id, backup.disk.clone(), world),
                 (_, None) => self.lose_disk(id, world.empty_disk(), world),
             }
