@@ -8,6 +8,8 @@
 - **Fix.** A source now cuts out only the parts that cannot be read. And a store with gaps that no peer can fill opens a second stream from position
   zero, for those slots alone. Adding a record twice changes nothing, so it keeps what it has and goes on serving the rest. The bank mends itself
   with no operator, and `recover` waits for that and offers no loss.
+- **What that broke.** The simulator's hot backups (seed 7049 at the time) lost a deposit's item and kept its output, which is in another run. The deposit
+  could then never be listed again. So the feed's outputs are cut wherever its items are.
 - **What we did not do.** Refuse, and tell the operator to empty a store: that throws away the sound runs on the strength of a log that may then be trimmed.
   Rewind the store to position zero: a store that got its slots in a move cannot replay them.
 - **The same mistake elsewhere.** A start deleted every run that the manifest does not list, though in a copy of a running store that can be the merge of

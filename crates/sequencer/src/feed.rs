@@ -319,8 +319,8 @@ impl Stream {
     ) {
         let (stream, attempt, incarnation) = (self.number, self.attempt, group.stamp().incarnation);
         let (keep, orphans) = source.map(|it| (it.slots.clone(), it.orphans.clone())).unwrap_or_default();
-        let summary = Box::new(summary);
-        cx.reply(self.store, Trimmed { stream, attempt, incarnation, after_min, summary, keep, orphans });
+        let (summary, is_whole) = (Box::new(summary), group.log().unbroken_after() == 0);
+        cx.reply(self.store, Trimmed { stream, attempt, incarnation, after_min, summary, keep, orphans, is_whole });
         self.is_closed = true;
     }
 }

@@ -235,7 +235,7 @@ impl Store {
 
     /// Skips ahead if the log no longer leads on from the store. Returns the slots that it would need copies of.
     ///
-    /// Skipping gives up the slots' completeness. So the store skips only once it has seen that peers can make up for
+    /// Skipping gives up the slots' completeness. So the store skips only once it has seen that peers or the log can make up for
     /// them, or a recovery has named it as a source. Until then its old copy may be the best that there is.
     fn skip_if_stranded(&mut self, cx: &mut Context) -> SlotSet {
         let Some(trimmed) = self.feed.stranded(&self.replica, cx.now) else { return SlotSet::default() };
@@ -244,7 +244,7 @@ impl Store {
         let is_same_generation = to.generation() == self.replica.generation();
         let held = self.peers.held_at(to.generation(), if is_same_generation { trimmed.after_min } else { 0 });
         let has_records = !is_same_generation || self.position() > 0;
-        if has_records && keep.is_empty() && !needed.without(&held).is_empty() {
+        if has_records && keep.is_empty() && !trimmed.is_whole && !needed.without(&held).is_empty() {
             return needed;
         }
         let from = self.position();

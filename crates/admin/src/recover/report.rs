@@ -69,6 +69,14 @@ impl fmt::Display for RivalHistory {
     }
 }
 
+/// The way out for an operator who has planned nodes that cannot be started.
+pub(super) fn describe_unlisted(names: &[String]) -> String {
+    match names {
+        [] => String::new(),
+        _ => format!(". Only bank.toml names {}; take out any that `tallow apply` has never added", names.join(", ")),
+    }
+}
+
 /// What `tallow recover` found and did.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct RecoveryReport {
@@ -96,6 +104,8 @@ pub struct RecoveryReport {
     pub changes_kept: Vec<String>,
     /// The nodes that did not answer.
     pub silent: Vec<String>,
+    /// Those of them that only `bank.toml` names.
+    pub unlisted: Vec<String>,
     /// The stores that must copy records from their peers.
     pub refilling: Vec<String>,
     /// After an unknown loss, the number after which payouts go on.
@@ -126,6 +136,7 @@ impl RecoveryReport {
             may_be_restored: false,
             changes_kept: Vec::new(),
             silent: Vec::new(),
+            unlisted: Vec::new(),
             refilling: Vec::new(),
             last_payout: None,
             lost_payouts: Vec::new(),
@@ -151,6 +162,7 @@ impl fmt::Display for RecoveryReport {
             may_be_restored,
             changes_kept,
             silent,
+            unlisted,
             refilling,
             last_payout,
             lost_payouts,
@@ -173,7 +185,7 @@ impl fmt::Display for RecoveryReport {
             writeln!(f, "It lacks these changes, which a recovery keeps: {}.", changes_kept.join("; "))?;
         }
         if !silent.is_empty() {
-            writeln!(f, "Not answering: {}.", silent.join(", "))?;
+            writeln!(f, "Not answering: {}{}.", silent.join(", "), describe_unlisted(unlisted))?;
         }
         if !refilling.is_empty() {
             writeln!(

@@ -25,6 +25,8 @@ pub(super) struct Replica<'a> {
     pub descends: bool,
     /// Whether only the loss that an interrupted run wrote down would make it drop its records.
     is_reprieved: bool,
+    /// Whether the outline shows that it is on another.
+    has_left: bool,
     pub position: Position,
     pub books: Option<&'a Books>,
 }
@@ -42,6 +44,7 @@ impl<'a> Inventory<'a> {
         let head = held.summary.history.head();
         let descends = !is_forked && tip.history.descends_from(&head, losses);
         let is_reprieved = descends && !tip.history.descends_from(&head, &tip.ledger.losses);
+        let has_left = !is_forked && !tip.history.covers(&head);
         let feeds = |log: &&LogHoldings| self.expects_replay && descends && head.position >= log.after_min;
         let ends = self.logs().map(|(_, log)| log).filter(feeds).filter_map(|log| Some((log.report.committed?, log)));
         let end = ends.filter(|(end, _)| *end > head && tip.history.covers(end)).max_by_key(|(end, _)| *end);
@@ -50,7 +53,7 @@ impl<'a> Inventory<'a> {
             None if head == tip.history.head() => (head.position, Some(&tip.ledger.totals)),
             None => (head.position, held.has_books.then_some(&held.summary.ledger.totals)),
         };
-        Replica { node, held, slots: held.complete.clone(), descends, is_reprieved, position, books }
+        Replica { node, held, slots: held.complete.clone(), descends, is_reprieved, has_left, position, books }
     }
 
     /// Whether a store can be counted on to read some of these slots from the start of a log.
@@ -200,11 +203,13 @@ pub(super) fn adopt<'r, 'a>(
 }
 
 /// Whether some replica of each slot can be complete at the end of this log, and none that is fuller would be dropped.
-pub(super) fn reaches_every_slot(log: &LogHoldings, replicas: &[Replica], fullest: &Shares) -> bool {
+pub(super) fn reaches_every_slot(log: &LogHoldings, view: &View, replicas: &[Replica], fullest: &Shares) -> bool {
     let reached =
         |replica: &Replica| match replica.descends && !replica.is_reprieved && replica.position >= log.after_min {
             true if log.after_min == 0 => replica.slots.union(&replica.followed()),
             true => replica.slots.clone(),
+            // It has left this history, so it will set its records aside and read the log from its start.
+            false if log.after_min == 0 && replica.has_left => view.placement.owned_by(replica.node),
             false => Source::find(&log.sources, replica.node, &replica.head(), log.report.fence, &log.report.history)
                 .map(|source| source.slots.intersection(&replica.slots).union(&source.orphans))
                 .unwrap_or_default(),

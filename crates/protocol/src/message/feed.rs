@@ -137,6 +137,8 @@ pub struct Trimmed {
     pub keep: SlotSet,
     /// Those of them that are its [orphans](crate::Source::orphans).
     pub orphans: SlotSet,
+    /// Whether the log reaches back to its start, so that the store can read all of its records from there.
+    pub is_whole: bool,
 }
 
 /// Lets the log be trimmed. A store sends it to every sequencer, about once a second.

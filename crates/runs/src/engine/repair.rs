@@ -11,7 +11,7 @@ use crate::rows::Place;
 use crate::slots::Stretch;
 use crate::{Damage, Import};
 use std::sync::Arc;
-use tallow_protocol::{EpochState, SlotSet, Slots};
+use tallow_protocol::{EpochState, Shelf, SlotSet, Slots};
 
 impl Engine {
     /// The slots in which damage has been found, and for which no import has been adopted since.
@@ -28,6 +28,15 @@ impl Engine {
         let damaged =
             self.damage.iter().filter_map(|damage| Some(rows(&self.shelves.run(damage.run)?.run, damage.slots)));
         (damaged.sum::<f64>() / all).min(1.0)
+    }
+
+    /// Counts the runs of one shelf as damaged wherever another's are within these slots.
+    pub fn spread_damage(&mut self, from: Shelf, to: Shelf, within: Slots) {
+        let is_from = |damage: &&Damage| self.shelves.parts_of(damage.run).any(|part| part.shelf() == Some(from));
+        let damaged = self.damage.iter().filter(is_from).filter_map(|damage| damage.slots.overlap(within));
+        let runs = || self.shelves.parts_in(Place::Shelf(to)).iter().map(|part| part.run.id());
+        let spread: Vec<_> = damaged.flat_map(|slots| runs().map(move |run| Damage { run, slots })).collect();
+        spread.into_iter().for_each(|damage| self.report_damage(damage));
     }
 
     /// Takes note of damage that a [`Snapshot`](crate::Snapshot) met. Look-ups and tasks report their own.

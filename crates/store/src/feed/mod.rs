@@ -298,7 +298,8 @@ mod tests {
         history.push(Some(term(2)), [2; 16]);
         let summary = Box::new(Summary { history, ledger: Ledger::new(config.genesis) });
         let (incarnation, keep, orphans) = Default::default();
-        let trimmed = Trimmed { stream: 0, attempt: 1, incarnation, after_min: 1, summary, keep, orphans };
+        let trimmed =
+            Trimmed { stream: 0, attempt: 1, incarnation, after_min: 1, summary, keep, orphans, is_whole: false };
         let mut feed = Feed { stream: Some(Stream::new(NodeId(1), 1, &replica, cx.now)), ..Feed::default() };
         feed.handle_trimmed(NodeId(1), trimmed, cx.now);
 

@@ -175,7 +175,8 @@ impl Log {
             let (summary, incarnation) = (Box::new(Summary { history, ledger }), Default::default());
             let orphans = if self.orphaned == Some(store) { slots.clone() } else { Default::default() };
             let keep = orphans.clone();
-            let trimmed = Trimmed { stream, attempt, incarnation, after_min: *trimmed, summary, keep, orphans };
+            let trimmed =
+                Trimmed { stream, attempt, incarnation, after_min: *trimmed, summary, keep, orphans, is_whole: false };
             self.sequencer(id.0).streams.remove(&key);
             return trimmed.into();
         }

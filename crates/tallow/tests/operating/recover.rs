@@ -1,6 +1,7 @@
 //! `tallow recover` on a healthy bank, from an `admin/` that is damaged or out of date.
 
 use crate::bank::{Bank, Paid, copy_folder, fail, tallow, until};
+use crate::changes::{EVERY_ROLE, machine, without_machine};
 use crate::rig::Rig;
 use std::fs;
 use tempfile::TempDir;
@@ -58,4 +59,42 @@ fn a_spend_that_only_the_treasurys_mark_remembers_is_not_called_safe() {
         assert!(!said.contains("Nothing is lost"), "{said}");
         said.contains("was committed, and no node holds it")
     });
+}
+
+/// rescue-2
+#[test]
+fn a_refusal_says_which_nodes_only_the_plan_names() {
+    let mut rig = Rig::new(&[]);
+    rig.erase("all");
+    rig.start("a-sequencer");
+    rig.edit_plan(|plan| without_machine(&plan, "b") + &machine("b2", "b", EVERY_ROLE));
+    until("a refusal", || {
+        String::from_utf8_lossy(&tallow(rig.dir(), &["recover"]).stderr).contains("Only bank.toml names b2-sequencer;")
+    });
+}
+
+/// rescue-3
+#[test]
+fn stores_that_idled_on_a_fork_read_the_spends_from_the_only_log_that_has_them() {
+    let mut rig = Rig::new(&[]);
+    let coins = rig.issue(1);
+    let old = rig.back_up("all");
+    let paid = Paid::new(&rig.client(), coins);
+    rig.await_health();
+    let new = rig.back_up("c-sequencer");
+    rig.restore(&old);
+    ["admin", "treasury"].iter().for_each(|part| fs::remove_file(rig.dir().join(part).join("seen.json")).unwrap());
+    until("the restored bank", || {
+        tallow(rig.dir(), &["status"]).status.success()
+            || tallow(rig.dir(), &["recover", "--disks-are-current"]).status.success()
+    });
+    rig.await_health();
+    rig.restore(&new);
+    until("the verdict", || {
+        String::from_utf8_lossy(&tallow(rig.dir(), &["recover", "--dry-run"]).stdout)
+            .contains("to keep is on c-sequencer")
+    });
+    rig.run(&["recover", "--accept-loss=0"]);
+    rig.await_health();
+    paid.still_stands(&rig.gateways());
 }

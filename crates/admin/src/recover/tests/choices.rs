@@ -213,3 +213,17 @@ fn a_payout_number_that_the_surviving_books_have_used_again_is_named_as_perhaps_
         assert_eq!(lost_payouts(term, position), "any with a number from 1 to 3");
     }
 }
+
+/// rescue-3
+#[test]
+fn a_fork_that_only_a_log_holds_is_kept_if_stores_can_read_it_from_its_start_and_is_otherwise_named_as_lost() {
+    let (mut bank, mut idle) = (Bank::new(20, 10), summary(1, 20, 10));
+    idle.history.push(Some(Term { number: 2, nonce: 7, ..Term::default() }), [7; 16]);
+    (1..=2).for_each(|id| bank.log_on(id, idle.clone()));
+    (10..=15).for_each(|id| bank.store_on(id, idle.clone()));
+    bank.log(3, 20, 20);
+    assert_eq!(bank.verdict(), (20, Exposure::Unknown, vec![]));
+    bank.log(3, 20, 20).after_min = 5;
+    let plan = bank.plan().unwrap();
+    assert_eq!((plan.parent.history.head().position, plan.forks.values().next().unwrap().position), (11, 20));
+}

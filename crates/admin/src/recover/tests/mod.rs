@@ -366,7 +366,7 @@ fn an_interrupted_run_is_not_taken_up_again_once_a_copy_goes_further() {
 #[test]
 fn records_may_exceed_the_books_in_every_epoch_that_a_source_on_a_fork_has_opened() {
     let mut bank = Bank::new(20, 10);
-    (1..=3).for_each(|id| _ = bank.log(id, 10, 10));
+    (1..=3).for_each(|id| bank.log(id, 10, 10).after_min = 1);
     let mut fork = summary(2, 20, 9);
     let later = fork.ledger.view.active_epoch().ends_at;
     fork.ledger.apply_command(9, &Command::Time(later));
