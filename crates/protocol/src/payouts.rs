@@ -11,7 +11,7 @@ use tallow_cashu::treasury::{MeltQuote, PAGE_ITEMS_MAX, Payout, PayoutPage};
 pub enum PayoutStep {
     /// Adds one.
     Owe(MeltQuote),
-    /// Forgets those up to this number.
+    /// Those up to this number are owed no more.
     Acknowledge(u64),
 }
 
@@ -26,8 +26,8 @@ pub struct FeedGap {
     pub last: u64,
     /// The same for deposits. Format version 2 passed over a fixed count of them instead.
     pub last_deposit: u64,
-    /// The payouts that awaited acknowledgement. Lost history may have led the core system past their numbers without
-    /// showing them to it, and only its own records can tell. So they are kept for it, whatever it acknowledges.
+    /// The payouts that were not [settled](Payouts::settled). Lost history may have led the core system past their numbers
+    /// without showing them to it, and only its own records can tell. So they are kept for it, whatever it acknowledges.
     pub doubtful: Vec<(u64, MeltQuote)>,
 }
 
@@ -80,10 +80,9 @@ impl Ledger {
         self.losses.iter().flat_map(|loss| &loss.feed_gap.doubtful)
     }
 
-    /// The payouts that an unknown loss would add to those.
-    pub fn newly_doubtful_payouts(&self) -> Vec<(u64, MeltQuote)> {
-        let last = self.last_doubtful_payout();
-        self.payouts.owed.iter().filter(|(number, _)| *number > last).cloned().collect()
+    /// The payouts that an unknown loss would add to those, if the lost history surely had the same up to `shared`.
+    pub fn newly_doubtful_payouts(&self, shared: u64) -> Vec<(u64, MeltQuote)> {
+        self.payouts.after(self.last_doubtful_payout().max(shared.min(self.payouts.acknowledged))).cloned().collect()
     }
 
     fn last_doubtful_payout(&self) -> u64 {
@@ -118,7 +117,8 @@ pub struct Payouts {
     pub(crate) acknowledged: u64,
     /// The highest number given out or passed over.
     pub(crate) last: u64,
-    pub(crate) owed: VecDeque<(u64, MeltQuote)>,
+    /// Those that are not [settled](Self::settled), in order of number.
+    pub(crate) kept: VecDeque<(u64, MeltQuote)>,
     pub(crate) total: u128,
 }
 
@@ -131,14 +131,22 @@ impl Payouts {
         self.acknowledged
     }
 
+    /// The last that the core system has surely read in this history.
+    ///
+    /// An acknowledgement names only a number, so one that is sent again after a restore can take payouts that its sender never
+    /// saw. The core system shows its mark before it acts on another page, so only the latest can be such a one.
+    pub fn settled(&self) -> u64 {
+        self.kept.front().map_or(self.acknowledged, |(number, _)| self.acknowledged.min(number - 1))
+    }
+
     /// How many await acknowledgement.
     pub fn owed_count(&self) -> usize {
-        self.owed.len()
+        self.after(self.acknowledged).len()
     }
 
     /// The value of those that await acknowledgement.
     pub fn owed_value(&self) -> u128 {
-        self.owed.iter().map(|(_, quote)| u128::from(quote.amount)).sum()
+        self.after(self.acknowledged).map(|(_, quote)| u128::from(quote.amount)).sum()
     }
 
     /// The value of every payout so far.
@@ -151,8 +159,12 @@ impl Payouts {
         self.last
     }
 
+    fn after(&self, after: u64) -> impl ExactSizeIterator<Item = &(u64, MeltQuote)> {
+        self.kept.range(self.kept.partition_point(|(number, _)| *number <= after)..)
+    }
+
     fn page(&self, after: u64) -> PayoutPage {
-        let payouts = list(self.owed.iter().filter(|(number, _)| *number > after));
+        let payouts = list(self.after(after.max(self.acknowledged)));
         PayoutPage { payouts, acknowledged: self.acknowledged, last: self.last }
     }
 
@@ -161,12 +173,13 @@ impl Payouts {
             PayoutStep::Owe(quote) => {
                 self.total += u128::from(quote.amount);
                 self.last += 1;
-                self.owed.push_back((self.last, quote.clone()));
+                self.kept.push_back((self.last, quote.clone()));
             }
-            PayoutStep::Acknowledge(through) => {
-                self.acknowledged = self.acknowledged.max(self.last.min(*through));
-                while self.owed.pop_front_if(|(number, _)| *number <= *through).is_some() {}
+            PayoutStep::Acknowledge(through) if self.last.min(*through) > self.acknowledged => {
+                while self.kept.pop_front_if(|(number, _)| *number <= self.acknowledged).is_some() {}
+                self.acknowledged = self.last.min(*through);
             }
+            PayoutStep::Acknowledge(_) => {}
         }
     }
 }
@@ -204,5 +217,18 @@ mod tests {
             assert_eq!(seen(&payouts, 0), [(3, 30)]);
         }
         assert_eq!((payouts.page(3).last, payouts.owed_value(), payouts.total_value()), (3, 30, 60));
+    }
+
+    /// treasury-18
+    #[test]
+    fn the_payouts_of_the_latest_acknowledgement_are_doubtful_unless_the_lost_history_shares_them() {
+        let mut ledger = Ledger::new(crate::fixture::view(1));
+        (1..=4).for_each(|amount| ledger.payouts.apply(&PayoutStep::Owe(quote(amount))));
+        for through in [1, 3, 3, 2] {
+            ledger.payouts.apply(&PayoutStep::Acknowledge(through));
+        }
+        let doubtful = |shared| Vec::from_iter(ledger.newly_doubtful_payouts(shared).iter().map(|it| it.0));
+        assert_eq!((ledger.payouts.settled(), ledger.payouts.owed_count()), (1, 1));
+        assert_eq!([0, 1, 4].map(doubtful), [vec![2, 3, 4], vec![2, 3, 4], vec![4]]);
     }
 }

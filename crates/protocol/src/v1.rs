@@ -61,6 +61,6 @@ struct Payouts {
 impl From<Payouts> for crate::Payouts {
     fn from(Payouts { acknowledged, owed, total }: Payouts) -> Self {
         let last = acknowledged.saturating_add(owed.len() as u64);
-        Self { acknowledged, last, owed: (acknowledged..last).map(|before| before + 1).zip(owed).collect(), total }
+        Self { acknowledged, last, kept: (acknowledged..last).map(|before| before + 1).zip(owed).collect(), total }
     }
 }

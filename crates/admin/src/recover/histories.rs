@@ -68,8 +68,8 @@ impl Candidate<'_> {
     /// The last payout that it surely shares with the history of a commit that it lacks.
     pub fn last_shared_payout(&self, lost: &Mark) -> u64 {
         let (head, payouts) = (self.history.head(), &self.ledger.payouts);
-        // Otherwise it may have run on from a restore. The core system's mark would have stopped it before any acknowledgement.
-        if lost.term == head.term && lost.position > head.position { payouts.last() } else { payouts.acknowledged() }
+        // Otherwise it may have run on from a restore.
+        if lost.term == head.term && lost.position > head.position { payouts.last() } else { payouts.settled() }
     }
 
     /// The hash of a store's last entry can show which version it holds of a term that was written twice.

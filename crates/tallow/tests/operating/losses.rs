@@ -183,13 +183,17 @@ fn a_loss_that_no_recovery_noticed_is_accepted_once_it_shows_as_an_overdraft() {
 #[test]
 fn every_report_names_the_lost_payouts_and_says_that_the_amount_does_not_cover_them() {
     let jump = "Lost payouts: any with a number from 2 to ";
-    for (flags, named) in [(&["--last-payout=3"][..], "Lost payouts: numbers 2 to 3."), (&[], jump)] {
+    let given = &["--last-payout=3"][..];
+    // The last acknowledgement may have been meant for another history, so its payout is doubtful and its number may be lost.
+    for (kept, flags, named) in [(0, given, "Lost payouts: numbers 1 to 3."), (2, given, jump), (2, &[], jump)] {
         let bank = Bank::start(&["--no-restart"]);
         let coins = [(); 3].map(|()| bank.issue(100));
-        melt(&bank, &coins[0]);
-        bank.run(&["treasury", "acknowledge", "1"]);
+        for number in 1..=kept {
+            melt(&bank, &coins[number - 1]);
+            bank.run(&["treasury", "acknowledge", &number.to_string()]);
+        }
         let mut victims = Victims::back_up(&bank, has_disk);
-        coins[1..].iter().for_each(|coins| melt(&bank, coins));
+        coins[kept..].iter().for_each(|coins| melt(&bank, coins));
         roll_back(&bank, &mut victims);
 
         let micros = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() * 1_000_000;
@@ -202,7 +206,8 @@ fn every_report_names_the_lost_payouts_and_says_that_the_amount_does_not_cover_t
         }
         let last = money(&bank)["lost_payouts"][0]["last"].as_u64().unwrap();
         assert!(if flags.is_empty() { began..=micros() } else { 3..=3 }.contains(&last), "{last}");
-        let lost = json!([{ "first": 2, "last": last, "is_exact": !flags.is_empty() }]);
+        let lost = json!([{ "first": kept.max(1), "last": last, "is_exact": kept == 0 }]);
+        assert_eq!(money(&bank)["doubtful_payouts"], kept.min(1));
         assert_eq!([&money(&bank)["lost_payouts"], &bank.status()["lost_payouts"]], [&lost; 2]);
     }
 }

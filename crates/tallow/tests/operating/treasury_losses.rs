@@ -91,9 +91,8 @@ fn a_cancelled_deposit_stays_so_while_the_reports_are_sent_again() {
     assert_eq!(try_mint(&rig, &wrong), Err(20002), "a cancelled deposit was minted");
 }
 
+/// treasury-18
 #[test]
-#[ignore = "known bug: treasury-18"]
-#[should_panic(expected = "a payout that nobody has read is in no list")]
 fn an_acknowledgement_that_is_sent_again_after_a_restore_takes_no_other_payout() {
     let mut rig = Rig::new(&[]);
     let ([alices, bobs], backup) = ([64, 32].map(|amount| rig.issue(amount)), rig.back_up("all"));
