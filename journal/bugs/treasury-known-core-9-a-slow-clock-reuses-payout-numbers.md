@@ -4,8 +4,15 @@
 
 **How it showed.** Alice's payout and Bob's were both number 1000000001, so Bob was never paid.
 
-**Cause.** A clock that is behind the log gives the same fixed jump each time.
+**Cause.** A clock that was behind the log counted as useless, and gave the same fixed jump each time.
 
-**It is open.** No fix has been tried. `recover` could use the sequencers' clocks, and ask for `--last-payout` if those are behind too.
+**Fix.** The jump needs a clock that moves on, not one that is right. A slow one is now used as it is. If its reading is not past the last number, or is
+absurd, the jump is the fixed one plus 1,000,000 for each second from log time to that reading, modulo 194 days.
 
-**Test.** `two_restores_of_one_backup_under_a_slow_clock_use_no_payout_number_twice`, which is expected to fail.
+Asking the sequencers' clocks was the first idea. It fails in the same way when they are slow too.
+
+**Cost.** None in ordinary use. A clock that is set *back* between two restores of one backup still gives lower numbers the second time. They differ from
+the first's, and a reader that is past the feed's end is told to stop. `--last-payout` needs no clock.
+
+**Tests.** `two_restores_of_one_backup_under_a_slow_clock_use_no_payout_number_twice`, which failed before, and
+`two_restores_under_a_wrong_clock_share_no_number`, which replaces a test that asserted the fixed jump.

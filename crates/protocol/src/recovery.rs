@@ -137,8 +137,8 @@ pub struct Loss {
 }
 
 impl Loss {
-    /// About how far a feed's numbers jump after an unknown loss if the clock is no help, as they always did in format
-    /// version 2.
+    /// How far a feed's numbers jumped after an unknown loss in format version 2. They still jump about as far at least, if
+    /// the clock is no help.
     pub const NUMBERS_SKIPPED: u64 = 1_000_000_000;
     /// No feed grows this fast. Every jump ends at a multiple of it.
     pub const NUMBERS_PER_SECOND: u64 = 1_000_000;
@@ -146,12 +146,16 @@ impl Loss {
     /// The number after which a feed goes on after an unknown loss, if the books have reached `last` at log time `then`.
     ///
     /// The history that is lost may have had such a jump of its own, as when one backup is restored twice. Nothing of it
-    /// is left to count from, so the numbers follow the operator's clock, unless that is plainly wrong.
+    /// is left to count from, so the numbers follow the operator's clock. Even a wrong one moves on between two
+    /// recoveries, so if its reading will not do as a number, it still sets the length of the jump.
     pub fn jump(last: u64, then: Timestamp, now: Timestamp) -> u64 {
+        // Readers hold numbers in doubles, so either jump must leave room below 2^53.
         let by_clock = now.saturating_mul(Self::NUMBERS_PER_SECOND);
-        // Readers hold numbers in doubles, so the jump must leave room below 2^53.
-        let is_plausible = now >= then && (last + 1..1 << 52).contains(&by_clock);
-        if is_plausible { by_clock } else { (last + Self::NUMBERS_SKIPPED / 2).next_multiple_of(Self::NUMBERS_SKIPPED) }
+        if now >= then / 2 && (last + 1..1 << 52).contains(&by_clock) {
+            return by_clock;
+        }
+        let least = (last + Self::NUMBERS_SKIPPED / 2).next_multiple_of(Self::NUMBERS_SKIPPED);
+        least + now.wrapping_sub(then) % (1 << 24) * Self::NUMBERS_PER_SECOND
     }
 }
 
@@ -205,10 +209,16 @@ mod tests {
         assert!(!keeps(&later, Generation::default()));
     }
 
+    /// treasury-known-core-9
     #[test]
-    fn a_clock_that_is_plainly_wrong_costs_a_fixed_jump() {
-        assert_eq!([0, START - 1, u64::MAX].map(|now| Loss::jump(7, START, now)), [1_000_000_000; 3]);
+    fn two_restores_under_a_wrong_clock_share_no_number() {
         let ahead = Loss::jump(7, START, START + 5000);
-        assert!(Loss::jump(ahead + 1, START, START + 10) > ahead + 500_000_000);
+        for last in [7, ahead + 1] {
+            for now in [0, START - 3600, START + 10, 1 << 40, u64::MAX - 1] {
+                let [first, second] = [now, now + 1].map(|now| Loss::jump(last, START, now));
+                assert!(first > last + 500_000_000 && second < 1 << 52, "{last} at {now}");
+                assert!(second >= first + Loss::NUMBERS_PER_SECOND, "{last} at {now}");
+            }
+        }
     }
 }

@@ -233,9 +233,8 @@ fn deposits_that_survive_on_a_store_of_a_fork_are_listed() {
     assert_eq!(payments.count(), 10, "the feed lacks deposits that got a 200");
 }
 
+/// treasury-known-core-9
 #[test]
-#[ignore = "known bug: treasury-known-core-9"]
-#[should_panic(expected = "a payout's number was used twice")]
 fn two_restores_of_one_backup_under_a_slow_clock_use_no_payout_number_twice() {
     let (mut rig, tools) = (Rig::new(&[]), TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
     let (coins, backup, clock) = (rig.issue(1), rig.back_up("all"), WrongClocks::build(tools.path()).unwrap());
