@@ -315,6 +315,7 @@ paths:
               properties:
                 request: { type: string, description: The request as it was reported. }
                 expiry: { type: integer, minimum: 0, description: "Seconds since 1970, judged by log time." }
+                again: { type: boolean, description: "It was cancelled before, so record that even if a recovery has lost the deposit." }
                 signature: { $ref: "#/components/schemas/Schnorr" }
       responses:
         "200": { $ref: "#/components/responses/Recorded" }

@@ -218,6 +218,19 @@ mod tests {
         assert_eq!(ledger.check(&revive), Err(Objection::Epoch(CANCELLED)));
     }
 
+    /// treasury-13
+    #[test]
+    fn a_deposit_that_is_recorded_as_cancelled_needs_no_balance() {
+        let mut ledger = Ledger::new(fixture::view(1));
+        let both = |booked| {
+            let money = [write(Kind::Note, BOOKS, 1, booked), write(Kind::Output, BOOKS, 1, booked)];
+            claim([money, [write(Kind::Coin, BOOKS, 2, 8), write(Kind::Output, CANCELLED, 2, 8)]].concat())
+        };
+        assert_eq!([4, 8].map(|booked| ledger.check(&both(booked))), [Err(Objection::Overdraft(BOOKS)), Ok(())]);
+        ledger.apply_claim(&both(8));
+        assert_eq!((ledger.deposits_cancelled(), ledger.deposits_owed(), ledger.overdraft()), (8, 0, 0));
+    }
+
     #[test]
     fn a_unit_of_the_feed_cannot_be_turned_into_money() {
         let ledger = Ledger::new(fixture::view(1));

@@ -170,7 +170,10 @@ impl Ledger {
             return Err(Objection::RepeatedKey);
         }
         surplus(claim).ok_or(Objection::CreatesValue)?;
-        let excess = |&(epoch, amount): &(EpochNumber, u128)| amount.saturating_sub(self.spendable(epoch));
+        // A deposit that is recorded as cancelled spends only what it brings itself.
+        let brought = |epoch| if epoch == BOOKS && claim.payout.is_none() { booked(claim) } else { 0 };
+        let excess =
+            |&(epoch, amount): &(EpochNumber, u128)| amount.saturating_sub(self.spendable(epoch) + brought(epoch));
         if let Some(&(epoch, _)) = spent.iter().find(|spent| excess(spent) > 0)
             && self.overdraft() + spent.iter().map(excess).sum::<u128>() > self.losses_accepted()
         {
@@ -184,8 +187,7 @@ impl Ledger {
 
     /// A payout must be paid for by what its claim issues into the books.
     fn check_payout(&self, claim: &Claim, amount: u64) -> Result<(), Objection> {
-        let paid = claim.writes.iter().filter(|write| (write.epoch, write.kind) == (BOOKS, Kind::Output));
-        if paid.map(|write| u128::from(write.denomination.amount())).sum::<u128>() != u128::from(amount) {
+        if booked(claim) != u128::from(amount) {
             return Err(Objection::CreatesValue);
         }
         if self.payouts.owed_count() >= Payouts::OWED_MAX {
@@ -267,6 +269,12 @@ impl Ledger {
             Entry::Command(command) => self.apply_command(position, command),
         }
     }
+}
+
+/// What a claim issues into the books.
+fn booked(claim: &Claim) -> u128 {
+    let outputs = claim.writes.iter().filter(|write| (write.epoch, write.kind) == (BOOKS, Kind::Output));
+    outputs.map(|write| u128::from(write.denomination.amount())).sum()
 }
 
 fn repeats_key(writes: &[Write]) -> bool {

@@ -5,12 +5,13 @@ use crate::treasury_mark::Treasury;
 use anyhow::{Result, bail, ensure};
 use clap::Subcommand;
 use serde::Serialize;
+use std::path::PathBuf;
 use std::process::ExitCode;
 use tallow_cashu::Code;
 use tallow_cashu::treasury::{DepositRequest, Gap};
-use tallow_setup::BankFolder;
+use tallow_setup::{BankFolder, write_atomically};
 use tallow_wallet::cli::{EXIT_NOT_KNOWN_YET, EXIT_REFUSED};
-use tallow_wallet::{Failure, Refused};
+use tallow_wallet::{Failure, Outcome, Refused};
 
 /// The payment has funded another request, so its money must not be given back.
 const EXIT_PAYMENT_REUSED: u8 = 5;
@@ -40,6 +41,9 @@ pub enum Order {
         /// The request, as it was reported
         #[arg(allow_hyphen_values = true)]
         request: DepositRequest,
+        /// It was cancelled before, so record that even if the bank has lost the deposit; implied if this folder cancelled it
+        #[arg(long)]
+        again: bool,
     },
     /// Print the deposits that the bank has recorded, one JSON object a line
     Deposits {
@@ -71,7 +75,7 @@ pub enum Order {
 
 /// A core system returns a payment that is refused and repeats one that is in doubt, so each has its own exit status.
 pub fn run(folder: &BankFolder, order: Order) -> Result<ExitCode> {
-    let done = Treasury::open(folder).and_then(|treasury| carry_out(&treasury, &order));
+    let done = Treasury::open(folder).and_then(|treasury| carry_out(&treasury, folder, &order));
     let Err(error) = done else { return Ok(ExitCode::SUCCESS) };
     let status = match (error.downcast_ref(), order) {
         (Some(Failure::Unknown(_)), _) => EXIT_NOT_KNOWN_YET,
@@ -93,15 +97,38 @@ pub fn run(folder: &BankFolder, order: Order) -> Result<ExitCode> {
     Ok(status.into())
 }
 
-fn carry_out(treasury: &Treasury, order: &Order) -> Result<()> {
+fn carry_out(treasury: &Treasury, folder: &BankFolder, order: &Order) -> Result<()> {
     match *order {
-        Order::Deposit { request, ref payment } => Ok(treasury.ask(|core| core.deposit(request, payment))?),
-        Order::Cancel { request } => Ok(treasury.ask(|core| core.cancel(request))?),
+        Order::Deposit { request, ref payment } => deposit(treasury, folder, request, payment),
+        Order::Cancel { request, again } => cancel(treasury, folder, request, again),
         Order::Deposits { after } => print_deposits(treasury, after),
         Order::Payouts { after } => print_payouts(treasury, after),
         Order::Doubtful { after } => print_doubtful(treasury, after),
         Order::Acknowledge { through } => Ok(treasury.ask(|core| core.acknowledge(through))?),
     }
+}
+
+/// The empty file that says that a request's deposit is cancelled. A loss can take all that the bank knew of that.
+fn cancellation_path(folder: &BankFolder, request: DepositRequest) -> PathBuf {
+    folder.treasury_key_path().with_file_name("cancelled").join(request.to_string())
+}
+
+fn deposit(treasury: &Treasury, folder: &BankFolder, request: DepositRequest, payment: &str) -> Result<()> {
+    let is_cancelled = cancellation_path(folder, request).try_exists()?;
+    Ok(treasury.ask(|core| match is_cancelled.then(|| core.cancel_again(request)) {
+        Some(doubt @ Outcome::Unknown(_)) => doubt,
+        // If it has been minted since the loss, the feed must list it all the same.
+        _ => core.deposit(request, payment),
+    })?)
+}
+
+fn cancel(treasury: &Treasury, folder: &BankFolder, request: DepositRequest, again: bool) -> Result<()> {
+    let path = cancellation_path(folder, request);
+    let again = again || path.try_exists()?;
+    treasury.ask(|core| if again { core.cancel_again(request) } else { core.cancel(request) })?;
+    write_atomically(&path, &[]).map_err(|error| {
+        Failure::Unknown(format!("it is cancelled, but that cannot be noted: {:#}", anyhow::Error::new(error))).into()
+    })
 }
 
 /// Stops at the end of the feed as the first page gives it, since a busy bank's feed has no other end.

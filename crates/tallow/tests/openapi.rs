@@ -122,9 +122,13 @@ fn the_bank_does_what_its_description_says() {
 
     let quote = api.post("/v1/mint/quote/treasury", json!({ "amount": 2, "unit": "sat" }));
     let request = serde_json::from_value(quote["request"].clone()).unwrap();
-    api.call("/v1/treasury/cancel", "", Some(json!(Cancellation { request, expiry, signature })), 403);
-    let cancel =
-        json!(Cancellation { request, expiry, signature: sign(Cancellation::digest(&pubkey, &request, expiry)) });
+    api.call("/v1/treasury/cancel", "", Some(json!(Cancellation { request, expiry, again: true, signature })), 403);
+    let cancel = json!(Cancellation {
+        request,
+        expiry,
+        again: false,
+        signature: sign(Cancellation::digest(&pubkey, &request, expiry, false))
+    });
     api.call("/v1/treasury/cancel", "", Some(cancel.clone()), 503);
     let signature = sign(Deposit::digest(&pubkey, &request, "3"));
     api.post("/v1/treasury/deposit", json!(Deposit { request, payment: "3".into(), signature }));

@@ -42,9 +42,19 @@ impl CoreSystem<'_> {
     /// It is refused with [`Code::QuoteIssued`] if the deposit has been minted. If there is none yet, the outcome is
     /// [`Outcome::Unknown`].
     pub fn cancel(&self, request: DepositRequest) -> Outcome<()> {
+        self.send_cancellation(request, false)
+    }
+
+    /// Repeats a cancellation that cleared before. It holds even if the bank has lost the deposit, so after an accepted loss
+    /// it must come before the deposit's report.
+    pub fn cancel_again(&self, request: DepositRequest) -> Outcome<()> {
+        self.send_cancellation(request, true)
+    }
+
+    fn send_cancellation(&self, request: DepositRequest, again: bool) -> Outcome<()> {
         let expiry = unix_now() + QUERY_LIFE.as_secs();
-        let signature = self.sign(Cancellation::digest(&self.bank, &request, expiry));
-        self.post("/v1/treasury/cancel", &Cancellation { request, expiry, signature }).map(|IgnoredAny| ())
+        let signature = self.sign(Cancellation::digest(&self.bank, &request, expiry, again));
+        self.post("/v1/treasury/cancel", &Cancellation { request, expiry, again, signature }).map(|IgnoredAny| ())
     }
 
     /// The next deposits after a number. A page that the bank has not signed is no answer.

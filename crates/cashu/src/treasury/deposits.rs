@@ -35,6 +35,10 @@ pub struct Cancellation {
     /// When, in seconds since 1970, this order stops being good. One that came before the deposit could otherwise be
     /// replayed long after it.
     pub expiry: u64,
+    /// The sender's word that this request's deposit was cancelled before. A bank that has lost the deposit then records it
+    /// as cancelled, so that its report can be sent again without making it mintable.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub again: bool,
     /// Over [`Cancellation::digest`].
     #[serde(default = "super::no_signature", deserialize_with = "super::read_signature")]
     pub signature: Signature,
@@ -42,8 +46,8 @@ pub struct Cancellation {
 
 impl Cancellation {
     /// The hash to sign.
-    pub fn digest(bank: &Point, request: &DepositRequest, expiry: u64) -> Digest {
-        digest("Tallow_Cancel_v1", &(bank, request, expiry))
+    pub fn digest(bank: &Point, request: &DepositRequest, expiry: u64, again: bool) -> Digest {
+        digest(if again { "Tallow_CancelAgain_v1" } else { "Tallow_Cancel_v1" }, &(bank, request, expiry))
     }
 
     /// The spend id of every cancellation of a request.

@@ -2,9 +2,12 @@
 //!
 //! It spends the same coins in the books as a mint would, so the leader commits only one of the two. Their value goes to
 //! the epoch [`CANCELLED`](tallow_protocol::CANCELLED). The deposit's own records and its item in the feed stay.
+//!
+//! If a recovery has left nothing of a deposit, a cancellation that is sent [again](Cancellation::again) writes the deposit's
+//! money too, in the same claim. So the request is never open to a mint, and its report then adds only the listing.
 
 use super::survey::Survey;
-use super::traces::{Traces, booking};
+use super::traces::{Traces, booking, money};
 use super::{Claimed, Known, Need, Progress, Setting, Stop, terms, treasury};
 use tallow_cashu::treasury::{Answer, Cancellation};
 use tallow_cashu::{Code, Refusal};
@@ -34,11 +37,14 @@ impl Cancel {
                     return Err(Refusal::new(Code::QuoteIssued, "the deposit has been minted").into());
                 }
                 // A refusal would have to be final, but another copy of this order could still meet the deposit.
-                if !traces.is_paid {
+                let may_be_lost =
+                    order.again && known.may_have_lost_records() && (known.is_v1_bank || request.has_checksum());
+                if !traces.is_paid && !may_be_lost {
                     return Err(Doubt::NotPaid.into());
                 }
                 let coins = booking(request, Kind::Coin);
-                let writes = coins.writes(known).chain(coins.cancelled(known)).collect();
+                let lost = money(request, known).filter(|_| !traces.is_paid);
+                let writes = lost.chain(coins.writes(known)).chain(coins.cancelled(known)).collect();
                 let claim = Claim { spend: Cancellation::spend_id(request), writes, payout: None };
                 // Dating the claim no later than the check makes the leader send it back if the key has been replaced.
                 Ok(Need::Claim(self.survey.absent_at.min(self.checked_at), claim))
@@ -57,7 +63,7 @@ impl Cancel {
                     return Ok(treasury::reply(Answer::Recorded {}));
                 }
                 self.checked_at = known.position;
-                let digest = Cancellation::digest(&known.view.charter.receipt_key, request, order.expiry);
+                let digest = Cancellation::digest(&known.view.charter.receipt_key, request, order.expiry, order.again);
                 need.map_or_else(|| treasury::check_query(digest, order.expiry, order.signature, known.view), Ok)
             }
         }

@@ -9,7 +9,7 @@
 //! does not look for one, so if it alone is left the report writes only the money.
 
 use super::survey::Survey;
-use super::traces::{Traces, booking};
+use super::traces::{Traces, money};
 use super::v2_feed::{self, Pass};
 use super::{Claimed, Known, Need, Progress, Setting, Stop, terms, treasury};
 use crate::work::Check;
@@ -18,7 +18,7 @@ use tallow_cashu::treasury::{self as api, PAYMENT_BYTES_MAX, Unreadable};
 use tallow_cashu::{Code, Digest, Refusal, SpendId};
 use tallow_protocol::message::operation::Doubt;
 use tallow_protocol::message::read::Answer;
-use tallow_protocol::{Claim, Kind, Position, deposits};
+use tallow_protocol::{Claim, Position, deposits};
 
 pub(super) struct Deposit {
     /// What the treasury signs.
@@ -152,9 +152,7 @@ impl Deposit {
         let writes = listing.into_iter().filter(|_| !found.has_v2_item).collect();
         let mut claim = Claim { spend: self.spend, writes, payout: None };
         if !found.request.is_paid {
-            claim
-                .writes
-                .extend([Kind::Note, Kind::Output].into_iter().flat_map(|kind| booking(request, kind).writes(known)));
+            claim.writes.extend(money(request, known));
         }
         claim
     }

@@ -8,7 +8,7 @@ use super::deal::{self, Booking};
 use tallow_cashu::SpendId;
 use tallow_cashu::treasury::{Cancellation, DepositRequest, QuoteState};
 use tallow_protocol::message::read::{Answer, Lookup};
-use tallow_protocol::{BOOKS, CANCELLED, DEPOSIT_FEED, Kind, deposits};
+use tallow_protocol::{BOOKS, CANCELLED, DEPOSIT_FEED, Kind, Write, deposits};
 
 #[derive(Default)]
 pub(super) struct Traces {
@@ -38,9 +38,9 @@ impl Traces {
             traces.is_paid = true;
             match (record.epoch, record.kind) {
                 (DEPOSIT_FEED, _) => traces.is_listed = true,
-                (BOOKS, Kind::Note) => traces.paid_by = record.spend,
+                (BOOKS, Kind::Note) if record.spend != Some(cancellation) => traces.paid_by = record.spend,
                 (BOOKS, Kind::Coin) if record.spend != Some(cancellation) => traces.is_minted = true,
-                (BOOKS, Kind::Coin) | (CANCELLED, _) => traces.is_cancelled = true,
+                (BOOKS, Kind::Note | Kind::Coin) | (CANCELLED, _) => traces.is_cancelled = true,
                 _ => {}
             }
         }
@@ -59,4 +59,9 @@ impl Traces {
 /// The request's amount in the books. A deposit writes it as notes and as outputs; a mint or a cancellation, as coins.
 pub(super) fn booking(request: &DepositRequest, kind: Kind) -> Booking {
     Booking { subject: request.digest(), kind, amount: request.amount }
+}
+
+/// What a deposit adds to the books.
+pub(super) fn money(request: &DepositRequest, known: &Known) -> impl Iterator<Item = Write> {
+    [Kind::Note, Kind::Output].into_iter().flat_map(|kind| booking(request, kind).writes(known))
 }

@@ -46,8 +46,8 @@ impl Crowd {
 
     pub(super) fn cancel(&mut self, world: &mut World, quote: MintQuote) {
         let (request, expiry, key) = (quote.request(), u64::MAX, world.treasury_key());
-        let signature = Hex(key.sign(&Cancellation::digest(&bank(world), &request, expiry).0));
-        let form = Form::Cancel(quote, Cancellation { request, expiry, signature });
+        let signature = Hex(key.sign(&Cancellation::digest(&bank(world), &request, expiry, false).0));
+        let form = Form::Cancel(quote, Cancellation { request, expiry, again: false, signature });
         self.submit(world, Spend::new(form, Vec::new(), Vec::new(), Standing::Note(Hex(key.public()))));
     }
 

@@ -75,20 +75,27 @@ fn lose_half(rig: &mut Rig, backup: &Backup) {
     accept(rig, &["--accept-loss=10000"]);
 }
 
+/// treasury-13
 #[test]
-#[ignore = "known bug: treasury-13"]
-#[should_panic(expected = "a cancelled deposit was minted")]
 fn a_cancelled_deposit_stays_so_while_the_reports_are_sent_again() {
     let mut rig = Rig::new(&[]);
-    let (wrong, backup) = (quote(&rig, 1024), rig.back_up("all"));
-    assert_eq!(report(rig.dir(), text(&wrong["request"]), "a"), 0);
-    cancel(&rig, &wrong).into_result().unwrap();
+    let ([by_command, by_http], backup) = ([1024, 512].map(|amount| quote(&rig, amount)), rig.back_up("all"));
+    assert_eq!(report(rig.dir(), text(&by_command["request"]), "a"), 0);
+    rig.run(&["treasury", "cancel", text(&by_command["request"])]);
+    deposit(&rig, &by_http, "b");
+    cancel(&rig, &by_http).into_result().unwrap();
     restore(&mut rig, &backup);
     accept(&rig, &["--accept-loss=0", "--last-payout=0"]);
-    // The manual has the reports sent first. A cancellation that goes before its report is not taken either.
-    _ = cancel(&rig, &wrong);
-    deposit(&rig, &wrong, "a");
-    assert_eq!(try_mint(&rig, &wrong), Err(20002), "a cancelled deposit was minted");
+    // The commands remember, so they are safe in either order.
+    assert_eq!(report(rig.dir(), text(&by_command["request"]), "a"), 0);
+    as_core(&rig, PATIENCE, |core| core.cancel_again(text(&by_http["request"]).parse().unwrap()))
+        .into_result()
+        .unwrap();
+    deposit(&rig, &by_http, "b");
+    assert_eq!([&by_command, &by_http].map(|it| try_mint(&rig, it).err()), [Some(20002); 2]);
+    let books = money(&rig);
+    assert_eq!([&books["deposits_owed"], &books["deposits_cancelled"], &books["overdrawn"]], [0, 1536, 0]);
+    assert_eq!(listed(&rig, "deposits", 0).len(), 2);
 }
 
 /// treasury-18

@@ -30,13 +30,21 @@ impl Rig {
     }
 
     fn cancellation(&self, quote: &MintQuote, expiry: u64) -> Operation {
+        self.signed_cancellation(quote, expiry, false)
+    }
+
+    fn signed_cancellation(&self, quote: &MintQuote, expiry: u64, again: bool) -> Operation {
         let (bank, request) = (&self.view.charter.receipt_key, quote.request());
-        let signature = Hex(self.treasury.sign(&Cancellation::digest(bank, &request, expiry).0));
-        call(Call::Cancel(Cancellation { request, expiry, signature }))
+        let signature = Hex(self.treasury.sign(&Cancellation::digest(bank, &request, expiry, again).0));
+        call(Call::Cancel(Cancellation { request, expiry, again, signature }))
     }
 
     pub fn cancel(&mut self, n: u64) -> Outcome {
         self.run(self.cancellation(&quote(n), u64::MAX))
+    }
+
+    pub fn cancel_again(&mut self, n: u64) -> Outcome {
+        self.run(self.signed_cancellation(&quote(n), u64::MAX, true))
     }
 
     /// Mints the `n`th quote, to outputs that follow from `secret`.

@@ -63,6 +63,28 @@ fn any_record_of_a_mint_or_a_cancellation_keeps_the_deposit_closed() {
     }
 }
 
+/// treasury-13
+#[test]
+fn whatever_is_lost_a_cancellation_that_is_sent_again_first_leaves_nothing_to_mint() {
+    let cancel = |rig: &mut Rig| {
+        assert_eq!(rig.cancel_again(1), Outcome::Unknown(Doubt::NotPaid), "this bank has lost nothing");
+        report(rig);
+        assert_eq!(rig.cancel(1), recorded());
+    };
+    after_each_loss(
+        cancel,
+        |_| true,
+        |rig, is_left| {
+            assert!(is_left || rig.cancel(1) == Outcome::Unknown(Doubt::NotPaid));
+            for _ in 0..2 {
+                assert_eq!((rig.cancel_again(1), code(rig.mint(1, "x"))), (recorded(), Code::QuoteIssued));
+                report(rig);
+            }
+            assert_eq!((rig.page(0).deposits.len(), code(rig.report(1, "b"))), (1, Code::QuotePaid));
+        },
+    );
+}
+
 /// Records the `n`th quote as paid, as release 0.2.0 did.
 fn record_in_version_2(rig: &mut Rig, n: u64, payment: &str) {
     let (known, one, request) = (rig.known(), Denomination::of(1).unwrap(), quote(n).request());
