@@ -318,7 +318,16 @@ paths:
                 again: { type: boolean, description: "It was cancelled before, so record that even if a recovery has lost the deposit." }
                 signature: { $ref: "#/components/schemas/Schnorr" }
       responses:
-        "200": { $ref: "#/components/responses/Recorded" }
+        "200":
+          description: It is committed, and the bank has signed that.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [signature]
+                additionalProperties: false
+                properties:
+                  signature: { $ref: "#/components/schemas/Schnorr" }
         "400": { $ref: "#/components/responses/Refused" }
         "403": { $ref: "#/components/responses/Unauthorized" }
         "503": { $ref: "#/components/responses/Unknown" }
@@ -539,6 +548,7 @@ components:
             properties:
               code: { type: integer, minimum: 10000 }
               detail: { type: string }
+              signature: { $ref: "#/components/schemas/Schnorr", description: Only with code 20006 to a deposit. }
     Unauthorized:
       description: The signature is not by the present treasury key, or the query has expired. This is no answer.
       content:

@@ -2,7 +2,8 @@
 
 use crate::Response;
 use serde::Serialize;
-use tallow_cashu::{Digest, KeysetId, Point, Receipt, Spent};
+use tallow_cashu::treasury::{Answer, Attested};
+use tallow_cashu::{Code, Digest, KeysetId, Point, Receipt, Spent};
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
 
 /// Room for one signature with its proof, or for one state.
@@ -14,7 +15,16 @@ pub(crate) fn outcome(operation: &Operation, outcome: Outcome, spelling: Option<
         (Outcome::Refused(refusal), _) => refusal.into(),
         (Outcome::Unauthorized(detail), _) => Response::unauthorized(detail),
         (Outcome::Unknown(doubt), _) => doubt.into(),
-        (Outcome::Treasury(answer), Operation::Treasury(_)) => json(&answer, 1),
+        (Outcome::Treasury(answer), Operation::Treasury(_)) => match *answer {
+            Answer::AlreadyPaid(Attested { signature }) => {
+                let (code, detail) = (Code::QuotePaid.number(), "another payment has paid this request");
+                Response::new(
+                    400,
+                    serde_json::json!({ "code": code, "detail": detail, "signature": signature }).to_string(),
+                )
+            }
+            answer => json(&answer, 1),
+        },
         (Outcome::Swapped(response), Operation::Swap(_) | Operation::Treasury(_)) => {
             json(&response, response.signatures.len())
         }

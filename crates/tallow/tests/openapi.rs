@@ -112,6 +112,8 @@ fn the_bank_does_what_its_description_says() {
     api.post("/v1/treasury/deposit", json!(Deposit { request, payment: "1".into(), signature }));
     api.post("/v1/mint/treasury", mint);
     api.call("/v1/treasury/deposit", "", Some(json!(Deposit { request, payment: "2".into(), signature })), 403);
+    let signature = sign(Deposit::digest(&pubkey, &request, "2"));
+    api.call("/v1/treasury/deposit", "", Some(json!(Deposit { request, payment: "2".into(), signature })), 400);
     let signature = sign(DepositQuery::digest(&pubkey, 0, expiry));
     let page = api.post("/v1/treasury/deposits", json!(DepositQuery { after: 0, expiry, signature }));
     assert_eq!(page["deposits"][0]["request"], quote["request"]);

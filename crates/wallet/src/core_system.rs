@@ -5,7 +5,9 @@ use crate::{Client, Outcome, Refused, unix_now};
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use std::time::Duration;
-use tallow_cashu::treasury::{Acknowledgement, Cancellation, Deposit, DepositPage, DepositQuery, DepositRequest};
+use tallow_cashu::treasury::{
+    Acknowledgement, Attested, Cancellation, Deposit, DepositPage, DepositQuery, DepositRequest,
+};
 use tallow_cashu::treasury::{FreshPayoutPage, MarkQuery, PayoutPage, PayoutQuery, SignedMark, SignedPage};
 use tallow_cashu::{Code, Digest, Hex, Point, Reason, Signature, Unanswered};
 use tallow_curve::schnorr;
@@ -29,12 +31,15 @@ pub struct CoreSystem<'a> {
 impl CoreSystem<'_> {
     /// Reports that the core system's payment with the id `payment` has paid `request`.
     ///
-    /// Give the payment back only if it is refused with [`Code::QuotePaid`]. After [`Code::PaymentReused`], its money has
-    /// already been credited to another request.
+    /// Give the payment back only if it is refused with [`Code::QuotePaid`], which counts only if the bank has signed it. After
+    /// [`Code::PaymentReused`], its money has already been credited to another request.
     pub fn deposit(&self, request: DepositRequest, payment: &str) -> Outcome<()> {
         let signature = self.sign(Deposit::digest(&self.bank, &request, payment));
         let deposit = Deposit { request, payment: payment.to_owned(), signature };
-        self.post("/v1/treasury/deposit", &deposit).map(|IgnoredAny| ())
+        let refusal = Deposit::refusal_digest(&request, payment);
+        let needs =
+            |outcome: &Outcome<_>| matches!(outcome, Outcome::Refused(it) if it.is(Code::QuotePaid)).then_some(refusal);
+        self.post_attested("/v1/treasury/deposit", &deposit, needs).map(|IgnoredAny| ())
     }
 
     /// Ends a deposit that has not been minted. Its payment id stays used, so report the payment again under a new one.
@@ -54,7 +59,9 @@ impl CoreSystem<'_> {
     fn send_cancellation(&self, request: DepositRequest, again: bool) -> Outcome<()> {
         let expiry = unix_now() + QUERY_LIFE.as_secs();
         let signature = self.sign(Cancellation::digest(&self.bank, &request, expiry, again));
-        self.post("/v1/treasury/cancel", &Cancellation { request, expiry, again, signature }).map(|IgnoredAny| ())
+        let order = Cancellation { request, expiry, again, signature };
+        let needs = |outcome: &Outcome<_>| matches!(outcome, Outcome::Cleared(_)).then(|| order.answer_digest());
+        self.post_attested("/v1/treasury/cancel", &order, needs).map(|IgnoredAny| ())
     }
 
     /// The next deposits after a number. A page that the bank has not signed is no answer.
@@ -119,6 +126,11 @@ impl CoreSystem<'_> {
         self.post(path, query).and_then(|SignedPage { page, signature }| self.if_signed(digest(&page), signature, page))
     }
 
+    fn attests(&self, digest: Digest, body: &[u8]) -> bool {
+        serde_json::from_slice(body)
+            .is_ok_and(|Attested { signature }| schnorr::verify(&self.bank.0, &digest.0, &signature.0))
+    }
+
     fn if_signed<P>(&self, digest: Digest, signature: Signature, page: P) -> Outcome<P> {
         if schnorr::verify(&self.bank.0, &digest.0, &signature.0) {
             Outcome::Cleared(page)
@@ -127,9 +139,20 @@ impl CoreSystem<'_> {
         }
     }
 
+    fn post<T: DeserializeOwned>(&self, path: &str, call: &impl Serialize) -> Outcome<T> {
+        self.post_attested(path, call, |_| None)
+    }
+
     /// Like [`Client::post`], but gives up at once where only the caller can help: on bad credentials, and on a
     /// cancellation of a deposit that it has not reported.
-    fn post<T: DeserializeOwned>(&self, path: &str, call: &impl Serialize) -> Outcome<T> {
+    ///
+    /// `needs` gives the hash that the bank must have signed for an outcome to count, if there is one.
+    fn post_attested<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        call: &impl Serialize,
+        needs: impl Fn(&Outcome<T>) -> Option<Digest>,
+    ) -> Outcome<T> {
         // The inner error says what the caller must mend.
         let read = |status, body: &[u8]| {
             if let Some(why) = serde_json::from_slice::<Refused>(body).ok().filter(|it| it.is(Code::SignatureInvalid)) {
@@ -138,7 +161,11 @@ impl CoreSystem<'_> {
             if serde_json::from_slice::<Unanswered>(body).is_ok_and(|it| it.reason == Reason::Unpaid) {
                 return Outcome::Cleared(Err("no deposit has been reported for this request; check it".into()));
             }
-            Outcome::from_http(status, body).map(Ok)
+            let outcome = Outcome::from_http(status, body);
+            if needs(&outcome).is_some_and(|digest| !self.attests(digest, body)) {
+                return Outcome::Cleared(Err("a gateway gave an answer that the bank has not signed".into()));
+            }
+            outcome.map(Ok)
         };
         let answer = self.client.insist(path, Some(&to_json(call)), read);
         answer.and_then(|answer| answer.map_or_else(Outcome::Unknown, Outcome::Cleared))

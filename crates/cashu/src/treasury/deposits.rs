@@ -25,6 +25,11 @@ impl Deposit {
     pub fn digest(bank: &Point, request: &DepositRequest, payment: &str) -> Digest {
         digest("Tallow_Deposit_v1", &(bank, request, payment))
     }
+
+    /// The hash that the bank signs when another payment has paid the request, so that this one is to be given back.
+    pub fn refusal_digest(request: &DepositRequest, payment: &str) -> Digest {
+        digest("Tallow_DepositRefused_v1", &(request, payment))
+    }
 }
 
 /// Ends a deposit that has not been minted, so that it never can be.
@@ -48,6 +53,11 @@ impl Cancellation {
     /// The hash to sign.
     pub fn digest(bank: &Point, request: &DepositRequest, expiry: u64, again: bool) -> Digest {
         digest(if again { "Tallow_CancelAgain_v1" } else { "Tallow_Cancel_v1" }, &(bank, request, expiry))
+    }
+
+    /// The hash that the bank signs when it answers this order with a deposit that is cancelled.
+    pub fn answer_digest(&self) -> Digest {
+        digest("Tallow_DepositCancelled_v1", &(self.request, self.expiry))
     }
 
     /// The spend id of every cancellation of a request.

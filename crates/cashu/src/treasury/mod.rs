@@ -78,8 +78,19 @@ pub enum Answer {
     Deposits(SignedPage<DepositPage>),
     /// The furthest commit.
     Mark(SignedMark),
-    /// The deposit, cancellation or acknowledgement is committed.
+    /// The deposit or acknowledgement is committed.
     Recorded {},
+    /// The cancellation is committed. It is over [`Cancellation::answer_digest`].
+    Cancelled(Attested),
+    /// Another payment has paid the request. It is over [`Deposit::refusal_digest`], and goes out as a refusal.
+    AlreadyPaid(Attested),
+}
+
+/// The bank's word for an answer on which the core system gives money back, and which a gateway could otherwise make up.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Attested {
+    /// By the key that signs receipts.
+    pub signature: Signature,
 }
 
 /// A page of a feed, with the bank's word for it. Without that, a gateway could tell the core system whatever it liked.

@@ -9,7 +9,8 @@
 use super::survey::Survey;
 use super::traces::{Traces, booking, money};
 use super::{Claimed, Known, Need, Progress, Setting, Stop, terms, treasury};
-use tallow_cashu::treasury::{Answer, Cancellation};
+use smallvec::smallvec;
+use tallow_cashu::treasury::{Answer, Attested, Cancellation};
 use tallow_cashu::{Code, Refusal};
 use tallow_protocol::message::operation::Doubt;
 use tallow_protocol::{Claim, Kind, Position};
@@ -29,6 +30,7 @@ impl Cancel {
 
     pub fn advance(&mut self, progress: Progress, order: &Cancellation, known: &Known) -> Result<Need, Stop> {
         let request = &order.request;
+        let attest = || Need::Attest(smallvec![order.answer_digest()]);
         match progress {
             Progress::Checked(results) => {
                 treasury::authorized(&results)?;
@@ -49,7 +51,10 @@ impl Cancel {
                 // Dating the claim no later than the check makes the leader send it back if the key has been replaced.
                 Ok(Need::Claim(self.survey.absent_at.min(self.checked_at), claim))
             }
-            Progress::Claimed(Claimed::Committed) => Ok(treasury::reply(Answer::Recorded {})),
+            Progress::Claimed(Claimed::Committed) => Ok(attest()),
+            Progress::Attested(signatures) => {
+                Ok(treasury::reply(Answer::Cancelled(Attested { signature: signatures[0] })))
+            }
             Progress::Claimed(Claimed::ReadAgain(_)) => {
                 let need;
                 (self.survey, need) = Survey::start(Traces::lookups(request, known), None);
@@ -60,7 +65,7 @@ impl Cancel {
                 let need = self.survey.advance(progress);
                 // A retry is recognised first, since it may have expired or its key may have been replaced.
                 if Traces::read(request, &self.survey.answers).is_cancelled {
-                    return Ok(treasury::reply(Answer::Recorded {}));
+                    return Ok(attest());
                 }
                 self.checked_at = known.position;
                 let digest = Cancellation::digest(&known.view.charter.receipt_key, request, order.expiry, order.again);

@@ -69,10 +69,17 @@ impl Deposit {
                 treasury::authorized(&results)?;
                 let found = self.found(report, known);
                 if !found.has_v2_item {
-                    self.judge(report, &found, known)?;
+                    judge(report, &found, known)?;
+                    if found.request.is_listed || found.request.paid_by.is_some_and(|payer| payer != self.spend) {
+                        let refusal = api::Deposit::refusal_digest(&report.request, &report.payment);
+                        return Ok(Need::Attest(smallvec![refusal]));
+                    }
                 }
                 // Dating the claim no later than the check makes the leader send it back if the key has been replaced.
                 Ok(Need::Claim(self.survey.absent_at.min(self.checked_at), self.claim(report, &found, known)))
+            }
+            Progress::Attested(signatures) => {
+                Ok(treasury::reply(api::Answer::AlreadyPaid(api::Attested { signature: signatures[0] })))
             }
             Progress::Claimed(Claimed::Committed) => Ok(treasury::reply(api::Answer::Recorded {})),
             Progress::Claimed(Claimed::ReadAgain(_)) => {
@@ -125,26 +132,6 @@ impl Deposit {
         false
     }
 
-    /// Refuses a report that is not [recorded](Self::is_recorded), if there are grounds.
-    fn judge(&self, report: &api::Deposit, found: &Found, known: &Known) -> Result<(), Refusal> {
-        if !has_valid_id(report) {
-            let detail = format!("a payment id must have 1 to {PAYMENT_BYTES_MAX} bytes");
-            return Err(Refusal::new(Code::Malformed, detail));
-        }
-        // Release 0.2.0 booked requests without a checksum at any bank, and its answers about them stand.
-        if !known.is_v1_bank && !found.request.is_paid && !report.request.has_checksum() {
-            return Err(Refusal::new(Code::Malformed, Unreadable::Mistyped.to_string()));
-        }
-        // This comes first even if the request is paid too, or the core system would return money that was credited.
-        if found.payment.is_some() || found.has_v2_payment {
-            return Err(Refusal::new(Code::PaymentReused, "this payment has funded another request"));
-        }
-        if found.request.is_listed || found.request.paid_by.is_some_and(|payer| payer != self.spend) {
-            return Err(Refusal::new(Code::QuotePaid, "another payment has paid this request"));
-        }
-        Ok(())
-    }
-
     fn claim(&self, report: &api::Deposit, found: &Found, known: &Known) -> Claim {
         let (request, secrets) = (&report.request, known.secrets);
         let listing =
@@ -156,6 +143,23 @@ impl Deposit {
         }
         claim
     }
+}
+
+/// Refuses a report that is not [recorded](Deposit::is_recorded), on any grounds but that another payment came first.
+fn judge(report: &api::Deposit, found: &Found, known: &Known) -> Result<(), Refusal> {
+    if !has_valid_id(report) {
+        let detail = format!("a payment id must have 1 to {PAYMENT_BYTES_MAX} bytes");
+        return Err(Refusal::new(Code::Malformed, detail));
+    }
+    // Release 0.2.0 booked requests without a checksum at any bank, and its answers about them stand.
+    if !known.is_v1_bank && !found.request.is_paid && !report.request.has_checksum() {
+        return Err(Refusal::new(Code::Malformed, Unreadable::Mistyped.to_string()));
+    }
+    // This comes first even if the request is paid too, or the core system would return money that was credited.
+    if found.payment.is_some() || found.has_v2_payment {
+        return Err(Refusal::new(Code::PaymentReused, "this payment has funded another request"));
+    }
+    Ok(())
 }
 
 fn has_valid_id(report: &api::Deposit) -> bool {

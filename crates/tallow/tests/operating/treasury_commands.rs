@@ -228,17 +228,21 @@ fn a_gateway_cannot_hide_a_payout_behind_an_old_page() {
     assert_eq!(tallow(bank.dir(), &["treasury", "payouts", "--after=0"]).status.code(), Some(4));
 }
 
+/// treasury-known-edge-10
 #[test]
-#[ignore = "known bug: treasury-known-edge-10"]
-#[should_panic(expected = "a payment that funded its request is to be returned")]
 fn a_gateway_cannot_have_a_payment_returned() {
-    let bank = Bank::start(&[]);
-    put_in_front(&bank, |path, reply| match path {
-        "/v1/treasury/deposit" => (400, br#"{"code":20006,"detail":"another payment has paid this request"}"#.into()),
+    let (bank, refusal) = (Bank::start(&[]), Mutex::new(None));
+    put_in_front(&bank, move |path, reply| match (path, &mut *refusal.lock().unwrap()) {
+        ("/v1/treasury/deposit", kept) if reply.0 == 400 => kept.insert(reply).clone(),
+        ("/v1/treasury/deposit", Some(genuine)) => genuine.clone(),
+        ("/v1/treasury/deposit", None) => (400, br#"{"code":20006,"detail":"another payment has paid this"}"#.into()),
+        ("/v1/treasury/cancel", _) => (200, b"{}".into()),
         _ => reply,
     });
-    let status = report(bank.dir(), text(&quote(&bank, 5)["request"]), "a");
-    assert_ne!(status, 3, "a payment that funded its request is to be returned");
+    let [paid, unpaid] = [(); 2].map(|()| quote(&bank, 5));
+    // The first payment funds the request, and the last answer is the refusal of the second.
+    assert_eq!(["a", "b", "a"].map(|payment| report(bank.dir(), text(&paid["request"]), payment)), [4, 3, 4]);
+    assert_eq!(tallow(bank.dir(), &["treasury", "cancel", text(&unpaid["request"])]).status.code(), Some(4));
 }
 
 /// signer-2

@@ -23,6 +23,10 @@ pub fn recorded() -> Outcome {
     Outcome::Treasury(Box::new(api::Answer::Recorded {}))
 }
 
+pub fn is_cancelled(outcome: Outcome) -> bool {
+    matches!(outcome, Outcome::Treasury(answer) if matches!(*answer, api::Answer::Cancelled(_)))
+}
+
 impl Rig {
     /// Reports that a payment has paid the `n`th quote.
     pub fn report(&mut self, n: u64, payment: &str) -> Outcome {
@@ -133,7 +137,7 @@ fn a_report_whose_twin_commits_just_before_the_key_is_replaced_is_not_refused() 
 #[test]
 fn even_a_retry_of_a_report_or_a_cancellation_waits_for_the_leader() {
     let mut rig = Rig::new();
-    assert_eq!([rig.report(1, "a"), rig.cancel(1)], [recorded(), recorded()]);
+    assert!(rig.report(1, "a") == recorded() && is_cancelled(rig.cancel(1)));
     for retry in [deposit(&rig, &quote(1), "a", &rig.treasury), rig.cancellation(&quote(1), u64::MAX)] {
         assert!(matches!(rig.start(retry).1, Need::Refresh));
     }
@@ -197,7 +201,7 @@ fn only_a_bank_of_the_first_release_takes_a_request_without_a_checksum() {
     rig.is_v1_bank = false;
     assert_eq!(report(&mut rig, &old, "a"), recorded());
     assert_eq!([&old, &older].map(|quote| code(report(&mut rig, quote, "b"))), [Code::QuotePaid, Code::Malformed]);
-    assert_eq!(rig.run(rig.cancellation(&old, u64::MAX)), recorded());
+    assert!(is_cancelled(rig.run(rig.cancellation(&old, u64::MAX))));
 }
 
 #[test]
@@ -207,7 +211,7 @@ fn a_cancellation_and_a_mint_exclude_each_other_and_earlier_answers_stand() {
     assert_eq!([rig.report(1, "a"), rig.report(2, "b")], [recorded(), recorded()]);
     let feed = rig.page(0);
     assert!(matches!(rig.mint(2, "x"), Outcome::Swapped(_)));
-    assert_eq!([rig.cancel(1), rig.cancel(1), rig.report(1, "a")], [(); 3].map(|()| recorded()));
+    assert!(is_cancelled(rig.cancel(1)) && is_cancelled(rig.cancel(1)) && rig.report(1, "a") == recorded());
     let refusals = [rig.cancel(2), rig.mint(1, "y"), rig.report(1, "c"), rig.report(3, "a")].map(code);
     assert_eq!(refusals, [Code::QuoteIssued, Code::QuoteIssued, Code::QuotePaid, Code::PaymentReused]);
     assert_eq!(rig.page(0), feed);
@@ -223,10 +227,11 @@ fn a_cancellation_and_a_mint_exclude_each_other_and_earlier_answers_stand() {
 #[test]
 fn a_cancellation_needs_the_present_key_and_expires_unless_it_is_a_retry() {
     let mut rig = Rig::new();
-    assert_eq!([rig.report(1, "a"), rig.report(2, "b"), rig.cancel(1)], [(); 3].map(|()| recorded()));
+    assert_eq!([rig.report(1, "a"), rig.report(2, "b")], [recorded(), recorded()]);
+    assert!(is_cancelled(rig.cancel(1)));
     assert!(matches!(rig.run(rig.cancellation(&quote(2), fixture::START)), Outcome::Unauthorized(_)));
-    assert_eq!(rig.run(rig.cancellation(&quote(1), fixture::START)), recorded());
+    assert!(is_cancelled(rig.run(rig.cancellation(&quote(1), fixture::START))));
     rig.apply(2, &Command::TreasuryKeys(Vec::new()));
     assert!([2, 3].iter().all(|n| matches!(rig.cancel(*n), Outcome::Unauthorized(_))));
-    assert_eq!(rig.cancel(1), recorded());
+    assert!(is_cancelled(rig.cancel(1)));
 }

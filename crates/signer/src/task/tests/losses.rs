@@ -1,6 +1,6 @@
 //! Deposits of which a recovery has lost some records.
 
-use super::deposits::{quote, recorded};
+use super::deposits::{is_cancelled, quote, recorded};
 use super::*;
 use crate::task::traces::booking;
 use tallow_cashu::SpendId;
@@ -57,7 +57,7 @@ fn any_record_of_a_mint_or_a_cancellation_keeps_the_deposit_closed() {
             report(rig);
             assert_eq!(rig.page(0).deposits.len(), 1);
             if is_left {
-                assert_eq!((code(rig.mint(1, "y")), rig.cancel(1) == recorded()), (Code::QuoteIssued, !is_minted));
+                assert_eq!((code(rig.mint(1, "y")), is_cancelled(rig.cancel(1))), (Code::QuoteIssued, !is_minted));
             }
         });
     }
@@ -69,7 +69,7 @@ fn whatever_is_lost_a_cancellation_that_is_sent_again_first_leaves_nothing_to_mi
     let cancel = |rig: &mut Rig| {
         assert_eq!(rig.cancel_again(1), Outcome::Unknown(Doubt::NotPaid), "this bank has lost nothing");
         report(rig);
-        assert_eq!(rig.cancel(1), recorded());
+        assert!(is_cancelled(rig.cancel(1)));
     };
     after_each_loss(
         cancel,
@@ -77,7 +77,7 @@ fn whatever_is_lost_a_cancellation_that_is_sent_again_first_leaves_nothing_to_mi
         |rig, is_left| {
             assert!(is_left || rig.cancel(1) == Outcome::Unknown(Doubt::NotPaid));
             for _ in 0..2 {
-                assert_eq!((rig.cancel_again(1), code(rig.mint(1, "x"))), (recorded(), Code::QuoteIssued));
+                assert_eq!((is_cancelled(rig.cancel_again(1)), code(rig.mint(1, "x"))), (true, Code::QuoteIssued));
                 report(rig);
             }
             assert_eq!((rig.page(0).deposits.len(), code(rig.report(1, "b"))), (1, Code::QuotePaid));

@@ -171,6 +171,9 @@ impl Rig {
 
 #[track_caller]
 fn code(outcome: Outcome) -> Code {
+    if matches!(&outcome, Outcome::Treasury(it) if matches!(**it, tallow_cashu::treasury::Answer::AlreadyPaid(_))) {
+        return Code::QuotePaid;
+    }
     let Outcome::Refused(refusal) = outcome else { panic!("expected a refusal, not {outcome:?}") };
     refusal.code
 }
