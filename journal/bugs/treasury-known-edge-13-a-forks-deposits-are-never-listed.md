@@ -4,8 +4,15 @@
 
 **How it showed.** Each report got 200, and the feed listed none of the ten. Some melted coins stayed spent with no payout in any list.
 
-**Cause.** The listings survive under numbers that the books skip, so a report finds its record and mends nothing, and no page reads those numbers.
+**Cause.** The listings survive under numbers that the books skip, so a report finds its record and mends nothing, and no page read those numbers.
 
-**It is open.** No fix has been tried. A page could read a skipped number that has an item. The test shows the deposits, not the melts.
+**Fix.** A page reads on into a gap, and passes over the rest of it only once the items have ended. The fork counted on from where the gap begins, so
+they are at its start, under the numbers that they had. Listing them anew was not possible, since a payment's record is written once.
 
-**Test.** `deposits_that_survive_on_a_store_of_a_fork_are_listed`, which is expected to fail.
+**Cost.** Up to 1,000 more look-ups for a page that meets a gap.
+
+**What remains.** Items that the fork numbered after a jump of its own are still out of reach, and the books count none of a fork's deposits. The
+fork's melts stay lost payouts, which `recover` names as such: their coins may stay spent, and their customers hold the quotes.
+
+**Tests.** `deposits_that_survive_on_a_store_of_a_fork_are_listed`, which failed before, and
+`the_items_that_a_store_of_a_fork_has_under_skipped_numbers_are_listed`.

@@ -51,8 +51,17 @@ impl DepositNumbers {
     /// The numbers of the page after this one. They stop at a gap, which may be far too long to look through.
     pub fn page(&self, after: u64) -> RangeInclusive<u64> {
         let end = self.next_gap(after).map_or(self.last, |gap| gap.first - 1);
-        after.saturating_add(1)..=end.min(after.saturating_add(PAGE_ITEMS_MAX as u64))
+        page_until(after, end)
     }
+
+    /// The same, but on into that gap. A store that a recovery took from a fork has items under its first numbers.
+    pub fn page_into_gap(&self, after: u64) -> RangeInclusive<u64> {
+        page_until(after, self.next_gap(after).map_or(self.last, |gap| gap.last))
+    }
+}
+
+fn page_until(after: u64, end: u64) -> RangeInclusive<u64> {
+    after.saturating_add(1)..=end.min(after.saturating_add(PAGE_ITEMS_MAX as u64))
 }
 
 impl From<&Ledger> for DepositNumbers {

@@ -36,7 +36,7 @@ impl DepositFeed {
             (Self::Confirmed(_), Progress::Feeds { deposits: feed, .. }) => {
                 let lookup = |number| deposits::item_lookup(number, feed.last_v2);
                 // The numbers may be newer than our confirmed position, so an item is missing only as of a later one.
-                let (survey, need) = Survey::start(feed.page(query.after).map(lookup).collect(), None);
+                let (survey, need) = Survey::start(feed.page_into_gap(query.after).map(lookup).collect(), None);
                 (Self::Reading { feed, survey }, need)
             }
             (Self::Reading { feed, mut survey }, progress) => match survey.advance(progress) {
@@ -59,7 +59,7 @@ impl DepositFeed {
 /// `None` if a store has answered with something that is no item.
 fn page(query: &DepositQuery, feed: &DepositNumbers, answers: &[Answer]) -> Option<DepositPage> {
     let mut page = DepositPage { deposits: Vec::new(), missing: Vec::new(), last: feed.last };
-    for (number, answer) in feed.page(query.after).zip(answers) {
+    for (number, answer) in feed.page_into_gap(query.after).zip(answers) {
         match (answer, page.missing.last_mut()) {
             (Answer::Found(record), _) => page.deposits.push(deposits::read(number, record)?),
             (Answer::Absent, Some(gap)) if gap.last + 1 == number => gap.last = number,
@@ -67,7 +67,12 @@ fn page(query: &DepositQuery, feed: &DepositNumbers, answers: &[Answer]) -> Opti
             (Answer::Tombstone | Answer::Archived | Answer::Unavailable, _) => return None,
         }
     }
-    let end = page.end().unwrap_or(query.after);
-    page.missing.extend(feed.next_gap(query.after).filter(|gap| gap.first - 1 == end));
+    // Once the items in a gap have ended, the rest of it has none.
+    if let (Some(Answer::Absent), Some(missing), Some(gap)) =
+        (answers.last(), page.missing.last_mut(), feed.next_gap(query.after))
+        && missing.last >= gap.first
+    {
+        missing.last = gap.last;
+    }
     Some(page)
 }

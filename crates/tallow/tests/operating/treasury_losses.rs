@@ -220,9 +220,8 @@ fn reports_and_cancellations_that_are_sent_again_are_counted_once() {
     assert_eq!([&books["deposits_owed"], &books["deposits_cancelled"]], [60, 60], "the books are wrong");
 }
 
+/// treasury-known-edge-13
 #[test]
-#[ignore = "known bug: treasury-known-edge-13"]
-#[should_panic(expected = "the feed lacks deposits that got a 200")]
 fn deposits_that_survive_on_a_store_of_a_fork_are_listed() {
     let mut rig = Rig::new(&["--stores=2"]);
     let (quotes, before) = (Vec::from_iter((0..10).map(|_| quote(&rig, 1))), rig.back_up("all"));

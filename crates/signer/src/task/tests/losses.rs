@@ -4,6 +4,7 @@ use super::deposits::{is_cancelled, quote, recorded};
 use super::*;
 use crate::task::traces::booking;
 use tallow_cashu::SpendId;
+use tallow_cashu::treasury::Gap;
 use tallow_protocol::{BOOKS, Claim, DEPOSIT_FEED, Kind, Write, deposits};
 
 /// Runs `check` on what `steps` leave, once for each set of slots that a recovery could lose. It is told whether any of the
@@ -83,6 +84,20 @@ fn whatever_is_lost_a_cancellation_that_is_sent_again_first_leaves_nothing_to_mi
             assert_eq!((rig.page(0).deposits.len(), code(rig.report(1, "b"))), (1, Code::QuotePaid));
         },
     );
+}
+
+/// treasury-known-edge-13
+#[test]
+fn the_items_that_a_store_of_a_fork_has_under_skipped_numbers_are_listed() {
+    let mut rig = Rig::new();
+    report(&mut rig);
+    let books = rig.deposits.clone();
+    (2..=1002).for_each(|n| assert_eq!(rig.report(n, &n.to_string()), recorded()));
+    rig.deposits = books;
+    rig.deposits.skip_deposit_numbers(1 << 40);
+    let [first, second] = [0, 1000].map(|after| rig.page(after));
+    assert!(first.deposits.iter().chain(&second.deposits).map(|item| item.number).eq(1..=1002));
+    assert_eq!((first.missing, second.missing), (vec![], vec![Gap { first: 1003, last: second.last }]));
 }
 
 /// Records the `n`th quote as paid, as release 0.2.0 did.
