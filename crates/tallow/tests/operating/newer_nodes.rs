@@ -1,13 +1,14 @@
 //! Backups that are older than some of the bank's nodes, which keep running.
 
-use crate::bank::{Bank, Paid, copy_folder, page, succeed, until};
+use crate::bank::{Bank, Paid, copy_folder, page, succeed, tallow, until, verdict};
 use crate::changes::machine;
 use crate::rig::Rig;
 use std::fs;
+use std::time::Duration;
 use tempfile::TempDir;
 
 /// Restores the first three machines to before a spend, and to before machine a2 took over zone a's records. Also
-/// returns a copy of the bank's folder from that time, with today's `bank.toml`.
+/// returns a copy of the bank's folder from that time.
 fn restore_beside_a_newer_machine() -> (Rig, Paid, TempDir) {
     let (mut bank, old) = (Bank::start(&["--no-restart"]), TempDir::new().unwrap());
     let (coins, founders) = (bank.issue(1), bank.nodes());
@@ -20,7 +21,6 @@ fn restore_beside_a_newer_machine() -> (Rig, Paid, TempDir) {
         plan.to_string() + &machine("a2", "a", &["store", "signer"])
     });
     bank.apply();
-    fs::copy(bank.dir().join("bank.toml"), old.path().join("bank/bank.toml")).unwrap();
 
     let mut rig = Rig::take_over(bank);
     let paid = Paid::new(&rig.client(), coins);
@@ -41,8 +41,19 @@ fn restore_beside_a_newer_machine() -> (Rig, Paid, TempDir) {
 #[test]
 fn a_recovery_keeps_the_spends_on_a_store_that_only_the_plan_names() {
     let (rig, paid, old) = restore_beside_a_newer_machine();
+    fs::copy(rig.dir().join("bank.toml"), old.path().join("bank/bank.toml")).unwrap();
     let said = succeed(&old.path().join("bank"), &["recover", "--accept-loss=0"]);
     assert!(said.contains("is on a2-store"), "{said}");
     rig.await_health();
     paid.still_stands(&rig.gateways());
+}
+
+#[test]
+#[ignore = "known bug: operator-7"]
+#[should_panic(expected = "a spent coin cleared again")]
+fn restored_sequencers_hear_the_running_nodes_that_their_logs_do_not_list() {
+    let (rig, paid, old) = restore_beside_a_newer_machine();
+    // Nothing in this folder knows of a2, so only a2 itself can show that the answer is wrong.
+    until("a verdict", || !tallow(&old.path().join("bank"), &["recover", "--disks-are-current"]).stdout.is_empty());
+    assert_ne!(verdict(&rig.client(), &paid.spent, Duration::from_secs(30)), Some(200), "a spent coin cleared again");
 }
