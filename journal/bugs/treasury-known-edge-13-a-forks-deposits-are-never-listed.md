@@ -12,7 +12,9 @@ they are at its start, under the numbers that they had. Listing them anew was no
 **Cost.** Up to 1,000 more look-ups for a page that meets a gap.
 
 **What remains.** Items that the fork numbered after a jump of its own are still out of reach, and the books count none of a fork's deposits. The
-fork's melts stay lost payouts, which `recover` names as such: their coins may stay spent, and their customers hold the quotes.
+fork's melts stay lost payouts, which `recover` names as such: their coins may stay spent, and their customers hold the quotes. A payout is only in the ledger, so
+the recovery would have to take the fork's owed ones from that store into the doubtful list. That has not been tried.
+`melts_that_survive_on_a_store_of_a_fork_are_listed` shows it, and is expected to fail.
 
 **Tests.** `deposits_that_survive_on_a_store_of_a_fork_are_listed`, which failed before, and
 `the_items_that_a_store_of_a_fork_has_under_skipped_numbers_are_listed`.

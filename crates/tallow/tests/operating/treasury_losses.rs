@@ -1,6 +1,6 @@
 //! A core system that follows the manual through a restore and an accepted loss.
 
-use crate::bank::{Bank, PATIENCE, TALLOW, fail, tallow, until};
+use crate::bank::{Bank, PATIENCE, TALLOW, exchange, fail, tallow, until};
 use crate::front::put_around;
 use crate::rig::{Backup, Rig};
 use crate::treasury::{money, quote, report, text, try_mint};
@@ -237,6 +237,24 @@ fn deposits_that_survive_on_a_store_of_a_fork_are_listed() {
     send_all(&rig);
     let payments = listed(&rig, "deposits", 0).into_iter().filter(|item| text(&item["payment"]).starts_with('p'));
     assert_eq!(payments.count(), 10, "the feed lacks deposits that got a 200");
+}
+
+#[test]
+#[ignore = "known bug: treasury-known-edge-13"]
+#[should_panic(expected = "a melted coin stays spent, and its payout is in no list")]
+fn melts_that_survive_on_a_store_of_a_fork_are_listed() {
+    let mut rig = Rig::new(&["--stores=2"]);
+    let (coins, before) = (Vec::from_iter((0..20).map(|_| rig.issue(1))), rig.back_up("all"));
+    coins.iter().for_each(|coins| melt(&rig, coins, "Alice"));
+    let fork = rig.back_up(FIRST_STORES);
+    restore_unnoticed(&mut rig, &before);
+    // The running history must get further than the fork.
+    (0..30).for_each(|_| _ = rig.issue(100));
+    money(&rig);
+    lose_half(&mut rig, &fork);
+    let is_spent = |coins: &&Vec<_>| matches!(exchange(&rig.client(), coins), Outcome::Refused(_));
+    let (spent, owed) = (coins.iter().filter(is_spent).count(), listed(&rig, "doubtful", u64::MAX).len());
+    assert!(spent <= owed, "a melted coin stays spent, and its payout is in no list");
 }
 
 /// treasury-known-core-9
