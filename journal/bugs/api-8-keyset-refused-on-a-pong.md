@@ -7,13 +7,12 @@
 **Cause.** The gateway knew that a refusal needs word from after the request, and took a ready signer's pong for that word. But a pong repeats the
 signer's own view, which it polls for every 250 ms.
 
-**Fix.** For a keyset that it lacks, the gateway asks a signer for the status of no coins in that keyset. A signer catches up with the leader before
-it refuses that, so the gateway needs no rule of its own, and no new message. If the signer knows the keyset, its next pong brings a catalogue. If that
-lacks it, it is archived. The pong must be that signer's, since another may still be behind. A catalogue that has the keyset ends the wait at any time.
+**Fix.** For a keyset that it lacks, the gateway asks a signer to restore an output of that keyset. A signer catches up with the leader before
+it says "unknown" or "archived", so the gateway needs no rule of its own, and no new message. After any other answer a catalogue is about to bring the keyset,
+and one that does so ends the wait at any time. The first version asked for a status, which [cannot tell an archived keyset](door-2-archived-keys-hang.md).
 
 We did not make pings wait for the leader. They judge a signer's health, and must be answered when there is none.
 
-**Cost.** A request for an unknown keyset takes a place in the status lane and a round trip to the leader, and can be shed. If the signer dies between
-its answer about an archived keyset and its pong, that request gets a 503 after 55 s.
+**Cost.** A request for an unknown keyset takes a place in the restore lane and a round trip to the leader, and can be shed.
 
 **Test.** `a_keyset_that_our_signers_have_yet_to_hear_of_is_not_refused`, in `crates/gateway/tests/gateway/final_answers.rs`.

@@ -6,9 +6,9 @@ use serde::Serialize;
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tallow_cashu::{Code, KeysetId, Point, Refusal, StatusRequest, limits, treasury};
+use tallow_cashu::{BlindedMessage, Code, Hex, KeysetId, Point, Refusal, RestoreRequest, limits, treasury};
 use tallow_protocol::message::operation::{Catalogue, Doubt, Operation, Outcome, RequestId};
-use tallow_protocol::{Edition, EpochState, Lineage, Map, NodeId, Timestamp};
+use tallow_protocol::{Edition, EpochState, Lineage, Map, Timestamp};
 
 /// Log time moves in whole seconds, so it is often this far behind without lagging.
 const TIME_STEP_SECONDS: u64 = 1;
@@ -44,13 +44,12 @@ pub(crate) struct Reader {
 /// Whether the bank has a keyset that our catalogue lacks.
 ///
 /// A refusal is final, and a pong cannot be the ground of one, since a ready signer may be a poll behind the leader. So a
-/// signer is asked about the keyset, and catches up with the leader before it refuses.
+/// signer is asked to restore an output of that keyset. It catches up with the leader before it says "unknown" or "archived".
 #[derive(Clone, Copy)]
 pub(crate) enum Inquiry {
     Asked(RequestId),
-    /// This signer knew it at this time. If its catalogue lacks it after that, it is archived.
-    Known(NodeId, Duration),
-    Unknown,
+    /// It is unknown or archived. Any other is about to be in a catalogue.
+    Unlisted,
 }
 
 /// The pages, and the requests that wait for a signer to say that they are current.
@@ -63,8 +62,6 @@ pub(crate) struct Pages {
     time: Timestamp,
     /// The present time in that answer, which log time may be catching up with.
     present: Option<Timestamp>,
-    /// The same as `confirmed`, for each signer.
-    confirmed_by: Map<NodeId, Duration>,
     waiting: BTreeMap<Ticket, Reader>,
     /// The readers whose inquiries have no outcome yet.
     inquiries: Map<RequestId, Ticket>,
@@ -93,8 +90,7 @@ impl Pages {
     }
 
     /// Notes that a ready signer had nothing newer, at this log time, when it answered a ping sent at `asked`.
-    pub(crate) fn confirm(&mut self, signer: NodeId, asked: Duration, time: Timestamp, present: Option<Timestamp>) {
-        self.confirmed_by.insert(signer, asked);
+    pub(crate) fn confirm(&mut self, asked: Duration, time: Timestamp, present: Option<Timestamp>) {
         if Some(asked) >= self.confirmed {
             (self.confirmed, self.time, self.present) = (Some(asked), time, present);
         }
@@ -119,14 +115,9 @@ impl Pages {
             }
             _ => self.find(reader).cloned(),
         };
-        let is_unlisted = || match reader.inquiry {
-            Some(Inquiry::Known(signer, at)) => self.confirmed_by.get(&signer).is_some_and(|&asked| asked >= at),
-            Some(Inquiry::Unknown) => true,
-            Some(Inquiry::Asked(_)) | None => false,
-        };
         match found {
             Some(response) => (is_fresh || waited >= CONFIRM_WAIT_MAX).then_some(response),
-            None if is_unlisted() => {
+            None if matches!(reader.inquiry, Some(Inquiry::Unlisted)) => {
                 Some(Refusal::new(Code::KeysetUnknown, "the keyset is not known, or is archived").into())
             }
             None => (waited >= HOLD_MAX).then(|| Doubt::Unavailable.into()),
@@ -140,8 +131,8 @@ impl Pages {
     /// What a signer must be asked before this request can be refused.
     pub(crate) fn question(&self, reader: &Reader) -> Option<Operation> {
         let Page::Keys(id) = reader.page else { return None };
-        let query = StatusRequest { ys: Vec::new(), keyset: Some(id), receipts: false };
-        self.find(reader).is_none().then_some(Operation::Status(query))
+        let output = || BlindedMessage { id, amount: 0, b: Hex(tallow_curve::wallet::hash_to_curve(b"")) };
+        self.find(reader).is_none().then(|| Operation::Restore(RestoreRequest { outputs: vec![output()] }))
     }
 
     pub(crate) fn has_room(&self) -> bool {
@@ -161,14 +152,11 @@ impl Pages {
         self.inquiries.remove(&id).map(|_| id)
     }
 
-    /// Takes in an outcome, and says whether it was that of an inquiry. The next pong releases its reader.
-    pub(crate) fn finish(&mut self, signer: NodeId, id: RequestId, outcome: &Outcome, now: Duration) -> bool {
+    /// Takes in an outcome, and says whether it was that of an inquiry. Any signer's next pong releases its reader.
+    pub(crate) fn finish(&mut self, id: RequestId, outcome: &Outcome) -> bool {
         let Some(reader) = self.inquiries.remove(&id).and_then(|it| self.waiting.get_mut(&it)) else { return false };
-        reader.inquiry = match outcome {
-            Outcome::Status(_) => Some(Inquiry::Known(signer, now)),
-            Outcome::Refused(_) => Some(Inquiry::Unknown),
-            _ => None,
-        };
+        let is_unlisted = matches!(outcome, Outcome::Refused(_) | Outcome::Unknown(Doubt::TooOld));
+        reader.inquiry = is_unlisted.then_some(Inquiry::Unlisted);
         true
     }
 

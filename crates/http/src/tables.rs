@@ -5,6 +5,7 @@
 //! them against the resident size.
 
 use crate::frames::{Frames, Observer};
+use crate::hpack;
 use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
@@ -21,10 +22,6 @@ const DATA_FRAME_BYTES: usize = 640;
 const DATA_FRAMES_FREE: usize = 4;
 /// A header block is decoded as it comes, and 500 bytes of it can make this much.
 const OPEN_BLOCK_BYTES: usize = 128 << 10;
-/// HPACK's table has 4,096 bytes, and an entry takes over 32.
-const ENTRIES_MAX: usize = 128;
-/// The most that one of those entries can keep alive: the buffers of the longest block that is taken.
-const ENTRY_BYTES_MAX: usize = 128 << 10;
 
 /// From RFC 9113, sections 3.4, 4.1 and 6.
 const PREFACE_BYTES: u64 = 24;
@@ -86,6 +83,11 @@ fn parse_head(bytes: &[u8]) -> Option<(u8, u8, usize)> {
     Some((kind, flags, u32::from_be_bytes([0, high, middle, low]) as usize))
 }
 
+/// Reads the 31 bits that name a stream.
+fn stream_id(bytes: &[u8]) -> Option<u32> {
+    bytes.first_chunk().map(|bytes| u32::from_be_bytes(*bytes) << 1 >> 1)
+}
+
 /// What the library has written since the last step.
 #[derive(Default)]
 pub(crate) struct Sent {
@@ -110,16 +112,13 @@ pub(crate) struct Received {
     block: Vec<u8>,
     /// Whether a block has had a frame, and lacks its last.
     is_block_open: bool,
-    /// HPACK's table keeps a pseudo-header as a slice of the buffer in which it came, and so keeps that whole buffer. This
-    /// is about what was read among the entries that the table still has, and what has been read since the latest.
-    among_entries: usize,
-    since_entry: usize,
+    stream: u32,
+    table: hpack::Table,
 }
 
 impl Received {
     fn header_bytes(&self) -> usize {
-        // Its mean forgets a third of what the table still has, and Huffman's code makes text over half as long again.
-        3 * self.among_entries + self.block.capacity() + if self.is_block_open { OPEN_BLOCK_BYTES } else { 0 }
+        self.table.bytes() + self.block.capacity() + if self.is_block_open { OPEN_BLOCK_BYTES } else { 0 }
     }
 }
 
@@ -128,7 +127,8 @@ impl Observer for Received {
         let (kind, flags, length) = parse_head(bytes)?;
         self.resets += usize::from(kind == RST_STREAM);
         self.data_frames += usize::from(kind == DATA);
-        self.since_entry = (self.since_entry + HEAD_BYTES + length).min(ENTRY_BYTES_MAX);
+        self.stream = stream_id(&bytes[HEAD_BYTES - 4..])?;
+        self.table.note_read(HEAD_BYTES + length);
         self.block_flags = match kind {
             HEADERS => Some(flags),
             CONTINUATION => Some(flags & END_HEADERS),
@@ -147,51 +147,15 @@ impl Observer for Received {
         let padding = if flags & PADDED == 0 { 0 } else { self.block.first().copied().unwrap_or(0) };
         self.block.truncate(self.block.len().saturating_sub(padding.into()));
         let prefix = usize::from(flags & PADDED != 0) + if flags & PRIORITY == 0 { 0 } else { 5 };
-        self.block.drain(..prefix.min(self.block.len()));
+        let dependency = self.block.get(..prefix).and_then(|it| it.last_chunk::<5>()).and_then(|it| stream_id(it));
+        // The library skips the block of a stream that depends on itself.
+        let is_skipped = dependency == Some(self.stream);
+        self.block.drain(..if is_skipped { self.block.len() } else { prefix.min(self.block.len()) });
         self.is_block_open = flags & END_HEADERS == 0;
-        if !self.is_block_open && may_index_pseudo_header(&std::mem::take(&mut self.block)) {
-            self.among_entries -= self.among_entries / ENTRIES_MAX;
-            self.among_entries += std::mem::take(&mut self.since_entry);
+        if !self.is_block_open {
+            self.table.follow(&std::mem::take(&mut self.block));
         }
     }
-}
-
-/// Whether a block adds an entry to HPACK's table whose name is not known to be a plain header's (RFC 7541, 6).
-fn may_index_pseudo_header(mut block: &[u8]) -> bool {
-    /// These places in the static table hold plain headers.
-    const PLAIN_NAMES: std::ops::RangeInclusive<usize> = 15..=61;
-    let mut next = || {
-        let prefix_bits = match *block.first()? {
-            0x80.. => return integer(&mut block, 7).map(|_| false),
-            0x40.. => 6,
-            0x20.. => return integer(&mut block, 5).map(|_| false),
-            _ => 4,
-        };
-        let name = integer(&mut block, prefix_bits)?;
-        for _ in 0..1 + u8::from(name == 0) {
-            let length = integer(&mut block, 7)?;
-            block = block.get(length..)?;
-        }
-        Some(prefix_bits == 6 && !PLAIN_NAMES.contains(&name))
-    };
-    std::iter::from_fn(&mut next).any(|may| may)
-}
-
-/// Takes an integer from the front of a block (RFC 7541, 5.1). The library allows it five bytes.
-fn integer(block: &mut &[u8], prefix_bits: u32) -> Option<usize> {
-    let mask = (1 << prefix_bits) - 1;
-    let mut value = usize::from(*block.split_off_first()?) & mask;
-    if value < mask {
-        return Some(value);
-    }
-    for shift in [0, 7, 14, 21] {
-        let byte = usize::from(*block.split_off_first()?);
-        value += (byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return Some(value);
-        }
-    }
-    None
 }
 
 #[cfg(test)]
@@ -222,7 +186,28 @@ mod tests {
             let reset = if n % 100 == 0 { frame(RST_STREAM, 0, &[0; 4]) } else { Vec::new() };
             [frame(HEADERS, END_HEADERS, block), frame(DATA, 1, &[0; 900]), reset].concat()
         };
-        assert!(charge((0..10_000).map(request), Duration::from_millis(100)) < 4096);
+        assert!(charge((0..10_000).map(request), Duration::from_millis(100)) < 8192);
+    }
+
+    /// door-1: the lengths push the path out of the table, so it is indexed again and again. The ids have a name of their own.
+    #[test]
+    fn a_client_that_indexes_every_header_is_charged_only_for_what_the_table_still_has() {
+        let request = |n| {
+            let id = if n == 0 { &b"\x40\x04x-id\x011"[..] } else { b"\x7f\x01\x011" };
+            let path = if n % 30 == 0 { &b"\x44\x02/b"[..] } else { b"\x5c\x011" };
+            let block = [path, b"\x5c\x03900", id].concat();
+            [frame(HEADERS, END_HEADERS, &block), frame(DATA, 1, &[0; 2000])].concat()
+        };
+        let bytes = charge((0..10_000).map(request), Duration::ZERO);
+        assert!(bytes < 80 << 10, "{bytes} bytes are charged");
+    }
+
+    #[test]
+    fn a_block_that_the_library_skips_pushes_nothing_out() {
+        let pin = [frame(DATA, 0, &[0; 16_000]), frame(HEADERS, END_HEADERS, b"\x41\x01a")].concat();
+        let block = [&[0, 0, 0, 1, 0][..], &b"\x5c\x011".repeat(200)].concat();
+        let steps = std::iter::repeat_n(pin, 100).chain([frame(HEADERS, END_HEADERS | PRIORITY, &block)]);
+        assert!(charge(steps, Duration::ZERO) > 1_600_000);
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use crate::rig::{FORGED, Rig, body, keyset, payment, point, swap};
 use serde_json::json;
-use tallow_cashu::{Hex, Unanswered, limits};
+use tallow_cashu::{Code, Hex, Refusal, Unanswered, limits};
 use tallow_gateway::{Answer, Response};
 use tallow_protocol::fixture::START;
 use tallow_protocol::message::operation::{Doubt, Outcome};
@@ -133,6 +133,7 @@ fn one_keyset_is_active_and_nutshell_is_not_shown_the_next() {
     let mut active = listing(2, true);
     active["keys"] = (0..64).map(|exponent| ((1_u64 << exponent).to_string(), json!(point(exponent)))).collect();
     assert_eq!(body(&rig.get("/v1/keys", false)), json!({ "keysets": [active] }));
+    rig.signers[0].always = Some(Outcome::Refused(Refusal::new(Code::KeysetUnknown, "the keyset is not known")));
     for unknown in [keyset(9).to_string(), "nonsense".into()] {
         assert_eq!(body(&rig.get(&format!("/v1/keys/{unknown}"), false))["code"], 12001);
     }

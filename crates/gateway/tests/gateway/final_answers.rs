@@ -59,14 +59,17 @@ fn a_keyset_that_our_signers_have_yet_to_hear_of_is_not_refused() {
     assert_eq!(body(&rig.wait(asked))["keysets"][0]["id"], json!(keyset(3)));
 }
 
+/// door-2.
 #[test]
-fn a_keyset_that_is_unknown_or_archived_is_refused_promptly() {
+fn a_keyset_that_is_unknown_or_archived_is_refused_promptly_though_its_signer_dies_after_saying_so() {
     let unknown = Outcome::Refused(Refusal::new(Code::KeysetUnknown, "the keyset is not known"));
-    // A signer answers a status query about a keyset that is archived.
-    for verdict in [Some(unknown), None] {
+    for verdict in [unknown, Outcome::Unknown(Doubt::TooOld)] {
         let mut rig = Rig::new();
-        rig.signers[0].always = verdict;
-        assert_eq!(body(&rig.get(&format!("/v1/keys/{}", keyset(9)), false))["code"], 12001);
+        rig.signers[0].always = Some(verdict);
+        let asked = rig.ask(&format!("/v1/keys/{}", keyset(9)), false);
+        rig.run(1);
+        rig.signers[0].silent = true;
+        assert_eq!(body(&rig.wait(asked))["code"], 12001);
         assert!(rig.now() < 50);
     }
 }
