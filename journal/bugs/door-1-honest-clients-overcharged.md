@@ -11,6 +11,8 @@ we had imagined, and our trial beside a crowd had no old HTTP/2 connection in it
 **Fix.** The gateway keeps a copy of the table, without the text (`http/src/hpack.rs`), and charges only for the pseudo-headers that are in it, at most one buffer each. It takes each entry to be
 as short as it can be, so it never drops one before h2 does. It also skips the one kind of block that h2 skips, or a client could empty the copy alone.
 
+That left the script's merchants at 155 MiB. Their paths are in Huffman's code, and so keep alive only a buffer of decoded headers, not the one that held their bodies. The two are now counted apart.
+
 **Cost.** Up to 3 KiB for a connection that indexes much.
 
 **Test.** `a_client_that_indexes_every_header_is_charged_only_for_what_the_table_still_has`, in `crates/http/src/tables.rs`.

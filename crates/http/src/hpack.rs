@@ -1,7 +1,7 @@
 //! Follows HPACK's table of headers (RFC 7541), as far as is needed to tell what it keeps alive. Nothing here does IO.
 //!
 //! h2 copies a plain header into that table. But it keeps a pseudo-header as a slice of the buffer in which it came, and so
-//! keeps that whole buffer.
+//! keeps that whole buffer. Most clients send it in Huffman's code, and then the buffer is one that holds only decoded headers.
 
 use std::collections::VecDeque;
 
@@ -23,7 +23,9 @@ pub(crate) struct Table {
     entries: VecDeque<Entry>,
     size: usize,
     kept_bytes: usize,
-    read_since_pseudo_header: usize,
+    /// What has passed through each kind of buffer since an entry last kept one.
+    read_bytes: usize,
+    decoded_bytes: usize,
 }
 
 struct Entry {
@@ -39,13 +41,14 @@ impl Table {
     }
 
     pub(crate) fn note_read(&mut self, bytes: usize) {
-        self.read_since_pseudo_header = self.read_since_pseudo_header.saturating_add(bytes);
+        self.read_bytes = self.read_bytes.saturating_add(bytes);
     }
 
     /// Takes in a whole header block. The library ends the connection at one that cannot be read.
     pub(crate) fn follow(&mut self, mut block: &[u8]) {
         // A long block has buffers of its own, for its frames and for its decoded text.
         let own_bytes = 4 * block.len();
+        self.decoded_bytes = self.decoded_bytes.saturating_add(2 * block.len());
         while self.follow_field(&mut block, own_bytes).is_some() {}
     }
 
@@ -68,7 +71,8 @@ impl Table {
         if is_indexed {
             let size = ENTRY_BYTES_EXTRA + value.len() / if is_coded { CODE_BYTES_MAX } else { 1 };
             // Entries that come close together share a buffer.
-            let read = if is_pseudo_header { std::mem::take(&mut self.read_since_pseudo_header) } else { 0 };
+            let passed = if is_coded { &mut self.decoded_bytes } else { &mut self.read_bytes };
+            let read = if is_pseudo_header { std::mem::take(passed) } else { 0 };
             let kept_bytes = read.saturating_mul(2).min(BUFFER_BYTES_MAX) + if read > 0 { own_bytes } else { 0 };
             self.insert(Entry { size: size as u32, is_pseudo_header, kept_bytes: kept_bytes as u32 });
         }

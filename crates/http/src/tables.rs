@@ -202,6 +202,13 @@ mod tests {
         assert!(bytes < 80 << 10, "{bytes} bytes are charged");
     }
 
+    /// door-1.
+    #[test]
+    fn paths_in_huffmans_code_keep_no_bodies_alive() {
+        let request = [frame(HEADERS, END_HEADERS, b"\x44\x82\x62\x3f"), frame(DATA, 1, &[0; 16_000])].concat();
+        assert!(charge(std::iter::repeat_n(request, 1000), Duration::ZERO) < 16 << 10);
+    }
+
     #[test]
     fn a_block_that_the_library_skips_pushes_nothing_out() {
         let pin = [frame(DATA, 0, &[0; 16_000]), frame(HEADERS, END_HEADERS, b"\x41\x01a")].concat();

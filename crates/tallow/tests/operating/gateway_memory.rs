@@ -150,6 +150,14 @@ fn buffers_that_indexed_headers_keep_alive_are_charged() {
     });
 }
 
+/// api-12, by the buffers into which headers are decoded.
+#[test]
+fn buffers_that_coded_headers_keep_alive_are_charged() {
+    // A header of 8,000 zeros in 5,000 bytes of Huffman's code, and an authority of one `a`.
+    let block = [GET, b"\x41\x81\x1f\x00\x01x\xff\x89\x26", &[0; 5000]].concat();
+    is_charged_for(60, |client| (0..100).for_each(|_| client.open(1, |stream| frame(HEADERS, WHOLE, stream, &block))));
+}
+
 /// api-12, by the frames of responses that have no window.
 #[test]
 fn responses_that_have_waited_are_charged_after_they_are_gone() {
