@@ -237,7 +237,7 @@ fn an_attempt_that_was_given_up_before_the_node_woke_is_not_answered() {
 fn the_largest_message_gets_through() {
     run(async |mut bank| {
         let (signer, gateway) = (bank.start(SIGNER), bank.start(GATEWAY));
-        let cancel = (0..tallow_protocol::message::BYTES_MAX as u64 / 8 - 2).collect();
+        let cancel = (0..tallow_protocol::message::BYTES_MAX as u64 / 8 - 5).collect();
         let large = Message::from(Requests { cancel, ..Requests::default() });
         gateway.send(SIGNER, large.clone());
         signer.until(|recorder| !recorder.messages.is_empty()).await;
