@@ -64,7 +64,8 @@ fn lock(bank: &Bank, seconds: u64) -> Coin {
 
 fn opens(bank: &Bank, coin: &Coin) -> bool {
     let keyset = bank.client().active_keyset().into_result().unwrap();
-    let swap = Swap::exchange(std::slice::from_ref(coin), keyset.info.id, 1, random);
+    // "Not yet" is no answer, and a copy of that request may still commit. So every call sends the same swap.
+    let swap = Swap::exchange(std::slice::from_ref(coin), keyset.info.id, 1, || coin.c.0[1..].try_into().unwrap());
     let (client, mut opened) = (bank.client().with_patience(Duration::ZERO), None);
     until("a verdict on the lock", || {
         opened = match client.swap(&swap, &keyset) {
