@@ -16,7 +16,10 @@ The first idea was a limit that grows with each try. It answers the slow retry o
 that is slow. We first let such operations leave their window while they had their longer time. Signers then held over 4,000 of them, where the rule exists to
 keep the backlog at the gateway, so they stay in it.
 
-**Cost.** Signers check the backlog of an outage at full speed, once in 2, 4, 6... s, where a window a tick limited that before. While a range has no store, a
+We also let windows grow on what is given back. A tester (a model) saw that the test of the backlog no longer reached that path. Once it did, signers held more than its bound, so
+windows now learn nothing from those answers.
+
+**Cost.** Signers check the backlog of an outage at a window for each round trip, once in 2, 4, 6... s, where it was a window a tick. While a range has no store, a
 retry can wait 2 s for room, and one that needs over 2 s is still not answered. A payment sets one more flag at its signer.
 
 **Tests.** `crates/gateway/tests/gateway/outages.rs` and `crates/signer/tests/machine/outages.rs`.

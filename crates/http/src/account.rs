@@ -112,7 +112,8 @@ impl Account {
             (rules.now.saturating_duration_since(self.since), rules.credits.has_credit(self.caller));
         let is_midway = self.is_midway();
         // Only a first request and a wait for the bank end by themselves. A client can keep anything else up for nothing.
-        let is_lean = self.table_bytes <= SPARE_BYTES_MAX + 2 * self.requests as usize * STREAM_BYTES;
+        let needed_bytes = SPARE_BYTES_MAX + 2 * self.requests as usize * STREAM_BYTES;
+        let is_lean = self.table_bytes <= needed_bytes || self.kind == Kind::Proxy;
         let is_first_or_waiting = self.at_bank > 0 || !self.is_served && self.kind != Kind::Stream;
         let busy = if is_lean && is_first_or_waiting { Use::Active } else { Use::Kept };
         let it = match (self.at_bank > 0, has_credit) {
@@ -169,6 +170,17 @@ mod tests {
         account.note_ready(opened + 60 * GRACE);
         let at = |graces| Judging { now: opened + graces * GRACE, grace: GRACE, credits: &credits };
         assert_eq!([60, 61].map(|graces| account.holding((), 0, true, &at(graces)).0), [Use::Active, Use::Slow]);
+    }
+
+    /// api-11. A proxy's peak is its clients' doing, and ending its connection would cut all of them.
+    #[test]
+    fn tables_that_no_request_needs_count_against_a_client_and_not_against_a_proxy() {
+        let uses = [Kind::Client, Kind::Proxy].map(|kind| {
+            let mut account = Account::new(Caller::default(), kind, 48 << 10, Instant::now());
+            (account.requests, account.at_bank, account.table_bytes) = (1, 1, 6 << 20);
+            account.holding((), 0, false, &Judging { now: account.since, grace: GRACE, credits: &Credits::default() }).0
+        });
+        assert_eq!(uses, [Use::Kept, Use::Active]);
     }
 
     #[test]

@@ -315,10 +315,7 @@ impl Dispatcher {
         let Some(flight) = self.flights.get_mut(&id).filter(|flight| flight.is_with(from)) else { return };
         flight.rebuffs += 1;
         if must_wait {
-            // The window goes on following how fast the signer sorts out what it can answer.
-            if let (Stage::Sent { at, .. }, Some(signer)) = (flight.stage, self.signers.get_mut(from)) {
-                signer.windows[flight.lane as usize].record(at, now);
-            }
+            // The window is not told. It would grow on such quick answers, and then flood the next leader.
             flight.enter(Stage::Resting { until: now + PAUSE_MAX * flight.rebuffs }, &mut self.signers);
         } else if flight.rebuffs <= 2 {
             flight.enter(Stage::Again, &mut self.signers);

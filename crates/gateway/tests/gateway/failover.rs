@@ -145,12 +145,17 @@ fn a_backlog_goes_to_a_farther_signer_only_if_no_other_gateway_needs_it() {
 
 #[test]
 fn the_backlog_of_an_outage_waits_at_the_gateway_and_not_at_the_signers() {
+    // Signers that get nowhere, and ones that find out slowly or quickly that each payment needs the leader.
+    [0, 4, 100].into_iter().for_each(holds_a_backlog);
+}
+
+fn holds_a_backlog(items_per_step: usize) {
     let mut rig = Rig::new();
-    rig.signers.iter_mut().for_each(|signer| (signer.ready, signer.items_per_step) = (false, 0));
+    rig.signers.iter_mut().for_each(|signer| (signer.ready, signer.items_per_step) = (false, items_per_step));
     rig.run(1500);
     (0..5000).for_each(|n| _ = rig.start("/v1/swap", payment(n)));
-    for _ in 0..100 {
-        rig.run(100);
+    for _ in 0..10_000 {
+        rig.run(1);
         let held: usize = rig.signers.iter().map(|signer| signer.queue.len()).sum();
         assert!(held <= 500, "the signers hold {held}");
     }
@@ -198,8 +203,11 @@ fn a_gateway_whose_zone_is_cut_off_rides_out_a_short_cut_and_then_lets_new_payme
 #[test]
 fn a_request_with_no_outcome_gets_a_503_after_55_s_and_is_withdrawn() {
     let mut rig = Rig::new();
-    rig.signers.iter_mut().for_each(|signer| signer.ready = false);
-    assert_eq!(rig.post("/v1/swap", payment(1)).status, 503);
+    rig.signers.iter_mut().for_each(|signer| (signer.ready, signer.items_per_step) = (false, 0));
+    let ticket = rig.start("/v1/swap", payment(1));
+    rig.run(54_900);
+    assert!(rig.signers.iter().any(|signer| !signer.queue.is_empty()));
+    assert_eq!(rig.wait(Answer::Later(ticket)).status, 503);
     assert!((55_000..55_500).contains(&rig.now()));
     rig.run(2);
     assert!(rig.signers.iter().all(|signer| signer.queue.is_empty()));
