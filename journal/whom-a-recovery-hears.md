@@ -36,3 +36,15 @@ holds each, before anything is changed.
 
 Marks are now a set. A copy is passed over if another holds all of its marks and more, which disposes of prefixes and of tails that never
 committed. Only what remains is compared by value.
+
+## What the simulator had missed
+
+It had no schedule with a sequencer that is listed and has no vote, or with backups that are older than a store. And its judge went by the answers
+that the command had received, so a node that was never asked did not count. There are now four more disasters, and one more check: `recover` may not call a
+bank healthy while a store that the log does not list knows more.
+
+With the old logic put back, `newcomer` fails at its first seed (`FenceEveryQuorum`), and `older-than-nodes` at its 63rd (`AskEveryoneKnown`). The second
+passed 100 seeds at first, since the simulated operator added the lost store again at once, and its mark then stopped the bank. Both counts are from before
+every restored bank was held. `hot-backups` found two faults of the new code in its first 220 seeds.
+
+The judge still counts every record of an incomplete source as lost, so it would not find fork-7 or operator-6.

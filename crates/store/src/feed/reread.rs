@@ -88,7 +88,8 @@ impl Reread {
         while pass.applied != pass.end && !replica.engine.is_backlogged() && !replica.engine.wants_checkpoint() {
             let Some((hash, item)) = pass.items.pop_front() else { break };
             (pass.applied, pass.advanced_at) = (pass.applied.next(item.opens(), hash), cx.now);
-            if !replica.history().covers(&pass.applied) {
+            // Of terms that the outline has forgotten, only the hash of the last entry can tell.
+            if replica.history().remembers(pass.applied.position) && !replica.history().covers(&pass.applied) {
                 return;
             }
             self.furthest = self.furthest.max(pass.applied.position);
@@ -134,5 +135,51 @@ impl Pass {
                 Follow { bank, stream: STREAM, attempt, slots, after, seen, fence, wants_books: false },
             );
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Config;
+    use tallow_disk::SimDisk;
+    use tallow_protocol::message::view::Stamp;
+    use tallow_protocol::{Generation, History, Message, Slots, Term, fixture};
+
+    /// rescue-4
+    #[test]
+    fn it_reads_through_a_generation_whose_terms_the_outline_has_forgotten() {
+        let (config, mut cx) = (Config::tiny(NodeId(10), fixture::view(1)), Context::new(1));
+        let mut replica = Replica::open(&config, &SimDisk::new(1).mount()).unwrap();
+        let term =
+            |number| Term { generation: Generation { number: u32::from(number > 1), nonce: 0 }, number, nonce: 0 };
+        let items: Vec<_> =
+            (1..History::TERMS_MAX as u64 + 5).map(|number| ([1; 16], Item::Opening(term(number)))).collect();
+        items.iter().for_each(|(hash, item)| replica.apply(*hash, item));
+        replica.distrust(Slots::ALL);
+
+        let (mut reread, directory) = (Reread::default(), Directory::new(&config, replica.view(), &mut cx));
+        for now in [Duration::ZERO, PATIENCE] {
+            cx.now = now;
+            reread.flush(&SlotSet::default(), &mut replica, &directory, &mut cx);
+        }
+        let Some((source, Message::Follow(Follow { stream, attempt, .. }))) = cx.messages.pop() else {
+            panic!("it asks nobody")
+        };
+        let (stamp, committed) = (Stamp { mark: replica.head(), ..Stamp::default() }, replica.position());
+        let span = Span {
+            stream,
+            attempt,
+            after: 0,
+            after_hash: [0; 16],
+            stamp,
+            committed,
+            has_leader: true,
+            items,
+            books: None,
+        };
+        reread.handle_span(source.node, span, &mut cx);
+        reread.flush(&SlotSet::default(), &mut replica, &directory, &mut cx);
+        assert!(replica.gaps().is_empty());
     }
 }

@@ -71,6 +71,10 @@ impl Nemesis {
             }
         }
         self.rescuer.alert(world);
+        // Adding the newer nodes again would let their marks stop the bank before `recover` has looked at it.
+        if world.random.bool() {
+            self.operator.rest_until(world.now() + WAIT_MAX);
+        }
         self.plan(world.now() + world.random.millis(500, 7000), Later::Disaster(Act::Inquire));
         self.end_within(WAIT_MAX, course, world);
     }
