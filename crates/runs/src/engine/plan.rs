@@ -128,7 +128,9 @@ impl<'a> Family<'a> {
 
     /// Joins small runs that lie side by side. A copy leaves one for each of its pieces on every shelf, and each keeps a
     /// file open. No stack is the deeper for them, so no other merge would ever take them.
-    pub fn join_slivers(&self, held: &SlotSet, config: &Config) -> Option<Merge> {
+    ///
+    /// `all` has the place's parts that are not free too.
+    pub fn join_slivers(&self, all: &[Part], held: &SlotSet, config: &Config) -> Option<Merge> {
         let bytes_max = config.run_bytes / SLIVERS_DIVISOR;
         let is_sliver = |part: &&&Part| {
             let Summary { place, slots, .. } = part.run.summary;
@@ -140,8 +142,16 @@ impl<'a> Family<'a> {
             let mut inputs = vec![(first.run.clone(), slots)];
             for part in slivers[index + 1..].iter().take(FAN_IN_MAX - 1) {
                 let wider = Slots { last: part.slots.last, ..slots };
+                if part.slots.first <= slots.last || bytes + part.run.disk_bytes() > bytes_max {
+                    continue;
+                }
+                // The new run would lie on top of whatever is between the two, and have all of that merged again.
+                let (first, last) = (slots.last + 1, part.slots.first - 1);
+                if first <= last && all.iter().any(|other| other.slots.overlap(Slots { first, last }).is_some()) {
+                    break;
+                }
                 // Slots that are not held would be cut out of the new run, and it would be split again.
-                if part.slots.first > slots.last && bytes + part.run.disk_bytes() <= bytes_max && held.covers(wider) {
+                if held.covers(wider) {
                     (slots, bytes) = (wider, bytes + part.run.disk_bytes());
                     inputs.push((part.run.clone(), part.slots));
                 }

@@ -278,8 +278,9 @@ impl Engine {
         let only_open = is_urgent || merges.iter().any(|merging| !merging.is_open);
         let for_locator = if only_open { None } else { self.locator_merge(&families) };
         let due = families.into_iter().filter(|(place, _)| !only_open || stages.is_open(*place));
-        let due = due.map(|(place, parts)| Family::new(place, stages.is_open(place), parts)).filter_map(|family| {
-            let join = || family.join_slivers(&self.flushed.held, &self.config).filter(|_| !is_urgent);
+        let due = due.filter_map(|(place, parts)| {
+            let (family, all) = (Family::new(place, stages.is_open(place), parts), self.shelves.parts_in(place));
+            let join = || family.join_slivers(all, &self.flushed.held, &self.config).filter(|_| !is_urgent);
             family.best_merge(&self.config).or_else(|| join().map(|merge| (0, merge)))
         });
         for_locator.into_iter().chain(due).max_by_key(|(depth, _)| *depth).map(|(_, merge)| merge)

@@ -63,6 +63,39 @@ fn flipped_bits_are_found_and_repaired() {
     assert!(repaired > 100, "only {repaired} flips needed a repair");
 }
 
+/// disks-4: the two repairs were joined into one run, which lay on top of all the sound records between them.
+#[test]
+fn two_bad_blocks_of_a_closed_shelf_cost_no_rewrite_of_what_lies_between() {
+    let config = Config { open_threads: 1, ..Config::default() };
+    let mut peer = Rig::new(1, config);
+    peer.fill(1, 0..20_000);
+    peer.advance(1, EpochState::Expired);
+    peer.save();
+    // A third block that is still bad keeps the old run out of every merge, but it lies between the two all the same.
+    for has_third in [false, true] {
+        let mut rig = Rig::on(peer.disk.copy(), 1, config, peer.model.clone());
+        let disk = rig.disk.mount();
+        let runs = disk.list().unwrap().into_iter().filter(|name| name.ends_with(".run"));
+        let (bytes, name) = runs.map(|name| (disk.open(&name).unwrap().size().unwrap(), name)).max().unwrap();
+        let percents = if has_third { &[5, 40, 75][..] } else { &[5, 75] };
+        percents.iter().for_each(|percent| rig.disk.flip(&name, bytes * 8 * percent / 100));
+        rig.check_records(Slots::ALL);
+        let damaged = rig.engine.damaged();
+        assert_eq!(damaged.len(), percents.len());
+        let before = rig.metric("runs_written_bytes");
+        for slots in [damaged[0], damaged[damaged.len() - 1]] {
+            let mut import = rig.engine.begin_import(slots);
+            rig::copy(&mut import, &peer.engine.snapshot(), 1000).unwrap();
+            rig.engine.adopt(import);
+        }
+        rig.save();
+        repair(&mut rig, &peer);
+        let written = (rig.metric("runs_written_bytes") - before) as u64;
+        assert!(written < bytes / 10, "mending a run of {bytes} bytes wrote {written}");
+        rig.check(Slots::ALL);
+    }
+}
+
 #[test]
 fn a_missing_or_short_file_is_damage() {
     let peer = stocked(2);
