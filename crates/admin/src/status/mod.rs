@@ -21,6 +21,7 @@ pub struct Status {
     /// The position in each store's first answer.
     first_positions: BTreeMap<NodeId, Position>,
     gateways: BTreeMap<String, Health>,
+    routes: BTreeMap<String, String>,
 }
 
 impl Status {
@@ -32,6 +33,11 @@ impl Status {
     /// Takes into account how the gateways of these names are, which the caller has found out by other means.
     pub fn with_gateways(self, gateways: BTreeMap<String, Health>) -> Self {
         Self { gateways, ..self }
+    }
+
+    /// Takes into account that the nodes of these names are asked at these addresses, whatever the log lists.
+    pub fn with_routes(self, routes: BTreeMap<String, String>) -> Self {
+        Self { routes, ..self }
     }
 }
 
@@ -49,8 +55,8 @@ impl Procedure for Status {
                 self.first_positions.entry(store.id).or_insert(status.position);
             }
         }
-        let Self { gateways, first_positions, .. } = self;
-        let report = Look { bank, gateways, first_positions, view, position, position_min }.report(ledger);
+        let Self { gateways, routes, first_positions, .. } = self;
+        let report = Look { bank, gateways, routes, first_positions, view, position, position_min }.report(ledger);
         let settled = report.leader.is_some()
             && report.nodes.iter().all(|node| matches!(node.health, Health::Up | Health::Unasked));
         Ok(if settled || cx.now >= began + FRESH { Step::Done(report) } else { Step::waiting("asking every node") })
@@ -60,6 +66,7 @@ impl Procedure for Status {
 struct Look<'a> {
     bank: &'a Survey,
     gateways: &'a BTreeMap<String, Health>,
+    routes: &'a BTreeMap<String, String>,
     first_positions: &'a BTreeMap<NodeId, Position>,
     view: &'a View,
     position: Position,
@@ -76,6 +83,8 @@ impl Look<'_> {
             let alarms = sequencer.or(bank.store(member.id).map(|status| &status.alarms));
             alarms.into_iter().flatten().map(|alarm| format!("{}: {alarm}", member.name))
         });
+        let members = view.members.iter().filter(|member| self.unlisted_address(member).is_none()).cloned().collect();
+        let reachable = Look { view: &View { members, ..view.clone() }, ..*self };
         StatusReport {
             name: view.charter.name.clone(),
             leader: bank.leader().map(|(id, _)| bank.name(id)),
@@ -85,7 +94,7 @@ impl Look<'_> {
             ranges: view.placement.ranges.len(),
             ranges_moving: view.placement.ranges.iter().filter(|range| !range.incoming.is_empty()).count(),
             nodes: view.members.iter().map(|member| self.node(member)).collect(),
-            zones: zones.into_iter().map(|zone| self.zone(zone)).collect(),
+            zones: zones.into_iter().map(|zone| reachable.zone(zone)).collect(),
             epochs: EpochStatus::all(ledger).filter(|epoch| !epoch.archived).collect(),
             stoppages: self.stoppages(ledger),
             restart_risk: self.restart_risk(),
@@ -162,9 +171,23 @@ impl Look<'_> {
                 (owned.without(held).is_empty() && lead.is_none(), Some(status.position), detail)
             }
         };
+        if let Some(address) = self.unlisted_address(member) {
+            let detail = format!("answers at {address}, but the bank dials {} (run `tallow apply`)", member.address);
+            return Some((Health::Degraded, position, detail));
+        }
         let is_of_generation = self.bank.store(member.id).is_none_or(|it| it.generation == self.view.generation);
         let current = is_of_generation && position.is_none_or(|position| position >= self.position_min);
         Some((if works && current { Health::Up } else { Health::Degraded }, position, detail))
+    }
+
+    /// Where a store or signer is asked, if other nodes look for it elsewhere.
+    ///
+    /// `apply` cannot move a sequencer. So if one has moved, the bank is found by its bundles' routes, as after
+    /// `tallow dev --port`, and the log's addresses say nothing.
+    fn unlisted_address(&self, member: &Member) -> Option<&String> {
+        let moved_to = |member: &Member| self.routes.get(&member.name).filter(|address| **address != member.address);
+        let is_routed = self.view.members_with(Role::Sequencer).any(|sequencer| moved_to(sequencer).is_some());
+        moved_to(member).filter(|_| matches!(member.role, Role::Store | Role::Signer) && !is_routed)
     }
 
     /// How far a store is beyond every sequencer, if it is. Answers are not taken at one instant, so this compares

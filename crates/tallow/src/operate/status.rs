@@ -62,6 +62,8 @@ pub fn look(operator: &Operator) -> Result<StatusReport> {
     let nodes = || gateways.iter().map(|node| &node.name).zip(&readiness);
     let status =
         Status::new().with_gateways(nodes().map(|(name, (ready, _))| (name.clone(), health(*ready))).collect());
+    let status =
+        status.with_routes(operator.plan.nodes.iter().map(|it| (it.name.clone(), it.address.clone())).collect());
     let concerns = nodes().flat_map(|(name, (_, concerns))| concerns.iter().map(move |it| format!("{name}: {it}")));
     let with_concerns = |mut report: StatusReport| {
         report.alarms.extend(concerns);

@@ -140,3 +140,34 @@ fn a_gateway_is_not_removed_for_a_successor_at_its_own_address_until_that_runs()
     fail(bank.dir(), &["apply", "--patience=3s"], "run this again");
     Paid::new(&client, coins);
 }
+
+/// disks-2: `status` asked the store at the plan's address, while signers dialled the log's.
+#[test]
+fn a_store_is_not_counted_on_until_its_new_address_is_listed() {
+    let bank = Bank::start(&["--no-restart"]);
+    let ([port], command) = (free_ports(), bank.node("a-store").command);
+    bank.end("a-store", Signal::TERM);
+    edit_nodes(&bank, |nodes| {
+        let store = nodes.iter_mut().filter(|node| node["name"].as_str() == Some("a-store"));
+        store.for_each(|node| node["port"] = i64::from(port).into());
+    });
+    fail(bank.dir(), &["apply", "--patience=3s"], "run this again");
+    let mut start = std::process::Command::new(&command[0]);
+    let _store = tallow::Process::spawn(start.args(&command[1..]).stderr(std::process::Stdio::null())).unwrap();
+    until("status to ask for another `apply`", || {
+        let status = tallow(bank.dir(), &["status"]);
+        assert!(!status.status.success(), "status counts on a store that no signer can reach");
+        let text = String::from_utf8(status.stdout).unwrap();
+        text.contains("run `tallow apply`")
+    });
+    bank.end("b-store", Signal::TERM);
+    until("status to miss a store", || {
+        let text = String::from_utf8(tallow(bank.dir(), &["status"]).stdout).unwrap();
+        assert!(!text.contains("survive losing c"), "{text}");
+        text.contains("STOP without c: no current store") && text.contains("run `tallow apply`")
+    });
+    bank.run(&["apply"]);
+    until("status to count on it", || {
+        String::from_utf8(tallow(bank.dir(), &["status"]).stdout).unwrap().contains("survive losing c")
+    });
+}
