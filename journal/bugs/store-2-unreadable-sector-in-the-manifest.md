@@ -7,7 +7,8 @@
 **Cause.** Both files hold two copies, and were read in one call, whose error was fatal. The halves were found by the file's present length.
 
 **Fix.** Both are read with `File::salvage`, as in [log-5](log-5-unreadable-sector-in-the-log.md). The second half's magic also shows where the first ends. A
-manifest, a run or a `seen` that cannot be opened for damage is like a missing one. Signers share the code of `seen`.
+run that cannot be opened for damage is like a missing one. Signers share the code of `seen`. A manifest or `seen` that cannot be opened still keeps the node down:
+see [disks-1](disks-1-a-damaged-inode-keeps-a-node-down.md).
 
 **Cost.** None.
 

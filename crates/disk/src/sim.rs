@@ -183,7 +183,7 @@ impl SimDisk {
         lock(&self.inode(name)).spoilt.insert(byte / SECTOR_BYTES);
     }
 
-    /// Makes a file impossible to open.
+    /// Makes a file impossible to open. As on ext4, it then cannot be renamed, replaced or removed either.
     ///
     /// # Panics
     /// If there is no such file.
@@ -215,6 +215,12 @@ impl Device {
 
     fn find(&self, name: &str) -> io::Result<Inode> {
         self.names.get(name).cloned().ok_or_else(|| io::Error::new(ErrorKind::NotFound, format!("no file {name}")))
+    }
+
+    /// The kernel loads a file's inode for anything that is done to its name.
+    fn load(&self, name: &str) -> io::Result<()> {
+        let is_spoilt = self.names.get(name).is_some_and(|inode| lock(inode).is_unopenable);
+        if is_spoilt { Err(ErrorKind::InvalidData.into()) } else { Ok(()) }
     }
 
     fn change_name(&mut self, remove: Option<&str>, insert: Option<(&str, Inode)>) {
@@ -316,10 +322,9 @@ impl Disk for Mount {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        let inode = self.for_reading()?.find(name)?;
-        if lock(&inode).is_unopenable {
-            return Err(ErrorKind::InvalidData.into());
-        }
+        let device = self.for_reading()?;
+        device.load(name)?;
+        let inode = device.find(name)?;
         Ok(Arc::new(Handle { mount: self.clone(), inode }))
     }
 
@@ -329,6 +334,7 @@ impl Disk for Mount {
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let mut device = self.for_writing()?;
+        device.load(from).and(device.load(to))?;
         let inode = device.find(from)?;
         device.change_name(Some(from), Some((to, inode)));
         Ok(())
@@ -336,6 +342,7 @@ impl Disk for Mount {
 
     fn remove(&self, name: &str) -> io::Result<()> {
         let mut device = self.for_writing()?;
+        device.load(name)?;
         device.find(name)?;
         device.change_name(Some(name), None);
         Ok(())

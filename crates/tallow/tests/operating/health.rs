@@ -81,3 +81,17 @@ fn a_signer_whose_disk_hangs_signs_nothing_without_writing_its_mark() {
     rig.set_sync_time("a-signer", Duration::ZERO);
     assert!(!is_forgetful, "a signer signs what it cannot remember");
 }
+
+#[test]
+#[ignore = "known bug: disks-3"]
+#[should_panic(expected = "status is green while no store can save anything")]
+fn stores_whose_disks_hang_do_not_count_as_well() {
+    let rig = Rig::new(&[]);
+    rig.set_sync_time("store", Duration::from_hours(1));
+    // The log ticks each second, so each store has a new mark to sync.
+    std::thread::sleep(GRACE);
+    let is_green = is_ever_green(rig.dir(), "");
+    rig.set_sync_time("store", Duration::ZERO);
+    assert!(!is_green, "status is green while no store can save anything");
+    rig.await_health();
+}
