@@ -177,6 +177,32 @@ fn a_restored_shop_knows_its_locked_invoices_by_their_signature() {
     assert!(matches!(payer.wallet.receive_for(&new, paid.id()), Err(Error::NoSuchInvoice(_))));
 }
 
+/// till-1: the deal that had taken the token before the invoice was recalled stood for its payment.
+#[test]
+fn a_token_that_came_before_its_invoice_was_recalled_pays_it_only_with_its_amount_and_once() {
+    for has_cleared in [false, true] {
+        let (mut bank, mut payer, mut lost) = world(0);
+        let invoice = lost.wallet.invoice(500, None, Some(600)).unwrap();
+        let tip = Token { memo: Some(format!("invoice {}", invoice.id())), ..bank.issue(1) };
+        let payment = payer.pay(&mut bank, &invoice).unwrap();
+        let mut shop = User::restore(&mut bank, 2, Origin::Current, 300);
+        let [tipped, paid] = [&tip, &payment].map(|token| shop.wallet.receive(token).unwrap());
+        if has_cleared {
+            shop.work(&mut bank).unwrap();
+        }
+        shop.wallet.recall(&invoice).unwrap();
+        let cheap = shop.wallet.receive_for(&tip, invoice.id());
+        assert!(matches!(cheap, Err(Error::Coins(_))), "a token of 1 paid an invoice of 500: {cheap:?}");
+        assert_eq!(shop.wallet.receive(&tip).unwrap(), tipped);
+        assert_eq!(matches!(shop.wallet.receive_for(&payment, invoice.id()), Err(Error::NotReady)), !has_cleared);
+        shop.work(&mut bank).unwrap();
+        assert_eq!(shop.wallet.receive_for(&payment, invoice.id()).unwrap(), paid);
+        let second = shop.wallet.receive_for(&bank.issue(500), invoice.id()).unwrap();
+        assert!(is_refused(&closed(shop.finish(&mut bank, second).unwrap()), Code::AlreadySigned));
+        assert_eq!(shop.available(), 501);
+    }
+}
+
 /// wallet-18
 #[test]
 fn a_snapshot_finds_a_sale_however_many_invoices_go_unpaid_afterwards() {
