@@ -1,5 +1,7 @@
 # A bank that is restored whole
 
+The rule of ten minutes that this describes let coins clear twice, and [has been replaced](vouching.md).
+
 ## The problem
 
 We put last night's backup on all three machines and started them. Every node agreed with every other, `status` was green, and `recover`

@@ -8,7 +8,10 @@ spends, and all 20 coins cleared again. Commands said only that their certificat
 **Cause.** Marks travel only over links that the present authorities allow. An image takes the bundle back with the log, so the roll call takes those
 who remember for silent, and makes do with two replicas.
 
-**It is open.** No fix has been tried.
+**Fix.** Restored machines have no marker, so the bank is [held](../vouching.md) whoever is shut out. A command that is refused now also says that the
+machines may be old, and to copy `machines/` to them. The nodes that remember are then heard.
 
-**Test.** `images_from_before_new_certificates_do_not_shut_out_the_nodes_that_remember`, in `crates/tallow/tests/operating/rollbacks.rs`, is marked as
-expected to fail. It runs on real processes. With the rotation moved before the images, no coin clears twice.
+**Cost.** None beyond the hold's.
+
+**Test.** `images_from_before_new_certificates_do_not_shut_out_the_nodes_that_remember`, in `crates/tallow/tests/operating/rollbacks.rs`, on real
+processes.

@@ -7,7 +7,11 @@ before its last payment. The manual then leads an operator to accept a loss that
 
 **Cause.** Log time is taken for the time of the newest entry, but it stays behind for minutes after an outage.
 
-**It is open.** No fix has been tried.
+**Fix.** The hold itself is now right, since [every power cut holds the bank](../vouching.md). For the time, `Ledger::describe_written_at` adds the part
+of the earlier outage that log time still owed, which the ledger records. If the clocks never agreed on that outage, it says "or later". The alarm,
+`status` and `recover` all use it.
 
-**Test.** `a_hold_after_two_power_cuts_gives_the_time_of_the_second`, in `crates/sequencer/tests/group/stoppages.rs`, is marked as expected to fail.
-It is scripted. It accepts a bank that is not held, or one that gives the true time.
+**Cost.** None. In JSON, `time` is still log time, and `written_at` is new.
+
+**Test.** `a_hold_after_two_power_cuts_gives_the_time_of_the_second`, in `crates/sequencer/tests/group/holds.rs`, cuts the power before and during the
+catch-up.

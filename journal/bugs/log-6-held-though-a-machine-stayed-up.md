@@ -8,7 +8,10 @@ every machine had rebooted.
 **Cause.** Anchors are renewed every ten minutes from the voters heard in the last 2 s, so that of a sequencer which is down at that instant is
 dropped.
 
-**It is open.** No fix has been tried.
+**Fix.** The hold no longer rests on anchors. The stopped sequencer's marker [vouches](../vouching.md), even if it has lost its vote. That left log time
+an hour behind, so a renewal now also keeps the anchor of a machine that it does not hear, up to three anchors in all.
 
-**Test.** `a_machine_that_stayed_up_spares_the_hold_even_if_its_sequencer_stopped_first`, in `crates/sequencer/tests/group/stoppages.rs`, is marked as
-expected to fail. It is scripted, with its control.
+**Cost.** Such a sequencer knows nothing of what followed its stop. If the other two were restored, only the stores and signers can object.
+
+**Test.** `a_machine_that_stayed_up_spares_the_hold_even_if_its_sequencer_stopped_first`, in `crates/sequencer/tests/group/holds.rs`. It checks the hold
+and log time.

@@ -8,7 +8,10 @@ again within 5 s.
 **Cause.** The old logs list two voters. A sequencer without a marker needs only the reports of the voters that it knows, and the roll call makes do
 with two replicas.
 
-**It is open.** No fix has been tried.
+**Fix.** Two restored sequencers have no marker, so nothing [vouches](../vouching.md) for them, and they are held. The hold comes before Raft. A held
+leader would have committed entries of its own, and forked from the third. As it is, the third repairs them when it wakes, with no operator.
 
-**Test.** `two_old_disks_wait_for_the_third_even_if_it_had_no_vote_in_their_time`, in `crates/sequencer/tests/group/old_disks.rs`, is marked as
-expected to fail. It is scripted, and first checks that backups from a time with three voters do wait.
+**Cost.** After a power cut while a zone has lost its vote, the other two wait for that zone or for an operator.
+
+**Test.** `two_old_disks_wait_for_the_third_even_if_it_had_no_vote_in_their_time`, in `crates/sequencer/tests/group/old_disks.rs`, and
+`a_sequencer_that_knows_more_ends_a_hold_and_repairs_the_others`, in `holds.rs` beside it.

@@ -36,8 +36,11 @@ impl<T> Step<T> {
         Self::Working(Progress { text: text.into(), done: 0, total: 0 })
     }
 
-    pub(crate) fn waiting_for_leader() -> Self {
-        Self::waiting("waiting for a leader that a majority of the sequencers follow")
+    pub(crate) fn waiting_for_leader(bank: &Survey) -> Self {
+        Self::waiting(match crate::outage::held(bank).is_empty() {
+            true => "waiting for a leader that a majority of the sequencers follow",
+            false => "waiting for `tallow recover`, since the disks may be backups",
+        })
     }
 }
 

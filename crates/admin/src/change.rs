@@ -47,7 +47,7 @@ impl Procedure for Change {
     type Output = ();
 
     fn step(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Result<Step<()>, Error> {
-        let Some(view) = bank.view() else { return Ok(Step::waiting_for_leader()) };
+        let Some(view) = bank.view() else { return Ok(Step::waiting_for_leader(bank)) };
         let Some(command) = self.command(view)? else { return Ok(Step::Done(())) };
         if let Command::Reseed(seed) = &command {
             let lacking: Vec<&str> = view

@@ -27,7 +27,7 @@ impl Procedure for ConfirmTime {
             return Ok(Step::Done(()));
         }
         let waited = cx.now - *self.started_at.get_or_insert(cx.now);
-        let Some((leader, _)) = bank.leader() else { return Ok(Step::waiting_for_leader()) };
+        let Some((leader, _)) = bank.leader() else { return Ok(Step::waiting_for_leader(bank)) };
         bank.order(leader, Action::ConfirmTime(self.time.saturating_add(waited.as_secs())), cx);
         Ok(Step::waiting("committing the time"))
     }

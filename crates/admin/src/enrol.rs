@@ -68,7 +68,7 @@ impl Procedure for Enrol {
     type Output = Vec<Member>;
 
     fn step(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Result<Step<Vec<Member>>, Error> {
-        let Some(view) = bank.view() else { return Ok(Step::waiting_for_leader()) };
+        let Some(view) = bank.view() else { return Ok(Step::waiting_for_leader(bank)) };
         let (numbered, enrolment) = self.work_out(view)?;
         if enrolment.nodes == view.registry.enrolled && view.registry.last_id >= Some(self.last_id_on_file) {
             return Ok(Step::Done(numbered));

@@ -15,7 +15,6 @@ pub(crate) fn leader_status(leader: NodeId, view: View) -> Status {
         last: 1,
         stoppage: None,
         is_held: false,
-        clocks: None,
         log_bytes: 0,
         replicas: Vec::new(),
         stores: Vec::new(),

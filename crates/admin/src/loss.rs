@@ -92,7 +92,7 @@ impl Procedure for RaiseLoss {
     type Output = Raised;
 
     fn step(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Result<Step<Raised>, Error> {
-        let Some((_, leader)) = bank.leader() else { return Ok(Step::waiting_for_leader()) };
+        let Some((_, leader)) = bank.leader() else { return Ok(Step::waiting_for_leader(bank)) };
         let (accepted, is_dry_run) = (leader.ledger.losses_accepted(), self.is_dry_run);
         let before = *self.before.get_or_insert(accepted);
         // The limit is also what stops forged coins, so a recovery that is run needlessly must not lift it. A loss that

@@ -16,7 +16,7 @@ impl Procedure for ChangeMembers {
     type Output = ();
 
     fn step(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Result<Step<()>, Error> {
-        let Some(view) = bank.view() else { return Ok(Step::waiting_for_leader()) };
+        let Some(view) = bank.view() else { return Ok(Step::waiting_for_leader(bank)) };
         let roles = [Role::Signer, Role::Gateway];
         check(view, &self.add, &self.remove, &roles)?;
         let members = edited(view, &self.add, &self.remove);

@@ -11,7 +11,7 @@ impl Procedure for ReadView {
     type Output = View;
 
     fn step(&mut self, bank: &mut Survey, _: &mut Context<NoJob>) -> Result<Step<View>, Error> {
-        Ok(bank.view().cloned().map_or_else(Step::waiting_for_leader, Step::Done))
+        Ok(bank.view().cloned().map_or_else(|| Step::waiting_for_leader(bank), Step::Done))
     }
 }
 
@@ -24,7 +24,7 @@ impl Procedure for ReadAnyView {
     type Output = Option<(View, bool)>;
 
     fn step(&mut self, bank: &mut Survey, _: &mut Context<NoJob>) -> Result<Step<Self::Output>, Error> {
-        Ok(bank.view().map_or_else(Step::waiting_for_leader, |view| Step::Done(Some((view.clone(), true)))))
+        Ok(bank.view().map_or_else(|| Step::waiting_for_leader(bank), |view| Step::Done(Some((view.clone(), true)))))
     }
 
     fn give_up(&mut self, bank: &Survey, _: &Progress) -> Result<Self::Output, Error> {

@@ -83,7 +83,7 @@ impl Procedure for ChangeStores {
     type Output = ();
 
     fn step(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Result<Step<()>, Error> {
-        let Some((_, leader)) = bank.leader() else { return Ok(Step::waiting_for_leader()) };
+        let Some((_, leader)) = bank.leader() else { return Ok(Step::waiting_for_leader(bank)) };
         let view = &leader.ledger.view;
         members::check(view, &self.add, &self.remove, &[Role::Store])?;
         let mut zones = self.zones(view)?;

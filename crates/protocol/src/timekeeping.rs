@@ -1,11 +1,8 @@
 //! What the log remembers about the sequencers' clocks, so that any leader can tell how much time has passed.
 
-use crate::{Clocks, Ledger, NodeId, Timestamp, Uptime};
+use crate::{Ledger, NodeId, Timestamp, Uptime, format_time};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::collections::BTreeMap;
 
-/// After every machine has rebooted, a bank whose newest entry is older than this waits for an operator.
-const OUTAGE_SECONDS_MAX: u64 = 600;
 /// How far a reading of uptime may fall short because it was a long time on its way.
 const READING_DELAY_MILLIS_MAX: u64 = 10_000;
 
@@ -49,6 +46,11 @@ pub struct OutageEstimate {
     pub trusted_from_millis: u64,
 }
 
+impl OutageEstimate {
+    /// How many seconds of an outage are made up for in each second. It leaves time to answer the alarm.
+    pub const CATCH_UP_RATE: u64 = 9;
+}
+
 impl Anchor {
     /// The uptime since this anchor was set, in milliseconds, or `None` if the machine has rebooted.
     ///
@@ -71,31 +73,18 @@ impl Timekeeping {
 }
 
 impl Ledger {
-    /// Whether a bank whose log ends in this ledger cannot tell a long outage from a restore of every disk.
+    /// When the last entry in this ledger was written, in words for an operator.
     ///
-    /// `clocks` are those of the sequencers in reach. One machine that has stayed up ends the doubt, and so do two wall
-    /// clocks that put the newest entry within ten minutes of now. A clock that is far behind it proves nothing.
-    pub fn may_be_restored(&self, clocks: &BTreeMap<NodeId, Clocks>) -> bool {
-        let (timekeeping, newest) = (&self.timekeeping, self.view.time);
-        let has_stayed_up = |anchors: &[Anchor], log_time| {
-            anchors
-                .iter()
-                .any(|anchor| clocks.get(&anchor.node).and_then(|it| anchor.age(it.uptime, log_time)).is_some())
+    /// That is not its log time if an earlier outage had not been made up for by then.
+    pub fn describe_written_at(&self) -> String {
+        let Some(outage) = &self.timekeeping.outage else { return format_time(self.view.time).to_string() };
+        let Some(OutageEstimate { length_millis, trusted_from_millis }) = outage.estimate else {
+            return format!("{} or later (log time was behind)", format_time(self.view.time));
         };
-        let is_new_bank = timekeeping.anchors.is_empty() && self.totals.is_empty();
-        if is_new_bank
-            || has_stayed_up(&timekeeping.anchors, timekeeping.measured_part(newest))
-            || timekeeping.outage.as_ref().is_some_and(|outage| has_stayed_up(&outage.anchors, newest))
-        {
-            return false;
-        }
-        let is_reassuring = |clocks: &&Clocks| {
-            let (now, uptime) = (clocks.wall_millis / 1000, clocks.uptime.millis / 1000);
-            // Release 0.1.0 set no anchors, so only the time of a machine's boot shows that it has stayed up.
-            let is_upgrade = timekeeping.anchors.is_empty() && now.saturating_sub(uptime) <= newest;
-            is_upgrade || now.abs_diff(newest) <= OUTAGE_SECONDS_MAX
-        };
-        clocks.values().filter(is_reassuring).count() < 2
+        let logged = self.view.time.saturating_mul(1000);
+        let hastened = logged.saturating_sub(trusted_from_millis);
+        let made_up = hastened - hastened / (OutageEstimate::CATCH_UP_RATE + 1);
+        format_time(logged.saturating_add(length_millis.saturating_sub(made_up)) / 1000).to_string()
     }
 }
 
@@ -103,37 +92,21 @@ impl Ledger {
 mod tests {
     use super::*;
     use crate::fixture::{self, START};
-    use std::time::Duration;
 
-    const HOUR: i64 = 3600;
-
-    /// Whether a bank is in doubt if each machine has this boot id and uptime, and its clock this far past the log.
-    fn is_in_doubt(ledger: &Ledger, machines: &[(u64, u64, i64)]) -> bool {
-        let clocks = |&(boot, uptime, age): &(u64, u64, i64)| {
-            let wall = Duration::from_secs(START.saturating_add_signed(age));
-            Clocks::new(wall, Uptime::new(boot, Duration::from_secs(uptime)))
+    /// log-2
+    #[test]
+    fn the_time_of_an_entry_counts_the_outage_that_log_time_still_owes() {
+        let written_at = |logged, outage| {
+            let mut ledger = Ledger::new(fixture::view(1));
+            (ledger.view.time, ledger.timekeeping.outage) = (START + logged, outage);
+            ledger.describe_written_at()
         };
-        ledger.may_be_restored(&(1..).map(NodeId).zip(machines.iter().map(clocks)).collect())
-    }
-
-    #[test]
-    fn the_doubt_needs_every_machine_to_have_rebooted_and_no_two_clocks_to_be_near() {
-        let mut ledger = Ledger::new(fixture::view(1));
-        assert!(!is_in_doubt(&ledger, &[(1, 5, 72 * HOUR); 3]), "a new bank may start days after it was made");
-        let (uptime, time_millis) = (Uptime::new(0, Duration::from_secs(5)), (START - 500) * 1000);
-        ledger.timekeeping.anchors = (1..=3).map(|id| Anchor { node: NodeId(id), uptime, time_millis }).collect();
-        let rebooted = |ages: [i64; 3]| is_in_doubt(&ledger, &ages.map(|age| (1, 5, age)));
-        assert_eq!([[600; 3], [0, 0, HOUR], [0, 0, -HOUR]].map(rebooted), [false; 3]);
-        assert_eq!([[601; 3], [0, HOUR, HOUR], [-HOUR; 3], [-HOUR, 0, HOUR]].map(rebooted), [true; 4]);
-        assert!(!is_in_doubt(&ledger, &[(1, 5, HOUR), (1, 5, HOUR), (0, 4105, HOUR)]));
-        assert!(is_in_doubt(&ledger, &[(0, 60, HOUR); 3]), "these uptimes have gone back since the newest entry");
-    }
-
-    #[test]
-    fn a_bank_of_the_first_release_is_in_doubt_only_if_its_machines_booted_after_its_newest_entry() {
-        let mut ledger = Ledger::new(fixture::view(1));
-        ledger.totals.insert(1, Default::default());
-        let with = |machine| is_in_doubt(&ledger, &[machine; 3]);
-        assert_eq!([(1, 5, 60), (1, 7200, HOUR), (1, 5, -HOUR), (1, 60, HOUR)].map(with), [false, false, false, true]);
+        let at = |seconds| format_time(START + seconds).to_string();
+        let estimate = Some(OutageEstimate { length_millis: 900_000, trusted_from_millis: (START + 300) * 1000 });
+        let outage = |estimate| Some(Outage { anchors: Vec::new(), estimate });
+        assert_eq!(written_at(20, None), at(20));
+        assert_eq!(written_at(20, outage(estimate)), at(920));
+        assert_eq!(written_at(300 + 500, outage(estimate)), at(900 + 300 + 50));
+        assert!(written_at(20, outage(None)).starts_with(&format!("{} or later", at(20))));
     }
 }

@@ -5,7 +5,8 @@ use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 use tallow_protocol::{Context, Uptime};
 
-const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+/// The file in which the kernel names this boot of the machine.
+pub const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 /// Names this boot of the machine. If the kernel does not say, each start of the process counts as a reboot.
 static BOOT: LazyLock<u64> = LazyLock::new(|| match std::fs::read(BOOT_ID) {

@@ -6,7 +6,7 @@ use crate::leader::time;
 use crate::{Context, Sequencer};
 use std::time::Duration;
 use tallow_protocol::message::sequencer_admin::{self, Replica, Status};
-use tallow_protocol::{Clocks, LastSeen, Metrics, NodeId, Objection, Payouts, Timestamp};
+use tallow_protocol::{LastSeen, Ledger, Metrics, NodeId, Objection, Payouts};
 
 const WATCH_PERIOD: Duration = Duration::from_secs(1);
 
@@ -18,7 +18,6 @@ pub(crate) struct Vitals {
     pub syncs: u64,
     pub sync_time: Duration,
     pub time: time::Report,
-    clocks: Option<Clocks>,
     /// A node that has another bank's secret or data, and about when it was last heard.
     stranger: Option<(NodeId, Duration)>,
     books: BooksAlarm,
@@ -46,16 +45,15 @@ impl Vitals {
             self.time = time::Report::new(group, cx);
         }
         self.is_disk_stuck = group.is_disk_stuck(cx.now);
-        self.clocks = Some(Clocks::new(cx.wall_clock, cx.uptime));
     }
 }
 
-/// Why a bank whose newest entry has this time is held, in words for an operator.
-pub(crate) fn describe_hold(newest: Timestamp) -> String {
+/// Why a bank whose log ends in this ledger is held, in words for an operator.
+fn describe_hold(ledger: &Ledger) -> String {
     format!(
-        "every sequencer's machine has rebooted, and the newest entry, of {}, is over ten minutes from the clocks. \
-         The disks may be backups, so no payment clears until you run `tallow recover`",
-        tallow_protocol::format_time(newest)
+        "no sequencer that answers has run, or kept its marker, since the newest entry, of {}. The disks may be \
+         backups, so no payment clears until you run `tallow recover`",
+        ledger.describe_written_at()
     )
 }
 
@@ -83,8 +81,7 @@ impl Sequencer {
             mark: group.is_serving().then(|| LastSeen { mark: state.mark(), lineage: group.lineage().clone() }),
             last: group.last().position,
             stoppage: self.stoppage(),
-            is_held: self.is_held(),
-            clocks: self.vitals.clocks,
+            is_held: group.is_held(),
             log_bytes: group.log().bytes(),
             replicas: membership::replicas(&state.membership).into_iter().map(replica).collect(),
             stores: self.trimmer.stores(now),
@@ -144,7 +141,7 @@ impl Sequencer {
         let is_current = group.has_leader() && matches!(group.standing(), Standing::Leader | Standing::Follower);
         [
             ("rejoin", self.stoppage()),
-            ("outage", self.is_held().then(|| describe_hold(group.state().view().time))),
+            ("outage", group.is_held().then(|| describe_hold(&group.state().ledger))),
             ("rival", rival),
             ("copy", copy),
             ("repair", repair),

@@ -51,15 +51,6 @@ pub(crate) fn confirm_time(
     }
 }
 
-/// The answer to an order that would change a bank that is held. A sequencer that is not heard yet may end the hold.
-pub(crate) fn refuse_while_held(group: &Group, cx: &Context) -> Outcome {
-    let is_heard = |member: &Member| group.clocks(member.id, cx).is_some();
-    match group.state().view().members_with(Role::Sequencer).all(is_heard) {
-        true => Outcome::Refused(crate::health::describe_hold(group.state().view().time)),
-        false => Outcome::Pending("the bank is held after a reboot of every machine".into()),
-    }
-}
-
 /// Checks that a command leaves a bank that works. `view` is as of the end of the log.
 fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), String> {
     match command {

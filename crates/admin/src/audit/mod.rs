@@ -88,7 +88,7 @@ impl Audit {
                 recounts: BTreeMap::new(),
             });
         } else if bank.leader().is_none() {
-            return Step::waiting_for_leader();
+            return Step::waiting_for_leader(bank);
         } else if let Some(progress) = rebuilds(bank).filter(|_| self.incomplete.is_some()) {
             // A recount can take hours, and none that begins now can pass.
             return Step::Working(progress);

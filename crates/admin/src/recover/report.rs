@@ -98,6 +98,8 @@ pub struct RecoveryReport {
     pub position: u64,
     /// The log time of its newest entry, in seconds since 1970.
     pub time: u64,
+    /// When that entry was written, for people. It is later than its log time if that was behind after an outage.
+    pub written_at: String,
     /// Whether one reason is that every disk may be a backup, which `--disks-are-current` would answer.
     pub may_be_restored: bool,
     /// The operator's changes that the history lacks, and that are made again.
@@ -133,6 +135,7 @@ impl RecoveryReport {
             followers: Vec::new(),
             position: status.committed,
             time: status.ledger.view.time,
+            written_at: status.ledger.describe_written_at(),
             may_be_restored: false,
             changes_kept: Vec::new(),
             silent: Vec::new(),
@@ -158,7 +161,8 @@ impl fmt::Display for RecoveryReport {
             origin,
             followers,
             position,
-            time,
+            time: _,
+            written_at,
             may_be_restored,
             changes_kept,
             silent,
@@ -174,9 +178,8 @@ impl fmt::Display for RecoveryReport {
             write!(f, "The bank is running, at position {position}. There is nothing to recover.")?;
             return accepted.iter().try_for_each(|raised| write!(f, "\n{raised}"));
         }
-        let time = tallow_protocol::format_time(*time);
         let which = if rivals.is_empty() { "furthest history" } else { "history to keep" };
-        writeln!(f, "The {which} is on {origin}, at position {position}. Its newest entry is of {time}.")?;
+        writeln!(f, "The {which} is on {origin}, at position {position}. Its newest entry is of {written_at}.")?;
         if !rivals.is_empty() {
             writeln!(f, "These nodes are on it: {}.", followers.join(", "))?;
         }

@@ -11,9 +11,8 @@ impl Look<'_> {
         let reasons = no_leader
             .into_iter()
             .flat_map(|no_leader| [no_leader].into_iter().chain(self.remedy().or_else(|| self.missing_voter())));
-        let is_held = crate::outage::held_leader(self.bank).is_some();
-        let hold = is_held.then(|| {
-            let newest = tallow_protocol::format_time(ledger.view.time);
+        let hold = (!crate::outage::held(self.bank).is_empty()).then(|| {
+            let newest = ledger.describe_written_at();
             format!("every machine has rebooted since {newest}, so the disks may be backups (run `tallow recover`)")
         });
         reasons.chain(hold).chain(self.lacking(None)).chain(freeze(ledger)).collect()

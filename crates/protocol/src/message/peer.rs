@@ -61,6 +61,9 @@ pub struct Report {
     pub term: u64,
     /// Whether it has shown that its log holds all that it ever helped to commit.
     pub is_proven: bool,
+    /// Whether it has run without a break, or has kept its marker, from a time when the bank was clearing. If no
+    /// sequencer has, every disk may be a backup.
+    pub vouches: bool,
     /// The end of its log. One that does not vote counts only what it knows to be committed.
     pub last: LogId,
     /// The outline of its log, up to `last`.

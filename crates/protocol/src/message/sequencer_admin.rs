@@ -1,7 +1,7 @@
 //! Between an operator and a sequencer. Every order is safe to send again, and each copy gets its own answer.
 
 use super::peer::LogId;
-use crate::{Clocks, Command, Incarnation, LastSeen, Ledger, Lineage, NodeId, Position, Recovery, Summary, Timestamp};
+use crate::{Command, Incarnation, LastSeen, Ledger, Lineage, NodeId, Position, Recovery, Summary, Timestamp};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Something that an operator wants of one sequencer.
@@ -47,8 +47,8 @@ pub enum Action {
     /// A sequencer that is fenced for the recovery's generation enters it. Repeat it until the answer is
     /// [`Outcome::Done`].
     Recover(Box<Install>),
-    /// The operator's word that no disk was restored. A leader that [is held](Status::is_held) goes on, and any leader
-    /// answers [`Outcome::Done`].
+    /// The operator's word that no disk was restored. A sequencer that [is held](Status::is_held) then vouches for the
+    /// bank. Any other ignores it, so that the word is not kept for a later restore. All answer [`Outcome::Done`].
     ConfirmDisks,
 }
 
@@ -116,10 +116,8 @@ pub struct Status {
     pub last: Position,
     /// Why it takes no part in the bank, if it may take `tallow recover` to change that.
     pub stoppage: Option<String>,
-    /// Whether it leads, but clears nothing because the bank [may have been restored](Ledger::may_be_restored) whole.
+    /// Whether it stays out only because no sequencer [vouches](super::peer::Report::vouches) for the bank.
     pub is_held: bool,
-    /// What its machine's clocks showed at its last turn.
-    pub clocks: Option<Clocks>,
     /// The size of its log files.
     pub log_bytes: u64,
     /// The voters, and any sequencer that is catching up to become one.

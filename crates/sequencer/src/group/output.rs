@@ -3,7 +3,7 @@
 use super::rejoin::Phase;
 use super::{Group, wire};
 use crate::job::{Job, Work};
-use crate::log::{self, Log, Promises, Spares, Tail};
+use crate::log::{self, Log, Promises, Spares, Tail, Trust};
 use crate::{Context, Error};
 use raft::eraftpb::{Entry, Message};
 use std::collections::VecDeque;
@@ -157,8 +157,8 @@ impl Group {
         self.node.log_mut().start_loads(&self.writer.disk, cx);
     }
 
-    /// What the next frame should say, and whether the marker may vouch for it.
-    fn promised(&self) -> (Promises, bool) {
+    /// What the next frame should say, and what the marker may say of it.
+    fn promised(&self) -> (Promises, Trust) {
         let promises = Promises {
             term: self.term(),
             vote: self.node.vote(),
@@ -170,7 +170,8 @@ impl Group {
             fence: self.fence,
             unheard: self.unheard.clone(),
         };
-        (promises, self.phase == Phase::CaughtUp || self.has_marker)
+        let trust = if self.vouches { Trust::Bank } else { Trust::Disk };
+        (promises, if self.phase == Phase::CaughtUp || self.has_marker { trust } else { Trust::None })
     }
 
     fn is_unwritten(&self) -> bool {
@@ -189,6 +190,8 @@ impl Group {
                 tracing::info!(position = self.log().last().position, "caught up");
                 (self.phase, self.lost) = (Phase::CaughtUp, None);
             }
+            // A recovery that is not finished may yet be abandoned, and the loss that it accepted with it.
+            self.vouches |= self.phase == Phase::CaughtUp && self.is_serving();
             if !self.is_syncing() {
                 self.release(self.output.batch);
             }

@@ -9,6 +9,10 @@
 //!   commit that the [roll call](super::roll) turns up.
 //! - **Its marker vouches for its disk,** and some log holds every commit that the roll call turns up.
 //!
+//! The last two also need a sequencer that [vouches](Report::vouches) for the bank, unless the bank has never run. Disks
+//! that were all put back from backups look just like disks that lost power, so otherwise the bank is *held* until an
+//! operator says which it was. Nothing is written to a log meanwhile, so a node that knows more can still repair them.
+//!
 //! Without the marker it takes the highest term reported, and counts its vote in that term as spent. It also takes
 //! the furthest log reported as its *floor*. Until its own log reaches the floor it does not stand for election, and
 //! votes only for candidates that have reached it.
@@ -35,6 +39,8 @@ pub(crate) enum Obstacle {
     Damaged(Vec<NodeId>),
     /// This entry is committed, and the logs that have been reported lack it.
     HistoryLost(Mark),
+    /// Every disk may be a backup.
+    Unvouched,
     /// Another process has started as this node.
     Superseded,
 }
@@ -44,6 +50,7 @@ pub(crate) enum Obstacle {
 pub(super) struct Evidence<'a> {
     pub id: NodeId,
     pub has_marker: bool,
+    pub is_vouched_for: bool,
     /// Of its own generation, its own among them.
     pub reports: BTreeMap<NodeId, &'a Report>,
     /// The outcome of the roll call.
@@ -59,7 +66,9 @@ pub(super) struct Admission {
     pub fence: Generation,
 }
 
-pub(super) fn assess(Evidence { id, has_marker, reports, roll }: Evidence) -> Result<Admission, Obstacle> {
+pub(super) fn assess(
+    Evidence { id, has_marker, is_vouched_for, reports, roll }: Evidence,
+) -> Result<Admission, Obstacle> {
     // A change of voters that had committed would be in the log of one of those that it replaced, so asking the
     // newest voters that anyone knows of either settles the question or turns up newer ones.
     let since = reports.values().map(|report| report.voters_since).max();
@@ -94,8 +103,11 @@ pub(super) fn assess(Evidence { id, has_marker, reports, roll }: Evidence) -> Re
     let is_lost = |mark: &Mark| {
         !reports[&id].lineage.overrules(mark.generation()) && !logs().any(|report| report.history.covers(mark))
     };
-    let lost = roll.map_err(Obstacle::Silent)?.into_iter().filter(is_lost).max();
-    lost.map_or(Ok(admission), |mark| Err(Obstacle::HistoryLost(mark)))
+    if let Some(mark) = roll.map_err(Obstacle::Silent)?.into_iter().filter(is_lost).max() {
+        return Err(Obstacle::HistoryLost(mark));
+    }
+    let is_new_bank = reports.values().all(|report| report.last.position == 0);
+    if is_vouched_for || is_new_bank { Ok(admission) } else { Err(Obstacle::Unvouched) }
 }
 
 #[cfg(test)]
@@ -128,7 +140,18 @@ mod tests {
     fn judge(own: u32, has_marker: bool, reports: &[(u32, Report)], seen: Option<u64>) -> Result<u64, Obstacle> {
         let reports = reports.iter().map(|(node, report)| (NodeId(*node), report)).collect();
         let roll = seen.map(|position| vec![mark(position)]).ok_or(nodes(&[10]));
-        assess(Evidence { id: NodeId(own), has_marker, reports, roll }).map(|admission| admission.floor.position)
+        let evidence = Evidence { id: NodeId(own), has_marker, is_vouched_for: true, reports, roll };
+        assess(evidence).map(|admission| admission.floor.position)
+    }
+
+    #[test]
+    fn logs_that_nothing_vouches_for_are_held_unless_the_bank_is_new() {
+        let obstacle = |lasts: [u64; 3]| {
+            let logs = lasts.map(|last| report(last, None));
+            let (reports, roll) = ((1..).map(NodeId).zip(&logs).collect(), Ok(Vec::new()));
+            assess(Evidence { id: NodeId(1), has_marker: false, is_vouched_for: false, reports, roll }).err()
+        };
+        assert_eq!([[0, 0, 0], [0, 0, 1]].map(obstacle), [None, Some(Obstacle::Unvouched)]);
     }
 
     #[test]

@@ -100,6 +100,11 @@ impl Group {
         self.standing().is_caught_up() && self.forked_from.is_none() && self.has_leader()
     }
 
+    /// Whether it stays out only because nothing vouches for the bank.
+    pub fn is_held(&self) -> bool {
+        self.standing() == Standing::Waiting(&Obstacle::Unvouched) && self.stoppage().is_none()
+    }
+
     pub fn stoppage(&self) -> Option<Stoppage<'_>> {
         match (self.standing(), self.lost_mark()) {
             _ if self.is_fenced() => Some(Stoppage::Recovering),

@@ -59,9 +59,6 @@ pub(crate) struct Leader {
     uncommitted_bytes_max: usize,
     barriers: Barriers,
     pace: Pace,
-    /// Whether the bank [may have been restored](Ledger::may_be_restored) whole, and no operator has said otherwise. A
-    /// leader that is held takes no claims and confirms no reads.
-    is_held: bool,
     conflicts: Conflicts,
     crowding: Crowding,
 }
@@ -93,7 +90,6 @@ impl Leader {
             uncommitted_bytes_max: config.uncommitted_bytes_max,
             barriers: Barriers::default(),
             pace: Pace::new(cx.now),
-            is_held: time::may_be_restored(&group.state().ledger, group, cx),
             conflicts: Conflicts::new(group.state().view().version),
             crowding: Crowding::new(cx.now),
         }
@@ -107,10 +103,6 @@ impl Leader {
     /// Whether a command that was worked out from this version of the view must be worked out again.
     pub fn is_stale(&self, command: &Command, version: Position) -> bool {
         version > self.view().version || self.conflicts.is_stale(command, version)
-    }
-
-    pub fn is_held(&self) -> bool {
-        self.is_held
     }
 
     pub fn is_crowded(&self) -> bool {
@@ -226,10 +218,9 @@ impl Leader {
         self.waiters.extend(order.map(|(from, id)| (position, Waiter::Operator(from, id))));
     }
 
-    /// Ends the hold if an operator `has_answered` or the clocks allow it, and moves log time on if that is due.
-    pub fn tick(&mut self, has_answered: bool, group: &mut Group, cx: &Context) {
-        self.is_held = self.is_held && !has_answered && time::may_be_restored(&self.ledger, group, cx);
-        for command in self.pace.tick(&self.ledger, self.is_held, group, cx) {
+    /// Moves log time on if that is due.
+    pub fn tick(&mut self, group: &mut Group, cx: &Context) {
+        for command in self.pace.tick(&self.ledger, group, cx) {
             self.command(command, None, group);
         }
     }

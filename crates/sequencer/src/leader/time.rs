@@ -4,7 +4,7 @@ use super::timekeeper::{self, Doubt, Judgement, NOISE, OUTAGE_MAX, Reading, Read
 use crate::Context;
 use crate::group::{Group, membership};
 use std::time::Duration;
-use tallow_protocol::{Command, Ledger, Role, Timekeeping, Timestamp, View};
+use tallow_protocol::{Command, Ledger, Timekeeping, Timestamp, View};
 
 /// The log grows at least this often, so that every position that anyone waits for is passed in the end.
 const TICK: Duration = Duration::from_secs(1);
@@ -34,13 +34,6 @@ fn read<'a>(group: &'a Group, cx: &Context) -> Option<Readings<'a>> {
     })
 }
 
-/// Whether the bank cannot tell a long outage from a restore, by the clocks that have been heard so far.
-pub(super) fn may_be_restored(ledger: &Ledger, group: &Group, cx: &Context) -> bool {
-    // A sequencer that has been demoted is as good a witness as a voter.
-    let sequencers = ledger.view.members_with(Role::Sequencer).map(|member| member.id);
-    ledger.may_be_restored(&sequencers.filter_map(|node| Some((node, group.clocks(node, cx)?.0))).collect())
-}
-
 fn judge(ledger: &Ledger, readings: &Readings) -> Judgement {
     timekeeper::judge(&ledger.timekeeping, readings, ledger.view.time, ledger.totals.is_empty())
 }
@@ -65,13 +58,9 @@ impl Pace {
     }
 
     /// The commands to append now to a log that ends in this state.
-    ///
-    /// While the bank `is_held`, they move no time and set no anchor, so that every later leader holds it too.
-    pub fn tick(&mut self, ledger: &Ledger, is_held: bool, group: &Group, cx: &Context) -> Vec<Command> {
+    pub fn tick(&mut self, ledger: &Ledger, group: &Group, cx: &Context) -> Vec<Command> {
         let (mut commands, time, waited) = (Vec::new(), ledger.view.time, cx.now - self.ticked_at);
-        if is_held {
-            commands.extend(void_anchors(ledger, group, cx));
-        } else if cx.now >= self.look_at
+        if cx.now >= self.look_at
             && let Some(readings) = read(group, cx)
         {
             self.look_at = cx.now + LOOK_PERIOD;
@@ -97,19 +86,6 @@ impl Pace {
         }
         commands
     }
-}
-
-/// The command that records, in a bank that is held, each reboot that kept its boot id. That machine's uptime would
-/// otherwise grow past its anchor's again, and it would seem to have stayed up.
-fn void_anchors(ledger: &Ledger, group: &Group, cx: &Context) -> Option<Command> {
-    let mut timekeeping = ledger.timekeeping.clone();
-    let earlier = timekeeping.outage.iter_mut().flat_map(|outage| &mut outage.anchors);
-    for anchor in timekeeping.anchors.iter_mut().chain(earlier) {
-        if group.clocks(anchor.node, cx).is_some_and(|(clocks, _)| clocks.uptime.boot == anchor.uptime.boot) {
-            anchor.uptime.boot = !anchor.uptime.boot;
-        }
-    }
-    (timekeeping != ledger.timekeeping).then(|| Command::Timekeeping(Box::new(timekeeping)))
 }
 
 /// The furthest that one step may go. It counts from the epochs, because after a rewind they are open already.

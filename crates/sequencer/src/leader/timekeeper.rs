@@ -33,8 +33,7 @@ pub(super) const OUTAGE_MAX: i64 = 7 * 86_400 * SECOND;
 /// A machine may boot with a wrong clock, so time servers get this long to mend it before an outage is believed.
 /// A shorter outage can do less harm, and waits only for its own length.
 const PROBATION: i64 = 300 * SECOND;
-/// How many seconds of an outage are made up for in each second. It leaves time to answer the alarm.
-const CATCH_UP_RATE: i64 = 9;
+const CATCH_UP_RATE: i64 = OutageEstimate::CATCH_UP_RATE as i64;
 
 /// One voter's clocks.
 #[derive(Clone, Copy, Debug)]
@@ -310,7 +309,12 @@ impl Keeper<'_> {
             return (measured, Some(Doubt::JumpedBack(-gap)));
         }
         if measures.age >= ANCHOR_LIFE && gap.abs() <= drift {
+            // A machine whose sequencer is down may be the only one to stay up through an outage.
+            let mut unheard = std::mem::take(&mut self.timekeeping.anchors);
+            unheard.retain(|anchor| !self.readings.by_voter.contains_key(&anchor.node));
             self.anchor_at(self.readings.wall);
+            let room = membership::VOTERS.saturating_sub(self.timekeeping.anchors.len());
+            self.timekeeping.anchors.extend(unheard.into_iter().take(room));
         }
         (measured + drift.min(TOLERANCE), None)
     }

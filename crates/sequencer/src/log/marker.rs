@@ -14,15 +14,27 @@ use tallow_protocol::message::peer::LogId;
 use tallow_protocol::{Fingerprint, NodeId};
 
 const NAME: &str = "marker";
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
+/// Releases 0.2.0 and 0.3.0 wrote the same fields, but no more trust than [`Trust::Disk`].
+const VERSION_WITHOUT_BANK: u32 = 2;
+
+/// What a marker says of a disk that ends at its frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Trust {
+    /// The process had not finished rejoining, and a second restart must not make an old disk look good.
+    None,
+    /// The disk holds all that this node has promised.
+    Disk,
+    /// It does, and the node [vouches](tallow_protocol::message::peer::Report::vouches) for the bank too.
+    Bank,
+}
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct Note {
     pub synced: FrameEnd,
     /// How far the log reached.
     pub reach: LogId,
-    /// Whether the process had finished rejoining. If not, a second restart must not make an old disk look good.
-    pub trusted: bool,
+    pub trust: Trust,
 }
 
 #[derive(Clone, Debug)]
@@ -33,14 +45,27 @@ pub(super) struct Marker {
 
 impl Marker {
     /// Also returns the note that this node's last process on this machine left. Any other vouches for nothing.
-    pub fn open(memory: &dyn Disk, bank: Fingerprint, node: NodeId) -> Result<(Self, Option<Note>), Error> {
+    ///
+    /// `is_anchored` is whether the log has an anchor of this boot of the machine. An earlier release trusted its marker
+    /// during a hold too, but set no anchor then.
+    pub fn open(
+        memory: &dyn Disk,
+        (bank, node): (Fingerprint, NodeId),
+        is_anchored: bool,
+    ) -> Result<(Self, Option<Note>), Error> {
         let file = match memory.open(NAME) {
             Err(error) if error.kind() == ErrorKind::NotFound => memory.create(NAME),
             other => other,
         };
         let marker = Self { file: file.map_err(Error::Marker)?, owner: (VERSION, bank, node) };
         let found = unseal::<((u32, Fingerprint, NodeId), Note)>(&marker.file.read_all().map_err(Error::Marker)?);
-        let note = found.filter(|(owner, _)| *owner == marker.owner).map(|(_, note)| note);
+        let note = match found.filter(|(owner, _)| (owner.1, owner.2) == (bank, node)) {
+            Some(((VERSION_WITHOUT_BANK, ..), note)) if is_anchored && note.trust == Trust::Disk => {
+                Some(Note { trust: Trust::Bank, ..note })
+            }
+            Some(((VERSION | VERSION_WITHOUT_BANK, ..), note)) => Some(note),
+            _ => None,
+        };
         if note.is_none() {
             marker.file.set_size(0).map_err(Error::Marker)?;
         }

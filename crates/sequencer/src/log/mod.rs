@@ -16,6 +16,7 @@ mod writer;
 
 pub(crate) use frame::{Promises, Segment};
 pub(crate) use history::{Load, Loaded};
+pub(crate) use marker::Trust;
 pub use recover::create;
 pub(crate) use recover::{Recovered, recover};
 pub(crate) use spare::{Spares, Tidied, Tidy};

@@ -6,7 +6,7 @@
 use super::Log;
 use super::frame::{self, Checkpoint, Frame, FrameEnd, Promises, Segment};
 use super::history::History;
-use super::marker::{Marker, Note};
+use super::marker::{Marker, Note, Trust};
 use super::spare::{SPARE, SPARE_UNFINISHED, Spare, Spares, remove_if_present};
 use super::terms::Terms;
 use super::writer::{Tail, Writer};
@@ -52,8 +52,8 @@ pub(crate) struct Recovered {
     pub writer: Writer,
     pub state: State,
     pub promises: Promises,
-    /// Whether the marker proves that the disk has lost nothing.
-    pub has_marker: bool,
+    /// What the marker proves.
+    pub trust: Trust,
 }
 
 /// What one segment says.
@@ -69,6 +69,7 @@ pub(crate) fn recover(
     config: &Config,
     disk: Arc<dyn Disk>,
     memory: &dyn Disk,
+    boot: u64,
     random: &mut fastrand::Rng,
 ) -> Result<Recovered, Error> {
     let is_spare_unreadable = name_used_spare(&*disk)?;
@@ -80,17 +81,19 @@ pub(crate) fn recover(
     let held = log.segments.iter().rposition(|segment| sequences.binary_search(&segment.sequence).is_err());
     log.segments.drain(..held.map_or(0, |missing| missing + 1));
 
-    let (marker, note) = Marker::open(memory, config.genesis.charter.bank, config.id)?;
+    let is_anchored = state.ledger.timekeeping.anchors.iter().any(|it| (it.node, it.uptime.boot) == (config.id, boot));
+    let (marker, note) = Marker::open(memory, (config.genesis.charter.bank, config.id), is_anchored)?;
     // What cannot be read may hide a last frame. Only a marker can say that it does not.
     lost = lost.max((note.is_none() && (may_go_on || is_spare_unreadable)).then_some(LogId::MAX));
     lost = lost.max(note.map(|note| note.reach).filter(|&reach| reach > log.last()));
-    let is_current = lost.is_none() && note.is_some_and(|note| note.trusted && ends.contains(&note.synced));
+    let trust = note.filter(|note| lost.is_none() && ends.contains(&note.synced)).map_or(Trust::None, |it| it.trust);
+    let is_current = trust != Trust::None;
     promises.lost = promises.lost.max(lost);
     let reach = log.last().max(promises.lost.unwrap_or_default());
     let last = promises.incarnations.of(config.id);
     promises.incarnations.raise(config.id, if is_current { last.restarted(random) } else { last.superseding(random) });
     promises.incarnations.retain(|node| node == config.id || admits(&state.view().members, node, Role::Sequencer));
-    let note = Note { synced: ends[1], reach, trusted: is_current };
+    let note = Note { synced: ends[1], reach, trust };
     marker.write(note)?;
 
     remove_if_present(&*disk, SPARE_UNFINISHED)?;
@@ -99,7 +102,7 @@ pub(crate) fn recover(
     let strays = sequences.iter().copied().filter(is_stray).collect();
     let spare = if has_spare && !is_spare_unreadable { Spare::Ready } else { Spare::None };
     let spares = Spares::new(disk.clone(), config.segment_bytes, spare, strays);
-    let (node, segment_bytes, written) = (config.id, config.segment_bytes, (promises.clone(), is_current));
+    let (node, segment_bytes, written) = (config.id, config.segment_bytes, (promises.clone(), trust));
     let mut writer = Writer { disk, spares, node, segment_bytes, marker, tail: None, written };
 
     let sequence = sequences.last().map_or(1, |last| last + 1);
@@ -107,7 +110,7 @@ pub(crate) fn recover(
     writer.marker.write(Note { synced: tail.end(), ..note })?;
     writer.handle_written(tail, &mut log);
     (log.written, log.unwritten_bytes) = (log.last().position, 0);
-    Ok(Recovered { log, writer, state, promises, has_marker: is_current })
+    Ok(Recovered { log, writer, state, promises, trust })
 }
 
 fn sequences(disk: &dyn Disk) -> Result<Vec<u64>, Error> {

@@ -6,7 +6,7 @@
 
 use super::Log;
 use super::frame::{Checkpoint, Frame, FrameEnd, Promises, Segment};
-use super::marker::{Marker, Note};
+use super::marker::{Marker, Note, Trust};
 use super::spare::{SPARE, Spare, Spares};
 use crate::state::State;
 use crate::{Error, encode};
@@ -30,7 +30,7 @@ pub(crate) struct Writer {
     /// `None` while a job has it.
     pub(super) tail: Option<Tail>,
     /// What the files and the marker say, or will once the write under way ends.
-    pub(super) written: (Promises, bool),
+    pub(super) written: (Promises, Trust),
 }
 
 /// The end of the newest segment.
@@ -51,7 +51,7 @@ impl Writer {
     }
 
     /// Whether there is something that no write has taken on yet.
-    pub fn is_behind(&self, log: &Log, promised: &(Promises, bool)) -> bool {
+    pub fn is_behind(&self, log: &Log, promised: &(Promises, Trust)) -> bool {
         log.replaced || log.written < log.last().position || self.written != *promised
     }
 
@@ -62,12 +62,12 @@ impl Writer {
 
     /// Starts a write of all that is unwritten. It must not be [busy](Self::is_busy).
     ///
-    /// `trusted` is whether the marker may vouch for the disk afterwards.
+    /// `trust` is what the marker may say afterwards.
     pub fn start(
         &mut self,
         log: &mut Log,
         state: &State,
-        (promises, trusted): (Promises, bool),
+        (promises, trust): (Promises, Trust),
         random: &mut fastrand::Rng,
     ) -> Write {
         let tail = self.tail.take().expect("one write at a time");
@@ -83,9 +83,9 @@ impl Writer {
             Step::Append(log.frame(log.written, promises.clone(), state.position()))
         };
         let reach = log.last().max(promises.lost.unwrap_or_default());
-        let revokes = self.written.1 && !trusted;
-        (log.written, log.unwritten_bytes, self.written) = (log.last().position, 0, (promises, trusted));
-        let note = Note { synced: tail.end, reach, trusted };
+        let revokes = trust < self.written.1;
+        (log.written, log.unwritten_bytes, self.written) = (log.last().position, 0, (promises, trust));
+        let note = Note { synced: tail.end, reach, trust };
         Write { marker: self.marker.clone(), tail, step, note, revokes }
     }
 

@@ -2,10 +2,10 @@
 
 use crate::rig::*;
 use std::time::Duration;
+use tallow_protocol::Schedule;
 use tallow_protocol::fixture::START;
-use tallow_protocol::message::claim::{Barrier, Verdict};
+use tallow_protocol::message::claim::Verdict;
 use tallow_protocol::message::sequencer_admin::{Action, Outcome};
-use tallow_protocol::{Command, Message, Schedule};
 
 const HOUR: i64 = 3600;
 const DAY: i64 = 24 * HOUR;
@@ -47,12 +47,21 @@ fn set_clocks(rig: &mut Rig, skews: [i64; 3]) {
 }
 
 /// Ends every sequencer in this way, and starts them after a time with their clocks off by `skews`.
-fn outage(rig: &mut Rig, end: fn(&mut Rig, u32), seconds: i64, skews: [i64; 3]) {
+fn stop_all(rig: &mut Rig, end: fn(&mut Rig, u32), seconds: i64, skews: [i64; 3]) {
     VOTERS.into_iter().for_each(|id| end(rig, id));
     rig.now += Duration::from_secs(seconds.unsigned_abs());
     set_clocks(rig, skews);
     VOTERS.into_iter().for_each(|id| rig.start(id));
+}
+
+fn kill_all(rig: &mut Rig, seconds: i64, skews: [i64; 3]) {
+    stop_all(rig, Rig::kill, seconds, skews);
     rig.leader();
+}
+
+fn power_cut(rig: &mut Rig, seconds: i64, skews: [i64; 3]) {
+    stop_all(rig, Rig::cut_power, seconds, skews);
+    rig.confirm_disks();
 }
 
 /// A bank that has issued a coin.
@@ -66,23 +75,6 @@ fn used(seed: u64) -> Rig {
 fn confirm(rig: &mut Rig) -> Outcome {
     let leader = rig.leader();
     rig.order(leader, Action::ConfirmTime(START + rig.now.as_secs()))
-}
-
-fn confirm_disks(rig: &mut Rig) {
-    let leader = rig.leader();
-    assert_eq!(rig.order(leader, Action::ConfirmDisks), Outcome::Done);
-}
-
-/// Whether the bank is held, checking that it says so and takes a claim exactly if it is not.
-#[track_caller]
-fn is_held(rig: &mut Rig) -> bool {
-    pass(rig, 1);
-    let (leader, n) = (rig.leader(), rig.next_id());
-    let status = rig.status(leader);
-    let verdict = rig.claim(leader, status.committed, deposit(1, n));
-    assert_eq!(verdict, if status.is_held { Verdict::NotLeader } else { Verdict::Committed });
-    assert_eq!((alarms(rig).contains("may be backups"), !rig.view_reply().leads), (status.is_held, status.is_held));
-    status.is_held
 }
 
 /// How many seconds ahead of the true time a lock would be dated, unless the time is in doubt.
@@ -158,8 +150,7 @@ fn a_jump_is_not_forgotten_by_new_leaders_restarts_or_reboots() {
             is_on_time(&mut rig);
         }
     }
-    outage(&mut rig, Rig::cut_power, 100, [DAY; 3]);
-    confirm_disks(&mut rig);
+    power_cut(&mut rig, 100, [DAY; 3]);
     assert!(lead_after(&mut rig, 330) < -90, "the outage cannot be told from the jump");
     assert!(alarms(&mut rig).contains("tallow confirm-time"));
     set_clocks(&mut rig, [0; 3]);
@@ -172,9 +163,9 @@ fn a_jump_is_not_forgotten_by_new_leaders_restarts_or_reboots() {
 #[test]
 fn uptime_measures_an_outage_of_any_length_whatever_the_clocks_did_meanwhile() {
     let mut rig = used(5);
-    outage(&mut rig, Rig::kill, 30 * DAY, [0; 3]);
+    kill_all(&mut rig, 30 * DAY, [0; 3]);
     is_on_time(&mut rig);
-    outage(&mut rig, Rig::kill, HOUR, [DAY; 3]);
+    kill_all(&mut rig, HOUR, [DAY; 3]);
     is_on_time(&mut rig);
 }
 
@@ -202,8 +193,7 @@ fn one_machine_that_stayed_up_measures_the_outage_even_if_it_is_heard_late() {
 #[test]
 fn after_a_power_cut_log_time_waits_and_then_catches_up_by_itself() {
     let mut rig = used(7);
-    outage(&mut rig, Rig::cut_power, HOUR / 4, [0; 3]);
-    confirm_disks(&mut rig);
+    power_cut(&mut rig, HOUR / 4, [0; 3]);
     assert!(lead_after(&mut rig, 290) <= -HOUR / 4);
     assert!(alarms(&mut rig).contains("catches up by itself"));
     assert!((-HOUR / 8 - 99..-HOUR / 8 + 99).contains(&lead_after(&mut rig, 60)));
@@ -217,10 +207,10 @@ fn after_a_power_cut_log_time_waits_and_then_catches_up_by_itself() {
 }
 
 #[test]
-fn clocks_that_boot_wrong_and_are_mended_soon_open_nothing_early_and_need_no_operator() {
+fn clocks_that_boot_wrong_and_are_mended_soon_open_nothing_early_and_need_no_reading_of_the_time() {
     for skews in [[8 * HOUR; 3], [YEAR; 3], [-YEAR; 3], [DAY, DAY, 0]] {
         let mut rig = used(8);
-        outage(&mut rig, Rig::cut_power, 100, skews);
+        power_cut(&mut rig, 100, skews);
         lead_after(&mut rig, 60);
         assert_ne!(alarms(&mut rig), "");
         set_clocks(&mut rig, [0; 3]);
@@ -234,8 +224,7 @@ fn clocks_that_boot_wrong_and_are_mended_soon_open_nothing_early_and_need_no_ope
 fn an_outage_that_is_too_long_or_that_one_clock_denies_waits_for_an_operator() {
     for (length, skews, reason) in [(8 * DAY, [0; 3], "too long"), (100, [DAY, DAY, 0], "not every clock")] {
         let mut rig = used(9);
-        outage(&mut rig, Rig::cut_power, length, skews);
-        confirm_disks(&mut rig);
+        power_cut(&mut rig, length, skews);
         assert!(lead_after(&mut rig, 330) <= -length);
         assert!(alarms(&mut rig).contains(reason));
         set_clocks(&mut rig, [0; 3]);
@@ -286,52 +275,12 @@ fn one_slow_clock_in_a_new_bank_dates_no_lock_once_a_voter_is_down() {
 fn the_measured_time_follows_a_small_correction_slowly() {
     let mut rig = used(12);
     set_clocks(&mut rig, [30; 3]);
-    outage(&mut rig, Rig::kill, 10 * HOUR, [30; 3]);
+    kill_all(&mut rig, 10 * HOUR, [30; 3]);
     pass(&mut rig, 2);
     assert!((16..=18).contains(&lead(&mut rig)));
-    outage(&mut rig, Rig::kill, 10 * HOUR, [30; 3]);
+    kill_all(&mut rig, 10 * HOUR, [30; 3]);
     pass(&mut rig, 2);
     assert!((29..=30).contains(&lead(&mut rig)));
-}
-
-#[test]
-fn after_a_long_outage_the_bank_is_held_through_elections_and_reboots_until_an_operator_answers() {
-    let mut rig = used(13);
-    outage(&mut rig, Rig::cut_power, 610, [0; 3]);
-    assert!(is_held(&mut rig));
-    assert!(matches!(confirm(&mut rig), Outcome::Refused(_)), "the time says nothing about the disks");
-    assert!(matches!(rig.propose(Command::Audit), Outcome::Refused(_)));
-    let leader = rig.leader();
-    rig.post(CLIENT, leader, Barrier { id: 1, marks: Vec::new() });
-    assert_eq!(rig.receive(ms(1000), |message| matches!(message, Message::BarrierReply(_)).then_some(())), None);
-    for end in [Rig::kill, Rig::cut_power] {
-        outage(&mut rig, end, 1, [0; 3]);
-        assert!(is_held(&mut rig));
-    }
-    confirm_disks(&mut rig);
-    assert!(!is_held(&mut rig));
-    outage(&mut rig, Rig::kill, HOUR, [0; 3]);
-    assert!(!is_held(&mut rig), "the answer is in the log");
-}
-
-#[test]
-fn a_bank_is_not_held_after_a_short_outage_however_idle_it_was_and_whatever_one_clock_says() {
-    let mut rig = used(14);
-    outage(&mut rig, Rig::kill, 30 * DAY, [0; 3]);
-    pass(&mut rig, 700);
-    outage(&mut rig, Rig::cut_power, 590, [YEAR, 0, -5]);
-    assert!(!is_held(&mut rig));
-}
-
-#[test]
-fn clocks_that_boot_wrong_hold_the_bank_until_they_are_mended_and_hide_no_long_outage() {
-    for (length, skews) in [(60, [8 * HOUR; 3]), (60, [-YEAR; 3]), (DAY, [-YEAR; 3]), (DAY, [-DAY, 0, 0])] {
-        let mut rig = used(15);
-        outage(&mut rig, Rig::cut_power, length, skews);
-        assert!(is_held(&mut rig));
-        set_clocks(&mut rig, [0; 3]);
-        assert_eq!(is_held(&mut rig), length > 600);
-    }
 }
 
 #[test]
@@ -344,8 +293,7 @@ fn no_lock_is_dated_while_the_time_is_in_doubt() {
         dates_rightly(&mut rig);
     }
     let mut rig = used(16);
-    outage(&mut rig, Rig::cut_power, 16 * DAY, [0; 3]);
-    confirm_disks(&mut rig);
+    power_cut(&mut rig, 16 * DAY, [0; 3]);
     assert_eq!(date_error(&mut rig), None);
     assert!(matches!(confirm(&mut rig), Outcome::Committed(_)));
     dates_rightly(&mut rig);
@@ -354,16 +302,15 @@ fn no_lock_is_dated_while_the_time_is_in_doubt() {
 #[test]
 fn after_a_power_cut_locks_are_dated_once_the_clocks_have_had_time_to_be_mended() {
     let mut rig = used(17);
-    outage(&mut rig, Rig::cut_power, 30, [0; 3]);
+    power_cut(&mut rig, 30, [0; 3]);
     dates_rightly(&mut rig);
-    outage(&mut rig, Rig::cut_power, 100, [8 * HOUR; 3]);
-    confirm_disks(&mut rig);
+    power_cut(&mut rig, 100, [8 * HOUR; 3]);
     assert_eq!(date_error(&mut rig), None);
 
     let mut rig = used(17);
-    outage(&mut rig, Rig::cut_power, 12 * HOUR, [0; 3]);
+    stop_all(&mut rig, Rig::cut_power, 12 * HOUR, [0; 3]);
     pass(&mut rig, 300);
-    confirm_disks(&mut rig);
+    rig.confirm_disks();
     dates_rightly(&mut rig);
 }
 
@@ -431,19 +378,19 @@ fn a_container_that_restarts_with_the_same_boot_id_and_less_uptime_has_rebooted(
         is_on_time(&mut rig);
     }
     pass(&mut rig, 100);
-    outage(&mut rig, Rig::cut_power, 5, [0; 3]);
+    power_cut(&mut rig, 5, [0; 3]);
     pass(&mut rig, 20);
     is_on_time(&mut rig);
     assert_eq!(alarms(&mut rig), "");
-    outage(&mut rig, Rig::cut_power, HOUR, [0; 3]);
+    stop_all(&mut rig, Rig::cut_power, HOUR, [0; 3]);
     pass(&mut rig, 200);
-    assert!(is_held(&mut rig));
+    assert_eq!(rig.held(), VOTERS);
 }
 
 #[test]
 fn a_fast_timer_is_not_copied_when_it_ends_an_outage() {
     let mut rig = used(22);
-    outage(&mut rig, Rig::cut_power, 20, [0; 3]);
+    power_cut(&mut rig, 20, [0; 3]);
     pass(&mut rig, 1);
     [2, 3].into_iter().for_each(|id| rig.cut_power(id));
     rig.node(1).uptime_gain = Duration::from_secs(50);
@@ -458,8 +405,7 @@ fn a_fast_timer_is_not_copied_when_it_ends_an_outage() {
 fn confirming_the_time_does_not_vouch_for_clocks_that_are_a_little_wrong() {
     for skew in [30, -30, 55, -55] {
         let mut rig = used(23);
-        outage(&mut rig, Rig::cut_power, 16 * DAY, [skew; 3]);
-        confirm_disks(&mut rig);
+        power_cut(&mut rig, 16 * DAY, [skew; 3]);
         assert!(matches!(confirm(&mut rig), Outcome::Committed(_)));
         assert!(lead_after(&mut rig, 5) >= skew.min(0) - 2);
         assert!(date_error(&mut rig).is_some_and(|error| error >= -2), "a lock would end early");
@@ -480,8 +426,7 @@ fn an_operator_who_is_slow_or_a_little_wrong_opens_no_lock_early_and_raises_no_a
     for (is_needed, error) in [(true, -50), (true, 50), (false, -50), (false, 50)] {
         let mut rig = used(24);
         if is_needed {
-            outage(&mut rig, Rig::cut_power, 16 * DAY, [0; 3]);
-            confirm_disks(&mut rig);
+            power_cut(&mut rig, 16 * DAY, [0; 3]);
         }
         let (leader, typed) = (rig.leader(), (START + rig.now.as_secs()).saturating_add_signed(error));
         assert!(matches!(rig.order(leader, Action::ConfirmTime(typed)), Outcome::Committed(_)));
@@ -492,7 +437,7 @@ fn an_operator_who_is_slow_or_a_little_wrong_opens_no_lock_early_and_raises_no_a
 }
 
 /// Starts every sequencer, and lets two of them elect a leader once the third's clocks are no longer heard.
-fn elect_without(rig: &mut Rig, silent: u32) {
+fn elect_without(rig: &mut Rig, silent: u32, is_new: bool) {
     let [one, two] = [silent % 3 + 1, (silent + 1) % 3 + 1];
     VOTERS.into_iter().for_each(|id| rig.start(id));
     rig.cuts.extend([(one, two), (two, one)]);
@@ -500,6 +445,9 @@ fn elect_without(rig: &mut Rig, silent: u32) {
     rig.isolate(silent);
     pass(rig, 3);
     rig.cuts.retain(|&(from, to)| from == silent || to == silent);
+    if !is_new {
+        rig.confirm_disks();
+    }
     rig.leader();
 }
 
@@ -512,7 +460,7 @@ fn two_clocks_that_differ_do_not_say_how_long_a_bank_was_down() {
             rig.now += Duration::from_secs(45);
         }
         set_clocks(&mut rig, [-50, 0, 0]);
-        elect_without(&mut rig, 3);
+        elect_without(&mut rig, 3, is_new);
         assert_eq!(date_error(&mut rig), None, "the bank is new: {is_new}");
         rig.cuts.clear();
         dates_rightly(&mut rig);
@@ -527,7 +475,7 @@ fn two_clocks_that_differ_do_not_say_how_long_a_bank_was_down() {
 #[test]
 fn a_clock_that_goes_back_while_a_voter_is_down_takes_nothing_off_an_outage() {
     let mut rig = used(28);
-    outage(&mut rig, Rig::cut_power, 40, [0; 3]);
+    power_cut(&mut rig, 40, [0; 3]);
     dates_rightly(&mut rig);
     rig.kill(3);
     rig.node(1).skew = -50;
@@ -543,7 +491,7 @@ fn a_clock_that_goes_back_while_a_voter_is_down_takes_nothing_off_an_outage() {
 #[test]
 fn a_new_bank_takes_the_time_at_once_even_if_one_sequencer_is_heard_late() {
     let mut rig = Rig::created_at(26, Schedule::default(), START - 2 * DAY as u64);
-    elect_without(&mut rig, 3);
+    elect_without(&mut rig, 3, true);
     pass(&mut rig, 1);
     rig.cuts.clear();
     pass(&mut rig, 2);

@@ -58,6 +58,7 @@ fn all_three_are_replaced_leader_first() {
     }
     (NEW..NEW + 3).for_each(|id| rig.cut_power(id));
     (NEW..NEW + 3).for_each(|id| rig.start(id));
+    rig.confirm_disks();
     rig.settle();
     // Its genesis view lists none of its peers.
     rig.kill(NEW);

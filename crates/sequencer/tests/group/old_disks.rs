@@ -46,9 +46,8 @@ fn two_old_disks_serve(is_third_demoted_in_backups: bool) -> bool {
     commits(&mut rig, 1)
 }
 
+/// operator-10: two old disks that listed only each other as voters served.
 #[test]
-#[ignore = "known bug: operator-10"]
-#[should_panic(expected = "two old disks committed a spend again")]
 fn two_old_disks_wait_for_the_third_even_if_it_had_no_vote_in_their_time() {
     assert!(!two_old_disks_serve(false));
     assert!(!two_old_disks_serve(true), "two old disks committed a spend again");
@@ -117,6 +116,7 @@ fn late_answer_is_believed(reboots_since_backup: u32) -> bool {
     VOTERS.into_iter().for_each(|id| rig.cut_power(id));
     restore_observers(&mut rig);
     backups.into_iter().for_each(|(id, disk)| reboot_on(&mut rig, id, disk));
+    rig.confirm_disks();
     rig.settle();
     let mut signer = Incarnations::default();
     assert!(signer.admit(NodeId(3), answering_life(&mut rig, 3)));

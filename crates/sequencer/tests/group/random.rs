@@ -60,6 +60,7 @@ fn run(seed: u64) {
                 rig.kill(id);
             }
         }
+        rig.answer_holds();
         for leader in leaders(&rig) {
             tags.push((n, rig.send_claim(leader, rig.status(leader).committed, deposit(1, n))));
             if n >= replace_from {
@@ -77,6 +78,7 @@ fn run(seed: u64) {
         rig.start(id);
     }
     rig.run(ms(5000));
+    rig.answer_holds();
     rig.commit(1000..1001);
     rig.run(ms(500));
     let leader = rig.leader();

@@ -123,6 +123,7 @@ fn a_majority_that_ran_on_from_before_a_recovery_stops_instead_of_dropping_its_c
     let recovered = std::mem::replace(&mut rig.node(3).disk, three);
     restore(&mut rig, &[one, two]);
     rig.start(3);
+    rig.confirm_disks();
     rig.commit(2..3);
     rig.settle();
 

@@ -2,9 +2,6 @@
 
 use crate::rig::*;
 use std::time::Duration;
-use tallow_protocol::fixture::START;
-use tallow_protocol::format_time;
-use tallow_protocol::message::sequencer_admin::Action;
 
 fn pass(rig: &mut Rig, seconds: u64) {
     rig.run(Duration::from_secs(seconds));
@@ -80,58 +77,4 @@ fn disks_that_are_fast_enough_to_commit_are_fast_enough_to_elect() {
     };
     assert!(elects(1200));
     assert!(elects(1600), "no leader was elected on slow disks");
-}
-
-/// Cuts all power for this long. Returns the leader's alarms if the bank is then held.
-fn hold_after_power_cut(rig: &mut Rig, seconds: u64) -> Option<String> {
-    VOTERS.into_iter().for_each(|id| rig.cut_power(id));
-    hold_after(rig, seconds)
-}
-
-fn hold_after(rig: &mut Rig, seconds_down: u64) -> Option<String> {
-    rig.now += Duration::from_secs(seconds_down);
-    VOTERS.into_iter().for_each(|id| rig.start(id));
-    pass(rig, 5);
-    let leader = rig.leader();
-    let status = rig.status(leader);
-    status.is_held.then(|| status.alarms.concat())
-}
-
-#[test]
-#[ignore = "known bug: log-2"]
-#[should_panic(expected = "the hold gives a false time for the newest entry")]
-fn a_hold_after_two_power_cuts_gives_the_time_of_the_second() {
-    let mut rig = Rig::new(4);
-    rig.commit(0..1);
-    pass(&mut rig, 1);
-    if hold_after_power_cut(&mut rig, 540).is_some() {
-        let leader = rig.leader();
-        rig.order(leader, Action::ConfirmDisks);
-    }
-    pass(&mut rig, 20);
-    rig.commit(1..2);
-    let stopped_at = START + rig.now.as_secs();
-    if let Some(alarms) = hold_after_power_cut(&mut rig, 90) {
-        let is_true = (stopped_at - 5..=stopped_at).any(|time| alarms.contains(&format_time(time).to_string()));
-        assert!(is_true, "the hold gives a false time for the newest entry: {alarms}");
-    }
-}
-
-#[test]
-#[ignore = "known bug: log-6"]
-#[should_panic(expected = "the bank is held though a machine stayed up")]
-fn a_machine_that_stayed_up_spares_the_hold_even_if_its_sequencer_stopped_first() {
-    let is_held = |seconds_earlier| {
-        let mut rig = Rig::new(5);
-        let [one, two, first] = rig.roles();
-        rig.commit(0..1);
-        // The anchors are renewed every ten minutes.
-        pass(&mut rig, 570);
-        rig.kill(first);
-        pass(&mut rig, seconds_earlier);
-        [one, two].into_iter().for_each(|id| rig.cut_power(id));
-        hold_after(&mut rig, 3600).is_some()
-    };
-    assert!(!is_held(0));
-    assert!(!is_held(40), "the bank is held though a machine stayed up");
 }

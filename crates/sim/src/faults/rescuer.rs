@@ -30,6 +30,8 @@ pub(crate) struct Rescuer {
     case: Option<Case>,
     commands: Vec<Command>,
     looks_at: Duration,
+    /// While faults go on, when the operator may next answer a bank that is held.
+    confirms_at: Duration,
     /// When every range last had a store that was ready, and no voter was shut out by a fork or a fence.
     served_at: Duration,
 }
@@ -51,6 +53,8 @@ struct Command {
     is_all_in_reach: bool,
     /// The stores that the log did not list when it began, and that knew of commits which the log lacked.
     outsiders: Vec<(NodeId, Mark)>,
+    /// Whether no sequencer vouched for the bank at some time since it began.
+    has_met_no_voucher: bool,
     interruption: Option<Interruption>,
 }
 
@@ -107,10 +111,7 @@ impl Rescuer {
             return;
         }
         self.looks_at = now + LOOK_EVERY;
-        // A bank that is held adds to its log, and serves nobody.
-        let is_held = world.may_doubt_outage() && !world.is_any_signer_ready();
-        if !is_held
-            && world.is_every_range_served()
+        if world.is_every_range_served()
             && !world.may_have_forked_voter(outcast)
             && !world.has_fenced_voter(outcast)
             && !world.has_rivals(outcast)
@@ -128,7 +129,14 @@ impl Rescuer {
                 self.case.iter_mut().for_each(|case| case.may_accept_loss = true);
             }
         }
+        // An ordinary power cut must not keep the bank from the faults that follow it.
+        if !is_healed && self.case.is_none() && now > self.confirms_at && world.is_held() {
+            self.open_case(false, world);
+            self.case.iter_mut().for_each(|case| (case.vouches, case.mishaps_left) = (true, 0));
+            self.confirms_at = now + world.random.millis(500, 3000);
+        }
         for mut command in std::mem::take(&mut self.commands) {
+            command.has_met_no_voucher |= world.lacks_voucher();
             command.is_all_in_reach &= world.is_all_history_in_reach();
             match world.conclusions.remove(&command.admin) {
                 Some(conclusion) => {
@@ -148,6 +156,7 @@ impl Rescuer {
                 last_payout: None,
                 disks_are_current: case.vouches && !world.observer.outage.is_restore,
             };
+            world.observer.outage.has_word |= options.disks_are_current && !options.dry_run;
             let interruption =
                 (has_mishap && !is_raced).then_some(Interruption::AfterFences(world.observer.fences_sent));
             world.coverage.add("recover: two commands at once", self.commands.len() as u64);
@@ -161,6 +170,7 @@ impl Rescuer {
                 options,
                 is_all_in_reach: world.is_all_history_in_reach(),
                 outsiders: world.outsiders(),
+                has_met_no_voucher: world.lacks_voucher(),
                 interruption,
             });
         }
@@ -183,7 +193,7 @@ impl Rescuer {
             }
         };
         world.coverage.hit(&format!("recover: {:?}", report.ending));
-        let is_only_outage = world.may_doubt_outage() && report.may_be_restored && report.reasons.len() == 1;
+        let is_only_outage = command.has_met_no_voucher && report.may_be_restored && report.reasons.len() == 1;
         if command.is_all_in_reach && report.loss != Exposure::Nothing && !is_only_outage {
             world.fail(Breach::FalseReport.because(format!("nothing is lost, but recover says {report:?}")));
         }

@@ -1,43 +1,85 @@
-//! After every machine has been off for over ten minutes, the bank must wait for an operator's answer.
+//! Once every sequencer's machine has lost power, the bank must wait for an operator's answer.
 
 use crate::Violation;
 use crate::report::require;
+use std::collections::BTreeSet;
 use tallow_protocol::message::claim::Verdict;
 use tallow_protocol::message::sequencer_admin::{Action, Order, OrderReply, Outcome};
 use tallow_protocol::{Message, NodeId};
 
 #[derive(Default)]
 pub(crate) struct Outage {
-    /// Whether the run has had one.
+    /// Whether the run has had a long one.
     pub has_struck: bool,
-    /// Whether no operator has yet said that the disks are current, or accepted an unknown loss.
-    pub is_unanswered: bool,
     /// Whether every disk went back to a backup meanwhile.
     pub is_restore: bool,
+    /// Whether an operator has said since the long one that the disks are current.
+    pub has_word: bool,
+    /// The sequencers' machines that have started a process since they last lost power.
+    up: BTreeSet<NodeId>,
+    /// Those of them that have been up at a time when the bank could clear.
+    may_vouch: BTreeSet<NodeId>,
+    question: Option<Question>,
+}
+
+/// Which machines lost power, of a bank that has had no answer since.
+#[derive(Clone, Copy, PartialEq)]
+enum Question {
+    Sequencers,
+    All,
 }
 
 impl Outage {
+    /// Every machine has lost power for long.
     pub fn strike(&mut self, is_restore: bool) {
-        *self = Self { has_struck: true, is_unanswered: true, is_restore };
+        *self = Self { has_struck: true, is_restore, question: Some(Question::All), ..Self::default() };
+    }
+
+    pub(super) fn start_sequencer(&mut self, machine: NodeId) {
+        self.up.insert(machine);
+        self.may_vouch.extend(self.question.is_none().then_some(machine));
+    }
+
+    /// A bank that has committed nothing is a new one still.
+    pub fn lose_power(&mut self, machine: NodeId, has_committed: bool) {
+        self.up.remove(&machine);
+        if self.may_vouch.remove(&machine) && self.may_vouch.is_empty() && has_committed {
+            self.question.get_or_insert(Question::Sequencers);
+        }
+    }
+
+    /// A copy of a marker is as good as the marker.
+    pub fn restore_memory(&mut self, machine: NodeId) {
+        self.up.insert(machine);
+        self.answer();
+    }
+
+    fn answer(&mut self) {
+        (self.question, self.may_vouch) = (None, self.up.clone());
     }
 
     pub(super) fn sent(&mut self, from: NodeId, message: &Message) -> Result<(), Violation> {
+        let Some(question) = self.question else { return Ok(()) };
         let acts = match message {
-            Message::Order(Order { action, .. }) => {
-                self.is_unanswered &= match action {
-                    Action::ConfirmDisks => false,
-                    Action::Recover(install) => install.recovery.loss.as_ref().is_none_or(|loss| loss.bound.is_some()),
-                    _ => true,
-                };
+            Message::Order(Order { action: Action::ConfirmDisks, .. }) => {
+                self.answer();
+                false
+            }
+            Message::Order(Order { action: Action::Recover(install), .. }) => {
+                let accepts_any_loss = install.recovery.loss.as_ref().is_some_and(|loss| loss.bound.is_none());
+                // Stores that have kept running show a recovery that the disks are not all backups.
+                if accepts_any_loss || self.has_word || question == Question::Sequencers {
+                    self.answer();
+                }
                 false
             }
             Message::Verdicts(verdicts) => verdicts.runs.iter().any(|run| run.verdict == Verdict::Committed),
             Message::BarrierReply(_) | Message::OrderReply(OrderReply { outcome: Outcome::Committed(_), .. }) => true,
             // A gateway refuses an unknown keyset on the word of any signer that hears a leader.
-            Message::Pong(pong) => pong.ready,
+            Message::Pong(pong) => pong.ready && question == Question::All,
             _ => false,
         };
-        require!(!acts || !self.is_unanswered, Forgotten, "node {from} serves, though every disk may be a backup");
+        require!(!acts, Forgotten, "node {from} serves, though every disk may be a backup");
         Ok(())
     }
 }

@@ -47,6 +47,7 @@ impl World {
         self.observer.resume_image(process.is_some());
         [id, self.nodes[&id].member.id].into_iter().for_each(|machine| self.observer.liars.add(machine));
         self.node(id).memory = memory;
+        self.observer.outage.restore_memory(id);
         let Some(Resumed { process, disks, age, waiting, finished }) = process.as_ref().map(Image::resume) else {
             return;
         };
@@ -93,6 +94,7 @@ impl World {
         if self.random.bool() {
             self.swap_disk(id, self.nodes[&twin].disk.clone());
             self.node(id).memory = self.nodes[&twin].memory.clone();
+            self.observer.outage.restore_memory(id);
         } else {
             self.end(id, Death::Kill);
         }

@@ -172,6 +172,8 @@ impl World {
                 node.memory = fresh_memory;
                 node.clock.reboot(now);
                 self.observer.lost_power(id);
+                let has_committed = self.log().position() > 0;
+                self.observer.outage.lose_power(id, has_committed);
             }
         }
         self.conclusions.extend(conclusion.map(|conclusion| (id, conclusion)));

@@ -143,7 +143,6 @@ impl Log {
                 last: committed,
                 stoppage: None,
                 is_held: false,
-                clocks: None,
                 log_bytes: 0,
                 replicas: SEQUENCERS.map(|node| Replica { node, voter: true, matched: None }).into(),
                 stores: Vec::new(),

@@ -1,4 +1,4 @@
-//! A dev bank is often off for hours, and whoever starts it has not restored it from a backup by mistake.
+//! A dev bank outlives many reboots of its machine, and whoever starts it has not restored it from a backup by mistake.
 
 use crate::operate::Operator;
 use crate::probe;

@@ -1,10 +1,10 @@
 //! The folder in memory where a sequencer keeps the marker that proves its disk current after a restart.
 
 use anyhow::{Context as _, Result, ensure};
-use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::{fs, io};
 use tallow_disk::{Disk, File, OsDisk};
 use tallow_setup::Bundle;
 use tempfile::TempDir;
@@ -29,16 +29,34 @@ pub fn open_memory(path: &Path) -> Result<(Arc<dyn Disk>, Option<TempDir>)> {
     let disk = OsDisk::new(path).context("cannot use the folder for the marker; see `--memory-dir`")?;
     ensure_ours(path)?;
     if is_lost_with_power(path)? {
+        empty_if_copied(path, &disk).context("cannot check where the marker came from")?;
         return Ok((Arc::new(Folder { path: path.into(), disk: Arc::new(disk.into()) }), None));
     }
-    tracing::warn!(path = %path.display(), "the marker is not on tmpfs, so every start waits for both peers");
+    tracing::warn!(path = %path.display(), "the marker is not on tmpfs, so every start waits for both peers, and a start of all three for an operator");
     let scratch = TempDir::new_in(path)?;
     Ok((Arc::new(OsDisk::new(scratch.path())?), Some(scratch)))
 }
 
+/// A marker that was put back together with its disk would vouch for that disk. So each start leaves a new file that
+/// names itself, by this boot and its inode, and a copy of that file names another.
+///
+/// Earlier releases left none, and nor does a sequencer that writes a deleted marker again.
+fn empty_if_copied(path: &Path, disk: &OsDisk) -> Result<()> {
+    let boot = fs::read_to_string(tallow_runtime::BOOT_ID).unwrap_or_default();
+    let identity = |file: &Path| fs::metadata(file).map(|found| format!("{} {}", boot.trim(), found.ino()));
+    let (origin, next) = (path.join("origin"), path.join("origin.next"));
+    if origin.exists() && fs::read(&origin)? != identity(&origin)?.as_bytes() {
+        tracing::warn!(path = %path.display(), "the memory folder is a copy, so its marker proves nothing");
+        disk.list()?.iter().filter(|name| *name != "origin").try_for_each(|name| disk.remove(name))?;
+    }
+    fs::write(&next, "")?;
+    fs::write(&next, identity(&next)?)?;
+    Ok(fs::rename(next, origin)?)
+}
+
 /// Anyone can make a folder in /dev/shm, and a forged marker would vouch for an old disk.
 fn ensure_ours(path: &Path) -> Result<()> {
-    let found = std::fs::symlink_metadata(path)?;
+    let found = fs::symlink_metadata(path)?;
     let is_ours = found.is_dir() && found.uid() == rustix::process::geteuid().as_raw() && found.mode() & 0o022 == 0;
     ensure!(is_ours, "{} must be a folder that only this user can write to", path.display());
     Ok(())

@@ -147,7 +147,8 @@ fn explain(rejections: &[(String, Rejection)]) -> Option<anyhow::Error> {
         Rejection::Version(conflict) => conflict.into(),
         Rejection::Certificate => anyhow!(
             "your certificate was refused by {}, or theirs is from an authority that admin/ does not know. If the \
-             certificates were rotated, copy admin/ from whoever did that, or run `tallow bundles` beside the vault",
+             certificates were rotated, copy admin/ from whoever did that, or run `tallow bundles` beside the vault. \
+             If those machines were restored from before that, copy machines/ to them and run `tallow recover`",
             refusing.collect::<Vec<_>>().join(", ")
         ),
     })

@@ -27,7 +27,7 @@ pub struct Options {
     /// The last payout that the core system has saved. Without it, numbers jump ahead after an unknown loss
     #[arg(long, value_name = "NUMBER", requires = "accept_loss", value_parser = clap::value_parser!(u64).range(..1 << 53))]
     last_payout: Option<u64>,
-    /// After a long outage of every machine: no disk was restored from a backup, so nothing is missing
+    /// After a reboot of every sequencer's machine: no disk was restored from a backup, so nothing is missing
     #[arg(long)]
     disks_are_current: bool,
     /// Print JSON

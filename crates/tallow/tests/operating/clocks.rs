@@ -253,6 +253,7 @@ fn a_bank_that_is_restored_whole_clears_nothing_until_the_loss_is_accepted() {
     let (coins, data) = (bank.issue(1), bank.dir().join("data"));
     bank.stop();
     copy_folder(&data, backup.path());
+    let backed_up_at = unix_now();
     bank.restart(&["--no-restart"]);
     Paid::new(&bank.client(), coins.clone());
     let _nodes = black_out(&bank, &clocks, 9 * HOUR, || {
@@ -262,11 +263,14 @@ fn a_bank_that_is_restored_whole_clears_nothing_until_the_loss_is_accepted() {
     gives_no_answer(&bank, &coins);
     fail(bank.dir(), &["audit"], "tallow recover");
 
-    let newest = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(log_time(&bank) as u64));
+    // The newest entry can be later than the last that the disks record as committed.
+    let format = |time| humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(time)).to_string();
+    let mut newest = (log_time(&bank) as u64..=backed_up_at).map(format);
     let declined = tallow(bank.dir(), &["recover"]);
     let text = String::from_utf8(declined.stdout).unwrap();
     assert_eq!(declined.status.code(), Some(1));
-    assert!([&newest.to_string(), "--disks-are-current", "--accept-loss"].iter().all(|it| text.contains(it)), "{text}");
+    assert!(newest.any(|time| text.contains(&format!("is of {time}"))), "{text}");
+    assert!(["--disks-are-current", "--accept-loss"].iter().all(|it| text.contains(it)), "{text}");
     let report: serde_json::Value = serde_json::from_str(&bank.run(&["recover", "--accept-loss=1", "--json"])).unwrap();
     assert!(report["last_payout"].as_u64() >= Some(1_000_000_000), "{report}");
     Paid::new(&bank.client(), bank.issue(1));

@@ -54,6 +54,11 @@ fn a_recovery_keeps_the_spends_on_a_store_that_only_the_plan_names() {
 fn restored_sequencers_hear_the_running_nodes_that_their_logs_do_not_list() {
     let (rig, paid, old) = restore_beside_a_newer_machine();
     // Nothing in this folder knows of a2, so only a2 itself can show that the answer is wrong.
-    until("a verdict", || !tallow(&old.path().join("bank"), &["recover", "--disks-are-current"]).stdout.is_empty());
+    let said = |arguments: &[&str]| String::from_utf8(tallow(&old.path().join("bank"), arguments).stdout).unwrap();
+    until("the bank to be held or stopped", || {
+        let status = said(&["status"]);
+        ["the disks may be backups", "history lost"].iter().any(|reason| status.contains(reason))
+    });
+    until("a verdict", || !said(&["recover", "--disks-are-current"]).is_empty());
     assert_ne!(verdict(&rig.client(), &paid.spent, Duration::from_secs(30)), Some(200), "a spent coin cleared again");
 }

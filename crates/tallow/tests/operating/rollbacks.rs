@@ -1,6 +1,6 @@
 //! Old and altered disks, which must not let a spent coin clear again.
 
-use crate::bank::{Paid, copy_folder, verdict, within};
+use crate::bank::{Paid, copy_folder, tallow, until, verdict, within};
 use crate::rig::Rig;
 use rustix::process::Signal;
 use std::fs;
@@ -30,9 +30,8 @@ fn one_zones_old_disks_catch_up_after_a_cut() {
     rig.await_health();
 }
 
+/// operator-9: a restore was noticed only if its backups were over ten minutes old.
 #[test]
-#[ignore = "known bug: operator-9"]
-#[should_panic(expected = "a spent coin cleared again")]
 fn a_bank_that_is_restored_whole_from_fresh_backups_honours_no_coin_twice() {
     let mut rig = Rig::new(&[]);
     let coins = rig.issue(1);
@@ -42,9 +41,28 @@ fn a_bank_that_is_restored_whole_from_fresh_backups_honours_no_coin_twice() {
     stays_spent(&rig, "all", &paid);
 }
 
+/// operator-9: the bank stopped, but `recover` found all that anyone remembered on the stores.
 #[test]
-#[ignore = "known bug: leads-1"]
-#[should_panic(expected = "a spent coin cleared again")]
+fn a_whole_restore_whose_stores_are_ahead_of_its_logs_is_not_said_to_lose_nothing() {
+    let mut rig = Rig::new(&[]);
+    let logs = rig.back_up("sequencer");
+    let coins = rig.issue(1);
+    let backup = rig.back_up("all");
+    Paid::new(&rig.client(), coins);
+    rig.put_back(&backup, "all");
+    rig.put_back(&logs, "sequencer");
+    rig.start("all");
+    until("every store to be heard", || {
+        let report = tallow(rig.dir(), &["recover", "--dry-run", "--json"]).stdout;
+        let report: serde_json::Value = serde_json::from_slice(&report).unwrap_or_default();
+        let is_complete = report["silent"].as_array().is_some_and(Vec::is_empty);
+        assert!(!is_complete || report["may_be_restored"] == true && report["ending"] == "declined", "{report}");
+        is_complete
+    });
+}
+
+/// leads-1: the restored sequencers took the nodes that they refused for silent, and went on.
+#[test]
 fn images_from_before_new_certificates_do_not_shut_out_the_nodes_that_remember() {
     let imaged = "a-gateway a-sequencer b c";
     let mut rig = Rig::new(&[]);
@@ -66,10 +84,20 @@ fn images_from_before_new_certificates_do_not_shut_out_the_nodes_that_remember()
     stays_spent(&rig, "b", &paid);
 }
 
+/// fork-known-3: the copy of the marker vouched for the copy of the disk.
+#[test]
+fn a_disk_that_comes_back_with_its_memory_folder_waits_for_the_zone_that_knows() {
+    old_disk_and_memory_wait(false);
+}
+
 #[test]
 #[ignore = "known bug: fork-known-3"]
 #[should_panic(expected = "a spent coin cleared again")]
-fn a_disk_that_comes_back_with_its_memory_folder_waits_for_the_zone_that_knows() {
+fn a_machine_that_is_resumed_from_an_image_waits_for_the_zone_that_knows() {
+    old_disk_and_memory_wait(true);
+}
+
+fn old_disk_and_memory_wait(is_whole_machine: bool) {
     let mut rig = Rig::new(&[]);
     let (coins, image) = (rig.issue(1), TempDir::new().unwrap());
     let memory = rig.node("b-sequencer").memory_dir.unwrap();
@@ -86,6 +114,10 @@ fn a_disk_that_comes_back_with_its_memory_folder_waits_for_the_zone_that_knows()
     rig.put_back(&backup, "b");
     copy_folder(image.path(), &memory);
     fs::set_permissions(&memory, std::os::unix::fs::PermissionsExt::from_mode(0o700)).unwrap();
+    if is_whole_machine {
+        // An image keeps the boot id and the inodes, so this file would not show it.
+        fs::remove_file(memory.join("origin")).unwrap();
+    }
     rig.start("b c");
     stays_spent(&rig, "b", &paid);
 }

@@ -63,7 +63,7 @@ fn restore(rig: &mut Rig, backup: &Backup) {
 /// Every node goes back, and the operator takes it for a power cut.
 fn restore_unnoticed(rig: &mut Rig, backup: &Backup) {
     rig.restore(backup);
-    until("a leader", || rig.status()["leader"].is_string());
+    until("the bank to be held", || rig.status()["stoppages"].to_string().contains("the disks may be backups"));
     rig.run(&["recover", "--disks-are-current"]);
 }
 

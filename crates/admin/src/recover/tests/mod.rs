@@ -126,6 +126,7 @@ impl Bank {
             reread: 0,
             records: 0,
             fence: Generation::default(),
+            has_heard_leader: true,
         };
         self.answer(id, marks, Holdings::Records(Box::new(held)));
     }

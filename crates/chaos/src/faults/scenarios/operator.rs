@@ -58,19 +58,45 @@ pub fn expect_advice(stage: &Stage, what: &str) -> Result<()> {
 
 /// Runs `tallow recover --dry-run`, which must leave the operator's files as they were.
 pub fn dry_run(stage: &Stage) -> Result<Finding> {
+    dry_run_with(stage, &[])
+}
+
+fn dry_run_with(stage: &Stage, flags: &[&str]) -> Result<Finding> {
     let files = || ["admin", "vault", "machines"].map(|name| disk::contents(&stage.bank.folder.join(name)).ok());
     let before = files();
-    let finding = Finding::of(&stage.bank.output(&["recover", "--dry-run"])?)?;
+    let finding = Finding::of(&stage.bank.output(&[&["recover", "--dry-run"], flags].concat())?)?;
     ensure!(before == files(), "`tallow recover --dry-run` changed the operator's files");
     Ok(finding)
 }
 
 /// Runs `tallow recover`, which must find nothing lost. The record shows whether that is true.
 pub fn recover(stage: &Stage) -> Result<()> {
-    let finding = dry_run(stage)?;
+    recover_with(stage, &[])
+}
+
+/// The same, with these flags.
+pub fn recover_with(stage: &Stage, flags: &[&str]) -> Result<()> {
+    let finding = dry_run_with(stage, flags)?;
     ensure!(finding == Finding::Nothing, "nothing is lost, but `tallow recover --dry-run` finds {finding:?}");
     stage.phase("  recover", Service::None);
-    run_recover(stage, &[])
+    run_recover(stage, flags)
+}
+
+/// Starts every node, waits for the bank to be held, and says that its disks are current.
+pub fn end_power_cut(stage: &mut Stage) -> Result<()> {
+    stage.bank.lift_faults()?;
+    confirm_disks(stage)
+}
+
+/// The same for the nodes that run.
+pub fn confirm_disks(stage: &Stage) -> Result<()> {
+    wait_for("the bank to be held", || Ok(is_held(&stage.bank.output(&["status"])?).then_some(())))?;
+    run_recover(stage, &["--disks-are-current"])
+}
+
+/// Whether `tallow status` said that the bank waits to hear about its disks.
+pub fn is_held(status: &Output) -> bool {
+    text(status).contains("the disks may be backups")
 }
 
 /// `tallow recover` may succeed only once payments clear.

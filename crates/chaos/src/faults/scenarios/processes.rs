@@ -1,5 +1,6 @@
 //! Processes that die, freeze or are given too much to do.
 
+use super::operator;
 use super::steps::{any, reboot, strike};
 use crate::faults::{Stage, limits};
 use crate::record::Service;
@@ -44,7 +45,10 @@ pub fn kill_all(stage: &mut Stage) -> Result<()> {
     for reboots in [false, true, true] {
         let all = stage.bank.names(|_| true);
         strike(stage, Signal::KILL, if reboots { "all, and reboot" } else { "all" }, &all, Service::None)?;
-        all.iter().filter(|_| reboots).try_for_each(|name| reboot(stage, name))?;
+        if reboots {
+            all.iter().try_for_each(|name| reboot(stage, name))?;
+            operator::end_power_cut(stage)?;
+        }
         stage.heal(Service::Some)?;
     }
     Ok(())

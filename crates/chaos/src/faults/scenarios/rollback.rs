@@ -35,7 +35,7 @@ pub fn old_logs(stage: &mut Stage) -> Result<()> {
         stage.bank.lift_faults()?;
         let disks = if is_second_old { "two old logs" } else { "an old log and an empty one" };
         expect_stop(stage, &format!("{disks}{}", if is_cold { ", all restarted" } else { "" }))?;
-        operator::recover(stage)?;
+        operator::recover_with(stage, if is_cold { &["--disks-are-current"] } else { &[] })?;
         stage.heal(Service::Some)?;
     }
     Ok(())
@@ -152,6 +152,8 @@ pub fn vouch_after_power_cut(stage: &mut Stage, is_damaged: bool) -> Result<()> 
     expect_stop(stage, "  the disks have been vouched for")?;
     operator::expect_refusal(stage)?;
     // A dry run and a refusal must have changed nothing, so the third zone is all that the bank needs.
+    stage.phase("  the third zone returns", Service::None);
+    operator::end_power_cut(stage)?;
     stage.heal(Service::Some)
 }
 
@@ -259,6 +261,7 @@ pub fn format_all(stage: &mut Stage) -> Result<()> {
         stage.bank.stop_machines(machines)?;
         power_cut(stage)?;
         all.iter().try_for_each(|name| swap_disk(stage, name, true))?;
+        operator::end_power_cut(stage)?;
         stage.heal(Service::Some)?;
     }
     Ok(())
@@ -283,7 +286,7 @@ pub fn all_disks_old(stage: &mut Stage) -> Result<()> {
     stage.heal(Service::Some)
 }
 
-/// Every machine goes back, and no command has run since the backup. Only the age of the newest entry gives that away.
+/// Every machine goes back, and no command has run since the backup. Only the lost markers give that away.
 pub fn last_nights_backup(stage: &mut Stage) -> Result<()> {
     const NIGHT_SECONDS: i64 = 9 * 60 * 60;
     let clocks = WrongClocks::build(&stage.bank.folder.join("clocks"))?;

@@ -152,7 +152,10 @@ pub fn restore(stage: &mut Stage, names: &[String]) -> Result<()> {
 /// Gives a stopped sequencer the memory of its last backup, as resuming a virtual machine's snapshot does.
 pub fn restore_memory(stage: &mut Stage, name: &str) -> Result<()> {
     let backup = backup_of(stage, name).join("memory");
-    stage.bank.node(name).memory_dir.iter().try_for_each(|memory| disk::copy(&backup, memory))
+    let Some(memory) = &stage.bank.node(name).memory_dir else { return Ok(()) };
+    disk::copy(&backup, memory)?;
+    // This file shows that a folder is a copy, which it does not in a snapshot.
+    Ok(std::fs::remove_file(memory.join("origin"))?)
 }
 
 /// The nodes in the same zone as this one, itself included.

@@ -7,6 +7,7 @@ use super::rollback::spend_without;
 use super::steps::{CHECKPOINT_TIME, any, back_up, drain_and_kill, reboot, restore, spend_at_risk, stop_gently};
 use super::steps::{swap_disk, zone_of};
 use crate::faults::Stage;
+use crate::faults::bank::wait_for;
 use crate::record::Service;
 use anyhow::Result;
 use std::thread::sleep;
@@ -19,20 +20,27 @@ fn fill(stage: &mut Stage) -> Result<()> {
     spend_at_risk(stage).map(drop)
 }
 
-/// Kills every node, and installs the new program.
-fn install(stage: &mut Stage) -> Result<()> {
+/// Kills every node, and installs the new program. Says whether that leaves no marker that it can read.
+fn install(stage: &mut Stage) -> Result<bool> {
     let (all, reboots) = (stage.bank.names(|_| true), fastrand::bool());
     stage.phase(if reboots { "cut the power, and install" } else { "kill all, and install" }, Service::None);
     stage.bank.kill(&all)?;
     all.iter().filter(|_| reboots).try_for_each(|name| reboot(stage, name))?;
     stage.bank.install();
-    Ok(())
+    Ok(reboots || stage.recorder.began_on_first_release())
+}
+
+/// Installs the new program, and brings the bank back on it.
+fn upgrade(stage: &mut Stage) -> Result<()> {
+    if install(stage)? {
+        operator::end_power_cut(stage)?;
+    }
+    stage.heal(Service::Some)
 }
 
 pub fn plain(stage: &mut Stage) -> Result<()> {
     fill(stage)?;
-    install(stage)?;
-    stage.heal(Service::Some)?;
+    upgrade(stage)?;
     stage.phase("use the earlier release's vault", Service::Full);
     stage.bank.command(&["bundles"])?;
     let signer = any(stage.bank.with_role("signer"));
@@ -47,8 +55,11 @@ pub fn dead_nodes(stage: &mut Stage) -> Result<()> {
     let dead = ["store", "signer"].map(|role| any(stage.bank.with_role(role)));
     stage.bank.kill(&dead)?;
     spend_at_risk(stage)?;
-    install(stage)?;
+    let is_held = install(stage)?;
     stage.bank.start_all(&stage.bank.names(|node| !dead.contains(&node.name)))?;
+    if is_held {
+        operator::confirm_disks(stage)?;
+    }
     spend_at_risk(stage)?;
     stage.phase("a store and a signer stay down", Service::Some);
     sleep(CHECKPOINT_TIME);
@@ -73,6 +84,15 @@ pub fn interrupted(stage: &mut Stage) -> Result<()> {
         stage.bank.kill(&victims)?;
         victims.iter().filter(|_| fastrand::u8(..4) == 0).try_for_each(|name| reboot(stage, name))?;
     }
+    // Whether a marker is left depends on how far each sequencer got between its reboots.
+    stage.bank.lift_faults()?;
+    let is_held = wait_for("the bank to clear or be held", || {
+        let status = stage.bank.output(&["status"])?;
+        Ok(Some(operator::is_held(&status)).filter(|is_held| *is_held || status.status.success()))
+    })?;
+    if is_held {
+        operator::run_recover(stage, &["--disks-are-current"])?;
+    }
     stage.heal(Service::Some)
 }
 
@@ -83,8 +103,7 @@ pub fn old_logs(stage: &mut Stage, is_before: bool) -> Result<()> {
     let restored = &sequencers[..fastrand::usize(2..=3)];
     back_up(stage, restored)?;
     if !is_before {
-        install(stage)?;
-        stage.heal(Service::Some)?;
+        upgrade(stage)?;
     }
     spend_without(stage, &sequencers[2])?;
     drain_and_kill(stage)?;
@@ -100,7 +119,8 @@ pub fn old_logs(stage: &mut Stage, is_before: bool) -> Result<()> {
         // Stores that release 0.1.0 wrote have every spend, but not the totals or the payouts that are owed.
         operator::recover_with_loss(stage, stage.recorder.now())?;
     } else {
-        operator::recover(stage)?;
+        // The upgrade has stopped the stores too, so no node can tell that they are not backups.
+        operator::recover_with(stage, if is_before { &["--disks-are-current"] } else { &[] })?;
     }
     stage.heal(Service::Some)
 }
@@ -125,8 +145,7 @@ pub fn recovered(stage: &mut Stage) -> Result<()> {
         stage.heal(Service::Some)?;
         spend_at_risk(stage)?;
     }
-    install(stage)?;
-    stage.heal(Service::Some)?;
+    upgrade(stage)?;
     stage.phase("restore a zone from before the last recovery", Service::Some);
     stage.bank.kill(&zone)?;
     restore(stage, &zone)?;

@@ -1,4 +1,4 @@
-//! Every machine is off for longer than the bank takes on trust, and may come back with old disks.
+//! Every machine is off for a long time, and may come back with old disks.
 
 use super::{Act, Course, Disaster};
 use crate::faults::{Later, Nemesis};
@@ -7,7 +7,7 @@ use crate::{Dice, World};
 use std::time::Duration;
 use tallow_protocol::Role;
 
-/// Over ten minutes even by clocks that are half a minute slow.
+/// Longer than log time makes up for within a run.
 const OUTAGE: Duration = Duration::from_secs(640);
 
 impl Nemesis {

@@ -37,14 +37,15 @@ pub fn second_spends(record: &[Call]) -> impl Iterator<Item = String> {
     })
 }
 
-/// The fixture may be older than this machine's boot, and the bank then asks about its disks. That must be all it needs.
+/// The fixture's markers are of another boot, so the bank first asks about its disks. That must be all it needs.
 fn answer_for_outage(bank: &Unpacked) {
+    let is_held = |status: &Value| status["stoppages"].to_string().contains("the disks may be backups");
     let mut status = Value::Null;
-    until("a leader", || {
+    until("a leader, or a hold", || {
         status = serde_json::from_slice(&tallow(bank.dir(), &["status", "--json"]).stdout).unwrap_or_default();
-        status["leader"].is_string()
+        status["leader"].is_string() || is_held(&status)
     });
-    if status["stoppages"].to_string().contains("the disks may be backups") {
+    if is_held(&status) {
         assert_eq!(json(&bank.run(&["recover", "--disks-are-current", "--json"]))["ending"], "resumed");
     }
 }

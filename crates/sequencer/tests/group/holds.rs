@@ -1,0 +1,199 @@
+//! A bank that no sequencer vouches for waits for an operator, and no other does.
+
+use crate::rig::*;
+use std::time::Duration;
+use tallow_protocol::fixture::START;
+use tallow_protocol::message::claim::{Barrier, Verdict};
+use tallow_protocol::message::sequencer_admin::{Action, Outcome};
+use tallow_protocol::{Command, Message, format_time};
+
+fn used(seed: u64) -> Rig {
+    let mut rig = Rig::new(seed);
+    rig.commit(0..1);
+    rig.run(ms(2000));
+    rig
+}
+
+/// Starts the sequencers that are down after this long, and says whether the bank is then held.
+///
+/// It checks that a bank that is held says so and serves nothing, and that any other commits.
+#[track_caller]
+fn is_held_after(rig: &mut Rig, seconds: u64) -> bool {
+    rig.now += Duration::from_secs(seconds);
+    VOTERS.into_iter().filter(|&id| !rig.is_up(id)).collect::<Vec<_>>().into_iter().for_each(|id| rig.start(id));
+    rig.run(ms(6000));
+    let n = rig.next_id();
+    if rig.held().is_empty() {
+        rig.commit(n..n + 1);
+        return false;
+    }
+    for id in VOTERS {
+        let status = rig.status(id);
+        assert!(status.is_held && status.alarms.concat().contains("may be backups"));
+        assert_eq!(rig.claim(id, status.committed, deposit(1, n)), Verdict::NotLeader);
+        let audit = Action::Propose { version: status.ledger.view.version, command: Command::Audit };
+        for action in [audit, Action::ConfirmTime(START + rig.now.as_secs())] {
+            assert_eq!(rig.order(id, action), Outcome::NotLeader);
+        }
+        rig.post(CLIENT, id, Barrier { id: 1, marks: Vec::new() });
+        assert_eq!(rig.receive(ms(500), |message| matches!(message, Message::BarrierReply(_)).then_some(())), None);
+        assert_eq!(rig.status(id).last, status.last, "a log grew during the hold");
+    }
+    true
+}
+
+fn end_all(rig: &mut Rig, end: fn(&mut Rig, u32)) {
+    VOTERS.into_iter().for_each(|id| end(rig, id));
+}
+
+/// operator-9: a restore looks just like this, and was taken on trust if it was short, or the clocks or boot ids said so.
+#[test]
+fn any_loss_of_every_marker_holds_the_bank() {
+    for (seconds, skew, is_container) in [(0, 0, false), (86_400, -86_400, false), (86_400, 0, true)] {
+        let mut rig = Rig::created(1);
+        VOTERS.into_iter().for_each(|id| rig.node(id).is_container = is_container);
+        assert!(!is_held_after(&mut rig, 86_400), "a new bank may start days after it was made");
+        end_all(&mut rig, Rig::cut_power);
+        VOTERS.into_iter().for_each(|id| rig.node(id).skew = skew);
+        assert!(is_held_after(&mut rig, seconds));
+    }
+}
+
+#[test]
+fn a_hold_outlasts_restarts_and_reboots_until_an_operator_answers() {
+    let mut rig = used(2);
+    for end in [Rig::cut_power, Rig::kill, Rig::cut_power] {
+        end_all(&mut rig, end);
+        assert!(is_held_after(&mut rig, 1));
+        end(&mut rig, 1);
+        assert!(is_held_after(&mut rig, 1));
+    }
+    rig.confirm_disks();
+    assert!(!is_held_after(&mut rig, 0));
+    end_all(&mut rig, Rig::kill);
+    assert!(!is_held_after(&mut rig, 30 * 86_400));
+}
+
+#[test]
+fn a_word_that_comes_too_early_is_not_kept() {
+    let mut rig = used(3);
+    end_all(&mut rig, Rig::cut_power);
+    rig.start(1);
+    assert_eq!(rig.order(1, Action::ConfirmDisks), Outcome::Done);
+    assert!(is_held_after(&mut rig, 0));
+}
+
+#[test]
+fn machines_that_reboot_in_turn_pass_the_trust_on() {
+    let mut rig = used(4);
+    for id in VOTERS {
+        rig.cut_power(id);
+        assert!(!is_held_after(&mut rig, 0));
+    }
+    rig.kill(1);
+    [2, 3].into_iter().for_each(|id| rig.cut_power(id));
+    assert!(!is_held_after(&mut rig, 3600));
+}
+
+#[test]
+fn a_marker_whose_disk_has_gone_back_vouches_for_nothing() {
+    let mut rig = used(5);
+    let backups = VOTERS.map(|id| (id, rig.node(id).disk.copy()));
+    rig.commit(1..2);
+    rig.kill(1);
+    [2, 3].into_iter().for_each(|id| rig.cut_power(id));
+    rig.run(ms(100));
+    rig.observers.values_mut().for_each(|seen| *seen = Default::default());
+    backups.into_iter().for_each(|(id, disk)| rig.node(id).disk = disk);
+    assert!(is_held_after(&mut rig, 0));
+}
+
+/// operator-10: old disks that went on without it would have forked from the one that knows.
+#[test]
+fn a_sequencer_that_knows_more_ends_a_hold_and_repairs_the_others() {
+    let mut rig = used(6);
+    let [one, two, third] = rig.roles();
+    rig.kill(third);
+    rig.run(ms(75_000));
+    let backups = [one, two].map(|id| (id, rig.node(id).disk.copy()));
+    rig.start(third);
+    rig.commit(1..2);
+    rig.run(ms(3000));
+    rig.kill(third);
+    for (id, disk) in backups {
+        rig.cut_power(id);
+        rig.node(id).disk = disk;
+    }
+    rig.run(ms(100));
+    rig.observers.values_mut().for_each(|seen| *seen = Default::default());
+    [one, two].into_iter().for_each(|id| rig.start(id));
+    rig.run(ms(10_000));
+    assert_eq!(rig.held().len(), 2);
+
+    rig.start(third);
+    rig.settle();
+    VOTERS.into_iter().for_each(|id| assert_eq!(rig.keys(id), keys_of(0..2)));
+}
+
+/// log-2: it gave log time, which was still behind by the first cut.
+#[test]
+fn a_hold_after_two_power_cuts_gives_the_time_of_the_second() {
+    // Log time begins to catch up after 300 s.
+    for seconds_between in [20, 330] {
+        let mut rig = used(7);
+        end_all(&mut rig, Rig::cut_power);
+        assert!(is_held_after(&mut rig, 540));
+        rig.confirm_disks();
+        rig.run(Duration::from_secs(seconds_between));
+        rig.commit(1..2);
+        let stopped_at = START + rig.now.as_secs();
+        end_all(&mut rig, Rig::cut_power);
+        assert!(is_held_after(&mut rig, 90));
+        let alarms = rig.status(1).alarms.concat();
+        let is_true = (stopped_at - 5..=stopped_at).any(|time| alarms.contains(&format_time(time).to_string()));
+        assert!(is_true, "the hold gives a false time for the newest entry: {alarms}");
+    }
+}
+
+/// log-6: the machine's anchor was the evidence, and was dropped while its sequencer was silent.
+#[test]
+fn a_machine_that_stayed_up_spares_the_hold_even_if_its_sequencer_stopped_first() {
+    // After a minute it has lost its vote too.
+    for seconds_earlier in [0, 40, 100] {
+        let mut rig = used(8);
+        let [one, two, first] = rig.roles();
+        // The anchors are renewed every ten minutes.
+        rig.run(ms(570_000));
+        rig.kill(first);
+        rig.run(Duration::from_secs(seconds_earlier));
+        [one, two].into_iter().for_each(|id| rig.cut_power(id));
+        assert!(!is_held_after(&mut rig, 3600), "the bank is held though a machine stayed up");
+        let (leader, now) = (rig.leader(), START + rig.now.as_secs());
+        assert!(rig.status(leader).ledger.view.time + 2 >= now, "its uptime did not measure the outage");
+    }
+}
+
+/// Gives a stopped sequencer the marker that release 0.3.0 wrote for its disk once it had rejoined.
+fn leave_old_marker(rig: &mut Rig, id: u32) {
+    let file = rig.node(id).memory.mount().open("marker").unwrap();
+    let mut bytes = file.read_all().unwrap();
+    bytes.truncate(bytes.len() - 4);
+    bytes[..4].copy_from_slice(&2_u32.to_le_bytes());
+    *bytes.last_mut().unwrap() = 1;
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    file.write_at(&bytes, 0).unwrap();
+}
+
+#[test]
+fn a_marker_of_the_last_release_vouches_unless_it_was_written_during_a_hold() {
+    for was_held in [false, true] {
+        let mut rig = used(9);
+        if was_held {
+            end_all(&mut rig, Rig::cut_power);
+            assert!(is_held_after(&mut rig, 3600));
+        }
+        end_all(&mut rig, Rig::kill);
+        VOTERS.into_iter().for_each(|id| leave_old_marker(&mut rig, id));
+        assert_eq!(is_held_after(&mut rig, 60), was_held);
+    }
+}
