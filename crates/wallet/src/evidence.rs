@@ -124,8 +124,10 @@ impl Evidence {
     }
 
     fn is_by_invoice(&self) -> bool {
-        self.invoice.as_ref().is_some_and(|invoice| self.bought(&invoice.outputs))
-            || self.find_spare_keyset(self.spare_keyset).is_some()
+        let Some(invoice) = &self.invoice else { return false };
+        // The spare outputs are public, and the payee has no use for them under the invoice's own keyset.
+        self.bought(&invoice.outputs)
+            || self.find_spare_keyset(self.spare_keyset).is_some_and(|id| id != invoice.keyset)
     }
 
     /// Under which of these keysets the coins bought the invoice's spare outputs.

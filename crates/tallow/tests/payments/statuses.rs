@@ -171,6 +171,27 @@ fn an_old_state_is_noticed_though_unchanged_files_were_left_alone() {
     assert_eq!(shop.ok(&["balance"]), "600 sat");
 }
 
+/// till-3
+#[test]
+fn a_backup_from_during_a_sale_is_noticed_when_it_is_written_over_the_folder() {
+    let town = Town::start(&[]);
+    let (shop, token) = (Customer::new(&town, "shop"), town.issue(21));
+    let copy = |from: &std::path::Path, to: &std::path::Path| {
+        assert!(Command::new("cp").arg("-a").arg(from.join(".")).arg(to).status().unwrap().success());
+    };
+    let (folder, backup) = (shop.user.folder.clone(), town.path("backup"));
+    shop.set(move |path| {
+        if path == "/v1/swap" {
+            copy(&folder, &backup);
+        }
+        None
+    });
+    assert_eq!(shop.user.once(&["receive", &token]).status, 0);
+    shop.set(|_| None);
+    copy(&town.path("backup"), &shop.user.folder);
+    assert_eq!(shop.user.once(&["receive", &token]).status, 5);
+}
+
 /// purse-3
 #[test]
 fn a_folder_whose_modes_or_links_change_is_no_copy_but_its_old_links_are() {

@@ -115,6 +115,13 @@ impl Folder<'_> {
         Ok(files::write(disk, "line", &Line { ca, ..line.clone() })?)
     }
 
+    /// Makes a backup from during the command differ from the folder. A failure must not change the command's status.
+    pub fn stamp_again(&self, wallet: &mut Wallet) {
+        if let Err(error) = self.stamp_anew(&*wallet.disk(), wallet) {
+            eprintln!("A backup from during this command might not be noticed if it is put back: {error:#}");
+        }
+    }
+
     /// Ties the state to a file that lasts until the next command, so that an older state is noticed even if it is put
     /// back by a tool that skips unchanged files. Two names take turns, so that no crash makes a folder look like a copy.
     fn stamp_anew(&self, disk: &dyn Disk, wallet: &mut Wallet) -> Result<()> {

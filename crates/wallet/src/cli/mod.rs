@@ -87,7 +87,10 @@ fn carry_out(args: &Args) -> Result<ExitCode> {
             let whole = invoice.as_deref().filter(|_| id.is_none()).map(read_invoice).transpose()?;
             let mut online = folder.open()?;
             whole.iter().try_for_each(|invoice| online.wallet.recall(invoice))?;
-            Session::new(online).receive(&token, id.or(whole.as_ref().map(Invoice::id)), evidence.as_deref())
+            let mut session = Session::new(online);
+            let status = session.receive(&token, id.or(whole.as_ref().map(Invoice::id)), evidence.as_deref())?;
+            folder.stamp_again(session.wallet());
+            Ok(status)
         }
         Command::Settle { payment, wait, evidence } => {
             if let Ok(id) = payment.parse() {

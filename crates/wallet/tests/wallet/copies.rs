@@ -53,6 +53,42 @@ fn a_copy_calls_a_token_new_if_the_original_never_cleared_it() {
     assert!(!copy.wallet.received(id).unwrap().unwrap().is_repeat);
 }
 
+/// till-6
+#[test]
+fn a_token_that_was_never_cleared_is_new_after_two_moves() {
+    let (mut bank, _, mut moved, _, token) = paid(None);
+    let id = moved.wallet.receive(&token).unwrap();
+    moved.next_swap(&mut bank);
+    moved.wallet.rescan_copy(300).unwrap();
+    let copy = noticed_copy(&mut bank, moved.copy_of_disk());
+    assert!(!copy.wallet.received(id).unwrap().unwrap().is_repeat);
+}
+
+/// till-2
+#[test]
+fn collected_payments_that_wait_for_a_scan_hold_up_no_take_back() {
+    let (mut bank, mut payer, mut payee) = world(0);
+    for _ in 0..100 {
+        let (_, token) = payer.send(&mut bank, 1);
+        payee.receive(&mut bank, &token).unwrap();
+    }
+    let uncollected = [(); 12].map(|()| payer.send(&mut bank, 8).0);
+    bank.now = 901;
+    bank.rotate();
+    payer.restart(&mut bank);
+    payer.wallet.rescan_copy(300).unwrap();
+    for _ in 0..5 {
+        assert!(matches!(payer.wallet.refresh(), Err(Error::NotReady)));
+        let is_answered = |request: &Request| !matches!(request.call, Call::Restore(_));
+        while let Some(request) = payer.wallet.requests().unwrap().into_iter().find(is_answered) {
+            payer.wallet.handle(request.ticket, bank.answer(&request.call), bank.now).unwrap();
+        }
+    }
+    for id in uncollected {
+        assert_eq!(payer.wallet.standing(id).unwrap(), Some(Standing::Closed(Closing::Back { amount: 8 })));
+    }
+}
+
 /// purse-2
 #[test]
 fn an_earlier_releases_unreported_sale_is_new_until_the_folder_is_copied_again() {

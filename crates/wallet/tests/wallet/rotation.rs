@@ -143,3 +143,42 @@ fn an_invoice_that_was_paid_without_its_spare_outputs_is_the_same_invoice() {
     let token = payer.pay(&mut bank, &Invoice { spare: Vec::new(), ..invoice.clone() }).unwrap();
     assert_eq!(payer.pay(&mut bank, &invoice).unwrap(), token);
 }
+
+/// till-5
+#[test]
+fn spare_outputs_under_the_invoices_own_keyset_are_not_the_payees_spend() {
+    let (mut bank, mut payer, mut payee) = world(0);
+    let invoice = payee.wallet.invoice(21, None, None).unwrap();
+    let token = payer.pay(&mut bank, &invoice).unwrap();
+    spend_on_spare(&mut bank, &token, &invoice);
+    let shown = evidence(payer.settle(&mut bank, invoice.id()).unwrap());
+    assert_eq!(shown.verify(&bank.key()), Ok(Finding { to_other: 21, ..Finding::default() }));
+    assert_eq!(payee.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 21 });
+}
+
+#[test]
+#[ignore = "known bug: till-5"]
+#[should_panic(expected = "a stranger's spend passed for the payee's")]
+fn a_strangers_spend_on_spare_outputs_is_not_the_payees_after_a_rotation() {
+    let (mut bank, mut payer, _, invoice, token) = rotated();
+    spend_on_spare(&mut bank, &token, &invoice);
+    let finding = evidence(payer.settle(&mut bank, invoice.id()).unwrap()).finding();
+    assert!(finding.to_payee == 0, "a stranger's spend passed for the payee's");
+}
+
+#[test]
+#[ignore = "known bug: till-4"]
+#[should_panic(expected = "the words did not restore the sale")]
+fn the_words_restore_a_sale_whose_reply_was_lost_after_a_rotation() {
+    let (mut bank, _, mut lost, _, token) = rotated();
+    lost.wallet.receive(&token).unwrap();
+    loop {
+        let swap = lost.next_swap(&mut bank);
+        match bank.answer(&swap.call) {
+            Outcome::Cleared(_) => break,
+            refusal => _ = lost.wallet.handle(swap.ticket, refusal, bank.now).unwrap(),
+        }
+    }
+    let found = User::restore(&mut bank, 2, Origin::Current, 300).available();
+    assert!(found == 21, "the words did not restore the sale");
+}
