@@ -112,7 +112,12 @@ fn a_store_that_the_leader_does_not_list_is_heard_and_its_spends_are_kept() {
 /// operator-17
 #[test]
 fn nothing_is_called_safe_while_a_node_that_any_list_names_is_silent() {
-    let bank = Bank::new(20, 10);
+    let mut bank = Bank::new(20, 10);
+    for answer in bank.answers.values_mut() {
+        if let Holdings::Records(held) = &mut answer.holdings {
+            held.has_heard_leader = false;
+        }
+    }
     let silent = |known: &Known| {
         let plan = bank.inventory(known).plan().unwrap();
         (plan.exposure(), plan.silent.into_iter().map(|node| node.name).collect::<Vec<_>>())
@@ -124,6 +129,17 @@ fn nothing_is_called_safe_while_a_node_that_any_list_names_is_silent() {
     assert_eq!(silent(&known), (Exposure::Nothing, vec![]));
     known.add_planned(applicant(heir_of(4, 16)), None);
     assert_eq!(silent(&known), unknown);
+}
+
+/// rescue-2
+#[test]
+fn nodes_that_were_only_planned_do_not_count_while_stores_that_would_have_seen_them_join_still_run() {
+    let mut bank = Bank::new(20, 10);
+    let mut known = bank.known(&[fixture::view(2).members, vec![heir_of(10, 16)]].concat());
+    [1, 2].into_iter().for_each(|zone| known.add_planned(applicant(heir_of(zone, 16 + zone)), None));
+    assert_eq!(bank.inventory(&known).plan().unwrap().exposure(), Exposure::Nothing);
+    bank.answer(4, vec![summary(1, 20, 11).history.head()], Holdings::Nothing);
+    assert!(matches!(bank.inventory(&known).plan(), Err(Blocker::Quorum(_))), "they have missed something");
 }
 
 /// fork-2
