@@ -51,22 +51,22 @@ impl<'a> Inventory<'a> {
     }
 }
 
-/// Freezes what was frozen later, and opens again the epochs of a later seed. Log time takes every other step.
+/// Freezes what was frozen later, and opens again the later epochs if one is frozen or has a new seed. Log time takes
+/// every other step.
 fn epochs(own: &[Epoch], later: &[Epoch]) -> Vec<Epoch> {
     let is_same = |one: &Epoch, other: &Epoch| (one.seed, one.starts_at) == (other.seed, other.starts_at);
     let is_prefix = own.iter().zip(later).all(|(own, later)| is_same(own, later));
     let opened = later.get(own.len()..).unwrap_or_default();
-    let is_reseeded = is_prefix && opened.iter().any(|new| own.iter().all(|old| old.seed != new.seed));
+    let reopens = is_prefix && opened.iter().any(|new| new.frozen || own.iter().all(|old| old.seed != new.seed));
     let follow = |epoch: &Epoch| match later.iter().find(|it| it.number == epoch.number && is_same(epoch, it)) {
-        Some(it) if is_reseeded => Epoch {
+        Some(it) if reopens => Epoch {
             frozen: epoch.frozen || it.frozen,
             state: epoch.state.max(it.state.min(EpochState::Retired)),
             ..*epoch
         },
         it => Epoch { frozen: epoch.frozen || it.is_some_and(|it| it.frozen), ..*epoch },
     };
-    let opened =
-        opened.iter().filter(|_| is_reseeded).map(|it| Epoch { state: it.state.min(EpochState::Retired), ..*it });
+    let opened = opened.iter().filter(|_| reopens).map(|it| Epoch { state: it.state.min(EpochState::Retired), ..*it });
     own.iter().map(follow).chain(opened).collect()
 }
 
@@ -103,7 +103,7 @@ pub(super) fn describe(before: &View, after: &View) -> Vec<String> {
     let frozen = after.epochs.iter().filter(|it| it.frozen && before.epoch(it.number).is_none_or(|old| !old.frozen));
     let mut lines = [unlisted(after, before, "added"), unlisted(before, after, "removed")].concat();
     lines.extend(frozen.map(|epoch| format!("epoch {} is frozen", epoch.number)));
-    lines.extend((after.epochs.len() > before.epochs.len()).then(|| "the seed is rotated".into()));
+    lines.extend((after.active_epoch().seed != before.active_epoch().seed).then(|| "the seed is rotated".into()));
     lines.extend((after.treasury_keys != before.treasury_keys).then(|| "the treasury's key is replaced".into()));
     lines
 }

@@ -101,3 +101,16 @@ fn a_fork_that_never_saw_the_new_key_does_not_bring_back_the_old() {
     bank.store_on(15, fork);
     assert_eq!(view_after(&bank.plan().unwrap()).treasury_keys, []);
 }
+
+/// vouch-1
+#[test]
+fn an_epoch_that_was_opened_and_frozen_after_the_backup_stays_frozen() {
+    let (bank, mut later) = (Bank::new(20, 10), fixture::view(2));
+    later.apply(11, &Command::Time(later.active_epoch().ends_at));
+    later.apply(12, &Command::Freeze { epoch: 3, frozen: true });
+    let own_marks = &[LastSeen { mark: summary(1, 20, 12).history.head(), ..LastSeen::default() }];
+    let plan = Inventory { own_marks, own_view: Some(&later), ..bank.inventory(&bank.known(&[])) }.plan().unwrap();
+    let mut view = view_after(&plan);
+    view.apply(12, &Command::Time(later.time));
+    assert_eq!(view.epochs, later.epochs);
+}
