@@ -45,7 +45,7 @@ bank healthy while a store that the log does not list knows more.
 
 With the old logic put back, `newcomer` fails at its first seed (`FenceEveryQuorum`), and `older-than-nodes` at its 63rd (`AskEveryoneKnown`). The second
 passed 100 seeds at first, since the simulated operator added the lost store again at once, and its mark then stopped the bank. Both counts are from before
-every restored bank was held. `hot-backups` found two faults of the new code in its first 220 seeds.
+every restored bank was held. A held bank has no leader, so the second rule now names a test. `hot-backups` found two faults of the new code in its first 220 seeds.
 
 The judge still counts every record of an incomplete source as lost, so it would not find fork-7 or operator-6.
 
