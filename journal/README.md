@@ -104,3 +104,13 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Judging a bank that may lose history](judging-disasters.md)
 - [Giving simulated work a cost](capacity-model.md)
 - [The soak](soak.md)
+
+## Fixing the bugs of 0.3.0
+
+- [A file for each bug](bugs), fixed or open
+- [Tests that are expected to fail](expected-failures.md)
+- [A bank that nothing vouches for does not clear](vouching.md)
+- [Whom a recovery hears, and which history it keeps](whom-a-recovery-hears.md)
+- [The operator's changes in a lost history](changes-in-a-lost-history.md)
+- [One deadline for a wallet's command](one-deadline.md)
+- [Checking the fixes, and the tests that changed for 0.4.0](checking-the-fixes.md)

@@ -1,0 +1,46 @@
+# Checking the fixes, and the tests that changed for 0.4.0
+
+Each group of fixes went to a tester (a model) who had not written it, for about half an hour on real processes. Each tester also read the tests that
+those fixes had changed. Every one of them found something, and over half of the finds were made by a fix.
+
+| Fixes | Finds | What held |
+|---|---|---|
+| Signer and treasury commands | signer-1 to 5 | 7,000 raced pairs of locked twins, and 110,000 recorded requests under faults and recoveries |
+| Wallet | purse-1 to 7 | About 830 payments under loss, kills, freezes, rotations and upgrades |
+| Wallet, second round | till-1 to 6 | Upgrades from all three releases across a rotation |
+| Gateway | door-1 and 2 | 67,000 recorded requests under faults, and 30,000 awkward HTTP/1.1 requests |
+| `recover`, runs and `apply` | rescue-1 to 4 | 84 random rounds of disk faults, and 14 forks |
+| Stores' repairs, hung disks, `status` | disks-1 to 4 | About 90 rounds of damage, and 44 runs of `apply` under faults |
+| Deposits and payouts after a loss | ledger-1 to 3 | 559 deposits and 117 payouts on an upgraded bank, under 16 kills |
+| The hold, and the later fixes to `recover` | Those named vouch | |
+
+Before the fixes, three testers of 0.3.0 found clients-1 to 12, core-1 to 5 and tools-1 to 9. The first recorded 345,123 requests under about 2,100 faults.
+
+**No tester has tried** the fixes of these finds, but for purse-1 to 7 and signer-1 to 5, nor those of api-9 and of half of log-7.
+
+## What the fixes cost
+
+[The manual](../docs/performance.md#against-release-030) has the three runs of each build. The medians of CPU time differ by under 1%, which is inside 0.3.0's
+own range. Without cryptography, which did not change, a wallet-shaped payment took 536, 548 and 549 µs against 533, 518 and 513, so there may be 5% more
+work there. The worst p99 at 6,000 a second was 12.9 ms against 12.4. That was measured before the hold, which adds one test of a flag to a sequencer's turn.
+Locked payments were not timed.
+
+## Verdicts on changed tests
+
+They are from reading. Tests that are not listed were found to be as strict as before, or stricter.
+
+| Test | Verdict | Since |
+|---|---|---|
+| A replaced treasury key cannot issue | Lost the check of the message | Put back |
+| A deposit is repeated under a replaced key | Expects 4 where it had 0 | Stands: no status 0 comes without a mark |
+| The judge's grounds for refusing a twin | Would excuse a refusal that came before the twin committed | Stands |
+| The simulator's limit on a message | Allowed 4 GiB for all | Put back for all that do not grow with age |
+| The backlog of an outage; a request held for 55 s | No longer reached their subject | Put back. One then failed, and the gateway was mended. |
+| A node changes its port | A second `apply` hid disks-2 | disks-2 has its own test |
+| One bad block on a full disk | No longer covered closed epochs | disks-4 has its own test |
+| The wallet's upgrade, and its scan behind expiry | Forged a stamp; never checked the final 0 | Stricter after purse-3 |
+| The market's rule for fires | Spared the sales of till-4 | See till-4 |
+| The reports of lost payouts | Exact numbers are checked only for a bank with no payouts | Stands |
+| A gateway cannot change or hide a payout | The third lie fails on its expiry alone | See the test |
+| The judge's excuse for a refused acknowledgement | Any earlier fork that is unsettled excuses it | Stands, and should be narrowed |
+| Whether a lock opens | As strict. It took "not yet" for an answer and changed its outputs, and failed once on a busy machine. | |
