@@ -114,7 +114,12 @@ impl SeenFile {
 
     /// Whether the disk has stopped answering, so that the node would forget whatever it met now.
     pub fn is_stuck(&self, now: Duration) -> bool {
-        self.busy_since.is_some_and(|since| now >= since + WRITE_TIME_MAX)
+        self.write_age(now) >= WRITE_TIME_MAX
+    }
+
+    /// How long the write that is under way has taken. It is zero if there is none.
+    pub fn write_age(&self, now: Duration) -> Duration {
+        self.busy_since.map_or(Duration::ZERO, |since| now.saturating_sub(since))
     }
 
     /// Has the next write start at once, and be synced.

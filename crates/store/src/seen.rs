@@ -8,8 +8,13 @@ use tallow_protocol::message::view::Seen;
 use tallow_protocol::{Fingerprint, History, Lineage, Mark, NodeId, View};
 use tallow_seen::Contents;
 
+/// A disk whose write takes this long counts as hung, as a sequencer's does.
+const WRITE_TIME_MAX: Duration = Duration::from_secs(10);
+
 pub(crate) struct SeenFile {
     pub(crate) current: Contents,
+    /// Whether the disk had stopped answering at the last flush.
+    pub(crate) is_hung: bool,
     id: NodeId,
     file: tallow_seen::SeenFile,
 }
@@ -18,7 +23,7 @@ impl SeenFile {
     /// `history` is the store's own.
     pub(crate) fn open(disk: &dyn Disk, bank: Fingerprint, id: NodeId, history: &History) -> io::Result<Self> {
         let (file, current) = tallow_seen::SeenFile::open(disk, bank, id)?;
-        let mut seen = Self { current, id, file };
+        let mut seen = Self { current, is_hung: false, id, file };
         seen.raise_to_end_of(history);
         Ok(seen)
     }
@@ -51,6 +56,7 @@ impl SeenFile {
 
     /// Starts a write if one is due, and returns when the next may be.
     pub(crate) fn flush(&mut self, view: &View, cx: &mut Context) -> Duration {
+        self.is_hung = self.file.write_age(cx.now) >= WRITE_TIME_MAX;
         self.file.flush(&self.current, view, cx)
     }
 

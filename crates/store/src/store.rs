@@ -96,6 +96,7 @@ impl Store {
         let alarms = [
             alarm(self.replica.damaged(), "failed a checksum and are not repaired yet"),
             alarm(self.recounts.differing(), "differed between replicas when last compared"),
+            self.seen.is_hung.then(|| "its disk does not answer, so it saves neither records nor marks".into()),
             self.strayed_at.map(|at| {
                 format!("it had reached position {at} of a history that a recovery gave up, and is being refilled")
             }),

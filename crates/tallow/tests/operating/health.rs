@@ -82,9 +82,8 @@ fn a_signer_whose_disk_hangs_signs_nothing_without_writing_its_mark() {
     assert!(!is_forgetful, "a signer signs what it cannot remember");
 }
 
+/// disks-3
 #[test]
-#[ignore = "known bug: disks-3"]
-#[should_panic(expected = "status is green while no store can save anything")]
 fn stores_whose_disks_hang_do_not_count_as_well() {
     let rig = Rig::new(&[]);
     rig.set_sync_time("store", Duration::from_hours(1));
