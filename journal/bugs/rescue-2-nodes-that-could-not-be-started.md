@@ -8,3 +8,5 @@
 - **Still so.** The tester's script restarts every store, so it still gets the refusal, now with that advice. Those nodes could be a quorum that is clearing payments.
 - **Cost.** None.
 - **Tests.** `nodes_that_were_only_planned_do_not_count_while_stores_that_would_have_seen_them_join_still_run`, `a_refusal_says_which_nodes_only_the_plan_names`.
+- **The way out, tried on real processes.** With the edit of `bank.toml` undone, `recover` says "Nothing is lost" and payments clear. Taking the new machines
+  out is not enough if they replaced others: the plan is then refused for having too few sequencers, until the old ones are put back.

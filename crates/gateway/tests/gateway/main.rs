@@ -7,6 +7,7 @@ mod final_answers;
 mod long_fields;
 mod outages;
 mod parsing;
+mod restores;
 mod rig;
 mod slow_commits;
 mod subscriptions;

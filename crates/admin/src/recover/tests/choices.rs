@@ -182,6 +182,25 @@ fn of_two_forks_the_one_with_more_spends_is_kept_and_both_are_named() {
     assert!(report.loss == Exposure::Unknown && !report.to_string().contains("no node"), "{report}");
 }
 
+/// salvage-2. The stores hold every spend from before the fork, and the log holds every one since.
+#[test]
+#[ignore = "known bug: salvage-2"]
+#[should_panic(expected = "the fork with the spends is given up")]
+fn a_fork_that_only_a_trimmed_log_holds_is_kept_if_more_was_spent_in_it() {
+    let mut bank = Bank::new(50, 50);
+    let mut idle = summary(1, 50, 7);
+    idle.history.push(Some(Term { number: 2, nonce: 7, ..Term::default() }), [77; 16]);
+    (2..=3).for_each(|id| bank.log_on(id, idle.clone()));
+    (10..=15).for_each(|id| bank.store_on(id, idle.clone()));
+    bank.log(1, 50, 50);
+    let kept = |bank: &Bank| bank.plan().unwrap().parent.ledger.spent();
+    let spent = summary(1, 50, 50).ledger.spent();
+    assert_eq!(kept(&bank), spent, "a whole log is kept");
+
+    bank.log_of(1).after_min = 5;
+    assert_eq!(kept(&bank), spent, "the fork with the spends is given up");
+}
+
 /// fork-10
 #[test]
 fn the_loss_that_an_interrupted_run_wrote_down_costs_no_store_that_has_turned_up_its_records() {

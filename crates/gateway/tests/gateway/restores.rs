@@ -1,0 +1,33 @@
+//! A gateway that keeps running while the rest of the bank is restored from backups.
+
+use crate::rig::{Rig, body, keyset};
+use serde_json::{Value, json};
+use tallow_cashu::Hex;
+use tallow_protocol::{Command, Machine};
+
+/// The ids of the keysets that the gateway lists as active.
+fn active(rig: &mut Rig) -> Vec<Value> {
+    let page = body(&rig.get("/v1/keysets", false));
+    let keysets = page["keysets"].as_array().expect("it lists the keysets");
+    keysets.iter().filter(|it| it["active"] == true).map(|it| it["id"].clone()).collect()
+}
+
+/// keyset-1. The operator says that the disks are current, so the bank goes on in the same generation.
+#[test]
+#[ignore = "known bug: keyset-1"]
+#[should_panic(expected = "the gateway does not list the restored bank's active keyset")]
+fn a_gateway_that_runs_through_a_restore_lists_the_keyset_that_the_bank_signs_with() {
+    let mut rig = Rig::new();
+    let backup = rig.view.clone();
+    rig.view.apply(100, &Command::Reseed(Hex([9; _])));
+    rig.run(1000);
+    let [restored, lost] = [&backup, &rig.view].map(|view| json!(keyset(view.active_epoch().number)));
+    assert_ne!(restored, lost);
+    assert_eq!(active(&mut rig), [lost]);
+
+    rig.view = backup;
+    rig.signers.iter_mut().for_each(|signer| signer.boot += 1);
+    rig.run(30_000);
+    assert!(rig.gateway.is_ready());
+    assert_eq!(active(&mut rig), [restored], "the gateway does not list the restored bank's active keyset");
+}
