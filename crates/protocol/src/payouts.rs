@@ -6,12 +6,14 @@ use std::collections::VecDeque;
 use std::io;
 use tallow_cashu::treasury::{MeltQuote, PAGE_ITEMS_MAX, Payout, PayoutPage};
 
-/// What a claim does to the payouts.
+/// What a claim does to the payouts. Logs hold these, so a new rule needs a new kind, at the end.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum PayoutStep {
     /// Adds one.
     Owe(MeltQuote),
-    /// Those up to this number are owed no more.
+    /// Forgets those up to this number. Only releases up to 0.3.0 wrote it.
+    Forget(u64),
+    /// Those up to this number are owed no more, but are kept until they are [settled](Payouts::settled).
     Acknowledge(u64),
 }
 
@@ -175,6 +177,10 @@ impl Payouts {
                 self.last += 1;
                 self.kept.push_back((self.last, quote.clone()));
             }
+            PayoutStep::Forget(through) => {
+                self.acknowledged = self.acknowledged.max(self.last.min(*through));
+                while self.kept.pop_front_if(|(number, _)| *number <= *through).is_some() {}
+            }
             PayoutStep::Acknowledge(through) if self.last.min(*through) > self.acknowledged => {
                 while self.kept.pop_front_if(|(number, _)| *number <= self.acknowledged).is_some() {}
                 self.acknowledged = self.last.min(*through);
@@ -217,6 +223,15 @@ mod tests {
             assert_eq!(seen(&payouts, 0), [(3, 30)]);
         }
         assert_eq!((payouts.page(3).last, payouts.owed_value(), payouts.total_value()), (3, 30, 60));
+    }
+
+    /// ledger-2
+    #[test]
+    fn an_acknowledgement_of_an_earlier_release_replays_to_that_releases_checkpoint() {
+        let mut payouts = Payouts::default();
+        (1..=3).for_each(|amount| payouts.apply(&PayoutStep::Owe(quote(amount))));
+        payouts.apply(&borsh::from_slice(&[1, 2, 0, 0, 0, 0, 0, 0, 0]).unwrap());
+        assert_eq!(payouts, Payouts { acknowledged: 2, last: 3, kept: [(3, quote(3))].into(), total: 6 });
     }
 
     /// treasury-18
