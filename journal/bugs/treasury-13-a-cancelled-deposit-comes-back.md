@@ -8,7 +8,8 @@
 
 **Fix.** A cancellation can say `again`. If a recovered bank has nothing of that deposit, one claim books the money and spends it, and the report that
 follows adds only the listing. The manual now has cancellations sent first. The commands note theirs in `treasury/cancelled/`, and `deposit` repeats one
-ahead of its report, so a core system that runs them is safe unchanged.
+ahead of its report, so a core system that runs them is safe for each that has a note.
+[ledger-1](ledger-1-a-cancellation-without-a-note.md) is about the others.
 
 Two smaller fixes were wrong. If *every* early cancellation held after a loss, one for the wrong request would get a 200 for ever after, and its payment
 would be reported twice. And a claim of only a note and a cancelled output races a mint, which may read the note from one store and miss the output on

@@ -16,6 +16,8 @@ The first idea was an acknowledgement that carries its mark. That would have lef
 **Cost.** The ledger holds up to 10,000 more payouts. After an ordinary restore the doubtful list has one batch that the core system has already, and
 `recover` says "any with a number from" where it gave exact numbers. The ledger does not record when an acknowledgement was made, so it cannot tell one from
 before the backup. A core system that has two different acknowledgements in flight across a restore is covered only for the higher.
+The same goes for one that shows no mark between pages ([ledger-3](ledger-3-a-second-page-drops-the-first.md)). The first form of this fix also changed what old
+entries do ([ledger-2](ledger-2-an-old-entry-got-a-new-effect.md)).
 
 **Tests.** `an_acknowledgement_that_is_sent_again_after_a_restore_takes_no_other_payout`, which failed before, and
 `the_payouts_of_the_latest_acknowledgement_are_doubtful_unless_the_lost_history_shares_them`.

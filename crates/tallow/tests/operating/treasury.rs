@@ -9,8 +9,9 @@ use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 use tallow_cashu::token::Coin;
-use tallow_cashu::treasury::{DepositQuery, PayoutQuery};
+use tallow_cashu::treasury::{DepositQuery, FreshPayoutPage, PayoutQuery};
 use tallow_cashu::{Hex, SwapResponse};
+use tallow_curve::schnorr;
 use tallow_setup::BankFolder;
 use tallow_wallet::{Client, CoreSystem, Outcome, Output, Swap, random};
 use tempfile::TempDir;
@@ -311,15 +312,28 @@ fn a_gateway_cannot_change_or_hide_a_payout() {
     let inputs: Vec<_> = bank.issue(8).iter().map(Coin::to_input).collect();
     post("/v1/melt/treasury", json!({ "quote": quote["quote"], "inputs": inputs }));
     let folder = BankFolder::new(bank.dir()).unwrap();
-    let digest = PayoutQuery::digest(&folder.receipt_key().unwrap(), 1, u64::MAX);
-    let signature = Hex(folder.treasury_key().unwrap().sign(&digest.0));
-    let rest = post("/v1/treasury/payouts", json!(PayoutQuery { after: 1, expiry: u64::MAX, signature })).to_string();
+    let (bank_key, expiry) = (folder.receipt_key().unwrap(), u64::MAX);
+    let query = |after| {
+        let signature = Hex(folder.treasury_key().unwrap().sign(&PayoutQuery::digest(&bank_key, after, expiry).0));
+        PayoutQuery { after, expiry, signature }
+    };
+    let [whole, rest] = [0, 1].map(|after| post("/v1/treasury/payouts", json!(query(after))).to_string());
+    let truth_and_lies = move |page: String| {
+        let (thief, nine) = (page.replace("customer", "thief"), page.replace("\"amount\":8", "\"amount\":9"));
+        [page, thief, nine, rest.clone()]
+    };
+
+    // These share an expiry, so only `after` gives the last lie away. Core systems of 0.3.0 check the first signature.
+    let verdicts = truth_and_lies(whole).map(|page| {
+        let FreshPayoutPage { signed, fresh_signature } = serde_json::from_str(&page).unwrap();
+        [(signed.page.digest(0), signed.signature), (signed.page.fresh_digest(&query(0)), fresh_signature)]
+            .map(|(digest, signature)| schnorr::verify(&bank_key.0, &digest.0, &signature.0))
+    });
+    assert_eq!(verdicts, [[true; 2], [false; 2], [false; 2], [false; 2]]);
 
     let asked = AtomicUsize::new(0);
     put_in_front(&bank, move |_, (status, page)| {
-        let page = String::from_utf8(page).unwrap();
-        let (thief, nine) = (page.replace("customer", "thief"), page.replace("\"amount\":8", "\"amount\":9"));
-        (status, [&page, &thief, &nine, &rest][asked.fetch_add(1, Ordering::SeqCst)].clone().into())
+        (status, truth_and_lies(String::from_utf8(page).unwrap())[asked.fetch_add(1, Ordering::SeqCst)].clone().into())
     });
     let (client, key) = (Client::new(&folder.plan().unwrap().urls, None).unwrap(), folder.treasury_key().unwrap());
     let collect =

@@ -86,7 +86,7 @@ fn a_cancelled_deposit_stays_so_while_the_reports_are_sent_again() {
     cancel(&rig, &by_http).into_result().unwrap();
     restore(&mut rig, &backup);
     accept(&rig, &["--accept-loss=0", "--last-payout=0"]);
-    // The commands remember, so they are safe in either order.
+    // The command has a note of the cancellation, and repeats it first.
     assert_eq!(report(rig.dir(), text(&by_command["request"]), "a"), 0);
     as_core(&rig, PATIENCE, |core| core.cancel_again(text(&by_http["request"]).parse().unwrap()))
         .into_result()
@@ -96,6 +96,54 @@ fn a_cancelled_deposit_stays_so_while_the_reports_are_sent_again() {
     let books = money(&rig);
     assert_eq!([&books["deposits_owed"], &books["deposits_cancelled"], &books["overdrawn"]], [0, 1536, 0]);
     assert_eq!(listed(&rig, "deposits", 0).len(), 2);
+}
+
+#[test]
+#[ignore = "known bug: ledger-1"]
+#[should_panic(expected = "a cancelled deposit was minted")]
+fn a_cancelled_deposit_stays_so_if_its_report_is_sent_again_first() {
+    let mut rig = Rig::new(&[]);
+    let ([by_command, by_http], backup) = ([1024, 512].map(|amount| quote(&rig, amount)), rig.back_up("all"));
+    let report_both = |bank: &Bank| {
+        assert_eq!(report(bank.dir(), text(&by_command["request"]), "a"), 0);
+        deposit(bank, &by_http, "b");
+    };
+    report_both(&rig);
+    // Like the command of 0.3.0, this leaves no note in `treasury/`.
+    [&by_command, &by_http].into_iter().for_each(|quote| cancel(&rig, quote).into_result().unwrap());
+    restore(&mut rig, &backup);
+    accept(&rig, &["--accept-loss=0", "--last-payout=0"]);
+    report_both(&rig);
+    let minted = [&by_command, &by_http].map(|quote| try_mint(&rig, quote).is_ok());
+    assert_eq!(minted, [false; 2], "a cancelled deposit was minted");
+}
+
+#[test]
+#[ignore = "known bug: ledger-3"]
+#[should_panic(expected = "a payout that nobody has read is in no list")]
+fn a_round_that_reads_a_second_page_after_a_restore_loses_no_payout() {
+    let mut rig = Rig::new(&[]);
+    let ([alices, bobs, carols], backup) = ([64, 32, 16].map(|amount| rig.issue(amount)), rig.back_up("all"));
+    let read = |bank: &Bank, after| as_core(bank, PATIENCE, |core| core.payouts(after)).into_result().unwrap().last;
+    let acknowledge =
+        |bank: &Bank, through| as_core(bank, PATIENCE, |core| core.acknowledge(through)).into_result().unwrap();
+    melt(&rig, &alices, "Alice");
+    let mark = as_core(&rig, PATIENCE, |core| core.mark(None)).into_result().unwrap();
+    assert_eq!(read(&rig, 0), 1);
+    restore_unnoticed(&mut rig, &backup);
+    melt(&rig, &bobs, "Bob");
+    melt(&rig, &carols, "Carol");
+    acknowledge(&rig, 1);
+    assert_eq!(read(&rig, 1), 2);
+    acknowledge(&rig, 2);
+    until("the round's closing mark to stop the bank", || {
+        _ = as_core(&rig, Duration::from_secs(2), |core| core.mark(Some(&mark)));
+        rig.status()["stoppages"].to_string().contains("history lost")
+    });
+    accept(&rig, &["--accept-loss=0", "--last-payout=2"]);
+    let owed = as_core(&rig, PATIENCE, |core| [core.payouts(2), core.doubtful_payouts(2)]);
+    let mut owed = owed.into_iter().flat_map(|page| page.into_result().unwrap().payouts);
+    assert!(owed.any(|payout| payout.destination == "Bob"), "a payout that nobody has read is in no list");
 }
 
 /// treasury-18

@@ -1,0 +1,16 @@
+# ledger-1: a cancellation that has no note is undone by its report after a loss (open)
+
+**Found by** a tester of the treasury's fixes (a model).
+
+**How it showed.** The command of 0.3.0 cancelled a deposit. After an upgrade, a restore and an accepted loss, the new command sent the reports again, and both
+wallets minted: 2,048 for a payment of 1,024. The manual said that the commands were safe in either order, and `recover` named deposits first.
+
+**Cause.** It is the rest of [treasury-13](treasury-13-a-cancelled-deposit-comes-back.md). The command knows a cancellation only by its note in
+`treasury/cancelled/`. There is none for one made by 0.3.0, over HTTP, or from another copy of the folder.
+
+**What was done.** The manual and `recover` now give one order for everyone: cancellations first, with `again`. That removes a false assurance, and is no fix.
+
+**What remains.** Whoever sends such a report first is exposed, such as an HTTP core system that keeps the order of 0.3.0's manual. The bank has lost all that could tell
+that report from a good one. It could hold mints after a loss until the core system says that its pass is over, but an unchanged core system never would.
+
+**Test.** `a_cancelled_deposit_stays_so_if_its_report_is_sent_again_first`, an expected failure, sends the report both by command and over HTTP.
