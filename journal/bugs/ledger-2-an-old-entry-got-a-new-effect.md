@@ -1,6 +1,6 @@
 # ledger-2: after an upgrade, the audit of a sound bank says that the books differ
 
-**Found by** a tester of the treasury's fixes (a model), before any release had it.
+**Found by** a tester of the treasury's fixes (a model), before any release had it. A second tester (a model) found it too, as vouch-2.
 
 **How it showed.** On 0.3.0: a melt, its acknowledgement, and a restart of one sequencer. After the upgrade every audit failed, until a higher number was
 acknowledged.

@@ -173,6 +173,28 @@ fn a_machine_that_stayed_up_spares_the_hold_even_if_its_sequencer_stopped_first(
     }
 }
 
+/// vouch-3: a marker vouches however old it is, though the restored logs show that its sequencer was long gone.
+#[test]
+#[ignore = "known bug: vouch-3"]
+#[should_panic(expected = "a bank that was restored whole is not held")]
+fn a_sequencer_that_was_down_since_before_the_backups_does_not_vouch_for_them() {
+    let mut rig = used(10);
+    let [one, two, third] = rig.roles();
+    rig.kill(third);
+    rig.run(ms(75_000));
+    let backups = [one, two].map(|id| (id, rig.node(id).disk.copy()));
+    rig.commit(1..2);
+    for (id, disk) in backups {
+        rig.cut_power(id);
+        rig.node(id).disk = disk;
+    }
+    rig.run(ms(100));
+    rig.observers.values_mut().for_each(|seen| *seen = Default::default());
+    VOTERS.into_iter().for_each(|id| rig.start(id));
+    rig.run(ms(10_000));
+    assert!(!rig.held().is_empty(), "a bank that was restored whole is not held");
+}
+
 /// Gives a stopped sequencer the marker that release 0.3.0 wrote for its disk once it had rejoined.
 fn leave_old_marker(rig: &mut Rig, id: u32) {
     let file = rig.node(id).memory.mount().open("marker").unwrap();

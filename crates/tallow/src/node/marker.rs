@@ -29,10 +29,15 @@ pub fn open_memory(path: &Path) -> Result<(Arc<dyn Disk>, Option<TempDir>)> {
     let disk = OsDisk::new(path).context("cannot use the folder for the marker; see `--memory-dir`")?;
     ensure_ours(path)?;
     if is_lost_with_power(path)? {
-        empty_if_copied(path, &disk).context("cannot check where the marker came from")?;
-        return Ok((Arc::new(Folder { path: path.into(), disk: Arc::new(disk.into()) }), None));
+        let Err(error) = empty_if_copied(path, &disk).and_then(|()| renew_origin(path)) else {
+            return Ok((Arc::new(Folder { path: path.into(), disk: Arc::new(disk.into()) }), None));
+        };
+        // Without a new origin, a copy of this marker could pass for it later.
+        tracing::warn!(path = %path.display(), %error, "cannot note where the marker came from, so this start and the next do without it");
+        empty(&disk).context("cannot remove the marker")?;
+    } else {
+        tracing::warn!(path = %path.display(), "the marker is not on tmpfs, so every start waits for both peers, and a start of all three for an operator");
     }
-    tracing::warn!(path = %path.display(), "the marker is not on tmpfs, so every start waits for both peers, and a start of all three for an operator");
     let scratch = TempDir::new_in(path)?;
     Ok((Arc::new(OsDisk::new(scratch.path())?), Some(scratch)))
 }
@@ -41,17 +46,35 @@ pub fn open_memory(path: &Path) -> Result<(Arc<dyn Disk>, Option<TempDir>)> {
 /// names itself, by this boot and its inode, and a copy of that file names another.
 ///
 /// Earlier releases left none, and nor does a sequencer that writes a deleted marker again.
-fn empty_if_copied(path: &Path, disk: &OsDisk) -> Result<()> {
-    let boot = fs::read_to_string(tallow_runtime::BOOT_ID).unwrap_or_default();
-    let identity = |file: &Path| fs::metadata(file).map(|found| format!("{} {}", boot.trim(), found.ino()));
-    let (origin, next) = (path.join("origin"), path.join("origin.next"));
+fn empty_if_copied(path: &Path, disk: &OsDisk) -> io::Result<()> {
+    let origin = path.join("origin");
     if origin.exists() && fs::read(&origin)? != identity(&origin)?.as_bytes() {
         tracing::warn!(path = %path.display(), "the memory folder is a copy, so its marker proves nothing");
-        disk.list()?.iter().filter(|name| *name != "origin").try_for_each(|name| disk.remove(name))?;
+        empty(disk)?;
     }
+    Ok(())
+}
+
+/// `origin` goes last, or a start that is cut short would leave a marker that nothing shows to be a copy.
+fn empty(disk: &OsDisk) -> io::Result<()> {
+    let mut names = disk.list()?;
+    names.sort_by_key(|name| name == "origin");
+    names.iter().try_for_each(|name| disk.remove(name))
+}
+
+fn renew_origin(path: &Path) -> io::Result<()> {
+    let (origin, next) = (path.join("origin"), path.join("origin.next"));
     fs::write(&next, "")?;
-    fs::write(&next, identity(&next)?)?;
-    Ok(fs::rename(next, origin)?)
+    let identity = identity(&next)?;
+    let written = fs::write(&next, &identity);
+    fs::rename(next, &origin)?;
+    // A full tmpfs has room once the old file is gone. Until then the new one is empty, which counts as a copy.
+    written.or_else(|_| fs::write(origin, identity))
+}
+
+fn identity(file: &Path) -> io::Result<String> {
+    let boot = fs::read_to_string(tallow_runtime::BOOT_ID).unwrap_or_default();
+    Ok(format!("{} {}", boot.trim(), fs::metadata(file)?.ino()))
 }
 
 /// Anyone can make a folder in /dev/shm, and a forged marker would vouch for an old disk.
@@ -160,4 +183,42 @@ impl File for Lasting {
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no holder of the lock panics")
+}
+
+#[cfg(test)]
+#[cfg(target_os = "linux")]
+mod tests {
+    use super::*;
+
+    /// Starts on the folder, and says whether it found a marker. It leaves one.
+    fn finds_marker(path: &Path) -> bool {
+        let (disk, _scratch) = open_memory(path).expect("the node did not start");
+        let is_found = disk.open("marker").is_ok();
+        if !is_found {
+            disk.create("marker").unwrap();
+        }
+        is_found
+    }
+
+    fn used() -> (TempDir, PathBuf) {
+        let root = TempDir::new_in(shared_memory()).unwrap();
+        let path = root.path().join("memory");
+        assert!(!finds_marker(&path) && finds_marker(&path));
+        (root, path)
+    }
+
+    /// vouch-4: any failure to write a new `origin` stopped the node.
+    #[test]
+    fn a_node_that_can_make_no_new_origin_starts_and_trusts_no_copy() {
+        let (_root, path) = used();
+        let backup = ["origin", "marker"].map(|name| (path.join(name), fs::read(path.join(name)).unwrap()));
+        // Even root can then make no such file.
+        fs::create_dir(path.join("origin.next")).unwrap();
+        assert!(!finds_marker(&path));
+        assert!(!path.join("marker").exists(), "a copy of this marker would have no origin to give it away");
+
+        fs::remove_dir(path.join("origin.next")).unwrap();
+        backup.iter().for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+        assert!(!finds_marker(&path), "a copied marker is trusted");
+    }
 }

@@ -1,0 +1,12 @@
+# vouch-5: a container that gets a new boot id at each start loses its marker
+
+**Found by** a tester of [the hold](../vouching.md) (a model). **Open.**
+
+**How it showed.** All three sequencers were restarted with their memory folders kept, and another file bound over the boot id. Each logged "the memory folder is
+a copy", and the bank was held, where the manual said that no answer is needed. The tester believes that systemd-nspawn and LXC do this, but ran neither.
+
+**Cause.** `origin` names the boot id, since a tmpfs gives out the same inode numbers again after a reboot.
+
+**Not fixed.** It errs on the safe side, and without the boot id a copy that is put back after a reboot could pass. The manual now states the case.
+
+**Test.** None. A new boot id beside a kept folder is also what such a copy looks like, so the right behaviour cannot be asserted until there is other evidence.
