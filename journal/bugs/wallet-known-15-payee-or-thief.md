@@ -1,4 +1,4 @@
-# wallet-known-15: the payer cannot tell its payee from a thief
+# wallet-known-15: the payer cannot tell its payee from a thief (open)
 
 **Found by** the project's own journal, and shown on real processes by a tester of the wallet (a model).
 
@@ -7,7 +7,7 @@
 **Cause.** An invoice names its outputs by a digest, which covers their keyset. Once that stopped issuing, the payee used outputs that the payer knew
 nothing of.
 
-**Fix.** An invoice without a lock also lists the blinded points of spare outputs. A point fits any keyset, so the payer can work out the spend id
+**A fix that was built, and undone.** An invoice without a lock also lists the blinded points of spare outputs. A point fits any keyset, so the payer can work out the spend id
 under each that it knows. They follow the invoice's checksum, where the command line of 0.3.0 passes over them.
 
 Whoever has seen the invoice now knows those points, and can do two things. It can spend the token on them: the payee then finds that in the receipts,
@@ -21,8 +21,21 @@ spend that the invoice does not explain now waits for a new list.
 Two other ways were rejected. A digest for the next keyset does not cover `rotate seed`, or an invoice that is older than an epoch. Having the payer
 lock the coins when it sees that the keyset has stopped would put its token where its words cannot restore it.
 
-**Cost.** An invoice is 44 letters longer for each coin. Spare outputs are random, so such a sale needs a second swap and its fee, and is open to
-[wallet-known-4](wallet-known-4-a-sale-that-the-words-miss.md) in between. The market's fires spare that moment. `Invoice::from_str` of 0.3.0 calls
-the longer text damaged, though its `find_invoice` reads it.
+**Why it was undone.** Spare outputs are random, since NUT-13 derives outputs from a keyset's id. So every plain sale after a rotation needed a second swap and its fee, and a folder that was
+lost in between lost the sale ([till-4](till-4-a-sale-after-a-rotation-is-not-restored.md)). The market had been changed to spare that moment. And they are public, so a stranger's spend
+on them passed for the payee's ([till-5](till-5-a-stranger-spends-on-spare-outputs.md)). Lost money and a false answer are worse than `settle` saying that it cannot tell. Invoices, and the market's
+rules, are again those of 0.3.0. A payer who must know should ask for an invoice with a lock.
 
-**Test.** `the_payer_tells_its_payee_from_a_thief`, and the others in `crates/wallet/tests/wallet/rotation.rs`.
+**A design for this and [wallet-known-4](wallet-known-4-a-sale-that-the-words-miss.md), which is not built.** An invoice names outputs only so that its payer can recognise the payee's spend. The
+spend could say so itself:
+
+1. An invoice names a key of its own, derived from the seed, and no outputs. It takes no counters, so unpaid invoices leave no gap.
+2. The payee takes the active keyset's next counters when the token comes. The words then restore the sale from its first swap, after any rotation.
+3. The swap's first input has a witness with the digest of the outputs, and that key's signature of the invoice's id and the spend id. A spend id covers no witness, so this is not circular.
+4. The bank keeps a witness of that shape for a plain coin too. Today `witness_to_record` drops it. Records and receipts have room for one already.
+5. The payer works out the spend id from the receipt, and checks the signature.
+
+It needs a new version of the invoice, and a bank that says that it keeps such witnesses. The bank could tell a sale from another swap, unless every swap had one. It would no longer refuse a second token
+for an invoice, which widens clients-4 unless each sale also buys one small output that is the invoice's alone. A sale beside a slow scan would still have to wait, or use random outputs.
+
+**Test.** Expected to fail: `the_payer_tells_its_payee_from_a_thief`, in `crates/wallet/tests/wallet/rotation.rs`.

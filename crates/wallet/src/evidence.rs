@@ -20,9 +20,6 @@ pub struct Evidence {
     /// The keysets of locked coins that paid a fee. Their ids prove by how much the coins may exceed the invoice.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub keysets: Vec<Keyset>,
-    /// The keyset that signed the invoice's spare outputs, if the coins bought those.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub spare_keyset: Option<KeysetId>,
 }
 
 /// A coin that the bank says is spent.
@@ -37,7 +34,7 @@ pub struct SpentCoin {
 /// What evidence proves. The three amounts add up to the value of its coins.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Finding {
-    /// The coins were exchanged for exactly the invoice's outputs, or its spare ones.
+    /// The coins were exchanged for exactly the invoice's outputs.
     pub by_invoice: bool,
     /// What went to the payee: into the invoice's outputs, or under the signature of the invoice's key.
     pub to_payee: u128,
@@ -74,7 +71,7 @@ pub fn is_signed(receipt: &Receipt, bank: &Point) -> bool {
 
 impl Evidence {
     pub(crate) fn new(invoice: Option<&Invoice>, coins: Vec<SpentCoin>) -> Self {
-        Self { invoice: invoice.cloned().map(Box::new), coins, keysets: Vec::new(), spare_keyset: None }
+        Self { invoice: invoice.cloned().map(Box::new), coins, keysets: Vec::new() }
     }
 
     /// Checks every signature, and says who got the coins. `bank` is `pubkey` in `/v1/info`.
@@ -124,16 +121,7 @@ impl Evidence {
     }
 
     fn is_by_invoice(&self) -> bool {
-        let Some(invoice) = &self.invoice else { return false };
-        // The spare outputs are public, and the payee has no use for them under the invoice's own keyset.
-        self.bought(&invoice.outputs)
-            || self.find_spare_keyset(self.spare_keyset).is_some_and(|id| id != invoice.keyset)
-    }
-
-    /// Under which of these keysets the coins bought the invoice's spare outputs.
-    pub(crate) fn find_spare_keyset(&self, keysets: impl IntoIterator<Item = KeysetId>) -> Option<KeysetId> {
-        let invoice = self.invoice.as_ref()?;
-        keysets.into_iter().find(|id| invoice.spare_digest(*id).is_some_and(|outputs| self.bought(&outputs)))
+        self.invoice.as_ref().is_some_and(|invoice| self.bought(&invoice.outputs))
     }
 
     /// Whether the coins, and no others, were exchanged for the outputs with this digest.

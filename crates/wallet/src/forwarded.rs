@@ -123,10 +123,9 @@ pub(crate) mod tests {
         }
 
         #[test]
-        fn an_invoice_is_found_however_it_is_forwarded(memo: Option<String>, has_spare: bool) {
+        fn an_invoice_is_found_however_it_is_forwarded(memo: Option<String>) {
             let (keyset, outputs) = (KeysetId::V2(Hex([1; 33])), Hex([2; 32]));
-            let spare = vec![Hex([7; 33]); usize::from(has_spare)];
-            let invoice = Invoice { mint: "bank".into(), keyset, amount: 1, memo, outputs, lock: None, nonce: None, spare };
+            let invoice = Invoice { mint: "bank".into(), keyset, amount: 1, memo, outputs, lock: None, nonce: None };
             for form in forms(&invoice.to_string()) {
                 assert_eq!(find_invoice(&form), Ok(invoice.clone()), "{form}");
             }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 use std::fmt;
 use std::str::FromStr;
-use tallow_cashu::{Denomination, Digest, Hex, KeysetId, Point, Signature, side_digest};
+use tallow_cashu::{Digest, Hex, KeysetId, Point, Signature};
 use tallow_curve::schnorr;
 
 const PREFIX: &str = "tallowinvoice";
@@ -45,11 +45,6 @@ pub struct Invoice {
     #[borsh(skip)]
     #[serde(default)]
     pub nonce: Option<Id>,
-    /// The blinded points of the outputs that the payee will use, smallest first, if `keyset` has stopped issuing. They
-    /// fit any keyset. An invoice with a lock needs none, and releases up to 0.3.0 neither write nor read them.
-    #[borsh(skip)]
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub spare: Vec<Point>,
 }
 
 /// How to lock the coins, and who asks for that.
@@ -90,42 +85,22 @@ impl Invoice {
         id_of(&[b"invoice", &self.outputs.0, self.nonce.as_ref().map_or(fragment.as_bytes(), |nonce| &nonce.0)])
     }
 
-    /// Whether the two differ in nothing but their spare outputs, which an earlier release leaves out.
-    pub(crate) fn is_same(&self, other: &Self) -> bool {
-        self.with_nonce(self) == other.with_nonce(other)
-    }
-
-    /// The digest of its spare outputs under a keyset, if it has any. Anybody can use them, so under a lock they count
-    /// for nothing.
-    pub(crate) fn spare_digest(&self, keyset: KeysetId) -> Option<Digest> {
-        let amounts = Denomination::split(self.amount).map(Denomination::amount);
-        let outputs = amounts.zip(&self.spare).map(|(amount, b)| (keyset, amount, *b));
-        (!self.spare.is_empty() && self.lock.is_none()).then(|| side_digest(outputs))
-    }
-
     /// The name under which release 0.1.0 may have paid an invoice of version A.
     pub(crate) fn legacy_id(&self) -> Option<Id> {
         self.nonce.is_none().then(|| id_of(&[b"invoice", &self.outputs.0]))
     }
 
     /// Reads the invoice that `bytes` begin with, and leaves what follows it.
-    pub(crate) fn read<'a>(version: char, bytes: &mut &'a [u8]) -> Result<Self, InvoiceError> {
+    pub(crate) fn read(version: char, bytes: &mut &[u8]) -> Result<Self, InvoiceError> {
         let whole = *bytes;
         let invoice = match version {
             'A' => BorshDeserialize::deserialize(bytes),
             'B' => BorshDeserialize::deserialize(bytes).map(|(rest, nonce)| Self { nonce: Some(nonce), ..rest }),
             _ => return Err(InvoiceError::Version(version)),
         };
-        let mut invoice = invoice.map_err(|_| InvoiceError::Damaged)?;
-        let after_checksum =
-            |rest: &'a [u8]| rest.strip_prefix(&Sha256::digest(&whole[..whole.len() - rest.len()])[..CHECKSUM_BYTES]);
-        *bytes = after_checksum(bytes).ok_or(InvoiceError::Damaged)?;
-        // What follows may also be the next words of a message.
-        let mut rest = *bytes;
-        let spare = (0..invoice.amount.count_ones()).map(|_| Point::deserialize_reader(&mut rest).ok()).collect();
-        if let Some((spare, rest)) = Option::zip(spare, after_checksum(rest)) {
-            (invoice.spare, *bytes) = (spare, rest);
-        }
+        let invoice = invoice.map_err(|_| InvoiceError::Damaged)?;
+        let hash = Sha256::digest(&whole[..whole.len() - bytes.len()]);
+        *bytes = bytes.strip_prefix(&hash[..CHECKSUM_BYTES]).ok_or(InvoiceError::Damaged)?;
         invoice.is_genuine().then_some(invoice).ok_or(InvoiceError::Damaged)
     }
 
@@ -158,10 +133,6 @@ impl fmt::Display for Invoice {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (version, mut bytes) = (if self.nonce.is_some() { 'B' } else { 'A' }, self.with_nonce(self));
         bytes.extend_from_slice(&Sha256::digest(&bytes)[..CHECKSUM_BYTES]);
-        if !self.spare.is_empty() {
-            bytes.extend(self.spare.iter().flat_map(|point| point.0));
-            bytes.extend_from_slice(&Sha256::digest(&bytes)[..CHECKSUM_BYTES]);
-        }
         write!(f, "{PREFIX}{version}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
     }
 }
@@ -191,8 +162,7 @@ mod tests {
     fn invoice(amount: u64, memo: Option<String>) -> Invoice {
         let keyset = KeysetId::V2(Hex([1; 33]));
         let (mint, nonce) = ("https://bank.example".into(), amount.is_multiple_of(2).then_some(Hex([5; 12])));
-        let spare = vec![Hex([7; 33]); if amount.is_multiple_of(3) { amount.count_ones() as usize } else { 0 }];
-        let plain = Invoice { mint, keyset, amount, memo, outputs: Hex([2; 32]), lock: None, nonce, spare };
+        let plain = Invoice { mint, keyset, amount, memo, outputs: Hex([2; 32]), lock: None, nonce };
         plain.locked(Hex([3; 33]), 60, &schnorr::SecretKey::new(&[4; 32]).unwrap())
     }
 

@@ -74,11 +74,6 @@ impl Output {
         Self { message: BlindedMessage { id, amount, b }, secret, r: Hex(r), source: Source::Unrecorded }
     }
 
-    /// The same secret and blinding factor, for another keyset to sign.
-    pub(crate) fn under(self, id: KeysetId) -> Self {
-        Self { message: BlindedMessage { id, ..self.message }, ..self }
-    }
-
     pub(crate) fn with_source(self, source: Source) -> Self {
         Self { source, ..self }
     }

@@ -50,26 +50,14 @@ impl Market {
     }
 
     /// A wallet is lost between commands, except in a fire. A fire spares the times at which the manual says that words
-    /// cannot bring the money back: while locked coins are made, and while a sale may be on random outputs.
+    /// cannot bring the money back: while locked coins are made, and while a wallet's invoices may have random outputs.
     fn may_lose(&mut self, user: usize, backup: Backup) -> bool {
         let person = &mut self.users[user];
         let mut under_way = person.errands.iter().filter(|errand| errand.has_begun);
         if backup == Backup::WordsAfterFire && !(person.has_hoarded || person.has_forgotten() || person.is_upgraded) {
             let locks =
                 |job: &Job| matches!(job, Job::Pay(index) if matches!(self.payments[*index].kind, Kind::Locked(_)));
-            let is_redirected = |job: &Job| {
-                let Job::Receive(index) = job else { return false };
-                self.payments[*index].invoice.as_ref().is_some_and(|it| self.swaps.inactive.contains(&it.outputs))
-            };
-            let is_exposed = |wallet: &Wallet| {
-                self.payments
-                    .iter()
-                    .enumerate()
-                    .any(|(index, it)| it.payee == user && is_redirected(&Job::Receive(index)))
-                    && (wallet.has_coins_to_move() || wallet.awaits_thaw())
-            };
-            return person.wallet.as_ref().is_some_and(|wallet| !is_exposed(wallet))
-                && !under_way.any(|errand| locks(&errand.job) || is_redirected(&errand.job));
+            return person.wallet.is_some() && !under_way.any(|errand| locks(&errand.job));
         }
         // Coins on random outputs wait for their second swap, with no request, while their keyset is frozen.
         let is_idle = under_way.next().is_none() && !person.wallet.as_ref().is_some_and(Wallet::awaits_thaw);

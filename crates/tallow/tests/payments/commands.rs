@@ -159,8 +159,10 @@ fn a_shop_collects_invoices_that_it_wrote_before_the_bank_changed_its_seed() {
         assert_eq!(shop.once(&["receive", &token]).status, 5);
         assert_eq!(shop.once(&["receive", &town.issue(21), "--invoice", invoice]).status, 3);
         let settled = payer.once(&["settle", invoice]);
-        let proof = if lock.is_empty() { "by the invoice's own spend" } else { "whose key signed for it" };
-        assert_eq!((settled.out, settled.remarks.as_str()), (format!("taken: 21 went to the payee, {proof}"), ""));
+        let spend =
+            if lock.is_empty() { "a spend that no invoice names" } else { "the payee, whose key signed for it" };
+        assert_eq!(settled.out, format!("taken: 21 went to {spend}"));
+        assert_eq!(settled.remarks.contains("replaced the invoice's keyset"), lock.is_empty());
     }
     assert_eq!([payer.ok(&["balance"]), town.restore("shop", &[]).out], ["16 sat", "cleared: 184 sat"]);
 }

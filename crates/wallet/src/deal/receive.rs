@@ -7,7 +7,7 @@ use crate::{Error, Evidence, Id, Invoice, Lock, Output, Refused, Seed, SpentCoin
 use serde::{Deserialize, Serialize};
 use tallow_cashu::lock::{Condition, Signers};
 use tallow_cashu::token::Coin;
-use tallow_cashu::{Code, Hex, KeysetId, Refusal};
+use tallow_cashu::{Code, Hex, Refusal};
 
 /// By how much two gateways' readings of the bank's time may differ.
 const TIME_SLACK_SECONDS: u64 = 5;
@@ -26,15 +26,6 @@ pub struct Receive {
     /// The invoice's keyset no longer issues, so the coins go to new outputs.
     #[serde(default)]
     pub is_redirected: bool,
-    /// The invoice's spare outputs. Redirected coins go to those, under the active keyset, unless they are taken.
-    #[serde(default)]
-    spare: Vec<Output>,
-    /// The keyset under which the coins have bought those already, by a swap of a lost copy's or of their payer's.
-    #[serde(default)]
-    pub spare_keyset: Option<KeysetId>,
-    /// The invoice is older than a copy of the folder, so a lost wallet may have been paid for it.
-    #[serde(default)]
-    pub may_be_paid: bool,
     /// Waits here while the bank is asked who has the coins.
     refusal: Option<Refused>,
     closing: Option<Closing>,
@@ -106,14 +97,9 @@ fn locktime(coin: &Coin, lock: &Lock) -> Option<u64> {
 }
 
 impl Receive {
-    pub fn new(
-        coins: Vec<Coin>,
-        named: Option<Id>,
-        invoice: Option<(Invoice, Vec<Output>)>,
-        spare: Vec<Output>,
-    ) -> Self {
+    pub fn new(coins: Vec<Coin>, named: Option<Id>, invoice: Option<(Invoice, Vec<Output>)>) -> Self {
         let is_redirected = invoice.as_ref().is_some_and(|(_, outputs)| outputs.is_empty());
-        Self { coins, named, invoice, is_redirected, spare, ..Self::default() }
+        Self { coins, named, invoice, is_redirected, ..Self::default() }
     }
 
     pub fn received(&self) -> Received {
@@ -133,28 +119,6 @@ impl Receive {
     /// The same, if its swap has the invoice's own outputs.
     pub fn invoice_of_outputs(&self) -> Option<Id> {
         self.own_invoice().filter(|_| !self.is_redirected)
-    }
-
-    /// Whether its swap has the invoice's spare outputs.
-    pub fn uses_spare(&self) -> bool {
-        self.is_redirected && !self.spare.is_empty()
-    }
-
-    fn may_change_outputs(&self, refusal: &Refused) -> bool {
-        self.invoice_of_outputs().is_none() && !(self.uses_spare() && refusal.is(Code::AlreadySigned))
-    }
-
-    /// Has it repeat the swap that spent its coins, if that bought the spare outputs. Says whether it will.
-    fn claim_spare(&mut self, receipts: &[SpentCoin], purse: &Purse) -> bool {
-        let evidence = Evidence::new(self.invoice.as_ref().map(|(invoice, _)| invoice), receipts.to_vec());
-        let is_whole = receipts.len() == self.coins.len()
-            && receipts.iter().zip(&self.coins).all(|(spent, coin)| spent.receipt.amount == coin.amount);
-        let found = evidence.find_spare_keyset(purse.keysets.keys().copied());
-        let is_found = is_whole && found.is_some() && self.spare_keyset.is_none();
-        if is_found {
-            (self.spare_keyset, self.is_redirected, self.refusal) = (found, true, None);
-        }
-        is_found
     }
 
     /// Whether the bank has yet to give a final answer to a swap of the coins.
@@ -178,10 +142,6 @@ impl Receive {
             // A past payee may know these outputs, and only the end of the scan has their coins moved.
             Some(_) if means.is_scanning && means.purse.leaks == Leaks::Possible => return Err(Error::NotReady),
             Some((_, outputs)) => outputs.clone(),
-            None if self.uses_spare() => {
-                let id = self.spare_keyset.map_or_else(|| means.purse.active().map(|entry| entry.info.id), Ok)?;
-                self.spare.iter().map(|output| output.clone().under(id)).collect()
-            }
             None => means.split(means.purse.net(&self.coins)?, Purpose::Contested)?,
         };
         Ok(Move::Ask(Question::Swap(self.swap(means.seed, means.purse, outputs)?)))
@@ -207,15 +167,10 @@ impl Receive {
     }
 
     pub fn hear(&mut self, reply: Reply, purse: &mut Purse) {
-        if matches!(&reply, Reply::Status { receipts, .. } if self.claim_spare(receipts, purse)) {
-            (self.look_first, self.was_spent) = (false, true);
-            return;
-        }
         let invoice = self.invoice.as_ref().map(|(invoice, _)| invoice);
         match reply {
             // The lost copy may have written another invoice on these outputs, so the token cannot count for this one.
-            // Spare outputs are random, and so are this invoice's alone.
-            Reply::Swapped(coins) if self.was_spent && invoice.is_some() && !self.uses_spare() => {
+            Reply::Swapped(coins) if self.was_spent && invoice.is_some() => {
                 let refusal = Refusal::new(Code::AlreadySpent, RECEIVED_BY_A_COPY);
                 let evidence = Evidence::new(invoice, Vec::new());
                 self.closing = Some(Closing::Refused { refusal: refusal.into(), evidence });
@@ -226,14 +181,7 @@ impl Receive {
                 self.is_unreported = !self.was_spent;
                 purse.add(coins);
             }
-            // Whoever has seen the invoice can have its spare outputs signed, and must not block it by that. Only in a copy
-            // can they also mean a payment that the wallet does not know of.
-            Reply::Refused { refusal, .. }
-                if refusal.is(Code::AlreadySigned) && self.uses_spare() && !self.may_be_paid =>
-            {
-                self.spare.clear()
-            }
-            Reply::Refused { refusal, try_other_outputs: true } if self.may_change_outputs(&refusal) => {}
+            Reply::Refused { try_other_outputs: true, .. } if self.invoice_of_outputs().is_none() => {}
             Reply::Refused { refusal, .. } if refusal.is(Code::KeysetInactive) => self.is_redirected = true,
             Reply::Refused { refusal, .. } if refusal.is(Code::AlreadySpent) => self.refusal = Some(refusal),
             Reply::Refused { refusal, .. } => {

@@ -79,9 +79,7 @@ impl Wallet {
         let is_payees = evidence.finding().to_payee > 0 || evidence.is_signed_by_payee();
         let Some(first) = evidence.coins.first().filter(|_| !is_payees) else { return Ok(false) };
         let is_receiving = |other: &Deal| matches!(&other.task, Task::Receive(it) if it.coins.iter().any(|coin| coin.secret == first.secret));
-        // A keyset that the wallet has not heard of may have signed the spare outputs.
-        let lacks_keysets = payment.has_spare_outputs() && (!self.is_informed() || self.is_listing_old);
-        if lacks_keysets || self.state.deals.values().any(is_receiving) {
+        if self.state.deals.values().any(is_receiving) {
             return Err(Error::NotReady);
         }
         if let Some(id) = self.first_deal_for(name_of(&digest_of(&evidence), None))? {

@@ -30,13 +30,9 @@ impl Wallet {
         if self.is_listing_old { Error::NotReady } else { error }
     }
 
-    /// Whether the list may lack some keysets, while a scan or the settling of a payment waits to know them all.
+    /// Whether the list may lack some keysets, while a scan waits to know them all.
     pub(super) fn awaits_listing(&self) -> bool {
-        let waits = |deal: &Deal| match &deal.task {
-            _ if deal.asked.is_some() || deal.is_at_rest() => false,
-            Task::Pay(payment) => payment.is_unsettled() && payment.has_spare_outputs(),
-            task => matches!(task, Task::Scan(_)),
-        };
+        let waits = |deal: &Deal| deal.asked.is_none() && !deal.is_at_rest() && matches!(deal.task, Task::Scan(_));
         self.is_listing_old && self.state.deals.values().any(waits)
     }
 
@@ -54,9 +50,8 @@ impl Wallet {
         self.state.purse.keysets.get(&id).is_some_and(|entry| entry.listed)
     }
 
-    /// Adds what a reader who has no keysets needs: which signed spare outputs, and those that charged locked coins a fee.
+    /// Adds what a reader who has no keysets needs: those that charged locked coins a fee.
     pub(super) fn complete(&self, evidence: &mut Evidence) -> Result<(), Error> {
-        evidence.spare_keyset = evidence.find_spare_keyset(self.state.purse.keysets.keys().copied());
         let is_locked = evidence.invoice.as_ref().is_some_and(|invoice| invoice.lock.is_some());
         let charges = |id: &KeysetId| self.state.purse.keysets.get(id).is_some_and(|it| it.info.input_fee_ppk > 0);
         let ids: BTreeSet<_> =

@@ -13,8 +13,7 @@ impl Wallet {
             if deal.closing.as_ref().is_some_and(Closing::is_false_start) {
                 continue;
             }
-            if matches!(&deal.task, Task::Pay(payment) if payment.invoice.as_ref().is_some_and(|it| it.is_same(invoice)))
-            {
+            if matches!(&deal.task, Task::Pay(payment) if payment.invoice.as_ref() == Some(invoice)) {
                 return Ok(Some(id));
             } else if id == invoice.id() {
                 return Err(Error::Invoice("it reuses the outputs of one that was paid before"));
@@ -56,11 +55,9 @@ impl Wallet {
         self.save()
     }
 
-    /// Whether a spend that the evidence puts down to nobody may be the payee's, who could not use the invoice's outputs
-    /// and named no spare ones.
+    /// Whether a spend that the evidence puts down to nobody may be the payee's, who could not use the invoice's outputs.
     pub fn may_be_payees(&self, evidence: &Evidence) -> bool {
-        let invoice = evidence.invoice.as_ref().filter(|invoice| invoice.spare.is_empty());
-        let keyset = invoice.and_then(|invoice| self.state.purse.keysets.get(&invoice.keyset));
+        let keyset = evidence.invoice.as_ref().and_then(|invoice| self.state.purse.keysets.get(&invoice.keyset));
         evidence.finding().to_other > 0 && keyset.is_some_and(|entry| !entry.info.active || entry.retired)
     }
 

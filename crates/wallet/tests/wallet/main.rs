@@ -347,8 +347,9 @@ fn a_payee_collects_once_after_its_invoices_keyset_is_replaced() {
 
         payer.restart(&mut bank);
         let shown = evidence(payer.settle(&mut bank, invoice.id()).unwrap());
-        let finding = Finding { by_invoice: lock.is_none(), to_payee: 21, ..Finding::default() };
-        assert_eq!((shown.verify(&bank.key()), payer.wallet.may_be_payees(&shown)), (Ok(finding), false));
+        let (to_payee, to_other) = if lock.is_some() { (21, 0) } else { (0, 21) };
+        assert_eq!(shown.verify(&bank.key()), Ok(Finding { to_payee, to_other, ..Finding::default() }));
+        assert_eq!(payer.wallet.may_be_payees(&shown), lock.is_none());
     }
 }
 
