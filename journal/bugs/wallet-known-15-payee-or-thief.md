@@ -39,3 +39,6 @@ It needs a new version of the invoice, and a bank that says that it keeps such w
 for an invoice, which widens clients-4 unless each sale also buys one small output that is the invoice's alone. A sale beside a slow scan would still have to wait, or use random outputs.
 
 **Test.** Expected to fail: `the_payer_tells_its_payee_from_a_thief`, in `crates/wallet/tests/wallet/rotation.rs`.
+
+The undoing moved the market's seeds, and seed 175 then met a gap in the market itself. Two wallets were lost late, and trade went on past their scans. By then a payer who by design never refreshes
+had let 1,020 expire, and the market waited for ever for it to pay 7, though its wallet rightly said that it had too little. Such a payment is now dropped. A user who looks after its coins has no such excuse.

@@ -20,6 +20,8 @@ pub struct Payment {
     pub kind: Kind,
     /// The token is never delivered, and its payer never thinks of it again.
     pub is_abandoned: bool,
+    /// Its payer had let the coins for it expire before it could begin.
+    pub is_unaffordable: bool,
     pub invoice: Option<Invoice>,
     /// The bank's time when the payer set out to pay.
     pub begun_at: Option<u64>,
@@ -92,6 +94,7 @@ impl Payment {
     /// Whether its payer still waits to hear how it ends.
     pub fn is_open(&self) -> bool {
         let is_over = self.kind == Kind::Replayed || self.is_abandoned && self.token.is_some();
+        let is_over = is_over || self.is_unaffordable && self.token.is_none();
         !is_over && self.first_report(true).is_none()
     }
 }
@@ -123,6 +126,7 @@ pub fn draw_payments(look_after_coins: impl Fn(usize) -> bool, world: &mut World
             reports: Vec::new(),
             is_shipped: false,
             is_acknowledged: false,
+            is_unaffordable: false,
         });
     }
     payments
