@@ -12,7 +12,7 @@ those fixes had changed. Every one of them found something, and over half of the
 | `recover`, runs and `apply` | rescue-1 to 4 | 84 random rounds of disk faults, and 14 forks |
 | Stores' repairs, hung disks, `status` | disks-1 to 4 | About 90 rounds of damage, and 44 runs of `apply` under faults |
 | Deposits and payouts after a loss | ledger-1 to 3 | 559 deposits and 117 payouts on an upgraded bank, under 16 kills |
-| The hold, and the later fixes to `recover` | Those named vouch | |
+| The hold, and the later fixes to `recover` | vouch-1 to 6 | Restarts, rolling reboots and upgrades under load with no needless hold, seven power cuts during replacements, and 25 random restores |
 
 Before the fixes, three testers of 0.3.0 found clients-1 to 12, core-1 to 5 and tools-1 to 9. The first recorded 345,123 requests under about 2,100 faults.
 
@@ -39,8 +39,11 @@ They are from reading. Tests that are not listed were found to be as strict as b
 | A node changes its port | A second `apply` hid disks-2 | disks-2 has its own test |
 | One bad block on a full disk | No longer covered closed epochs | disks-4 has its own test |
 | The wallet's upgrade, and its scan behind expiry | Forged a stamp; never checked the final 0 | Stricter after purse-3 |
-| The market's rule for fires | Spared the sales of till-4 | See till-4 |
+| The market's rule for fires | Spared the sales of till-4 | Put back, when the fix of wallet-known-15 was undone |
 | The reports of lost payouts | Exact numbers are checked only for a bank with no payouts | Stands |
-| A gateway cannot change or hide a payout | The third lie fails on its expiry alone | See the test |
+| A gateway cannot change or hide a payout | The third lie fails on its expiry alone | Put back |
 | The judge's excuse for a refused acknowledgement | Any earlier fork that is unsettled excuses it | Stands, and should be narrowed |
+| The judge's `Salvage::outdone` | Excuses any source that had got further, even an empty one | Stands, and should be narrowed |
+| Tests that cut all power | As strict: they gained the operator's answer | |
+| The simulated operator, the sequencers' random test, and an interrupted upgrade | They answer any hold, so a needless one can pass | Stands, and should be narrowed |
 | Whether a lock opens | As strict. It took "not yet" for an answer and changed its outputs, and failed once on a busy machine. | |
