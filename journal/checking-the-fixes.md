@@ -46,4 +46,5 @@ They are from reading. Tests that are not listed were found to be as strict as b
 | The judge's `Salvage::outdone` | Excuses any source that had got further, even an empty one | Stands, and should be narrowed |
 | Tests that cut all power | As strict: they gained the operator's answer | |
 | The simulated operator, the sequencers' random test, and an interrupted upgrade | They answer any hold, so a needless one can pass | Stands, and should be narrowed |
+| The market drops a payment whose payer chose to let its coins expire | Added after seed 175 was stuck on a right "not enough money" | Awaits a second reader |
 | Whether a lock opens | As strict. It took "not yet" for an answer and changed its outputs, and failed once on a busy machine. | |
