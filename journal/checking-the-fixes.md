@@ -13,10 +13,23 @@ those fixes had changed. Every one of them found something, and over half of the
 | Stores' repairs, hung disks, `status` | disks-1 to 4 | About 90 rounds of damage, and 44 runs of `apply` under faults |
 | Deposits and payouts after a loss | ledger-1 to 3 | 559 deposits and 117 payouts on an upgraded bank, under 16 kills |
 | The hold, and the later fixes to `recover` | vouch-1 to 6 | Restarts, rolling reboots and upgrades under load with no needless hold, seven power cuts during replacements, and 25 random restores |
+| The fixes of those finds, on commit `3248299` | final-1 and 2 | |
 
 Before the fixes, three testers of 0.3.0 found clients-1 to 12, core-1 to 5 and tools-1 to 9. The first recorded 345,123 requests under about 2,100 faults.
 
-**No tester has tried** the fixes of these finds, but for purse-1 to 7 and signer-1 to 5, nor those of api-9 and of half of log-7.
+**No tester has tried** the fixes of door-1 and 2, disks-2 and 4, vouch-1 and api-9, nor that of half of log-7. Those of rescue-1 to 4 had little testing.
+
+## The finders' scripts
+
+The 39 scripts of the worst rank were run again on a build that has the hold. Thirty no longer show their bug, and none does.
+
+| Script | Why it gives no verdict |
+|---|---|
+| operator-5, wallet-14, wallet-known-4 | The program now refuses their first step, or gives status 4 there. |
+| treasury-8 | It needs a run that still waits after it has printed. |
+| store-1 | It expects two stores to give a run the same name. |
+| fork-1, fork-7, fork-11 | They did not show their bugs before the hold, and now stop in their set-up. fork-7 meets a hold. By reading, so does fork-1, since `tallow dev` erases its markers when it stops, and fork-11 puts back a copy of a memory folder. |
+| store-3 | It ran out of the 500 s that it was given, with swaps clearing at 7,646 keysets, which is past the old stop. |
 
 ## What the fixes cost
 
@@ -46,5 +59,5 @@ They are from reading. Tests that are not listed were found to be as strict as b
 | The judge's `Salvage::outdone` | Excuses any source that had got further, even an empty one | Stands, and should be narrowed |
 | Tests that cut all power | As strict: they gained the operator's answer | |
 | The simulated operator, the sequencers' random test, and an interrupted upgrade | They answer any hold, so a needless one can pass | Stands, and should be narrowed |
-| The market drops a payment whose payer chose to let its coins expire | Added after seed 175 was stuck on a right "not enough money" | Awaits a second reader |
+| The market drops a payment whose payer chose to let its coins expire | Added after seed 175 was stuck on a right "not enough money", so the test was wrong. It is as strict on money, but takes such a wallet's word for the shortfall, also for a repeated invoice. | Stands, and should be narrowed |
 | Whether a lock opens | As strict. It took "not yet" for an answer and changed its outputs, and failed once on a busy machine. | |

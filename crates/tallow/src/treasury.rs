@@ -41,6 +41,9 @@ pub enum Order {
         /// The request, as it was reported
         #[arg(allow_hyphen_values = true)]
         request: DepositRequest,
+        // It keeps a cancelled deposit from being minted after a loss. There is no gain to measure. It is off since it
+        // would also cancel a mistyped request that was never reported, so turn it on only to repeat a cancellation
+        // that got status 0. See journal/bugs/treasury-13-a-cancelled-deposit-comes-back.md.
         /// It was cancelled before, so record that even if the bank has lost the deposit; implied if this folder cancelled it
         #[arg(long)]
         again: bool,

@@ -27,6 +27,8 @@ pub struct Options {
     /// The last payout that the core system has saved. Without it, numbers jump ahead after an unknown loss
     #[arg(long, value_name = "NUMBER", requires = "accept_loss", value_parser = clap::value_parser!(u64).range(..1 << 53))]
     last_payout: Option<u64>,
+    // It ends a hold with no loss recorded. There is no gain to measure. It is off since a wrong answer lets spent
+    // coins clear again, so turn it on only when you know that no disk was restored. See journal/vouching.md.
     /// After a reboot of every sequencer's machine: no disk was restored from a backup, so nothing is missing
     #[arg(long)]
     disks_are_current: bool,

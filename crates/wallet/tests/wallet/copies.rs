@@ -239,6 +239,47 @@ fn a_token_that_came_before_its_invoice_was_recalled_pays_it_only_with_its_amoun
     }
 }
 
+#[test]
+#[ignore = "known bug: final-1"]
+#[should_panic(expected = "the token that paid the invoice is refused")]
+fn a_restored_shop_knows_its_invoices_token_after_a_plain_receive() {
+    for is_tried_first in [false, true] {
+        let (mut bank, mut payer, mut lost) = world(0);
+        let invoice = lost.wallet.invoice(21, None, Some(600)).unwrap();
+        let token = payer.pay(&mut bank, &invoice).unwrap();
+        lost.receive(&mut bank, &token).unwrap();
+        let mut shop = User::restore(&mut bank, 2, Origin::Current, 300);
+        if is_tried_first {
+            shop.receive(&mut bank, &token).unwrap();
+        }
+        shop.wallet.recall(&invoice).unwrap();
+        let id = shop.wallet.receive_for(&token, invoice.id()).unwrap();
+        shop.work(&mut bank).unwrap();
+        let is_known = shop.wallet.received_by_copy(id).unwrap().is_some_and(|(_, it)| it.invoice.is_some());
+        assert!(is_known || is_tried_first);
+        assert!(is_known, "the token that paid the invoice is refused");
+    }
+}
+
+#[test]
+#[ignore = "known bug: final-2"]
+#[should_panic(expected = "two tokens paid one invoice")]
+fn a_restored_shop_credits_one_of_two_payers_of_an_invoice() {
+    let (mut bank, mut payer, mut lost) = world(0);
+    let (invoice, mut other) = (lost.wallet.invoice(21, None, Some(600)).unwrap(), User::create(&mut bank, 3));
+    other.fund(&mut bank, 100);
+    let [first, second] = [&mut payer, &mut other].map(|payer| payer.pay(&mut bank, &invoice).unwrap());
+    let mut shop = User::restore(&mut bank, 2, Origin::Current, 300);
+    shop.receive(&mut bank, &first).unwrap();
+    shop.wallet.recall(&invoice).unwrap();
+    let credited = [second, first].map(|token| {
+        let Ok(id) = shop.wallet.receive_for(&token, invoice.id()) else { return false };
+        shop.work(&mut bank).unwrap();
+        shop.wallet.received(id).unwrap().is_some()
+    });
+    assert_ne!(credited, [true; 2], "two tokens paid one invoice");
+}
+
 /// wallet-18
 #[test]
 fn a_snapshot_finds_a_sale_however_many_invoices_go_unpaid_afterwards() {

@@ -1,0 +1,11 @@
+# final-1: after a plain `receive`, a restored shop refuses the token that paid its locked invoice
+
+**Found by** the tester who checked the promises after the fixes (a model).
+
+**How it showed.** `receive TOKEN` gave 5, and then `receive TOKEN --invoice` gave 3. Without the first command it gives 5.
+
+**Cause.** The fix of till-1 adopts an earlier deal for a recalled invoice only if that deal cleared. One that a lost copy had received names no invoice.
+
+**It is open.** No fix has been tried.
+
+**Test.** `a_restored_shop_knows_its_invoices_token_after_a_plain_receive`, which is expected to fail.
