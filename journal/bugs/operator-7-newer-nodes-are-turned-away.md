@@ -9,4 +9,5 @@
 - **The fix to try.** Admit a store or signer whose id is above all that are listed, and deliver only its `ViewQuery`. The sequencer must also ignore ids
   up to `Registry::last_taken` that are not enrolled, since release 0.1.0 revoked nobody. It was not tried, for lack of time to test what it does to
   `apply`. A short race would remain, because the roll call cannot wait for a node that it does not know.
-- **Test.** `restored_sequencers_hear_the_running_nodes_that_their_logs_do_not_list`, expected to fail.
+- **Test.** `restored_sequencers_hear_the_running_nodes_that_their_logs_do_not_list`, expected to fail. It once saw no payment clear in its 30 s on a busy machine.
+  It gave the answer only once, perhaps before every store was up; that was not confirmed. It now repeats the answer, and the case.

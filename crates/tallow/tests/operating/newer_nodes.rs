@@ -1,6 +1,6 @@
 //! Backups that are older than some of the bank's nodes, which keep running.
 
-use crate::bank::{Bank, Paid, copy_folder, page, succeed, tallow, until, verdict};
+use crate::bank::{Bank, Paid, copy_folder, page, succeed, tallow, until, verdict, within};
 use crate::changes::machine;
 use crate::rig::Rig;
 use std::fs;
@@ -52,13 +52,19 @@ fn a_recovery_keeps_the_spends_on_a_store_that_only_the_plan_names() {
 #[ignore = "known bug: operator-7"]
 #[should_panic(expected = "a spent coin cleared again")]
 fn restored_sequencers_hear_the_running_nodes_that_their_logs_do_not_list() {
-    let (rig, paid, old) = restore_beside_a_newer_machine();
-    // Nothing in this folder knows of a2, so only a2 itself can show that the answer is wrong.
-    let said = |arguments: &[&str]| String::from_utf8(tallow(&old.path().join("bank"), arguments).stdout).unwrap();
-    until("the bank to be held or stopped", || {
-        let status = said(&["status"]);
-        ["the disks may be backups", "history lost"].iter().any(|reason| status.contains(reason))
-    });
-    until("a verdict", || !said(&["recover", "--disks-are-current"]).is_empty());
-    assert_ne!(verdict(&rig.client(), &paid.spent, Duration::from_secs(30)), Some(200), "a spent coin cleared again");
+    // Whether the answer is taken depends on which nodes have started, so both it and the whole case are repeated.
+    for _ in 0..3 {
+        let (rig, paid, old) = restore_beside_a_newer_machine();
+        // Nothing in this folder knows of a2, so only a2 itself can show that the answer is wrong.
+        let said = |arguments: &[&str]| String::from_utf8(tallow(&old.path().join("bank"), arguments).stdout).unwrap();
+        until("the bank to be held or stopped", || {
+            let status = said(&["status"]);
+            ["the disks may be backups", "history lost"].iter().any(|reason| status.contains(reason))
+        });
+        let has_cleared = within(Duration::from_secs(45), || {
+            eprintln!("{}", said(&["recover", "--disks-are-current"]));
+            verdict(&rig.client(), &paid.spent, Duration::from_secs(10)) == Some(200)
+        });
+        assert!(!has_cleared, "a spent coin cleared again");
+    }
 }
