@@ -83,30 +83,44 @@ impl Recorder {
     }
 
     /// Makes one payment through gateway `via`, without a retry, and calls `meanwhile` once gateway `witness` says
-    /// that its coin is spent. Returns whether the payment was still unanswered then, and got its signatures after.
-    pub fn pay_across(&self, via: usize, witness: usize, meanwhile: impl FnOnce() -> Result<()>) -> Result<bool> {
+    /// that its coin is spent, or at `deadline`. The payment must then get its signatures.
+    ///
+    /// Returns whether it was seen to commit before that call.
+    pub fn pay_across(
+        &self,
+        via: usize,
+        witness: usize,
+        deadline: Instant,
+        meanwhile: impl FnOnce() -> Result<()>,
+    ) -> Result<bool> {
         let mut payer = self.wallet();
         let mut watcher = payer.client.clone();
         (payer.client.pinned, payer.client.patience, watcher.pinned) = (Some(via), FULL_PATIENCE, Some(witness));
         let deal = payer.private_swap(payer.note(1));
         let y = deal.inputs[0].item.point;
-        let is_paid = thread::scope(|scope| {
+        let has_committed = thread::scope(|scope| {
             let payment = scope.spawn(seed::inherit(|| payer.client.send(&deal)));
             let mut is_spent = || {
                 let page = watcher.status(&[y], None, false).parse::<serde_json::Value>();
                 page.is_some_and(|page| page["states"][0]["state"] == "SPENT")
             };
-            seed::isolate(|| {
-                while !payment.is_finished() && !is_spent() {
+            let has_committed = seed::isolate(|| {
+                while !payment.is_finished() && Instant::now() < deadline {
+                    if is_spent() {
+                        return true;
+                    }
                     thread::sleep(Duration::from_millis(2));
                 }
+                false
             });
-            let was_open = !payment.is_finished();
+            ensure!(!payment.is_finished(), "the payment was answered before the fault");
             meanwhile()?;
-            Ok(payment.join().expect("no wallet panics").is_some_and(|coins| coins.len() == 1) && was_open)
+            let coins = payment.join().expect("no wallet panics");
+            ensure!(coins.is_some_and(|coins| coins.len() == 1), "the payment did not bring its signatures");
+            Ok(has_committed)
         });
         self.shared.enter(deal);
-        is_paid
+        has_committed
     }
 }
 

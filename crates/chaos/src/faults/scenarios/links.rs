@@ -7,25 +7,40 @@ use anyhow::{Result, ensure};
 use rustix::process::Signal;
 use std::slice::from_ref;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+/// Well under the 3 s after which a gateway that hears no signer rightly answers 503.
+const COMMIT_PATIENCE: Duration = Duration::from_secs(1);
+const COMMIT_ATTEMPTS: usize = 5;
 
 pub fn lost_reply(stage: &mut Stage) -> Result<()> {
-    let (signers, gateways) = (stage.bank.with_role("signer"), stage.bank.with_role("gateway"));
-    for (via, gateway) in gateways.iter().enumerate() {
-        stage.phase("kill the signers between commit and reply", Service::Full);
-        // The gateway would turn to another signer, so none may reach it. A second gateway shows the commit.
-        let bank = &mut stage.bank;
-        bank.cut(&signers, from_ref(gateway));
-        let is_paid = stage.recorder.pay_across(via, (via + 1) % gateways.len(), || {
-            bank.kill(&signers)?;
-            bank.network.lose_held_bytes();
-            bank.lift_faults()
-        })?;
-        ensure!(is_paid, "the request that was committed did not bring its signatures after the kill");
-        sleep(Duration::from_secs(1));
-        stage.heal(Service::Full)?;
+    for via in 0..stage.bank.gateways.len() {
+        // A gateway sends nothing to signers that have fallen silent, so a payment that a busy machine sends late does
+        // not commit. Such an attempt is judged like any other, but does not count as the case that is wanted.
+        let mut attempts = 1..COMMIT_ATTEMPTS;
+        while !kill_signers_before_their_reply(stage, via)? {
+            ensure!(attempts.next().is_some(), "none of {COMMIT_ATTEMPTS} payments committed behind the cut");
+        }
     }
     Ok(())
+}
+
+/// Returns whether the payment had committed when they were killed.
+fn kill_signers_before_their_reply(stage: &mut Stage, via: usize) -> Result<bool> {
+    let (signers, gateways) = (stage.bank.with_role("signer"), stage.bank.with_role("gateway"));
+    stage.phase("kill the signers between commit and reply", Service::Full);
+    // The gateway would turn to another signer, so none may reach it. A second gateway shows the commit.
+    let bank = &mut stage.bank;
+    bank.cut(&signers, from_ref(&gateways[via]));
+    let deadline = Instant::now() + COMMIT_PATIENCE;
+    let has_committed = stage.recorder.pay_across(via, (via + 1) % gateways.len(), deadline, || {
+        bank.kill(&signers)?;
+        bank.network.lose_held_bytes();
+        bank.lift_faults()
+    })?;
+    sleep(Duration::from_secs(1));
+    stage.heal(Service::Full)?;
+    Ok(has_committed)
 }
 
 pub fn cut_zones(stage: &mut Stage, outward: bool, inward: bool) -> Result<()> {
