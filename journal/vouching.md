@@ -11,7 +11,8 @@ upgrade takes less than that, and containers keep their host's boot id. Every co
 
 A sequencer *vouches* if it has run without a break, or has kept its marker, from a time when the bank was clearing. One that lacks proof from its peers
 joins Raft only if a sequencer that it hears now vouches, or if every log is still empty. It vouches itself once it has caught up. An operator's
-`--disks-are-current` makes a waiting sequencer vouch. That is one more obstacle in `rejoin::assess`, one bit in the report, and one value in the marker.
+`--disks-are-current` makes a waiting sequencer vouch. A voucher counts only if it is a voter in the newest membership that is reported, and its log reaches that
+change ([vouch-3](bugs/vouch-3-a-stale-marker-vouches-for-backups.md)). That is one more obstacle in `rejoin::assess`, one bit in the report, and one value in the marker.
 
 ## Where the hold lives
 
@@ -56,7 +57,7 @@ Each of these is, to every node in reach, the same as a case in which the bank m
 | Case | Looks exactly like |
 |---|---|
 | Backups from before the first start | The first start |
-| A sequencer that was stopped or cut off early and kept its marker, beside two that were restored, with every store and signer that knew | That sequencer, beside two that only rebooted (log-6) |
+| A sequencer that was stopped or cut off early and kept its marker, beside two that were restored to before it lost its vote, with every store and signer that knew | That sequencer, beside two that only rebooted (log-6) |
 | [A zone that missed a recovery](bugs/operator-11-an-old-generation-clears-and-is-dropped.md), beside a backup from before it | A lost zone, and a reboot over a minute later |
 | A machine that is resumed from an image of its memory | A machine that was paused |
 

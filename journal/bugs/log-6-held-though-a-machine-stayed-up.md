@@ -8,7 +8,8 @@ every machine had rebooted.
 **Cause.** Anchors are renewed every ten minutes from the voters heard in the last 2 s, so that of a sequencer which is down at that instant is
 dropped.
 
-**Fix.** The hold no longer rests on anchors. The stopped sequencer's marker [vouches](../vouching.md), even if it has lost its vote. That left log time
+**Fix.** The hold no longer rests on anchors. The stopped sequencer's marker [vouches](../vouching.md), unless it has lost its vote
+([vouch-3](vouch-3-a-stale-marker-vouches-for-backups.md)). That left log time
 an hour behind, so a renewal now also keeps the anchor of a machine that it does not hear, up to three anchors in all.
 
 **Cost.** Such a sequencer knows nothing of what followed its stop. If the other two were restored, only the stores and signers can object.

@@ -9,7 +9,7 @@
 //!   commit that the [roll call](super::roll) turns up.
 //! - **Its marker vouches for its disk,** and some log holds every commit that the roll call turns up.
 //!
-//! The last two also need a sequencer that [vouches](Report::vouches) for the bank, unless the bank has never run. Disks
+//! The last two also need a sequencer that [vouches](tallow_protocol::vouchers) for the bank, unless the bank has never run. Disks
 //! that were all put back from backups look just like disks that lost power, so otherwise the bank is *held* until an
 //! operator says which it was. Nothing is written to a log meanwhile, so a node that knows more can still repair them.
 //!

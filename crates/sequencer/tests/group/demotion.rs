@@ -88,6 +88,8 @@ fn an_old_disk_from_before_the_demotion_makes_no_quorum_with_the_demoted() {
     assert_eq!(rig.until(ms(10_000), |rig| rig.find_leader()), None);
     assert_eq!(rig.status(follower).standing, Standing::Rejoining(vec![NodeId(leader)]));
     rig.start(leader);
+    // The demoted one cannot vouch for the two that rebooted (vouch-3).
+    rig.confirm_disks();
     rig.settle();
     assert_eq!(rig.keys(lost), keys_of(0..1));
 }

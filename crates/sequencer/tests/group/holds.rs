@@ -158,7 +158,6 @@ fn a_hold_after_two_power_cuts_gives_the_time_of_the_second() {
 /// log-6: the machine's anchor was the evidence, and was dropped while its sequencer was silent.
 #[test]
 fn a_machine_that_stayed_up_spares_the_hold_even_if_its_sequencer_stopped_first() {
-    // After a minute it has lost its vote too.
     for seconds_earlier in [0, 40, 100] {
         let mut rig = used(8);
         let [one, two, first] = rig.roles();
@@ -167,22 +166,21 @@ fn a_machine_that_stayed_up_spares_the_hold_even_if_its_sequencer_stopped_first(
         rig.kill(first);
         rig.run(Duration::from_secs(seconds_earlier));
         [one, two].into_iter().for_each(|id| rig.cut_power(id));
-        assert!(!is_held_after(&mut rig, 3600), "the bank is held though a machine stayed up");
+        // After a minute it has lost its vote, and this is just what vouch-3 looks like. Its uptime still counts.
+        let has_vote = seconds_earlier < 60;
+        assert_eq!(is_held_after(&mut rig, 3600), !has_vote, "stopped {seconds_earlier} s earlier");
+        if !has_vote {
+            rig.confirm_disks();
+            assert!(!is_held_after(&mut rig, 0));
+        }
         let (leader, now) = (rig.leader(), START + rig.now.as_secs());
         assert!(rig.status(leader).ledger.view.time + 2 >= now, "its uptime did not measure the outage");
     }
 }
 
-/// vouch-3: a marker vouches however old it is, though the restored logs show that its sequencer was long gone.
-#[test]
-#[ignore = "known bug: vouch-3"]
-#[should_panic(expected = "a bank that was restored whole is not held")]
-fn a_sequencer_that_was_down_since_before_the_backups_does_not_vouch_for_them() {
-    let mut rig = used(10);
-    let [one, two, third] = rig.roles();
-    rig.kill(third);
-    rig.run(ms(75_000));
-    let backups = [one, two].map(|id| (id, rig.node(id).disk.copy()));
+/// Two sequencers are backed up, commit, and are restored with every store and signer. Says whether the bank is held.
+fn is_held_after_restore_of(rig: &mut Rig, restored: [u32; 2]) -> bool {
+    let backups = restored.map(|id| (id, rig.node(id).disk.copy()));
     rig.commit(1..2);
     for (id, disk) in backups {
         rig.cut_power(id);
@@ -190,9 +188,33 @@ fn a_sequencer_that_was_down_since_before_the_backups_does_not_vouch_for_them() 
     }
     rig.run(ms(100));
     rig.observers.values_mut().for_each(|seen| *seen = Default::default());
-    VOTERS.into_iter().for_each(|id| rig.start(id));
+    rig.cuts.clear();
+    VOTERS.into_iter().filter(|&id| !rig.is_up(id)).collect::<Vec<_>>().into_iter().for_each(|id| rig.start(id));
     rig.run(ms(10_000));
-    assert!(!rig.held().is_empty(), "a bank that was restored whole is not held");
+    rig.find_leader().is_none() && restored.iter().all(|id| rig.held().contains(id))
+}
+
+/// vouch-3: a marker vouched however old it was, though the restored logs showed that its sequencer was long gone.
+#[test]
+fn a_sequencer_that_was_down_since_before_the_backups_does_not_vouch_for_them() {
+    for lose in [Rig::kill, Rig::isolate] {
+        let mut rig = used(10);
+        let [one, two, third] = rig.roles();
+        lose(&mut rig, third);
+        rig.run(ms(75_000));
+        assert!(is_held_after_restore_of(&mut rig, [one, two]), "a bank that was restored whole is not held");
+    }
+}
+
+/// vouch-3: a recovery gives a silent zone its vote back, however long it has been down.
+#[test]
+fn a_sequencer_that_missed_a_recovery_does_not_vouch_for_later_backups() {
+    let mut rig = used(11);
+    let [one, two, third] = rig.roles();
+    rig.kill(third);
+    rig.recover_from(one, [one, two]);
+    rig.run(ms(5000));
+    assert!(is_held_after_restore_of(&mut rig, [one, two]), "a bank that was restored whole is not held");
 }
 
 /// Gives a stopped sequencer the marker that release 0.3.0 wrote for its disk once it had rejoined.

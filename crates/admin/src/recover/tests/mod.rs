@@ -3,6 +3,7 @@
 mod changes;
 mod choices;
 mod sources;
+mod witnesses;
 
 use super::known::Known;
 use super::plan::{Base, Blocker, Inventory, Plan};
