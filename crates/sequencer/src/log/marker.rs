@@ -39,7 +39,8 @@ pub(super) struct Note {
 
 #[derive(Clone, Debug)]
 pub(super) struct Marker {
-    file: Arc<dyn File>,
+    /// Absent if this process leaves no note.
+    file: Option<Arc<dyn File>>,
     owner: (u32, Fingerprint, NodeId),
 }
 
@@ -49,16 +50,18 @@ impl Marker {
     /// `is_anchored` is whether the log has an anchor of this boot of the machine. An earlier release trusted its marker
     /// during a hold too, but set no anchor then.
     pub fn open(
-        memory: &dyn Disk,
+        memory: Option<&dyn Disk>,
         (bank, node): (Fingerprint, NodeId),
         is_anchored: bool,
     ) -> Result<(Self, Option<Note>), Error> {
+        let owner = (VERSION, bank, node);
+        let Some(memory) = memory else { return Ok((Self { file: None, owner }, None)) };
         let file = match memory.open(NAME) {
-            Err(error) if error.kind() == ErrorKind::NotFound => memory.create(NAME),
-            other => other,
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            other => Some(other.map_err(Error::Marker)?),
         };
-        let marker = Self { file: file.map_err(Error::Marker)?, owner: (VERSION, bank, node) };
-        let found = unseal::<((u32, Fingerprint, NodeId), Note)>(&marker.file.read_all().map_err(Error::Marker)?);
+        let bytes = file.as_ref().map(|file| file.read_all()).transpose().map_err(Error::Marker)?;
+        let found = unseal::<((u32, Fingerprint, NodeId), Note)>(&bytes.unwrap_or_default());
         let note = match found.filter(|(owner, _)| (owner.1, owner.2) == (bank, node)) {
             Some(((VERSION_WITHOUT_BANK, ..), note)) if is_anchored && note.trust == Trust::Disk => {
                 Some(Note { trust: Trust::Bank, ..note })
@@ -66,14 +69,22 @@ impl Marker {
             Some(((VERSION | VERSION_WITHOUT_BANK, ..), note)) => Some(note),
             _ => None,
         };
-        if note.is_none() {
-            marker.file.set_size(0).map_err(Error::Marker)?;
+        if note.is_some() {
+            return Ok((Self { file, owner }, note));
         }
-        Ok((marker, note))
+        // The first byte takes the page that every note will need. With no old note to go stale, it can do without.
+        let file = match memory.create(NAME).and_then(|file| file.write_at(&[0], 0).map(|()| file)) {
+            Err(error) if error.kind() == ErrorKind::StorageFull => {
+                tracing::warn!(%error, "there is no room for a marker, so the next start is like one after a reboot");
+                None
+            }
+            other => Some(other.map_err(Error::Marker)?),
+        };
+        Ok((Self { file, owner }, None))
     }
 
     /// A failure must stop the process: a stale note would vouch for a disk that was rolled back to it.
     pub fn write(&self, note: Note) -> Result<(), Error> {
-        self.file.write_at(&seal(&(self.owner, note)), 0).map_err(Error::Marker)
+        self.file.iter().try_for_each(|file| file.write_at(&seal(&(self.owner, note)), 0)).map_err(Error::Marker)
     }
 }

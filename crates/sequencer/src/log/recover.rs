@@ -68,7 +68,7 @@ struct Replay {
 pub(crate) fn recover(
     config: &Config,
     disk: Arc<dyn Disk>,
-    memory: &dyn Disk,
+    memory: Option<&dyn Disk>,
     boot: u64,
     random: &mut fastrand::Rng,
 ) -> Result<Recovered, Error> {

@@ -217,6 +217,19 @@ fn a_sequencer_that_missed_a_recovery_does_not_vouch_for_later_backups() {
     assert!(is_held_after_restore_of(&mut rig, [one, two]), "a bank that was restored whole is not held");
 }
 
+/// final-3: after a reboot, a sequencer died at every start if something else had filled its tmpfs.
+#[test]
+fn a_sequencer_with_no_room_for_a_marker_runs_and_keeps_no_trust() {
+    let mut rig = used(12);
+    for id in VOTERS {
+        rig.cut_power(id);
+        rig.node(id).memory.set_capacity(Some(0));
+        assert!(!is_held_after(&mut rig, 0));
+    }
+    end_all(&mut rig, Rig::kill);
+    assert!(is_held_after(&mut rig, 0));
+}
+
 /// Gives a stopped sequencer the marker that release 0.3.0 wrote for its disk once it had rejoined.
 fn leave_old_marker(rig: &mut Rig, id: u32) {
     let file = rig.node(id).memory.mount().open("marker").unwrap();

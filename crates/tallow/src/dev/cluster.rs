@@ -54,7 +54,7 @@ impl Cluster {
             zone: bundle.member.zone.clone(),
             pid: *pid,
             data_dir: bundle.settings.data_dir.clone(),
-            memory_dir: super::memory_dir(folder, bundle),
+            memory_dir: super::markers::memory_dir(folder, bundle),
             address: bundle.settings.listen.to_string(),
             metrics_url: format!("http://{}/metrics", bundle.settings.metrics_listen),
             command: command.clone(),

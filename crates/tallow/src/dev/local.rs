@@ -1,6 +1,6 @@
 //! Runs `tallow dev` as a child, for the demo and for tests.
 
-use super::Cluster;
+use super::{Cluster, markers};
 use crate::{node, supervisor};
 use anyhow::{Context, Result, bail};
 use rustix::process::{Pid, Signal, kill_process};
@@ -49,6 +49,13 @@ impl LocalBank {
     }
 }
 
+impl Drop for LocalBank {
+    fn drop(&mut self) {
+        self.dev.stop();
+        markers::erase(&self.folder);
+    }
+}
+
 /// A `tallow` command that runs until it is stopped: gently when this is dropped, or at once if this process dies.
 #[derive(Debug)]
 pub struct Process(Child);
@@ -68,10 +75,14 @@ impl Process {
     pub fn signal(&mut self, signal: Signal) -> Result<()> {
         Ok(if self.is_running() { kill_process(Pid::from_child(&self.0), signal) } else { Ok(()) }?)
     }
+
+    fn stop(&mut self) {
+        supervisor::stop([&mut self.0], 4 * node::STOP_TIME_MAX);
+    }
 }
 
 impl Drop for Process {
     fn drop(&mut self) {
-        supervisor::stop([&mut self.0], 4 * node::STOP_TIME_MAX);
+        self.stop();
     }
 }

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod local;
+mod markers;
 mod outage;
 mod plan;
 
@@ -15,7 +16,6 @@ use bytesize::ByteSize;
 pub use cluster::{Cluster, ClusterNode};
 pub use local::{LocalBank, Process};
 use std::fs::{self, File};
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -72,21 +72,12 @@ pub fn run(options: Options) -> Result<()> {
     let _ports = prepare(&folder, &options)?;
 
     logs::start("supervisor", LevelFilter::INFO);
+    if let Err(error) = markers::renew(&path) {
+        tracing::warn!(%error, "cannot make a new folder for the sequencers' markers");
+    }
     let outcome = block_on(supervise(folder.clone(), options))?;
     Cluster::remove(&path)?;
-    // Markers only spare a sequencer the wait for its peers, and next time all three start together.
-    _ = fs::remove_dir_all(memory_root(&path));
     outcome
-}
-
-/// Holds the sequencers' markers. It is named after the folder, so that a copy of a dev bank can run beside it.
-fn memory_root(folder: &Path) -> PathBuf {
-    let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(folder.canonicalize().unwrap_or(folder.into()));
-    node::shared_memory().join(format!("tallow-dev-{hash:016x}"))
-}
-
-fn memory_dir(folder: &Path, bundle: &Bundle) -> Option<PathBuf> {
-    (bundle.member.role == Role::Sequencer).then(|| memory_root(folder).join(node::marker_name(bundle)))
 }
 
 /// Creates the bank if there is none, and moves it to the ports asked for.
@@ -171,7 +162,7 @@ fn arguments(bundle: &Bundle, options: &Options, node_count: usize) -> Vec<Strin
     arguments.extend(arithmetic.map(|backend| format!("--arithmetic={}", backend.name())));
     let memory = options.store_memory.filter(|_| role == Role::Store);
     arguments.extend(memory.map(|size| format!("--memory={}", size.as_u64())));
-    arguments.extend(memory_dir(&options.dir, bundle).map(|path| format!("--memory-dir={}", path.display())));
+    arguments.extend(markers::memory_dir(&options.dir, bundle).map(|path| format!("--memory-dir={}", path.display())));
     arguments
 }
 

@@ -23,7 +23,7 @@ pub fn answer(folder: &BankFolder, supervisor: &Supervisor) -> Result<()> {
         // A command runs a runtime of its own, which the supervisor's thread cannot.
         let command = std::thread::spawn(move || operator.quietly(ConfirmDisks));
         command.join().expect("the command does not panic")?;
-        eprintln!("This machine has rebooted since the bank last ran. A dev bank takes its disks as current.");
+        eprintln!("A dev bank takes its disks as current. A real one would ask after a reboot.");
     }
     Ok(())
 }

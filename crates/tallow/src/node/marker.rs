@@ -7,7 +7,6 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fs, io};
 use tallow_disk::{Disk, File, OsDisk};
 use tallow_setup::Bundle;
-use tempfile::TempDir;
 
 /// Where a sequencer keeps the marker that proves its disk current after a restart.
 ///
@@ -24,22 +23,26 @@ pub fn shared_memory() -> PathBuf {
     Some(PathBuf::from("/dev/shm")).filter(|path| path.is_dir()).unwrap_or_else(std::env::temp_dir)
 }
 
-/// The folder for the marker, or one that lasts for this start alone if a marker there could not be trusted.
-pub fn open_memory(path: &Path) -> Result<(Arc<dyn Disk>, Option<TempDir>)> {
-    let disk = OsDisk::new(path).context("cannot use the folder for the marker; see `--memory-dir`")?;
+/// The folder for the marker, unless a marker there could not be trusted or has no room.
+pub fn open_memory(path: &Path) -> Result<Option<Arc<dyn Disk>>> {
+    let disk = match OsDisk::new(path) {
+        Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+            tracing::warn!(%error, "there is no room for a marker, so this start and the next do without it");
+            return Ok(None);
+        }
+        disk => disk.context("cannot use the folder for the marker; see `--memory-dir`")?,
+    };
     ensure_ours(path)?;
-    if is_lost_with_power(path)? {
-        let Err(error) = empty_if_copied(path, &disk).and_then(|()| renew_origin(path)) else {
-            return Ok((Arc::new(Folder { path: path.into(), disk: Arc::new(disk.into()) }), None));
-        };
+    if !is_lost_with_power(path)? {
+        tracing::warn!(path = %path.display(), "the marker is not on tmpfs, so every start waits for both peers, and a start of all three for an operator");
+        return Ok(None);
+    }
+    if let Err(error) = empty_if_copied(path, &disk).and_then(|()| renew_origin(path)) {
         // Without a new origin, a copy of this marker could pass for it later.
         tracing::warn!(path = %path.display(), %error, "cannot note where the marker came from, so this start and the next do without it");
-        empty(&disk).context("cannot remove the marker")?;
-    } else {
-        tracing::warn!(path = %path.display(), "the marker is not on tmpfs, so every start waits for both peers, and a start of all three for an operator");
+        return empty(&disk).map(|()| None).context("cannot remove the marker");
     }
-    let scratch = TempDir::new_in(path)?;
-    Ok((Arc::new(OsDisk::new(scratch.path())?), Some(scratch)))
+    Ok(Some(Arc::new(Folder { path: path.into(), disk: Arc::new(disk.into()) })))
 }
 
 /// A marker that was put back together with its disk would vouch for that disk. So each start leaves a new file that
@@ -153,6 +156,7 @@ impl File for Lasting {
         // Without a marker the node is as safe as ever, so a failure here is no reason to stop. The next write tries again.
         if !self.folder.path.join(&self.name).exists()
             && let Ok(new) = self.folder.create_again(&self.name)
+            && new.write_at(bytes, offset).or_else(|error| self.folder.remove(&self.name).and(Err(error))).is_ok()
         {
             tracing::warn!(path = %self.folder.path.display(), "the marker was deleted, and has been written again");
             *file = new;
@@ -189,10 +193,11 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 #[cfg(target_os = "linux")]
 mod tests {
     use super::*;
+    use tempfile::TempDir;
 
     /// Starts on the folder, and says whether it found a marker. It leaves one.
     fn finds_marker(path: &Path) -> bool {
-        let (disk, _scratch) = open_memory(path).expect("the node did not start");
+        let Some(disk) = open_memory(path).expect("the node did not start") else { return false };
         let is_found = disk.open("marker").is_ok();
         if !is_found {
             disk.create("marker").unwrap();
@@ -220,5 +225,15 @@ mod tests {
         fs::remove_dir(path.join("origin.next")).unwrap();
         backup.iter().for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
         assert!(!finds_marker(&path), "a copied marker is trusted");
+    }
+
+    /// final-3: it made a folder for this start alone, which a kill left behind to take up the last room.
+    #[test]
+    fn a_start_that_does_without_a_marker_takes_no_room() {
+        let (_root, path) = used();
+        fs::create_dir(path.join("origin.next")).unwrap();
+        let _running = open_memory(&path).unwrap();
+        let names: Vec<_> = fs::read_dir(&path).unwrap().map(|entry| entry.unwrap().file_name()).collect();
+        assert_eq!(names, ["origin.next"]);
     }
 }

@@ -3,7 +3,7 @@
 use crate::bank::{Bank, Paid, TALLOW, Turn, fail, page, read_token, succeed, until};
 use rustix::process::Signal;
 use std::process::{Command, Stdio};
-use tallow::Cluster;
+use tallow::{Cluster, Process};
 use tempfile::TempDir;
 
 #[test]
@@ -84,6 +84,24 @@ fn the_nodes_die_with_a_killed_dev() {
             _ = std::fs::remove_dir(marker.parent().unwrap());
         }
     }
+}
+
+/// final-3: nodes that a script started after `dev` were held, and a `dev` that was killed left its markers for ever.
+#[test]
+#[cfg(target_os = "linux")]
+fn markers_outlast_dev_but_not_its_folder() {
+    let (turn, scratch) = (Turn::take(), TempDir::new().unwrap());
+    let mut command = Command::new(TALLOW);
+    let dev = Process::spawn(command.args(["dev", "--port=0", "--dir"]).arg(scratch.path()).stderr(Stdio::null()));
+    until("the bank", || Cluster::read(scratch.path()).is_ok());
+    let nodes = Cluster::read(scratch.path()).unwrap().nodes;
+    let folders: Vec<_> = nodes.into_iter().filter_map(|node| node.memory_dir).collect();
+    drop(dev);
+    assert_eq!(folders.iter().filter(|folder| folder.join("marker").exists()).count(), 3);
+
+    drop((turn, scratch));
+    let _another = Bank::start(&[]);
+    until("the markers to go", || !folders[0].parent().unwrap().exists());
 }
 
 #[test]
