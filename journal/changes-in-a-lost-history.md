@@ -15,7 +15,7 @@ could bring back a key that the chosen history had replaced.
 |---|---|
 | Members | Those that the roster or the later view lacks go, and are revoked. A store stays while it alone has records. |
 | Placement | Each range of a store that goes passes to one of its zone: one that holds it, or else the least busy, which copies it. |
-| Epochs | Frozen if either view says so. Later epochs are opened as they were if one is frozen or has a new seed, and if the chosen view's are a prefix of them. No epoch goes past "retired", since log time does that. |
+| Epochs | Frozen if either view says so. Later epochs are opened as they were, if the chosen view's are a prefix of them. No epoch goes past "expired", since log time archives. |
 | Treasury | The later view's keys. |
 
 **Left out.** Certificate authorities: bundles carry those themselves, and a newer one in the log would shut out every node whose bundle was restored

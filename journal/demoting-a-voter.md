@@ -42,7 +42,8 @@ the second zone is lost in the moment between the first one's return and its bei
 
 The minute is a judgement, not a measurement. It outlasts a restart and most reboots, so routine work never leaves two voters.
 
-Timekeeping counts voters too. While one is demoted, two clocks that agree are enough to date a short outage of every machine.
+Timekeeping counts voters too. While one is demoted, an outage of over a minute waits for its clock or for an operator
+([tally-1](bugs/tally-1-two-clocks-pass-for-three.md)).
 
 ## What is left, and said beforehand
 

@@ -114,6 +114,13 @@ impl View {
         &self.epochs[self.epochs.len() - 2]
     }
 
+    /// Whether history that was lost may have opened epochs that this view lacks, if it is this late by the clocks.
+    ///
+    /// Log time goes back with a restore, and opens the same epochs again as it catches up.
+    pub fn may_lack_epochs_at(&self, time: Timestamp) -> bool {
+        self.generation != Generation::default() && self.epochs.last().is_some_and(|last| last.starts_at <= time)
+    }
+
     /// The member with this id.
     pub fn member(&self, id: NodeId) -> Option<&Member> {
         self.members.iter().find(|member| member.id == id)

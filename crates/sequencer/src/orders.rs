@@ -16,6 +16,7 @@ pub(crate) fn propose(
     order: (Peer, u64),
     leader: &mut Leader,
     group: &mut Group,
+    cx: &Context,
 ) -> Option<Outcome> {
     if leader.is_stale(&command, version) {
         return Some(Outcome::Stale(leader.view().version));
@@ -26,6 +27,11 @@ pub(crate) fn propose(
     }
     if let Err(reason) = check(&command, leader.view(), &group.state().membership) {
         return Some(Outcome::Refused(reason));
+    }
+    // A new seed takes the next epoch's number, and coins that lost history issued under that number would be dead.
+    if matches!(command, Command::Reseed(_)) && time::may_lack_epochs(leader.view(), group, cx) {
+        let reason = "log time is behind by a keyset that lost history may have used; run `tallow confirm-time` first";
+        return Some(Outcome::Refused(reason.into()));
     }
     tracing::info!(?command, "appending an operator's command");
     leader.command(command, Some(order), group);

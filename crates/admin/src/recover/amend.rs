@@ -51,22 +51,19 @@ impl<'a> Inventory<'a> {
     }
 }
 
-/// Freezes what was frozen later, and opens again the later epochs if one is frozen or has a new seed. Log time takes
-/// every other step.
+/// Opens, freezes, retires and expires what was so later, since clients have been told. Log time resumes at the backup's,
+/// and would do some of that only once it had caught up. Archiving deletes records, and is left to it.
 fn epochs(own: &[Epoch], later: &[Epoch]) -> Vec<Epoch> {
     let is_same = |one: &Epoch, other: &Epoch| (one.seed, one.starts_at) == (other.seed, other.starts_at);
     let is_prefix = own.iter().zip(later).all(|(own, later)| is_same(own, later));
-    let opened = later.get(own.len()..).unwrap_or_default();
-    let reopens = is_prefix && opened.iter().any(|new| new.frozen || own.iter().all(|old| old.seed != new.seed));
+    let stage = |epoch: &Epoch| epoch.state.min(EpochState::Expired);
     let follow = |epoch: &Epoch| match later.iter().find(|it| it.number == epoch.number && is_same(epoch, it)) {
-        Some(it) if reopens => Epoch {
-            frozen: epoch.frozen || it.frozen,
-            state: epoch.state.max(it.state.min(EpochState::Retired)),
-            ..*epoch
-        },
+        Some(it) if is_prefix => {
+            Epoch { frozen: epoch.frozen || it.frozen, state: epoch.state.max(stage(it)), ..*epoch }
+        }
         it => Epoch { frozen: epoch.frozen || it.is_some_and(|it| it.frozen), ..*epoch },
     };
-    let opened = opened.iter().filter(|_| reopens).map(|it| Epoch { state: it.state.min(EpochState::Retired), ..*it });
+    let opened = later.iter().skip(own.len()).filter(|_| is_prefix).map(|it| Epoch { state: stage(it), ..*it });
     own.iter().map(follow).chain(opened).collect()
 }
 

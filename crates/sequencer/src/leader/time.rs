@@ -117,6 +117,13 @@ pub(crate) fn present(group: &Group, cx: &Context) -> Option<Timestamp> {
     judge(&group.state().ledger, &read(group, cx)?).present.map(seconds)
 }
 
+/// Whether log time has yet to make up for an outage, which may have been a restore, in which epochs would have opened.
+pub(crate) fn may_lack_epochs(view: &View, group: &Group, cx: &Context) -> bool {
+    let Some(readings) = read(group, cx) else { return view.may_lack_epochs_at(cx.wall_clock.as_secs()) };
+    view.may_lack_epochs_at(seconds(readings.wall))
+        && judge(&group.state().ledger, &readings).timekeeping.outage.is_some()
+}
+
 /// What operators should know about the clocks.
 #[derive(Debug, Default)]
 pub(crate) struct Report {

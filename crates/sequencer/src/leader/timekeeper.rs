@@ -138,10 +138,13 @@ impl<'a> Readings<'a> {
     }
 
     /// The quorum's time, if every voter has been heard and they all agree. The earliest clock may be the faulty one.
+    ///
+    /// Two voters are not enough, since the one that is demoted may have the only clock that is right.
     fn wall_unanimous(&self) -> Option<i64> {
         let walls = || self.by_voter.values().map(|reading| reading.wall);
         let is_close = walls().max()? - walls().min()? <= TOLERANCE && self.is_wall_witnessed();
-        (is_close && self.by_voter.len() == membership::voters(self.membership).len()).then_some(self.wall)
+        let needed = membership::voters(self.membership).len().max(membership::VOTERS);
+        (is_close && self.by_voter.len() == needed).then_some(self.wall)
     }
 
     /// The time by an anchor and the anchor's age, if its machine has been heard and has not rebooted.

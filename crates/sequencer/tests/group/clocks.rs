@@ -2,10 +2,11 @@
 
 use crate::rig::*;
 use std::time::Duration;
-use tallow_protocol::Schedule;
+use tallow_cashu::Hex;
 use tallow_protocol::fixture::START;
 use tallow_protocol::message::claim::Verdict;
 use tallow_protocol::message::sequencer_admin::{Action, Outcome};
+use tallow_protocol::{Command, Schedule};
 
 const HOUR: i64 = 3600;
 const DAY: i64 = 24 * HOUR;
@@ -232,6 +233,38 @@ fn an_outage_that_is_too_long_or_that_one_clock_denies_waits_for_an_operator() {
         assert!(matches!(confirm(&mut rig), Outcome::Committed(_)));
         is_on_time(&mut rig);
     }
+}
+
+/// tally-1: the two that still voted agreed, and that passed for all three.
+#[test]
+fn a_demoted_voters_clock_must_confirm_an_outage_too() {
+    for (skew, is_believed) in [(100, false), (0, true)] {
+        let mut rig = used(9);
+        rig.cut_power(3);
+        pass(&mut rig, 65);
+        power_cut(&mut rig, 70, [skew, skew, 0]);
+        assert_eq!(lead_after(&mut rig, 200) >= -2, is_believed);
+        assert_eq!(alarms(&mut rig).contains("not every clock"), !is_believed);
+    }
+}
+
+/// tally-2: the new seed took the number of an epoch that the lost history had opened, and so killed its coins.
+#[test]
+fn a_recovered_bank_takes_no_new_seed_while_log_time_is_an_epoch_behind() {
+    let mut rig = Rig::with_schedule(9, Schedule { active: 600, ..Schedule::default() });
+    rig.commit(0..1);
+    rig.recover_from(1, [1, 2]);
+    rig.settle();
+    let reseed = |rig: &mut Rig, byte| {
+        pass(rig, 2);
+        rig.propose(Command::Reseed(Hex([byte; 16])))
+    };
+    power_cut(&mut rig, 100, [0; 3]);
+    assert!(matches!(reseed(&mut rig, 8), Outcome::Committed(_)));
+    power_cut(&mut rig, HOUR, [0; 3]);
+    assert!(matches!(reseed(&mut rig, 9), Outcome::Refused(reason) if reason.contains("confirm-time")));
+    assert!(matches!(confirm(&mut rig), Outcome::Committed(_)));
+    assert!(matches!(reseed(&mut rig, 9), Outcome::Committed(_)));
 }
 
 #[test]

@@ -114,3 +114,13 @@ fn an_epoch_that_was_opened_and_frozen_after_the_backup_stays_frozen() {
     view.apply(12, &Command::Time(later.time));
     assert_eq!(view.epochs, later.epochs);
 }
+
+/// tally-2
+#[test]
+fn epochs_that_opened_or_expired_after_the_backup_do_not_wait_for_log_time() {
+    let (bank, mut later) = (Bank::new(20, 10), fixture::view(2));
+    later.apply(11, &Command::Time(later.active_epoch().expires_at));
+    let own_marks = &[LastSeen { mark: summary(1, 20, 12).history.head(), ..LastSeen::default() }];
+    let plan = Inventory { own_marks, own_view: Some(&later), ..bank.inventory(&bank.known(&[])) }.plan().unwrap();
+    assert_eq!(view_after(&plan).epochs, later.epochs);
+}

@@ -213,3 +213,15 @@ fn coins_pay_the_fee_and_notes_do_not() {
     let paying = SwapRequest { inputs: vec![rig.coin("c", 2)], outputs: vec![rig.output("d", 1)] };
     assert!(matches!(rig.run(Swap(paying)), Outcome::Swapped(_)));
 }
+
+/// tally-2: it was refused for good as unknown, and cleared once log time had caught up.
+#[test]
+fn a_coin_of_a_keyset_that_lost_history_opened_is_not_refused() {
+    let (mut rig, mut lost) = (Rig::new(), Rig::new());
+    lost.pass(10, 1);
+    let swap = SwapRequest { inputs: vec![lost.coin_of(3, "a", 4)], outputs: vec![rig.output("b", 4)] };
+    rig.view.generation.number = 1;
+    assert_eq!(code(rig.run(Swap(swap.clone()))), Code::KeysetUnknown, "no history can have opened it yet");
+    rig.clock += 10;
+    assert_eq!(rig.run(Swap(swap)), Outcome::Unknown(Doubt::Unavailable));
+}
