@@ -1,7 +1,7 @@
 //! The books: how much each keyset has issued and taken back.
 
 use crate::{
-    BOOKS, CANCELLED, Claim, Command, DEPOSIT_FEED, Entry, Epoch, EpochNumber, EpochState, FeedGap, Kind, Loss,
+    BOOKS, CANCELLED, Claim, Command, DEPOSIT_FEED, Entry, Epoch, EpochNumber, EpochState, FeedGap, Kind, Loss, Mark,
     PayoutStep, Payouts, Position, Recovery, Timekeeping, Turnover, View, Write,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -142,6 +142,11 @@ impl Ledger {
     /// The value of every loss that an operator has accepted.
     pub fn losses_accepted(&self) -> u128 {
         self.losses.iter().map(|loss| loss.accepted).sum()
+    }
+
+    /// Whether an operator has accepted that this commit may be lost. Only an unknown loss gives one up.
+    pub fn has_given_up(&self, mark: &Mark) -> bool {
+        self.losses.iter().any(|loss| loss.generation > mark.generation() && loss.bound.is_none())
     }
 
     /// Whether the claim could be the next thing applied. That its keys are unwritten is checked elsewhere.

@@ -13,8 +13,13 @@ pub enum PayoutStep {
     Owe(MeltQuote),
     /// Forgets those up to this number. Only releases up to 0.3.0 wrote it.
     Forget(u64),
-    /// Those up to this number are owed no more, but are kept until they are [settled](Payouts::settled).
-    Acknowledge(u64),
+    /// Some are owed no more, but are kept until they are [settled](Payouts::settled).
+    Acknowledge {
+        /// The last of them.
+        through: u64,
+        /// The last that was acknowledged when the treasury last showed a mark of the leader's term. The leader fills it in.
+        settled: u64,
+    },
 }
 
 /// The numbers that a recovery passes over. Any payouts or deposits that had them are lost.
@@ -135,8 +140,8 @@ impl Payouts {
 
     /// The last that the core system has surely read in this history.
     ///
-    /// An acknowledgement names only a number, so one that is sent again after a restore can take payouts that its sender never
-    /// saw. The core system shows its mark before it acts on another page, so only the latest can be such a one.
+    /// An acknowledgement names only a number, so after a restore it can take payouts that its sender never saw. That ends
+    /// with the core system's next mark. But the mark may be another keeper's, so the latest acknowledgement is never settled.
     pub fn settled(&self) -> u64 {
         self.kept.front().map_or(self.acknowledged, |(number, _)| self.acknowledged.min(number - 1))
     }
@@ -179,14 +184,21 @@ impl Payouts {
             }
             PayoutStep::Forget(through) => {
                 self.acknowledged = self.acknowledged.max(self.last.min(*through));
-                while self.kept.pop_front_if(|(number, _)| *number <= *through).is_some() {}
+                self.forget(*through);
             }
-            PayoutStep::Acknowledge(through) if self.last.min(*through) > self.acknowledged => {
-                while self.kept.pop_front_if(|(number, _)| *number <= self.acknowledged).is_some() {}
-                self.acknowledged = self.last.min(*through);
+            PayoutStep::Acknowledge { through, settled } if self.last.min(*through) > self.acknowledged => {
+                let before = std::mem::replace(&mut self.acknowledged, self.last.min(*through));
+                // A core system that shows no mark settles nothing.
+                let excess = (self.kept.len() - self.owed_count()).saturating_sub(Self::OWED_MAX);
+                let oldest = self.kept.range(..excess).next_back().map_or(0, |(number, _)| *number);
+                self.forget(oldest.max(*settled).min(before));
             }
-            PayoutStep::Acknowledge(_) => {}
+            PayoutStep::Acknowledge { .. } => {}
         }
+    }
+
+    fn forget(&mut self, through: u64) {
+        while self.kept.pop_front_if(|(number, _)| *number <= through).is_some() {}
     }
 }
 
@@ -219,7 +231,7 @@ mod tests {
         };
         assert_eq!(seen(&payouts, 1), [(2, 20), (3, 30)]);
         for through in [2, 2, 1] {
-            payouts.apply(&PayoutStep::Acknowledge(through));
+            payouts.apply(&PayoutStep::Acknowledge { through, settled: through });
             assert_eq!(seen(&payouts, 0), [(3, 30)]);
         }
         assert_eq!((payouts.page(3).last, payouts.owed_value(), payouts.total_value()), (3, 30, 60));
@@ -234,13 +246,24 @@ mod tests {
         assert_eq!(payouts, Payouts { acknowledged: 2, last: 3, kept: [(3, quote(3))].into(), total: 6 });
     }
 
+    /// ledger-3
+    #[test]
+    fn acknowledged_payouts_are_kept_until_they_are_settled_or_ten_thousand_have_followed() {
+        let mut payouts = Payouts::default();
+        (0..10_010).for_each(|_| payouts.apply(&PayoutStep::Owe(quote(1))));
+        for (through, settled, expected) in [(1, 0, 0), (2, 0, 0), (3, 1, 1), (10_001, 0, 1), (10_003, 0, 3)] {
+            payouts.apply(&PayoutStep::Acknowledge { through, settled });
+            assert_eq!((payouts.acknowledged(), payouts.settled()), (through, expected));
+        }
+    }
+
     /// treasury-18
     #[test]
     fn the_payouts_of_the_latest_acknowledgement_are_doubtful_unless_the_lost_history_shares_them() {
         let mut ledger = Ledger::new(crate::fixture::view(1));
         (1..=4).for_each(|amount| ledger.payouts.apply(&PayoutStep::Owe(quote(amount))));
         for through in [1, 3, 3, 2] {
-            ledger.payouts.apply(&PayoutStep::Acknowledge(through));
+            ledger.payouts.apply(&PayoutStep::Acknowledge { through, settled: through });
         }
         let doubtful = |shared| Vec::from_iter(ledger.newly_doubtful_payouts(shared).iter().map(|it| it.0));
         assert_eq!((ledger.payouts.settled(), ledger.payouts.owed_count()), (1, 1));

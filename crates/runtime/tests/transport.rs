@@ -27,7 +27,7 @@ const GATEWAY: NodeId = NodeId(7);
 const STORE: NodeId = NodeId(10);
 
 fn barrier(id: u64) -> Barrier {
-    Barrier { id, marks: Vec::new() }
+    Barrier { id, ..Barrier::default() }
 }
 
 /// Notes all that happens to it, and answers barriers.
@@ -251,7 +251,7 @@ fn a_message_of_any_size_gets_through_between_the_inner_nodes_and_so_does_the_ne
     run(async |mut bank| {
         let (sequencer, signer) = (bank.start(SEQUENCER), bank.start(SIGNER));
         let marks = vec![Default::default(); (40 << 20) / borsh::object_length(&Mark::default()).unwrap()];
-        let sent = [Barrier { id: 1, marks }, barrier(2)].map(Message::from);
+        let sent = [Barrier { id: 1, marks, shown: Vec::new() }, barrier(2)].map(Message::from);
         sent.iter().for_each(|message| signer.send(SEQUENCER, message.clone()));
         while sequencer.handle.peek(|recorder| recorder.messages.len() < sent.len()) {
             assert_eq!(signer.metric("peer_dropped_messages").await, 0.0);

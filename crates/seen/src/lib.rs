@@ -27,7 +27,7 @@ const WRITE_TIME_MAX: Duration = Duration::from_secs(2);
 /// What a node remembers.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Contents {
-    /// Of the generation that all of the marks belong to.
+    /// Of the generation that the marks belong to. Only those that the treasury has shown a signer can be of earlier ones.
     pub lineage: Lineage,
     /// The furthest commit met at each source. A store has one, under its own id.
     pub marks: BTreeMap<NodeId, Mark>,

@@ -49,11 +49,6 @@ impl Candidate<'_> {
         if self.log.is_some() { self.history.settled_generation() } else { self.history.head().generation() }
     }
 
-    /// Only an unknown loss gives up a commit of an earlier generation.
-    pub fn has_given_up(&self, mark: &Mark) -> bool {
-        self.ledger.losses.iter().any(|loss| loss.generation > mark.generation() && loss.bound.is_none())
-    }
-
     /// Among copies of the same commits the best is the furthest, as Raft would have it. A recovery that was begun from
     /// those commits and interrupted is taken up again.
     fn rank(&self) -> impl Ord + use<> {

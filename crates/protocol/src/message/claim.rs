@@ -99,12 +99,14 @@ pub enum Verdict {
 }
 
 /// Asks the leader for a position at which "absent" is an answer. Any other sequencer ignores it.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Barrier {
     /// Comes back in the answer.
     pub id: u64,
     /// As in [`Claims::marks`].
     pub marks: Vec<Mark>,
+    /// The marks that the treasury has shown. Unlike the signer's own, they may be of earlier generations.
+    pub shown: Vec<Mark>,
 }
 
 /// A committed position that covers all that the leader had appended when the barrier arrived.

@@ -25,9 +25,10 @@ use crowding::Crowding;
 use recent::Recent;
 use std::collections::VecDeque;
 use std::time::Duration;
+use std::vec::Drain;
 use tallow_protocol::message::claim::{Barrier, Claims, Verdict, VerdictRun};
 use tallow_protocol::message::sequencer_admin::{OrderReply, Outcome};
-use tallow_protocol::{Claim, Command, Entry, Ledger, Objection, Peer, Position, View};
+use tallow_protocol::{Claim, Command, Entry, Ledger, Objection, PayoutStep, Peer, Position, View};
 use time::Pace;
 
 /// An entry is closed once it is this large, so that followers and stores work on one while the next is sent.
@@ -58,6 +59,8 @@ pub(crate) struct Leader {
     uncommitted_bytes: usize,
     uncommitted_bytes_max: usize,
     barriers: Barriers,
+    /// The last payout that was acknowledged when the treasury last showed a mark of this term.
+    settled: u64,
     pace: Pace,
     conflicts: Conflicts,
     crowding: Crowding,
@@ -89,6 +92,7 @@ impl Leader {
             uncommitted_bytes: 0,
             uncommitted_bytes_max: config.uncommitted_bytes_max,
             barriers: Barriers::default(),
+            settled: 0,
             pace: Pace::new(cx.now),
             conflicts: Conflicts::new(group.state().view().version),
             crowding: Crowding::new(cx.now),
@@ -132,8 +136,8 @@ impl Leader {
                 let (last, committed) = (group.last().position, group.state().position());
                 self.recent.warm(decoded.clone().flat_map(|(_, claim, _)| &claim.writes).map(|write| &write.key));
                 for (read_at, claim, bytes) in decoded {
-                    let numbered = self.ledger.number_deposit(claim).map(|claim| (encode(&claim), claim));
-                    let (bytes, claim) = numbered.as_ref().map_or((bytes, claim), |(bytes, claim)| (bytes, claim));
+                    let completed = self.complete(claim).map(|claim| (encode(&claim), claim));
+                    let (bytes, claim) = completed.as_ref().map_or((bytes, claim), |(bytes, claim)| (bytes, claim));
                     let verdict = self.judge(read_at, claim, bytes.len(), last, committed);
                     let run = VerdictRun::new(tag, 1, verdict);
                     tag = tag.wrapping_add(1);
@@ -153,6 +157,15 @@ impl Leader {
         }
         self.chunk = chunk;
         self.close_batch(group);
+    }
+
+    /// The claim with what only the leader knows, if it lacks any of that.
+    fn complete(&self, claim: &Claim) -> Option<Claim> {
+        let Some(&PayoutStep::Acknowledge { through, .. }) = claim.payout.as_deref() else {
+            return self.ledger.number_deposit(claim);
+        };
+        let step = PayoutStep::Acknowledge { through, settled: self.settled };
+        Some(Claim { payout: Some(Box::new(step)), ..claim.clone() })
     }
 
     /// The verdict that a claim is to get. `Committed` is sent only once it is true.
@@ -225,7 +238,12 @@ impl Leader {
         }
     }
 
-    pub fn start_barriers(&mut self, arrived: impl ExactSizeIterator<Item = (Peer, Barrier)>, group: &mut Group) {
+    pub fn start_barriers(&mut self, arrived: Drain<(Peer, Barrier)>, group: &mut Group) {
+        // A restore ends a term, so whoever shows a mark of this one has read nothing since from another history.
+        let mut shown = arrived.as_slice().iter().flat_map(|(_, barrier)| &barrier.shown);
+        if shown.any(|mark| mark.term == group.state().mark().term) {
+            self.settled = group.state().ledger.payouts.acknowledged();
+        }
         self.barriers.start(arrived, group);
     }
 

@@ -21,7 +21,7 @@ fn send_load(rig: &mut Rig, leader: u32, tick: u64) {
     (0..rig.random.u64(1..80)).for_each(|n| claims.push(committed, &deposit(1, tick * 80 + n)));
     rig.post(CLIENT, leader, Claims { bank: rig.genesis.charter.bank, marks: Vec::new(), first_tag, claims });
     if rig.random.u8(..3) == 0 {
-        rig.post(CLIENT, leader, Barrier { id: tick, marks: Vec::new() });
+        rig.post(CLIENT, leader, Barrier { id: tick, ..Barrier::default() });
     }
 }
 

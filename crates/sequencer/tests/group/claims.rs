@@ -106,7 +106,7 @@ fn a_backlog_of_payouts_has_an_alarm_of_its_own_which_clears() {
     let too_many = step(&mut rig, 1 << 20, owe);
     assert_eq!(rig.verdict(too_many, ms(200)), Some(Verdict::Alarm(Objection::PayoutsOwed)));
     assert!(matches!(&rig.status(leader).alarms[..], [alarm] if alarm.starts_with("melts must wait")));
-    let acknowledgement = step(&mut rig, 1 << 21, PayoutStep::Acknowledge(1));
+    let acknowledgement = step(&mut rig, 1 << 21, PayoutStep::Acknowledge { through: 1, settled: 0 });
     assert_eq!(rig.verdict(acknowledgement, ms(200)), Some(Verdict::Committed));
     assert_eq!(rig.status(leader).alarms.len(), 0);
 }
@@ -130,7 +130,7 @@ fn a_barrier_covers_what_was_appended_before_it() {
     rig.send_claim(leader, rig.status(leader).committed, deposit(1, 0));
     rig.run(ms(2));
     let appended = rig.status(leader).last;
-    rig.post(CLIENT, leader, Barrier { id: 7, marks: Vec::new() });
+    rig.post(CLIENT, leader, Barrier { id: 7, ..Barrier::default() });
     assert_eq!(barrier_reply(&mut rig, 40), None);
     assert_eq!(barrier_reply(&mut rig, 200).map(|reply| (reply.id, reply.stamp.mark.position)), Some((7, appended)));
 }
@@ -143,7 +143,7 @@ fn a_deposed_leader_answers_no_barrier() {
     rig.isolate(old);
     rig.commit(0..1);
     rig.node(old).is_paused = false;
-    rig.post(CLIENT, old, Barrier { id: 1, marks: Vec::new() });
+    rig.post(CLIENT, old, Barrier { id: 1, ..Barrier::default() });
     rig.run(ms(100));
     rig.cuts.clear();
     assert_eq!(barrier_reply(&mut rig, 2000), None);

@@ -35,7 +35,7 @@ fn is_held_after(rig: &mut Rig, seconds: u64) -> bool {
         for action in [audit, Action::ConfirmTime(START + rig.now.as_secs())] {
             assert_eq!(rig.order(id, action), Outcome::NotLeader);
         }
-        rig.post(CLIENT, id, Barrier { id: 1, marks: Vec::new() });
+        rig.post(CLIENT, id, Barrier { id: 1, ..Barrier::default() });
         assert_eq!(rig.receive(ms(500), |message| matches!(message, Message::BarrierReply(_)).then_some(())), None);
         assert_eq!(rig.status(id).last, status.last, "a log grew during the hold");
     }

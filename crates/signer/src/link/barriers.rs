@@ -78,7 +78,10 @@ impl Barriers {
         let is_wanted = is_verdict_late || !self.waiting.is_empty() && self.reply.is_none();
         let Some(leader) = follower.leader().filter(|_| is_wanted) else { return };
         if self.sent.is_none_or(|(at, to)| to != leader || cx.now - at >= RESEND_AFTER) {
-            cx.send(leader.0, Barrier { id: self.next_id, marks: follower.marks.list() });
+            cx.send(
+                leader.0,
+                Barrier { id: self.next_id, marks: follower.marks.list(), shown: follower.marks.shown() },
+            );
             self.next_id += 1;
             self.sent = Some((cx.now, leader));
         }

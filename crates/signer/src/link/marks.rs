@@ -27,16 +27,22 @@ fn shown_sources() -> impl Iterator<Item = NodeId> {
     (0..SHOWN_MAX).map(|index| NodeId(index.wrapping_neg()))
 }
 
+fn is_shown(source: NodeId) -> bool {
+    shown_sources().any(|it| it == source)
+}
+
 impl Marks {
     pub fn generation(&self) -> Generation {
         self.kept.lineage.generation
     }
 
     /// Moves on to a generation that has committed an entry, if that overrules its own.
+    ///
+    /// The treasury's marks stay, since the recovery may not have met them.
     pub fn enter(&mut self, lineage: &Lineage) {
         if lineage.overrules(self.generation()) {
             self.kept.lineage.clone_from(lineage);
-            self.kept.marks.clear();
+            self.kept.marks.retain(|source, _| is_shown(*source));
         }
     }
 
@@ -64,7 +70,9 @@ impl Marks {
         let holding = |mark| shown_sources().find(|source| self.kept.marks.get(source) == mark);
         let Some(source) = holding(Some(mark)).or_else(|| holding(None)) else { return false };
         self.first_barriers.insert(source, barrier);
-        self.accept(source, *mark);
+        if self.kept.lineage.includes(mark.generation()) {
+            self.kept.marks.insert(source, *mark);
+        }
         true
     }
 
@@ -84,19 +92,26 @@ impl Marks {
     /// Forgets the nodes that have left, unless they told of more than the sequencer from which the view came.
     pub fn follow(&mut self, view: &View, from: NodeId) {
         let later = self.kept.marks.get(&from).copied();
-        let has_left =
-            |source| source != from && view.member(source).is_none() && shown_sources().all(|it| it != source);
+        let has_left = |source| source != from && view.member(source).is_none() && !is_shown(source);
         self.kept.marks.retain(|source, mark| !has_left(*source) || Some(*mark) > later);
     }
 
     /// The position of the furthest commit that it knows of.
     pub fn furthest(&self) -> Position {
-        self.kept.marks.values().map(|mark| mark.position).max().unwrap_or(0)
+        let ours = self.kept.marks.values().filter(|mark| mark.generation() == self.generation());
+        ours.map(|mark| mark.position).max().unwrap_or(0)
     }
 
-    /// Each mark once.
+    /// Each mark of its generation once.
     pub fn list(&self) -> Vec<Mark> {
-        self.kept.list()
+        let mut marks = self.kept.list();
+        marks.retain(|mark| mark.generation() == self.generation());
+        marks
+    }
+
+    /// The treasury's marks that no leader has confirmed yet.
+    pub fn shown(&self) -> Vec<Mark> {
+        shown_sources().filter_map(|source| self.kept.marks.get(&source).copied()).collect()
     }
 
     pub fn seen(&self) -> Seen {

@@ -133,7 +133,7 @@ impl Treasury {
         if through <= page.acknowledged {
             return Ok(reply(Answer::Recorded {}));
         }
-        let payout = Some(Box::new(PayoutStep::Acknowledge(through)));
+        let payout = Some(Box::new(PayoutStep::Acknowledge { through, settled: 0 }));
         Ok(Need::Claim(self.confirmed, Claim { spend: SpendId(Hex([0; 32])), writes: Default::default(), payout }))
     }
 }

@@ -182,33 +182,40 @@ fn a_loss_that_no_recovery_noticed_is_accepted_once_it_shows_as_an_overdraft() {
 
 #[test]
 fn every_report_names_the_lost_payouts_and_says_that_the_amount_does_not_cover_them() {
-    let jump = "Lost payouts: any with a number from 2 to ";
-    let given = &["--last-payout=3"][..];
     // The last acknowledgement may have been meant for another history, so its payout is doubtful and its number may be lost.
-    for (kept, flags, named) in [(0, given, "Lost payouts: numbers 1 to 3."), (2, given, jump), (2, &[], jump)] {
+    for (acknowledged, flags) in [(0, &["--last-payout=3"][..]), (1, &["--last-payout=3"]), (1, &[])] {
         let bank = Bank::start(&["--no-restart"]);
         let coins = [(); 3].map(|()| bank.issue(100));
-        for number in 1..=kept {
-            melt(&bank, &coins[number - 1]);
-            bank.run(&["treasury", "acknowledge", &number.to_string()]);
+        if acknowledged == 1 {
+            melt(&bank, &coins[0]);
+            bank.run(&["treasury", "acknowledge", "1"]);
         }
         let mut victims = Victims::back_up(&bank, has_disk);
-        coins[kept..].iter().for_each(|coins| melt(&bank, coins));
+        coins[acknowledged..].iter().for_each(|coins| melt(&bank, coins));
         roll_back(&bank, &mut victims);
 
         let micros = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() * 1_000_000;
         let began = micros();
         let recover = [&["recover", "--accept-loss=0"], flags].concat();
         let dry_run = [&recover[..], &["--dry-run"]].concat();
-        for command in [&dry_run[..], &recover, &["status", "--wait=2min"], &["audit"]] {
+        let named = [&dry_run[..], &recover, &["status", "--wait=2min"], &["audit"]].map(|command| {
             let printed = bank.run(command);
-            assert!(printed.contains("does not cover lost payouts") && printed.contains(named), "{printed}");
-        }
-        let last = money(&bank)["lost_payouts"][0]["last"].as_u64().unwrap();
-        assert!(if flags.is_empty() { began..=micros() } else { 3..=3 }.contains(&last), "{last}");
-        let lost = json!([{ "first": kept.max(1), "last": last, "is_exact": kept == 0 }]);
-        assert_eq!(money(&bank)["doubtful_payouts"], kept.min(1));
+            let start = ["Lost payouts: numbers 1 to ", "Lost payouts: any with a number from 1 to "][acknowledged];
+            let last = printed.split_once(start).and_then(|(_, rest)| rest.split_once(". Add them up"));
+            assert!(printed.contains("does not cover lost payouts") && last.is_some(), "{printed}");
+            assert_eq!(printed.contains("Doubtful payouts: 1."), acknowledged == 1, "{printed}");
+            last.unwrap().0.parse::<u64>().unwrap()
+        });
+        // A dry run reads the clock for itself.
+        let (last, allowed) = (named[1], if flags.is_empty() { began..=micros() } else { 3..=3 });
+        assert!(named.iter().all(|it| allowed.contains(it)) && named[1..] == [last; 3], "{named:?}");
+        let lost = json!([{ "first": 1, "last": last, "is_exact": acknowledged == 0 }]);
         assert_eq!([&money(&bank)["lost_payouts"], &bank.status()["lost_payouts"]], [&lost; 2]);
+        // Of the numbers that are named, the list has exactly those that are not lost.
+        let doubtful = bank.run(&["treasury", "doubtful", "--after=3"]);
+        let numbers = doubtful.lines().map(|line| line.parse::<Value>().unwrap()["number"].take());
+        assert_eq!(Vec::from_iter(numbers), vec![1; acknowledged]);
+        assert_eq!(money(&bank)["doubtful_payouts"], acknowledged);
     }
 }
 

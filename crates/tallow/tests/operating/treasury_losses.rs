@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 use std::thread::sleep;
 use std::time::Duration;
+use tallow_cashu::treasury::SignedMark;
 use tallow_chaos::WrongClocks;
 use tallow_setup::BankFolder;
 use tallow_wallet::{CoreSystem, Outcome, Output, Swap, random};
@@ -67,6 +68,15 @@ fn restore_unnoticed(rig: &mut Rig, backup: &Backup) {
     rig.run(&["recover", "--disks-are-current"]);
 }
 
+/// Shows the bank a mark of history that it has lost.
+fn show_until_stopped(bank: &Bank, mark: &SignedMark) {
+    until("the mark to stop the bank", || {
+        let answer = as_core(bank, Duration::from_secs(2), |core| core.mark(Some(mark)));
+        assert!(!matches!(answer, Outcome::Cleared(_)), "a mark of lost history was passed");
+        bank.status()["stoppages"].to_string().contains("history lost")
+    });
+}
+
 /// The logs are lost, and one store of each zone goes back.
 fn lose_half(rig: &mut Rig, backup: &Backup) {
     rig.erase("sequencer");
@@ -118,9 +128,8 @@ fn a_cancelled_deposit_stays_so_if_its_report_is_sent_again_first() {
     assert_eq!(minted, [false; 2], "a cancelled deposit was minted");
 }
 
+/// ledger-3
 #[test]
-#[ignore = "known bug: ledger-3"]
-#[should_panic(expected = "a payout that nobody has read is in no list")]
 fn a_round_that_reads_a_second_page_after_a_restore_loses_no_payout() {
     let mut rig = Rig::new(&[]);
     let ([alices, bobs, carols], backup) = ([64, 32, 16].map(|amount| rig.issue(amount)), rig.back_up("all"));
@@ -136,10 +145,7 @@ fn a_round_that_reads_a_second_page_after_a_restore_loses_no_payout() {
     acknowledge(&rig, 1);
     assert_eq!(read(&rig, 1), 2);
     acknowledge(&rig, 2);
-    until("the round's closing mark to stop the bank", || {
-        _ = as_core(&rig, Duration::from_secs(2), |core| core.mark(Some(&mark)));
-        rig.status()["stoppages"].to_string().contains("history lost")
-    });
+    show_until_stopped(&rig, &mark);
     accept(&rig, &["--accept-loss=0", "--last-payout=2"]);
     let owed = as_core(&rig, PATIENCE, |core| [core.payouts(2), core.doubtful_payouts(2)]);
     let mut owed = owed.into_iter().flat_map(|page| page.into_result().unwrap().payouts);
@@ -220,9 +226,8 @@ fn a_rival_history_that_only_the_treasury_remembers_can_be_given_up() {
     assert!(is_served, "no recovery gives up the treasury's history");
 }
 
+/// mark-1
 #[test]
-#[ignore = "known bug: mark-1"]
-#[should_panic(expected = "a mark of lost history was passed")]
 fn a_mark_that_comes_after_a_recovery_which_knew_of_no_loss_is_not_passed() {
     let mut rig = Rig::new(&[]);
     let (coins, backup) = (rig.issue(64), rig.back_up("all"));
@@ -232,8 +237,11 @@ fn a_mark_that_comes_after_a_recovery_which_knew_of_no_loss_is_not_passed() {
     rig.erase("sequencer");
     rig.start("all");
     until("a recovery", || tallow(rig.dir(), &["recover", "--disks-are-current"]).status.success());
-    let answer = as_core(&rig, WAIT, |core| core.mark(Some(&mark)));
-    assert!(!matches!(answer, Outcome::Cleared(_)), "a mark of lost history was passed");
+    show_until_stopped(&rig, &mark);
+    accept(&rig, &["--accept-loss=0", "--last-payout=1"]);
+    as_core(&rig, PATIENCE, |core| core.mark(Some(&mark))).into_result().unwrap();
+    melt(&rig, &coins, "Bob");
+    assert_eq!(listed(&rig, "payouts", 1)[0]["number"], 2);
 }
 
 #[test]

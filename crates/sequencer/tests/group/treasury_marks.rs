@@ -1,0 +1,59 @@
+//! What the leader makes of the marks that the treasury shows.
+
+use crate::rig::*;
+use tallow_cashu::Hex;
+use tallow_cashu::treasury::MeltQuote;
+use tallow_protocol::fixture::{claim, write};
+use tallow_protocol::message::claim::{Barrier, Verdict};
+use tallow_protocol::{BOOKS, Claim, Kind, Mark, Message, PayoutStep};
+
+fn new_mark(rig: &mut Rig) -> Mark {
+    let leader = rig.leader();
+    rig.status(leader).mark.unwrap().mark
+}
+
+/// Whether the leader answers a barrier that carries this mark of the treasury.
+fn passes(rig: &mut Rig, mark: Mark) -> bool {
+    let (leader, id) = (rig.leader(), rig.next_id());
+    rig.post(CLIENT, leader, Barrier { id, marks: Vec::new(), shown: vec![mark] });
+    rig.receive(ms(500), |it| matches!(it, Message::BarrierReply(reply) if reply.id == id).then_some(())).is_some()
+}
+
+/// mark-1
+#[test]
+fn a_mark_of_an_earlier_generation_stops_the_bank_only_if_the_recovery_lost_it() {
+    let mut rig = Rig::new(1);
+    rig.commit(0..3);
+    let (kept, [leader, follower, _]) = (new_mark(&mut rig), rig.roles());
+    rig.recover_from(leader, [leader, follower]);
+    rig.commit(3..20);
+    assert!(passes(&mut rig, kept));
+    assert!(!passes(&mut rig, Mark { position: kept.position + 10, ..kept }));
+    rig.run(ms(5000));
+    assert_eq!(rig.find_leader(), None);
+    assert!(rig.status(leader).stoppage.unwrap().starts_with("history lost"));
+}
+
+/// ledger-3
+#[test]
+fn only_a_mark_of_the_present_term_settles_what_was_acknowledged_before_it() {
+    let mut rig = Rig::new(2);
+    let commit = |rig: &mut Rig, n: u64, step| {
+        let (leader, payout) = (rig.leader(), Some(Box::new(step)));
+        let writes = claim([write(Kind::Note, 1, 2 * n, 8), write(Kind::Output, BOOKS, 2 * n + 1, 8)]);
+        assert_eq!(rig.claim(leader, rig.status(leader).committed, Claim { payout, ..writes }), Verdict::Committed);
+        rig.status(leader).ledger.payouts.settled()
+    };
+    let acknowledge =
+        |rig: &mut Rig, through| commit(rig, 10 + through, PayoutStep::Acknowledge { through, settled: 0 });
+    let quote = MeltQuote { amount: 8, nonce: Hex([0; 16]), destination: "x".into() };
+    (0..4).for_each(|n| _ = commit(&mut rig, n, PayoutStep::Owe(quote.clone())));
+    let (old, leader) = (new_mark(&mut rig), rig.leader());
+    rig.kill(leader);
+    assert_eq!(acknowledge(&mut rig, 1), 0);
+    assert!(passes(&mut rig, old));
+    assert_eq!(acknowledge(&mut rig, 2), 0);
+    let new = new_mark(&mut rig);
+    assert!(passes(&mut rig, new));
+    assert_eq!([3, 4].map(|through| acknowledge(&mut rig, through)), [2, 2]);
+}
