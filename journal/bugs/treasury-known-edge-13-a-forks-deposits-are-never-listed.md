@@ -11,10 +11,14 @@ they are at its start, under the numbers that they had. Listing them anew was no
 
 **Cost.** Up to 1,000 more look-ups for a page that meets a gap.
 
-**What remains.** Items that the fork numbered after a jump of its own are still out of reach, and the books count none of a fork's deposits. The
-fork's melts stay lost payouts, which `recover` names as such: their coins may stay spent, and their customers hold the quotes. A payout is only in the ledger, so
-the recovery would have to take the fork's owed ones from that store into the doubtful list. That has not been tried.
-`melts_that_survive_on_a_store_of_a_fork_are_listed` shows it, and is expected to fail.
+**The melts.** A payout is only in the ledger, but each store keeps a whole one. So a recovery now adds what the books of a source from a fork owe to the doubtful list, once for each quote. They
+keep the fork's numbers, so two can share one, and a page never ends between those. New numbers in the feed would have been simpler to read, but a core system that
+had read them in the fork, and matches by number, would pay twice. The command also lists those whose numbers the feed is about to pass over.
 
-**Tests.** `deposits_that_survive_on_a_store_of_a_fork_are_listed`, which failed before, and
-`the_items_that_a_store_of_a_fork_has_under_skipped_numbers_are_listed`.
+The customers were told `PAID`, so all of them are listed, although the ranges that came from the other history may show some of their coins as unspent. That is part of the unknown loss.
+
+**What remains.** Items that the fork numbered after a jump of its own are still out of reach, and the books count none of a fork's deposits or payouts. A store that has left
+the fork and kept only remnants of it has no books of it.
+
+**Tests.** `deposits_that_survive_on_a_store_of_a_fork_are_listed` and `melts_that_survive_on_a_store_of_a_fork_are_listed`, which failed before,
+`the_items_that_a_store_of_a_fork_has_under_skipped_numbers_are_listed` and `a_forks_payouts_are_each_listed_once_although_their_numbers_are_taken`.

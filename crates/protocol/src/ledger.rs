@@ -195,7 +195,7 @@ impl Ledger {
         if booked(claim) != u128::from(amount) {
             return Err(Objection::CreatesValue);
         }
-        if self.payouts.owed_count() >= Payouts::OWED_MAX {
+        if !self.payouts.has_room_for(amount) {
             return Err(Objection::PayoutsOwed);
         }
         Ok(())

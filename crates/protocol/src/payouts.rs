@@ -2,7 +2,8 @@
 
 use crate::Ledger;
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use tallow_cashu::treasury::{MeltQuote, PAGE_ITEMS_MAX, Payout, PayoutPage};
 
@@ -35,6 +36,8 @@ pub struct FeedGap {
     pub last_deposit: u64,
     /// The payouts that were not [settled](Payouts::settled). Lost history may have led the core system past their numbers
     /// without showing them to it, and only its own records can tell. So they are kept for it, whatever it acknowledges.
+    ///
+    /// Those of a fork whose records the recovery kept follow, under the numbers that they had there.
     pub doubtful: Vec<(u64, MeltQuote)>,
 }
 
@@ -82,18 +85,24 @@ impl PayoutCursor {
 }
 
 impl Ledger {
-    /// The [doubtful](FeedGap::doubtful) payouts of every loss, in order of number.
-    pub fn doubtful_payouts(&self) -> impl DoubleEndedIterator<Item = &(u64, MeltQuote)> {
+    /// The [doubtful](FeedGap::doubtful) payouts of every loss.
+    pub fn doubtful_payouts(&self) -> impl Iterator<Item = &(u64, MeltQuote)> {
         self.losses.iter().flat_map(|loss| &loss.feed_gap.doubtful)
     }
 
     /// The payouts that an unknown loss would add to those, if the lost history surely had the same up to `shared`.
-    pub fn newly_doubtful_payouts(&self, shared: u64) -> Vec<(u64, MeltQuote)> {
-        self.payouts.after(self.last_doubtful_payout().max(shared.min(self.payouts.acknowledged))).cloned().collect()
+    ///
+    /// `forks` are the books of the stores that bring records of another history. The coins that were melted there may stay
+    /// spent, so what those books owe is owed here too.
+    pub fn newly_doubtful_payouts(&self, shared: u64, forks: &[Payouts]) -> Vec<(u64, MeltQuote)> {
+        let own = self.payouts.after(shared.min(self.payouts.acknowledged));
+        let foreign = forks.iter().flat_map(|fork| fork.after(fork.acknowledged));
+        let mut listed: BTreeSet<_> = self.doubtful_payouts().map(|(_, quote)| quote.digest()).collect();
+        own.chain(foreign).filter(|(_, quote)| listed.insert(quote.digest())).cloned().collect()
     }
 
     fn last_doubtful_payout(&self) -> u64 {
-        self.doubtful_payouts().next_back().map_or(0, |(number, _)| *number)
+        self.doubtful_payouts().map(|(number, _)| *number).max().unwrap_or(0)
     }
 
     /// The next payouts of a list.
@@ -101,7 +110,11 @@ impl Ledger {
         match cursor {
             PayoutCursor::Owed(after) => self.payouts.page(after),
             PayoutCursor::Doubtful(through) => {
-                let payouts = list(self.doubtful_payouts().rev().filter(|(number, _)| *number <= through));
+                let mut all: Vec<_> = self.doubtful_payouts().filter(|(number, _)| *number <= through).collect();
+                all.sort_by_key(|(number, _)| Reverse(*number));
+                // A fork's payout can share its number with another, and a reader goes on below a page's lowest.
+                let left_over = all.get(PAGE_ITEMS_MAX).map(|(number, _)| *number);
+                let payouts = list(all.into_iter().filter(|(number, _)| Some(*number) > left_over));
                 PayoutPage { payouts, acknowledged: 0, last: self.last_doubtful_payout() }
             }
         }
@@ -130,8 +143,17 @@ pub struct Payouts {
 }
 
 impl Payouts {
-    /// While this many await acknowledgement, melts must wait.
+    /// While this many await acknowledgement, melts must wait, unless they are among the largest.
     pub const OWED_MAX: usize = 10_000;
+    /// How many of each power of two are let in beyond that, so at most 6,400.
+    const LARGEST_MAX: usize = 100;
+
+    /// Whether one of this amount may be added. Customers are anonymous, so room is kept by amount.
+    pub fn has_room_for(&self, amount: u64) -> bool {
+        let is_as_large = |(_, owed): &&(u64, MeltQuote)| owed.amount.leading_zeros() <= amount.leading_zeros();
+        self.owed_count() < Self::OWED_MAX
+            || self.after(self.acknowledged).filter(is_as_large).nth(Self::LARGEST_MAX - 1).is_none()
+    }
 
     /// The last that the core system has acknowledged.
     pub fn acknowledged(&self) -> u64 {
@@ -257,6 +279,39 @@ mod tests {
         }
     }
 
+    /// treasury-known-edge-13
+    #[test]
+    fn a_forks_payouts_are_each_listed_once_although_their_numbers_are_taken() {
+        let owing = |amounts: std::ops::Range<u64>| {
+            let mut payouts = Payouts::default();
+            [1].into_iter().chain(amounts).for_each(|amount| payouts.apply(&PayoutStep::Owe(quote(amount))));
+            payouts
+        };
+        let mut ledger = Ledger { payouts: owing(2..600), ..Ledger::new(crate::fixture::view(1)) };
+        let doubtful = ledger.newly_doubtful_payouts(0, &[owing(600..1199), owing(600..700)]);
+        ledger.apply_command(1, &crate::Command::RaiseLoss(1));
+        ledger.losses[0].feed_gap.doubtful = doubtful;
+        let first = ledger.payout_page(PayoutCursor::Doubtful(u64::MAX)).payouts;
+        let second = ledger.payout_page(PayoutCursor::Doubtful(first.last().unwrap().number - 1)).payouts;
+        let mut amounts = Vec::from_iter(first.iter().chain(&second).map(|payout| payout.amount));
+        amounts.sort_unstable();
+        assert_eq!(amounts, Vec::from_iter(1..1199));
+    }
+
+    /// treasury-known-core-15
+    #[test]
+    fn small_payouts_leave_room_for_larger_ones_and_the_whole_stays_bounded() {
+        let mut payouts = Payouts::default();
+        let counts = [1, 1, 1024, 2047, 512, 2048].map(|amount| {
+            let before = payouts.owed_count();
+            while payouts.has_room_for(amount) {
+                payouts.apply(&PayoutStep::Owe(quote(amount)));
+            }
+            payouts.owed_count() - before
+        });
+        assert_eq!(counts, [10_000, 0, 100, 0, 0, 100]);
+    }
+
     /// treasury-18
     #[test]
     fn the_payouts_of_the_latest_acknowledgement_are_doubtful_unless_the_lost_history_shares_them() {
@@ -265,7 +320,7 @@ mod tests {
         for through in [1, 3, 3, 2] {
             ledger.payouts.apply(&PayoutStep::Acknowledge { through, settled: through });
         }
-        let doubtful = |shared| Vec::from_iter(ledger.newly_doubtful_payouts(shared).iter().map(|it| it.0));
+        let doubtful = |shared| Vec::from_iter(ledger.newly_doubtful_payouts(shared, &[]).iter().map(|it| it.0));
         assert_eq!((ledger.payouts.settled(), ledger.payouts.owed_count()), (1, 1));
         assert_eq!([0, 1, 4].map(doubtful), [vec![2, 3, 4], vec![2, 3, 4], vec![4]]);
     }

@@ -155,6 +155,12 @@ fn print_deposits(treasury: &Treasury, after: u64) -> Result<()> {
 }
 
 fn print_doubtful(treasury: &Treasury, mut after: u64) -> Result<()> {
+    // A fork's payouts can have numbers that the feed is about to pass over.
+    match treasury.ask(|core| core.payouts(after)) {
+        Ok(feed) => after = after.max(feed.payouts.first().map_or(feed.last, |next| next.number - 1)),
+        Err(Failure::Refused(_)) => {}
+        Err(doubt) => bail!(doubt),
+    }
     loop {
         let page = treasury.ask(|core| core.doubtful_payouts(after))?;
         page.payouts.iter().try_for_each(print_item)?;

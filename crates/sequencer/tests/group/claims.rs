@@ -106,7 +106,12 @@ fn a_backlog_of_payouts_has_an_alarm_of_its_own_which_clears() {
     let too_many = step(&mut rig, 1 << 20, owe);
     assert_eq!(rig.verdict(too_many, ms(200)), Some(Verdict::Alarm(Objection::PayoutsOwed)));
     assert!(matches!(&rig.status(leader).alarms[..], [alarm] if alarm.starts_with("melts must wait")));
-    let acknowledgement = step(&mut rig, 1 << 21, PayoutStep::Acknowledge { through: 1, settled: 0 });
+    // treasury-known-core-15
+    let larger = PayoutStep::Owe(MeltQuote { amount: 16, nonce: Hex([0; 16]), destination: "x".into() });
+    let writes = claim([write(Kind::Note, 1, 1 << 30, 16), write(Kind::Output, BOOKS, 1 << 31, 16)]);
+    let larger = Claim { payout: Some(Box::new(larger)), ..writes };
+    assert_eq!(rig.claim(leader, rig.status(leader).committed, larger), Verdict::Committed);
+    let acknowledgement = step(&mut rig, 1 << 21, PayoutStep::Acknowledge { through: 2, settled: 0 });
     assert_eq!(rig.verdict(acknowledgement, ms(200)), Some(Verdict::Committed));
     assert_eq!(rig.status(leader).alarms.len(), 0);
 }
