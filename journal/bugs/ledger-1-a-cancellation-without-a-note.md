@@ -13,4 +13,10 @@ wallets minted: 2,048 for a payment of 1,024. The manual said that the commands 
 **What remains.** Whoever sends such a report first is exposed, such as an HTTP core system that keeps the order of 0.3.0's manual. The bank has lost all that could tell
 that report from a good one. It could hold mints after a loss until the core system says that its pass is over, but an unchanged core system never would.
 
+**Why no fix exists.** Take two lost histories that follow one backup. In the first the core system reported a deposit, and in the second it then cancelled it, from a place that left no note.
+After the restore the disks are the same in both, and so is the treasury's folder, but for a mark, which names an entry and not what it did. The core system sends the same report, and the customer the same mint.
+In the first history that mint must clear, with no further call: it is what the released manual promises, and that core system has nothing more to send. So it clears in the second.
+
+A wait of fixed length only moves the race, since nothing bounds how long a pass takes. Only the core system can tell the two apart, which is what `again` is for.
+
 **Test.** `a_cancelled_deposit_stays_so_if_its_report_is_sent_again_first`, an expected failure, sends the report both by command and over HTTP.

@@ -6,6 +6,7 @@
 
 **Cause.** A cancellation of which no record is left is committed as new, though the books still count it.
 
-**It is open.** No fix has been tried. It is treasury-known-edge-12 with the other sign.
+**It is open.** It is [treasury-known-edge-12](treasury-known-edge-12-deposits-are-counted-twice.md) with the other sign, and the same two arguments hold. `again` does not settle it: it says that the
+cancellation once cleared, but not whether the surviving books count it.
 
 **Test.** `reports_and_cancellations_that_are_sent_again_are_counted_once`, which is expected to fail.

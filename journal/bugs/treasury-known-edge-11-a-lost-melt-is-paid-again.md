@@ -6,6 +6,12 @@
 
 **Cause.** The accepted amount limits only overdrafts, and the books have forgotten the melt.
 
-**It is open.** No fix has been tried. Nobody but the core system knows of the melt, and it does not know the coins. At best its total could be taken off the books.
+**It is open, and no fix exists.** Let Alice and Bob each hold a coin of 128 at the backup. In one lost history Alice melted hers, and in the other Bob did, with the same quote. The disks are the same after the restore.
+So are the core system's records, since a payout does not name its coins. Now Alice melts. In the second history she is honest and must be paid, so she is paid in the first.
+
+The core system's total could be taken off the books, or be carried in its mark. The test and the report's script would then pass, since they have one holder. But with two, Alice is still paid twice, and it is Bob's good coin that
+overdraws the keyset and gets a 503. That moves the loss to an honest customer until the operator raises the amount, so it was not built.
+
+A payout that named its coins would let the core system put them back as spent. That would be a new call, which no existing core system makes, and it would not cover the swaps of the same lost history.
 
 **Test.** `a_melt_that_the_core_system_has_paid_is_not_paid_again_beyond_the_accepted_loss`, which is expected to fail.

@@ -334,6 +334,15 @@ fn every_coin_of_a_sig_all_spend_shows_the_preimage() {
 }
 
 #[test]
+#[ignore = "known bug: api-9"]
+#[should_panic(expected = "good witnesses were refused")]
+fn a_full_request_of_coins_that_are_locked_two_of_three_passes() {
+    let coin = signed(&p2pk(json!([["pubkeys", public(1), public(2)], ["n_sigs", "2"]])), &[0, 1], None);
+    assert_eq!(swap(std::slice::from_ref(&coin), 0), Unlocked);
+    assert_eq!(swap(&vec![coin; ARRAY_ITEMS_MAX], 0), Unlocked, "good witnesses were refused");
+}
+
+#[test]
 fn work_is_bounded_but_a_full_request_of_ordinary_coins_passes() {
     let ordinary = signed(&p2pk(json!([["locktime", "1"], ["refund", public(1)]])), &[0], None);
     assert_eq!(swap(&vec![ordinary; ARRAY_ITEMS_MAX], 0), Unlocked);

@@ -3,7 +3,7 @@
 
 use crate::operate::print;
 use crate::treasury_mark::Treasury;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
@@ -117,7 +117,7 @@ fn finish(treasury: &Treasury, (swap, keyset): (Swap, Keyset), path: &Path, fold
 
 /// Prints again what is unspent of each token that was issued, oldest first, and forgets the tokens that are spent.
 pub fn print_uncollected(folder: &BankFolder) -> Result<()> {
-    let (treasury, turn) = (Treasury::open(folder)?, take_turn(folder)?);
+    let treasury = Treasury::open(folder)?;
     let (kept, mut tokens) = (folder.treasury_key_path().with_file_name(ISSUED), Vec::new());
     for entry in kept.exists().then(|| fs::read_dir(&kept)).transpose()?.into_iter().flatten() {
         let path = entry?.path();
@@ -139,6 +139,11 @@ pub fn print_uncollected(folder: &BankFolder) -> Result<()> {
         issued.coins =
             issued.coins.into_iter().zip(states).filter(|(_, spent)| spent.is_none()).map(|it| it.0).collect();
         let is_collected = issued.coins.is_empty();
+        // If its own run could not print it, the next run for that amount must not print it once more. No other token needs a
+        // turn, which a reader that has paused would keep from every run.
+        let (turn, unfinished) = (take_turn(folder)?, unfinished_path(folder, amount));
+        let saved = read::<(Swap, Keyset)>(&unfinished)?.map(|(swap, _)| issued_path(folder, &swap)).transpose()?;
+        let turn = (saved.as_ref() == Some(&path)).then_some(turn);
         if !is_collected {
             let (unspent, time) = (issued.amount(), tallow_protocol::format_time(issued.time));
             let what = format!("{unspent} of the {amount} {} issued at {time}", issued.unit);
@@ -149,18 +154,16 @@ pub fn print_uncollected(folder: &BankFolder) -> Result<()> {
                 print(issued.into_token(&treasury))?;
             }
         }
-        // If its own run could not print it, the next run for that amount must not print it once more.
-        let unfinished = unfinished_path(folder, amount);
-        if let Some((swap, _)) = read::<(Swap, Keyset)>(&unfinished)?
-            && issued_path(folder, &swap)? == path
-        {
+        if let Some(turn) = turn {
             fs::remove_file(unfinished)?;
+            turn.sync_all()?;
         }
-        if is_collected {
-            fs::remove_file(path)?;
+        // Another run of this command may have got there first.
+        if is_collected && let Err(error) = fs::remove_file(path) {
+            ensure!(error.kind() == ErrorKind::NotFound, error);
         }
     }
-    Ok(turn.sync_all()?)
+    Ok(())
 }
 
 /// Runs take turns, or one would mistake another's file for unfinished work and print the same token.
@@ -168,7 +171,10 @@ fn take_turn(folder: &BankFolder) -> Result<File> {
     let key_path = folder.treasury_key_path();
     let treasury = key_path.parent().context("the treasury's key is in no folder")?;
     let turn = File::open(treasury).with_context(|| format!("cannot open {}", treasury.display()))?;
-    turn.lock()?;
+    if turn.try_lock().is_err() {
+        eprintln!("waiting for another `tallow issue` in {}", treasury.display());
+        turn.lock()?;
+    }
     Ok(turn)
 }
 

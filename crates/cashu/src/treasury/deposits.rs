@@ -56,8 +56,10 @@ impl Cancellation {
     }
 
     /// The hash that the bank signs when it answers this order with a deposit that is cancelled.
+    ///
+    /// A retry needs no credentials, so the answer is tied to the one field that a gateway cannot know in advance.
     pub fn answer_digest(&self) -> Digest {
-        digest("Tallow_DepositCancelled_v1", &(self.request, self.expiry))
+        digest("Tallow_DepositCancelled_v1", &(self.request, self.expiry, self.signature))
     }
 
     /// The spend id of every cancellation of a request.

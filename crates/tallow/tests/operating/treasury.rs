@@ -90,6 +90,11 @@ fn only_a_second_payment_of_a_request_gets_the_status_that_returns_money() {
         let output = tallow(old.path(), &["treasury", order[0], order[1]]);
         assert!(output.status.code() == Some(4) && String::from_utf8_lossy(&output.stderr).contains("bad credentials"));
     }
+    // Only the command's mark needs the present key.
+    let (old, client) = (tallow_setup::BankFolder::new(old.path()).unwrap(), bank.client());
+    let (key, bank_key) = (&old.treasury_key().unwrap(), old.receipt_key().unwrap());
+    let core = tallow_wallet::CoreSystem { client: &client, key, bank: bank_key };
+    core.deposit(text(&one).parse().unwrap(), "a").into_result().unwrap();
     assert_eq!(report(bank.dir(), text(&three), "d"), 0);
 }
 

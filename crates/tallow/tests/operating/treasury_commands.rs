@@ -4,6 +4,7 @@ use crate::bank::{Bank, TALLOW, exchange, fail, read_token, tallow, until};
 use crate::front::{put_around, put_in_front};
 use crate::treasury::{money, quote, report, text};
 use serde_json::{Value, json};
+use std::io::Read;
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
@@ -263,6 +264,26 @@ fn a_command_that_is_suspended_while_it_waits_for_a_mark_holds_up_no_other() {
     first.signal(rustix::process::Signal::STOP).unwrap();
     let mut second = spawn().unwrap();
     until("the second command to end", || !second.is_running());
+}
+
+/// shop-3
+#[test]
+fn a_reader_of_uncollected_tokens_that_has_paused_holds_up_no_issue() {
+    let bank = Bank::start(&[]);
+    // Together these overfill a pipe.
+    (0..8).for_each(|_| _ = bank.issue((1 << 56) - 1));
+    let (mut reader, writer) = std::io::pipe().unwrap();
+    let in_bank = |argument| {
+        let mut command = Command::new(TALLOW);
+        command.current_dir(bank.dir()).args(["issue", argument]).stdout(Stdio::null());
+        command
+    };
+    let mut lister = Process::spawn(in_bank("--uncollected").stdout(writer)).unwrap();
+    reader.read_exact(&mut [0]).unwrap();
+    let mut issuer = Process::spawn(&mut in_bank("5")).unwrap();
+    until("the other command to end", || !issuer.is_running());
+    assert!(lister.is_running());
+    assert_eq!(money(&bank)["outstanding"], 8 * ((1u64 << 56) - 1) + 5);
 }
 
 #[test]

@@ -71,6 +71,23 @@ impl Rig {
     }
 }
 
+/// books-1
+#[test]
+fn the_answer_to_a_cancellation_cannot_be_collected_before_the_treasury_sends_it() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.report(1, "a"), recorded());
+    rig.cancel(1);
+    let Operation::Treasury(genuine) = rig.signed_cancellation(&quote(1), u64::MAX, true) else { unreachable!() };
+    let Call::Cancel(genuine) = *genuine else { unreachable!() };
+    let guessed = Cancellation { signature: Hex([0; 64]), ..genuine.clone() };
+    let confirms = [guessed, genuine.clone()].map(|order| {
+        let Outcome::Treasury(answer) = rig.run(call(Call::Cancel(order))) else { panic!("a retry gets a 200") };
+        let api::Answer::Cancelled(api::Attested { signature }) = *answer else { panic!("{answer:?}") };
+        schnorr::verify(&rig.view.charter.receipt_key.0, &genuine.answer_digest().0, &signature.0)
+    });
+    assert_eq!(confirms, [false, true]);
+}
+
 #[test]
 fn a_payment_funds_one_request_and_is_never_sent_back_once_it_has() {
     let mut rig = Rig::new();
