@@ -617,6 +617,7 @@ components:
         active: { type: boolean }
         input_fee_ppk: { type: integer, minimum: 0, description: "The fee for each input, in thousandths of the unit." }
         final_expiry: { type: integer, description: The Unix time from which its coins cannot be spent. }
+        marks: { const: true, description: The bank keeps a mark on a plain coin for its receipt. }
         frozen: { const: true, description: Present while an operator has stopped new spends of it. }
         expired: { const: true, description: Present once log time has reached `final_expiry`. }
     Input:

@@ -1,4 +1,4 @@
-# clients-4: a restored shop does not know its paid invoices (partly open)
+# clients-4: a restored shop does not know its paid invoices
 
 **Found by** a tester of the clients (a model).
 
@@ -10,10 +10,14 @@ was lost.
 
 **Fix.** A wallet that is given the text of an invoice with its own signature records it again.
 
-The part about copies is open. The spare outputs of [wallet-known-15](wallet-known-15-payee-or-thief.md) closed it for invoices without a lock, since they belonged to one invoice, and were
-undone because they lost money. After a rotation a copy gives 3 for a plain invoice's own token, and takes a second token for any invoice, with 0. That is real money, but the invoice is paid twice.
+A copy knows the token that paid by its [mark](../marks.md). Spare outputs had done that before, and were [undone](till-4-a-sale-after-a-rotation-is-not-restored.md).
 
-**Cost.** None.
+A second token it cannot know, since nothing at the bank leads from an invoice to a sale on other outputs. But such a sale leaves its coins on counters in a row, and the copy's scan finds them. So the scan notes
+the value of each row that the folder did not know of. An older invoice of that value, whose own outputs the bank cannot guard, is then not collected: the token gets 3 and stays its payer's. A snapshot meets those
+coins at its next counters, and scans. Refusing all older invoices after any scan was simpler, and would have turned away every open invoice of a shop that had only moved its folder.
 
-**Test.** `a_restored_shop_knows_its_locked_invoices_by_their_signature`. Expected to fail: `a_copy_knows_which_invoice_a_token_paid`,
-`a_copy_takes_no_second_token_for_an_invoice` and `a_copy_takes_no_second_token_for_a_locked_invoice`.
+**Cost.** After a backup is put back, an honest payer of such an invoice is refused if the lost wallet took in the same amount from somebody else. The shop writes a new invoice. A wallet that has only its words
+notes no rows, since its whole history would be among them: it can take a second payment for a locked invoice whose text it is given, and the manual says so.
+
+**Test.** `a_restored_shop_knows_its_locked_invoices_by_their_signature`, `a_copy_knows_which_invoice_a_token_paid`, `a_copy_takes_no_second_token_for_an_invoice`,
+`a_copy_takes_no_second_token_for_a_locked_invoice`, `a_copy_takes_a_payment_that_its_lost_self_cannot_have_taken`, `an_invoice_without_outputs_is_paid_once`.

@@ -11,6 +11,6 @@ window of [wallet-known-4](wallet-known-4-a-sale-that-the-words-miss.md).
 **Fix.** Spare outputs are gone, and such a sale takes the next counters again. To derive them from the seed and the invoice's id would have let a restored shop claim the coins when it was given the
 token, but not by the words alone.
 
-**Cost.** [wallet-known-15](wallet-known-15-payee-or-thief.md) is open again, and so is clients-4 for invoices without a lock.
+**Cost.** [wallet-known-15](wallet-known-15-payee-or-thief.md) was open again, and so was clients-4 for invoices without a lock, until [marks](../marks.md).
 
 **Test.** `the_words_restore_a_sale_whose_reply_was_lost_after_a_rotation`, in `crates/wallet/tests/wallet/rotation.rs`. The market's fires again strike during such sales.

@@ -12,5 +12,4 @@ as [till-4](till-4-a-sale-after-a-rotation-is-not-restored.md) also required, an
 
 **Cost.** That of till-4.
 
-**Test.** None of its own, since there is nothing left to spend on. `a_payee_collects_once_after_its_invoices_keyset_is_replaced`, in `crates/wallet/tests/wallet/main.rs`, checks that no spend passes for
-the payee's of a plain invoice after a rotation.
+**Test.** There is nothing left to spend on. `a_thief_gains_nothing_by_a_mark_that_it_has_seen` tries the same on the [marks](../marks.md) that took their place.

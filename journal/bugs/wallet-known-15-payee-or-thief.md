@@ -1,4 +1,4 @@
-# wallet-known-15: the payer cannot tell its payee from a thief (open)
+# wallet-known-15: the payer cannot tell its payee from a thief
 
 **Found by** the project's own journal, and shown on real processes by a tester of the wallet (a model).
 
@@ -23,22 +23,14 @@ lock the coins when it sees that the keyset has stopped would put its token wher
 
 **Why it was undone.** Spare outputs are random, since NUT-13 derives outputs from a keyset's id. So every plain sale after a rotation needed a second swap and its fee, and a folder that was
 lost in between lost the sale ([till-4](till-4-a-sale-after-a-rotation-is-not-restored.md)). The market had been changed to spare that moment. And they are public, so a stranger's spend
-on them passed for the payee's ([till-5](till-5-a-stranger-spends-on-spare-outputs.md)). Lost money and a false answer are worse than `settle` saying that it cannot tell. Invoices, and the market's
-rules, are again those of 0.3.0. A payer who must know should ask for an invoice with a lock.
+on them passed for the payee's ([till-5](till-5-a-stranger-spends-on-spare-outputs.md)). Lost money and a false answer are worse than `settle` saying that it cannot tell.
 
-**A design for this and [wallet-known-4](wallet-known-4-a-sale-that-the-words-miss.md), which is not built.** An invoice names outputs only so that its payer can recognise the payee's spend. The
-spend could say so itself:
+**Fix.** The payee's swap bears a [mark](../marks.md), by a key that the invoice names. The outputs stay on counters, and the invoice shows none, so neither till-4 nor till-5 comes back. The key is derived
+from the token's memo and value, so a payee that has only its words is recognised too.
 
-1. An invoice names a key of its own, derived from the seed, and no outputs. It takes no counters, so unpaid invoices leave no gap.
-2. The payee takes the active keyset's next counters when the token comes. The words then restore the sale from its first swap, after any rotation.
-3. The swap's first input has a witness with the digest of the outputs, and that key's signature of the invoice's id and the spend id. A spend id covers no witness, so this is not circular.
-4. The bank keeps a witness of that shape for a plain coin too. Today `witness_to_record` drops it. Records and receipts have room for one already.
-5. The payer works out the spend id from the receipt, and checks the signature.
+**Cost.** That of marks.
 
-It needs a new version of the invoice, and a bank that says that it keeps such witnesses. The bank could tell a sale from another swap, unless every swap had one. It would no longer refuse a second token
-for an invoice, which widens clients-4 unless each sale also buys one small output that is the invoice's alone. A sale beside a slow scan would still have to wait, or use random outputs.
+**Test.** `the_payer_tells_its_payee_from_a_thief`, `a_thief_gains_nothing_by_a_mark_that_it_has_seen`, `a_payee_that_has_only_its_words_is_told_from_a_thief`. The market's judge now demands this of every sale.
 
-**Test.** Expected to fail: `the_payer_tells_its_payee_from_a_thief`, in `crates/wallet/tests/wallet/rotation.rs`.
-
-The undoing moved the market's seeds, and seed 175 then met a gap in the market itself. Two wallets were lost late, and trade went on past their scans. By then a payer who by design never refreshes
+Undoing the spare outputs moved the market's seeds, and seed 175 then met a gap in the market itself. Two wallets were lost late, and trade went on past their scans. By then a payer who by design never refreshes
 had let 1,020 expire, and the market waited for ever for it to pay 7, though its wallet rightly said that it had too little. Such a payment is now dropped. A user who looks after its coins has no such excuse.

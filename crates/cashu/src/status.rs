@@ -28,7 +28,7 @@ pub struct Spent {
     /// See [`SpendId::spent_by`](crate::SpendId::spent_by).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub spent_by: Option<Digest>,
-    /// The witness that unlocked the coin, if it was locked.
+    /// The witness that unlocked the coin if it was locked, or else its mark if it has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub witness: Option<String>,
     /// Present if the request asked for it.
@@ -48,7 +48,7 @@ pub struct Receipt {
     pub y: Point,
     /// See [`SpendId::spent_by`](crate::SpendId::spent_by).
     pub spent_by: Digest,
-    /// The witness that unlocked the coin, if it was locked.
+    /// The witness that unlocked the coin if it was locked, or else its mark if it has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub witness: Option<String>,
     /// Over [`Receipt::digest`].

@@ -63,6 +63,16 @@ fn verdict(secret: &str, signers: &[usize]) -> Verdict {
 }
 
 #[test]
+fn a_plain_coin_keeps_a_mark_and_nothing_like_one() {
+    let mark = Witness { preimage: Some(PREIMAGE), signatures: vec![Hex([7; 64])] };
+    let unlike =
+        [Witness { preimage: None, ..mark.clone() }, Witness { signatures: vec![Hex([7; 64]); 2], ..mark.clone() }];
+    let texts = [mark.to_json(), mark.to_json() + " "].into_iter().chain(unlike.map(|it| it.to_json()));
+    let is_kept = |text| lock::witness_to_record(&[Proof { witness: Some(text), ..coin("plain") }], 0).is_some();
+    assert_eq!(texts.map(is_kept).collect::<Vec<_>>(), [true, false, false, false]);
+}
+
+#[test]
 fn a_plain_secret_needs_nothing_and_keeps_no_witness() {
     let (other_kind, brackets) = (secret("OTHER", public(0), json!([])), "[".repeat(1000));
     let arrays = ["[]", "[1, 2]", " [P2", r"[\u00", r"[\ué\ud800é", &other_kind, &brackets];

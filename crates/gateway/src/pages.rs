@@ -191,6 +191,8 @@ struct Listing<'a> {
     active: bool,
     input_fee_ppk: u64,
     final_expiry: u64,
+    /// Tells wallets that this bank keeps the mark on a plain coin.
+    marks: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     frozen: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -212,6 +214,7 @@ impl Rendered {
                 active: epoch.number == active,
                 input_fee_ppk: charter.fee_ppk,
                 final_expiry: epoch.expires_at,
+                marks: true,
                 frozen: epoch.frozen,
                 expired: epoch.state >= EpochState::Expired,
                 keys: None,

@@ -28,7 +28,7 @@ pub struct Write {
     pub kind: Kind,
     /// The value of the input or output.
     pub denomination: Denomination,
-    /// The witness of a locked coin. Only [`Kind::Coin`] has one.
+    /// The witness of a locked coin, or the mark on a plain one. Only [`Kind::Coin`] has one.
     pub witness: Option<Box<[u8]>>,
 }
 

@@ -70,7 +70,7 @@ pub struct Record {
     pub denomination: Denomination,
     /// The spend that took the input. An output has none.
     pub spend: Option<SpendId>,
-    /// The witness of a locked coin. Most records have none.
+    /// The witness of a locked coin, or the mark on a plain one. Most records have none.
     pub witness: Option<Box<[u8]>>,
 }
 

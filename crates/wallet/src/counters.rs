@@ -18,8 +18,8 @@ pub const HIGH_START: u64 = 1 << 30;
 pub const GAP_CROSSED: u64 = 299;
 /// How far past the last signed counter an invoice's outputs may lie.
 const INVOICE_REACH: u64 = 200;
-/// The same for a swap that another may win. It leaves room for any one token after the invoices, and for the wallet's
-/// own swaps after that.
+/// The same for a take-back, which the payee may win. It leaves room for any one token after the invoices, and for sales
+/// and the wallet's own swaps after that.
 const CONTESTED_REACH: u64 = INVOICE_REACH + 64;
 
 /// What outputs are for, which says how likely they are to stay unsigned.
@@ -27,8 +27,10 @@ const CONTESTED_REACH: u64 = INVOICE_REACH + 64;
 pub enum Purpose {
     /// An invoice, which may never be paid.
     Invoice,
-    /// A swap of coins that somebody else holds too.
+    /// Taking back coins that somebody else holds too.
     Contested,
+    /// Receiving a token. It may go as far as any restore does, so that take-backs which wait for a lock leave it room.
+    Sale,
     /// A swap of the wallet's own coins. It always gets counters, so it must wait while they are
     /// [used up](Counters::are_used_up).
     Own,
@@ -89,6 +91,7 @@ impl Counters {
         let reach = match purpose {
             Purpose::Invoice => INVOICE_REACH,
             Purpose::Contested => CONTESTED_REACH,
+            Purpose::Sale => GAP_CROSSED,
             Purpose::Own => u64::MAX,
         };
         let taken = self.next..self.next + count as u64;

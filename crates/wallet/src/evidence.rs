@@ -1,6 +1,6 @@
 //! Evidence of who got a payment's coins, which anyone who knows the bank's key can check offline.
 
-use crate::{Invoice, Keyset, serial};
+use crate::{Invoice, Keyset, mark, serial};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tallow_cashu::lock::{Condition, Path, Witness, secret_digest};
@@ -34,9 +34,9 @@ pub struct SpentCoin {
 /// What evidence proves. The three amounts add up to the value of its coins.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Finding {
-    /// The coins were exchanged for exactly the invoice's outputs.
+    /// The coins were exchanged in a swap that the invoice's key has marked, or for exactly the invoice's outputs.
     pub by_invoice: bool,
-    /// What went to the payee: into the invoice's outputs, or under the signature of the invoice's key.
+    /// What went to the payee: by the invoice's own spend, or under the signature of the invoice's key.
     pub to_payee: u128,
     /// What was locked to the invoice's key, and taken back under the signature of the payer's refund key.
     pub to_payer: u128,
@@ -104,6 +104,11 @@ impl Evidence {
         finding
     }
 
+    /// Whether the payee has signed for the coins as the payment of this very invoice, by a mark or under its lock.
+    pub(crate) fn bears_invoices_signature(&self) -> bool {
+        self.marked() == Some(true) || self.is_signed_by_payee()
+    }
+
     /// Whether the invoice's key signed for every coin.
     pub(crate) fn is_signed_by_payee(&self) -> bool {
         !self.coins.is_empty() && self.coins.iter().all(|coin| self.path(coin) == Some(Path::Payee))
@@ -120,15 +125,27 @@ impl Evidence {
         self.invoice.as_ref().is_some_and(|invoice| value <= u128::from(invoice.amount) + fee)
     }
 
+    /// A mark counts for more than outputs, which a wallet that was rolled back can put in two invoices.
     fn is_by_invoice(&self) -> bool {
-        self.invoice.as_ref().is_some_and(|invoice| self.bought(&invoice.outputs))
+        self.marked().unwrap_or_else(|| self.invoice.as_ref().is_some_and(|invoice| self.bought(&invoice.outputs)))
+    }
+
+    /// Whether the invoice's key has marked a swap of just these coins. `None` if it has no key, or they have no mark.
+    fn marked(&self) -> Option<bool> {
+        let (key, inputs) = (self.invoice.as_ref()?.mark_key()?, self.inputs());
+        let (outputs, is_keys) = self.coins.iter().find_map(|coin| mark::read(&coin.receipt, &inputs, &key))?;
+        Some(is_keys && self.bought(&outputs))
+    }
+
+    /// The digest of its coins, as one side of a spend.
+    pub(crate) fn inputs(&self) -> Digest {
+        side_digest(self.coins.iter().map(|SpentCoin { receipt, .. }| (receipt.id, receipt.amount, receipt.y)))
     }
 
     /// Whether the coins, and no others, were exchanged for the outputs with this digest.
     fn bought(&self, outputs: &Digest) -> bool {
-        let receipts = || self.coins.iter().map(|coin| &coin.receipt);
-        let spend = SpendId::new(&side_digest(receipts().map(|coin| (coin.id, coin.amount, coin.y))), outputs);
-        !self.coins.is_empty() && receipts().all(|receipt| receipt.spent_by == spend.spent_by(&receipt.y))
+        let spend = SpendId::new(&self.inputs(), outputs);
+        !self.coins.is_empty() && self.coins.iter().all(|it| it.receipt.spent_by == spend.spent_by(&it.receipt.y))
     }
 
     /// Only a lock to the invoice's key alone counts: under any other, the payer might hold a key of the payee's path.

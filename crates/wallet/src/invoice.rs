@@ -13,6 +13,8 @@ use tallow_curve::schnorr;
 const PREFIX: &str = "tallowinvoice";
 /// The letters that can follow the prefix.
 pub(crate) const VERSIONS: [char; 2] = ['A', 'B'];
+/// What stands between the bank's URL and the payee's key. Release 0.3.0 can pay an invoice that has the key there.
+const KEY_FRAGMENT: &str = "#key=";
 const CHECKSUM_BYTES: usize = 4;
 /// The longest that an invoice may keep a payer from taking its coins back: a week.
 pub const LOCK_SECONDS_MAX: u32 = 7 * 24 * 3600;
@@ -29,7 +31,7 @@ pub(crate) fn id_of(parts: &[&[u8]]) -> Id {
 /// A request for payment. `Display` writes it as one word.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Invoice {
-    /// The bank's URL, for people: wallets go by `keyset`.
+    /// The bank's URL, for people: wallets go by `keyset`. Its fragment may hold the [key](Self::mark_key).
     pub mint: String,
     /// The keyset of the payee's outputs.
     pub keyset: KeysetId,
@@ -37,7 +39,8 @@ pub struct Invoice {
     pub amount: u64,
     /// A note for the payer.
     pub memo: Option<String>,
-    /// The [digest](tallow_cashu::side_digest) of the payee's outputs. With the coins it gives the spend id.
+    /// The [digest](tallow_cashu::side_digest) of the payee's outputs. With the coins it gives the spend id. A payee that
+    /// marks its swap may use others.
     pub outputs: Digest,
     /// Present if the coins are to be locked to the payee.
     pub lock: Option<Lock>,
@@ -83,6 +86,15 @@ impl Invoice {
         // Release 0.2.0 kept its nonce in the fragment of the URL.
         let fragment = self.mint.rsplit_once('#').map_or("", |(_, nonce)| nonce);
         id_of(&[b"invoice", &self.outputs.0, self.nonce.as_ref().map_or(fragment.as_bytes(), |nonce| &nonce.0)])
+    }
+
+    /// The key with which its payee marks the swap that collects it. Releases up to 0.3.0 have none.
+    pub fn mark_key(&self) -> Option<Point> {
+        self.mint.rsplit_once(KEY_FRAGMENT)?.1.parse().ok()
+    }
+
+    pub(crate) fn marked_by(self, key: Point) -> Self {
+        Self { mint: format!("{}{KEY_FRAGMENT}{key}", self.mint), ..self }
     }
 
     /// The name under which release 0.1.0 may have paid an invoice of version A.

@@ -47,6 +47,11 @@ impl Seed {
         self.keys_of_payment(b"Tallow_PayeeKey_v1", invoice, amount)
     }
 
+    /// The key that [marks](crate::mark) the swap of one invoice's coins.
+    pub(crate) fn mark_key(&self, invoice: Id, amount: u64) -> SecretKey {
+        self.key(&[b"Tallow_MarkKey_v1", &invoice.0, &amount.to_be_bytes()])
+    }
+
     /// The keys that may take back the coins paid for one invoice.
     pub(crate) fn refund_keys(&self, invoice: Id, amount: u64) -> [SecretKey; 2] {
         self.keys_of_payment(b"Tallow_RefundKey_v1", invoice, amount)

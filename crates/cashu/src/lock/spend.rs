@@ -173,14 +173,15 @@ impl Spend<'_> {
     }
 }
 
-/// The witness to keep with the serial of `inputs[index]`, once [`check`] has passed. A bearer coin has none.
+/// The witness to keep with the serial of `inputs[index]`, once [`check`] has passed. A bearer coin keeps only a
+/// [mark](Witness::is_mark).
 ///
 /// Under SIG_ALL every coin gets the first input's. Otherwise a payee could put a coin of its own first, and the payer,
 /// who watches only the coin that it sent, would never learn the preimage.
 pub fn witness_to_record(inputs: &[Proof], index: usize) -> Option<&str> {
     let secret = &inputs[index].secret;
     if !is_condition(secret) {
-        return None;
+        return inputs[index].witness.as_deref().filter(|text| Witness::is_mark(text));
     }
     let sig_all = matches!(Terms::parse(secret), Ok(Some(terms)) if terms.condition().is_ok_and(|c| c.sig_all));
     // Wallets parse the witnesses in a status, and one that they cannot read might spoil it all.

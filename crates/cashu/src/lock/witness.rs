@@ -62,6 +62,13 @@ impl Witness {
         Spelled::parse(text).map(|spelled| spelled.witness())
     }
 
+    /// Whether `text` has the one form that the bank keeps for a bearer coin: a preimage and one signature, spelled as
+    /// [`to_json`](Self::to_json) does. With it a spender can tell whoever knows the coin who made the spend.
+    pub fn is_mark(text: &str) -> bool {
+        Self::parse(Some(text))
+            .is_ok_and(|it| it.preimage.is_some() && it.signatures.len() == 1 && it.to_json() == text)
+    }
+
     /// For each of its signatures, the claim that this key made it.
     pub(super) fn claims(&self, key: &Point, digest: &Digest) -> impl Iterator<Item = Claim> {
         self.signatures.iter().map(|signature| Claim { public: key.0, digest: digest.0, signature: signature.0 })

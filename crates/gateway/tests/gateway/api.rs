@@ -122,7 +122,7 @@ fn one_keyset_is_active_and_nutshell_is_not_shown_the_next() {
     let mut rig = Rig::cold();
     let listing = |epoch: u32, active| {
         let expiry = START + 20 + 10 * u64::from(epoch);
-        json!({ "id": keyset(epoch), "unit": "sat", "active": active, "input_fee_ppk": 0, "final_expiry": expiry })
+        json!({ "id": keyset(epoch), "unit": "sat", "active": active, "input_fee_ppk": 0, "final_expiry": expiry, "marks": true })
     };
     assert_eq!(body(&rig.get("/v1/keysets", false)), json!({ "keysets": [listing(1, true), listing(2, false)] }));
     assert_eq!(body(&rig.get("/v1/keysets", true)), json!({ "keysets": [listing(1, true)] }));

@@ -98,7 +98,7 @@ impl Spend {
         let inputs = deal.inputs();
         let write = |(index, (name, decoded)): (usize, (&KeyName, &Decoded))| {
             let (kind, witness) = match inputs.get(index).map(|input| input.backing) {
-                Some(Backing::Coin(_)) if !self.locked.is_empty() => {
+                Some(Backing::Coin(_)) if !self.locked.is_empty() || inputs[index].witness.is_some() => {
                     (Kind::Coin, lock::witness_to_record(inputs, index))
                 }
                 Some(Backing::Coin(_)) => (Kind::Coin, None),

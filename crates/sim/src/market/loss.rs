@@ -54,7 +54,7 @@ impl Market {
     fn may_lose(&mut self, user: usize, backup: Backup) -> bool {
         let person = &mut self.users[user];
         let mut under_way = person.errands.iter().filter(|errand| errand.has_begun);
-        if backup == Backup::WordsAfterFire && !(person.has_hoarded || person.has_forgotten() || person.is_upgraded) {
+        if backup == Backup::WordsAfterFire && !person.may_lack_counters() {
             let locks =
                 |job: &Job| matches!(job, Job::Pay(index) if matches!(self.payments[*index].kind, Kind::Locked(_)));
             return person.wallet.is_some() && !under_way.any(|errand| locks(&errand.job));

@@ -104,6 +104,11 @@ impl User {
         !self.losses.is_empty()
     }
 
+    /// Whether its invoices, or those of a lost wallet, may have used up the counters that invoices can have.
+    pub fn may_lack_counters(&self) -> bool {
+        self.has_hoarded || self.has_forgotten() || self.is_upgraded
+    }
+
     pub fn last_backup(&self) -> Option<Backup> {
         self.losses.last().map(|(_, backup)| *backup)
     }

@@ -132,13 +132,14 @@ fn no_coin_expires_behind_a_scan_that_the_bank_does_not_answer() {
                 while began.elapsed() < Duration::from_secs(42) {
                     assert_eq!(copy.once(&["balance", "--patience", patience]).status, 4);
                 }
-                // The token is collected, but its coins wait for the scan before the words can restore them.
+                // A fresh token waits for the scan, since the words could not restore its sale.
                 let token = town.issue(5);
                 assert_eq!(copy.once(&["receive", &token, "--patience=1s"]).status, 4);
-                assert_eq!(copy.once(&["balance", "--patience=1s"]).out, "105 sat");
+                assert_eq!(copy.once(&["balance", "--patience=1s"]).out, "100 sat");
                 copy.ok(&["gateways", "--url", &town.url]);
                 copy.run(&["rescan", "--gap=20"]);
                 assert_eq!(copy.ok(&["receive", &token]), "cleared: 5 sat");
+                assert_eq!(copy.ok(&["balance"]), "105 sat");
             });
         }
     });
@@ -159,10 +160,8 @@ fn a_shop_collects_invoices_that_it_wrote_before_the_bank_changed_its_seed() {
         assert_eq!(shop.once(&["receive", &token]).status, 5);
         assert_eq!(shop.once(&["receive", &town.issue(21), "--invoice", invoice]).status, 3);
         let settled = payer.once(&["settle", invoice]);
-        let spend =
-            if lock.is_empty() { "a spend that no invoice names" } else { "the payee, whose key signed for it" };
-        assert_eq!(settled.out, format!("taken: 21 went to {spend}"));
-        assert_eq!(settled.remarks.contains("replaced the invoice's keyset"), lock.is_empty());
+        let proof = if lock.is_empty() { "by the invoice's own spend" } else { "whose key signed for it" };
+        assert_eq!((settled.out, settled.remarks), (format!("taken: 21 went to the payee, {proof}"), String::new()));
     }
     assert_eq!([payer.ok(&["balance"]), town.restore("shop", &[]).out], ["16 sat", "cleared: 184 sat"]);
 }

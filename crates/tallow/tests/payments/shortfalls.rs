@@ -27,9 +27,8 @@ fn a_sale_is_reported_once_though_its_command_is_killed_as_it_exits() {
     assert_eq!(again.status, 0, "no run reported the sale with status 0");
 }
 
+/// wallet-known-8
 #[test]
-#[ignore = "known bug: wallet-known-8"]
-#[should_panic(expected = "an invoice that nobody paid is called paid")]
 fn an_old_token_pays_no_invoice_that_was_written_after_a_rollback() {
     let town = Town::start(&[]);
     let (payer, shop, snapshot) = (town.user("payer"), town.user("shop"), User::new(town.path("snapshot")));

@@ -59,18 +59,17 @@ fn balance_repeats_a_refresh_and_gives_0_only_once_it_is_done() {
     assert_eq!(ann.user.ok(&["balance"]), format!("{} sat", 5 * ((1u64 << 52) - 1)));
 }
 
-/// wallet-known-4
+/// wallet-known-4. The bank has a fee, which a second swap would show.
 #[test]
-fn a_sale_gives_0_once_and_only_when_the_words_restore_it() {
-    let town = Town::start(&[]);
+fn a_sale_after_many_unpaid_invoices_needs_no_second_swap() {
+    let town = Town::start(&["--fee-ppk=1000"]);
     let (payer, shop) = (town.user("payer"), Customer::new(&town, "shop"));
     (0..4).for_each(|_| _ = shop.user.ok(&["invoice", &((1u64 << 50) - 1).to_string()]));
-    let token = payer.ok(&["pay", &shop.user.ok(&["invoice", "21"])]);
-    shop.lose("/v1/swap", 1..usize::MAX);
-    assert_eq!([(); 2].map(|()| shop.status(&["receive", &token])), [4, 4]);
-    shop.set(|_| None);
+    let invoice = shop.user.ok(&["invoice", "21"]);
+    let token = payer.ok(&["pay", &invoice]);
     assert_eq!([(); 2].map(|()| shop.user.once(&["receive", &token]).status), [0, 5]);
     assert_eq!(town.restore("shop", &["--gap=300"]).out, "cleared: 21 sat");
+    assert!(payer.ok(&["settle", &invoice]).ends_with("by the invoice's own spend"));
 }
 
 /// wallet-3

@@ -1,5 +1,6 @@
 //! The words in which `tallow wallet` reports to people.
 
+use crate::deal::MAY_BE_PAID;
 use crate::text::quoted;
 use crate::{Closing, Finding, Id, Invoice, Received, ShortLock};
 use std::time::{Duration, UNIX_EPOCH};
@@ -18,7 +19,7 @@ pub fn closing(closing: &Closing, unit: &str) -> String {
         }
         Closing::Refused { refusal, evidence } => {
             let why = match evidence.invoice {
-                Some(_) if refusal.is(Code::AlreadySigned) => {
+                Some(_) if refusal.is(Code::AlreadySigned) && refusal.detail != MAY_BE_PAID => {
                     "; another token has paid the invoice, or this folder was an old copy when it wrote it"
                 }
                 _ => "",

@@ -2,10 +2,10 @@
 
 use super::{Closing, Means, Move, Question, Reply};
 use crate::counters::Purpose;
-use crate::purse::{Leaks, Purse, value};
-use crate::{Error, Evidence, Id, Invoice, Lock, Output, Refused, Seed, SpentCoin, Swap};
+use crate::purse::{Leaks, Purse, fewest_coins, value};
+use crate::{Error, Evidence, Id, Invoice, Lock, Output, Refused, Seed, SpentCoin, Swap, mark};
 use serde::{Deserialize, Serialize};
-use tallow_cashu::lock::{Condition, Signers};
+use tallow_cashu::lock::{Condition, Signers, is_condition};
 use tallow_cashu::token::Coin;
 use tallow_cashu::{Code, Hex, Refusal};
 
@@ -14,6 +14,7 @@ const TIME_SLACK_SECONDS: u64 = 5;
 
 /// Stored refusals are recognised by these words.
 const RECEIVED_BY_A_COPY: &str = "another copy of this wallet has received these coins";
+pub const MAY_BE_PAID: &str = "another copy of this wallet may have been paid for the invoice, so write a new one";
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Receive {
@@ -21,9 +22,12 @@ pub struct Receive {
     /// The invoice that the token's memo names. A wallet restored from its seed has only this, and derives its keys.
     named: Option<Id>,
     /// That invoice with its outputs, if this wallet wrote it. The coins go to those outputs while the bank signs them,
-    /// so that the payer can tell the payee's spend from any other.
+    /// so that the bank itself refuses a second token, and a payer who cannot read marks knows the payee's spend.
     invoice: Option<(Invoice, Vec<Output>)>,
-    /// The invoice's keyset no longer issues, so the coins go to new outputs.
+    /// That invoice's place among the wallet's questions and invoices.
+    #[serde(default)]
+    pub invoice_serial: u64,
+    /// The invoice has no outputs, or its keyset no longer issues, so the coins go to new ones.
     #[serde(default)]
     pub is_redirected: bool,
     /// Waits here while the bank is asked who has the coins.
@@ -131,6 +135,15 @@ impl Receive {
         refusal.is(Code::AlreadySpent) && refusal.detail == RECEIVED_BY_A_COPY
     }
 
+    /// Whether `reply` shows that the spend which beat its swap bears the invoice's signature.
+    pub fn has_lost_to_a_copy(&self, reply: &Reply) -> bool {
+        let (Reply::Status { receipts, .. }, Some((invoice, _)), Some(_)) = (reply, &self.invoice, &self.refusal)
+        else {
+            return false;
+        };
+        receipts.len() == self.coins.len() && Evidence::new(Some(invoice), receipts.clone()).bears_invoices_signature()
+    }
+
     pub fn plan(&mut self, means: &mut Means) -> Result<Move, Error> {
         if let Some(closing) = self.closing.take() {
             return Ok(Move::Close(closing));
@@ -142,9 +155,35 @@ impl Receive {
             // A past payee may know these outputs, and only the end of the scan has their coins moved.
             Some(_) if means.is_scanning && means.purse.leaks == Leaks::Possible => return Err(Error::NotReady),
             Some((_, outputs)) => outputs.clone(),
-            None => means.split(means.purse.net(&self.coins)?, Purpose::Contested)?,
+            None if self.may_be_second_payment(means.purse) => {
+                let refusal = Refusal::new(Code::AlreadySigned, MAY_BE_PAID).into();
+                let evidence = Evidence::new(self.invoice.as_ref().map(|(invoice, _)| invoice), Vec::new());
+                return Ok(Move::Close(Closing::Refused { refusal, evidence }));
+            }
+            None => self.new_outputs(means)?,
         };
         Ok(Move::Ask(Question::Swap(self.swap(means.seed, means.purse, outputs)?)))
+    }
+
+    /// Whether a lost copy may have taken another token for the invoice. Spent coins go on to learn who has them.
+    fn may_be_second_payment(&self, purse: &Purse) -> bool {
+        let is_in_doubt = |(invoice, _): &(Invoice, _)| purse.strays.may_hold(invoice.amount, self.invoice_serial);
+        !self.was_spent && self.invoice.as_ref().is_some_and(is_in_doubt)
+    }
+
+    /// The words do not restore random outputs. So a token waits for counters, unless that could be a long wait: for a
+    /// thaw or a locktime, or for a scan that its coins might not outlast.
+    fn new_outputs(&self, means: &mut Means) -> Result<Vec<Output>, Error> {
+        let amounts = fewest_coins(means.purse.net(&self.coins)?);
+        let can_wait = match means.is_scanning {
+            true => !self.coins.iter().any(|coin| means.purse.is_stale(coin, means.time)),
+            false => means.is_swapping,
+        };
+        match means.on_counters(&amounts, Purpose::Sale)? {
+            Some(outputs) => Ok(outputs),
+            None if can_wait => Err(Error::NotReady),
+            None => means.random_outputs(&amounts, None),
+        }
     }
 
     pub fn look_again(&mut self) {
@@ -163,7 +202,22 @@ impl Receive {
         let net = purse.net(&self.coins)?;
         let keys = self.named.into_iter().flat_map(|id| [seed.payee_keys(id, net), seed.refund_keys(id, net)]);
         let keys: Vec<_> = keys.flatten().chain([seed.identity()]).collect();
-        Ok(Swap::unlocking(&self.coins, outputs, &keys.iter().collect::<Vec<_>>())?)
+        let mut swap = Swap::unlocking(&self.coins, outputs, &keys.iter().collect::<Vec<_>>())?;
+        if let Some(id) = self.named.filter(|_| self.needs_mark(purse)) {
+            mark::add(&mut swap, &seed.mark_key(id, net));
+        }
+        Ok(swap)
+    }
+
+    /// The signatures of an invoice's lock say all that a mark would. A wallet that has lost the invoice goes by the memo.
+    fn needs_mark(&self, purse: &Purse) -> bool {
+        match &self.invoice {
+            Some((invoice, _)) => {
+                let has_lock = |coin| invoice.lock.as_ref().is_some_and(|lock| locktime(coin, lock).is_some());
+                invoice.mark_key().is_some() && !self.coins.iter().all(has_lock)
+            }
+            None => self.coins.iter().any(|coin| !is_condition(&coin.secret) && purse.keysets[&coin.id].info.marks),
+        }
     }
 
     pub fn hear(&mut self, reply: Reply, purse: &mut Purse) {

@@ -3,8 +3,9 @@
 use super::Wallet;
 use super::receiving::name_of;
 use crate::deal::{Deal, Payment, Receive, Task};
-use crate::{Closing, Error, Evidence, Id, Invoice, Output, Received, SpentCoin, serial};
-use tallow_cashu::{Code, Denomination, Digest, SpendId, side_digest};
+use crate::purse::fewest_coins;
+use crate::{Closing, Error, Evidence, Id, Invoice, Output, Received, SpentCoin};
+use tallow_cashu::{Code, SpendId, side_digest};
 
 /// How many of the latest counters that scans have found are searched, since anybody can hand in a spent token.
 const SEARCHED_MAX: u64 = 20_000;
@@ -82,7 +83,7 @@ impl Wallet {
         if self.state.deals.values().any(is_receiving) {
             return Err(Error::NotReady);
         }
-        if let Some(id) = self.first_deal_for(name_of(&digest_of(&evidence), None))? {
+        if let Some(id) = self.first_deal_for(name_of(&evidence.inputs(), None))? {
             // One that has paid an invoice of the wallet's own is a sale like any other.
             return Ok(self.received(id)?.is_some_and(|received| received.invoice.is_none()));
         }
@@ -93,10 +94,12 @@ impl Wallet {
     }
 
     /// A wallet that was rolled back unawares writes new invoices on the outputs of paid ones, and a memo can be changed.
-    /// So outputs name an invoice only if that is older than the copy. The signature of its key always does.
+    /// So a signature names the invoice. For one of 0.3.0 without a lock, outputs must do, if it is older than the copy.
     fn was_paid_by(&self, invoice: &Invoice, receipts: Vec<SpentCoin>, has_its_outputs: bool) -> Result<bool, Error> {
         let is_older = self.written(invoice.id())?.is_some_and(|written| written.serial < self.state.copied_at);
-        Ok(has_its_outputs && is_older || Evidence::new(Some(invoice), receipts).is_signed_by_payee())
+        let evidence = Evidence::new(Some(invoice), receipts);
+        let is_by_outputs = invoice.mark_key().is_none() && has_its_outputs && is_older;
+        Ok(is_by_outputs || evidence.bears_invoices_signature())
     }
 
     /// Whether the spend in the receipts bought `amount` in outputs that a scan has found, or had this wallet's signature.
@@ -105,8 +108,8 @@ impl Wallet {
             return true;
         }
         let Some(receipt) = evidence.coins.first().map(|coin| &coin.receipt) else { return false };
-        let inputs = digest_of(evidence);
-        let amounts: Vec<_> = Denomination::split(amount).map(Denomination::amount).collect();
+        let inputs = evidence.inputs();
+        let amounts = fewest_coins(amount);
         let is_the_spend = |outputs: &[Output]| {
             let outputs = outputs.iter().zip(&amounts).map(|(it, &amount)| (it.message.id, amount, it.message.b));
             SpendId::new(&inputs, &side_digest(outputs)).spent_by(&receipt.y) == receipt.spent_by
@@ -122,8 +125,4 @@ impl Wallet {
             outputs.windows(amounts.len()).any(is_the_spend)
         })
     }
-}
-
-fn digest_of(evidence: &Evidence) -> Digest {
-    side_digest(evidence.coins.iter().map(|it| (it.receipt.id, it.receipt.amount, serial(&it.secret))))
 }

@@ -82,6 +82,7 @@ impl Wallet {
             }
             entry.info.active = listed.is_some_and(|info| info.active);
             entry.info.frozen = listed.is_some_and(|info| info.frozen);
+            entry.info.marks = listed.is_some_and(|info| info.marks);
             entry.expired |= listed.is_some_and(|info| info.expired);
         }
         let usable = listing
@@ -93,8 +94,8 @@ impl Wallet {
 
     pub(super) fn take_keys(&mut self, keyset: Keyset) -> Result<Option<String>, Error> {
         let Some(listed) = self.unfetched().find(|info| info.id == keyset.info.id) else { return Ok(None) };
-        let KeysetInfo { active, frozen, expired, .. } = *listed;
-        let entry = Entry::new(KeysetInfo { active, frozen, expired, ..keyset.info.clone() });
+        let KeysetInfo { active, frozen, expired, marks, .. } = *listed;
+        let entry = Entry::new(KeysetInfo { active, frozen, expired, marks, ..keyset.info.clone() });
         files::write(&*self.disk, &format!("keyset-{}", entry.info.id), &keyset)?;
         self.lost_keys.remove(&entry.info.id);
         self.state.purse.keysets.entry(entry.info.id).or_insert(entry);

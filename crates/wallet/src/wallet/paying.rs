@@ -55,9 +55,11 @@ impl Wallet {
         self.save()
     }
 
-    /// Whether a spend that the evidence puts down to nobody may be the payee's, who could not use the invoice's outputs.
+    /// Whether a spend that the evidence puts down to nobody may be the payee's, who could not use the invoice's outputs
+    /// and does not mark its swaps.
     pub fn may_be_payees(&self, evidence: &Evidence) -> bool {
-        let keyset = evidence.invoice.as_ref().and_then(|invoice| self.state.purse.keysets.get(&invoice.keyset));
+        let unmarked = evidence.invoice.as_ref().filter(|invoice| invoice.mark_key().is_none());
+        let keyset = unmarked.and_then(|invoice| self.state.purse.keysets.get(&invoice.keyset));
         evidence.finding().to_other > 0 && keyset.is_some_and(|entry| !entry.info.active || entry.retired)
     }
 

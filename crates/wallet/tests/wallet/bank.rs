@@ -18,6 +18,8 @@ pub struct Bank {
     pub frozen: Option<usize>,
     /// Whether a locked secret can be spent once in each keyset, as up to 0.3.0.
     pub allows_locked_twins: bool,
+    /// Releases up to 0.3.0 do not.
+    pub keeps_marks: bool,
     fee_ppk: u64,
     receipts: schnorr::SecretKey,
     keysets: Vec<(Keyset, BTreeMap<u64, SigningKey>)>,
@@ -30,8 +32,18 @@ impl Bank {
         let receipts = schnorr::SecretKey::new(&[1; 32]).expect("a scalar");
         let (spent, signed) = Default::default();
         let (keysets, allows_locked_twins) = (Vec::new(), false);
-        let mut bank =
-            Self { now: 1, archived: 0, frozen: None, allows_locked_twins, fee_ppk, receipts, keysets, spent, signed };
+        let mut bank = Self {
+            now: 1,
+            archived: 0,
+            frozen: None,
+            allows_locked_twins,
+            keeps_marks: true,
+            fee_ppk,
+            receipts,
+            keysets,
+            spent,
+            signed,
+        };
         bank.rotate();
         bank
     }
@@ -47,7 +59,16 @@ impl Bank {
         let final_expiry = Some(self.now + LIFE);
         let id = keyset_id(keys.clone(), "sat", self.fee_ppk, final_expiry);
         let (unit, input_fee_ppk) = ("sat".into(), self.fee_ppk);
-        let info = KeysetInfo { id, unit, active: true, input_fee_ppk, final_expiry, frozen: false, expired: false };
+        let info = KeysetInfo {
+            id,
+            unit,
+            active: true,
+            input_fee_ppk,
+            final_expiry,
+            frozen: false,
+            expired: false,
+            marks: true,
+        };
         self.keysets.iter_mut().for_each(|(keyset, _)| keyset.info.active = false);
         self.keysets.push((Keyset { info, keys }, secret));
     }
@@ -97,6 +118,7 @@ impl Bank {
             Call::Keysets => {
                 let listed = |(index, (Keyset { info, .. }, _)): (usize, &(Keyset, _))| KeysetInfo {
                     frozen: self.frozen == Some(index),
+                    marks: self.keeps_marks,
                     expired: info.final_expiry < Some(self.now),
                     ..info.clone()
                 };
@@ -147,8 +169,10 @@ impl Bank {
                 lock::Verdict::NotYet { .. } => return Outcome::Unknown("not yet".into()),
                 lock::Verdict::Refused(error) => return Outcome::Refused(Refusal::from(error).into()),
             }
-            for (input, y) in inputs.iter().zip(ys) {
-                let (spent_by, witness) = (spend.spent_by(&y), input.witness.clone());
+            for (index, (input, y)) in inputs.iter().zip(ys).enumerate() {
+                let is_kept = self.keeps_marks || lock::is_condition(&input.secret);
+                let witness = lock::witness_to_record(inputs, index).filter(|_| is_kept).map(String::from);
+                let spent_by = spend.spent_by(&y);
                 let mut receipt =
                     Receipt { id: input.id, amount: input.amount, y, spent_by, witness, signature: Hex([0; 64]) };
                 receipt.signature = Hex(self.receipts.sign(&receipt.digest().0));

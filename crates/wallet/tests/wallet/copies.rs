@@ -313,6 +313,7 @@ fn a_restored_shop_does_not_collect_on_the_outputs_of_a_lost_invoice() {
 /// A shop that has cleared a token for an invoice with random outputs, and has yet to send the second swap.
 fn between_two_swaps(fee_ppk: u64, amount: u64) -> (Bank, User, Id) {
     let (mut bank, mut payer, mut shop) = world(fee_ppk);
+    shop.without_marks(&mut bank);
     (0..40).for_each(|_| _ = shop.wallet.invoice(31, None, None).unwrap());
     let token = payer.pay(&mut bank, &shop.wallet.invoice(amount, None, None).unwrap()).unwrap();
     let id = shop.wallet.receive(&token).unwrap();
@@ -336,13 +337,4 @@ fn a_sale_waits_for_its_second_swap_only_while_that_can_be_made() {
 
     let (_, shop, dust) = between_two_swaps(1000, 1);
     assert!(!shop.wallet.awaits_second_swap(dust).unwrap());
-}
-
-#[test]
-#[ignore = "known bug: wallet-known-4"]
-#[should_panic(expected = "the words did not restore the sale")]
-fn the_words_restore_a_sale_from_its_first_swap() {
-    let (mut bank, ..) = between_two_swaps(0, 500);
-    let found = User::restore(&mut bank, 2, Origin::Current, GAP).available();
-    assert!(found == 500, "the words did not restore the sale");
 }

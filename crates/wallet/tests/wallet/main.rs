@@ -7,6 +7,7 @@ mod copies;
 mod expiry;
 mod hostile;
 mod locks;
+mod marks;
 mod repeats;
 mod restoring;
 mod rotation;
@@ -99,6 +100,12 @@ impl User {
         self.restart(bank);
         self.wallet.refresh().unwrap();
         self.work(bank).unwrap();
+    }
+
+    /// Makes the bank one of 0.3.0, at which an invoice that is out of reach has random outputs.
+    fn without_marks(&mut self, bank: &mut Bank) {
+        bank.keeps_marks = false;
+        self.restart(bank);
     }
 
     fn fund(&mut self, bank: &mut Bank, amount: u64) {
@@ -347,9 +354,8 @@ fn a_payee_collects_once_after_its_invoices_keyset_is_replaced() {
 
         payer.restart(&mut bank);
         let shown = evidence(payer.settle(&mut bank, invoice.id()).unwrap());
-        let (to_payee, to_other) = if lock.is_some() { (21, 0) } else { (0, 21) };
-        assert_eq!(shown.verify(&bank.key()), Ok(Finding { to_payee, to_other, ..Finding::default() }));
-        assert_eq!(payer.wallet.may_be_payees(&shown), lock.is_none());
+        let finding = Finding { by_invoice: lock.is_none(), to_payee: 21, ..Finding::default() };
+        assert_eq!(shown.verify(&bank.key()), Ok(finding));
     }
 }
 

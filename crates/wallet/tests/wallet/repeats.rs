@@ -50,14 +50,16 @@ fn a_restored_or_copied_payee_never_repeats_an_invoice() {
     let copy = lost.copy(&mut bank);
     let mut invoices = vec![lost.wallet.invoice(21, None, Some(9)).unwrap()];
     let mut tokens = vec![payer.pay(&mut bank, &invoices[0]).unwrap()];
-    let [restored, restored_again] = [(); 2].map(|()| User::restore(&mut bank, 2, Origin::Current, GAP));
-    for mut payee in [copy, restored, restored_again] {
+    let mut unused = User::restore(&mut bank, 2, Origin::Current, GAP);
+    invoices.push(unused.wallet.invoice(21, None, Some(9)).unwrap());
+    for payee in [Some(User::restore(&mut bank, 2, Origin::Current, GAP)), None, Some(copy)] {
+        let mut payee = payee.unwrap_or_else(|| User::restore(&mut bank, 2, Origin::Current, GAP));
         let invoice = payee.wallet.invoice(21, None, Some(9)).unwrap();
         let token = payer.pay(&mut bank, &invoice).unwrap();
         assert!(invoices.iter().all(|earlier| earlier.id() != invoice.id()) && !tokens.contains(&token));
         assert!(matches!(payee.wallet.receive_for(&tokens[0], invoice.id()), Err(Error::OtherInvoice { .. })));
         assert_eq!(sell(&mut payee, &mut bank, &token), Some(true));
-        assert!(evidence(payer.settle(&mut bank, invoice.id()).unwrap()).finding().by_invoice);
+        assert_eq!(evidence(payer.settle(&mut bank, invoice.id()).unwrap()).finding().to_payee, 21);
         invoices.push(invoice);
         tokens.push(token);
     }
@@ -165,7 +167,7 @@ fn a_copy_recognises_the_tokens_that_the_lost_wallet_received_and_no_others() {
 
     copy.wallet.rescan_copy(GAP).unwrap();
     let mut restored = User::restore(&mut bank, 2, Origin::Current, GAP);
-    let credits = [[true, true, false, false], [false, true, false, false], [false; 4]];
+    let credits = [[true, true, false, false], [true, true, false, false], [false; 4]];
     for (shop, credits) in [&mut copy, &mut snapshot, &mut restored].into_iter().zip(credits) {
         assert_eq!(tokens.each_ref().map(|token| recognise(shop, &mut bank, token)), credits.map(Some));
         assert_eq!((recognise(shop, &mut bank, &strangers), shop.available()), (None, 84));

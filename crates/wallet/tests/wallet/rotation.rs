@@ -13,9 +13,8 @@ fn rotated() -> (Bank, User, User, Invoice, Token) {
     (bank, payer, payee, invoice, token)
 }
 
+/// wallet-known-15
 #[test]
-#[ignore = "known bug: wallet-known-15"]
-#[should_panic(expected = "the payer cannot tell its payee from a thief")]
 fn the_payer_tells_its_payee_from_a_thief() {
     for is_stolen in [true, false] {
         let (mut bank, mut payer, payee, invoice, token) = rotated();
@@ -30,9 +29,8 @@ fn the_payer_tells_its_payee_from_a_thief() {
     }
 }
 
+/// clients-4
 #[test]
-#[ignore = "known bug: clients-4"]
-#[should_panic(expected = "the copy does not know which invoice was paid")]
 fn a_copy_knows_which_invoice_a_token_paid() {
     let (mut bank, _, mut lost, invoice, token) = rotated();
     let disk = lost.copy_of_disk();
@@ -58,16 +56,14 @@ fn copy_refuses_a_second_token(lock_seconds: Option<u32>) -> bool {
     is_refused(&closed(copy.finish(&mut bank, id).unwrap()), Code::AlreadySigned)
 }
 
+/// clients-4
 #[test]
-#[ignore = "known bug: clients-4"]
-#[should_panic(expected = "a second token paid the invoice")]
 fn a_copy_takes_no_second_token_for_an_invoice() {
     assert!(copy_refuses_a_second_token(None), "a second token paid the invoice");
 }
 
+/// clients-4
 #[test]
-#[ignore = "known bug: clients-4"]
-#[should_panic(expected = "a second token paid the invoice")]
 fn a_copy_takes_no_second_token_for_a_locked_invoice() {
     assert!(copy_refuses_a_second_token(Some(60)), "a second token paid the invoice");
 }

@@ -1,0 +1,56 @@
+//! The money that a lost copy of the wallet took in, as far as scans can tell.
+//!
+//! The bank lets only one token have an invoice's own outputs. A sale on other outputs leaves no such trace, only its
+//! coins: one for each bit of its amount, in rising order, on counters in a row. So a copy that has found such a row
+//! cannot rule out that an older invoice of that amount is paid.
+
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// The value of each row that has a coin which the folder did not know of, and the round in which it was last found.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Strays(BTreeMap<u64, u64>);
+
+/// Coins of rising amounts on counters in a row, which end before `next`.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Row {
+    next: u64,
+    value: u64,
+}
+
+impl Row {
+    /// Goes on to a later coin, and returns the value of the row that ends with it.
+    pub fn advance(&mut self, counter: u64, amount: u64) -> u64 {
+        let before = if counter == self.next && amount > self.value { self.value } else { 0 };
+        *self = Self { next: counter + 1, value: before | amount };
+        self.value
+    }
+}
+
+impl Strays {
+    pub fn note(&mut self, row: u64, round: u64) {
+        self.0.insert(row, round);
+    }
+
+    /// Whether a row that ends in the coins of `amount` was found after the invoice with this serial was written.
+    pub fn may_hold(&self, amount: u64, serial: u64) -> bool {
+        let smaller_coins = (amount & amount.wrapping_neg()).saturating_sub(1);
+        self.0.range(amount..=amount | smaller_coins).any(|(_, round)| *round > serial)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_coins_that_rise_in_a_row_can_be_a_sale() {
+        let (mut row, mut strays) = (Row::default(), Strays::default());
+        for (counter, amount) in [(0, 1), (1, 4), (2, 16), (3, 8), (5, 32)] {
+            strays.note(row.advance(counter, amount), 7);
+        }
+        let sales: Vec<_> = (1..64).filter(|amount| strays.may_hold(*amount, 6)).collect();
+        assert_eq!(sales, [1, 4, 5, 8, 16, 20, 21, 32]);
+        assert!(!strays.may_hold(21, 8));
+    }
+}
