@@ -14,7 +14,7 @@ use tallow_cashu::{Hex, RestoreResponse};
 use tallow_wallet::{Client, Output, Swap, random};
 use tempfile::TempDir;
 
-const RELEASES: [&str; 2] = ["0.1.0", "0.2.0"];
+const RELEASES: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
 
 struct Fixture {
     _bank: LocalBank,
@@ -36,7 +36,7 @@ impl Fixture {
         self.folder.path().join(name).display().to_string()
     }
 
-    /// One of the wallets, told where the bank listens now. Unpacking has made it a copy, if 0.2.0 stamped it.
+    /// One of the wallets, told where the bank listens now. Unpacking has made it a copy, if its release stamped it.
     fn user(&self, name: &str) -> User {
         let line = self.folder.path().join(name).join("line.json");
         if line.exists() {
@@ -214,4 +214,19 @@ fn the_counters_of_swaps_that_were_refused_are_used_again() {
         fixture.fund(&fixture.user(name), 1000);
         assert_eq!(fixture.restore(name, &["--gap=300"]).1, "cleared: 1045 sat", "{name}");
     }
+}
+
+#[test]
+fn a_shop_with_many_unpaid_invoices_is_paid_each_once() {
+    let fixture = Fixture::open("0.3.0");
+    let [shop, bob] = ["shop", "bob"].map(|name| fixture.user(name));
+    let unpaid = fixture.path("shop.unpaid");
+    let paid =
+        ["plain", "locked"].map(|kind| ["invoice", "token"].map(|it| fixture.path(&format!("shop.{kind}.{it}"))));
+    for [invoice, token] in paid.into_iter().chain([[unpaid.clone(), bob.ok(&["pay", &unpaid])]]) {
+        assert_eq!([(); 2].map(|()| shop.once(&["receive", &token, "--invoice", &invoice]).status), [0, 5]);
+        assert!(bob.ok(&["settle", &invoice]).ends_with("by the invoice's own spend"));
+    }
+    assert!(shop.ok(&["balance"]).starts_with("96 sat"));
+    assert_eq!(fixture.restore("shop", &[]).1, "cleared: 96 sat");
 }
