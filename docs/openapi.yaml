@@ -619,7 +619,7 @@ components:
         final_expiry: { type: integer, description: The Unix time from which its coins cannot be spent. }
         marks: { const: true, description: The bank keeps a mark on a plain coin for its receipt. }
         frozen: { const: true, description: Present while an operator has stopped new spends of it. }
-        expired: { const: true, description: Present once log time has reached `final_expiry`. }
+        expired: { const: true, description: Present for good once log time has reached `final_expiry`. }
     Input:
       type: object
       required: [id, amount, secret]

@@ -114,3 +114,4 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [The operator's changes in a lost history](changes-in-a-lost-history.md)
 - [One deadline for a wallet's command](one-deadline.md)
 - [Checking the fixes, and the tests that changed for 0.4.0](checking-the-fixes.md)
+- [Where the documents of 0.3.0 disagreed](contradictions.md)
