@@ -34,6 +34,9 @@ pub struct FeedGap {
     pub last: u64,
     /// The same for deposits. Format version 2 passed over a fixed count of them instead.
     pub last_deposit: u64,
+    /// How many of the books' last deposits may never have committed, so that the lost history gave their numbers to others.
+    /// They are listed under the last of the numbers that are passed over.
+    pub moved_deposits: u64,
     /// The payouts that were not [settled](Payouts::settled). Lost history may have led the core system past their numbers
     /// without showing them to it, and only its own records can tell. So they are kept for it, whatever it acknowledges.
     ///
@@ -45,13 +48,18 @@ pub struct FeedGap {
 const AFTER_FOLLOWS: u64 = 1 << 63;
 /// Set in the encoding of [`FeedGap::after`] for [`FeedGap::overlaps`].
 const OVERLAPS: u64 = 1 << 63;
+/// Set there if [`FeedGap::moved_deposits`] comes last.
+const MOVED_FOLLOWS: u64 = 1 << 62;
 
 impl BorshSerialize for FeedGap {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         match self.after {
             Some(after) => {
                 let after = if self.overlaps { after | OVERLAPS } else { after };
-                (self.last | AFTER_FOLLOWS, after, self.last_deposit, &self.doubtful).serialize(writer)
+                let moved = Some(self.moved_deposits).filter(|count| *count > 0);
+                let after = after | moved.map_or(0, |_| MOVED_FOLLOWS);
+                (self.last | AFTER_FOLLOWS, after, self.last_deposit, &self.doubtful).serialize(writer)?;
+                moved.iter().try_for_each(|count| count.serialize(writer))
             }
             None => self.last.serialize(writer),
         }
@@ -65,8 +73,9 @@ impl BorshDeserialize for FeedGap {
             return Ok(Self { last: head, ..Self::default() });
         }
         let (after, last_deposit, doubtful): (u64, _, _) = BorshDeserialize::deserialize_reader(reader)?;
-        let (after, overlaps) = (Some(after & !OVERLAPS), after & OVERLAPS != 0);
-        Ok(Self { after, overlaps, last: head & !AFTER_FOLLOWS, last_deposit, doubtful })
+        let moved_deposits = if after & MOVED_FOLLOWS == 0 { 0 } else { u64::deserialize_reader(reader)? };
+        let (after, overlaps) = (Some(after & !(OVERLAPS | MOVED_FOLLOWS)), after & OVERLAPS != 0);
+        Ok(Self { after, overlaps, last: head & !AFTER_FOLLOWS, last_deposit, moved_deposits, doubtful })
     }
 }
 
@@ -236,10 +245,17 @@ mod tests {
     #[test]
     fn a_gap_of_version_2_keeps_its_encoding() {
         let old = FeedGap { last: 7, ..FeedGap::default() };
-        let new = FeedGap { after: Some(3), overlaps: true, last: 7, last_deposit: 9, doubtful: vec![(3, quote(10))] };
+        let new = FeedGap {
+            after: Some(3),
+            overlaps: true,
+            last: 7,
+            last_deposit: 9,
+            moved_deposits: 0,
+            doubtful: vec![(3, quote(10))],
+        };
         assert_eq!(borsh::to_vec(&old).unwrap(), 7u64.to_le_bytes());
-        let both = [new, old];
-        assert_eq!(borsh::from_slice::<[FeedGap; 2]>(&borsh::to_vec(&both).unwrap()).unwrap(), both);
+        let all = [FeedGap { moved_deposits: 2, ..new.clone() }, new, old];
+        assert_eq!(borsh::from_slice::<[FeedGap; 3]>(&borsh::to_vec(&all).unwrap()).unwrap(), all);
     }
 
     #[test]

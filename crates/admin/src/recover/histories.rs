@@ -5,11 +5,12 @@
 //! soon as they meet.
 
 use super::plan::Inventory;
+use super::sources::Books;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use tallow_protocol::message::peer::LogId;
 use tallow_protocol::message::recover::LogHoldings;
-use tallow_protocol::{Generation, History, Ledger, Lineage, Mark, NodeId, Position};
+use tallow_protocol::{DEPOSIT_FEED, Generation, History, Ledger, Lineage, Mark, NodeId, Position};
 
 /// A history with commits that the chosen one lacks, and that no recovery has given up yet.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -62,9 +63,14 @@ impl Candidate<'_> {
 
     /// The last payout that it surely shares with the history of a commit that it lacks.
     pub fn last_shared_payout(&self, lost: &Mark) -> u64 {
-        let (head, payouts) = (self.history.head(), &self.ledger.payouts);
         // Otherwise it may have run on from a restore.
-        if lost.term == head.term && lost.position > head.position { payouts.last() } else { payouts.settled() }
+        if self.leads_to(lost) { self.ledger.payouts.last() } else { self.ledger.payouts.settled() }
+    }
+
+    /// Whether all of it surely came before this commit.
+    fn leads_to(&self, mark: &Mark) -> bool {
+        let head = self.history.head();
+        mark.term == head.term && mark.position > head.position
     }
 
     /// The hash of a store's last entry can show which version it holds of a term that was written twice.
@@ -150,6 +156,25 @@ impl<'a> Inventory<'a> {
             let head = copy.log.and_then(|log| log.report.committed).unwrap_or(copy.history.head());
             tip.history.covers(&head)
         })
+    }
+
+    /// How many of this copy's last deposits may never have committed, if others did that it lacks.
+    pub fn unsure_deposits(&self, tip: Candidate<'a>, lacked: &BTreeSet<Mark>) -> u64 {
+        // A later commit of the same leader shows that all before it committed.
+        if lacked.is_empty() || lacked.iter().any(|mark| tip.leads_to(mark)) {
+            return 0;
+        }
+        let count = |books: &Books| books.get(&DEPOSIT_FEED).map_or(0, |totals| totals.spent as u64);
+        let committed = self.followers(tip).map(|copy| match copy.log {
+            Some(log) if copy.node == tip.node || !tip.history.covers(&copy.history.head()) => {
+                count(&log.committed_totals)
+            }
+            // Two logs are a majority.
+            _ => count(&copy.ledger.totals),
+        });
+        let unsure = count(&tip.ledger.totals).saturating_sub(committed.max().unwrap_or(0));
+        // A run that was interrupted has dealt with those before its own gap.
+        unsure.min(tip.ledger.last_deposit() - tip.ledger.deposit_gaps.last().map_or(0, |gap| gap.last))
     }
 
     fn zones(&self, copies: impl Iterator<Item = Candidate<'a>>) -> usize {

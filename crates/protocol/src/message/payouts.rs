@@ -37,11 +37,23 @@ pub struct DepositNumbers {
     pub last_v2: u64,
     /// It has skipped these, which are in order.
     pub gaps: Vec<Gap>,
+    /// The items that the log filed under each first run of numbers are listed under the second.
+    pub moves: Vec<(Gap, Gap)>,
     /// Whether an operator has ever accepted a loss, so that items may be missing.
     pub has_loss: bool,
 }
 
 impl DepositNumbers {
+    /// The number under which the stores hold the item that is listed under this one. None is filed under zero.
+    pub fn filed_under(&self, number: u64) -> u64 {
+        let has = |run: &Gap| (run.first..=run.last).contains(&number);
+        match self.moves.iter().find(|(old, new)| has(old) || has(new)) {
+            Some((old, new)) if has(new) => old.first + (number - new.first),
+            Some(_) => 0,
+            None => number,
+        }
+    }
+
     /// The first of the skipped numbers that come after this one.
     pub fn next_gap(&self, after: u64) -> Option<Gap> {
         let gap = self.gaps.iter().find(|gap| gap.last > after)?;
@@ -66,10 +78,20 @@ fn page_until(after: u64, end: u64) -> RangeInclusive<u64> {
 
 impl From<&Ledger> for DepositNumbers {
     fn from(ledger: &Ledger) -> Self {
+        let (mut gaps, mut moves) = (ledger.deposit_gaps.clone(), Vec::new());
+        for loss in ledger.losses.iter().filter(|loss| loss.feed_gap.moved_deposits > 0) {
+            let count = loss.feed_gap.moved_deposits;
+            if let Some(gap) = gaps.iter_mut().find(|gap| gap.last == loss.feed_gap.last_deposit) {
+                let ending_at = |last: u64| Gap { first: last + 1 - count, last };
+                moves.push((ending_at(gap.first - 1), ending_at(gap.last)));
+                gap.last -= count;
+            }
+        }
         Self {
             last: ledger.last_deposit(),
             last_v2: ledger.last_v2_deposit(),
-            gaps: ledger.deposit_gaps.clone(),
+            gaps,
+            moves,
             has_loss: !ledger.losses.is_empty(),
         }
     }

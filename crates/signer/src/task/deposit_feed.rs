@@ -34,7 +34,7 @@ impl DepositFeed {
                 (Self::Confirmed(position), Need::Feeds(PayoutCursor::END, position))
             }
             (Self::Confirmed(_), Progress::Feeds { deposits: feed, .. }) => {
-                let lookup = |number| deposits::item_lookup(number, feed.last_v2);
+                let lookup = |number| deposits::item_lookup(feed.filed_under(number), feed.last_v2);
                 // The numbers may be newer than our confirmed position, so an item is missing only as of a later one.
                 let (survey, need) = Survey::start(feed.page_into_gap(query.after).map(lookup).collect(), None);
                 (Self::Reading { feed, survey }, need)

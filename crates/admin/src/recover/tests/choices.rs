@@ -5,7 +5,7 @@ use crate::Applicant;
 use crate::recover::RecoveryReport;
 use tallow_cashu::treasury::MeltQuote;
 use tallow_protocol::message::sequencer_admin::{OrderReply, Outcome, Replica, Standing, Status};
-use tallow_protocol::{Claim, PayoutStep, Role};
+use tallow_protocol::{Claim, DEPOSIT_FEED, PayoutStep, Role, Totals};
 
 /// A new node with the role and zone of a founder.
 fn heir_of(founder: u32, id: u32) -> Member {
@@ -247,6 +247,27 @@ fn a_payout_number_that_the_surviving_books_have_used_again_is_named_as_perhaps_
     {
         assert_eq!(lost_payouts(term, position), "any with a number from 1 to 3");
     }
+}
+
+/// treasury-known-core-9b
+#[test]
+fn deposits_get_new_numbers_only_if_a_lost_commit_may_have_taken_their_place() {
+    let own = summary(1, 20, 10).history.head().term;
+    let unsure = |lost: Option<Term>, second_log| {
+        let mut bank = Bank::new(20, 8);
+        // Each entry is a deposit.
+        for (id, last) in [(1, 10), (2, second_log)] {
+            let (log, count) = (bank.log(id, 7, last), |spent| Totals { spent, ..Totals::default() });
+            log.ledger.totals.insert(DEPOSIT_FEED, count(last.into()));
+            log.committed_totals.insert(DEPOSIT_FEED, count(7));
+        }
+        let marks = Vec::from_iter(lost.map(|term| Mark { term, position: 12, hash: [9; 16] }));
+        bank.answer(4, marks, Holdings::Nothing);
+        bank.plan().unwrap().unsure_deposits
+    };
+    let later = Some(Term { number: 2, ..own });
+    assert_eq!([7, 9, 10].map(|second_log| unsure(later, second_log)), [3, 1, 0]);
+    assert_eq!([None, Some(own)].map(|lost| unsure(lost, 7)), [0, 0]);
 }
 
 /// rescue-3

@@ -5,7 +5,7 @@ use super::*;
 use crate::task::traces::booking;
 use tallow_cashu::SpendId;
 use tallow_cashu::treasury::Gap;
-use tallow_protocol::{BOOKS, Claim, DEPOSIT_FEED, Kind, Write, deposits};
+use tallow_protocol::{BOOKS, Claim, DEPOSIT_FEED, FeedGap, Kind, Write, deposits};
 
 /// Runs `check` on what `steps` leave, once for each set of slots that a recovery could lose. It is told whether any of the
 /// records that `is_watched` picks is left.
@@ -98,6 +98,21 @@ fn the_items_that_a_store_of_a_fork_has_under_skipped_numbers_are_listed() {
     let [first, second] = [0, 1000].map(|after| rig.page(after));
     assert!(first.deposits.iter().chain(&second.deposits).map(|item| item.number).eq(1..=1002));
     assert_eq!((first.missing, second.missing), (vec![], vec![Gap { first: 1003, last: second.last }]));
+}
+
+/// treasury-known-core-9b
+#[test]
+fn the_deposits_of_an_uncommitted_tail_take_no_number_that_was_given_out() {
+    let mut rig = Rig::new();
+    (1..=3).for_each(|n| assert_eq!(rig.report(n, &n.to_string()), recorded()));
+    rig.deposits.apply_command(NOW, &Command::RaiseLoss(1));
+    rig.deposits.skip_deposit_numbers(5002 - 3);
+    rig.deposits.losses[0].feed_gap = FeedGap { last_deposit: 5002, moved_deposits: 2, ..FeedGap::default() };
+    (1..=4).for_each(|n| assert_eq!(rig.report(n, &n.to_string()), recorded()));
+    let [first, second] = [0, 5000].map(|after| rig.page(after));
+    let items = first.deposits.iter().chain(&second.deposits).map(|item| (item.number, item.payment.as_str()));
+    assert_eq!(Vec::from_iter(items), [(1, "1"), (5001, "2"), (5002, "3"), (5003, "4")]);
+    assert_eq!((first.missing, second.missing), (vec![Gap { first: 2, last: 5000 }], vec![]));
 }
 
 /// Records the `n`th quote as paid, as release 0.2.0 did.

@@ -6,6 +6,7 @@ use crate::report::require;
 use crate::{Breach, Violation};
 use std::collections::BTreeMap;
 use tallow_cashu::treasury::{DepositPage, RecordedDeposit};
+use tallow_protocol::message::payouts::DepositNumbers;
 
 #[derive(Default)]
 pub(super) struct Deposits {
@@ -30,6 +31,8 @@ impl Judge<'_> {
             Answer::Deposits(page) => Some(page),
             _ => None,
         });
+        let feeds =
+            Vec::from_iter(self.world.observer.tree.branches.iter().map(|it| DepositNumbers::from(it.ledger())));
         let mut numbered = BTreeMap::new();
         for item in pages.flat_map(|page| &page.deposits).filter(|item| !self.lost.payments.contains(&item.payment)) {
             let fits = |index: &&usize| {
@@ -39,6 +42,9 @@ impl Judge<'_> {
             let Some(&index) = funded.get(&item.payment).filter(fits) else {
                 return Err(Breach::WrongAnswer.because(format!("no committed deposit is {item:?}")));
             };
+            // A recovery lists a deposit anew if it cannot tell that it had committed.
+            let number = feeds.iter().map(|feed| feed.filed_under(item.number)).filter(|it| *it > 0).min();
+            let item = &RecordedDeposit { number: number.unwrap_or(item.number), ..item.clone() };
             let first = items.entry(index).or_insert_with(|| item.clone());
             require!(first == item, WrongAnswer, "the feed gave {first:?}, and also {item:?}");
             let owner = *numbered.entry(item.number).or_insert(index);
