@@ -80,7 +80,11 @@ fn attempt(treasury: &Treasury, folder: &BankFolder, amount: u64) -> Result<()> 
         }
     };
     finish(treasury, saved, &path, folder)?;
-    Ok(turn.sync_all()?)
+    // The swap is forgotten, so after any other status the caller would run it again, and make new money.
+    if let Err(error) = turn.sync_all() {
+        eprintln!("warning: the token is good, but if {} is back after a crash, delete it: {error}", path.display());
+    }
+    Ok(())
 }
 
 /// Whether no coin of the keyset can be spent any more.

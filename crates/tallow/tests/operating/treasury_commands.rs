@@ -90,6 +90,40 @@ fn an_issue_that_is_ended_while_it_waits_for_its_mark_makes_its_money_once() {
     assert_eq!(money(&bank)["outstanding"], 100);
 }
 
+/// What `tallow issue 7` makes if its last sync does this, in C, and it is run again unless it exits with 0.
+fn issued_when_the_last_sync_runs(fault: &str) -> Value {
+    let bank = Bank::start(&[]);
+    let (source, library) = (bank.dir().join("fault.c"), bank.dir().join("fault.so"));
+    let text = format!(
+        "#include <errno.h>\n#include <fcntl.h>\n#include <signal.h>\n#include <string.h>\n#include <unistd.h>\n\
+         static int is_last;\n\
+         int unlink(const char *path) {{ is_last |= !!strstr(path, \"issuing-7.json\"); return unlinkat(AT_FDCWD, path, 0); }}\n\
+         int fsync(int file) {{ if (is_last) {{ {fault}; return -1; }} return fdatasync(file); }}"
+    );
+    std::fs::write(&source, text).unwrap();
+    assert!(Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status().unwrap().success());
+    let mut command = Command::new(TALLOW);
+    let first = command.current_dir(bank.dir()).args(["issue", "7"]).env("LD_PRELOAD", library).output().unwrap();
+    assert!(first.stdout.starts_with(b"cashuB") && !(first.status.success() && first.stderr.is_empty()), "{first:?}");
+    if !first.status.success() {
+        bank.issue(7);
+    }
+    money(&bank)["outstanding"].take()
+}
+
+/// shop-11
+#[test]
+fn an_issue_whose_last_sync_fails_makes_its_money_once() {
+    assert_eq!(issued_when_the_last_sync_runs("errno = EIO"), 7);
+}
+
+#[test]
+#[ignore = "known bug: shop-11"]
+#[should_panic(expected = "the money was made twice")]
+fn an_issue_that_is_killed_as_it_exits_makes_its_money_once() {
+    assert_eq!(issued_when_the_last_sync_runs("raise(SIGKILL)"), 7, "the money was made twice");
+}
+
 /// treasury-7
 #[test]
 fn payouts_that_no_mark_covers_are_not_printed() {
