@@ -5,10 +5,11 @@ use crate::treasury_mark::Treasury;
 use anyhow::{Result, bail, ensure};
 use clap::Subcommand;
 use serde::Serialize;
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use tallow_cashu::Code;
-use tallow_cashu::treasury::{DepositRequest, Gap};
+use tallow_cashu::treasury::{DepositRequest, Gap, Payout};
 use tallow_setup::{BankFolder, write_atomically};
 use tallow_wallet::cli::{EXIT_NOT_KNOWN_YET, EXIT_REFUSED};
 use tallow_wallet::{Failure, Outcome, Refused};
@@ -105,7 +106,7 @@ fn carry_out(treasury: &Treasury, folder: &BankFolder, order: &Order) -> Result<
         Order::Deposit { request, ref payment } => deposit(treasury, folder, request, payment),
         Order::Cancel { request, again } => cancel(treasury, folder, request, again),
         Order::Deposits { after } => print_deposits(treasury, after),
-        Order::Payouts { after } => print_payouts(treasury, after),
+        Order::Payouts { after } => read_payouts(treasury, after, print_item).map(drop),
         Order::Doubtful { after } => print_doubtful(treasury, after),
         Order::Acknowledge { through } => Ok(treasury.ask(|core| core.acknowledge(through))?),
     }
@@ -154,22 +155,29 @@ fn print_deposits(treasury: &Treasury, after: u64) -> Result<()> {
     Ok(())
 }
 
-fn print_doubtful(treasury: &Treasury, mut after: u64) -> Result<()> {
-    // A fork's payouts can have numbers that the feed is about to pass over.
-    match treasury.ask(|core| core.payouts(after)) {
-        Ok(feed) => after = after.max(feed.payouts.first().map_or(feed.last, |next| next.number - 1)),
-        Err(Failure::Refused(_)) => {}
-        Err(doubt) => bail!(doubt),
-    }
+/// A fork's payouts can have numbers that the reader has not reached, and that the feed gives to others or passes over.
+fn print_doubtful(treasury: &Treasury, after: u64) -> Result<()> {
+    let mut to_come = BTreeSet::new();
+    let read = read_payouts(treasury, after, |payout| {
+        to_come.insert(payout.quote.digest());
+        Ok(())
+    });
+    let mut through = match read {
+        Ok(last) => last,
+        // The number is outside the feed, so nothing is known to lie beyond it.
+        Err(error) if matches!(error.downcast_ref(), Some(Failure::Refused(_))) => after,
+        Err(error) => return Err(error),
+    };
     loop {
-        let page = treasury.ask(|core| core.doubtful_payouts(after))?;
-        page.payouts.iter().try_for_each(print_item)?;
+        let page = treasury.ask(|core| core.doubtful_payouts(through))?;
+        page.payouts.iter().filter(|payout| !to_come.contains(&payout.quote.digest())).try_for_each(print_item)?;
         let Some(lowest) = page.payouts.last() else { return Ok(()) };
-        after = lowest.number - 1;
+        through = lowest.number - 1;
     }
 }
 
-fn print_payouts(treasury: &Treasury, mut after: u64) -> Result<()> {
+/// Hands over each payout of the feed after a number, and returns the feed's last number.
+fn read_payouts(treasury: &Treasury, mut after: u64, mut take: impl FnMut(&Payout) -> Result<()>) -> Result<u64> {
     loop {
         let page = treasury.ask(|core| core.payouts(after))?;
         if after > page.last {
@@ -177,12 +185,12 @@ fn print_payouts(treasury: &Treasury, mut after: u64) -> Result<()> {
             bail!(Failure::Refused(Refused { code: Code::Malformed.number(), detail }));
         }
         for payout in &page.payouts {
-            print_item(payout)?;
+            take(payout)?;
             after = payout.number;
         }
         // After an unknown loss, the last number can be one that was skipped.
         if after == page.last || page.payouts.is_empty() {
-            return Ok(());
+            return Ok(page.last);
         }
     }
 }

@@ -292,21 +292,26 @@ fn deposits_that_survive_on_a_store_of_a_fork_are_listed() {
     assert_eq!(payments.count(), 10, "the feed lacks deposits that got a 200");
 }
 
-/// treasury-known-edge-13
+/// treasury-known-edge-13, late-1
 #[test]
 fn melts_that_survive_on_a_store_of_a_fork_are_listed() {
     let mut rig = Rig::new(&["--stores=2"]);
     let (coins, before) = (Vec::from_iter((0..20).map(|_| rig.issue(1))), rig.back_up("all"));
     coins.iter().for_each(|coins| melt(&rig, coins, "Alice"));
+    // An audit waits until every store has them all.
+    money(&rig);
     let fork = rig.back_up(FIRST_STORES);
     restore_unnoticed(&mut rig, &before);
     // The running history must get further than the fork.
     (0..30).for_each(|_| _ = rig.issue(100));
+    melt(&rig, &rig.issue(1), "Bob");
     money(&rig);
     lose_half(&mut rig, &fork);
     let is_spent = |coins: &&Vec<_>| matches!(exchange(&rig.client(), coins), Outcome::Refused(_));
     let (spent, owed) = (coins.iter().filter(is_spent).count(), listed(&rig, "doubtful", 0).len());
     assert!(spent <= owed, "a melted coin stays spent, and its payout is in no list");
+    // Bob's has the number of Alice's first, and is unread.
+    assert_eq!((owed, listed(&rig, "payouts", 0).len()), (20, 1));
 }
 
 /// treasury-known-core-9
