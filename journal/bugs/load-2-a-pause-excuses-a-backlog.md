@@ -5,10 +5,12 @@
 **How it shows.** Under `bench/starve.py` they paused for up to 4 s, cleared as little as 58% of their best, and took over 4 s to recover. On b30c74f,
 3 of the 50 starved trials in `tallow-sim 0..140 --load` clear 79 to 89%, against a bound of 90.
 
-**Cause.** One cause is known: a gateway takes each pause for an outage, and admits all that arrives during it. The lost throughput is not explained.
+**One cause is mended.** A gateway took each pause for an outage, and admitted all that arrived during it. Under ten times the load, a pause of 0.8 s left
+5 s of work. A lane that is shedding knows its rate, so its excuse now grows only at that rate. A lane that is not shedding admits everything, as before.
 
-**It is open.**
+We did not simply refuse the excuse to such a lane. One client's flood would then have every honest payer shed during a failover.
 
-**Test.** `a_starved_leaders_pause_does_not_excuse_an_overloads_backlog`, in `crates/gateway/tests/gateway/admission.rs`, is marked as expected to
-fail. It shows the known cause: after a pause of 0.8 s under ten times the load, payments still wait 5 s when they should have recovered. The trials
-miss too rarely, and by too little, to make a sure test.
+**Test.** `a_starved_leaders_pause_does_not_excuse_an_overloads_backlog`, in `crates/gateway/tests/gateway/admission.rs`.
+
+**The rest is open.** Stores' disks at 2 MB/s, in three runs after that change, cleared 100% of their best at three times the load, and 52, 62 and 48% at ten times.
+The slower recovery took over 4 s, 1 s and over 4 s.

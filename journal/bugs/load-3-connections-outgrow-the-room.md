@@ -2,11 +2,18 @@
 
 **Found by** the project's own benchmarks.
 
-**How it shows.** Eight connections that flooded in turn made a lane 7 s deep. The benchmark's load was changed at the time, and the rule was not.
+**How it showed.** Eight connections that flooded in turn made a lane 7 s deep. The benchmark's load was changed at the time, and the rule was not.
 
-**Cause.** A newcomer is judged by the work that it would wait for, so each further connection is admitted up to its fair share on top of a full room.
+**Cause.** A newcomer is judged by the work that it would wait for, so each further connection was admitted up to its fair share on top of a full room.
 
-**It is open.**
+**Fix.** One that joins a full queue displaces as much work from its end, and that gets the 503. Only what waits in the queue can be displaced, so no
+signer is working on it. It is exchanged one for one, so a dip in the measured rate never empties a queue.
 
-**Test.** `connections_that_flood_in_turn_share_one_room`, in `crates/gateway/tests/gateway/admission.rs`, is marked as expected to fail. It is
-scripted: the longest wait is 4.4 s with eight connections, and 2.0 with one.
+We first looked for a rule that needs no displacing. Each one that bounds the total also shrinks what an honest client may have waiting beside a flood, to a
+twelfth of the room in the best that we found. That is 25 ms of work, which one slow commit exceeds.
+
+**Cost.** A 503 for overload can now come up to two seconds after its request, which was parsed for nothing. A question about an unknown keyset can be
+displaced too, and its reader needed a 503 of its own, or it would have waited for 55 s.
+
+**Test.** `connections_that_flood_in_turn_share_one_room`, in `crates/gateway/tests/gateway/admission.rs`. The longest wait was 4.4 s. It had required a 200
+for all that was admitted. It now holds the displaced to the same bound, and checks that no signer saw them.

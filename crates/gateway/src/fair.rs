@@ -89,6 +89,11 @@ impl<T> FairQueue<T> {
         Some(item)
     }
 
+    /// The item whose turn is last.
+    pub fn last(&self) -> Option<&T> {
+        self.items.last_key_value().map(|(_, (.., item))| item)
+    }
+
     /// Takes an item out of its turn.
     pub fn remove(&mut self, place: Place) -> Option<T> {
         let (caller, work, item) = self.items.remove(&place)?;

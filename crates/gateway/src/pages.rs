@@ -50,6 +50,8 @@ pub(crate) enum Inquiry {
     Asked(RequestId),
     /// It is unknown or archived. Any other is about to be in a catalogue.
     Unlisted,
+    /// It lost its place in a full queue.
+    Displaced,
 }
 
 /// The pages, and the requests that wait for a signer to say that they are current.
@@ -120,6 +122,7 @@ impl Pages {
             None if matches!(reader.inquiry, Some(Inquiry::Unlisted)) => {
                 Some(Refusal::new(Code::KeysetUnknown, "the keyset is not known, or is archived").into())
             }
+            None if matches!(reader.inquiry, Some(Inquiry::Displaced)) => Some(Response::busy()),
             None => (waited >= HOLD_MAX).then(|| Doubt::Unavailable.into()),
         }
     }
@@ -155,8 +158,11 @@ impl Pages {
     /// Takes in an outcome, and says whether it was that of an inquiry. Any signer's next pong releases its reader.
     pub(crate) fn finish(&mut self, id: RequestId, outcome: &Outcome) -> bool {
         let Some(reader) = self.inquiries.remove(&id).and_then(|it| self.waiting.get_mut(&it)) else { return false };
-        let is_unlisted = matches!(outcome, Outcome::Refused(_) | Outcome::Unknown(Doubt::TooOld));
-        reader.inquiry = is_unlisted.then_some(Inquiry::Unlisted);
+        reader.inquiry = match outcome {
+            Outcome::Refused(_) | Outcome::Unknown(Doubt::TooOld) => Some(Inquiry::Unlisted),
+            Outcome::Unknown(Doubt::Busy) => Some(Inquiry::Displaced),
+            _ => None,
+        };
         true
     }
 

@@ -50,6 +50,7 @@ pub(crate) struct Dispatcher {
     flights: Map<RequestId, Flight>,
     queues: [Queue; Lane::ALL.len()],
     again: [BTreeSet<RequestId>; Lane::ALL.len()],
+    displaced: Vec<RequestId>,
     timings: [Timing; Lane::ALL.len()],
     /// Random, so that an answer to an earlier life matches nothing.
     id_base: u64,
@@ -73,6 +74,7 @@ impl Dispatcher {
             flights: Map::default(),
             queues: Lane::ALL.map(Queue::new),
             again: Default::default(),
+            displaced: Vec::new(),
             timings: Lane::ALL.map(|_| Timing::new()),
             id_base: Context::<NoJob>::new(seed).random.u64(..1 << 63),
             submitted: 0,
@@ -105,7 +107,7 @@ impl Dispatcher {
         Lane::guess(path, body_bytes, screen.is_suspect(caller, None)).is_none_or(|lane| self.admits(lane, caller, now))
     }
 
-    /// Takes a client's operation on, if there is room. It then has an outcome or is cancelled; it is never shed.
+    /// Takes a client's operation on, if there is room. It then has an outcome, or is cancelled or displaced.
     pub(crate) fn submit(
         &mut self,
         operation: Arc<Operation>,
@@ -115,7 +117,27 @@ impl Dispatcher {
     ) -> Option<RequestId> {
         let size = Size::new(&operation);
         let lane = Lane::of(&operation, size.work, screen.is_suspect(origin.caller, origin.spend));
-        self.admits(lane, origin.caller, now).then(|| self.enqueue(operation, lane, origin, size, now))
+        self.admits(lane, origin.caller, now).then(|| {
+            self.make_room(lane, size.work, now);
+            self.enqueue(operation, lane, origin, size, now)
+        })
+    }
+
+    /// Takes as much work from the end of a full queue as a newcomer brings. No signer has seen it.
+    fn make_room(&mut self, lane: Lane, mut work: u32, now: Duration) {
+        while work > 0
+            && let Some(id) = self.queues[lane as usize].excess(now)
+        {
+            let flight = self.remove(id, None).expect("only flights are queued");
+            work = work.saturating_sub(flight.size.work);
+            self.queues[lane as usize].shed += 1;
+            self.displaced.push(id);
+        }
+    }
+
+    /// The next operation that has lost its place to a newcomer. It will have no outcome.
+    pub(crate) fn poll_displaced(&mut self) -> Option<RequestId> {
+        self.displaced.pop()
     }
 
     /// Takes on again an operation that was admitted once, so it is not turned away.

@@ -2,7 +2,8 @@
 //!
 //! Wallets take errors badly, so a queue holds whatever it can serve soon, and more after an outage. Past that it
 //! turns newcomers away, which costs least. Clients are served by turns, and a newcomer is judged by the work that it
-//! would wait for, so the client that filled the queue is turned away and the others are not.
+//! would wait for, so the client that filled the queue is turned away and the others are not. One that joins a full
+//! queue displaces the work that would have waited longest, so all clients share one room.
 //!
 //! A queue must also be shorter than its clients' patience, or each would leave just as its turn came.
 
@@ -81,20 +82,33 @@ impl Queue {
         self.bytes <= self.lane.bytes_max()
     }
 
-    /// Whether a newcomer may join. While the bank is `stalled`, only memory is a reason why not.
+    /// Whether a newcomer may join. While the bank is `stalled`, only memory is a reason why not, unless it was
+    /// overloaded already.
     pub(super) fn admits(&mut self, caller: Caller, stalled: bool, now: Duration) -> bool {
-        if stalled {
+        if stalled && !self.is_overloaded() {
             (self.excused_work, self.served) = (self.work(), (0.0, now));
         }
-        let room = self.excused_work + (self.rate(now) * self.room_seconds).max(ROOM_WORK_MIN);
         let is_full_at = |share: f64| {
-            share * self.bytes as f64 > self.lane.bytes_max() as f64
-                || share * self.work() > room && now - self.served.1 >= MEASURED_AFTER
+            share * self.bytes as f64 > self.lane.bytes_max() as f64 || self.is_past_room(share * self.work(), now)
         };
         // The first test spares a queue that has room the cost of the second.
         let is_full = is_full_at(1.0) && is_full_at(self.waiting.share_ahead_of(caller));
         self.shed += u64::from(is_full);
         !is_full
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.room_seconds < ROOM_SECONDS_MAX
+    }
+
+    fn is_past_room(&self, work: f64, now: Duration) -> bool {
+        let room = self.excused_work + (self.rate(now) * self.room_seconds).max(ROOM_WORK_MIN);
+        work > room && now - self.served.1 >= MEASURED_AFTER
+    }
+
+    /// If the queue is past its room, the operation that would wait longest.
+    pub(super) fn excess(&self, now: Duration) -> Option<RequestId> {
+        self.waiting.last().copied().filter(|_| self.is_past_room(self.work(), now))
     }
 
     pub(super) fn push(&mut self, id: RequestId, caller: Caller, size: Size, now: Duration) -> Place {
@@ -139,7 +153,10 @@ impl Queue {
     /// Ends a period of measurement.
     pub(super) fn measure(&mut self, period: Duration, stalled: bool, now: Duration) {
         let [abandoned, finished] = [&mut self.abandoned_work, &mut self.finished_work].map(std::mem::take);
-        if !stalled {
+        if stalled {
+            // An overloaded lane knows its rate. Any more than that would have been turned away without the stall too.
+            self.excused_work += self.mean_rate * period.as_secs_f64();
+        } else {
             let gain = period.div_duration_f64(RATE_MEMORY / 3).min(1.0);
             self.mean_rate += gain * (finished / period.as_secs_f64() - self.mean_rate);
         }

@@ -73,9 +73,8 @@ fn overload_keeps_the_signers_busy_holds_a_bounded_backlog_and_passes() {
     }
 }
 
+/// load-3. A payment that is displaced gets its 503 within the same bound, and no signer has seen it.
 #[test]
-#[ignore = "known bug: load-3"]
-#[should_panic(expected = "the queue outgrew its two seconds")]
 fn connections_that_flood_in_turn_share_one_room() {
     let slowest = |connections: u64| {
         let (mut load, mut admitted) = (Load::new(), Vec::new());
@@ -94,7 +93,13 @@ fn connections_that_flood_in_turn_share_one_room() {
             });
         }
         load.rig.run(15_000);
-        load.slowest(&admitted)
+        let (displaced, served): (Vec<_>, _) =
+            admitted.into_iter().partition(|(_, ticket)| load.rig.responses[ticket].1 == Response::busy());
+        let started = load.rig.signers.iter().map(|signer| signer.started.len() as u64).sum::<u64>();
+        assert_eq!(started, load.sent - load.shed + served.len() as u64);
+        assert_eq!(displaced.is_empty(), connections == 1);
+        let waits = displaced.iter().map(|(sent, ticket)| load.rig.responses[ticket].0 - sent);
+        waits.fold(load.slowest(&served), u64::max)
     };
     let [one, eight] = [1, 8].map(slowest);
     assert!(
@@ -103,9 +108,8 @@ fn connections_that_flood_in_turn_share_one_room() {
     );
 }
 
+/// load-2.
 #[test]
-#[ignore = "known bug: load-2"]
-#[should_panic(expected = "the overload outlasted its end by over two seconds")]
 fn a_starved_leaders_pause_does_not_excuse_an_overloads_backlog() {
     let slowest_afterwards = |pause_millis: u64| {
         let mut load = Load::new();
