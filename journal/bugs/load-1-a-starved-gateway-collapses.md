@@ -2,12 +2,50 @@
 
 **Found by** the project's own benchmarks.
 
-**How it shows.** Under `bench/starve.py --part gateway`, with 1,500 HTTP/2 connections, gateways cleared 7 to 38% of their best, shed nothing, and
-had not recovered when the run ended.
+**How it showed.** Under `bench/starve.py --part gateway`, with 1,500 HTTP/2 connections, gateways cleared 7 to 38% of their best, and
+had not recovered when the run ended. Each has a fortieth of a core: a slice of about 3 ms, eight times a second.
 
-**Cause.** Requests wait unread in sockets until they time out, so the queues that decide what to shed are empty. [The entry on starved
-parts](../starved-parts.md#what-remains) has what was tried.
+**Causes.** There were three, and mending one alone showed little. That is why [an earlier try](../starved-parts.md#what-only-real-processes-showed) at the first was dropped.
 
-**It is open.**
+1. **Windows.** An answer that waited for the gateway's next slice counted as the signer's latency. Windows shrank, the measured rate fell with them, and the thread
+   spent its time on 503s while the signers were idle. The gateway now takes its own lateness out of that latency.
+2. **Streams.** A request that had been read joined the end of the front line, behind every unread connection, and its response did so again. Streams now go first.
+3. **The door.** A thread that was seconds behind still let in all 500 connections, with 16 requests each. While the front is 250 ms behind, the door now gets one step a round.
 
-**No sure test.** The simulator has no sockets, and a timed test on real processes would measure the machine. The benchmark shows it.
+Each row is one run unless it gives more, on 8 cores of an AMD EPYC VM, four runs side by side, built without LTO. The best was 2,100 to 2,700 a second.
+The first table is of rough versions, in which the door was shut whenever the front was not empty.
+
+| Change | % of the best at 3 times | At 10 times | The steady load |
+|---|--:|--:|---|
+| None | 11 | 34 | Fails to the end |
+| Streams | 9 | 35 | Fails |
+| Windows | 28 | 33 | Fails |
+| Both | 52 | 51 | Fails |
+| Both, and the door | 70 | 64 | No failure |
+| Only that a 503 takes all of a client's credit | 56 | 52 | Fails |
+| That, with streams and windows | 87 | 69 | Fails |
+| That, with all three | 83 | 68 | No failure |
+| Streams, windows, and a 503 for all that is read while the front is 400 ms behind | 4 | 0 | Nothing clears for 20 s |
+| The same with the credit | 39 | 33 | Fails |
+| The same with the credit and the door | 54 | 54 | Fails |
+| The same with the credit, without streams | 38 | 7 | Fails |
+
+| Change | % of the best at 3 times | At 10 times |
+|---|---|---|
+| **The three, as kept** | 59, 80 | 69, 69 |
+| And a 503 costs as much credit as a refusal | 55, 78, 75 | 66, 67, 69 |
+| And a 503 takes all credit | 64, 81 | 78, 65 |
+| The door gets one step whenever the front is not empty, with either rule for credit | 57, 80, 60 | 59, 70, 62 |
+| The door is shut while the front is behind, with either | 84, 89 | 64, 70 |
+
+The rules for credit are within the noise once the door holds, so they were not kept. Shutting the door does better, but paying clients could then keep all newcomers out.
+
+**It is still open.** The collapse is gone, but the targets of 90% and 2 s are missed. The steady load's p99 reaches 7 to 9 s, and is about 1 s when the run ends.
+Our first guess was that the thread should shed what it reads late, and that is the worst row above. A 503 must be read and written like a payment, so a thread that is
+offered ten times its best cannot even refuse it all. What is left unread is some 4,000 requests on the connections that are in, which is 5 s of work.
+Not tried: lowering a connection's limit on streams while the thread is behind, which would leave that backlog with the clients.
+
+**Cost.** A thread that is 250 ms behind lets in about 200 connections a second at most. A gateway that often runs late bounds a leader's queue less tightly.
+
+**Tests.** `a_gateway_that_seldom_runs_turns_nothing_away_from_idle_signers`, in `crates/gateway/tests/gateway/slow_gateway.rs`, shed 10,948 of 20,000 before.
+`a_thread_that_is_behind_finishes_what_it_has_read_and_lets_few_in`, in `crates/http/src/lines.rs`, pins the other two rules. What is open has no sure test.

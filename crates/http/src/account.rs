@@ -102,6 +102,7 @@ impl Account {
             // A crowd that vanished together is told to close together, and nobody waits for that.
             _ if self.is_closing && !self.is_midway() => Line::Back,
             Kind::Newcomer if !self.meter.has_sent_certificate() => Line::Door,
+            Kind::Stream => Line::Begun,
             _ => Line::Front,
         }
     }

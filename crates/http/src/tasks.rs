@@ -239,7 +239,7 @@ impl Tasks {
     fn serve(&self, line: Line, lender: &impl Lender) {
         self.now.set(Instant::now());
         lender.credits(|credits| self.line_up(credits));
-        let end = self.now() + line.time();
+        let end = self.now() + self.lines.borrow().time(line, self.now());
         while self.now() < end {
             let Some(id) = self.lines.borrow_mut().pop(line) else { break };
             let stepped =
@@ -259,7 +259,7 @@ impl Tasks {
                 if spot.is_none() {
                     account.note_ready(self.now());
                 }
-                *spot = Some(lines.join(account.line(credits), *spot, account.caller, id));
+                *spot = Some(lines.join(account.line(credits), *spot, account.caller, id, self.now()));
             }
         }
     }

@@ -27,6 +27,8 @@ pub(super) struct Flight {
     /// The signers that may hold it, the latest last.
     pub(super) tried: SmallVec<[NodeId; 2]>,
     pub(super) rebuffs: u32,
+    /// The gateway's own, in all, when it was last sent.
+    pub(super) lateness_when_sent: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -43,7 +45,16 @@ pub(super) enum Stage {
 
 impl Flight {
     pub(super) fn queued(operation: Arc<Operation>, lane: Lane, origin: Origin, size: Size, place: Place) -> Self {
-        Self { operation, lane, origin, size, stage: Stage::Queued(place), tried: SmallVec::new(), rebuffs: 0 }
+        Self {
+            operation,
+            lane,
+            origin,
+            size,
+            stage: Stage::Queued(place),
+            tried: SmallVec::new(),
+            rebuffs: 0,
+            lateness_when_sent: Duration::ZERO,
+        }
     }
 
     /// Whether this signer is working on it.

@@ -56,6 +56,9 @@ pub(crate) struct Dispatcher {
     id_base: u64,
     submitted: u64,
     ticked: Duration,
+    /// When its next turn is due, and how late all its turns have been in sum.
+    due: Duration,
+    late: Duration,
     /// When we last had an outcome, or nothing to wait for.
     progressed: Duration,
     /// When some signer is last known to have been able to commit.
@@ -79,6 +82,8 @@ impl Dispatcher {
             id_base: Context::<NoJob>::new(seed).random.u64(..1 << 63),
             submitted: 0,
             ticked: Duration::ZERO,
+            due: Duration::ZERO,
+            late: Duration::ZERO,
             progressed: Duration::ZERO,
             able_at: Duration::ZERO,
             was_outage: false,
@@ -199,8 +204,11 @@ impl Dispatcher {
         let Some(flight) = self.remove(id, Some(from)) else { return false };
         self.progressed = now;
         self.queues[flight.lane as usize].finished(flight.size.work);
+        // An answer that waited for this thread to run says nothing of the signer. If the window shrank for it, a starved
+        // thread would spend its time on turning work away from idle signers.
+        let own_delay = self.lateness(now) - flight.lateness_when_sent;
         if let (Some((at, _)), Some(signer)) = (sent, self.signers.get_mut(from)) {
-            signer.windows[flight.lane as usize].record(at, now);
+            signer.windows[flight.lane as usize].record(at, now - own_delay);
             self.timings[flight.lane as usize].record(at, now);
         }
         true
@@ -246,7 +254,7 @@ impl Dispatcher {
             false if self.has_waited(Lane::Payment, cx.now) => Need::Room,
             false => Need::Health,
         };
-        let due = self.signers.ping(need, catalogue, self.id_base, cx);
+        (self.late, self.due) = (self.lateness(cx.now), self.signers.ping(need, catalogue, self.id_base, cx));
         self.signers.rescue(self.timings[Lane::Payment as usize].limit / 2, cx.now);
         for index in 0..self.signers.len() {
             let signer = &mut self.signers[index];
@@ -263,7 +271,7 @@ impl Dispatcher {
             self.start(lane, screen, cx);
         }
         self.signers.iter_mut().for_each(|signer| signer.send(cx));
-        due
+        self.due
     }
 
     /// Each signer, and whether it is up.
@@ -303,6 +311,11 @@ impl Dispatcher {
     fn admits(&mut self, lane: Lane, caller: Caller, now: Duration) -> bool {
         let stalled = self.is_stalled(now);
         self.queues[lane as usize].admits(caller, stalled, now)
+    }
+
+    /// For how long in all the gateway has been kept from its turns.
+    fn lateness(&self, now: Duration) -> Duration {
+        self.late + now.saturating_sub(self.due)
     }
 
     fn is_stalled(&self, now: Duration) -> bool {
@@ -485,6 +498,7 @@ impl Dispatcher {
     fn send(&mut self, id: RequestId, index: usize, cx: &mut Context<NoJob>) -> u32 {
         let (flight, signer) = (self.flights.get_mut(&id).expect("only flights are queued"), &mut self.signers[index]);
         flight.stage = Stage::Sent { at: cx.now, repeated_at: None, is_in_window: true };
+        flight.lateness_when_sent = self.late;
         flight.tried.retain(|node| *node != signer.id);
         flight.tried.push(signer.id);
         signer.windows[flight.lane as usize].take(flight.size.work);

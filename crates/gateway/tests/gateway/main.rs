@@ -10,4 +10,5 @@ mod parsing;
 mod restores;
 mod rig;
 mod slow_commits;
+mod slow_gateway;
 mod subscriptions;
