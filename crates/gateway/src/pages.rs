@@ -16,6 +16,8 @@ const TIME_STEP_SECONDS: u64 = 1;
 const FRESH_FOR: Duration = Duration::from_millis(100);
 /// How long a request waits for that confirmation before it gets what we have.
 const CONFIRM_WAIT_MAX: Duration = Duration::from_millis(250);
+/// The same while a ready signer is answering pings. The confirmation is then on its way, however slowly.
+const CONFIRM_WAIT_MAX_READY: Duration = Duration::from_secs(5);
 const WAITING_MAX: usize = 1 << 16;
 /// Retries are answered for far longer, but cdk repeats a reset request without pause for all of this time.
 const RETRY_SECONDS_ADVERTISED: u64 = 300;
@@ -99,7 +101,8 @@ impl Pages {
     }
 
     /// The response, if it can be given yet.
-    pub(crate) fn read(&self, reader: &Reader, now: Duration) -> Option<Response> {
+    pub(crate) fn read(&self, reader: &Reader, has_ready_signer: bool, now: Duration) -> Option<Response> {
+        let wait_max = if has_ready_signer { CONFIRM_WAIT_MAX_READY } else { CONFIRM_WAIT_MAX };
         let waited = now - reader.since;
         let is_fresh = self.confirmed >= Some(reader.since.saturating_sub(FRESH_FOR));
         let found = match reader.page {
@@ -118,7 +121,7 @@ impl Pages {
             _ => self.find(reader).cloned(),
         };
         match found {
-            Some(response) => (is_fresh || waited >= CONFIRM_WAIT_MAX).then_some(response),
+            Some(response) => (is_fresh || waited >= wait_max).then_some(response),
             None if matches!(reader.inquiry, Some(Inquiry::Unlisted)) => {
                 Some(Refusal::new(Code::KeysetUnknown, "the keyset is not known, or is archived").into())
             }
@@ -171,8 +174,9 @@ impl Pages {
     }
 
     /// The responses to the held requests that can be answered, or to all of them if `give_up`.
-    pub(crate) fn responses(&self, now: Duration, give_up: bool) -> Vec<(Ticket, Response)> {
-        let respond = |reader| self.read(reader, now).or_else(|| give_up.then(|| Doubt::Unavailable.into()));
+    pub(crate) fn responses(&self, has_ready_signer: bool, now: Duration, give_up: bool) -> Vec<(Ticket, Response)> {
+        let respond =
+            |reader| self.read(reader, has_ready_signer, now).or_else(|| give_up.then(|| Doubt::Unavailable.into()));
         self.waiting.iter().filter_map(|(&ticket, reader)| Some((ticket, respond(reader)?))).collect()
     }
 }

@@ -1,6 +1,6 @@
 //! A gateway that seldom gets the processor, or whose signers are far away.
 
-use crate::rig::{Rig, payment};
+use crate::rig::{Rig, body, payment};
 use std::time::Duration;
 use tallow_gateway::Answer;
 
@@ -18,4 +18,20 @@ fn a_gateway_that_seldom_runs_turns_nothing_away_from_idle_signers() {
     }
     let cleared = rig.responses.values().filter(|(_, response)| response.status == 200).count();
     assert!(shed == 0 && cleared >= 98 * 200, "{cleared} cleared, and {shed} were shed");
+}
+
+/// shop-7.
+#[test]
+fn distant_signers_confirm_the_keysets_and_the_time_and_silent_ones_are_not_waited_for() {
+    let mut rig = Rig::new();
+    rig.distance = 700;
+    rig.run(3000);
+    assert_eq!(body(&rig.get("/v1/keysets", false)).get("current"), None);
+    assert_eq!(body(&rig.get("/v1/time", false))["current"], true);
+
+    rig.signers.iter_mut().for_each(|signer| signer.silent = true);
+    rig.run(700);
+    let asked = rig.now();
+    assert_eq!(body(&rig.get("/v1/time", false))["current"], false);
+    assert!(rig.now() - asked <= 1000);
 }
