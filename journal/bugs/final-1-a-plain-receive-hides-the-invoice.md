@@ -6,6 +6,9 @@
 
 **Cause.** The fix of till-1 adopts an earlier deal for a recalled invoice only if that deal cleared. One that a lost copy had received names no invoice.
 
-**It is open.** No fix has been tried.
+**Fix.** `receive --invoice` writes the invoice into the earlier deal, however that ended. The receipts that it holds are then read against the invoice, as they would have been had that come first. If they bear
+the invoice's signature, the invoice is noted as paid, so a second token is refused too.
 
-**Test.** `a_restored_shop_knows_its_invoices_token_after_a_plain_receive`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `a_restored_shop_knows_its_invoices_token_after_a_plain_receive`.

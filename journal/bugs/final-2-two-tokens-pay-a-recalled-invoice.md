@@ -6,6 +6,10 @@
 
 **Cause.** `Wallet::adopt_for` ignores that `credit_once` found the invoice paid, and a deal that names the invoice only in its memo does not count as its payment.
 
-**It is open.** No fix has been tried.
+**Fix.** A token that names an unknown invoice leaves a claim when it clears, under that name and its own value. An invoice that is recalled honours the claim for its amount, and waits for any open deal that
+names it. So the second token is refused and stays its payer's. The value is in the name because anybody can put a memo on a token of 1 (till-1). If two such tokens were both taken by plain `receive`, the
+later one gets status 1 with `--invoice`, and a message that the wallet has its coins.
 
-**Test.** `a_restored_shop_credits_one_of_two_payers_of_an_invoice`, which is expected to fail.
+**Cost.** One small file for each token that names an unknown invoice.
+
+**Test.** `a_restored_shop_credits_one_of_two_payers_of_an_invoice`.

@@ -20,7 +20,7 @@ pub const MAY_BE_PAID: &str = "another copy of this wallet may have been paid fo
 pub struct Receive {
     pub coins: Vec<Coin>,
     /// The invoice that the token's memo names. A wallet restored from its seed has only this, and derives its keys.
-    named: Option<Id>,
+    pub named: Option<Id>,
     /// That invoice with its outputs, if this wallet wrote it. The coins go to those outputs while the bank signs them,
     /// so that the bank itself refuses a second token, and a payer who cannot read marks knows the payee's spend.
     invoice: Option<(Invoice, Vec<Output>)>,
@@ -104,6 +104,11 @@ impl Receive {
     pub fn new(coins: Vec<Coin>, named: Option<Id>, invoice: Option<(Invoice, Vec<Output>)>) -> Self {
         let is_redirected = invoice.as_ref().is_some_and(|(_, outputs)| outputs.is_empty());
         Self { coins, named, invoice, is_redirected, ..Self::default() }
+    }
+
+    /// Gives a closed deal the invoice that its memo named.
+    pub fn adopt(&mut self, invoice: Invoice) {
+        (self.invoice, self.is_redirected) = (Some((invoice, Vec::new())), true);
     }
 
     pub fn received(&self) -> Received {

@@ -239,9 +239,8 @@ fn a_token_that_came_before_its_invoice_was_recalled_pays_it_only_with_its_amoun
     }
 }
 
+/// final-1
 #[test]
-#[ignore = "known bug: final-1"]
-#[should_panic(expected = "the token that paid the invoice is refused")]
 fn a_restored_shop_knows_its_invoices_token_after_a_plain_receive() {
     for is_tried_first in [false, true] {
         let (mut bank, mut payer, mut lost) = world(0);
@@ -256,14 +255,14 @@ fn a_restored_shop_knows_its_invoices_token_after_a_plain_receive() {
         let id = shop.wallet.receive_for(&token, invoice.id()).unwrap();
         shop.work(&mut bank).unwrap();
         let is_known = shop.wallet.received_by_copy(id).unwrap().is_some_and(|(_, it)| it.invoice.is_some());
-        assert!(is_known || is_tried_first);
         assert!(is_known, "the token that paid the invoice is refused");
+        let second = shop.wallet.receive_for(&bank.issue(21), invoice.id()).unwrap();
+        assert!(is_refused(&closed(shop.finish(&mut bank, second).unwrap()), Code::AlreadySigned));
     }
 }
 
+/// final-2
 #[test]
-#[ignore = "known bug: final-2"]
-#[should_panic(expected = "two tokens paid one invoice")]
 fn a_restored_shop_credits_one_of_two_payers_of_an_invoice() {
     let (mut bank, mut payer, mut lost) = world(0);
     let (invoice, mut other) = (lost.wallet.invoice(21, None, Some(600)).unwrap(), User::create(&mut bank, 3));
@@ -277,7 +276,7 @@ fn a_restored_shop_credits_one_of_two_payers_of_an_invoice() {
         shop.work(&mut bank).unwrap();
         shop.wallet.received(id).unwrap().is_some()
     });
-    assert_ne!(credited, [true; 2], "two tokens paid one invoice");
+    assert_eq!((credited, shop.available()), ([false, true], 21));
 }
 
 /// wallet-18

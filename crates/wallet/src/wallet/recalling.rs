@@ -1,0 +1,74 @@
+//! Invoices whose record was lost, and the tokens that came for them before the wallet was shown them again.
+//!
+//! Such a token has only its memo's word for what it pays. The first one of each value to clear has the claim to the
+//! invoice that it names, in case that turns out to be the wallet's own and of that value.
+
+use super::Wallet;
+use super::receiving::{WRONG_AMOUNT, Written};
+use crate::deal::{Deal, Receive, Task};
+use crate::invoice::id_of;
+use crate::{Closing, Error, Evidence, Id, Invoice, files};
+use tallow_cashu::Hex;
+
+impl Wallet {
+    /// Takes an invoice for its own again, if it has lost the record of one that bears its signature.
+    pub fn recall(&mut self, invoice: &Invoice) -> Result<(), Error> {
+        let own = Hex(self.settings.seed.identity().public());
+        let is_own = invoice.is_genuine() && invoice.lock.as_ref().is_some_and(|lock| lock.payee == own);
+        if !is_own || self.written(invoice.id())?.is_some() {
+            return Ok(());
+        }
+        let written =
+            Written { invoice: invoice.clone(), outputs: Vec::new(), serial: self.state.shared_below, time: 0 };
+        files::write(&*self.disk, &format!("invoice-{}", invoice.id()), &written)
+    }
+
+    /// Notes the claim of a token that has just cleared.
+    pub(super) fn note_claim(&self, id: Id, receive: &Receive) -> Result<(), Error> {
+        if let Some(named) = receive.named.filter(|_| receive.own_invoice().is_none() && !receive.was_spent) {
+            self.credit_once(claim(named, self.state.purse.net(&receive.coins)?), id)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn honour_claim(&self, invoice: &Invoice) -> Result<(), Error> {
+        let first = self.payer_of(claim(invoice.id(), invoice.amount))?;
+        first.map_or(Ok(()), |deal| self.credit_once(invoice.id(), deal).map(drop))
+    }
+
+    /// Makes a deal that began before its invoice was recalled the payment of that invoice, if it can be.
+    pub(super) fn adopt_for(&self, invoice: &Invoice, id: Id) -> Result<(), Error> {
+        let at_rest = self.at_rest(id)?;
+        let Some(Deal { task: Task::Receive(receive), .. }) = self.state.deals.get(&id).or(at_rest.as_ref()) else {
+            return Ok(());
+        };
+        if receive.own_invoice().is_some() {
+            return Ok(());
+        }
+        if self.state.purse.net(&receive.coins)? != invoice.amount {
+            return Err(WRONG_AMOUNT);
+        }
+        // A copy has taken spent coins, and only its signature says for what.
+        let is_new = !receive.was_spent;
+        let is_signed = Evidence::new(Some(invoice), receive.earlier_spends.clone()).bears_invoices_signature();
+        let Some(mut deal) = at_rest.filter(|_| !self.is_open(id)) else { return Err(Error::NotReady) };
+        match &mut deal.closing {
+            Some(Closing::Refused { evidence, .. }) => {
+                evidence.invoice = Some(Box::new(invoice.clone()));
+                if evidence.bears_invoices_signature() {
+                    self.credit_once(invoice.id(), id)?;
+                }
+            }
+            _ if (is_new || is_signed) && self.credit_once(invoice.id(), id)? => {}
+            _ => return Err(Error::Coins("this wallet has its coins, but not as the payment of that invoice")),
+        }
+        if let Task::Receive(receive) = &mut deal.task {
+            receive.adopt(invoice.clone());
+        }
+        self.lay_to_rest(id, &deal)
+    }
+}
+
+fn claim(invoice: Id, value: u64) -> Id {
+    id_of(&[b"claim", &invoice.0, &value.to_be_bytes()])
+}
