@@ -68,6 +68,15 @@ pub enum Answer {
 }
 
 impl Answer {
+    /// Whether it can only be from a bank that gives its time.
+    pub(crate) fn shows_a_clock(&self) -> bool {
+        match self {
+            Self::Time(Some(_)) | Self::LaggingTime { .. } | Self::OldTime(_) => true,
+            Self::Keysets(list) | Self::OldKeysets(list) => list.iter().any(|info| info.marks),
+            _ => false,
+        }
+    }
+
     /// Whether its gateway says that it may be cut off from the rest of the bank.
     pub(crate) fn is_old(&self) -> bool {
         matches!(self, Self::OldTime(_) | Self::OldKeysets(_))

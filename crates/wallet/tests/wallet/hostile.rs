@@ -77,3 +77,19 @@ fn coins_worth_more_than_one_swap_can_hold_are_refreshed() {
     rich.work(&mut bank).unwrap();
     assert_eq!(rich.available(), 1 << 64);
 }
+
+/// shop-2
+#[test]
+fn a_token_of_a_frozen_keyset_is_not_kept_and_holds_up_no_invoice() {
+    let (mut bank, _, mut shop) = world(0);
+    let (invoice, frozen) = (shop.wallet.invoice(21, None, None).unwrap(), bank.issue(21));
+    (bank.now, bank.frozen) = (2, Some(0));
+    bank.rotate();
+    shop.restart(&mut bank);
+    assert!(matches!(shop.wallet.receive_for(&frozen, invoice.id()), Err(Error::Frozen)));
+    let id = shop.wallet.receive_for(&bank.issue(21), invoice.id()).unwrap();
+    assert_eq!(closed(shop.finish(&mut bank, id).unwrap()), Closing::Cleared { amount: 21 });
+    bank.frozen = None;
+    shop.restart(&mut bank);
+    assert_eq!(shop.receive(&mut bank, &frozen).unwrap(), Closing::Cleared { amount: 21 });
+}

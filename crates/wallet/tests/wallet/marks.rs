@@ -58,11 +58,10 @@ fn the_words_restore_the_last_of_many_sales_that_are_in_flight_together() {
 fn frozen_tokens_that_hold_every_counter_hold_up_no_sale() {
     let (mut bank, _, mut shop) = world(0);
     let frozen: Vec<_> = (0..30).map(|_| bank.issue(1023)).collect();
+    frozen.iter().for_each(|token| _ = shop.wallet.receive(token).unwrap());
     (bank.now, bank.frozen) = (2, Some(0));
     bank.rotate();
     shop.restart(&mut bank);
-    frozen.iter().for_each(|token| _ = shop.wallet.receive(token).unwrap());
-    shop.work(&mut bank).unwrap();
     shop.fund(&mut bank, 1023);
     assert_eq!(shop.available(), 1023);
 }
