@@ -1,4 +1,4 @@
-# clients-7: ordinary words count as a second token (open)
+# clients-7: ordinary words count as a second token
 
 **Found by** a tester of the clients (a model).
 
@@ -7,8 +7,9 @@
 
 **Cause.** White space is deleted before the search, and the list of fillers is fixed.
 
-**Fix.** None has been tried.
+**Fix.** The search remembers where it joined the text. Beside a whole token or invoice, a damaged one counts only if its prefix stood as one word, and it is not the start of the whole one. The list of
+fillers has those of HTML, JSON and quoted-printable. Initials before `>` are dropped only if nothing can be read otherwise, since a token's last line can look like them.
 
-**Cost.** None.
+**Cost.** A second token that is damaged, and is also wrapped within its first six letters, is passed over.
 
-**Test.** Expected to fail: `neither_ordinary_words_nor_other_quoting_hide_a_token`.
+**Test.** `neither_ordinary_words_nor_other_quoting_hide_a_token`, `an_invoice_is_found_however_it_is_forwarded`.

@@ -18,24 +18,21 @@ const BASE64: GeneralPurpose = GeneralPurpose::new(
 /// Anything with fewer bytes than this is a word that only starts like a token, such as the name of a file.
 const TOKEN_BYTES_MIN: usize = 48;
 
+/// What links, mail, chat and code put where they break a long word. White space goes too.
+const FILLERS: [&str; 18] = [
+    "<br>", "<br/>", "<br />", "<wbr>", "&gt;", "\\r", "\\n", "=20", ">", "|", "=", "\\", "\u{ad}", "\u{200b}",
+    "\u{200e}", "\u{200f}", "\u{2060}", "\u{feff}",
+];
+
 /// The one token in `text`. It may appear more than once.
 pub fn find_token(text: &str) -> Result<Token, TokenError> {
-    let alone = match text.parse() {
-        Ok(token) => return Ok(token),
-        Err(error) => error,
-    };
-    let tokens = token_bodies(text).into_iter().map(|(version, bytes)| Token::read(version, &mut &bytes[..]));
-    only(tokens.collect(), TokenError::Several).unwrap_or(Err(alone))
+    let read = |version, bytes: &mut &[u8]| Token::read(version, bytes);
+    text.parse().or_else(|alone| find(text, token_bodies, read, TokenError::Several).unwrap_or(Err(alone)))
 }
 
 /// The one invoice in `text`. It may appear more than once.
 pub fn find_invoice(text: &str) -> Result<Invoice, InvoiceError> {
-    let text = unwrapped(text);
-    let invoices = text.split("tallowinvoice").skip(1).filter_map(|rest| {
-        let version = rest.chars().next().filter(|letter| VERSIONS.contains(letter))?;
-        Some(Invoice::read(version, &mut &decode_start(&rest[1..])[..]))
-    });
-    only(invoices.collect(), InvoiceError::Several).unwrap_or_else(|| text.parse())
+    find(text, invoice_bodies, Invoice::read, InvoiceError::Several).unwrap_or_else(|| unwrapped(text).0.parse())
 }
 
 /// Whether `text` holds a token, whole or damaged.
@@ -43,28 +40,86 @@ pub(crate) fn holds_token(text: &str) -> bool {
     !token_bodies(text).is_empty()
 }
 
-/// A damaged one counts too, since passing over it in silence could leave money uncollected.
-fn only<T: PartialEq, E: PartialEq>(mut found: Vec<Result<T, E>>, several: fn(usize) -> E) -> Option<Result<T, E>> {
-    found.dedup();
-    if found.len() > 1 { Some(Err(several(found.len()))) } else { found.pop() }
+/// What follows a prefix: a token or an invoice, or only words that look like one once their spaces are gone.
+struct Body {
+    version: char,
+    bytes: Vec<u8>,
+    /// Whether the prefix and the version stood in the text as one word.
+    is_one_word: bool,
 }
 
-/// The version of each token, and bytes that begin with its contents.
-fn token_bodies(text: &str) -> Vec<(char, Vec<u8>)> {
-    let text = unwrapped(text);
+/// A damaged one counts too, since passing over it in silence could leave money uncollected. But beside a whole one,
+/// neither ordinary words do, nor the start of that same one, as in the label of a link.
+fn find<T: PartialEq, E: PartialEq>(
+    text: &str,
+    bodies: fn(&str) -> Vec<Body>,
+    read: fn(char, &mut &[u8]) -> Result<T, E>,
+    several: fn(usize) -> E,
+) -> Option<Result<T, E>> {
+    let only = |text: &str| {
+        let all: Vec<_> = bodies(text).into_iter().map(|it| (read(it.version, &mut &it.bytes[..]), it)).collect();
+        let whole = all.iter().find(|(read, _)| read.is_ok()).map(|(_, body)| body.bytes.clone());
+        let is_noise = |it: &Body| whole.as_ref().is_some_and(|whole| !it.is_one_word || whole.starts_with(&it.bytes));
+        let mut found: Vec<_> =
+            all.into_iter().filter(|(read, body)| read.is_ok() || !is_noise(body)).map(|(read, _)| read).collect();
+        found.dedup();
+        if found.len() > 1 { Some(Err(several(found.len()))) } else { found.pop() }
+    };
+    match only(text) {
+        Some(Err(error)) => only(&without_initials(text)).filter(Result::is_ok).or(Some(Err(error))),
+        found => found,
+    }
+}
+
+fn token_bodies(text: &str) -> Vec<Body> {
     // The letter after the version is how a JSON object or a CBOR map begins. It keeps ordinary words out.
-    let is_start = |start: &usize| matches!(text.get(start + 5..start + 7), Some("Ae" | "Bo" | "Bp" | "Bu" | "Bv"));
-    let starts: Vec<_> = text.match_indices("cashu").map(|(start, _)| start).filter(is_start).collect();
-    let ends = starts.iter().skip(1).copied().chain([text.len()]);
-    let body =
-        |(&start, end): (&usize, usize)| (text.as_bytes()[start + 5].into(), decode_start(&text[start + 6..end]));
-    starts.iter().zip(ends).map(body).filter(|(_, bytes)| bytes.len() >= TOKEN_BYTES_MIN).collect()
+    let mut bodies = bodies(text, "cashu", |rest| matches!(rest.get(..2), Some("Ae" | "Bo" | "Bp" | "Bu" | "Bv")));
+    bodies.retain(|body| body.bytes.len() >= TOKEN_BYTES_MIN);
+    bodies
 }
 
-/// Undoes what links, mail and chat put into a long word: escapes, line breaks, quote marks and invisible hyphens.
-fn unwrapped(text: &str) -> String {
-    let is_filler = |letter: char| letter.is_whitespace() || matches!(letter, '>' | '=' | '\\' | '\u{ad}' | '\u{200b}');
-    percent_encoding::percent_decode_str(text).decode_utf8_lossy().replace(is_filler, "")
+fn invoice_bodies(text: &str) -> Vec<Body> {
+    bodies(text, "tallowinvoice", |rest| rest.starts_with(VERSIONS))
+}
+
+/// Whatever follows `prefix`, if `is_start` holds for it. Each ends where the next begins.
+fn bodies(text: &str, prefix: &str, is_start: fn(&str) -> bool) -> Vec<Body> {
+    let (text, breaks) = unwrapped(text);
+    let starts = text.match_indices(prefix).map(|(start, _)| start);
+    let starts: Vec<_> = starts.filter(|start| is_start(&text[start + prefix.len()..])).collect();
+    let ends = starts.iter().skip(1).copied().chain([text.len()]);
+    let body = |(&start, end): (&usize, usize)| {
+        let version = start + prefix.len();
+        let is_one_word = breaks.get(breaks.partition_point(|at| *at <= start)).is_none_or(|at| *at > version);
+        Body { version: text.as_bytes()[version].into(), bytes: decode_start(&text[version + 1..end]), is_one_word }
+    };
+    starts.iter().zip(ends).map(body).collect()
+}
+
+/// Undoes escapes and takes out the fillers. It also returns the places where those were.
+fn unwrapped(text: &str) -> (String, Vec<usize>) {
+    let text = percent_encoding::percent_decode_str(text).decode_utf8_lossy();
+    let (mut rest, mut joined, mut breaks) = (&*text, String::new(), Vec::new());
+    while let Some(letter) = rest.chars().next() {
+        let filler = FILLERS.iter().filter(|_| !letter.is_ascii_alphanumeric()).find(|it| rest.starts_with(**it));
+        if filler.is_none() && !letter.is_whitespace() {
+            joined.push(letter);
+        } else if breaks.last() != Some(&joined.len()) {
+            breaks.push(joined.len());
+        }
+        rest = &rest[filler.map_or(letter.len_utf8(), |filler| filler.len())..];
+    }
+    (joined, breaks)
+}
+
+/// Some mail quotes each line with its writer's initials, as in `AB>`. A token's last line can look the same.
+fn without_initials(text: &str) -> String {
+    let are_initials = |start: &str| start.len() <= 3 && start.bytes().all(|byte| byte.is_ascii_uppercase());
+    let lines = text.lines().map(|line| match line.trim_start().split_once('>') {
+        Some((start, rest)) if are_initials(start) => rest,
+        _ => line,
+    });
+    lines.collect::<Vec<_>>().join("\n")
 }
 
 /// Decodes as much of the start of `text` as is Base64, in either alphabet.
@@ -104,6 +159,7 @@ pub(crate) mod tests {
             format!("web+cashu://{text}#top"),
             format!("Here is 100% of it: \"{text}\"."),
             format!("{text} thanks again"),
+            format!("Please pay this tallow invoice Before Friday: {text}"),
             format!("<a href=\"cashu:{text}\">{text}</a>"),
             format!("Alice wrote:\r\n> > {}\r\n> Regards", wrapped(text, "\r\n> > ")),
             format!("पैसे {}", wrapped(text, "=\r\n")),
@@ -139,13 +195,14 @@ pub(crate) mod tests {
         }
     }
 
+    /// clients-7
     #[test]
-    #[ignore = "known bug: clients-7"]
-    #[should_panic(expected = "a message with one whole token was not read")]
     fn neither_ordinary_words_nor_other_quoting_hide_a_token() {
         let (token, text) = (token("a"), token("a").to_string());
         let signed = format!("{text}\nThanks for paying with cashu\nBob Smith\n{}", "Long Lane ".repeat(9));
-        for message in [signed, wrapped(&text, "<br>"), wrapped(&text, "\n| "), wrapped(&text, "\\n")] {
+        let labelled = format!("<a href=\"cashu:{text}\">{}...</a>", &text[..90]);
+        let joints = ["<br>", "<wbr>", "\n| ", "\n&gt; ", "\nAB> ", "\\r\\n", "=20\r\n", "\u{2060}"];
+        for message in joints.map(|joint| wrapped(&text, joint)).into_iter().chain([signed, labelled]) {
             assert!(find_token(&message).as_ref() == Ok(&token), "a message with one whole token was not read");
         }
     }

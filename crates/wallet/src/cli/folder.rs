@@ -38,7 +38,9 @@ impl Folder<'_> {
         ensure!(settings.seed.0.0 == words.to_seed(""), Error::Exists);
         let mut wallet = Wallet::open(Arc::clone(&disk), random())?;
         ensure!(wallet.is_restored(), "{}; `tallow wallet rescan` looks for its coins", Error::Exists);
-        if files::read::<Line>(&*disk, "line")?.is_none_or(|old| old.urls != line.urls) {
+        let ca = line.ca.as_ref().map(std::path::absolute).transpose()?;
+        if files::read::<Line>(&*disk, "line")?.is_none_or(|old| old.urls != line.urls || ca.is_some() && old.ca != ca)
+        {
             drop((wallet, disk));
             self.change_line(line)?;
             wallet = self.open_wallet()?.1;
