@@ -11,6 +11,9 @@ meanwhile, and was too late with its second try.
 So the trace shows no fault of the wallet. A stop does not put off expiry, and the judge excuses none that falls within one. With the default epochs
 the bank would have to be stopped for about a year.
 
-**It is open,** as a fault of the judge, which has not been changed.
+**Fix.** The market measures for how long the bank ran during the last tenth of each keyset's life. If that was under a quarter of the tenth, the seed ends there, and only what was said until then is judged. The
+measure is of the log alone, so no wallet can bring it about. `--coverage` counts such seeds. Excusing the expired coins and going on would have meant an excuse in five checks.
 
-**No sure test.** It took one seed in 1,800, and any change of code moves the seeds.
+**Cost.** Such a seed has no final count.
+
+**Test.** `only_a_stop_that_covers_the_last_tenth_denies_the_chance` replays the times of that trace. The seed itself has moved, and was not run again.

@@ -14,6 +14,9 @@ scan gets one answer a second for a minute, while a new keyset comes every 6 s. 
 
 Both need epochs of seconds. We take them for the market's limit meeting its own scale, and not for a hang.
 
-**It is open.** The limit has not been changed.
+**Fix of the first.** Once trade is over, each user settles, is counted and proves its coins at its own pace. No count depends on another user by then. The limit is still 60 s, for all of it.
 
-**No sure test.** It took two seeds in 1,800, and any change of code moves the seeds.
+**The second is open.** A scan could skip the keysets that open after it began. But which those are depends on a list that may be old, a mistake there loses coins, and no bank with real epochs would gain. The
+limit has not been changed.
+
+**No sure test.** Each took one seed in 1,800, and any change of code moves the seeds.

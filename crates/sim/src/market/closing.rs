@@ -3,10 +3,11 @@
 use super::errand::{Errand, Job};
 use super::plan::{Backup, USERS};
 use super::{Later, Market, judge};
-use crate::{Dice, Violation, World};
+use crate::{Dice, Phase, Violation, World};
 use tallow_wallet::Wallet;
 
-/// The steps of a run, in order. Each begins once every user has finished the one before.
+/// A user's steps, in order. Trade ends for all at once. After it each goes at its own pace, since keysets change so
+/// often that sixteen wallets on bad links may never be idle together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stage {
     Trading,
@@ -14,34 +15,48 @@ pub enum Stage {
     Returning,
     /// Users settle whatever their wallets still list.
     Settling,
-    /// The wallets have been counted, and send all that they have.
+    /// The wallet has been counted, and sends all that it has.
     Proving,
     Over,
 }
 
 impl Market {
-    /// What has yet to happen before the next stage.
+    /// What has yet to happen before trade is over.
     pub(super) fn lack(&self, world: &World) -> Option<String> {
-        let is_busy = |user: &usize| {
-            let user = &self.users[*user];
-            let is_asking = user.is_refresh_due || !user.asking.is_empty();
-            let is_asking = is_asking && self.stage > Stage::Trading;
-            user.wallet.is_none() || !user.errands.is_empty() || !user.losses_due.is_empty() || is_asking
-        };
-        let busy = (0..USERS).find(is_busy).map(|user| {
-            let person = &self.users[user];
-            format!("user {user} is still at {:?}, and asks {:?}", person.errands, person.asking)
-        });
         let open = || self.payments.iter().position(|payment| payment.is_open());
         let is_pending = |later: &Later| matches!(later, Later::Errand(..) | Later::Loss(..));
-        busy.or_else(|| open().map(|index| format!("payment {index} is open")))
+        (0..USERS)
+            .find_map(|user| self.lack_of(user, world))
+            .or_else(|| open().map(|index| format!("payment {index} is open")))
             .or_else(|| self.later.values().any(is_pending).then(|| "a message is on its way".into()))
             .or_else(|| (world.log().view().time <= self.last_expiry(world)).then(|| "a keyset has not expired".into()))
-            .or_else(|| {
-                let user = (0..USERS).find(|user| self.has_unseen_expiry(*user, world))?;
-                Some(format!("user {user} has not run its wallet since coins expired"))
-            })
-            .or_else(|| self.is_payees_turn.then(|| "past payees have not heard from the bank".into()))
+    }
+
+    /// What a user has yet to do in its present stage.
+    fn lack_of(&self, user: usize, world: &World) -> Option<String> {
+        let person = &self.users[user];
+        let is_asking = (person.is_refresh_due || !person.asking.is_empty()) && self.stages[user] > Stage::Trading;
+        if person.wallet.is_none() || !person.errands.is_empty() || !person.losses_due.is_empty() || is_asking {
+            return Some(format!("user {user} is still at {:?}, and asks {:?}", person.errands, person.asking));
+        }
+        self.has_unseen_expiry(user, world).then(|| format!("user {user} has not run its wallet since coins expired"))
+    }
+
+    /// What has yet to happen before the run is over.
+    pub(super) fn lack_to_end(&self, world: &World) -> Option<String> {
+        let Some(user) = (0..USERS).find(|user| self.stages[*user] != Stage::Over) else {
+            return self.is_payees_turn.then(|| "past payees have not heard from the bank".into());
+        };
+        let lack = if self.stages[user] == Stage::Trading { self.lack(world) } else { self.lack_of(user, world) };
+        Some(format!("while {:?}, {}", self.stages[user], lack.unwrap_or_default()))
+    }
+
+    /// The users who can begin their next stage.
+    pub(super) fn due_to_advance(&self, world: &World) -> Vec<usize> {
+        if self.phase != Phase::Healed || self.stages[0] == Stage::Trading && self.lack(world).is_some() {
+            return Vec::new();
+        }
+        (0..USERS).filter(|user| self.stages[*user] != Stage::Over && self.lack_of(*user, world).is_none()).collect()
     }
 
     /// If keysets expire in this run, it goes on until the first has, and so has that of every abandoned token.
@@ -55,8 +70,9 @@ impl Market {
     /// coins still runs the wallet for those that are near their end.
     pub(super) fn has_coins_to_look_after(&mut self, user: usize, world: &World) -> bool {
         let (person, time) = (&mut self.users[user], world.log().view().time);
-        let is_due =
-            self.has_expiry && person.looks_after_coins && [Stage::Returning, Stage::Settling].contains(&self.stage);
+        let is_due = self.has_expiry
+            && person.looks_after_coins
+            && [Stage::Returning, Stage::Settling].contains(&self.stages[user]);
         let Some(wallet) = person.wallet.as_mut().filter(|_| is_due) else { return false };
         let last_third = time + 1..time + world.setup.schedule.spendable / 3;
         let is_overdue =
@@ -71,23 +87,23 @@ impl Market {
         let person = &self.users[user];
         let unseen = person.caught_up_at..=world.log().view().time;
         let mut coins = person.wallet.iter().flat_map(Wallet::coins);
-        [Stage::Returning, Stage::Settling].contains(&self.stage)
+        [Stage::Returning, Stage::Settling].contains(&self.stages[user])
             && coins.any(|it| unseen.contains(&self.expiries[&it.id]))
     }
 
-    /// Begins the next stage. Nothing may be lacking.
-    pub(super) fn advance(&mut self, world: &mut World) -> Result<(), Violation> {
-        let stage = self.stage;
-        self.stage = match stage {
+    /// Begins a user's next stage. Nothing may be lacking.
+    pub(super) fn advance(&mut self, user: usize, world: &mut World) -> Result<(), Violation> {
+        let stage = self.stages[user];
+        self.stages[user] = match stage {
             Stage::Trading => {
-                (0..USERS).for_each(|user| self.come_back(user, world));
+                self.come_back(user, world);
                 Stage::Returning
             }
-            Stage::Returning | Stage::Settling if self.settle_listed() => Stage::Settling,
+            Stage::Returning | Stage::Settling if self.settle_listed(user) => Stage::Settling,
             Stage::Returning | Stage::Settling => {
-                self.payable = judge::count(self, world)?;
-                self.users.iter_mut().for_each(|user| user.errands.push(Errand::new(Job::SendAll)));
-                self.is_payees_turn = self.ask_as_past_payees(world);
+                self.payable.insert(user, judge::count(self, user, world)?);
+                self.users[user].errands.push(Errand::new(Job::SendAll));
+                self.is_payees_turn = self.payable.len() == USERS && self.ask_as_past_payees(world);
                 Stage::Proving
             }
             Stage::Proving | Stage::Over => Stage::Over,
@@ -116,24 +132,23 @@ impl Market {
         person.catch_up(world);
     }
 
-    /// Returns whether any wallet still listed a payment.
-    fn settle_listed(&mut self) -> bool {
-        for user in &mut self.users {
-            let listed = user.wallet.iter().flat_map(|wallet| wallet.balance().unsettled.into_keys());
-            user.errands.extend(listed.map(|id| Errand::new(Job::SettleListed(id))));
-        }
-        self.users.iter().any(|user| !user.errands.is_empty())
+    /// Returns whether the wallet still listed a payment.
+    fn settle_listed(&mut self, user: usize) -> bool {
+        let person = &mut self.users[user];
+        let listed = person.wallet.iter().flat_map(|wallet| wallet.balance().unsettled.into_keys());
+        person.errands.extend(listed.map(|id| Errand::new(Job::SettleListed(id))));
+        !person.errands.is_empty()
     }
 
     /// Whether a user who neglects the wallet has had coins expire between the count and the proof. They need none.
     pub(super) fn excuse_neglect(&mut self, user: usize, world: &World) -> bool {
-        self.stage == Stage::Proving
+        self.stages[user] == Stage::Proving
             && !self.users[user].looks_after_coins
-            && self.payable[user].drop_expired(&self.expiries, world)
+            && self.payable.get_mut(&user).is_some_and(|it| it.drop_expired(&self.expiries, world))
     }
 
     pub(super) fn finish_sending_all(&mut self, user: usize, token_value: u128) {
-        if self.stage == Stage::Proving {
+        if self.stages[user] == Stage::Proving {
             self.proven[user] = Some(token_value);
         }
     }

@@ -16,6 +16,10 @@ impl Market {
         }
         tracing::info!("user {user} loses a wallet, and carries on from {backup:?}");
         world.coverage.hit(&format!("market: wallet restored from {backup:?}"));
+        let is_frozen = world.log().view().epochs.iter().any(|epoch| epoch.frozen);
+        world.coverage.add("market: wallet lost during a freeze", is_frozen.into());
+        let has_hoarded = backup == Backup::WordsAfterFire && self.users[user].has_hoarded;
+        world.coverage.add("market: fire at a shop with hundreds of unpaid invoices", has_hoarded.into());
         self.users[user].losses_due.pop_front();
         self.users[user].replace_wallet(backup, self.gap, world)?;
 
@@ -50,14 +54,20 @@ impl Market {
     }
 
     /// A wallet is lost between commands, except in a fire. A fire spares the times at which the manual says that words
-    /// cannot bring the money back: while locked coins are made, and while a wallet's invoices may have random outputs.
+    /// cannot bring the money back: while locked coins are made, and while a take-back or a swap beside a scan may have
+    /// random outputs. It spares no sale, however many invoices are unpaid, and no freeze.
     fn may_lose(&mut self, user: usize, backup: Backup) -> bool {
         let person = &mut self.users[user];
         let mut under_way = person.errands.iter().filter(|errand| errand.has_begun);
-        if backup == Backup::WordsAfterFire && !person.may_lack_counters() {
-            let locks =
-                |job: &Job| matches!(job, Job::Pay(index) if matches!(self.payments[*index].kind, Kind::Locked(_)));
-            return person.wallet.is_some() && !under_way.any(|errand| locks(&errand.job));
+        if backup == Backup::WordsAfterFire && !(person.has_forgotten() || person.is_upgraded) {
+            let is_spared = |job: &Job| match job {
+                Job::Pay(index) => matches!(self.payments[*index].kind, Kind::Locked(_)),
+                Job::Settle(_) => person.has_hoarded,
+                _ => false,
+            };
+            let is_moving = person.has_hoarded
+                && person.wallet.as_ref().is_some_and(|it| it.has_coins_to_move() || it.awaits_thaw());
+            return person.wallet.is_some() && !is_moving && !under_way.any(|errand| is_spared(&errand.job));
         }
         // Coins on random outputs wait for their second swap, with no request, while their keyset is frozen.
         let is_idle = under_way.next().is_none() && !person.wallet.as_ref().is_some_and(Wallet::awaits_thaw);

@@ -2,6 +2,7 @@
 //! delayed, and wallets die at any write. Their users also lose them, have wrong clocks, abandon invoices and tokens,
 //! and cheat. In the end every wallet must agree with the committed log, and hold exactly what the log says.
 
+mod chances;
 mod closing;
 mod errand;
 mod judge;
@@ -14,6 +15,7 @@ mod treasurer;
 mod user;
 
 use crate::{Breach, CallId, ClientEvent, Dice, Phase, Scenario, Setup, Violation, Weather, World};
+use chances::Chances;
 use closing::Stage;
 use errand::{Errand, Job};
 use payees::PastPayees;
@@ -70,12 +72,15 @@ pub struct Market {
     timers_set: u64,
     calls: BTreeMap<CallId, (Caller, Call)>,
     phase: Phase,
-    stage: Stage,
+    stages: [Stage; USERS],
+    chances: Chances,
+    /// Coins expired while the bank was stopped. What was said until then is judged, and nothing after.
+    is_cut_short: bool,
     glances: usize,
     /// Whether the past payees still wait for the answer to their last question.
     is_payees_turn: bool,
     /// For each user, the most that the judge found it could send, and the value of the token that it then made.
-    payable: Vec<judge::Payable>,
+    payable: BTreeMap<usize, judge::Payable>,
     proven: [Option<u128>; USERS],
 }
 
@@ -134,10 +139,12 @@ impl Market {
             timers_set: 0,
             calls: BTreeMap::new(),
             phase: Phase::Faults,
-            stage: Stage::Trading,
+            stages: [Stage::Trading; USERS],
+            chances: Chances::default(),
+            is_cut_short: false,
             glances: 0,
             is_payees_turn: false,
-            payable: Vec::new(),
+            payable: BTreeMap::new(),
             proven: [None; USERS],
         };
         let count = market.payments.len();
@@ -278,14 +285,13 @@ impl Market {
             let victim = world.random.usize(..USERS);
             self.kill(victim, world);
         }
-        let may_advance = |market: &Self, world: &World| market.phase == Phase::Healed && market.lack(world).is_none();
-        if self.glances.is_multiple_of(20) || may_advance(self, world) {
+        if self.glances.is_multiple_of(20) || !self.due_to_advance(world).is_empty() {
             self.rescan_after_late_swaps(world);
         }
-        if may_advance(self, world) {
+        for user in self.due_to_advance(world) {
             // A `send` that is run again makes a new token, so the closing proof needs wallets that stay alive.
-            self.users.iter_mut().for_each(User::stay_alive);
-            self.advance(world)?;
+            self.users[user].stay_alive();
+            self.advance(user, world)?;
         }
         let glances_between_commands = if self.has_expiry { 4 } else { 10 };
         for user in 0..USERS {
@@ -293,7 +299,7 @@ impl Market {
             let person = &mut self.users[user];
             let waits_for_thaw = person.wallet.as_ref().is_some_and(|wallet| wallet.balance().frozen > 0);
             let is_turn = (self.glances + user).is_multiple_of(glances_between_commands);
-            if is_turn && (self.stage == Stage::Trading || waits_for_thaw || has_cause) {
+            if is_turn && (self.stages[user] == Stage::Trading || waits_for_thaw || has_cause) {
                 person.catch_up(world);
                 person.is_refresh_due = person.looks_after_coins;
             }
@@ -328,7 +334,14 @@ fn expires_in_a_run(schedule: Schedule) -> bool {
 
 impl Scenario for Market {
     fn handle(&mut self, event: ClientEvent, world: &mut World) -> Result<(), Violation> {
+        if self.has_expiry && !self.is_cut_short {
+            self.chances.watch(world.log().view().time, world.now());
+            let life = world.setup.schedule.spendable;
+            self.is_cut_short = self.expiries.values().any(|expiry| self.chances.was_denied(*expiry, life));
+            world.coverage.add("market: cut short, as coins expired in a stop of the bank", self.is_cut_short.into());
+        }
         match event {
+            _ if self.is_cut_short => Ok(()),
             ClientEvent::Wake(token) => {
                 let later = self.later.remove(&token).expect("each timer goes off once");
                 self.wake(later, world)
@@ -366,17 +379,17 @@ impl Scenario for Market {
 
     fn unfinished(&self, world: &World) -> Option<String> {
         match self.phase {
+            _ if self.is_cut_short => None,
             Phase::Faults => None,
             Phase::Majority if world.setup.schedule == LONGER_LIVED => {
                 self.lack(world).filter(|_| world.now() < LONGER_HEAL_BY)
             }
             Phase::Majority => self.lack(world).filter(|_| world.now() < HEAL_BY),
-            Phase::Healed => (self.stage != Stage::Over)
-                .then(|| format!("while {:?}, {}", self.stage, self.lack(world).unwrap_or_default())),
+            Phase::Healed => self.lack_to_end(world),
         }
     }
 
     fn judge(&self, world: &World, complete: bool) -> Result<(), Violation> {
-        judge::judge(self, world, complete)
+        judge::judge(self, world, complete && !self.is_cut_short)
     }
 }
