@@ -6,8 +6,9 @@
 
 **Cause.** The wallet's files, their times and the bank's records are then exactly those after a lost reply, when the next run must give 0.
 
-**Fix.** None exists within the folder. A mark at the bank, such as a second swap after the report, would cost every sale a fee and still leave a
-window. Giving 5 whenever a swap was a retry would cost a sale its 0 at every lost reply. The manual says to take snapshots when no token is waiting.
+**No fix exists.** Take two histories. In one, the swap commits, its reply is lost, and the power fails. In the other, the disk is snapshotted at that moment, the sale is reported, and the disk goes back. The next run
+sees the same files and the same bank in both, and must give 0 in the first and not in the second. A note at the bank, such as a second swap, must be made before the report or after it. A failure between the two
+then loses the 0, or a rollback repeats it. The [mark](../marks.md) is no help: it says whose the swap is, not whether anybody was told. The manual has the recipe: keep a record of shipped invoices off that disk.
 
 **Cost.** None.
 

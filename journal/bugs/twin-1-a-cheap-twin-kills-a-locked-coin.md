@@ -18,8 +18,10 @@ wallet-14 are of exactly the token's coins, and nothing can tell them from true 
 A payee can still kill one coin of a token with its own key. The payer's take-back then gets 10001, and swaps the coins one at a time, so that the
 rest come back (`the_rest_of_a_token_comes_back_if_its_payee_has_killed_one_coin`).
 
-The lasting key stays open to this, as every stock wallet's does. A token that is locked to it says nothing of what it should be worth. `SIG_ALL` does
-not help, since the secret is spent whatever was signed. The manual has the safe recipe.
+**No fix exists for the lasting key,** or for any stock wallet's. Take a token of 1 that is locked to it. In one world that is an honest payment, and in another a dear coin with the same secret is on its way. The
+token is the same in both, and so is all that the bank knows, since it signed both coins blind. So a wallet that takes the honest token spends the twin. Under one keyset the two have one serial, and the bank must then
+refuse the dear coin. A stronger signature, as with `SIG_ALL`, changes none of that. Only a serial that covers the amount would, and every Cashu wallet asks for a coin by its secret alone. The way out is to know the
+amount beforehand, which is what an invoice is: the manual has that recipe.
 
 **Cost.** Evidence of a locked payment at a bank with a fee grows by about 5 kB. [purse-4](purse-4-old-evidence-blames-a-thief.md) has what becomes of older
 files. A wallet of 0.3.0 that is given the words cannot open new locks.

@@ -22,6 +22,9 @@ const INVOICE_REACH: u64 = 200;
 /// and the wallet's own swaps after that.
 const CONTESTED_REACH: u64 = INVOICE_REACH + 64;
 
+/// How many of the latest counters that scans have found are searched, since anybody can hand in a token.
+pub const SEARCHED_MAX: u64 = 20_000;
+
 /// What outputs are for, which says how likely they are to stay unsigned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
@@ -133,6 +136,11 @@ impl Counters {
 
     pub fn found_by_scans(&self) -> Range<u64> {
         self.found.clone()
+    }
+
+    /// The latest counters that the invoices of a lost wallet can have had.
+    pub fn of_lost_invoices(&self) -> Range<u64> {
+        self.found.end.saturating_sub(SEARCHED_MAX)..self.found.end + INVOICE_REACH
     }
 
     /// Notes a signed counter that a scan has found.

@@ -54,15 +54,20 @@ pub enum Failure {
 /// Other mints send these while a rival request, or an earlier copy of this one, is still running.
 const PENDING_CODES: [u32; 2] = [11002, 11004];
 
+/// A proxy may put an HTTP status or a number of its own in `code`. Those of Cashu have five digits.
+fn is_final(code: u32) -> bool {
+    (10_000..100_000).contains(&code) && !PENDING_CODES.contains(&code)
+}
+
 impl<T: DeserializeOwned> Outcome<T> {
-    /// Reads an HTTP reply. Only a 400 that carries a code is final: a proxy can produce anything else.
+    /// Reads an HTTP reply. Only a 400 that carries one of Cashu's codes is final: a proxy can produce anything else.
     pub fn from_http(status: u16, body: &[u8]) -> Self {
         if status == 200 {
             return serde_json::from_slice(body)
                 .map_or_else(|error| Self::Unknown(format!("the reply is unreadable: {error}")), Self::Cleared);
         }
         match serde_json::from_slice::<Refused>(body) {
-            Ok(refused) if status == 400 && !PENDING_CODES.contains(&refused.code) => Self::Refused(refused),
+            Ok(refused) if status == 400 && is_final(refused.code) => Self::Refused(refused),
             _ => Self::Unknown(format!("HTTP {status}: {:?}", String::from_utf8_lossy(&body[..body.len().min(200)]))),
         }
     }
@@ -109,7 +114,8 @@ mod tests {
         let spent = r#"{"code":11001,"detail":"spent"}"#;
         assert_eq!(read(200, "7"), Outcome::Cleared(7));
         assert!(matches!(read(400, spent), Outcome::Refused(refused) if refused.is(Code::AlreadySpent)));
-        for (status, body) in [(503, spent), (400, "<html>"), (200, "{"), (400, r#"{"code":11002,"detail":""}"#)] {
+        let [pending, proxys] = [11002, 400].map(|code| format!(r#"{{"code":{code},"detail":""}}"#));
+        for (status, body) in [(503, spent), (400, "<html>"), (200, "{"), (400, &pending), (400, &proxys)] {
             assert!(matches!(read(status, body), Outcome::Unknown(_)), "{status} {body}");
         }
     }

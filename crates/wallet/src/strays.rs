@@ -7,9 +7,16 @@
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
+/// Beyond so many rows, every amount is taken to be among them.
+const ROWS_MAX: usize = 1000;
+
 /// The value of each row that has a coin which the folder did not know of, and the round in which it was last found.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Strays(BTreeMap<u64, u64>);
+pub struct Strays {
+    rows: BTreeMap<u64, u64>,
+    /// The last round in which they were too many.
+    overflowed_at: u64,
+}
 
 /// Coins of rising amounts on counters in a row, which end before `next`.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -29,13 +36,21 @@ impl Row {
 
 impl Strays {
     pub fn note(&mut self, row: u64, round: u64) {
-        self.0.insert(row, round);
+        self.rows.insert(row, round);
+        if self.rows.len() > ROWS_MAX {
+            *self = Self { rows: BTreeMap::new(), overflowed_at: round };
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty() && self.overflowed_at == 0
     }
 
     /// Whether a row that ends in the coins of `amount` was found after the invoice with this serial was written.
     pub fn may_hold(&self, amount: u64, serial: u64) -> bool {
         let smaller_coins = (amount & amount.wrapping_neg()).saturating_sub(1);
-        self.0.range(amount..=amount | smaller_coins).any(|(_, round)| *round > serial)
+        self.overflowed_at > serial
+            || self.rows.range(amount..=amount | smaller_coins).any(|(_, round)| *round > serial)
     }
 }
 
@@ -52,5 +67,7 @@ mod tests {
         let sales: Vec<_> = (1..64).filter(|amount| strays.may_hold(*amount, 6)).collect();
         assert_eq!(sales, [1, 4, 5, 8, 16, 20, 21, 32]);
         assert!(!strays.may_hold(21, 8));
+        (1..5000).for_each(|row| strays.note(row, 9));
+        assert!(strays.rows.len() <= ROWS_MAX && strays.may_hold(21, 8) && !strays.may_hold(21, 10));
     }
 }

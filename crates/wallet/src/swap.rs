@@ -90,6 +90,11 @@ impl Output {
         side_digest(outputs.iter().map(|Self { message, .. }| (message.id, message.amount, message.b)))
     }
 
+    /// The digest that they would have with these amounts.
+    pub(crate) fn digest_as(outputs: &[Self], amounts: &[u64]) -> Digest {
+        side_digest(outputs.iter().zip(amounts).map(|(Self { message, .. }, &amount)| (message.id, amount, message.b)))
+    }
+
     /// Checks the bank's proof and unblinds its signature.
     pub fn unblind(&self, keyset: &Keyset, signature: &BlindSignature) -> Result<Coin, BadReply> {
         let BlindedMessage { id, amount, b } = self.message;

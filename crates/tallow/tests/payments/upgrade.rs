@@ -8,6 +8,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Command;
+use std::sync::atomic::{AtomicU64, Ordering};
 use tallow::LocalBank;
 use tallow_cashu::token::Token;
 use tallow_cashu::{Hex, RestoreResponse};
@@ -229,4 +230,20 @@ fn a_shop_with_many_unpaid_invoices_is_paid_each_once() {
     }
     assert!(shop.ok(&["balance"]).starts_with("96 sat"));
     assert_eq!(fixture.restore("shop", &[]).1, "cleared: 96 sat");
+}
+
+/// counters-1. The first two swaps take a whole turn each, as the 45 together may on a busy machine.
+#[test]
+fn a_sale_waits_for_the_refusals_that_free_its_counters() {
+    let fixture = Fixture::open("0.2.0");
+    let (user, swaps) = (fixture.user("waiting"), AtomicU64::new(0));
+    let url = crate::link::proxy_with(&fixture.client.gateways()[0], move |path| {
+        if path == "/v1/swap" && swaps.fetch_add(1, Ordering::Relaxed) < 2 {
+            std::thread::sleep(std::time::Duration::from_secs(3));
+        }
+        None
+    });
+    user.ok(&["gateways", "--url", &url]);
+    fixture.fund(&user, 1000);
+    assert_eq!(fixture.restore("waiting", &["--gap=300"]).1, "cleared: 1045 sat");
 }

@@ -2,7 +2,7 @@
 
 use super::{Closing, Means, Move, Question, Reply};
 use crate::counters::Purpose;
-use crate::purse::{Leaks, Purse, fewest_coins, value};
+use crate::purse::{Entry, Leaks, Purse, fewest_coins, value};
 use crate::{Error, Evidence, Id, Invoice, Lock, Output, Refused, Seed, SpentCoin, Swap, mark};
 use serde::{Deserialize, Serialize};
 use tallow_cashu::lock::{Condition, Signers, is_condition};
@@ -11,6 +11,9 @@ use tallow_cashu::{Code, Hex, Refusal};
 
 /// By how much two gateways' readings of the bank's time may differ.
 const TIME_SLACK_SECONDS: u64 = 5;
+
+/// The serial of an invoice whose outputs the wallet has lost, and that may be older than anything that a scan has found.
+pub const RECALLED: u64 = 0;
 
 /// Stored refusals are recognised by these words.
 const RECEIVED_BY_A_COPY: &str = "another copy of this wallet has received these coins";
@@ -156,10 +159,14 @@ impl Receive {
         if self.look_first || self.refusal.is_some() {
             return Ok(Move::Ask(Question::status(self.coins.clone(), true)));
         }
+        if self.may_be_second_payment(means.purse) && !means.is_scanning {
+            self.look_for_lost_outputs(means)?;
+        }
         let outputs = match self.invoice.as_ref().filter(|_| !self.is_redirected) {
             // A past payee may know these outputs, and only the end of the scan has their coins moved.
             Some(_) if means.is_scanning && means.purse.leaks == Leaks::Possible => return Err(Error::NotReady),
             Some((_, outputs)) => outputs.clone(),
+            None if self.may_be_second_payment(means.purse) && means.is_scanning => return Err(Error::NotReady),
             None if self.may_be_second_payment(means.purse) => {
                 let refusal = Refusal::new(Code::AlreadySigned, MAY_BE_PAID).into();
                 let evidence = Evidence::new(self.invoice.as_ref().map(|(invoice, _)| invoice), Vec::new());
@@ -172,8 +179,33 @@ impl Receive {
 
     /// Whether a lost copy may have taken another token for the invoice. Spent coins go on to learn who has them.
     fn may_be_second_payment(&self, purse: &Purse) -> bool {
-        let is_in_doubt = |(invoice, _): &(Invoice, _)| purse.strays.may_hold(invoice.amount, self.invoice_serial);
-        !self.was_spent && self.invoice.as_ref().is_some_and(is_in_doubt)
+        let Some((invoice, _)) = self.invoice.as_ref().filter(|_| !self.was_spent) else { return false };
+        let earliest = purse.keysets.get(&invoice.keyset).map_or(0, Entry::expiry);
+        let mut since = purse.keysets.values().filter(|entry| entry.expiry() >= earliest);
+        since.any(|entry| entry.strays.may_hold(invoice.amount, self.invoice_serial))
+    }
+
+    /// Ends that doubt for a recalled invoice, if its digest is of outputs that the bank still signs. Its lost self can
+    /// then have been paid only on those.
+    fn look_for_lost_outputs(&mut self, Means { purse, seed, .. }: &Means) -> Result<(), Error> {
+        let Entry { info, counters, .. } = purse.active()?;
+        let is_recalled = |(invoice, outputs): &&mut (Invoice, Vec<Output>)| {
+            self.invoice_serial == RECALLED && outputs.is_empty() && invoice.keyset == info.id
+        };
+        let Some((invoice, outputs)) = self.invoice.as_mut().filter(is_recalled) else { return Ok(()) };
+        let (amounts, searched) = (fewest_coins(invoice.amount), counters.of_lost_invoices());
+        let all = seed.outputs(info.id, searched.clone().map(|counter| (counter, 1)));
+        let Some(place) =
+            all.windows(amounts.len()).position(|row| Output::digest_as(row, &amounts) == invoice.outputs)
+        else {
+            return Ok(());
+        };
+        match searched.start + place as u64 {
+            // The scan found them unsigned, and the wallet's own swaps may have used them since.
+            first if first >= counters.found_by_scans().end => self.invoice_serial = u64::MAX,
+            first => (*outputs, self.is_redirected) = (seed.outputs(info.id, (first..).zip(amounts)), false),
+        }
+        Ok(())
     }
 
     /// The words do not restore random outputs. So a token waits for counters, unless that could be a long wait: for a

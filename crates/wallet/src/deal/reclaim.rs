@@ -10,6 +10,9 @@ use tallow_cashu::lock::is_condition;
 use tallow_cashu::token::Coin;
 use tallow_curve::schnorr::SecretKey;
 
+/// How long after a refusal the same coins are not refreshed. Asking again at once would go round for ever.
+const REST_SECONDS: u64 = 60;
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Reclaim {
     /// The coins whose fate is open.
@@ -89,7 +92,10 @@ impl Reclaim {
     }
 
     /// Coins that could not be refreshed are kept all the same: the bank's books still hold their value.
-    pub fn close_refresh(&mut self, purse: &mut Purse) -> Closing {
+    pub fn close_refresh(&mut self, Means { purse, time, .. }: &mut Means) -> Closing {
+        for coin in &self.coins {
+            purse.keysets.entry(coin.id).and_modify(|entry| entry.rests_until = time.saturating_add(REST_SECONDS));
+        }
         purse.add(std::mem::take(&mut self.coins));
         Closing::Cleared { amount: self.back }
     }

@@ -34,12 +34,17 @@ impl Wallet {
         self.state.deals.get(&id).is_some_and(|deal| deal.asked.is_none())
     }
 
-    /// Whether it has heard from the bank and done all that can be done now, and no freeze holds up a refresh.
+    /// Whether open swaps hold counters beyond those that invoices can have.
+    pub(crate) fn is_short_of_counters(&self) -> bool {
+        self.state.purse.active().is_ok_and(|active| !active.counters.beyond_invoices().is_empty())
+    }
+
+    /// Whether it has heard from the bank and done all that can be done now, and no freeze or refusal holds up a refresh.
     pub fn is_up_to_date(&self) -> bool {
         let (Ok(time), purse) = (self.check_ready(), &self.state.purse) else { return false };
         let is_due = |coin: &Coin| {
             let entry = &purse.keysets[&coin.id];
-            entry.info.frozen && !entry.expired && purse.is_stale(coin, time)
+            (entry.info.frozen || purse.is_resting(coin, time)) && !entry.expired && purse.is_stale(coin, time)
         };
         let can_wait = |(id, deal): (&Id, &Deal)| {
             let is_upkeep = matches!(deal.task, Task::Refresh(_)) || self.state.overdue.contains(id);

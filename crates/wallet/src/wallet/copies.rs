@@ -2,18 +2,17 @@
 
 use super::Wallet;
 use super::receiving::name_of;
+use crate::counters::SEARCHED_MAX;
 use crate::deal::{Deal, Payment, Receive, Task};
 use crate::purse::fewest_coins;
 use crate::{Closing, Error, Evidence, Id, Invoice, Output, Received, SpentCoin};
-use tallow_cashu::{Code, SpendId, side_digest};
-
-/// How many of the latest counters that scans have found are searched, since anybody can hand in a spent token.
-const SEARCHED_MAX: u64 = 20_000;
+use tallow_cashu::{Code, SpendId};
 
 impl Wallet {
     /// Starts the scan for a folder that has been copied since it was last used. Unlike [`rescan`](Self::rescan), it
     /// tells the wallet that all of its invoices are older than the copy.
     pub fn rescan_copy(&mut self, gap: u64) -> Result<(), Error> {
+        self.take_in_later_files()?;
         (self.state.copied_at, self.state.is_copy_recent) = (self.state.next_serial(), true);
         let round = self.state.next_serial();
         self.state.deals.values_mut().for_each(|deal| deal.look_before_repeating(round));
@@ -111,8 +110,7 @@ impl Wallet {
         let inputs = evidence.inputs();
         let amounts = fewest_coins(amount);
         let is_the_spend = |outputs: &[Output]| {
-            let outputs = outputs.iter().zip(&amounts).map(|(it, &amount)| (it.message.id, amount, it.message.b));
-            SpendId::new(&inputs, &side_digest(outputs)).spent_by(&receipt.y) == receipt.spent_by
+            SpendId::new(&inputs, &Output::digest_as(outputs, &amounts)).spent_by(&receipt.y) == receipt.spent_by
         };
         let mut keysets: Vec<_> = self.state.purse.keysets.values().collect();
         keysets.sort_by_key(|entry| std::cmp::Reverse(entry.expiry()));

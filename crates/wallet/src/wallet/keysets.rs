@@ -4,6 +4,7 @@ use super::Wallet;
 use super::state::State;
 use crate::deal::{Deal, Task};
 use crate::purse::Entry;
+use crate::strays::Strays;
 use crate::{Error, Evidence, Keyset, KeysetInfo, files};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -107,7 +108,10 @@ impl Wallet {
     pub(super) fn note_archived(&mut self, time: u64) {
         let State { purse, deals, .. } = &mut self.state;
         purse.keysets.values_mut().for_each(|entry| entry.expired |= entry.is_archived(time));
-        purse.keysets.values_mut().filter(|it| it.is_archived(time)).for_each(|it| it.counters.forget_unsigned());
+        for entry in purse.keysets.values_mut().filter(|entry| entry.is_archived(time)) {
+            entry.counters.forget_unsigned();
+            entry.strays = Strays::default();
+        }
         deals.values_mut().for_each(|deal| self.unsaved |= deal.drop_unanswerable(purse, time));
     }
 

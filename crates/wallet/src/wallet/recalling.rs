@@ -5,8 +5,9 @@
 
 use super::Wallet;
 use super::receiving::{WRONG_AMOUNT, Written};
-use crate::deal::{Deal, Receive, Task};
+use crate::deal::{Deal, RECALLED, Receive, Task};
 use crate::invoice::id_of;
+use crate::purse::Entry;
 use crate::{Closing, Error, Evidence, Id, Invoice, files};
 use tallow_cashu::Hex;
 
@@ -18,9 +19,55 @@ impl Wallet {
         if !is_own || self.written(invoice.id())?.is_some() {
             return Ok(());
         }
-        let written =
-            Written { invoice: invoice.clone(), outputs: Vec::new(), serial: self.state.shared_below, time: 0 };
+        let written = Written { invoice: invoice.clone(), outputs: Vec::new(), serial: RECALLED, time: 0 };
         files::write(&*self.disk, &format!("invoice-{}", invoice.id()), &written)
+    }
+
+    /// A backup that is copied over the folder leaves the files of later invoices and payments, of which its state knows
+    /// nothing. Those invoices no longer hold their counters, and the scan must not take those tokens' coins.
+    pub(super) fn take_in_later_files(&mut self) -> Result<(), Error> {
+        for name in self.disk.list()? {
+            let Some((kind, id)) = name.strip_suffix(".json").and_then(|name| name.split_once('-')) else { continue };
+            let taken_in = match (kind, id.parse()) {
+                ("invoice", Ok(id)) => self.take_in_invoice(id),
+                ("deal", Ok(id)) => self.take_in_payment(id),
+                _ => Ok(()),
+            };
+            // A damaged file costs only its own deal.
+            if !matches!(taken_in, Err(Error::File(..))) {
+                taken_in?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Without a mark, a payer knows the payee only by the invoice's outputs, so such an invoice keeps them.
+    fn take_in_invoice(&self, id: Id) -> Result<(), Error> {
+        let is_later = |it: &Written| it.serial > self.state.serial && it.invoice.mark_key().is_some();
+        let Some(written) = self.written(id)?.filter(is_later) else { return Ok(()) };
+        files::write(
+            &*self.disk,
+            &format!("invoice-{id}"),
+            &Written { outputs: Vec::new(), serial: RECALLED, ..written },
+        )
+    }
+
+    fn take_in_payment(&mut self, id: Id) -> Result<(), Error> {
+        let Some(mut deal) = self.at_rest(id)?.filter(|deal| deal.closing.is_none() && !self.is_open(id)) else {
+            return Ok(());
+        };
+        if let Task::Pay(payment) = &mut deal.task
+            && let Some(coin) = payment.handed().and_then(<[_]>::first)
+            && !self.state.unsettled.contains_key(&id)
+        {
+            // The state may be older than the token's keyset, which the bank may no longer list.
+            let info = self.keyset(coin.id)?.info.clone();
+            self.state.purse.keysets.entry(coin.id).or_insert_with(|| Entry::new(info));
+            self.state.unsettled.insert(id, payment.amount);
+            payment.serial = payment.serial.min(self.state.serial);
+            self.lay_to_rest(id, &deal)?;
+        }
+        Ok(())
     }
 
     /// Notes the claim of a token that has just cleared.

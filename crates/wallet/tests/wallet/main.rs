@@ -8,6 +8,7 @@ mod expiry;
 mod hostile;
 mod locks;
 mod marks;
+mod overlaid;
 mod repeats;
 mod restoring;
 mod rotation;

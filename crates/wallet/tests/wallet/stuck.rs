@@ -303,3 +303,37 @@ fn no_refresh_is_too_large_for_a_slow_line() {
     let Call::Swap(swap) = shop.next_swap(&mut bank).call else { unreachable!() };
     assert_eq!(swap.inputs.len(), 256);
 }
+
+/// shop-6
+#[test]
+fn a_refresh_that_is_refused_is_not_begun_again_at_once() {
+    let (mut bank, mut user, _) = world(0);
+    bank.now = LIFE * 6 / 10;
+    bank.rotate();
+    user.restart(&mut bank);
+    user.wallet.refresh().unwrap();
+    let swap = user.next_swap(&mut bank);
+    user.wallet.handle(swap.ticket, Outcome::Refused(Refusal::new(Code::Malformed, "no").into()), bank.now).unwrap();
+    user.work(&mut bank).unwrap();
+    user.wallet.refresh().unwrap();
+    assert!(user.wallet.refreshes().is_empty() && !user.wallet.is_up_to_date());
+    bank.now += 60;
+    user.wallet.look_for_new_keysets();
+    user.work(&mut bank).unwrap();
+    user.wallet.refresh().unwrap();
+    assert_eq!(user.wallet.refreshes().len(), 1);
+}
+
+/// shop-5
+#[test]
+fn coins_that_are_too_many_only_over_several_keysets_are_merged() {
+    let (mut bank, _, mut shop) = world(0);
+    for _ in 0..3 {
+        bank.now += 1;
+        bank.rotate();
+        shop.restart(&mut bank);
+        (0..10).for_each(|_| shop.fund(&mut bank, 1023));
+    }
+    shop.catch_up(&mut bank);
+    assert!(shop.available() == 30 * 1023 && shop.wallet.coins().len() <= 256);
+}

@@ -1,0 +1,94 @@
+//! What a wallet makes of invoices and payments that are later than its state, or of which it has only the text.
+
+use super::*;
+
+/// Copies an old state over a folder that has gone on, and deletes nothing.
+fn overlay(bank: &mut Bank, backup: &SimDisk, user: &User) -> User {
+    let (from, disk) = (backup.mount(), user.copy_of_disk());
+    for name in from.list().unwrap() {
+        disk.mount().replace(&name, &from.open(&name).unwrap().read_all().unwrap()).unwrap();
+    }
+    copies::noticed_copy(bank, disk)
+}
+
+/// shop-8
+#[test]
+fn a_payment_that_is_later_than_the_backup_keeps_its_token() {
+    for is_rotated in [false, true] {
+        let (mut bank, mut lost, mut shop) = world(0);
+        let backup = lost.copy_of_disk();
+        if is_rotated {
+            bank.now += 1;
+            bank.rotate();
+            lost.restart(&mut bank);
+        }
+        let invoice = shop.wallet.invoice(21, None, None).unwrap();
+        lost.pay(&mut bank, &invoice).unwrap();
+        let mut payer = overlay(&mut bank, &backup, &lost);
+        payer.catch_up(&mut bank);
+        assert_eq!((payer.available(), payer.wallet.balance().unsettled.len()), (979, 1));
+        payer.send(&mut bank, 979);
+        let token = payer.pay(&mut bank, &invoice).unwrap();
+        shop.restart(&mut bank);
+        assert_eq!(shop.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 21 });
+    }
+}
+
+/// shop-8
+#[test]
+fn a_later_payment_of_a_keyset_that_is_archived_since_stops_nothing() {
+    let (mut bank, mut lost, _) = world(0);
+    let backup = lost.copy_of_disk();
+    bank.now += 1;
+    bank.rotate();
+    lost.restart(&mut bank);
+    lost.send(&mut bank, 21);
+    (bank.now, bank.archived) = (2 * LIFE, 2);
+    bank.rotate();
+    let mut user = overlay(&mut bank, &backup, &lost);
+    user.catch_up(&mut bank);
+    assert!(user.wallet.is_up_to_date() && user.wallet.balance().unsettled.is_empty());
+}
+
+/// shop-8
+#[test]
+fn an_invoice_that_is_later_than_the_backup_can_be_paid_once() {
+    let (mut bank, mut payer, mut lost) = world(0);
+    let backup = lost.copy_of_disk();
+    let [paid, open] = [(); 2].map(|()| lost.wallet.invoice(21, None, None).unwrap());
+    let [first, second] = [&paid, &open].map(|invoice| payer.pay(&mut bank, invoice).unwrap());
+    lost.receive(&mut bank, &first).unwrap();
+    let mut shop = overlay(&mut bank, &backup, &lost);
+    shop.send(&mut bank, 7);
+    assert_eq!(shop.receive(&mut bank, &second).unwrap(), Closing::Cleared { amount: 21 });
+    assert!(evidence(payer.settle(&mut bank, open.id()).unwrap()).finding().by_invoice);
+    let again = shop.wallet.receive_for(&bank.issue(21), paid.id()).unwrap();
+    assert!(is_refused(&closed(shop.finish(&mut bank, again).unwrap()), Code::AlreadySigned));
+}
+
+/// shop-9
+#[test]
+fn a_restored_shop_takes_no_second_token_for_a_paid_invoice_and_takes_the_first_for_an_open_one() {
+    for is_rotated in [false, true] {
+        let (mut bank, mut payer, mut lost) = world(0);
+        let [before, paid, after] = [(); 3].map(|()| lost.wallet.invoice(21, None, Some(600)).unwrap());
+        let token = payer.pay(&mut bank, &paid).unwrap();
+        if is_rotated {
+            bank.now += 1;
+            bank.rotate();
+        }
+        lost.receive(&mut bank, &token).unwrap();
+        let mut shop = User::restore(&mut bank, 2, Origin::Current, 300);
+        shop.send(&mut bank, 7);
+        let is_taken = [&paid, &before, &after].map(|invoice| {
+            shop.wallet.recall(invoice).unwrap();
+            let id = shop.wallet.receive_for(&bank.issue(21), invoice.id()).unwrap();
+            closed(shop.finish(&mut bank, id).unwrap()) == Closing::Cleared { amount: 21 }
+        });
+        // After a rotation nothing tells which of the three was paid.
+        assert_eq!(is_taken, [false, !is_rotated, !is_rotated]);
+        let id = shop.wallet.receive_for(&token, paid.id()).unwrap();
+        shop.work(&mut bank).unwrap();
+        assert_eq!(shop.wallet.received_by_copy(id).unwrap().unwrap().1.invoice, Some(paid));
+    }
+}

@@ -1,0 +1,12 @@
+# shop-10: a few expired coins spoil a stock wallet's payments (open)
+
+**Found by** a tester of a shop's day (a model). Release 0.3.0 has it too.
+
+**How it shows.** Nutshell 0.21.0 held 100 in expired coins and 4,096 in new ones. `send 100` gave a token of the expired ones, also after a restore. cashu-ts 4.13.0 failed likewise, in one run.
+
+**Cause.** They ignore `final_expiry` when they choose coins.
+
+**It is open, and theirs.** The bank could make them drop such coins only by calling them spent. That would be a false answer, and would tell a payer that its payee had collected. The manual lists the fault,
+and the way out: `tallow wallet restore` sets expired coins aside.
+
+**No sure test.** Some coins must expire within seconds, while others outlive several starts of Nutshell.
