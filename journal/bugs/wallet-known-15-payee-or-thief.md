@@ -34,3 +34,4 @@ from the token's memo and value, so a payee that has only its words is recognise
 
 Undoing the spare outputs moved the market's seeds, and seed 175 then met a gap in the market itself. Two wallets were lost late, and trade went on past their scans. By then a payer who by design never refreshes
 had let 1,020 expire, and the market waited for ever for it to pay 7, though its wallet rightly said that it had too little. Such a payment is now dropped. A user who looks after its coins has no such excuse.
+The excuse goes by the log's time and the payment's amount. It once also demanded that no token be out, and seed 83 showed that to be wrong: a `send` that is killed and run again leaves one until the end.
