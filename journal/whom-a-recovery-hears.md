@@ -47,7 +47,7 @@ With the old logic put back, `newcomer` fails at its first seed (`FenceEveryQuor
 passed 100 seeds at first, since the simulated operator added the lost store again at once, and its mark then stopped the bank. Both counts are from before
 every restored bank was held. A held bank has no leader, so the second rule now names a test. `hot-backups` found two faults of the new code in its first 220 seeds.
 
-The judge still counts every record of an incomplete source as lost, so it would not find fork-7 or operator-6.
+The judge counts the records that only incomplete stores hold as lost, so it would not find fork-7 or operator-6.
 
 One `older-than-nodes` seed in about 500 starved its clients, and that is not mended. A `rotate seed` was lost, the operator wrongly said that the disks were
 current, and a gateway that had kept running went on listing the lost keyset as active. It takes no lower version of the view within a generation. The

@@ -1,7 +1,9 @@
 //! The entry with which `tallow recover` begins a generation, and the loss that an operator may accept with it.
 
 use crate::{Epoch, Member, Placement, View};
-use crate::{EpochNumber, FeedGap, Generation, History, Mark, NodeId, Position, SlotSet, Term, Timestamp, Totals};
+use crate::{
+    EpochNumber, FeedGap, Generation, History, Mark, NodeId, Position, SlotSet, Slots, Term, Timestamp, Totals,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 use std::io;
@@ -114,6 +116,27 @@ pub struct Remnant {
     pub lacks: u128,
     /// Whether some of their records are of a history that the store has left.
     pub is_foreign: bool,
+}
+
+/// What one node has left of some slots. A source takes it before the recovery begins, and adds it to its own.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Lot {
+    /// The store or sequencer that has it.
+    pub donor: NodeId,
+    /// The slots.
+    pub slots: Slots,
+    /// For a sequencer, the last entry that its log lacks. The hash is not known.
+    pub after: Option<Mark>,
+    /// The last entry of which it has records.
+    pub head: Mark,
+}
+
+impl Lot {
+    /// Whether these lots amount to all of it.
+    pub fn is_among(&self, lots: &[Self]) -> bool {
+        let same = lots.iter().filter(|lot| (lot.donor, lot.after, lot.head) == (self.donor, self.after, self.head));
+        same.map(|lot| lot.slots).collect::<SlotSet>().covers(self.slots)
+    }
 }
 
 /// Spends that may have been answered and are not on record, so that their coins can be spent again.

@@ -10,7 +10,9 @@ use crate::state::Restart;
 use crate::{Context, Error};
 use std::collections::VecDeque;
 use std::time::Duration;
-use tallow_protocol::message::feed::{Follow, Item, KEEP_ALIVE, STREAMS_MAX, Span, Trimmed, Unfollow, WINDOW_BYTES};
+use tallow_protocol::message::feed::{
+    Follow, GLEANING_STREAM, Item, KEEP_ALIVE, STREAMS_MAX, Span, Trimmed, Unfollow, WINDOW_BYTES,
+};
 use tallow_protocol::message::peer::{LogEntry, Payload};
 use tallow_protocol::message::view::Stamp;
 use tallow_protocol::{
@@ -100,7 +102,7 @@ impl Feed {
                 seen,
                 fence,
                 is_admitted: false,
-                is_chained: false,
+                is_chained: number == GLEANING_STREAM,
                 wants_books,
                 unacknowledged: VecDeque::new(),
                 unacknowledged_weight: 0,
@@ -263,12 +265,16 @@ impl Stream {
     /// Decides whether our log leads on from the store's. If a recovery has seen to it that it never will, says so.
     fn admit(&mut self, group: &Group, cx: &mut Context) {
         let (state, after_min) = (group.state(), group.log().trimmed());
+        self.is_blocked = false;
+        if self.number == GLEANING_STREAM {
+            self.is_admitted = group.holds(&self.seen);
+            return;
+        }
         // Under a fence nothing more commits, and the recovery wants each store as far as it can get.
         // The store's mark of a lower rival generation would be lost under ours.
         let is_waived =
             group.has_overruled(&self.seen) || group.is_fenced() && self.seen.generation() >= group.generation();
         self.is_admitted = group.is_serving() && group.holds(&self.sent) && (is_waived || group.holds(&self.seen));
-        self.is_blocked = false;
         let may_displace = group.has_overruled(&self.sent) && group.lineage().includes(self.seen.generation());
         if !group.is_serving() || !may_displace {
             return;

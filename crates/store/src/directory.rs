@@ -38,6 +38,16 @@ impl Directory {
         }
     }
 
+    /// Adds contacts.
+    pub(crate) fn meet(&mut self, nodes: Vec<Member>, cx: &mut Context) {
+        for node in nodes {
+            if self.members().all(|member| member.id != node.id) {
+                self.contacts.push(node);
+                self.publish(cx);
+            }
+        }
+    }
+
     /// Forgets the configured contacts.
     pub(crate) fn confirm(&mut self, cx: &mut Context) {
         if !std::mem::take(&mut self.contacts).is_empty() {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_disk::Disk;
-use tallow_protocol::{Mark, Peer, Pool, Position, Slots};
+use tallow_protocol::{Mark, Peer, Pool, Position, Record, Slots};
 use tallow_runs::{Chunk, Cursor, Damage, Error, Import, Snapshot, Tally, Task};
 
 /// A store's slow work.
@@ -43,6 +43,11 @@ pub(crate) enum Work {
         id: u64,
         import: Box<Import>,
         chunk: Bytes,
+    },
+    ImportRecords {
+        id: u64,
+        import: Box<Import>,
+        records: Vec<Record>,
     },
     Count {
         position: Position,
@@ -115,6 +120,10 @@ impl tallow_protocol::Job for Job {
             Work::Import { id, mut import, chunk } => {
                 let chunk = borsh::from_slice(&chunk).map_err(|_| Error::BadChunk("it cannot be decoded"));
                 let result = chunk.and_then(|chunk| import.add(&chunk));
+                Outcome::Imported { id, import, result }
+            }
+            Work::ImportRecords { id, mut import, records } => {
+                let result = import.add_records(&records);
                 Outcome::Imported { id, import, result }
             }
             Work::Count { position, scan: Scan { snapshot, slots, cursor, bytes_max } } => {

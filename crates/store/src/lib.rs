@@ -4,7 +4,7 @@
 //! on two invariants, which hold between any two entries and in every checkpoint:
 //!
 //! 1. For each slot that it calls complete, it holds every record written at or before its position.
-//! 2. It holds no record written after its position.
+//! 2. It has no record in use that was written after its position.
 //!
 //! Whatever goes wrong has one cure. A slot that is new to the store, that the log no longer covers, that failed a
 //! checksum or that differs from its replicas stops being complete. The store then copies it from a peer while it

@@ -3,7 +3,7 @@
 use crate::Config;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_protocol::message::feed::Progress;
-use tallow_protocol::{Fingerprint, History, Ledger, NodeId, Position, Remnant, SlotSet, v1};
+use tallow_protocol::{Fingerprint, History, Ledger, Lot, NodeId, Position, Remnant, SlotSet, v1};
 
 const VERSION: u16 = 3;
 
@@ -40,6 +40,8 @@ pub(crate) struct Note {
     pub(crate) held: SlotSet,
     /// The slots whose records are out of use until a copy replaces them. Format version 2 did not say.
     pub(crate) withdrawn: Vec<Remnant>,
+    /// What it has taken from other nodes for a recovery. Those records are withdrawn too.
+    pub(crate) gleaned: Vec<Lot>,
 }
 
 impl Note {
@@ -47,7 +49,7 @@ impl Note {
     pub(crate) fn genesis(config: &Config) -> Self {
         let held = config.genesis.placement.followed_by(config.id);
         let ledger = Ledger::new(config.genesis.clone());
-        Self { store: config.id, history: History::default(), ledger, has_books: true, held, withdrawn: Vec::new() }
+        Self::from_v2((config.id, History::default(), ledger, true, held))
     }
 
     fn from_v1((store, position, view, held): (NodeId, Position, v1::View, SlotSet)) -> Self {
@@ -55,7 +57,7 @@ impl Note {
     }
 
     fn from_v2((store, history, ledger, has_books, held): (NodeId, History, Ledger, bool, SlotSet)) -> Self {
-        Self { store, history, ledger, has_books, held, withdrawn: Vec::new() }
+        Self { store, history, ledger, has_books, held, withdrawn: Vec::new(), gleaned: Vec::new() }
     }
 
     pub(crate) fn progress(&self) -> Progress {

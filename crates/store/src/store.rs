@@ -1,6 +1,6 @@
 //! The store as a machine: routes events to its parts, and orders their work within a turn.
 
-use crate::copy::{Fetcher, Peers, Server};
+use crate::copy::{Fetcher, Gleaner, Peers, Server};
 use crate::directory::Directory;
 use crate::feed::Feed;
 use crate::feed::reread::{self, Reread};
@@ -13,8 +13,8 @@ use crate::{Config, Context, Done, Job, OpenError};
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_disk::Disk;
-use tallow_protocol::message::feed::{Item, Progress, Trimmed};
-use tallow_protocol::message::recover::{Holdings, Inspect, Inspected};
+use tallow_protocol::message::feed::{GLEANING_STREAM, Item, Progress, Trimmed};
+use tallow_protocol::message::recover::{Glean, Holdings, Inspect, Inspected};
 use tallow_protocol::message::store_admin::StoreStatus;
 use tallow_protocol::message::view::ViewQuery;
 use tallow_protocol::{
@@ -35,6 +35,7 @@ pub struct Store {
     reads: Reads,
     peers: Peers,
     fetcher: Fetcher,
+    gleaner: Gleaner,
     server: Server,
     recounts: Recounts,
     /// The disk, until any files that were set aside on it have been deleted.
@@ -70,6 +71,7 @@ impl Store {
             reads: Reads::default(),
             peers: Peers::default(),
             fetcher: Fetcher::default(),
+            gleaner: Gleaner::default(),
             server: Server::default(),
             recounts: Recounts::default(),
             unswept: Some(disk),
@@ -118,10 +120,10 @@ impl Store {
         match message {
             Message::Read(read) => self.reads.handle(from, read, replica, cx),
             Message::Span(span) if seen.current.incarnations.admit(from.node, span.stamp.incarnation) => {
-                if span.stream == reread::STREAM {
-                    self.reread.handle_span(from.node, span, cx);
-                } else {
-                    feed.handle_span(from.node, span, seen, cx);
+                match span.stream {
+                    reread::STREAM => self.reread.handle_span(from.node, span, cx),
+                    GLEANING_STREAM => self.gleaner.handle_span(from.node, span, cx),
+                    _ => feed.handle_span(from.node, span, seen, cx),
                 }
             }
             Message::Trimmed(trimmed) if seen.current.incarnations.admit(from.node, trimmed.incarnation) => {
@@ -149,6 +151,11 @@ impl Store {
                 cx.reply(from, ViewQuery { id: 0, edition: directory.view().edition(), seen: seen.seen() });
             }
             Message::Fetch(fetch) => self.server.handle(from, &fetch, self.config.chunk_bytes, replica, cx),
+            Message::Glean(Glean { generation, lots, donors }) if generation > replica.generation() => {
+                directory.meet(donors, cx);
+                self.gleaner.want(lots, cx);
+            }
+            Message::FetchReply(reply) if self.gleaner.owns(reply.id) => self.gleaner.handle_chunk(reply, cx),
             Message::FetchReply(reply) => self.fetcher.handle(from.node, reply, &mut self.peers, cx),
             Message::StoreQuery(query) => cx.reply(from, StoreStatus { id: query.id, ..self.status() }),
             Message::Inspect(inspect) => cx.reply(from, self.inspect(inspect)),
@@ -174,7 +181,7 @@ impl Store {
             is_synced,
             holdings: Holdings::Records(Box::new(self.replica.holdings(
                 self.seen.current.fence,
-                self.reread.furthest(),
+                (self.reread.furthest(), self.gleaner.bytes()),
                 self.has_heard_leader,
             ))),
         }
@@ -187,6 +194,9 @@ impl Store {
             Outcome::Searched(pieces) => self.reads.finish_pieces(pieces, replica, cx),
             Outcome::Cold(batch) => self.reads.finish_batch(batch, replica, cx),
             Outcome::Exported { to, id, chunk } => self.server.finish(to, id, chunk, replica, cx),
+            Outcome::Imported { id, import, result } if self.gleaner.owns(id) => {
+                result.map(|()| self.gleaner.finish(id, import, cx))?
+            }
             Outcome::Imported { id, import, result } => self.fetcher.finish(id, import, result, &mut self.peers, cx)?,
             Outcome::Counted { position, slots, result } => self.recounts.finish(position, slots, result, replica),
             Outcome::Seen(result) => result.map(|()| self.seen.finish())?,
@@ -235,6 +245,7 @@ impl Store {
     /// Abandons the copies under way, in both directions, which no longer fit the entries that follow.
     fn drop_copies(&mut self, cx: &mut Context) {
         self.keep_copies_within(&SlotSet::default(), cx);
+        self.gleaner.want(Vec::new(), cx);
         self.server.forget_snapshot();
         self.directory.learn(self.replica.view(), cx);
     }
@@ -350,6 +361,7 @@ impl Machine for Store {
         self.fetcher.flush(&self.config, &mut self.replica, &mut self.peers, &self.directory, cx);
         let offered = self.peers.held_at(self.replica.generation(), 0);
         self.reread.flush(&offered, &mut self.replica, &self.directory, cx);
+        self.gleaner.flush(&self.config, &mut self.replica, cx);
         self.server.flush(cx.now);
         for (slots, finding) in self.recounts.flush(self.config.chunk_bytes, cx) {
             self.distrust(slots, finding, cx);

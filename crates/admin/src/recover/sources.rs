@@ -87,7 +87,7 @@ impl Replica<'_> {
         self.held.summary.history.head()
     }
 
-    fn followed(&self) -> SlotSet {
+    pub fn followed(&self) -> SlotSet {
         self.held.summary.ledger.view.placement.followed_by(self.node)
     }
 
@@ -108,7 +108,7 @@ impl Replica<'_> {
 }
 
 /// Replicas, each with the slots that it is to be a source of.
-type Shares<'r, 'a> = Vec<(&'r Replica<'a>, SlotSet)>;
+pub(super) type Shares<'r, 'a> = Vec<(&'r Replica<'a>, SlotSet)>;
 
 /// The replicas that are the fullest for some slots, and the slots that none holds. Both lists of replicas are in
 /// falling order of fullness.

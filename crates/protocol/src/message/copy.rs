@@ -12,7 +12,7 @@ use bytes::Bytes;
 pub struct Fetch {
     /// Comes back in the answer.
     pub id: u64,
-    /// The keys being copied. The peer must hold them completely.
+    /// The keys being copied. The peer must hold them completely, unless the asker `takes_remains`.
     pub slots: Slots,
     /// The chunk must be read in this generation.
     pub generation: Generation,
@@ -20,6 +20,8 @@ pub struct Fetch {
     pub position_min: Position,
     /// Where the chunk starts, in the storage engine's encoding.
     pub cursor: Bytes,
+    /// Whether whatever the peer can read will do.
+    pub takes_remains: bool,
 }
 
 /// The answer to a [`Fetch`].

@@ -3,8 +3,8 @@
 use super::peer::Report;
 use super::view::Seen;
 use crate::{
-    EpochNumber, Generation, Incarnation, Incarnations, Ledger, Mark, Position, Remnant, SlotSet, Source, Summary,
-    Totals,
+    EpochNumber, Generation, Incarnation, Incarnations, Ledger, Lot, Mark, Member, Position, Remnant, SlotSet, Source,
+    Summary, Totals,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
@@ -28,6 +28,17 @@ pub struct Fence {
     pub generation: Generation,
     /// A store or signer takes nothing more from any earlier incarnation.
     pub incarnations: Incarnations,
+}
+
+/// Has a store take records from other nodes, and keep them aside for the recovery. It is safe to send again.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Glean {
+    /// The generation that the recovery is to begin.
+    pub generation: Generation,
+    /// All that it has yet to take.
+    pub lots: Vec<Lot>,
+    /// The nodes that have them, of which an old disk may know nothing.
+    pub donors: Vec<Member>,
 }
 
 /// The answer to an [`Inspect`].
@@ -88,6 +99,10 @@ pub struct RecordHoldings {
     pub remnants: Vec<Remnant>,
     /// How far it has read the log again from its start, to make slots complete.
     pub reread: Position,
+    /// What it has taken from other nodes, and not yet put to use.
+    pub gleaned: Vec<Lot>,
+    /// How much this process has received of such lots.
+    pub gleaned_bytes: u64,
     /// About how many records it has, complete or not.
     pub records: u64,
     /// The highest generation that a recovery has set out to begin. A sequencer on a new disk has forgotten it.

@@ -1,15 +1,15 @@
 //! Writes a peer's chunks straight into runs, past the memtable and without merging.
 
 use super::chunk::Batch;
-use super::{Chunk, Cursor, Sound};
+use super::{Chunk, Cursor, Snapshot, Sound};
 use crate::folder::Folder;
 use crate::format::{NewRun, RunWriter};
 use crate::rows::Place;
 use crate::slots::slot_of;
-use crate::{Config, Damage, Error};
+use crate::{Config, Damage, Error, memtable};
 use std::io;
 use std::sync::Arc;
-use tallow_protocol::{EpochNumber, Slots};
+use tallow_protocol::{EpochNumber, Record, Slots};
 
 /// A copy of some slots on its way in. Dropping it deletes what it has written.
 #[derive(Debug)]
@@ -108,6 +108,13 @@ impl Import {
         self.imported.archived.clone_from(&chunk.archived);
         (self.cursor, self.is_broken) = (chunk.next, false);
         Ok(())
+    }
+
+    /// Writes records that come in any order, in place of chunks. It may be called again and again. This blocks.
+    pub fn add_records(&mut self, records: &[Record]) -> Result<(), Error> {
+        let snapshot = Snapshot::new(Arc::default(), Vec::new(), memtable::segments_of(records));
+        self.cursor = Some(Cursor::START);
+        self.add(&snapshot.export(self.slots, Cursor::START, usize::MAX).expect("it reads no file"))
     }
 
     fn write(&mut self, Batch { rows, rows_left }: &Batch) -> io::Result<()> {

@@ -41,8 +41,8 @@ impl Engine {
         self.remove(slots, Kind::Withdraw);
     }
 
-    /// Puts the withdrawn records of some slots back in use, at once.
-    pub fn reinstate(&mut self, slots: Slots) {
+    /// Puts the withdrawn records of some slots back in use, at once. Returns whether the file of any is missing.
+    pub fn reinstate(&mut self, slots: Slots) -> bool {
         let spare = |removal: Removal| -> Vec<_> {
             match removal.kind {
                 Kind::Withdraw => removal.slots.minus(slots).map(|slots| Removal { slots, ..removal }).collect(),
@@ -54,6 +54,7 @@ impl Engine {
         let runs: Vec<_> = wanted.stretches().iter().flat_map(|slots| self.shelves.reinstate(*slots)).collect();
         runs.iter().filter_map(|run| run.loss()).for_each(|damage| self.report_damage(damage));
         self.add_runs([]);
+        runs.iter().any(|run| run.loss().is_some())
     }
 
     /// Forgets how far its epochs had got. That is the only way for a stage to go back, so every slot must be

@@ -115,7 +115,7 @@ impl Engine {
         self.damage = damage.into_iter().filter(|damage| self.live_slots(*damage).next().is_some()).collect();
     }
 
-    fn known_damage(&self) -> impl Iterator<Item = &Damage> {
+    pub(super) fn known_damage(&self) -> impl Iterator<Item = &Damage> {
         self.damage.iter().chain(self.repairs.iter().map(|(_, repair)| repair))
     }
 

@@ -133,7 +133,11 @@ impl Shelves {
     }
 
     pub fn cut_withdrawn(&mut self, slots: Slots) {
-        cut_out(&mut self.withdrawn, slots, |_| true);
+        self.cut_withdrawn_if(slots, |_| true);
+    }
+
+    pub fn cut_withdrawn_if(&mut self, slots: Slots, select: impl Fn(&Part) -> bool) {
+        cut_out(&mut self.withdrawn, slots, select);
     }
 
     /// Makes what is withdrawn in `slots` live again, and returns its runs. The locator no longer covers those.

@@ -187,7 +187,8 @@ impl Engine {
         self.upkeep.saving = Some(self.shelves.take_dead());
         let flushed = self.shelves.parts().filter(|part| part.since <= self.flushed_number);
         let list = |part: &Part| (part.run.summary, part.slots);
-        let (parts, withdrawn) = (flushed.map(list).collect(), self.shelves.withdrawn().iter().map(list).collect());
+        let withdrawn = self.shelves.withdrawn().iter().filter(|part| part.since <= self.flushed_number);
+        let (parts, withdrawn) = (flushed.map(list).collect(), withdrawn.map(list).collect());
         let (next_run, coverage) = (self.folder.next_run(), self.shelves.coverage().clone());
         let manifest = Manifest { settled: self.flushed.clone(), next_run, parts, coverage, withdrawn };
         Some(Work::Save { checkpoint: self.flushed_number, manifest })

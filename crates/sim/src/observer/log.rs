@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_cashu::SpendId;
 use tallow_protocol::message::peer::{Membership, Payload};
-use tallow_protocol::{BOOKS, CANCELLED, DEPOSIT_FEED, PayoutCursor};
+use tallow_protocol::{BOOKS, CANCELLED, DEPOSIT_FEED, Generation, Lot, PayoutCursor};
 use tallow_protocol::{Claim, Command, Entry, EpochState, Key, Ledger, Map, Mark, Position, Record, Recovery, View};
 
 /// Where a spend is in the log, and when a leader first said that it was committed.
@@ -35,6 +35,8 @@ pub struct Log {
     time_error_max: Duration,
     /// For an entry of a fork at which a recovery's source stands, the last entry that the fork shares with this log.
     pub(super) fork_points: BTreeMap<Mark, Mark>,
+    /// For each generation, the lots that its sources took whole from other nodes.
+    pub(super) gleaned: BTreeMap<Generation, Vec<Lot>>,
     /// Where stores stood that had followed a fork, and hold its records, when a recovery refilled a range from them.
     pub(super) foreign_sources: Vec<Mark>,
 }
@@ -82,6 +84,7 @@ impl Log {
             spends,
             unrecorded,
             fork_points: BTreeMap::new(),
+            gleaned: BTreeMap::new(),
             foreign_sources: Vec::new(),
             time_error_max,
         }
@@ -182,6 +185,7 @@ impl Log {
     pub(super) fn up_to(&self, position: Position) -> Self {
         let mut log = Self::new(self.view_at(0).clone(), self.time_error_max);
         log.fork_points.clone_from(&self.fork_points);
+        log.gleaned.clone_from(&self.gleaned);
         for Logged { mark, payload, at, .. } in self.entries(0, position) {
             log.append(*mark, payload.clone(), *at, &mut Coverage::default()).expect("it was appended before");
         }
@@ -237,7 +241,7 @@ impl Log {
         Ok(())
     }
 
-    /// If the log restarts from the stores, a record survives only where a complete source had reached it.
+    /// If the log restarts from the stores, a record survives only where a complete source had reached it, or has gleaned it.
     fn apply_recovery(&mut self, position: Position, recovery: &Recovery) -> Result<(), Violation> {
         let owed = self.ledger.payout_page(PayoutCursor::Owed(self.ledger.payout_page(PayoutCursor::END).acknowledged));
         self.ledger.apply_recovery(position, recovery);
@@ -268,7 +272,13 @@ impl Log {
             let mut copies =
                 sources.iter().filter(|source| source.slots.contains(key) && !source.orphans.contains(key));
             let mark = entries[written.position as usize - 1].mark;
-            if !copies.any(|source| holds(source.head, mark)) {
+            let brings = |lot: &Lot| {
+                let is_after = lot.after.is_none_or(|after| after.position < mark.position);
+                lot.slots.contains(key) && is_after && holds(lot.head, mark)
+            };
+            if !copies.any(|source| holds(source.head, mark))
+                && !self.gleaned[&recovery.term.generation].iter().any(brings)
+            {
                 written.lost_at = Some(position);
                 self.unrecorded.insert(written.spend);
             }

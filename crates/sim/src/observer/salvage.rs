@@ -1,7 +1,7 @@
 //! What a recovery must save, whatever loss the operator has accepted.
 //!
-//! An accepted loss is for what nobody can reach. So every record survives that a store in reach holds on the chosen
-//! history, or can replay from a log in reach. Nor may the new generation start short of any copy in reach.
+//! An accepted loss is for what nobody can reach. So every record of the chosen history survives that a complete
+//! store or a log in reach holds. Nor may the new generation start short of any copy in reach.
 
 use super::Tree;
 use super::log::Log;
@@ -10,7 +10,7 @@ use crate::report::require;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_protocol::message::recover::{Holdings, Inspected};
-use tallow_protocol::{Claim, Loss, Mark, NodeId, Position, SlotSet, Source};
+use tallow_protocol::{Claim, Loss, Lot, Mark, NodeId, Position, SlotSet, Slots, Source};
 
 /// One run of `tallow recover`, and what it could reach.
 #[derive(Default)]
@@ -31,7 +31,7 @@ pub(super) struct Salvage {
     node: NodeId,
     /// The entry up to which it holds the history, or could replay it.
     head: Mark,
-    /// The slots of which it has every record. A log has none by itself.
+    /// The slots of which it has every record, or for a log every one since it was trimmed.
     slots: SlotSet,
     /// If it is a log, the position up to which that was trimmed.
     trimmed: Option<Position>,
@@ -54,6 +54,24 @@ impl Inquiry {
         }
     }
 
+    /// What the sources say that they have taken from nodes which had every record of it.
+    pub(super) fn gleaned(&self, sources: &[Source]) -> Vec<Lot> {
+        let held = |node: NodeId| match &self.answers.get(&node)?.holdings {
+            Holdings::Records(held) => Some(held),
+            _ => None,
+        };
+        let mut whole = Vec::new();
+        for source in sources {
+            for lot in held(source.store).iter().flat_map(|held| &held.gleaned) {
+                let donor = held(lot.donor).filter(|held| held.summary.history.head() == lot.head);
+                let complete = lot.after.map_or(donor.map(|held| held.complete.clone()), |_| Some(Slots::ALL.into()));
+                let slots = complete.unwrap_or_default().intersection(&lot.slots.into()).intersection(&source.slots);
+                whole.extend(slots.stretches().iter().map(|&slots| Lot { slots, ..lot.clone() }));
+            }
+        }
+        whole
+    }
+
     pub(super) fn salvage(&self, tree: &Tree) -> Vec<Salvage> {
         let present = || self.answers.iter().filter(|(node, _)| !self.absent.contains(node));
         let logs = || {
@@ -63,7 +81,7 @@ impl Inquiry {
             })
         };
         let mut all: Vec<_> = logs()
-            .map(|(node, after_min, head)| Salvage { node, head, slots: SlotSet::default(), trimmed: Some(after_min) })
+            .map(|(node, after_min, head)| Salvage { node, head, slots: Slots::ALL.into(), trimmed: Some(after_min) })
             .collect();
         for (&node, answer) in present() {
             let Holdings::Records(held) = &answer.holdings else { continue };
@@ -87,15 +105,10 @@ impl Salvage {
         self.trimmed.filter(|_| survivor.holds(self.head))
     }
 
-    /// The slots that go to an incomplete source which had got further than this copy, and so may have more of them.
-    pub fn outdone(&self, sources: &[Source]) -> SlotSet {
-        let further = sources.iter().filter(|source| source.head > self.head);
-        further.fold(SlotSet::default(), |slots, source| slots.union(&source.orphans))
-    }
-
     /// Checks the recovery that `survivor` holds at `position`. Nothing is demanded of the `excused` slots.
     pub fn check(&self, survivor: &Log, position: Position, excused: &SlotSet, tree: &Tree) -> Result<(), Violation> {
         let (Self { node, head, .. }, slots) = (self, self.slots.without(excused));
+        let after = self.trimmed.unwrap_or(0).min(head.position);
         let parent = survivor.mark_at(position - 1).expect("it is before the recovery");
         let is_ahead = head.position > parent.position && tree.holding(*head).any(|branch| branch.holds(parent));
         require!(!is_ahead, Forgotten, "a recovery started at {parent:?}, but node {node} in reach has {head:?}");
@@ -108,9 +121,12 @@ impl Salvage {
         if survivor.ledger_at(position - 1).losses.iter().any(gave_up) {
             return Ok(());
         }
-        let claims = survivor.entries(0, head.position).iter().flat_map(|logged| logged.claims());
+        let claims = survivor.entries(after, head.position).iter().flat_map(|logged| logged.claims());
         for record in claims.cloned().flat_map(Claim::into_records).filter(|record| slots.contains(&record.key)) {
-            let mut copies = survivor.records(&record.key).iter().filter(|written| written.position <= head.position);
+            let mut copies = survivor
+                .records(&record.key)
+                .iter()
+                .filter(|written| (after + 1..=head.position).contains(&written.position));
             let is_dropped = copies.any(|written| written.stands_at(position - 1) && !written.stands_at(position));
             require!(
                 !is_dropped,

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 use tallow_protocol::message::peer::{LogEntry, LogId, Payload};
-use tallow_protocol::{Command, Entry, Epoch, EpochState, Generation, Map, Mark, NodeId, Position, View};
+use tallow_protocol::{Command, Entry, Epoch, EpochState, Generation, Lot, Map, Mark, NodeId, Position, View};
 
 /// How many generations were planned before this one.
 pub(crate) type Era = usize;
@@ -25,6 +25,8 @@ pub(crate) struct Tree {
     pub branches: Vec<Log>,
     /// Every generation in the order in which they were planned, and when each first committed.
     generations: Vec<(Generation, Option<Duration>)>,
+    /// What the sources of each had taken whole from other nodes.
+    pub gleaned: BTreeMap<Generation, Vec<Lot>>,
     /// The branch that the bank is on: the last to grow, unless that was late news of a generation that has ended.
     pub current: usize,
     /// When that branch last grew.
@@ -53,9 +55,9 @@ pub(super) struct Growth {
 
 impl Tree {
     pub fn new(genesis: View, time_error_max: Duration) -> Self {
-        let ((sent, offered), branches) = (Default::default(), vec![Log::new(genesis, time_error_max)]);
+        let ((sent, offered, gleaned), branches) = (Default::default(), vec![Log::new(genesis, time_error_max)]);
         let generations = vec![(Generation::default(), Some(Duration::ZERO))];
-        Self { sent, offered, branches, generations, current: 0, grew_at: Duration::ZERO, rewritten: None }
+        Self { sent, offered, branches, generations, gleaned, current: 0, grew_at: Duration::ZERO, rewritten: None }
     }
 
     /// An operator's command sends the first entry of a generation.
@@ -249,6 +251,8 @@ impl Tree {
         for (mark, payload) in fresh.into_iter().rev() {
             if let Payload::Recovery(recovery) = &payload {
                 recovery.sources.iter().flatten().for_each(|source| self.note_fork_point(branch, source.head));
+                let generation = recovery.term.generation;
+                self.branches[branch].gleaned.insert(generation, self.gleaned[&generation].clone());
             }
             self.branches[branch].append(mark, payload, now, coverage)?;
         }

@@ -173,7 +173,8 @@ impl Fetcher {
         let piece = &self.pieces[index];
         let Some(peer) = piece.peer.or_else(|| self.best_peer(piece, peers, directory)) else { return };
         let Piece { id, slots, position: position_min, .. } = *piece;
-        cx.send(peer, Fetch { id, slots, generation: peers.generation, position_min, cursor: encode(&cursor) });
+        let (generation, cursor) = (peers.generation, encode(&cursor));
+        cx.send(peer, Fetch { id, slots, generation, position_min, cursor, takes_remains: false });
         let piece = &mut self.pieces[index];
         (piece.peer, piece.deadline) = (Some(peer), Some(cx.now + config.fetch_timeout));
     }

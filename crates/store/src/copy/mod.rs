@@ -1,10 +1,12 @@
 //! Copying slots between stores, which serves for moves, rebuilds and repairs alike.
 
 mod fetcher;
+mod gleaner;
 mod peers;
 mod server;
 
 pub(crate) use fetcher::Fetcher;
+pub(crate) use gleaner::Gleaner;
 pub(crate) use peers::Peers;
 pub(crate) use server::Server;
 

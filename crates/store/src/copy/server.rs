@@ -17,26 +17,33 @@ const SNAPSHOT_LIFE: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(crate) struct Server {
     frozen: Option<(Frozen, Duration)>,
-    /// The fetches that are being read, so that one sent again is not read twice.
-    exports: Vec<(Peer, u64)>,
+    /// The same for those who take whatever can be read, and the damage that their chunks have met.
+    remains: Option<(Frozen, Duration)>,
+    unreadable: Vec<Damage>,
+    /// The fetches that are being read, so that one sent again is not read twice, and whether each is of the remains.
+    exports: Vec<((Peer, u64), bool)>,
     bytes_sent: u64,
 }
 
 impl Server {
     pub(crate) fn handle(&mut self, from: Peer, fetch: &Fetch, bytes_max: usize, replica: &Replica, cx: &mut Context) {
-        let Fetch { id, slots, generation, position_min, .. } = *fetch;
-        if self.exports.contains(&(from, id)) {
+        let Fetch { id, slots, generation, position_min, takes_remains, .. } = *fetch;
+        if self.exports.iter().any(|(export, _)| *export == (from, id)) {
             return;
         }
         let has_reached = replica.generation() == generation && replica.position() >= position_min;
-        let able = has_reached && slots.count() > 0 && replica.complete().covers(slots);
+        // Until it is saved, records of a history that it has left may not be withdrawn yet.
+        let has_slots = if takes_remains { replica.is_saved() } else { replica.complete().covers(slots) };
+        let able = has_reached && slots.count() > 0 && has_slots;
         let cursor = borsh::from_slice(&fetch.cursor).ok().filter(|_| able && self.exports.len() < EXPORTS_MAX);
         let Some(cursor) = cursor else { return cx.reply(from, FetchReply { id, chunk: None }) };
 
-        self.frozen.take_if(|(frozen, _)| frozen.head.position < position_min || !frozen.complete.covers(slots));
-        let (frozen, _) = self.frozen.get_or_insert_with(|| (replica.freeze(), cx.now + SNAPSHOT_LIFE));
+        let frozen = if takes_remains { &mut self.remains } else { &mut self.frozen };
+        frozen.take_if(|(frozen, _)| frozen.head.position < position_min || !frozen.complete.covers(slots));
+        let freeze = || if takes_remains { replica.freeze_remains(&self.unreadable) } else { replica.freeze() };
+        let (frozen, _) = frozen.get_or_insert_with(|| (freeze(), cx.now + SNAPSHOT_LIFE));
         let scan = Scan { snapshot: frozen.snapshot.clone(), slots, cursor, bytes_max };
-        self.exports.push((from, id));
+        self.exports.push(((from, id), takes_remains));
         cx.spawn(Work::Export { to: from, id, head: frozen.head, scan }.into());
     }
 
@@ -48,21 +55,28 @@ impl Server {
         replica: &mut Replica,
         cx: &mut Context,
     ) {
-        self.exports.retain(|export| *export != (to, id));
+        let is_of_remains = self.exports.contains(&((to, id), true));
+        self.exports.retain(|(export, _)| *export != (to, id));
         match &chunk {
             Ok((_, bytes)) => self.bytes_sent += bytes.len() as u64,
-            Err(_) => self.forget_snapshot(),
+            Err(damage) => {
+                // The engine takes no note of damage to withdrawn records.
+                self.unreadable.extend(is_of_remains.then_some(*damage));
+                self.forget_snapshot();
+            }
         }
         cx.reply(to, FetchReply { id, chunk: chunk.map_err(|damage| replica.engine.report_damage(damage)).ok() });
     }
 
     /// Has the next chunk read from a new snapshot, as the last one holds something wrong.
     pub(crate) fn forget_snapshot(&mut self) {
-        self.frozen = None;
+        (self.frozen, self.remains) = (None, None);
     }
 
     pub(crate) fn flush(&mut self, now: Duration) {
-        self.frozen.take_if(|(_, expires_at)| now >= *expires_at);
+        for frozen in [&mut self.frozen, &mut self.remains] {
+            frozen.take_if(|(_, expires_at)| now >= *expires_at);
+        }
     }
 
     pub(crate) fn report(&self, metrics: &mut Metrics) {

@@ -2,6 +2,7 @@
 
 pub(crate) mod reread;
 mod sources;
+pub(crate) mod tap;
 
 use crate::Context;
 use crate::directory::Directory;

@@ -3,13 +3,13 @@
 //! A second stream brings the records of those slots again, up to the entry at which the store stood when it began. The
 //! usual one brings the rest. Adding a record twice changes nothing, so the store keeps all that it has meanwhile.
 
+use super::tap::Tap;
 use crate::Context;
 use crate::directory::Directory;
 use crate::replica::Replica;
-use std::collections::VecDeque;
 use std::time::Duration;
-use tallow_protocol::message::feed::{ACKNOWLEDGE_BYTES, Follow, Item, KEEP_ALIVE, Span, Trimmed, Unfollow};
-use tallow_protocol::{ChainHash, Mark, NodeId, Position, SlotSet};
+use tallow_protocol::message::feed::{Item, Span, Trimmed, Unfollow};
+use tallow_protocol::{Mark, NodeId, Position, SlotSet};
 use tallow_runs::Import;
 
 /// The number of its stream.
@@ -27,18 +27,10 @@ pub(crate) struct Reread {
 }
 
 struct Pass {
-    source: NodeId,
-    attempt: u64,
-    slots: SlotSet,
+    tap: Tap,
     /// One for each stretch. They say which damage was known at the start, and so is made good.
     imports: Vec<Import>,
-    end: Mark,
-    received: Mark,
-    applied: Mark,
-    items: VecDeque<(ChainHash, Item)>,
-    unacknowledged: usize,
     advanced_at: Duration,
-    follow_at: Duration,
 }
 
 impl Reread {
@@ -48,30 +40,22 @@ impl Reread {
     }
 
     pub(crate) fn handle_span(&mut self, from: NodeId, span: Span, cx: &mut Context) {
-        let Some(pass) = self.pass.as_mut().filter(|it| (it.source, it.attempt) == (from, span.attempt)) else {
-            return cx.send(from, Unfollow { attempt: span.attempt });
-        };
-        if (span.after, span.after_hash) == (pass.received.position, pass.received.hash) {
-            pass.unacknowledged += span.weight();
-            pass.received = span.stamp.mark;
-            pass.items.extend(span.items);
-        } else if span.after > pass.received.position {
-            // A span was lost on the way.
-            (pass.attempt, pass.follow_at, pass.received) = (cx.random.u64(..), cx.now, pass.applied);
-            pass.items.clear();
+        match self.pass.as_mut().filter(|pass| pass.tap.has_asked_for(from, &span)) {
+            Some(pass) => pass.tap.handle(span, cx),
+            None => cx.send(from, Unfollow { attempt: span.attempt }),
         }
     }
 
     /// Leaves a sequencer whose log does not reach back.
     pub(crate) fn handle_trimmed(&mut self, trimmed: &Trimmed, now: Duration) {
-        if self.pass.take_if(|pass| pass.attempt == trimmed.attempt).is_some() {
+        if self.pass.take_if(|pass| pass.tap.attempt == trimmed.attempt).is_some() {
             self.due_at = Some(now + PATIENCE);
         }
     }
 
     /// Gives up if some of its slots are not among these, since the usual stream will not supply the rest of them.
     pub(crate) fn keep_within(&mut self, followed: &SlotSet) {
-        self.pass.take_if(|pass| !pass.slots.without(followed).is_empty());
+        self.pass.take_if(|pass| !pass.tap.slots.without(followed).is_empty());
     }
 
     /// `offered` is what peers hold.
@@ -85,23 +69,24 @@ impl Reread {
             self.pass = Some(Pass::new(sequencers[self.passes % sequencers.len()], wanted, replica, cx));
         }
         let Some(mut pass) = self.pass.take() else { return };
-        while pass.applied != pass.end && !replica.engine.is_backlogged() && !replica.engine.wants_checkpoint() {
-            let Some((hash, item)) = pass.items.pop_front() else { break };
-            (pass.applied, pass.advanced_at) = (pass.applied.next(item.opens(), hash), cx.now);
+        while !replica.engine.is_backlogged() && !replica.engine.wants_checkpoint() {
+            let Some(item) = pass.tap.next() else { break };
+            let taken = pass.tap.taken;
+            pass.advanced_at = cx.now;
             // Of terms that the outline has forgotten, only the hash of the last entry can tell.
-            if replica.history().remembers(pass.applied.position) && !replica.history().covers(&pass.applied) {
+            if replica.history().remembers(taken.position) && !replica.history().covers(&taken) {
                 return;
             }
-            self.furthest = self.furthest.max(pass.applied.position);
+            self.furthest = self.furthest.max(taken.position);
             if let Item::Claims(records, _) = item {
                 records.iter().for_each(|record| replica.engine.insert(record));
             }
         }
-        if pass.applied == pass.end {
-            tracing::info!(slots = %pass.slots, "no peer holds these slots, so they were read from the log again");
+        if pass.tap.is_done() {
+            tracing::info!(slots = %pass.tap.slots, "no peer holds these slots, so they were read from the log again");
             pass.imports.into_iter().for_each(|import| replica.adopt(import.slots(), import.without_chunks()));
-        } else if cx.now < pass.advanced_at + PATIENCE || !pass.items.is_empty() {
-            pass.follow(replica, cx);
+        } else if cx.now < pass.advanced_at + PATIENCE || pass.tap.has_next() {
+            pass.tap.follow(replica.view().charter.bank, cx);
             self.pass = Some(pass);
         }
     }
@@ -109,32 +94,9 @@ impl Reread {
 
 impl Pass {
     fn new(source: NodeId, slots: SlotSet, replica: &mut Replica, cx: &mut Context) -> Self {
-        Self {
-            source,
-            attempt: cx.random.u64(..),
-            imports: slots.stretches().iter().map(|slots| replica.engine.begin_import(*slots)).collect(),
-            slots,
-            end: replica.head(),
-            received: Mark::default(),
-            applied: Mark::default(),
-            items: VecDeque::new(),
-            unacknowledged: 0,
-            advanced_at: cx.now,
-            follow_at: cx.now,
-        }
-    }
-
-    /// Only what is applied is acknowledged, so the source's window bounds what waits here.
-    fn follow(&mut self, replica: &Replica, cx: &mut Context) {
-        if cx.now >= self.follow_at || self.items.is_empty() && self.unacknowledged >= ACKNOWLEDGE_BYTES {
-            (self.follow_at, self.unacknowledged) = (cx.now + KEEP_ALIVE, 0);
-            let (bank, attempt, slots) = (replica.view().charter.bank, self.attempt, self.slots.clone());
-            let (after, seen, fence) = (self.applied, self.end, Default::default());
-            cx.send(
-                self.source,
-                Follow { bank, stream: STREAM, attempt, slots, after, seen, fence, wants_books: false },
-            );
-        }
+        let imports = slots.stretches().iter().map(|slots| replica.engine.begin_import(*slots)).collect();
+        let tap = Tap::new(source, STREAM, slots, (Mark::default(), replica.head()), cx);
+        Self { tap, imports, advanced_at: cx.now }
     }
 }
 
@@ -143,6 +105,7 @@ mod tests {
     use super::*;
     use crate::Config;
     use tallow_disk::SimDisk;
+    use tallow_protocol::message::feed::Follow;
     use tallow_protocol::message::view::Stamp;
     use tallow_protocol::{Generation, History, Message, Slots, Term, fixture};
 

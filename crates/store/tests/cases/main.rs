@@ -6,6 +6,7 @@ mod bad_sectors;
 mod copying;
 mod following;
 mod foreign_files;
+mod gleaning;
 mod log;
 mod overload;
 mod procedures;

@@ -4,7 +4,7 @@ use crate::rig::Rig;
 use tallow_protocol::message::read::{Answer, Lookup};
 use tallow_protocol::{Machine, NodeId, Slots};
 
-fn files(rig: &Rig, store: u32) -> Vec<String> {
+pub fn files(rig: &Rig, store: u32) -> Vec<String> {
     rig.disk(store).copy().mount().list().expect("the disk works")
 }
 
@@ -27,7 +27,7 @@ fn lose_the_newest_runs(rig: &mut Rig) -> (Vec<Lookup>, Vec<Lookup>) {
     (early, late)
 }
 
-fn finds_all(rig: &mut Rig, store: u32, spends: &[Lookup]) -> bool {
+pub fn finds_all(rig: &mut Rig, store: u32, spends: &[Lookup]) -> bool {
     spends.iter().all(|lookup| matches!(rig.look_up(store, *lookup), Answer::Found(_)))
 }
 
@@ -62,41 +62,6 @@ fn a_source_that_lacks_a_run_keeps_all_of_its_others() {
     rig.start(10);
     rig.run_until_whole(10);
     assert!(finds_all(&mut rig, 10, &early));
-}
-
-/// Whether a recovery from `source` keeps the last spends. The log is trimmed, store 10 lacks the runs that hold those
-/// spends, and its peers lack an older one.
-fn keeps_the_last_spends(source: u32) -> bool {
-    let mut rig = Rig::new(1, 1);
-    rig.paying = false;
-    rig.pay_together(100);
-    rig.run(2000);
-    let before = [10, 11, 12].map(|store| files(&rig, store));
-    let late = rig.pay_together(3);
-    rig.run(50);
-    for (store, before) in (10..).zip(before) {
-        rig.stop(store);
-        let runs = files(&rig, store).into_iter().filter(|name| name.ends_with(".run"));
-        let (old, new): (Vec<_>, Vec<_>) = runs.partition(|name| before.contains(name));
-        let lost = if store == 10 { &new[..] } else { &old[..1] };
-        assert!(!lost.is_empty());
-        lost.iter().for_each(|name| rig.disk(store).mount().remove(name).expect("it is there"));
-    }
-    rig.run(1000);
-    rig.log.trim_all();
-    (rig.log.orphaned, rig.excused) = (Some(NodeId(source)), Some(NodeId(source)));
-    (10..=12).for_each(|store| rig.start(store));
-    (10..=12).for_each(|store| _ = rig.run_until_whole(store));
-    finds_all(&mut rig, source, &late)
-}
-
-/// salvage-1
-#[test]
-#[ignore = "known bug: salvage-1"]
-#[should_panic(expected = "spends that a peer held are lost")]
-fn a_source_that_lacks_a_run_gets_it_from_a_peer_that_lacks_another() {
-    assert!(keeps_the_last_spends(11), "the peer holds them");
-    assert!(keeps_the_last_spends(10), "spends that a peer held are lost");
 }
 
 #[test]

@@ -6,10 +6,10 @@ use std::time::Duration;
 use tallow_admin::{Admin, Audit, Error, Procedure, Verdict};
 use tallow_disk::SimDisk;
 use tallow_protocol::message::read::{Answer, Lookup, Read, ReadReply, Scope};
-use tallow_protocol::message::recover::{Holdings, Inspect, Inspected, RecordHoldings};
+use tallow_protocol::message::recover::{Glean, Holdings, Inspect, Inspected, RecordHoldings};
 use tallow_protocol::{
-    Claim, Command, Context, Entry, EpochState, Event, Halt, Job as _, Kind, Machine, Member, Message, Metrics, NodeId,
-    Peer, Pool, Position, Role, Table, View, fixture,
+    Claim, Command, Context, Entry, EpochState, Event, Generation, Halt, Job as _, Kind, Lot, Machine, Member, Message,
+    Metrics, NodeId, Peer, Pool, Position, Role, Table, View, fixture,
 };
 use tallow_store::{Config, Job, Store};
 
@@ -265,6 +265,25 @@ impl Rig {
             Some((_, Message::Inspected(Inspected { holdings: Holdings::Records(held), .. }))) => *held,
             other => panic!("the store answered {other:?}"),
         }
+    }
+
+    /// Has a store take these lots for a recovery, and runs until it has saved them.
+    pub fn glean(&mut self, store: u32, lots: &[Lot]) {
+        self.ask_to_glean(store, lots);
+        self.await_gleaned(store, lots);
+    }
+
+    pub fn ask_to_glean(&mut self, store: u32, lots: &[Lot]) {
+        let generation = Generation { number: 1, nonce: 0 };
+        self.send(OPERATOR, NodeId(store), Glean { generation, lots: lots.into(), donors: Vec::new() }.into());
+    }
+
+    pub fn await_gleaned(&mut self, store: u32, lots: &[Lot]) {
+        let end = self.now + 30_000;
+        while self.inspect(store).gleaned != lots {
+            assert!(self.now < end, "it never has them all");
+        }
+        self.run(200);
     }
 
     /// One look-up at the end of the log.

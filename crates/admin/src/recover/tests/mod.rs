@@ -2,6 +2,7 @@
 
 mod changes;
 mod choices;
+mod gleaning;
 mod sources;
 mod witnesses;
 
@@ -125,6 +126,8 @@ impl Bank {
             complete,
             remnants: Vec::new(),
             reread: 0,
+            gleaned: Vec::new(),
+            gleaned_bytes: 0,
             records: 0,
             fence: Generation::default(),
             has_heard_leader: true,

@@ -5,7 +5,7 @@ use tallow_protocol::Remnant;
 
 impl Bank {
     /// Has a store at position 10 hold none of its slots completely, and lack so much of them.
-    fn remnant(&mut self, id: u32, lacks: u128, is_foreign: bool) -> &mut RecordHoldings {
+    pub(super) fn remnant(&mut self, id: u32, lacks: u128, is_foreign: bool) -> &mut RecordHoldings {
         self.store_holding(id, summary(1, self.busy, 10), SlotSet::default());
         let Holdings::Records(held) = &mut self.answers.get_mut(&NodeId(id)).unwrap().holdings else { unreachable!() };
         let slots = fixture::view(2).placement.owned_by(NodeId(id));

@@ -1,5 +1,7 @@
 //! The records, the position that they are at, and which slots are complete. The crate's invariants live here.
 
+mod gleaned;
+
 use crate::Config;
 use crate::note::{Note, OpenError};
 use std::collections::VecDeque;
@@ -16,6 +18,10 @@ use tallow_runs::{Engine, Import, Search, Snapshot};
 
 /// How many entries' hashes are remembered, for checking copies. It is some tens of seconds of a busy log.
 pub(crate) const HASHES_MAX: usize = 1 << 16;
+
+/// The deposit feed's items and outputs. A deposit's output says that its item is in the feed, so it must not outlast that.
+const FEED_SHELVES: [Shelf; 2] =
+    [Shelf { epoch: DEPOSIT_FEED, table: Table::Serials }, Shelf { epoch: DEPOSIT_FEED, table: Table::Outputs }];
 
 /// The records as they were at one entry.
 #[derive(Clone)]
@@ -119,7 +125,12 @@ impl Replica {
         self.note.has_books
     }
 
-    pub(crate) fn holdings(&self, fence: Generation, reread: u64, has_heard_leader: bool) -> RecordHoldings {
+    pub(crate) fn holdings(
+        &self,
+        fence: Generation,
+        (reread, gleaned_bytes): (u64, u64),
+        has_heard_leader: bool,
+    ) -> RecordHoldings {
         let summary = Summary { history: self.note.history.clone(), ledger: self.note.ledger.clone() };
         let (complete, records) = (self.complete.clone(), self.engine.usage().records);
         RecordHoldings {
@@ -128,6 +139,8 @@ impl Replica {
             complete,
             remnants: self.remnants(),
             reread,
+            gleaned: self.note.gleaned.clone(),
+            gleaned_bytes,
             records,
             fence,
             has_heard_leader,
@@ -214,6 +227,7 @@ impl Replica {
             }
             Item::Recovery(recovery) => {
                 self.note.ledger.apply_recovery(position, recovery);
+                self.settle_gleaned(None);
                 self.follow_view();
                 self.save_soon();
             }
@@ -246,16 +260,21 @@ impl Replica {
             self.engine.forget_stages();
         }
         for &slots in orphans.stretches() {
-            self.engine.reinstate(slots);
-            // A deposit's output says that its item is in the feed, so it must not outlast that.
-            let [items, outputs] = [Table::Serials, Table::Outputs].map(|table| Shelf { epoch: DEPOSIT_FEED, table });
+            // This comes first, since the outputs that it has gleaned have their items with them.
+            let [items, outputs] = FEED_SHELVES;
             self.engine.spread_damage(items, outputs, slots);
+            if self.engine.reinstate(slots) {
+                self.engine.spread_damage(items, outputs, slots);
+            }
             // No peer can repair an orphan, so it does without the parts that cannot be read, and keeps the rest.
             let import = self.engine.begin_import(slots).without_chunks();
             self.engine.adopt(import);
         }
+        self.forget_gleaned(orphans);
+        self.note.held = self.note.held.intersection(keep).union(orphans);
+        self.settle_gleaned(Some(&summary.history));
         self.damaged = self.engine.damaged().into_iter().collect();
-        (self.note.history, self.note.held) = (summary.history, self.note.held.intersection(keep).union(orphans));
+        self.note.history = summary.history;
         self.hashes = [self.head().hash].into();
         self.adopt_books(summary.ledger);
         self.follow_view();
@@ -280,6 +299,7 @@ impl Replica {
         self.engine.adopt(import);
         let slots = SlotSet::from(slots);
         self.note.held = self.note.held.union(&slots);
+        self.forget_gleaned(&slots);
         // Earlier checkpoints may list these slots, yet hold the damage that this copy repairs.
         for progress in self.saving.iter_mut().map(|(_, progress)| progress).chain([&mut self.durable]) {
             progress.complete = progress.complete.without(&slots);
@@ -321,6 +341,7 @@ impl Replica {
         (self.followed, self.leaving) = (given.union(&self.note.held), self.note.held.without(&given));
         self.engine.set_epochs(&self.note.ledger.view.epochs);
         self.engine.retain(self.followed.stretches());
+        self.forget_gleaned(&SlotSet::from(Slots::ALL).without(&self.followed));
         self.derive();
     }
 

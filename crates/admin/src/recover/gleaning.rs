@@ -1,0 +1,57 @@
+//! What a source must take from other nodes before the new generation begins, so that no record in reach is lost.
+//!
+//! A source that is behind, damaged or on a fork may lack records that a damaged peer or a trimmed log still has. Records
+//! are written once, so it can add all that any copy of the chosen history holds.
+
+use super::histories::Candidate;
+use super::plan::Inventory;
+use super::sources::{Replica, Shares};
+use std::collections::BTreeMap;
+use tallow_protocol::{Loss, Lot, Mark, NodeId, SlotSet, Slots, View};
+
+impl<'a> Inventory<'a> {
+    /// For each source that has any, the lots that it has yet to take.
+    pub fn lots(
+        &self,
+        (tip, losses, members): (Candidate<'a>, &[Loss], &View),
+        replicas: &[Replica],
+        (sources, orphans): (&Shares, &SlotSet),
+    ) -> BTreeMap<NodeId, Vec<Lot>> {
+        let stores = replicas.iter().filter(|replica| replica.descends && replica.head().position > 0);
+        let stores = stores.map(|it| (it.node, it.slots.union(&it.followed()), None, it.head()));
+        let logs = self.logs().filter_map(|(node, log)| {
+            let (end, position) = (log.report.committed?, log.after_min);
+            let after =
+                Mark { term: log.report.history.term_at(position).unwrap_or_default(), position, hash: [0; 16] };
+            let is_ours = position < end.position && tip.history.descends_from(&end, losses);
+            is_ours.then(|| (node, Slots::ALL.into(), Some(after), end))
+        });
+        // Nobody can read from a node whose certificate is revoked.
+        let is_kept = |node: NodeId| !self.known.is_removed(node, Some(members));
+        let donors: Vec<_> = stores.chain(logs).filter(|(node, ..)| is_kept(*node)).collect();
+
+        let mut lots = BTreeMap::<NodeId, Vec<Lot>>::new();
+        for (source, share) in sources.iter().filter(|(source, _)| is_kept(source.node)) {
+            let is_full = source.descends && source.books == Some(&tip.ledger.totals);
+            for &(donor, ref slots, after, head) in donors.iter().filter(|(donor, ..)| *donor != source.node) {
+                let is_further = !is_full && (!source.descends || head.position > source.position);
+                let useful = if is_further { share.clone() } else { share.intersection(orphans) };
+                for &slots in useful.intersection(slots).stretches() {
+                    let lot = Lot { donor, slots, after, head };
+                    if !lot.is_among(&source.held.gleaned) {
+                        lots.entry(source.node).or_default().push(lot);
+                    }
+                }
+            }
+        }
+        lots
+    }
+}
+
+/// Whether a run that chose another history has left records among the orphans, which would come into use with the rest.
+pub(super) fn has_foreign_lots(tip: Candidate, sources: &Shares, orphans: &SlotSet) -> bool {
+    sources.iter().any(|(source, share)| {
+        let foreign = source.held.gleaned.iter().filter(|lot| !tip.history.covers(&lot.head)).map(|lot| lot.slots);
+        !share.intersection(orphans).intersection(&foreign.collect()).is_empty()
+    })
+}

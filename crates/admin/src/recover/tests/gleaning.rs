@@ -1,0 +1,79 @@
+//! What a source takes from other nodes before the new generation begins.
+
+use super::*;
+use tallow_protocol::Lot;
+
+impl Bank {
+    /// Each source that has something to take, with a donor and the positions after and through which that has records.
+    fn lots(&self) -> Vec<(u32, u32, Option<Position>, Position)> {
+        let brief =
+            |source: NodeId, lot: Lot| (source.0, lot.donor.0, lot.after.map(|it| it.position), lot.head.position);
+        let lots = self.plan().unwrap().lots.into_iter();
+        lots.flat_map(|(source, lots)| lots.into_iter().map(move |lot| brief(source, lot))).collect()
+    }
+
+    fn store_of(&mut self, id: u32) -> &mut RecordHoldings {
+        let Holdings::Records(held) = &mut self.answers.get_mut(&NodeId(id)).unwrap().holdings else { unreachable!() };
+        held
+    }
+}
+
+/// salvage-1
+#[test]
+fn no_generation_begins_until_a_damaged_source_has_what_its_peers_and_the_logs_have_left() {
+    let mut bank = Bank::new(20, 10);
+    [(13, 8), (14, 16)].into_iter().for_each(|(id, lacks)| _ = bank.remnant(id, lacks, false));
+    bank.store(15, 4);
+    bank.log(1, 10, 10).after_min = 6;
+    assert_eq!(bank.lots(), [(13, 14, None, 10), (13, 15, None, 4), (13, 1, Some(6), 10)]);
+
+    let command = recover(RecoverOptions { accepted_loss: Some(80), ..RecoverOptions::default() });
+    let (mut admin, mut cx) = (Admin::new(command, fixture::view(2).members), Context::new(1));
+    let mut installs = |bank: &mut Bank| {
+        (0..400).any(|_| {
+            cx.now += Duration::from_millis(25);
+            bank.serve(&mut admin, &mut cx).is_some()
+        })
+    };
+    assert!(!installs(&mut bank));
+    bank.store_of(13).gleaned = bank.plan().unwrap().lots[&NodeId(13)].clone();
+    assert!(installs(&mut bank));
+}
+
+/// salvage-2. The stores hold every spend from before the fork, and the log holds every one since.
+#[test]
+fn a_fork_that_only_a_trimmed_log_holds_is_kept_if_more_was_spent_in_it() {
+    let (mut bank, mut idle) = (Bank::new(50, 50), summary(1, 50, 7));
+    idle.history.push(Some(Term { number: 2, nonce: 7, ..Term::default() }), [77; 16]);
+    (2..=3).for_each(|id| bank.log_on(id, idle.clone()));
+    (10..=15).for_each(|id| bank.store_on(id, idle.clone()));
+    bank.log(1, 50, 50).after_min = 5;
+    assert_eq!(bank.verdict(), (50, Exposure::Unknown, vec![10, 13]));
+    assert_eq!(bank.lots(), [(10, 1, Some(5), 50), (13, 1, Some(5), 50)]);
+}
+
+#[test]
+fn a_complete_source_takes_only_from_copies_of_its_history_that_got_further() {
+    let mut bank = Bank::new(20, 10);
+    bank.store(13, 7);
+    bank.store(14, 4);
+    bank.store(15, 4);
+    bank.log(1, 7, 7).after_min = 2;
+    assert_eq!(bank.lots(), []);
+    bank.remnant(14, 80, false);
+    bank.log(1, 10, 10).after_min = 8;
+    assert_eq!(bank.lots(), [(13, 14, None, 10), (13, 1, Some(8), 10)]);
+    assert_eq!(bank.verdict().1, Exposure::AtMost(24));
+    bank.store_on(15, summary(2, 5, 9));
+    assert_eq!(bank.lots().len(), 2, "a store on a fork gives nothing");
+}
+
+#[test]
+fn records_that_were_gleaned_for_another_history_are_not_passed_off_as_counted() {
+    let mut bank = Bank::new(20, 10);
+    (13..=15).for_each(|id| _ = bank.remnant(id, id.into(), false));
+    let lot = Lot { donor: NodeId(1), slots: Slots::ALL, after: None, head: summary(2, 20, 12).history.head() };
+    assert_eq!(bank.verdict().1, Exposure::AtMost(80));
+    bank.store_of(13).gleaned.push(lot);
+    assert_eq!(bank.verdict().1, Exposure::Unknown);
+}

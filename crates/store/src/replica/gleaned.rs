@@ -1,0 +1,52 @@
+//! What it has [gleaned](crate::copy::Gleaner) from others, and what it gives them.
+
+use super::{FEED_SHELVES, Frozen, Replica};
+use tallow_protocol::{History, Lot, SlotSet, Slots};
+use tallow_runs::{Damage, Import};
+
+impl Replica {
+    /// All that it can read of its own history, complete or not.
+    pub(crate) fn freeze_remains(&self, unreadable: &[Damage]) -> Frozen {
+        let own = self.note.withdrawn.iter().filter(|remnant| !remnant.is_foreign);
+        let own = own.fold(SlotSet::default(), |slots, remnant| slots.union(&remnant.slots));
+        let withdrawn = own.without(&self.gleaned_slots(|lot| !self.history().covers(&lot.head)));
+        let snapshot = self.engine.remains(&withdrawn, unreadable, FEED_SHELVES);
+        Frozen { head: self.head(), complete: Slots::ALL.into(), snapshot }
+    }
+
+    pub(crate) fn begin_gleaning(&mut self, slots: Slots) -> Import {
+        self.engine.begin_gleaning(slots, FEED_SHELVES)
+    }
+
+    pub(crate) fn has_gleaned(&self, lot: &Lot) -> bool {
+        lot.is_among(&self.note.gleaned)
+    }
+
+    pub(crate) fn keep_gleaned(&mut self, lot: Lot, import: Import) {
+        self.engine.keep_withdrawn(import);
+        self.note.gleaned.push(lot);
+        self.save_soon();
+    }
+
+    /// As a generation begins, settles what it has gleaned of the slots that it holds. That comes into use if it is
+    /// part of the history to which the store `skips`. A store that has followed the log there has no need of it.
+    pub(super) fn settle_gleaned(&mut self, skips: Option<&History>) {
+        let all = self.gleaned_slots(|_| true).intersection(&self.note.held);
+        let useless = self.gleaned_slots(|lot| skips.is_none_or(|history| !history.covers(&lot.head)));
+        all.intersection(&useless).stretches().iter().for_each(|slots| self.engine.drop_withdrawn(*slots));
+        all.without(&useless).stretches().iter().for_each(|slots| _ = self.engine.reinstate(*slots));
+        self.forget_gleaned(&all);
+    }
+
+    /// The withdrawn records of these slots are gone, or in use.
+    pub(super) fn forget_gleaned(&mut self, slots: &SlotSet) {
+        for lot in std::mem::take(&mut self.note.gleaned) {
+            let rest = SlotSet::from(lot.slots).without(slots);
+            self.note.gleaned.extend(rest.stretches().iter().map(|&slots| Lot { slots, ..lot.clone() }));
+        }
+    }
+
+    fn gleaned_slots(&self, select: impl Fn(&Lot) -> bool) -> SlotSet {
+        self.note.gleaned.iter().filter(|lot| select(lot)).map(|lot| lot.slots).collect()
+    }
+}

@@ -1,0 +1,117 @@
+//! A source takes what other nodes have left. The rig stands in for `recover`, whose choices have their own tests.
+
+use crate::remnants::{files, finds_all};
+use crate::rig::Rig;
+use tallow_protocol::message::read::{Answer, Lookup};
+use tallow_protocol::{History, Lot, NodeId, Position, Slots};
+
+/// The bank commits nothing more, as under a fence.
+fn fence(rig: &mut Rig) {
+    let end = rig.log.end();
+    rig.log.sequencers.values_mut().for_each(|sequencer| sequencer.stuck_at = Some(end));
+    rig.run(1000);
+}
+
+/// Has store 10 start again, and hear that it is the source of a new generation.
+fn begin_generation(rig: &mut Rig) {
+    rig.crash(10);
+    rig.skip_seconds(1);
+    rig.log.sequencers.values_mut().for_each(|sequencer| sequencer.stuck_at = None);
+    rig.log.trim_all();
+    (rig.log.orphaned, rig.excused) = (Some(NodeId(10)), Some(NodeId(10)));
+    rig.start(10);
+    rig.run_until_whole(10);
+    rig.run(100);
+}
+
+fn lot(rig: &mut Rig, donor: u32, after: Option<Position>) -> Lot {
+    let head = History::before_chain(rig.log.sequencer(1).stuck_at.expect("it is fenced")).head();
+    Lot { donor: NodeId(donor), slots: Slots::ALL, after: after.map(|at| History::before_chain(at).head()), head }
+}
+
+/// A fenced bank with early spends and late ones, and a log that has only the late. `harm` is given a store, its runs
+/// of the early spends and its others, while it is stopped.
+fn damaged(harm: impl Fn(&Rig, u32, &[String], &[String])) -> (Rig, Vec<Lookup>, Position) {
+    let mut rig = Rig::new(1, 1);
+    rig.paying = false;
+    let mut spends = rig.pay_together(100);
+    rig.run(2000);
+    rig.log.trim_all();
+    let (before, trimmed) = ([10, 11, 12].map(|store| files(&rig, store)), rig.log.end());
+    spends.extend(rig.pay_together(3));
+    fence(&mut rig);
+    for (store, before) in (10..).zip(before) {
+        rig.stop(store);
+        let runs = files(&rig, store).into_iter().filter(|name| name.ends_with(".run"));
+        let (old, new): (Vec<_>, Vec<_>) = runs.partition(|name| before.contains(name));
+        assert!(!old.is_empty() && !new.is_empty());
+        harm(&rig, store, &old, &new);
+    }
+    (10..=12).for_each(|store| rig.start(store));
+    (rig, spends, trimmed)
+}
+
+fn remove(rig: &Rig, store: u32, names: &[String]) {
+    names.iter().for_each(|name| rig.disk(store).mount().remove(name).expect("it is there"));
+}
+
+/// salvage-1
+#[test]
+fn a_source_that_lacks_a_run_gets_it_from_a_peer_that_lacks_another() {
+    let (mut rig, spends, _) = damaged(|rig, store, old, new| remove(rig, store, if store == 10 { new } else { old }));
+    let lots = [lot(&mut rig, 11, None)];
+    rig.glean(10, &lots);
+    begin_generation(&mut rig);
+    assert!(finds_all(&mut rig, 10, &spends));
+    (11..=12).for_each(|store| _ = rig.run_until_whole(store));
+    rig.assert_audit_passes();
+}
+
+#[test]
+fn a_donor_passes_over_damage_that_it_had_not_found_and_one_that_is_silent_holds_up_no_other() {
+    let (mut rig, spends, trimmed) = damaged(|rig, store, old, new| match store {
+        11 => old.iter().for_each(|name| rig.disk(11).flip(name, 800)),
+        _ => remove(rig, store, new),
+    });
+    rig.cut_off.extend([1, 12].map(NodeId));
+    rig.deafen(10, &[11]);
+    let lots = [lot(&mut rig, 1, Some(trimmed)), lot(&mut rig, 11, None)];
+    rig.ask_to_glean(10, &lots);
+    rig.run(100);
+    rig.deafen(10, &[]);
+    rig.await_gleaned(10, &lots[1..]);
+    rig.crash(11);
+    rig.cut_off.remove(&NodeId(1));
+    begin_generation(&mut rig);
+    assert!(finds_all(&mut rig, 10, &spends));
+}
+
+/// salvage-2
+#[test]
+fn a_source_gets_what_no_store_has_from_a_trimmed_log() {
+    let (mut rig, spends, trimmed) = damaged(|rig, store, _, new| remove(rig, store, new));
+    let lots = [lot(&mut rig, 1, Some(trimmed))];
+    rig.glean(10, &lots);
+    begin_generation(&mut rig);
+    assert!(finds_all(&mut rig, 10, &spends));
+}
+
+#[test]
+fn what_it_has_gleaned_changes_no_answer_before_the_recovery() {
+    let mut rig = Rig::new(1, 1);
+    rig.run(500);
+    rig.paying = false;
+    rig.run(100);
+    rig.stop(10);
+    rig.pay();
+    rig.log.trim_all();
+    let (trimmed, spend) = (rig.log.end(), rig.pay());
+    (11..=12).for_each(|store| rig.crash(store));
+    fence(&mut rig);
+    rig.start(10);
+    let lots = [lot(&mut rig, 1, Some(trimmed))];
+    rig.glean(10, &lots);
+    assert_eq!(rig.read(10, rig.new_read(0, vec![spend])).answers, [Answer::Absent]);
+    begin_generation(&mut rig);
+    assert!(finds_all(&mut rig, 10, &[spend]));
+}
