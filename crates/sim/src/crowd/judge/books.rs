@@ -83,9 +83,8 @@ impl Judge<'_> {
         let has_grounds = match question {
             Question::Payouts { after, .. } if refused.is(Code::Malformed) => *after < self.crowd.payouts_read,
             Question::Acknowledge { through, .. } if refused.is(Code::Malformed) => {
-                let (tree, during) = (&self.world.observer.tree, exchange.sent_at..=exchange.answered_at);
                 self.lost.payouts.contains(through) && self.world.log().last_payout_before(exchange.sent_at) < *through
-                    || tree.ran_without(self.world.log().position_of_payout(*through), during)
+                    || self.was_answered_without(self.world.log().position_of_payout(*through), exchange)
             }
             Question::Deposits { key, .. }
             | Question::Payouts { key, .. }

@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_cashu::{BlindSignature, BlindedMessage, Code, Digest, KeysetId, Point, Spent, StatusRequest, lock};
 use tallow_curve::{Signed, schnorr, wallet};
+use tallow_protocol::Position;
 use tallow_wallet::Refused;
 
 /// Checking a proof costs as much as making it. A wrong signature is also caught when its coin is refused.
@@ -99,10 +100,13 @@ impl Judge<'_> {
         spends.into_iter().flatten().filter(|(id, _)| **id != input.proof.id).map(|(_, spend)| *spend)
     }
 
-    fn has_twin(&self, spend: &Spend) -> bool {
+    /// Whether two of its locked inputs are twins, or one has a twin that had committed by the time of the answer.
+    fn has_twin(&self, spend: &Spend, exchange: &Exchange) -> bool {
+        let log = self.world.log().spends();
+        let came_first = |twin| log.get(&self.spend(twin).id).is_none_or(|it| it.at <= exchange.answered_at);
         let is_beside = |one: &Input| spend.inputs.iter().any(|it| it.y == one.y && it.proof.id != one.proof.id);
         let mut locked = spend.inputs.iter().filter(|input| lock::is_condition(&input.proof.secret));
-        locked.any(|input| is_beside(input) || self.twins_of(input).next().is_some())
+        locked.any(|input| is_beside(input) || self.twins_of(input).any(came_first))
     }
 
     fn find_owners(&mut self, complete: bool) -> Result<(), Violation> {
@@ -177,12 +181,15 @@ impl Judge<'_> {
     ///
     /// The other side must have spoken during the call. An image that has only confirmed a barrier denies too.
     fn is_on_other_side(&self, spend: usize, exchange: &Exchange) -> bool {
-        let Some(Committed { position, .. }) = self.world.log().spends().get(&self.spend(spend).id) else {
-            return false;
-        };
+        let committed = self.world.log().spends().get(&self.spend(spend).id);
+        committed.is_some_and(|committed| self.was_answered_without(committed.position, exchange))
+    }
+
+    /// Whether the answer could rest on a history that lacks this entry.
+    fn was_answered_without(&self, position: Position, exchange: &Exchange) -> bool {
         let (observer, during) = (&self.world.observer, exchange.sent_at..=exchange.answered_at);
-        observer.excuses.stale_barriers.iter().any(|(at, given)| during.contains(at) && given < position)
-            || observer.tree.ran_without(*position, during.clone())
+        observer.excuses.stale_barriers.iter().any(|(at, given)| during.contains(at) && *given < position)
+            || observer.tree.ran_without(position, during.clone())
                 && observer.excuses.has_foreign_grounds(&during, &observer.tree)
     }
 
@@ -320,7 +327,7 @@ impl Judge<'_> {
             let reseeded = view.active_epoch().seed != view.epochs[0].seed;
             reseeded
                 || spend.outputs.iter().any(|output| has_come(self.world, retires_at(&output.message.id), exchange))
-        } else if refused.is(Code::ProofInvalid) && self.has_twin(spend) {
+        } else if refused.is(Code::ProofInvalid) && self.has_twin(spend, exchange) {
             true
         } else {
             (refused.is(Code::ProofInvalid) || refused.is(Code::SignatureInvalid))
