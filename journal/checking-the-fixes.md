@@ -46,7 +46,7 @@ They are from reading. Tests that are not listed were found to be as strict as b
 |---|---|---|
 | A replaced treasury key cannot issue | Lost the check of the message | Put back |
 | A deposit is repeated under a replaced key | Expects 4 where it had 0 | Stands: no status 0 comes without a mark |
-| The judge's grounds for refusing a twin | Would excuse a refusal that came before the twin committed | Stands |
+| The judge's grounds for refusing a twin | Would excuse a refusal that came before the twin committed | Narrowed: the twin must have committed |
 | The simulator's limit on a message | Allowed 4 GiB for all | Put back for all that do not grow with age |
 | The backlog of an outage; a request held for 55 s | No longer reached their subject | Put back. One then failed, and the gateway was mended. |
 | A node changes its port | A second `apply` hid disks-2 | disks-2 has its own test |
@@ -55,7 +55,7 @@ They are from reading. Tests that are not listed were found to be as strict as b
 | The market's rule for fires | Spared the sales of till-4 | Put back, when the fix of wallet-known-15 was undone |
 | The reports of lost payouts | Exact numbers are checked only for a bank with no payouts | Stands |
 | A gateway cannot change or hide a payout | The third lie fails on its expiry alone | Put back |
-| The judge's excuse for a refused acknowledgement | Any earlier fork that is unsettled excuses it | Stands, and should be narrowed |
+| The judge's excuse for a refused acknowledgement | Any earlier fork that is unsettled excuses it | Narrowed: the other side must have spoken during the call |
 | The judge's `Salvage::outdone` | Excuses any source that had got further, even an empty one | Deleted, since a source now [gleans](gleaning.md) |
 | Tests that cut all power | As strict: they gained the operator's answer | |
 | The simulated operator, the sequencers' random test, and an interrupted upgrade | They answer any hold, so a needless one can pass | Stands, and should be narrowed |

@@ -1,7 +1,5 @@
 # seed-4: a recovery records no loss, though a whole generation is gone
 
-**Open.**
-
 - **Found by** the simulator: `tallow-sim 11208 --disaster rival-generation --trace`, at commit c44ca0f. It was one of about 340 such seeds.
 - **What the trace shows,** by simulated second:
   - 11.8: all three sequencers enter generation 2, which begins at position 115. Sequencer 1 has an empty log, and its zone is cut off.
@@ -12,10 +10,12 @@
   - 51.6: with the first zone back, generation 3 begins at 115, from store 10, with `loss: None`. Sequencer 3 logs that sequencer 1 is "of a
     generation that no recovery has settled with ours".
   - 51.62: a claim "spends more of epoch 4 than was issued", and the judge fails the seed with `BadEntry`.
-- **Likely cause, not confirmed.** No node in reach held a commit of generation 2, so the return of the first zone removed the last doubt. The only
-  sign left was that sequencer 1 had entered that generation, and an interrupted `recover` leaves the same sign. The overdraft would then be a coin that the lost
-  generation issued. The trace does not name the coin.
-- **Not known.** Whether 0.3.0 does the same, and whether this is only the stated limit of a wrong `--disks-are-current`, which the judge does not excuse here.
-- **The fix to try.** Call the loss unknown if a sequencer has entered a generation of which no copy holds the first entry. That must not make every
-  interrupted recovery cost a loss.
-- **Test.** No sure test. Any change of code moves the seed, and a smaller test would have to assume the cause.
+- **Cause.** No node in reach held a commit of generation 2, so the return of the first zone removed the last doubt. The only sign left was that sequencer 1
+  had entered that generation, and `recover` took that for an interrupted run. A small test of the plan gives the same "nothing is lost" from just those answers.
+  So does a sequencer that holds the generation's first entry, which the first idea for a fix would have missed.
+- **Fix.** A generation commits only once two voters have entered it. So if one alone has, and no commit of it is known, either the run was interrupted between
+  two sequencers, or the other has gone back. Stores in two zones that have run since the bank had a leader rule out the second. Without them the loss is unknown.
+- **Cost.** A run that is interrupted in those few milliseconds, and is followed by a restart of the stores, needs `--accept-loss`. The simulated operator allows
+  that reason only while a sequencer is in that state.
+- **Not closed.** If the third zone missed the recovery altogether, nothing remembers it, and a wrong `--disks-are-current` is believed. The promises list that.
+- **Test.** `a_recovery_that_only_one_sequencer_remembers_may_have_been_followed_by_payments`. The seed itself has moved with the code.

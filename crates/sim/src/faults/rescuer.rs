@@ -55,6 +55,8 @@ struct Command {
     outsiders: Vec<(NodeId, Mark)>,
     /// Whether no sequencer vouched for the bank at some time since it began.
     has_met_no_voucher: bool,
+    /// Whether one sequencer alone was in a generation that has no commit, at some time since it began.
+    has_met_lone_entrant: bool,
     interruption: Option<Interruption>,
 }
 
@@ -137,6 +139,7 @@ impl Rescuer {
         }
         for mut command in std::mem::take(&mut self.commands) {
             command.has_met_no_voucher |= world.lacks_voucher();
+            command.has_met_lone_entrant |= world.has_lone_entrant();
             command.is_all_in_reach &= world.is_all_history_in_reach();
             match world.conclusions.remove(&command.admin) {
                 Some(conclusion) => {
@@ -171,6 +174,7 @@ impl Rescuer {
                 is_all_in_reach: world.is_all_history_in_reach(),
                 outsiders: world.outsiders(),
                 has_met_no_voucher: world.lacks_voucher(),
+                has_met_lone_entrant: world.has_lone_entrant(),
                 interruption,
             });
         }
@@ -193,8 +197,12 @@ impl Rescuer {
             }
         };
         world.coverage.hit(&format!("recover: {:?}", report.ending));
-        let is_only_outage = command.has_met_no_voucher && report.may_be_restored && report.reasons.len() == 1;
-        if command.is_all_in_reach && report.loss != Exposure::Nothing && !is_only_outage {
+        // Only the simulator can know that no disk has gone back in these two cases.
+        let has_lone_entrant = report.reasons.iter().any(|reason| reason.contains("remembers an earlier recovery"));
+        let fair_doubts = usize::from(command.has_met_no_voucher && report.may_be_restored)
+            + usize::from(command.has_met_lone_entrant && has_lone_entrant);
+        let is_fair = fair_doubts > 0 && report.reasons.len() == fair_doubts;
+        if command.is_all_in_reach && report.loss != Exposure::Nothing && !is_fair {
             world.fail(Breach::FalseReport.because(format!("nothing is lost, but recover says {report:?}")));
         }
         let absent = &world.observer.excuses.inquiries[&command.admin].absent;

@@ -99,7 +99,7 @@ impl Tree {
         numbers
     }
 
-    pub(super) fn has_committed(&self, era: Era) -> bool {
+    pub fn has_committed(&self, era: Era) -> bool {
         self.generations.get(era).is_some_and(|(_, began_at)| began_at.is_some())
     }
 

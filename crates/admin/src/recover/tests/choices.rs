@@ -182,6 +182,22 @@ fn of_two_forks_the_one_with_more_spends_is_kept_and_both_are_named() {
     assert!(report.loss == Exposure::Unknown && !report.to_string().contains("no node"), "{report}");
 }
 
+/// seed-4
+#[test]
+fn a_recovery_that_only_one_sequencer_remembers_may_have_been_followed_by_payments() {
+    let mut bank = Bank::new(20, 10);
+    (2..=3).for_each(|id| _ = bank.log(id, 10, 10));
+    let report = &mut bank.log_of(1).report;
+    (report.lineage.generation, report.fence, report.committed) = (FIRST, FIRST, None);
+    assert_eq!(bank.verdict().1, Exposure::Nothing, "stores that kept running would have seen them");
+    (10..=15).for_each(|id| bank.store_of(id).has_heard_leader = false);
+    assert_eq!(bank.verdict().1, Exposure::Unknown);
+    install(bank.log(1, 10, 10), None);
+    assert_eq!(bank.verdict().1, Exposure::Unknown, "though it holds the generation's first entry");
+    install(bank.log_of(2), None);
+    assert_eq!(bank.verdict().1, Exposure::Nothing, "one of any two would have had a part in a commit");
+}
+
 /// fork-10
 #[test]
 fn the_loss_that_an_interrupted_run_wrote_down_costs_no_store_that_has_turned_up_its_records() {

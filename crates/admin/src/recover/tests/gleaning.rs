@@ -12,7 +12,7 @@ impl Bank {
         lots.flat_map(|(source, lots)| lots.into_iter().map(move |lot| brief(source, lot))).collect()
     }
 
-    fn store_of(&mut self, id: u32) -> &mut RecordHoldings {
+    pub(super) fn store_of(&mut self, id: u32) -> &mut RecordHoldings {
         let Holdings::Records(held) = &mut self.answers.get_mut(&NodeId(id)).unwrap().holdings else { unreachable!() };
         held
     }
