@@ -4,9 +4,11 @@
 //! tears and corrupts writes.
 
 mod os;
+mod sidestep;
 mod sim;
 
 pub use os::OsDisk;
+pub use sidestep::Sidestep;
 pub use sim::SimDisk;
 
 use std::fmt::Debug;

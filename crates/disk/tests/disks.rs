@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
-use tallow_disk::{Disk, OsDisk, SimDisk};
+use tallow_disk::{Disk, OsDisk, Sidestep, SimDisk};
 
 fn read(disk: &dyn Disk, name: &str) -> Option<Vec<u8>> {
     Some(disk.open(name).ok()?.read_all().unwrap())
@@ -27,6 +27,27 @@ fn keeps_the_contract(disk: &dyn Disk) {
     disk.remove("a").unwrap();
     assert_eq!(disk.open("a").unwrap_err().kind(), ErrorKind::NotFound);
     assert_eq!((file.read_all().unwrap(), read(disk, "b").unwrap()), (b"\0\0x".to_vec(), b"new".to_vec()));
+}
+
+/// disks-1
+#[test]
+fn a_name_can_be_used_again_beside_a_damaged_inode_and_its_old_file_never_comes_back() {
+    let disk = SimDisk::new(1);
+    let mount = |disk: &SimDisk| Sidestep::over(disk.mount()).unwrap();
+    for name in ["a", "b", "c.new", "d"] {
+        disk.mount().replace(name, b"old").unwrap();
+        disk.spoil_inode(name);
+    }
+    assert!(mount(&disk).rename("d", "e").is_err(), "nothing has the new name");
+    mount(&disk).remove("d").unwrap();
+    keeps_the_contract(&*mount(&disk));
+    disk.spoil_inode("b~");
+    mount(&disk).replace("b", b"newer").unwrap();
+    disk.crash();
+    // In a copy every file can be read.
+    for disk in [mount(&disk), mount(&disk.copy())] {
+        assert_eq!((disk.list().unwrap(), read(&*disk, "b").unwrap()), (vec!["b".into()], b"newer".into()));
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use crate::format::{MANIFEST, RunId};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use tallow_disk::{Disk, File};
+use tallow_disk::{Disk, File, is_damage};
 
 const ASIDE: &str = "aside-";
 
@@ -31,8 +31,8 @@ impl Folder {
 
     pub fn remove_run(&self, id: RunId) -> io::Result<()> {
         match self.disk.remove(&id.file_name()) {
-            // A file whose inode is damaged cannot be removed either, and does no harm where it is.
-            Err(error) if error.kind() == io::ErrorKind::NotFound || tallow_disk::is_damage(&error) => Ok(()),
+            // A file that the disk cannot remove does no harm where it is.
+            Err(error) if error.kind() == io::ErrorKind::NotFound || is_damage(&error) => Ok(()),
             result => result,
         }
     }
@@ -51,7 +51,9 @@ pub(crate) fn set_aside_if(disk: &dyn Disk, is_chosen: impl Fn(&str) -> bool) ->
         while names.contains(&aside) {
             aside.push('+');
         }
-        disk.rename(name, &aside)?;
+        // A file whose inode is damaged cannot be renamed, and has nothing to keep.
+        let is_lost = |error: &io::Error| is_damage(error) && disk.open(name).is_err_and(|error| is_damage(&error));
+        disk.rename(name, &aside).or_else(|error| if is_lost(&error) { disk.remove(name) } else { Err(error) })?;
     }
     disk.sync_names()
 }

@@ -12,7 +12,7 @@ use crate::seen::SeenFile;
 use crate::{Config, Context, Done, Job, OpenError};
 use std::sync::Arc;
 use std::time::Duration;
-use tallow_disk::Disk;
+use tallow_disk::{Disk, Sidestep};
 use tallow_protocol::message::feed::{GLEANING_STREAM, Item, Progress, Trimmed};
 use tallow_protocol::message::recover::{Glean, Holdings, Inspect, Inspected};
 use tallow_protocol::message::store_admin::StoreStatus;
@@ -57,6 +57,7 @@ impl Store {
     /// Starts from whatever the disk holds. An empty disk is position zero, and an old one an earlier position.
     pub fn open(mut config: Config, disk: Arc<dyn Disk>, cx: &mut Context) -> Result<Self, OpenError> {
         config.engine.number_jump = cx.random.u32(..);
+        let disk = Sidestep::over(disk).map_err(tallow_runs::Error::from)?;
         let replica = Replica::open(&config, &disk)?;
         tracing::info!(position = replica.position(), complete = %replica.complete(), "opened the store");
         Ok(Self {

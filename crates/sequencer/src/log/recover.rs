@@ -15,7 +15,7 @@ use crate::state::State;
 use crate::{Config, Error, encode};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use tallow_disk::{Disk, Salvage, is_damage};
+use tallow_disk::{Disk, Salvage, Sidestep, is_damage};
 use tallow_protocol::message::peer::LogId;
 use tallow_protocol::{NodeId, Role, View, admits};
 
@@ -72,6 +72,7 @@ pub(crate) fn recover(
     boot: u64,
     random: &mut fastrand::Rng,
 ) -> Result<Recovered, Error> {
+    let disk = Sidestep::over(disk)?;
     let is_spare_unreadable = name_used_spare(&*disk)?;
     // A killed process may have left changes that we can see but that a power loss would undo.
     disk.sync_names()?;

@@ -55,9 +55,8 @@ fn a_sequencer_starts_and_is_repaired_beside_a_file_that_cannot_be_opened() {
     assert!(alarms.iter().all(|alarm| !alarm.contains("not repaired")), "{alarms:?}");
 }
 
+/// disks-1
 #[test]
-#[ignore = "known bug: disks-1"]
-#[should_panic(expected = "an alarm outlasts the repair")]
 fn a_file_that_cannot_be_opened_leaves_no_alarm() {
     let alarms = alarms_after_bad_inodes();
     assert!(alarms.is_empty(), "an alarm outlasts the repair: {alarms:?}");

@@ -35,16 +35,15 @@ fn a_run_that_cannot_be_opened_is_like_one_that_is_missing() {
     assert!(survives(|disk| disk.spoil_inode(&disk.mount().list().unwrap()[0])));
 }
 
+/// disks-1
 #[test]
-#[ignore = "known bug: disks-1"]
-#[should_panic(expected = "the store opens: Engine(Io(Kind(InvalidData)))")]
 fn a_manifest_that_cannot_be_opened_is_like_one_that_is_missing() {
     assert!(!survives(|disk| disk.spoil_inode("manifest")));
+    assert!(!survives(|disk| disk.mount().list().unwrap().iter().for_each(|name| disk.spoil_inode(name))));
 }
 
+/// disks-1
 #[test]
-#[ignore = "known bug: disks-1"]
-#[should_panic(expected = "the store opens: Engine(Io(Kind(InvalidData)))")]
 fn a_file_of_marks_that_cannot_be_opened_is_like_one_that_is_missing() {
     assert!(survives(|disk| disk.spoil_inode("seen")));
 }
