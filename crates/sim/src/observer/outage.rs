@@ -58,13 +58,16 @@ impl Outage {
         (self.question, self.may_vouch) = (None, self.up.clone());
     }
 
+    /// The word counts when it arrives, which can be after a later power cut.
+    pub(super) fn delivered(&mut self, message: &Message) {
+        if self.question.is_some() && matches!(message, Message::Order(Order { action: Action::ConfirmDisks, .. })) {
+            self.answer();
+        }
+    }
+
     pub(super) fn sent(&mut self, from: NodeId, message: &Message) -> Result<(), Violation> {
         let Some(question) = self.question else { return Ok(()) };
         let acts = match message {
-            Message::Order(Order { action: Action::ConfirmDisks, .. }) => {
-                self.answer();
-                false
-            }
             Message::Order(Order { action: Action::Recover(install), .. }) => {
                 let accepts_any_loss = install.recovery.loss.as_ref().is_some_and(|loss| loss.bound.is_none());
                 // Stores that have kept running show a recovery that the disks are not all backups.
