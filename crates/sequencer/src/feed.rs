@@ -20,8 +20,10 @@ use tallow_protocol::{
 };
 
 const SILENCE_MAX: Duration = KEEP_ALIVE.saturating_mul(20);
-/// How much log one pass reads, which bounds a span.
+/// How much log one pass reads, which bounds what a stream is sent at once.
 const PASS_BYTES: usize = 512 << 10;
+/// The most weight in one span, unless it has only one entry. A store waits only so long for each, however narrow its line.
+const SPAN_BYTES: usize = 64 << 10;
 /// How many passes one turn makes beyond those that keep pace with its commits.
 const CATCH_UP_PASSES: u64 = 2;
 /// A stream that lags waits for those up to this far behind it, so that they share passes from then on.
@@ -253,6 +255,13 @@ impl Feed {
     }
 }
 
+/// Whether a log that ends here may be merely behind a store's mark. Without a leader it cannot catch up, and its entries
+/// are all that a store which has crashed can get. They are below the mark, so the store still has that to show.
+fn may_lead_to(end: &Mark, seen: &Mark) -> bool {
+    let is_earlier = end.generation() == seen.generation() && end.term.number < seen.term.number;
+    end.position < seen.position && (end.term == seen.term || is_earlier)
+}
+
 impl Stream {
     fn is_open(&self) -> bool {
         self.is_admitted && !self.is_closed
@@ -274,6 +283,7 @@ impl Stream {
         // The store's mark of a lower rival generation would be lost under ours.
         let is_waived =
             group.has_overruled(&self.seen) || group.is_fenced() && self.seen.generation() >= group.generation();
+        let is_waived = is_waived || !group.trusts_leader() && may_lead_to(&state.mark(), &self.seen);
         self.is_admitted = group.is_serving() && group.holds(&self.sent) && (is_waived || group.holds(&self.seen));
         let may_displace = group.has_overruled(&self.sent) && group.lineage().includes(self.seen.generation());
         if !group.is_serving() || !may_displace {
@@ -291,7 +301,23 @@ impl Stream {
     }
 
     fn send(&mut self, group: &Group, cx: &mut Context) {
-        let (after, after_hash, items) = (self.sent.position, self.sent.hash, self.items.take().unwrap_or_default());
+        let mut items = self.items.take().unwrap_or_default();
+        loop {
+            let mut weight = 0;
+            let is_over = |(_, item): &(_, Item)| {
+                weight += item.weight();
+                weight > SPAN_BYTES
+            };
+            let Some(fit) = items.iter().position(is_over).map(|fit| fit.max(1)).filter(|fit| *fit < items.len())
+            else {
+                return self.send_span(items, group, cx);
+            };
+            self.send_span(items.drain(..fit).collect(), group, cx);
+        }
+    }
+
+    fn send_span(&mut self, items: Vec<(ChainHash, Item)>, group: &Group, cx: &mut Context) {
+        let (after, after_hash) = (self.sent.position, self.sent.hash);
         self.sent = items.iter().fold(self.sent, |mark, (hash, item)| mark.next(item.opens(), *hash));
         let state = group.state();
         let span = Span {

@@ -56,6 +56,23 @@ fn streams_that_lag_by_different_amounts_each_get_their_own_part() {
     }
 }
 
+/// reports-5
+#[test]
+fn a_backlog_comes_in_spans_that_a_narrow_line_carries_in_time() {
+    let mut rig = Rig::new(1);
+    let leader = rig.leader();
+    for first in (0..8000).step_by(100) {
+        let outputs = (first + 1..first + 100).map(|n| write(Kind::Output, 1, n, 1));
+        let spend = claim([write(Kind::Note, 1, first, 128)].into_iter().chain(outputs));
+        assert_eq!(rig.claim(leader, rig.status(leader).committed, spend), Verdict::Committed);
+    }
+    rig.post(CLIENT, leader, rig.new_follow(Slots::ALL.into(), 0));
+    rig.run(ms(400));
+    let weight = |(_, message): &(_, Message)| if let Message::Span(span) = message { span.weight() } else { 0 };
+    assert!(rig.inbox.iter().map(weight).sum::<usize>() > 100 << 10);
+    assert!(rig.inbox.iter().all(|message| weight(message) < 65 << 10));
+}
+
 #[test]
 fn commits_are_pushed_and_nothing_else_is() {
     let mut rig = Rig::new(2);

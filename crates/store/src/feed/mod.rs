@@ -202,7 +202,11 @@ impl Feed {
             stream.silence += (now - std::mem::replace(&mut stream.turn_at, now)).min(2 * HEARTBEAT);
             if stream.silence >= patience {
                 self.silences.note(stream.silence, now);
-                self.abandon(now);
+                // If none answers, the line may be full of what we asked for, and asking again would only add to it.
+                if self.sources.is_any_prompt(PATIENCE_MIN, now) {
+                    self.abandon(now);
+                }
+                self.worry(now);
             } else if stream.exhausted().is_some_and(|committed| self.sources.is_behind(committed, now)) {
                 self.abandon(now);
             }

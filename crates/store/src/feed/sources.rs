@@ -175,6 +175,11 @@ impl Sources {
         })
     }
 
+    /// Whether some sequencer has left no probe unanswered for so long.
+    pub(super) fn is_any_prompt(&self, limit: Duration, now: Duration) -> bool {
+        self.sequencers.values().any(|it| it.asked_at.is_none_or(|at| now < at + limit))
+    }
+
     /// Whether every sequencer that is up has said that it lacks the entry after `position`.
     pub(super) fn all_lack(&self, position: Position, now: Duration) -> bool {
         self.sequencers.values().all(|it| it.lacks(position, now) || now >= it.down_at)

@@ -101,3 +101,17 @@ fn entries_that_follow_another_entry_than_its_last_are_not_applied() {
     rig.run(500);
     assert!(rig.store(10).position() == position && rig.log.end() > position);
 }
+
+/// reports-5
+#[test]
+fn a_store_catches_up_from_another_zone_over_a_narrow_line() {
+    let mut rig = Rig::new(1, 1);
+    rig.paying = false;
+    (10..=12).for_each(|store| rig.crash(store));
+    (0..400).for_each(|_| _ = rig.pay_together(20));
+    rig.cut_off.insert(NodeId(1));
+    rig.line_bytes = Some(100);
+    rig.start(10);
+    let millis = rig.run_until_whole(10);
+    assert!(millis < 15_000, "it took {millis} ms for what the line carries in 8 s");
+}

@@ -34,6 +34,8 @@ pub struct Rig {
     /// Pairs of a node and one that it does not hear.
     pub deaf: BTreeSet<(NodeId, NodeId)>,
     pub loss_percent: u8,
+    /// How many bytes of the log a millisecond each connection carries, if that is limited.
+    pub line_bytes: Option<usize>,
     /// Whether payments go on.
     pub paying: bool,
     /// Whether the stores' jobs are held back.
@@ -66,6 +68,7 @@ impl Rig {
             cut_off: BTreeSet::new(),
             deaf: BTreeSet::new(),
             loss_percent: 0,
+            line_bytes: None,
             paying: true,
             disks_stalled: false,
             job_delay: |_| 0,
@@ -294,7 +297,13 @@ impl Rig {
     fn send(&mut self, from: NodeId, to: NodeId, message: Message) {
         let blocked = self.cut_off.contains(&from) || self.cut_off.contains(&to) || self.deaf.contains(&(to, from));
         if self.random.u8(..100) >= self.loss_percent && !blocked {
-            self.network.push((self.now + self.random.u64(1..=2), from, to, message));
+            let mut at = self.now + self.random.u64(1..=2);
+            if let Some(line) = self.line_bytes {
+                let ahead = self.network.iter().rev().find(|it| (it.1, it.2) == (from, to)).map_or(0, |it| it.0);
+                let bytes = if let Message::Span(span) = &message { span.weight() } else { 0 };
+                at = at.max(ahead) + (bytes / line) as u64;
+            }
+            self.network.push((at, from, to, message));
         }
     }
 

@@ -1,12 +1,12 @@
 //! One zone comes back alone, and its sequencer lacks the last commits.
 
-use crate::bank::{Bank, Paid, exchange, until, verdict};
+use crate::bank::{Bank, PATIENCE, Paid, exchange, until, verdict};
 use crate::rig::Rig;
 use rustix::process::Signal;
 use std::time::Duration;
 
-/// Whether the zone then refuses a coin that all of its nodes had seen spent. Its store is stopped by this signal.
-fn knows_an_earlier_spend(store_signal: Signal, patience: Duration) -> bool {
+/// Zone a, and a spend that all of its nodes had seen. Its store was stopped by this signal.
+fn lone_zone(store_signal: Signal) -> (Rig, Paid) {
     // A signer knows the bank's first keysets without any sequencer.
     let bank = Bank::start(&["--no-restart"]);
     bank.run(&["rotate", "seed"]);
@@ -28,18 +28,31 @@ fn knows_an_earlier_spend(store_signal: Signal, patience: Duration) -> bool {
     rig.end("a-store", store_signal);
     rig.end("all", Signal::KILL);
     rig.start("a");
-    verdict(&client, &paid.spent, patience) == Some(400)
+    (rig, paid)
+}
+
+fn knows_the_spend((rig, paid): &(Rig, Paid)) -> bool {
+    verdict(&rig.client_of("a"), &paid.spent, PATIENCE) == Some(400)
 }
 
 /// log-7.
 #[test]
 fn it_answers_from_what_its_store_has_saved() {
-    assert!(knows_an_earlier_spend(Signal::TERM, crate::bank::PATIENCE));
+    assert!(knows_the_spend(&lone_zone(Signal::TERM)));
+}
+
+/// log-7.
+#[test]
+fn a_lone_zone_answers_from_its_log_what_its_store_had_not_saved() {
+    assert!(knows_the_spend(&lone_zone(Signal::KILL)));
 }
 
 #[test]
 #[ignore = "known bug: log-7"]
-#[should_panic(expected = "the lone zone did not answer")]
-fn a_lone_zone_answers_from_its_log_what_its_store_had_not_saved() {
-    assert!(knows_an_earlier_spend(Signal::KILL, Duration::from_secs(20)), "the lone zone did not answer");
+#[should_panic(expected = "the lone zone lists no keysets")]
+fn a_lone_zone_lists_its_keysets() {
+    let zone = lone_zone(Signal::TERM);
+    assert!(knows_the_spend(&zone));
+    let reply = zone.0.client_of("a").attempt("/v1/keysets", None, Duration::from_secs(2));
+    assert!(reply.is_ok_and(|(status, _)| status == 200), "the lone zone lists no keysets");
 }
