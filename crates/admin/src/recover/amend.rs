@@ -7,7 +7,8 @@ use super::histories::Candidate;
 use super::plan::Inventory;
 use super::sources::Replica;
 use std::cmp::Reverse;
-use tallow_protocol::{Amendment, Epoch, EpochState, Member, NodeId, Placement, Role, View};
+use tallow_protocol::message::recover::Holdings;
+use tallow_protocol::{Amendment, Epoch, EpochState, Mark, Member, NodeId, Placement, Role, View};
 
 impl<'a> Inventory<'a> {
     /// The latest view that the operator's folder or any node has, if it follows on from this copy's.
@@ -15,7 +16,17 @@ impl<'a> Inventory<'a> {
         let own = &tip.ledger.view;
         let changed_in = tip.history.term_at(own.version);
         let knows_own = |copy: &Candidate| changed_in.is_some() && copy.history.term_at(own.version) == changed_in;
-        let views = self.candidates().filter(knows_own).map(|copy| &copy.ledger.view).chain(self.own_view);
+        // A signer has no outline. Its marks show only whether it has got past that change, or into a later term.
+        let is_past = |mark: &Mark| match changed_in {
+            Some(term) if mark.term == term => mark.position >= own.version,
+            term => term.is_some_and(|it| (mark.generation(), mark.term.number) > (it.generation, it.number)),
+        };
+        let signers = self.answers.values().filter_map(|answer| match &answer.holdings {
+            Holdings::View(view) if answer.seen.marks.iter().any(is_past) => Some(&**view),
+            _ => None,
+        });
+        let views = self.candidates().filter(knows_own).map(|copy| &copy.ledger.view);
+        let views = views.chain(signers).chain(self.own_view);
         let is_later =
             |view: &&View| view.edition() > own.edition() && self.lineage(view.generation).includes(own.generation);
         views.filter(is_later).max_by_key(|view| view.edition())

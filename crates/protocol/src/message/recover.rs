@@ -4,7 +4,7 @@ use super::peer::Report;
 use super::view::Seen;
 use crate::{
     EpochNumber, Generation, Incarnation, Incarnations, Ledger, Lot, Mark, Member, Position, Remnant, SlotSet, Source,
-    Summary, Totals,
+    Summary, Totals, View,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
@@ -61,7 +61,9 @@ pub enum Holdings {
     Log(Box<LogHoldings>),
     /// A store's records.
     Records(Box<RecordHoldings>),
-    /// A signer keeps nothing.
+    /// The view that a signer has in memory.
+    View(Box<View>),
+    /// A signer that has had no view since it started keeps nothing.
     Nothing,
 }
 

@@ -92,12 +92,24 @@ fn a_freeze_a_seed_a_key_and_a_removal_that_only_the_folder_remembers_are_kept()
     assert!(later.epochs[0].frozen && later.epochs[0].state == EpochState::Retired);
 }
 
+/// desk-1
+#[test]
+fn a_freeze_a_seed_and_a_key_that_only_a_running_signer_knows_of_are_kept() {
+    let (mut bank, mut later) = (Bank::new(20, 10), fixture::view(2));
+    let commands =
+        [Command::Freeze { epoch: 1, frozen: true }, Command::Reseed(Hex([7; 16])), Command::TreasuryKeys(Vec::new())];
+    (11..).zip(&commands).for_each(|(position, command)| later.apply(position, command));
+    bank.answer(4, vec![summary(1, 20, 13).history.head()], Holdings::View(Box::new(later.clone())));
+    assert_eq!(View { version: later.version, ..view_after(&bank.plan().unwrap()) }, later);
+}
+
 #[test]
 fn a_fork_that_never_saw_the_new_key_does_not_bring_back_the_old() {
     let (mut bank, mut own, mut fork) = (Bank::new(20, 10), summary(1, 20, 10), summary(2, 5, 30));
     own.ledger.view.apply(10, &Command::TreasuryKeys(Vec::new()));
     fork.ledger.view.apply(30, &Command::Freeze { epoch: 1, frozen: false });
     (10..15).for_each(|id| bank.store_on(id, own.clone()));
+    bank.answer(4, vec![fork.history.head()], Holdings::View(Box::new(fork.ledger.view.clone())));
     bank.store_on(15, fork);
     assert_eq!(view_after(&bank.plan().unwrap()).treasury_keys, []);
 }

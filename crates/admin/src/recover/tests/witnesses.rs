@@ -22,7 +22,7 @@ fn is_vouched_for(witnesses: &[u32], seconds: u64, voters: &[u32]) -> bool {
                 held.has_heard_leader = is_witness;
                 &mut held.summary.ledger
             }
-            Holdings::Nothing => continue,
+            Holdings::View(_) | Holdings::Nothing => continue,
         };
         ledger.view.time += if is_witness { 0 } else { seconds };
     }
