@@ -61,6 +61,11 @@ impl Roster {
         }
     }
 
+    /// Drops the members that are known to have been removed.
+    pub fn strike_off(&mut self, is_removed: impl Fn(&Member) -> bool) {
+        self.members.retain(|member| !is_removed(member));
+    }
+
     /// Takes the other's members if they are the later ones. With no new id, a later list is a shorter one.
     pub(crate) fn merge(&mut self, other: Self) {
         let age = |roster: &Self| (roster.view_version, roster.last_id, Reverse(roster.members.len()));

@@ -97,6 +97,7 @@ fn certificates_at_once(operator: &Operator) -> Result<()> {
         inquiry.ask_log(&likely, vault::GLANCE)?;
     }
     holdings.check_seeds(&inquiry.evidence).map_err(Error::from)?;
+    inquiry.follow_removals();
     inquiry.check_roster()?;
     let Inquiry { mut vault, evidence, .. } = inquiry;
     // The bank may be at a step that nothing here has seen. Steps are far rarer than seconds, so the time is past it.

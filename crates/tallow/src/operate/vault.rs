@@ -95,6 +95,12 @@ impl<'a> Inquiry<'a> {
         Ok(answer)
     }
 
+    /// Without the log, takes a removal as made if running nodes report it and the plan agrees.
+    pub fn follow_removals(&mut self) {
+        let Self { operator, vault, revoked, .. } = self;
+        vault.roster.strike_off(|node| revoked.contains(&node.id) && operator.plan.node(&node.name).is_none());
+    }
+
     /// Refuses a vault that could not write the bundle of a node that is running, or whose bundles would list removed ones.
     pub fn check_roster(&self) -> Result<()> {
         if let Some(Member { name, .. }) = self.vault.roster.members().iter().find(|it| self.revoked.contains(&it.id)) {

@@ -1,6 +1,7 @@
 //! `tallow rotate certificates` from a folder that sees or holds less than it should.
 
 use crate::bank::{Bank, free_ports, succeed, tallow};
+use crate::changes::{machine, without_machine};
 use crate::keys::copy_of;
 use std::fs;
 
@@ -24,6 +25,21 @@ fn a_step_waits_for_running_nodes_whose_metrics_are_out_of_reach() {
     // On a busy machine the command can also fail for want of a leader.
     let takes_a_step = || tallow(desk.path(), &["rotate", "certificates"]).status.success();
     assert!(!(0..3).any(|_| takes_a_step()), "the second step was taken while running nodes lack the first");
+}
+
+/// desk-3
+#[test]
+fn at_once_mends_a_vault_that_lacks_an_authority_and_a_removal() {
+    let bank = Bank::start(&[]);
+    bank.edit_plan(|plan| plan + &machine("x1", "a", &["signer"]));
+    bank.apply();
+    let backup = copy_of(&bank, &["vault"]);
+    bank.edit_plan(|plan| without_machine(&plan, "x1"));
+    bank.apply();
+    (0..3).for_each(|_| _ = bank.run(&["rotate", "certificates"]));
+    fs::copy(bank.dir().join("bank.toml"), backup.path().join("bank.toml")).unwrap();
+    succeed(backup.path(), &["rotate", "certificates", "--at-once"]);
+    assert!(!backup.path().join("machines/x1").exists());
 }
 
 /// operator-15
