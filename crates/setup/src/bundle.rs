@@ -105,7 +105,8 @@ impl Bundle {
         if matches!(self.member.role, Role::Sequencer | Role::Store) && self.has_data_among_bundles() && is_new() {
             let cause = "it is inside the machine's folder of bundles, where each copy of those would erase the bank's \
                          records; in bank.toml set `data` to a folder outside it, such as \"/var/lib/tallow\", run \
-                         `tallow bundles`, and copy them again";
+                         `tallow bundles`, and copy them again; or, if the bank exists, put a symbolic link to such a \
+                         folder in its place";
             return Err(Error::file(data_dir, cause));
         }
         Ok(())

@@ -50,6 +50,12 @@ fn a_machine_refuses_to_begin_its_data_among_its_bundles() {
         fail(elsewhere.path(), command, "set `data` to a folder outside it");
     }
     assert!(!machine.join("data").exists() && machine.join("a1-sequencer/permit.json").exists());
+
+    // desk-6: the way out that needs no new bundles.
+    fail(elsewhere.path(), &["node", "machine/a1-store"], "put a symbolic link");
+    fs::create_dir(elsewhere.path().join("outside")).unwrap();
+    std::os::unix::fs::symlink(elsewhere.path().join("outside"), machine.join("data")).unwrap();
+    succeed(elsewhere.path(), &["format", "machine", "--used-permits=."]);
 }
 
 #[test]
