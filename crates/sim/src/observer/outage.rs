@@ -2,10 +2,10 @@
 
 use crate::Violation;
 use crate::report::require;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use tallow_protocol::message::claim::Verdict;
 use tallow_protocol::message::sequencer_admin::{Action, Order, OrderReply, Outcome};
-use tallow_protocol::{Message, NodeId};
+use tallow_protocol::{Message, NodeId, Position};
 
 #[derive(Default)]
 pub(crate) struct Outage {
@@ -19,6 +19,9 @@ pub(crate) struct Outage {
     up: BTreeSet<NodeId>,
     /// Those of them that have been up at a time when the bank could clear.
     may_vouch: BTreeSet<NodeId>,
+    /// Those that have said that they vouch, and whose power and disk have not been touched since. Each has a position
+    /// until it has synced that, by when its marker must say so too.
+    vouchers: BTreeMap<NodeId, Option<Position>>,
     question: Option<Question>,
 }
 
@@ -43,9 +46,38 @@ impl Outage {
     /// A bank that has committed nothing is a new one still.
     pub fn lose_power(&mut self, machine: NodeId, has_committed: bool) {
         self.up.remove(&machine);
+        self.release(machine);
         if self.may_vouch.remove(&machine) && self.may_vouch.is_empty() && has_committed {
             self.question.get_or_insert(Question::Sequencers);
         }
+    }
+
+    /// The sequencer has a reason to stop vouching.
+    pub(super) fn release(&mut self, machine: NodeId) {
+        self.vouchers.remove(&machine);
+    }
+
+    /// The operator answers any hold, so only this finds one that was needless. No entry after `frontier` exists yet.
+    pub(super) fn check_voucher(
+        &mut self,
+        machine: NodeId,
+        vouches: bool,
+        frontier: Position,
+    ) -> Result<(), Violation> {
+        if vouches {
+            self.vouchers.entry(machine).or_insert(Some(frontier + 1));
+        } else {
+            require!(
+                self.vouchers.remove(&machine) != Some(None),
+                Stuck,
+                "node {machine} stopped vouching without cause"
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) fn synced(&mut self, machine: NodeId, position: Position) {
+        self.vouchers.entry(machine).and_modify(|awaited| _ = awaited.take_if(|awaited| position >= *awaited));
     }
 
     /// A copy of a marker is as good as the marker.
