@@ -74,8 +74,10 @@ impl Look<'_> {
         if !self.outside(Role::Signer, lost).any(|signer| self.is_up(signer)) {
             lacking.push("no working signer".into());
         }
-        // A caller that has asked no gateway is told nothing about them.
-        if !self.gateways.is_empty() && !self.outside(Role::Gateway, lost).any(|gateway| self.is_up(gateway)) {
+        // A caller that has asked no gateway is told nothing about them. One that was not asked is no spare, but may work.
+        let counts =
+            |gateway: &Member| self.is_up(gateway) || lost.is_none() && !self.gateways.contains_key(&gateway.name);
+        if !self.gateways.is_empty() && !self.outside(Role::Gateway, lost).any(counts) {
             lacking.push("no working gateway".into());
         }
         lacking

@@ -1,6 +1,6 @@
 //! A node that was not asked, a link that carries nothing and a disk that syncs nothing must not count as well.
 
-use crate::bank::{Bank, Paid, tallow, verdict, within};
+use crate::bank::{Bank, Paid, tallow, until, verdict, within};
 use crate::changes::machine;
 use crate::keys::copy_of;
 use crate::rig::Rig;
@@ -19,7 +19,7 @@ fn is_ever_green(folder: &Path, text: &str) -> bool {
     })
 }
 
-/// operator-2
+/// operator-2, desk-8
 #[test]
 fn gateways_that_an_old_plan_does_not_name_do_not_count_as_working() {
     let bank = Bank::start(&["--no-restart"]);
@@ -32,6 +32,11 @@ fn gateways_that_an_old_plan_does_not_name_do_not_count_as_working() {
         plan.to_string() + &machine("web1", "a", &["gateway"]) + &machine("web2", "b", &["gateway"])
     });
     bank.apply();
+    until("the old plan's verdict", || {
+        let said = String::from_utf8(tallow(desk.path(), &["status"]).stdout).unwrap();
+        assert!(!said.contains("CLEAR: no working gateway"), "{said}");
+        said.contains("could not be asked") && !said.contains("NO PAYMENT COULD CLEAR")
+    });
     ["web1-gateway", "web2-gateway"].iter().for_each(|name| bank.end(name, Signal::KILL));
     assert!(!tallow(bank.dir(), &["status"]).status.success());
     assert!(!is_ever_green(desk.path(), ""), "status is green with every gateway dead");
