@@ -74,7 +74,10 @@ impl fmt::Display for RivalHistory {
 pub(super) fn describe_unlisted(names: &[String]) -> String {
     match names {
         [] => String::new(),
-        _ => format!(". Only bank.toml names {}; take out any that `tallow apply` has never added", names.join(", ")),
+        _ => format!(
+            ". Only bank.toml names {}; undo there any change that `tallow apply` has never made",
+            names.join(", ")
+        ),
     }
 }
 

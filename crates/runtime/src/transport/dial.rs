@@ -129,6 +129,12 @@ mod tests {
             let identity = Identity { bank: view.charter.bank, role: Role::Signer, id: NodeId(4) };
             let (trusted, own) = (authority.export().unwrap().certificate, authority.issue(identity).unwrap());
             let credentials = Credentials::new(identity, &trusted, &own).unwrap();
+            // `recover` has a way of its own to dial a node whose id it does not know.
+            let identify = crate::identify(credentials.clone(), Role::Sequencer, "twice.invalid:1".into());
+            let hang_up = timeout(Duration::from_secs(30), async { drop(second.accept().await) });
+            if tokio::join!(identify, hang_up).1.is_err() {
+                return false;
+            }
             let routes = [(view.members[0].name.clone(), "twice.invalid:1".to_owned())].into();
             let settings =
                 Settings { credentials, members: view.members, routes, threads: 1, remote: Remote::default() };

@@ -6,6 +6,7 @@ use rustls::CertificateError::NotValidForNameContext;
 use std::time::Duration;
 use tallow_protocol::{NodeId, Role};
 use tokio::net::TcpStream;
+use tokio::task::JoinSet;
 
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -16,7 +17,14 @@ const PATIENCE: Duration = Duration::from_secs(3);
 pub async fn identify(credentials: Credentials, role: Role, address: String) -> Option<NodeId> {
     let nobody = Identity { role, id: NodeId(0), ..credentials.identity() };
     let dial = async {
-        let socket = TcpStream::connect(&names::resolve(&address).await.ok()?[..]).await.ok()?;
+        // All at once, since one that is silent would use up the time.
+        let mut attempts: JoinSet<_> =
+            names::resolve(&address).await.ok()?.into_iter().map(TcpStream::connect).collect();
+        let socket = loop {
+            if let Ok(Ok(socket)) = attempts.join_next().await? {
+                break socket;
+            }
+        };
         handshake::dial(credentials.identity(), credentials.current(), nobody, socket).await.err()
     };
     let LinkError::Io(error) = tokio::time::timeout(PATIENCE, dial).await.ok()?? else { return None };

@@ -142,6 +142,19 @@ fn nodes_that_were_only_planned_do_not_count_while_stores_that_would_have_seen_t
     assert!(matches!(bank.inventory(&known).plan(), Err(Blocker::Quorum(_))), "they have missed something");
 }
 
+#[test]
+#[ignore = "known bug: rescue-2"]
+#[should_panic(expected = "it waits for sequencers that never existed")]
+fn nodes_that_were_only_planned_do_not_count_once_the_stores_have_restarted() {
+    let mut bank = Bank::new(20, 10);
+    bank.log(3, 10, 10).report.vouches = true;
+    (10..=15).for_each(|id| bank.store_of(id).has_heard_leader = false);
+    let mut known = bank.known(&fixture::view(2).members);
+    bank.inventory(&known).plan().expect("the bank can be recovered");
+    [1, 2].into_iter().for_each(|zone| known.add_planned(applicant(heir_of(zone, 16 + zone)), None));
+    assert!(bank.inventory(&known).plan().is_ok(), "it waits for sequencers that never existed");
+}
+
 /// fork-2
 #[test]
 fn the_generation_that_runs_goes_on_although_its_rival_has_a_store_in_as_many_zones() {

@@ -1,0 +1,25 @@
+# Leads about recovery and the stores
+
+Testers and reviewers (models) listed these and had no time for them. "By reading" means that nothing was run.
+
+| Lead | Verdict |
+|---|---|
+| `recover` fences a running bank and then declines | Fixed for every doubt that is known before the fence. A node that falls silent after it can still cause that, and the report says that the bank is stopped. |
+| A slower command overwrites `admin/seen.json` | Fixed, with a lock and a comparison. |
+| Runs that a backup's manifest does not list are deleted; `aside-*` is deleted after a loss; a second `set_aside` overwrites the first | Fixed. |
+| Voters from before two replacements | It is tools-8, and fixed. |
+| Three stores each lack another run; an old backup has the source's missing block; `damaged_share` counts rows and not value | Fixed by [gleaning](gleaning.md). The choice of a source now changes only the stated bound. |
+| No record is checked across an accepted loss; moves inside a lost history are untested | The judge now demands every record of each complete store and log in reach. Three disasters in ten begin a change of nodes. Certificate rotations in a lost history have a test on real processes. |
+| `identify` gives up at a host's silent first address | Fixed: it dials all at once. It shares the test of reports-4. |
+| An old `admin/` has a name under an id that was taken back | Dismissed by reading. Any view that knows of the new id has it asked. If none does, the old id is silent, and the loss is unknown. |
+| A stray's withdrawn record comes back beside a newer one of the same serial | True by reading, and left. It needs two accepted losses, and both spends were confirmed. The coin stays spent, and the retry of one of the two is refused. |
+| "Nothing is lost" with a bad block not yet found in the only store | Left. Finding it first would take a read of every record in each recovery. No answer is wrong: the slots get a 503, and a second run states the loss. |
+| An unknown loss though every store kept running | The verdict is right. A signer can hear of a commit before any store does. The manual now says so. |
+| A store at position 0 skips ahead without asking its peers | Dismissed by reading. It has no record to give up, and answers for nothing until it has a copy. |
+| A founder's store on an empty disk counts as holding its records | Dismissed by reading. It does hold them as of position 0, and the wait is for it to catch up too. |
+| A block that was judged damaged is never read again | Dismissed. A peer replaces it, and a restart forgets the verdict. |
+| A zeroed stretch is mended at about 8 blocks a second | True, and left. Only that replica's slots wait, and no answer is wrong. |
+| `join_slivers` and `reclaim` loop for ever | Dismissed by reading. Since disks-4 a join spans no other run, so nothing cuts it apart. |
+| An audit that overlaps a store's removal ends UNKNOWN | Left. The verdict is true, and the audit can be run again. |
+| A hung store's disk leaves `status` green; gateways that were not asked; a lost disk among the bundles; taking back a dead sequencer's replacement | They are disks-3, desk-8, desk-6 and desk-5. |
+| A named store moves to another machine if the folder has no `machines/`; `rotate certificates` passes a node that is wholly out of reach; `spendable = "24m"`; `dev` can be changed | Not looked into. |
