@@ -21,7 +21,8 @@ a sequencer feeds no store whose mark it lacks (`Stream::admit`, in `sequencer/s
 that mark, in the same term or an earlier one. In the same term the log is a prefix of the store's history. In an earlier one it may be a fork, if two disks have gone back. But its entries
 are committed ones, the store keeps the higher mark that stops the bank, and a fence already lets the same entries through.
 
-**Still open.** The gateway lists no keysets, for the reason above. The fix to try is a catalogue that is marked as borrowed, and that any other replaces.
+**Still open.** The gateway lists no keysets, for the reason above. The fix to try is a catalogue that is marked as borrowed, and that any other replaces. And a log's disk
+learns of a commit only with its next write, so the spends of the last write still get a 503. The test first missed that, and failed whenever its spend was the last entry. It now has two more follow.
 
 **Cost.** While it borrows, each of a signer's polls is answered with a whole view.
 

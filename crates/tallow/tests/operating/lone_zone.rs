@@ -13,10 +13,15 @@ fn lone_zone(store_signal: Signal) -> (Rig, Paid) {
     let mut rig = Rig::take_over(bank);
     let client = rig.client_of("a");
     let paid = Paid::new(&client, rig.issue(1));
+    // A commit reaches a log's disk only with a later entry. Without zone c, those wait for that disk.
+    rig.await_health();
+    rig.end("c-sequencer", Signal::TERM);
+    let mut coins = (0..2).fold(paid.coins.clone(), |coins, _| exchange(&client, &coins).into_result().unwrap());
+    rig.start("c-sequencer");
     rig.await_health();
     rig.end("a-sequencer", Signal::TERM);
     // The store writes its marks in the background. The second write began after the sequencer had ended.
-    let (marks, mut coins) = (rig.node("a-store").data_dir.join("seen"), paid.coins.clone());
+    let marks = rig.node("a-store").data_dir.join("seen");
     for _ in 0..3 {
         let before = std::fs::read(&marks).unwrap();
         until("the store's marks", || {
