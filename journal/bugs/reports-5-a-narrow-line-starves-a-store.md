@@ -19,3 +19,4 @@ behind all their copies. A small first window would slow every failover.
 
 **Tests.** `a_store_catches_up_from_another_zone_over_a_narrow_line`, on the store's rig and on real processes with 100 kB a second for each connection, and
 `a_backlog_comes_in_spans_that_a_narrow_line_carries_in_time`.
+The first passed without the fix at first, in 14 s against a bound of 15. Its line is now half as wide, and the old code does not get there in 30 s.

@@ -10,3 +10,4 @@
 - **Not taken.** Having the store go back to where the forks parted. No node has the books of that position any more.
 - **Cost.** The log is read once for each range. The loss stays unknown, since the other fork's records exceed the books.
 - **Tests.** `a_fork_that_only_a_trimmed_log_holds_is_kept_if_more_was_spent_in_it` for the plan, and `a_source_gets_what_no_store_has_from_a_trimmed_log` for the store.
+- **On real processes.** A trimmed log held a fork of 50 spends, and the stores one of 15, with 5 coins in both. Before the fix 45 coins read `UNSPENT` after the recovery. Now none does, and the audit passes.

@@ -110,8 +110,8 @@ fn a_store_catches_up_from_another_zone_over_a_narrow_line() {
     (10..=12).for_each(|store| rig.crash(store));
     (0..400).for_each(|_| _ = rig.pay_together(20));
     rig.cut_off.insert(NodeId(1));
-    rig.line_bytes = Some(100);
+    rig.line_bytes = Some(50);
     rig.start(10);
     let millis = rig.run_until_whole(10);
-    assert!(millis < 15_000, "it took {millis} ms for what the line carries in 8 s");
+    assert!(millis < 20_000, "it took {millis} ms for what the line carries in 15 s");
 }
