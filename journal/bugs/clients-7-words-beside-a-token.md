@@ -8,7 +8,7 @@
 **Cause.** White space is deleted before the search, and the list of fillers is fixed.
 
 **Fix.** The search remembers where it joined the text. Beside a whole token or invoice, a damaged one counts only if its prefix stood as one word, and it is not the start of the whole one. The list of
-fillers has those of HTML, JSON and quoted-printable. Initials before `>` are dropped only if nothing can be read otherwise, since a token's last line can look like them.
+fillers has those of HTML, JSON and quoted-printable. For initials before `>`, see [line-3](line-3-initials-get-into-a-token.md).
 
 **Cost.** A second token that is damaged, and is also wrapped within its first six letters, is passed over.
 

@@ -27,12 +27,12 @@ const FILLERS: [&str; 18] = [
 /// The one token in `text`. It may appear more than once.
 pub fn find_token(text: &str) -> Result<Token, TokenError> {
     let read = |version, bytes: &mut &[u8]| Token::read(version, bytes);
-    text.parse().or_else(|alone| find(text, token_bodies, read, TokenError::Several).unwrap_or(Err(alone)))
+    text.parse().or_else(|alone| find(token_bodies(text), read, TokenError::Several).unwrap_or(Err(alone)))
 }
 
 /// The one invoice in `text`. It may appear more than once.
 pub fn find_invoice(text: &str) -> Result<Invoice, InvoiceError> {
-    find(text, invoice_bodies, Invoice::read, InvoiceError::Several).unwrap_or_else(|| unwrapped(text).0.parse())
+    find(invoice_bodies(text), Invoice::read, InvoiceError::Several).unwrap_or_else(|| unwrapped(text).0.parse())
 }
 
 /// Whether `text` holds a token, whole or damaged.
@@ -51,24 +51,17 @@ struct Body {
 /// A damaged one counts too, since passing over it in silence could leave money uncollected. But beside a whole one,
 /// neither ordinary words do, nor the start of that same one, as in the label of a link.
 fn find<T: PartialEq, E: PartialEq>(
-    text: &str,
-    bodies: fn(&str) -> Vec<Body>,
+    bodies: Vec<Body>,
     read: fn(char, &mut &[u8]) -> Result<T, E>,
     several: fn(usize) -> E,
 ) -> Option<Result<T, E>> {
-    let only = |text: &str| {
-        let all: Vec<_> = bodies(text).into_iter().map(|it| (read(it.version, &mut &it.bytes[..]), it)).collect();
-        let whole = all.iter().find(|(read, _)| read.is_ok()).map(|(_, body)| body.bytes.clone());
-        let is_noise = |it: &Body| whole.as_ref().is_some_and(|whole| !it.is_one_word || whole.starts_with(&it.bytes));
-        let mut found: Vec<_> =
-            all.into_iter().filter(|(read, body)| read.is_ok() || !is_noise(body)).map(|(read, _)| read).collect();
-        found.dedup();
-        if found.len() > 1 { Some(Err(several(found.len()))) } else { found.pop() }
-    };
-    match only(text) {
-        Some(Err(error)) => only(&without_initials(text)).filter(Result::is_ok).or(Some(Err(error))),
-        found => found,
-    }
+    let all: Vec<_> = bodies.into_iter().map(|it| (read(it.version, &mut &it.bytes[..]), it)).collect();
+    let whole = all.iter().find(|(read, _)| read.is_ok()).map(|(_, body)| body.bytes.clone());
+    let is_noise = |it: &Body| whole.as_ref().is_some_and(|whole| !it.is_one_word || whole.starts_with(&it.bytes));
+    let mut found: Vec<_> =
+        all.into_iter().filter(|(read, body)| read.is_ok() || !is_noise(body)).map(|(read, _)| read).collect();
+    found.dedup();
+    if found.len() > 1 { Some(Err(several(found.len()))) } else { found.pop() }
 }
 
 fn token_bodies(text: &str) -> Vec<Body> {
@@ -98,7 +91,7 @@ fn bodies(text: &str, prefix: &str, is_start: fn(&str) -> bool) -> Vec<Body> {
 
 /// Undoes escapes and takes out the fillers. It also returns the places where those were.
 fn unwrapped(text: &str) -> (String, Vec<usize>) {
-    let text = percent_encoding::percent_decode_str(text).decode_utf8_lossy();
+    let text = without_initials(&percent_encoding::percent_decode_str(text).decode_utf8_lossy());
     let (mut rest, mut joined, mut breaks) = (&*text, String::new(), Vec::new());
     while let Some(letter) = rest.chars().next() {
         let filler = FILLERS.iter().filter(|_| !letter.is_ascii_alphanumeric()).find(|it| rest.starts_with(**it));
@@ -112,14 +105,25 @@ fn unwrapped(text: &str) -> (String, Vec<usize>) {
     (joined, breaks)
 }
 
-/// Some mail quotes each line with its writer's initials, as in `AB>`. A token's last line can look the same.
+/// Some mail quotes each line with its writer's initials, as in `AB>`. A token's last line can look the same before a
+/// bracket, so only what a line shares with its neighbour is taken for a quote.
 fn without_initials(text: &str) -> String {
-    let are_initials = |start: &str| start.len() <= 3 && start.bytes().all(|byte| byte.is_ascii_uppercase());
-    let lines = text.lines().map(|line| match line.trim_start().split_once('>') {
-        Some((start, rest)) if are_initials(start) => rest,
-        _ => line,
-    });
-    lines.collect::<Vec<_>>().join("\n")
+    let is_quote = |part: &str| {
+        let initials = part.trim_start().strip_suffix('>');
+        initials.is_some_and(|it| it.len() <= 3 && it.bytes().all(|byte| byte.is_ascii_uppercase()))
+    };
+    let shared = |line: &str, other: &str| -> usize {
+        let parts = line.split_inclusive('>').zip(other.split_inclusive('>'));
+        parts.take_while(|(own, others)| own == others && is_quote(own)).map(|(own, _)| own.len()).sum()
+    };
+    let mut lines = text.lines().map(str::trim_start).filter(|line| !line.is_empty()).peekable();
+    let (mut kept, mut previous) = (String::new(), "");
+    while let Some(line) = lines.next() {
+        let quote = shared(line, previous).max(shared(line, lines.peek().unwrap_or(&"")));
+        kept.extend([&line[quote..], "\n"]);
+        previous = line;
+    }
+    kept
 }
 
 /// Decodes as much of the start of `text` as is Base64, in either alphabet.
@@ -204,6 +208,32 @@ pub(crate) mod tests {
         let joints = ["<br>", "<wbr>", "\n| ", "\n&gt; ", "\nAB> ", "\\r\\n", "=20\r\n", "\u{2060}"];
         for message in joints.map(|joint| wrapped(&text, joint)).into_iter().chain([signed, labelled]) {
             assert!(find_token(&message).as_ref() == Ok(&token), "a message with one whole token was not read");
+        }
+    }
+
+    /// line-3. A token has no checksum, so letters that get into its last field do not stop it from decoding.
+    #[test]
+    fn a_quoters_initials_never_become_part_of_a_token() {
+        let (token, text) = (token("a"), token("a").to_string());
+        for (width, quote) in
+            (8..text.len()).flat_map(|width| ["AB> ", " J>", "AB> CD> ", "> AB> "].map(|it| (width, it)))
+        {
+            let lines = text.as_bytes().chunks(width).map(|line| format!("{quote}{}\n", String::from_utf8_lossy(line)));
+            let message = format!("Ann wrote:\n{}Thanks", lines.collect::<String>());
+            assert!(find_token(&message).as_ref() == Ok(&token), "misread: {message}");
+        }
+    }
+
+    #[test]
+    fn a_short_last_line_before_a_bracket_is_no_initials() {
+        let texts = (0..=255).map(|last| {
+            let mut token = token("a");
+            token.coins[0].c.0[32] = last;
+            (token.to_string(), token)
+        });
+        for (text, token) in texts {
+            let (start, end) = text.split_at(text.len() - 1);
+            assert_eq!(find_token(&format!("<cashu:{start}\n{end}>\nor <cashu:{start}\n{end}>")), Ok(token));
         }
     }
 
