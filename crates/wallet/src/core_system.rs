@@ -2,8 +2,9 @@
 
 use crate::call::to_json;
 use crate::{Client, Outcome, Refused, unix_now};
-use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_cashu::treasury::{
     Acknowledgement, Attested, Cancellation, Deposit, DepositPage, DepositQuery, DepositRequest,
@@ -14,6 +15,12 @@ use tallow_curve::schnorr;
 
 /// How long someone who captures a query of a feed, or a cancellation, could replay it. It allows for clocks that differ.
 const QUERY_LIFE: Duration = Duration::from_secs(300);
+
+/// The bank says that a call is committed with `{}`. Any other JSON is somebody else's, such as a page for maintenance.
+type Recorded = BTreeMap<NoField, IgnoredAny>;
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+enum NoField {}
 
 /// Signs and sends the treasury's calls. Each is safe to make again.
 ///
@@ -39,7 +46,7 @@ impl CoreSystem<'_> {
         let refusal = Deposit::refusal_digest(&request, payment);
         let needs =
             |outcome: &Outcome<_>| matches!(outcome, Outcome::Refused(it) if it.is(Code::QuotePaid)).then_some(refusal);
-        self.post_attested("/v1/treasury/deposit", &deposit, needs).map(|IgnoredAny| ())
+        self.post_attested("/v1/treasury/deposit", &deposit, needs).map(|_: Recorded| ())
     }
 
     /// Ends a deposit that has not been minted. Its payment id stays used, so report the payment again under a new one.
@@ -90,7 +97,7 @@ impl CoreSystem<'_> {
     /// Lets the bank forget every payout up to a number.
     pub fn acknowledge(&self, through: u64) -> Outcome<()> {
         let signature = self.sign(Acknowledgement::digest(&self.bank, through));
-        self.post("/v1/treasury/acknowledge", &Acknowledgement { through, signature }).map(|IgnoredAny| ())
+        self.post("/v1/treasury/acknowledge", &Acknowledgement { through, signature }).map(|_: Recorded| ())
     }
 
     /// Shows the bank the last mark that it gave, and returns a new one to keep. A bank that has gone back to before `seen`

@@ -51,12 +51,11 @@ pub enum Failure {
     Unknown(String),
 }
 
-/// Other mints send these while a rival request, or an earlier copy of this one, is still running.
-const PENDING_CODES: [u32; 2] = [11002, 11004];
-
-/// A proxy may put an HTTP status or a number of its own in `code`. Those of Cashu have five digits.
+/// The bank's codes, and those with which other mints refuse a swap. A proxy may have numbers of its own, such as 400 or
+/// 40001. Other mints send 11002 and 11004 while a rival request, or an earlier copy of this one, is still running.
 fn is_final(code: u32) -> bool {
-    (10_000..100_000).contains(&code) && !PENDING_CODES.contains(&code)
+    let is_of_a_swap = matches!(code, 10000..=10003 | 11000 | 11001 | 11003 | 11005..=11017 | 12000..=12003);
+    is_of_a_swap || matches!(code, 20002 | 20006 | 20008 | 20009 | 90001)
 }
 
 impl<T: DeserializeOwned> Outcome<T> {
@@ -117,6 +116,21 @@ mod tests {
         let [pending, proxys] = [11002, 400].map(|code| format!(r#"{{"code":{code},"detail":""}}"#));
         for (status, body) in [(503, spent), (400, "<html>"), (200, "{"), (400, &pending), (400, &proxys)] {
             assert!(matches!(read(status, body), Outcome::Unknown(_)), "{status} {body}");
+        }
+    }
+
+    /// line-2
+    #[test]
+    fn every_code_of_the_banks_is_final_and_no_proxys() {
+        let is_refusal = |code: u32| {
+            let body = format!(r#"{{"code":{code},"detail":""}}"#);
+            matches!(Outcome::<u8>::from_http(400, body.as_bytes()), Outcome::Refused(_))
+        };
+        // Borsh numbers the variants from 0, so this has any that is added.
+        let own: Vec<_> = (0..=u8::MAX).filter_map(|tag| borsh::from_slice(&[tag]).ok()).map(Code::number).collect();
+        assert!(own.len() > 20 && own.into_iter().all(is_refusal));
+        for code in [0, 3, 400, 10400, 11004, 20001, 30001, 31004, 40000, 40001, 50000, 99999] {
+            assert!(!is_refusal(code), "{code}");
         }
     }
 }

@@ -25,6 +25,7 @@ mod old_data;
 mod old_folders;
 mod old_vaults;
 mod page;
+mod proxies;
 mod public;
 mod recover;
 mod restarts;
