@@ -44,6 +44,22 @@ fn frozen_coins_are_left_out_until_they_thaw() {
     payer.send(&mut bank, 1024);
 }
 
+/// shop-5, with so few coins in each keyset that none is worth merging by itself.
+#[test]
+fn coins_that_are_spread_thinly_over_many_keysets_are_merged() {
+    let (mut bank, _, mut shop) = world(0);
+    for _ in 0..14 {
+        bank.now += 1;
+        bank.rotate();
+        shop.restart(&mut bank);
+        (0..4).for_each(|_| shop.fund(&mut bank, 511));
+    }
+    // A command refreshes again when its refreshes have ended, and so merges what the first ones brought together.
+    (0..2).for_each(|_| shop.catch_up(&mut bank));
+    assert_eq!(shop.available(), 56 * 511);
+    assert!(shop.wallet.coins().len() <= 256, "{} coins are left", shop.wallet.coins().len());
+}
+
 proptest::proptest! {
     #![proptest_config(proptest::test_runner::Config::with_cases(64))]
 
