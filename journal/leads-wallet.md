@@ -5,6 +5,7 @@
 | A customer's text that names a file is read as that file | True, and left. `receive token.txt` is the documented use, and the program gets the same bytes in both cases, so any fix breaks the manual's own example. The manual passes a stranger's text on standard input. With `--invoice`, a token that was made for another invoice is refused. |
 | `restore`, run again, ignores a new `--url` or `--ca` | Fixed: either changes the line, as `gateways` does. |
 | A proxy's JSON 400 passes for a refusal | Fixed: [shop-6](bugs/shop-6-a-proxys-400-is-final.md). |
+| A proxy's other replies pass for the bank's | Two did: [line-1](bugs/line-1-a-proxys-200-records-a-deposit.md) and [line-2](bugs/line-2-a-proxys-code-of-five-digits.md). By reading, every other 200 needs its own fields or a signature. |
 | A race's rival that gets 12001 clears its question and leaves the shelved swap | Dismissed by reading. Only a restore is dropped so, and a deal that shelves a swap asks for none. |
 | Spare outputs share secrets across keysets; 0.3.0 misreads their evidence | Gone with spare outputs. A payer or `verify` of 0.3.0 does not read a [mark](marks.md) either, which the changelog says. |
 | Balances of backups stayed too high until `rescan` | The copy went unnoticed, which the fix of wallet-10 ends. For a snapshot the manual says so. |
