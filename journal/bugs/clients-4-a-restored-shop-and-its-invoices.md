@@ -13,8 +13,8 @@ was lost.
 A copy knows the token that paid by its [mark](../marks.md). Spare outputs had done that before, and were [undone](till-4-a-sale-after-a-rotation-is-not-restored.md).
 
 A second token it cannot know, since nothing at the bank leads from an invoice to a sale on other outputs. But such a sale leaves its coins on counters in a row, and the copy's scan finds them. So the scan notes
-the value of each row that the folder did not know of. An older invoice of that value, whose own outputs the bank cannot guard, is then not collected: the token gets 3 and stays its payer's. A snapshot meets those
-coins at its next counters, and scans. Refusing all older invoices after any scan was simpler, and would have turned away every open invoice of a shop that had only moved its folder.
+the value of each row that the folder did not know of. An older invoice of that value, whose own outputs the bank cannot guard, is then not collected: the token gets 3 and stays its payer's. A snapshot scans if
+its next counters collide, and otherwise is [sale-1](sale-1-a-snapshot-is-paid-twice.md). Refusing all older invoices after any scan was simpler, and would have turned away every open invoice of a shop that had only moved its folder.
 
 **Cost.** After a backup is put back, an honest payer of such an invoice is refused if the lost wallet took in the same amount from somebody else. The shop writes a new invoice. For a wallet that has only its words, see [shop-9](shop-9-a-restored-shop-is-paid-twice.md).
 

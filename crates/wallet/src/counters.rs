@@ -153,6 +153,11 @@ impl Counters {
         self.note_signed(counter);
     }
 
+    /// Has a later scan take a counter for news again, unless a swap of the wallet's own explains it first.
+    pub fn keep_in_doubt(&mut self, counter: u64) {
+        self.unsigned.insert(counter);
+    }
+
     pub fn note_signed(&mut self, counter: u64) {
         self.unsigned.remove(&counter);
         self.signed_end = self.signed_end.max(counter + 1);

@@ -3,7 +3,7 @@
 use crate::{Invoice, Keyset, mark, serial};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use tallow_cashu::lock::{Condition, Path, Witness, secret_digest};
+use tallow_cashu::lock::{Path, Witness, secret_digest};
 use tallow_cashu::{Digest, KeysetId, Point, Receipt, SpendId, fee, side_digest};
 use tallow_curve::schnorr;
 
@@ -148,12 +148,8 @@ impl Evidence {
         !self.coins.is_empty() && self.coins.iter().all(|it| it.receipt.spent_by == spend.spent_by(&it.receipt.y))
     }
 
-    /// Only a lock to the invoice's key alone counts: under any other, the payer might hold a key of the payee's path.
     fn path(&self, SpentCoin { secret, receipt }: &SpentCoin) -> Option<Path> {
-        let key = self.invoice.as_ref()?.lock.as_ref()?.key;
-        let condition = Condition::parse(secret).ok()??;
         let witness = Witness::parse(receipt.witness.as_deref()).ok()?;
-        let is_invoices = condition.payee == Condition::to_key(key).payee && condition.refund.needed > 0;
-        is_invoices.then(|| condition.evidence(&secret_digest(secret), &witness).path())?
+        self.invoice.as_ref()?.lock_of(secret)?.evidence(&secret_digest(secret), &witness).path()
     }
 }

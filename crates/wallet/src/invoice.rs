@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 use std::fmt;
 use std::str::FromStr;
+use tallow_cashu::lock::Condition;
 use tallow_cashu::{Digest, Hex, KeysetId, Point, Signature};
 use tallow_curve::schnorr;
 
@@ -95,6 +96,12 @@ impl Invoice {
 
     pub(crate) fn marked_by(self, key: Point) -> Self {
         Self { mint: format!("{}{KEY_FRAGMENT}{key}", self.mint), ..self }
+    }
+
+    /// A coin's lock, if it is such as the invoice asks for. Under any other, the payer might hold a key of the payee's path.
+    pub(crate) fn lock_of(&self, secret: &str) -> Option<Condition> {
+        let payee = Condition::to_key(self.lock.as_ref()?.key).payee;
+        Condition::parse(secret).ok()?.filter(|condition| condition.payee == payee && condition.refund.needed > 0)
     }
 
     /// The name under which release 0.1.0 may have paid an invoice of version A.

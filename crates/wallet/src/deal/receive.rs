@@ -33,6 +33,9 @@ pub struct Receive {
     /// The invoice has no outputs, or its keyset no longer issues, so the coins go to new ones.
     #[serde(default)]
     pub is_redirected: bool,
+    /// Another token had paid that invoice when this one came.
+    #[serde(default)]
+    pub is_late: bool,
     /// Waits here while the bank is asked who has the coins.
     refusal: Option<Refused>,
     closing: Option<Closing>,
@@ -159,6 +162,11 @@ impl Receive {
         if self.look_first || self.refusal.is_some() {
             return Ok(Move::Ask(Question::status(self.coins.clone(), true)));
         }
+        // Spent coins go on to learn who has them, since a lost copy may have taken them for the invoice first.
+        if self.is_late && !self.was_spent {
+            self.hear(Reply::already_paid(), means.purse);
+            return self.plan(means);
+        }
         if self.may_be_second_payment(means.purse) && !means.is_scanning {
             self.look_for_lost_outputs(means)?;
         }
@@ -246,11 +254,16 @@ impl Receive {
         Ok(swap)
     }
 
+    /// Whether a swap of the coins for its invoice bears a mark. A hash lock, or a full witness, leaves no room for one.
+    pub fn is_marked(&self, seed: &Seed, purse: &Purse) -> bool {
+        self.swap(seed, purse, Vec::new()).is_ok_and(|swap| mark::is_on(&swap))
+    }
+
     /// The signatures of an invoice's lock say all that a mark would. A wallet that has lost the invoice goes by the memo.
     fn needs_mark(&self, purse: &Purse) -> bool {
         match &self.invoice {
             Some((invoice, _)) => {
-                let has_lock = |coin| invoice.lock.as_ref().is_some_and(|lock| locktime(coin, lock).is_some());
+                let has_lock = |coin: &Coin| invoice.lock_of(&coin.secret).is_some();
                 invoice.mark_key().is_some() && !self.coins.iter().all(has_lock)
             }
             None => self.coins.iter().any(|coin| !is_condition(&coin.secret) && purse.keysets[&coin.id].info.marks),

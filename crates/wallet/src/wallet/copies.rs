@@ -41,9 +41,11 @@ impl Wallet {
         }
         let mut received = Received { is_repeat: true, short_lock: None, ..receive.received() };
         if let Some(invoice) = received.invoice.take() {
-            let has_its_outputs = Receive::is_repeat_of_a_copy(&refusal) && !receive.is_redirected;
+            let goes_by_outputs = Receive::is_repeat_of_a_copy(&refusal)
+                && !receive.is_redirected
+                && !receive.is_marked(&self.settings.seed, &self.state.purse);
             let receipts = if is_whole { evidence.coins } else { receive.earlier_spends };
-            received.invoice = self.was_paid_by(&invoice, receipts, has_its_outputs)?.then_some(invoice);
+            received.invoice = self.was_paid_by(&invoice, receipts, goes_by_outputs)?.then_some(invoice);
         }
         Ok(Some((amount, received)))
     }
@@ -93,12 +95,11 @@ impl Wallet {
     }
 
     /// A wallet that was rolled back unawares writes new invoices on the outputs of paid ones, and a memo can be changed.
-    /// So a signature names the invoice. For one of 0.3.0 without a lock, outputs must do, if it is older than the copy.
-    fn was_paid_by(&self, invoice: &Invoice, receipts: Vec<SpentCoin>, has_its_outputs: bool) -> Result<bool, Error> {
+    /// So a signature names the invoice. Where a swap can have no mark, outputs must do, if that is older than the copy.
+    fn was_paid_by(&self, invoice: &Invoice, receipts: Vec<SpentCoin>, goes_by_outputs: bool) -> Result<bool, Error> {
         let is_older = self.written(invoice.id())?.is_some_and(|written| written.serial < self.state.copied_at);
         let evidence = Evidence::new(Some(invoice), receipts);
-        let is_by_outputs = invoice.mark_key().is_none() && has_its_outputs && is_older;
-        Ok(is_by_outputs || evidence.bears_invoices_signature())
+        Ok(goes_by_outputs && is_older || evidence.bears_invoices_signature())
     }
 
     /// Whether the spend in the receipts bought `amount` in outputs that a scan has found, or had this wallet's signature.

@@ -1,7 +1,7 @@
 //! Sales whose outputs are chosen when the token comes, and the marks that tell whose they are.
 
 use super::*;
-use tallow_cashu::lock::{Condition, Witness};
+use tallow_cashu::lock::{Condition, Signers, Witness, secret_digest};
 
 /// A shop whose unpaid invoices have used up the counters that invoices may have.
 fn crowded() -> (Bank, User, User) {
@@ -159,4 +159,99 @@ fn at_a_bank_that_drops_marks_an_invoice_names_its_outputs_and_no_key() {
     shop.receive(&mut bank, &token).unwrap();
     assert!(evidence(payer.settle(&mut bank, invoice.id()).unwrap()).finding().by_invoice);
     assert_eq!((invoice.mark_key(), found_by_the_words(&mut bank)), (None, 21));
+}
+
+/// A snapshot whose lost self wrote one more invoice and was then paid for an older one, and that invoice.
+fn rolled_back_past_a_sale() -> (Bank, User, Invoice) {
+    let (mut bank, _, mut lost) = world(0);
+    let (invoice, token) = (lost.wallet.invoice(21, None, None).unwrap(), bank.issue(21));
+    bank.now += 1;
+    bank.rotate();
+    lost.catch_up(&mut bank);
+    let snapshot = lost.copy(&mut bank);
+    lost.wallet.invoice(15, None, None).unwrap();
+    assert_eq!(sell(&mut lost, &mut bank, &token, &invoice), Closing::Cleared { amount: 21 });
+    (bank, snapshot, invoice)
+}
+
+#[test]
+#[ignore = "known bug: sale-1"]
+#[should_panic(expected = "a snapshot took a second payment")]
+fn a_snapshot_takes_no_second_payment_on_other_outputs() {
+    for is_rescanned in [true, false] {
+        let (mut bank, mut snapshot, invoice) = rolled_back_past_a_sale();
+        if is_rescanned {
+            snapshot.wallet.rescan(300).unwrap();
+        }
+        let second = bank.issue(21);
+        let is_refused = is_refused(&sell(&mut snapshot, &mut bank, &second, &invoice), Code::AlreadySigned);
+        assert!(is_refused || !is_rescanned);
+        assert!(is_refused, "a snapshot took a second payment");
+    }
+}
+
+/// sale-1
+#[test]
+fn a_token_that_paid_an_invoice_is_a_repeat_though_a_snapshot_has_taken_another() {
+    let (mut bank, _, mut lost) = crowded();
+    let (invoice, tokens) = (lost.wallet.invoice(21, None, None).unwrap(), [21; 2].map(|amount| bank.issue(amount)));
+    let mut snapshot = lost.copy(&mut bank);
+    lost.wallet.receive(&hostile::forgery(bank.issue(15), 0)).unwrap();
+    let unsent = lost.next_swap(&mut bank);
+    lost.wallet.receive_for(&tokens[0], invoice.id()).unwrap();
+    lost.work_but_for(&mut bank, &unsent);
+    sell(&mut snapshot, &mut bank, &tokens[1], &invoice);
+    let id = snapshot.wallet.receive_for(&tokens[0], invoice.id()).unwrap();
+    snapshot.work(&mut bank).unwrap();
+    assert_eq!(snapshot.wallet.received_by_copy(id).unwrap().and_then(|(_, it)| it.invoice), Some(invoice));
+}
+
+/// sale-3
+#[test]
+fn a_scan_takes_the_wallets_own_unanswered_sale_for_no_copys() {
+    let (mut bank, _, mut shop) = crowded();
+    let [first, second] = [(); 2].map(|()| shop.wallet.invoice(21, None, None).unwrap());
+    let tokens = [21; 2].map(|amount| bank.issue(amount));
+    shop.wallet.receive_for(&tokens[0], first.id()).unwrap();
+    let swap = shop.next_swap(&mut bank);
+    let _lost = bank.answer(&swap.call);
+    shop.wallet.rescan(300).unwrap();
+    shop.work_but_for(&mut bank, &swap);
+    shop.work(&mut bank).unwrap();
+    assert_eq!(sell(&mut shop, &mut bank, &tokens[1], &second), Closing::Cleared { amount: 21 });
+}
+
+#[test]
+fn a_copys_sale_on_the_counters_of_an_unanswered_swap_still_counts() {
+    let (mut bank, _, mut lost) = crowded();
+    let (invoice, tokens) = (lost.wallet.invoice(21, None, None).unwrap(), [21; 3].map(|amount| bank.issue(amount)));
+    let mut snapshot = lost.copy(&mut bank);
+    sell(&mut lost, &mut bank, &tokens[0], &invoice);
+    snapshot.wallet.receive(&tokens[1]).unwrap();
+    let swap = snapshot.next_swap(&mut bank);
+    snapshot.wallet.rescan(300).unwrap();
+    snapshot.work_but_for(&mut bank, &swap);
+    snapshot.work(&mut bank).unwrap();
+    assert!(is_refused(&sell(&mut snapshot, &mut bank, &tokens[2], &invoice), Code::AlreadySigned));
+}
+
+/// sale-4
+#[test]
+fn a_copy_knows_the_token_that_paid_whatever_its_lock() {
+    for has_hash in [false, true] {
+        let (mut bank, _, mut lost) = world(0);
+        let invoice = lost.wallet.invoice(16, None, Some(600)).unwrap();
+        let lock = match has_hash {
+            true => Condition::to_hash(secret_digest(&"p".repeat(32)), Signers::anyone()),
+            false => Condition::to_key(invoice.lock.as_ref().unwrap().key),
+        };
+        let (disk, mut token) = (lost.copy_of_disk(), bank.issue_with(&[(16, &lock.to_secret(&random()).unwrap())]));
+        token.coins[0].witness =
+            has_hash.then(|| Witness { preimage: Some(Hex([b'p'; 32])), signatures: vec![] }.to_json());
+        assert_eq!(sell(&mut lost, &mut bank, &token, &invoice), Closing::Cleared { amount: 16 });
+        let mut copy = copies::noticed_copy(&mut bank, disk);
+        let id = copy.wallet.receive_for(&token, invoice.id()).unwrap();
+        copy.work(&mut bank).unwrap();
+        assert_eq!(copy.wallet.received_by_copy(id).unwrap().unwrap().1.invoice, Some(invoice));
+    }
 }
