@@ -31,7 +31,7 @@ bear the same risk, from paying until collection.
 Two other ways led a token to random outputs. Many in flight together passed the reach of 264: a token may now go to 299, and beyond that waits for the others. And any token that came
 during a slow scan was taken beside it. That won nothing, since it gave 4 until the scan ended all the same, so a token now waits unless its coins are stale.
 
-Random outputs, and the first fix, remain for stale coins beside a scan, when frozen or locked swaps hold all 299 counters, for invoices that 0.3.0 wrote with them, and at a bank of 0.3.0.
+Random outputs, and the first fix, remain for a stale token that pays no invoice beside a scan, when frozen or locked swaps hold all 299 counters, for invoices that 0.3.0 wrote with them, and at a bank of 0.3.0.
 
 **Cost.** That of marks. A payer of 0.3.0 is told that such a sale "went to a spend that no invoice names". A fresh token is not secured against its payer until a scan ends; the shop has not shipped by then.
 The bank no longer refuses a second token for such an invoice, so the wallet does: see [clients-4](clients-4-a-restored-shop-and-its-invoices.md).

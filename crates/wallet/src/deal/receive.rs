@@ -174,7 +174,8 @@ impl Receive {
             // A past payee may know these outputs, and only the end of the scan has their coins moved.
             Some(_) if means.is_scanning && means.purse.leaks == Leaks::Possible => return Err(Error::NotReady),
             Some((_, outputs)) => outputs.clone(),
-            None if self.may_be_second_payment(means.purse) && means.is_scanning => return Err(Error::NotReady),
+            // Only the scan can tell whether a lost copy was paid. Until then the token is its payer's to take back.
+            None if self.invoice.is_some() && means.is_scanning => return Err(Error::NotReady),
             None if self.may_be_second_payment(means.purse) => {
                 let refusal = Refusal::new(Code::AlreadySigned, MAY_BE_PAID).into();
                 let evidence = Evidence::new(self.invoice.as_ref().map(|(invoice, _)| invoice), Vec::new());
