@@ -11,3 +11,6 @@
 | Balances of backups stayed too high until `rescan` | The copy went unnoticed, which the fix of wallet-10 ends. For a snapshot the manual says so. |
 | `receive` cannot open cdk-cli's `--use-p2bk` tokens | Not promised: status 1, and the token is unharmed. |
 | cdk-cli overflows on a coin of 2^63; Nutshell fails on locked sends with a fee | Their own. Not followed. |
+| A mark can push a lock's witness past its limit | Dismissed by reading. The lock would then not open, and `mark::add` leaves such a witness as it was. |
+| A proxy that alters a mark makes a sale look stolen, even on the invoice's own outputs | True by reading, and left. A wrong mark must count against outputs, or wallet-known-8 returns. No money moves. |
+| An old token that repeats a lost swap uses up a snapshot's new invoice | True by reading, and as before marks, when it used up that invoice's outputs. |

@@ -16,7 +16,8 @@ A second token it cannot know, since nothing at the bank leads from an invoice t
 the value of each row that the folder did not know of. An older invoice of that value, whose own outputs the bank cannot guard, is then not collected: the token gets 3 and stays its payer's. A snapshot scans if
 its next counters collide, and otherwise is [sale-1](sale-1-a-snapshot-is-paid-twice.md). Refusing all older invoices after any scan was simpler, and would have turned away every open invoice of a shop that had only moved its folder.
 
-**Cost.** After a backup is put back, an honest payer of such an invoice is refused if the lost wallet took in the same amount from somebody else. The shop writes a new invoice. For a wallet that has only its words, see [shop-9](shop-9-a-restored-shop-is-paid-twice.md).
+**Cost.** After a backup is put back, an honest payer of such an invoice is refused if the lost wallet took in the same amount from somebody else. The shop writes a new invoice. A snapshot cannot tell
+which invoices it wrote after the rollback, so it refuses those too; `a_restored_or_copied_payee_never_repeats_an_invoice` now records that. For a wallet that has only its words, see [shop-9](shop-9-a-restored-shop-is-paid-twice.md).
 
 **Test.** `a_restored_shop_knows_its_locked_invoices_by_their_signature`, `a_copy_knows_which_invoice_a_token_paid`, `a_copy_takes_no_second_token_for_an_invoice`,
 `a_copy_takes_no_second_token_for_a_locked_invoice`, `a_copy_takes_a_payment_that_its_lost_self_cannot_have_taken`, `an_invoice_without_outputs_is_paid_once`.

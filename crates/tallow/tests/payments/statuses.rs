@@ -7,7 +7,7 @@ use std::fs;
 use std::process::Command;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
-use tallow_wallet::Client;
+use tallow_wallet::{Client, KeysetInfo};
 
 type Reply = Option<(u16, Vec<u8>)>;
 type Rule = Box<dyn FnMut(&str) -> Reply + Send>;
@@ -70,6 +70,25 @@ fn a_sale_after_many_unpaid_invoices_needs_no_second_swap() {
     assert_eq!([(); 2].map(|()| shop.user.once(&["receive", &token]).status), [0, 5]);
     assert_eq!(town.restore("shop", &["--gap=300"]).out, "cleared: 21 sat");
     assert!(payer.ok(&["settle", &invoice]).ends_with("by the invoice's own spend"));
+}
+
+/// wallet-known-4, at a bank that keeps no marks.
+#[test]
+fn a_sale_gives_0_once_and_only_when_the_words_restore_it() {
+    let town = Town::start(&[]);
+    let (payer, shop) = (town.user("payer"), Customer::new(&town, "shop"));
+    let client = Client::new(std::slice::from_ref(&town.url), None).unwrap();
+    let keysets: Vec<_> =
+        client.keysets().into_result().unwrap().into_iter().map(|info| KeysetInfo { marks: false, ..info }).collect();
+    let list = serde_json::json!({ "keysets": keysets }).to_string().into_bytes();
+    shop.set(move |path| (path == "/v1/keysets").then(|| (200, list.clone())));
+    (0..4).for_each(|_| _ = shop.user.ok(&["invoice", &((1u64 << 50) - 1).to_string()]));
+    let token = payer.ok(&["pay", &shop.user.ok(&["invoice", "21"])]);
+    shop.lose("/v1/swap", 1..usize::MAX);
+    assert_eq!([(); 2].map(|()| shop.status(&["receive", &token])), [4, 4]);
+    shop.set(|_| None);
+    assert_eq!([(); 2].map(|()| shop.user.once(&["receive", &token]).status), [0, 5]);
+    assert_eq!(town.restore("shop", &["--gap=300"]).out, "cleared: 21 sat");
 }
 
 /// wallet-3

@@ -325,8 +325,11 @@ fn a_false_signature_is_no_answer_and_a_forged_token_does_not_block_the_true_one
 
 #[test]
 fn a_payee_collects_once_after_its_invoices_keyset_is_replaced() {
-    for (lock, is_paid_first) in [(None, true), (None, false), (Some(60), true), (Some(60), false)] {
+    let cases = [(None, true), (None, false), (Some(60), true), (Some(60), false)];
+    for ((lock, is_paid_first), keeps_marks) in cases.into_iter().flat_map(|case| [(case, false), (case, true)]) {
         let (mut bank, mut payer, mut payee) = world(0);
+        bank.keeps_marks = keeps_marks;
+        payee.restart(&mut bank);
         let invoice = payee.wallet.invoice(21, None, lock).unwrap();
         if is_paid_first {
             payer.pay(&mut bank, &invoice).unwrap();
@@ -355,8 +358,10 @@ fn a_payee_collects_once_after_its_invoices_keyset_is_replaced() {
 
         payer.restart(&mut bank);
         let shown = evidence(payer.settle(&mut bank, invoice.id()).unwrap());
-        let finding = Finding { by_invoice: lock.is_none(), to_payee: 21, ..Finding::default() };
-        assert_eq!(shown.verify(&bank.key()), Ok(finding));
+        let (by_invoice, is_known) = (keeps_marks && lock.is_none(), keeps_marks || lock.is_some());
+        let (to_payee, to_other) = if is_known { (21, 0) } else { (0, 21) };
+        assert_eq!(shown.verify(&bank.key()), Ok(Finding { by_invoice, to_payee, to_other, to_payer: 0 }));
+        assert_eq!(payer.wallet.may_be_payees(&shown), !is_known);
     }
 }
 
