@@ -6,6 +6,7 @@ use crate::treasury_mark::Treasury;
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::cell::LazyCell;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -46,11 +47,11 @@ impl Issued {
 pub fn run(folder: &BankFolder, amount: u64) -> Result<()> {
     let treasury = Treasury::open(folder)?;
     let is_inactive = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Failure::Refused(it)) if it.is(Code::KeysetInactive));
-    let began = Instant::now();
+    let first_refusal = LazyCell::new(Instant::now);
     loop {
         match attempt(&treasury, folder, amount) {
             // A refusal is final, so another swap cannot issue the money twice.
-            Err(error) if is_inactive(&error) && began.elapsed() < KEYSET_LAG_MAX => {
+            Err(error) if is_inactive(&error) && first_refusal.elapsed() < KEYSET_LAG_MAX => {
                 std::thread::sleep(KEYSET_LAG_MAX / 100);
             }
             outcome => return outcome,

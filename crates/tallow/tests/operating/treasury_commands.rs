@@ -320,6 +320,25 @@ fn a_reader_of_uncollected_tokens_that_has_paused_holds_up_no_issue() {
     assert_eq!(money(&bank)["outstanding"], 8 * ((1u64 << 56) - 1) + 5);
 }
 
+/// issue-1
+#[test]
+fn an_issue_that_has_waited_long_for_its_turn_outlasts_the_end_of_an_epoch() {
+    let (bank, is_first) = (Bank::start(&[]), AtomicBool::new(true));
+    put_around(&bank, move |path, pass_on| match path == "/v1/swap" && is_first.swap(false, SeqCst) {
+        true => (400, br#"{"code":12002,"detail":"an output's keyset is inactive"}"#.into()),
+        false => pass_on(),
+    });
+    let turn = std::fs::File::open(bank.dir().join("treasury")).unwrap();
+    turn.lock().unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| bank.run(&["issue", "5"]));
+        // Longer than the command goes on trying after a refusal.
+        std::thread::sleep(std::time::Duration::from_secs(11));
+        turn.unlock().unwrap();
+    });
+    assert_eq!(money(&bank)["outstanding"], 5);
+}
+
 #[test]
 fn commands_that_run_at_once_all_succeed() {
     let bank = Bank::start(&[]);
