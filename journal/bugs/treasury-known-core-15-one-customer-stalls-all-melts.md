@@ -13,5 +13,4 @@ must now leave over 50 times its amount waiting.
 
 **What remains.** Melts no larger than those that fill the queue still wait. No bank can do better: 10,000 melts by one customer are the same requests as those of 10,000 customers, and its memory is bounded.
 
-**Tests.** `a_backlog_of_payouts_has_an_alarm_of_its_own_which_clears`, on real sequencers, and `small_payouts_leave_room_for_larger_ones_and_the_whole_stays_bounded`. They replace
-a test that made 10,000 melts on real processes, to save its time.
+**Tests.** `ten_thousand_melts_of_one_do_not_stall_a_large_one`, which failed before, `a_backlog_of_payouts_has_an_alarm_of_its_own_which_clears`, on real sequencers, and `small_payouts_leave_room_for_larger_ones_and_the_whole_stays_bounded`.

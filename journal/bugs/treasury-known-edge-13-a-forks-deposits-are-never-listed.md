@@ -11,7 +11,7 @@ they are at its start, under the numbers that they had. Listing them anew was no
 
 **Cost.** Up to 1,000 more look-ups for a page that meets a gap.
 
-**The melts.** A payout is only in the ledger, but each store keeps a whole one. So a recovery now adds what the books of a source from a fork owe to the doubtful list, once for each quote. They
+**The melts.** A payout is only in the ledger, but each store keeps a whole one. So a recovery now adds what the books of a source from a fork have not settled to the doubtful list, once for each quote. A fork may have run on from a restore, so that includes its last acknowledged ones. They
 keep the fork's numbers, so two can share one, and a page never ends between those. New numbers in the feed would have been simpler to read, but a core system that
 had read them in the fork, and matches by number, would pay twice. The command also lists those whose numbers the feed is about to pass over.
 

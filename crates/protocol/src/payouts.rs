@@ -102,10 +102,10 @@ impl Ledger {
     /// The payouts that an unknown loss would add to those, if the lost history surely had the same up to `shared`.
     ///
     /// `forks` are the books of the stores that bring records of another history. The coins that were melted there may stay
-    /// spent, so what those books owe is owed here too.
+    /// spent, so what those books have not settled is owed here too.
     pub fn newly_doubtful_payouts(&self, shared: u64, forks: &[Payouts]) -> Vec<(u64, MeltQuote)> {
         let own = self.payouts.after(shared.min(self.payouts.acknowledged));
-        let foreign = forks.iter().flat_map(|fork| fork.after(fork.acknowledged));
+        let foreign = forks.iter().flat_map(|fork| &fork.kept);
         let mut listed: BTreeSet<_> = self.doubtful_payouts().map(|(_, quote)| quote.digest()).collect();
         own.chain(foreign).filter(|(_, quote)| listed.insert(quote.digest())).cloned().collect()
     }
@@ -304,7 +304,9 @@ mod tests {
             payouts
         };
         let mut ledger = Ledger { payouts: owing(2..600), ..Ledger::new(crate::fixture::view(1)) };
-        let doubtful = ledger.newly_doubtful_payouts(0, &[owing(600..1199), owing(600..700)]);
+        let mut fork = owing(600..1199);
+        fork.apply(&PayoutStep::Acknowledge { through: 200, settled: 0 });
+        let doubtful = ledger.newly_doubtful_payouts(0, &[fork, owing(600..700)]);
         ledger.apply_command(1, &crate::Command::RaiseLoss(1));
         ledger.losses[0].feed_gap.doubtful = doubtful;
         let first = ledger.payout_page(PayoutCursor::Doubtful(u64::MAX)).payouts;

@@ -2,8 +2,10 @@
 
 use crate::bank::{Bank, PATIENCE, copy_folder, exchange, tallow, until};
 use crate::treasury::{money, quote, report, text, try_mint};
+use crate::treasury_commands::kept_mark;
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
 use std::fs;
 use std::process::{Command, Stdio};
 use tallow::{ClusterNode, Process};
@@ -183,13 +185,21 @@ fn a_loss_that_no_recovery_noticed_is_accepted_once_it_shows_as_an_overdraft() {
 #[test]
 fn every_report_names_the_lost_payouts_and_says_that_the_amount_does_not_cover_them() {
     // The last acknowledgement may have been meant for another history, so its payout is doubtful and its number may be lost.
-    for (acknowledged, flags) in [(0, &["--last-payout=3"][..]), (1, &["--last-payout=3"]), (1, &[])] {
-        let bank = Bank::start(&["--no-restart"]);
-        let coins = [(); 3].map(|()| bank.issue(100));
-        if acknowledged == 1 {
-            melt(&bank, &coins[0]);
-            bank.run(&["treasury", "acknowledge", "1"]);
-        }
+    for (acknowledged, flags) in [(0, &["--last-payout=3"][..]), (2, &["--last-payout=3"]), (2, &[])] {
+        let (bank, coins) = loop {
+            let bank = Bank::start(&["--no-restart"]);
+            let coins = [(); 3].map(|()| bank.issue(100));
+            let acknowledge = |number: usize| {
+                melt(&bank, &coins[number - 1]);
+                bank.run(&["treasury", "acknowledge", &number.to_string()]);
+                kept_mark(&bank).mark.term
+            };
+            // A new leader does not know that the first was settled.
+            if BTreeSet::from_iter((1..=acknowledged).map(acknowledge)).len() <= 1 {
+                break (bank, coins);
+            }
+        };
+        let kept = acknowledged.min(1);
         let mut victims = Victims::back_up(&bank, has_disk);
         coins[acknowledged..].iter().for_each(|coins| melt(&bank, coins));
         roll_back(&bank, &mut victims);
@@ -200,22 +210,22 @@ fn every_report_names_the_lost_payouts_and_says_that_the_amount_does_not_cover_t
         let dry_run = [&recover[..], &["--dry-run"]].concat();
         let named = [&dry_run[..], &recover, &["status", "--wait=2min"], &["audit"]].map(|command| {
             let printed = bank.run(command);
-            let start = ["Lost payouts: numbers 1 to ", "Lost payouts: any with a number from 1 to "][acknowledged];
+            let start = ["Lost payouts: numbers 1 to ", "Lost payouts: any with a number from 2 to "][kept];
             let last = printed.split_once(start).and_then(|(_, rest)| rest.split_once(". Add them up"));
             assert!(printed.contains("does not cover lost payouts") && last.is_some(), "{printed}");
-            assert_eq!(printed.contains("Doubtful payouts: 1."), acknowledged == 1, "{printed}");
+            assert_eq!(printed.contains("Doubtful payouts: 1."), kept == 1, "{printed}");
             last.unwrap().0.parse::<u64>().unwrap()
         });
         // A dry run reads the clock for itself.
         let (last, allowed) = (named[1], if flags.is_empty() { began..=micros() } else { 3..=3 });
         assert!(named.iter().all(|it| allowed.contains(it)) && named[1..] == [last; 3], "{named:?}");
-        let lost = json!([{ "first": 1, "last": last, "is_exact": acknowledged == 0 }]);
+        let lost = json!([{ "first": kept + 1, "last": last, "is_exact": acknowledged == 0 }]);
         assert_eq!([&money(&bank)["lost_payouts"], &bank.status()["lost_payouts"]], [&lost; 2]);
         // Of the numbers that are named, the list has exactly those that are not lost.
         let doubtful = bank.run(&["treasury", "doubtful", "--after=3"]);
         let numbers = doubtful.lines().map(|line| line.parse::<Value>().unwrap()["number"].take());
-        assert_eq!(Vec::from_iter(numbers), vec![1; acknowledged]);
-        assert_eq!(money(&bank)["doubtful_payouts"], acknowledged);
+        assert_eq!(Vec::from_iter(numbers), vec![2; kept]);
+        assert_eq!(money(&bank)["doubtful_payouts"], kept);
     }
 }
 

@@ -30,7 +30,7 @@ pub fn try_melt(client: &Client, coins: &[Coin], destination: &str) -> Outcome<V
     })
 }
 
-fn kept_mark(bank: &Bank) -> LastSeen {
+pub fn kept_mark(bank: &Bank) -> LastSeen {
     let mut saved: Value =
         serde_json::from_slice(&std::fs::read(bank.dir().join("treasury/seen.json")).unwrap()).unwrap();
     serde_json::from_value::<SignedMark>(saved["seen"].take()).unwrap().decode().unwrap()

@@ -13,7 +13,7 @@ use std::time::Duration;
 use tallow_cashu::treasury::SignedMark;
 use tallow_chaos::WrongClocks;
 use tallow_setup::BankFolder;
-use tallow_wallet::{CoreSystem, Outcome};
+use tallow_wallet::{CoreSystem, Outcome, Output, Swap, random};
 use tempfile::TempDir;
 
 /// How long a melt that should clear is given.
@@ -332,4 +332,21 @@ fn two_restores_of_one_backup_under_a_slow_clock_use_no_payout_number_twice() {
         listed(&rig, "payouts", 0)[0]["number"].take()
     });
     assert_ne!(numbers[0], numbers[1], "a payout's number was used twice");
+}
+
+/// treasury-known-core-15
+#[test]
+fn ten_thousand_melts_of_one_do_not_stall_a_large_one() {
+    let bank = Bank::start(&[]);
+    let (client, key) = (bank.client(), BankFolder::new(bank.dir()).unwrap().treasury_key().unwrap());
+    let keyset = client.active_keyset().into_result().unwrap();
+    let melt_ones = || {
+        let mut swap = Swap::issue(&key, keyset.info.id, 500, random);
+        swap.outputs = (0..500).flat_map(|_| Output::split(keyset.info.id, 1, random)).collect();
+        let (coins, client) = (client.swap(&swap, &keyset).into_result().unwrap(), bank.client());
+        coins.chunks(1).for_each(|coin| _ = try_melt(&client, coin, "one").into_result().unwrap());
+    };
+    std::thread::scope(|scope| (0..20).for_each(|_| _ = scope.spawn(melt_ones)));
+    let large = try_melt(&bank.client(), &bank.issue(1024), "another");
+    assert!(matches!(large, Outcome::Cleared(_)), "one customer's small melts hold up another's");
 }
