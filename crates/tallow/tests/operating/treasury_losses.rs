@@ -298,8 +298,9 @@ fn melts_that_survive_on_a_store_of_a_fork_are_listed() {
     let mut rig = Rig::new(&["--stores=2"]);
     let (coins, before) = (Vec::from_iter((0..20).map(|_| rig.issue(1))), rig.back_up("all"));
     coins.iter().for_each(|coins| melt(&rig, coins, "Alice"));
-    // An audit waits until every store has them all.
+    // An audit waits until every store has them all. Its mark would expose the restore.
     money(&rig);
+    std::fs::remove_file(rig.dir().join("admin/seen.json")).unwrap();
     let fork = rig.back_up(FIRST_STORES);
     restore_unnoticed(&mut rig, &before);
     // The running history must get further than the fork.
