@@ -1,13 +1,14 @@
 # operator-7: restored sequencers turn away running nodes that joined after the backup
 
-**Open.**
-
 - **Found by** a tester of the operator's tools (a model), on real processes.
-- **How it shows.** Three machines are restored to before a store and a signer were added. Those keep calling, are refused, and 20 coins clear again.
-- **Cause.** A sequencer admits stores and signers only by its own log's list, so their marks never reach it.
-- **Done so far.** A restored bank is now held, so it takes a wrong `--disks-are-current` too. `recover` [asks such nodes](../whom-a-recovery-hears.md) if any list names them, and passes their marks on. Sequencers still do not hear them by themselves.
-- **The fix to try.** Admit a store or signer whose id is above all that are listed, and deliver only its `ViewQuery`. The sequencer must also ignore ids
-  up to `Registry::last_taken` that are not enrolled, since release 0.1.0 revoked nobody. It was not tried, for lack of time to test what it does to
-  `apply`. A short race would remain, because the roll call cannot wait for a node that it does not know.
-- **Test.** `restored_sequencers_hear_the_running_nodes_that_their_logs_do_not_list`, expected to fail. It once saw no payment clear in its 30 s on a busy machine.
-  It gave the answer only once, perhaps before every store was up; that was not confirmed. It now repeats the answer, and the case.
+- **How it showed.** Three machines were restored to before a store and a signer were added. Those kept calling, were refused, and 20 coins cleared again.
+  Once a restored bank was [held](../vouching.md), it took a wrong `--disks-are-current` too, from a folder that did not name them.
+- **Cause.** A sequencer admitted stores and signers only by its own log's list, so their marks never reached it.
+- **Fix.** Its driver also admits a store or signer whose id the log has not handed out, or has only enrolled. Of all that such a node sends, it delivers
+  only what the node has seen, as a `Testimony`, which gets no answer. The bank then stops with "history lost", as it does for a member's mark.
+- **Turned down.** Admitting any id above those listed, and leaving the rest to the sequencer. Release 0.1.0 revoked nobody, so a node that it removed would
+  have got a connection. And taking the certificate alone as proof of a restore: a log that only lags by an enrolment would stop the bank.
+- **Cost.** A node that starts before `apply` lists it is now ignored by sequencers, not refused, so its log does not say why it waits.
+- **What is left.** The roll call cannot wait for a node that it does not know. One that is down or cut off stops the bank when it turns up, and is out of
+  reach until then, so the simulator's judge still does not require that it be heard first.
+- **Tests.** `restored_sequencers_hear_the_running_nodes_that_their_logs_do_not_list` and `a_node_that_is_newer_than_the_log_is_heard_only_on_what_it_has_seen`.

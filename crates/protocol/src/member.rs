@@ -81,6 +81,13 @@ pub fn admits<'a>(members: impl IntoIterator<Item = &'a Member>, id: NodeId, rol
     role == Role::Admin || role == Role::Sequencer && !is_superseded
 }
 
+/// Whether the holder of a valid certificate, which [`admits`] refuses, may have joined in history that was lost.
+///
+/// A sequencer takes only a [`Message::testimony`](crate::Message::testimony) from it.
+pub fn may_testify(first_newcomer: Option<NodeId>, id: NodeId, role: Role) -> bool {
+    matches!(role, Role::Store | Role::Signer) && first_newcomer.is_some_and(|first| id >= first)
+}
+
 /// The other end of a conversation.
 ///
 /// A node may have several connections to another (a gateway has one for each thread), so a reply names the

@@ -42,6 +42,11 @@ impl Registry {
         self.last_id.unwrap_or(NodeId(LAST_UNRECORDED_ID))
     }
 
+    /// No node with this id or a higher one has been a member, unless it is one or is revoked.
+    pub fn first_newcomer(&self) -> NodeId {
+        self.enrolled.iter().map(|node| node.id).fold(NodeId(self.last_taken().0.saturating_add(1)), NodeId::min)
+    }
+
     /// Refuses a list of nodes that gives a newcomer an id that is or was another's. `members` are the present ones.
     pub fn check_ids(&self, nodes: &[Member], members: &[Member]) -> Result<(), String> {
         for node in nodes {

@@ -339,6 +339,26 @@ fn a_removed_member_is_cut_off() {
     });
 }
 
+/// operator-7: it was refused, so a restored sequencer never learnt what it had seen.
+#[test]
+fn a_node_that_is_newer_than_the_log_is_heard_only_on_what_it_has_seen() {
+    run(async |mut bank| {
+        let (sequencer, newer) = (bank.start(SEQUENCER), Identity { id: NodeId(14), ..bank.identity(SIGNER) });
+        sequencer.handle.with(|_, cx| cx.first_newcomer = Some(newer.id));
+        for refused in [Identity { id: NodeId(13), ..newer }, Identity { role: Role::Gateway, ..newer }] {
+            bank.start_with(bank.settings(refused)).is_turned_away_by(&sequencer).await;
+        }
+        let (signer, mut query) = (bank.start_with(bank.settings(newer)), ViewQuery::default());
+        query.seen.marks.push(Mark { position: 7, ..Mark::default() });
+        while sequencer.messages().is_empty() {
+            signer.send(SEQUENCER, barrier(1));
+            signer.send(SEQUENCER, query.clone());
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        assert!(sequencer.messages().iter().all(|message| *message == Message::Testimony(query.seen.clone())));
+    });
+}
+
 #[test]
 fn a_revoked_node_is_neither_admitted_nor_sent_to_while_it_is_still_listed() {
     for (judge, revoked) in [(0, SIGNER), (1, SEQUENCER)] {

@@ -62,6 +62,13 @@ macro_rules! messages {
     };
 }
 
+impl Message {
+    /// All that a driver delivers of this message if its sender only [may testify](crate::may_testify).
+    pub fn testimony(self) -> Option<Self> {
+        if let Self::ViewQuery(query) = self { Some(Self::Testimony(query.seen)) } else { None }
+    }
+}
+
 messages! {
     1 Requests(operation::Requests): Gateway => Signer;
     2 Replies(operation::Replies): Signer => Gateway;
@@ -79,6 +86,7 @@ messages! {
     16 Hello(Box<peer::Hello>): Sequencer => Sequencer;
     17 Raft(peer::Raft): Sequencer => Sequencer;
     18 Introduction(view::Introduction): Sequencer => Signer | Store;
+    19 Testimony(view::Seen): Signer | Store => Sequencer;
     20 Follow(feed::Follow): Store => Sequencer;
     21 Span(feed::Span): Sequencer => Store;
     22 Trimmed(feed::Trimmed): Sequencer => Store;

@@ -7,11 +7,12 @@ use tallow_protocol::{Member, NodeId};
 pub(super) struct Directory {
     members: BTreeMap<NodeId, Member>,
     routes: BTreeMap<String, String>,
+    pub first_newcomer: Option<NodeId>,
 }
 
 impl Directory {
     pub fn new(members: Vec<Member>, routes: BTreeMap<String, String>) -> Self {
-        let mut directory = Self { members: BTreeMap::new(), routes };
+        let mut directory = Self { members: BTreeMap::new(), routes, first_newcomer: None };
         directory.set_members(members);
         directory
     }
@@ -31,6 +32,11 @@ impl Directory {
     /// Whether the holder of a valid certificate is still part of the bank.
     pub fn admits(&self, peer: Identity) -> bool {
         tallow_protocol::admits(self.members.values(), peer.id, peer.role)
+    }
+
+    /// Whether it is not listed, but is heard on what it has seen.
+    pub fn is_witness(&self, peer: Identity) -> bool {
+        tallow_protocol::may_testify(self.first_newcomer, peer.id, peer.role) && self.member(peer.id).is_none()
     }
 }
 

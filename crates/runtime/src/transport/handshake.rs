@@ -62,7 +62,12 @@ impl Trust {
         if transport.credentials.is_revoked(self.peer.id, self.issuer) {
             return Err(LinkError::Revoked(self.peer));
         }
-        if transport.directory.borrow().admits(self.peer) { Ok(()) } else { Err(LinkError::NotMember(self.peer)) }
+        let directory = transport.directory.borrow();
+        if directory.admits(self.peer) || directory.is_witness(self.peer) {
+            Ok(())
+        } else {
+            Err(LinkError::NotMember(self.peer))
+        }
     }
 }
 

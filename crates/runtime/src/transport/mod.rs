@@ -24,7 +24,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
 use std::time::Duration;
-use tallow_protocol::{Access, Map, Member, Message, Metrics, Peer, message};
+use tallow_protocol::{Access, Map, Member, Message, Metrics, NodeId, Peer, message};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -174,6 +174,10 @@ impl Transport {
 
     pub fn set_members(&self, members: Vec<Member>) {
         self.directory.borrow_mut().set_members(members);
+    }
+
+    pub fn set_first_newcomer(&self, id: NodeId) {
+        self.directory.borrow_mut().first_newcomer = Some(id);
     }
 
     pub fn learn_access(&self, access: &Access) {

@@ -125,6 +125,7 @@ impl World {
             started_at: node.clock.steady(now),
             age_at_start: age,
             directory: node.contacts.clone(),
+            first_newcomer: None,
             inbox: Vec::new(),
             inbox_time: Duration::ZERO,
             busy_until: now,

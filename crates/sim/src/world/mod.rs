@@ -247,6 +247,7 @@ impl World {
         if let Some(members) = turn.members {
             running.directory = members;
         }
+        running.first_newcomer = turn.first_newcomer.or(running.first_newcomer);
         if let Some(access) = &turn.access {
             self.node(id).access.merge(access);
         }

@@ -1,6 +1,6 @@
 //! Backups that are older than some of the bank's nodes, which keep running.
 
-use crate::bank::{Bank, Paid, copy_folder, page, succeed, tallow, until, verdict, within};
+use crate::bank::{Bank, PATIENCE, Paid, copy_folder, page, succeed, tallow, until, verdict, within};
 use crate::changes::machine;
 use crate::rig::Rig;
 use std::fs;
@@ -48,23 +48,19 @@ fn a_recovery_keeps_the_spends_on_a_store_that_only_the_plan_names() {
     paid.still_stands(&rig.gateways());
 }
 
+/// operator-7: they were turned away, so the bank was only held, and a wrong answer let spent coins clear again.
 #[test]
-#[ignore = "known bug: operator-7"]
-#[should_panic(expected = "a spent coin cleared again")]
 fn restored_sequencers_hear_the_running_nodes_that_their_logs_do_not_list() {
-    // Whether the answer is taken depends on which nodes have started, so both it and the whole case are repeated.
-    for _ in 0..3 {
-        let (rig, paid, old) = restore_beside_a_newer_machine();
-        // Nothing in this folder knows of a2, so only a2 itself can show that the answer is wrong.
-        let said = |arguments: &[&str]| String::from_utf8(tallow(&old.path().join("bank"), arguments).stdout).unwrap();
-        until("the bank to be held or stopped", || {
-            let status = said(&["status"]);
-            ["the disks may be backups", "history lost"].iter().any(|reason| status.contains(reason))
-        });
-        let has_cleared = within(Duration::from_secs(45), || {
-            eprintln!("{}", said(&["recover", "--disks-are-current"]));
-            verdict(&rig.client(), &paid.spent, Duration::from_secs(10)) == Some(200)
-        });
-        assert!(!has_cleared, "a spent coin cleared again");
-    }
+    let (rig, paid, old) = restore_beside_a_newer_machine();
+    // Nothing in this folder knows of a2, so only a2 itself can show that the answer is wrong.
+    let run = |arguments: &[&str]| tallow(&old.path().join("bank"), arguments);
+    let mut status = String::new();
+    let has_stopped = within(PATIENCE, || {
+        status = String::from_utf8_lossy(&run(&["status"]).stdout).into();
+        status.contains("history lost")
+    });
+    assert!(has_stopped, "the sequencers did not hear a2: {status}");
+    let answer = run(&["recover", "--disks-are-current"]);
+    assert!(!answer.status.success(), "{answer:?}");
+    assert_ne!(verdict(&rig.client(), &paid.spent, Duration::from_secs(2)), Some(200), "a spent coin cleared again");
 }
