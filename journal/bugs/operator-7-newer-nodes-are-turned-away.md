@@ -12,3 +12,4 @@
 - **What is left.** The roll call cannot wait for a node that it does not know. One that is down or cut off stops the bank when it turns up, and is out of
   reach until then, so the simulator's judge still does not require that it be heard first.
 - **Tests.** `restored_sequencers_hear_the_running_nodes_that_their_logs_do_not_list` and `a_node_that_is_newer_than_the_log_is_heard_only_on_what_it_has_seen`.
+  The first was racy while it was marked. Its bank restarts on any free ports, and on a busy machine the old folder then reached no node.

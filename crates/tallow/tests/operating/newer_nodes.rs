@@ -15,6 +15,10 @@ fn restore_beside_a_newer_machine() -> (Rig, Paid, TempDir) {
     bank.stop();
     copy_folder(bank.dir(), &old.path().join("bank"));
     bank.restart(&["--no-restart"]);
+    // A restart may move the bank to other ports, where the old folder would reach nothing.
+    fs::remove_dir_all(old.path().join("bank/admin")).unwrap();
+    copy_folder(&bank.dir().join("admin"), &old.path().join("bank/admin"));
+    fs::copy(bank.dir().join("bank.toml"), old.path().join("bank/bank.toml")).unwrap();
     bank.edit_plan(|plan| {
         let mut plan: toml::Table = plan.parse().unwrap();
         plan["machine"][0]["node"].as_array_mut().unwrap().retain(|node| node["role"].as_str() != Some("store"));
