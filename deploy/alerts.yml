@@ -12,7 +12,7 @@ groups:
         expr: tallow_sequencer_alarm{alarm="outage"} == 1
         for: 30s
         labels: {severity: critical}
-        annotations: {summary: "Every sequencer's machine has rebooted, so no payment clears until `tallow recover`."}
+        annotations: {summary: "No sequencer vouches for the bank, as after a power cut, so no payment clears until `tallow recover`."}
 
       - alert: TallowPaymentsStopped
         expr: min by (cause) (tallow_payments_stopped) == 1

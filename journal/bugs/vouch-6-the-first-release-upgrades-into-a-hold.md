@@ -6,6 +6,6 @@
 
 **Cause.** A marker of 0.1.0 is not read, so nothing vouches. That is meant, and the chaos scenario for upgrades answers the hold, but the manual left it out.
 
-**Fix.** The manual now gives the step: `tallow recover --disks-are-current`, once. The alarm still gives a reboot as the reason, which is wrong here.
+**Fix.** The manual now gives the step: `tallow recover --disks-are-current`, once. The alarm no longer gives a reboot as the reason.
 
 **Test.** None of its own, since no behaviour changed.

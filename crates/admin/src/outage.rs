@@ -3,13 +3,22 @@
 //! No node can tell, so the sequencers hold the bank until an operator answers.
 
 use crate::{Error, Procedure, Step, Survey};
-use tallow_protocol::message::sequencer_admin::Action;
+use tallow_protocol::message::sequencer_admin::{Action, Standing};
 use tallow_protocol::{Context, NoJob, NodeId, Role};
 
 /// The sequencers that wait only for that answer. There are none while the bank has a leader.
 pub(crate) fn held(bank: &Survey) -> Vec<NodeId> {
     let sequencers = bank.members().iter().filter(|member| member.role == Role::Sequencer && bank.leader().is_none());
     sequencers.map(|member| member.id).filter(|&node| bank.sequencer(node).is_some_and(|it| it.is_held)).collect()
+}
+
+/// Whether some sequencer waits only for stores and signers. If they stay silent, it does without them after a while.
+pub(crate) fn is_calling_roll(bank: &Survey) -> bool {
+    let sequencers = || bank.members().iter().filter(|member| member.role == Role::Sequencer).map(|member| member.id);
+    sequencers().filter_map(|node| bank.sequencer(node)).any(|status| match &status.standing {
+        Standing::Rejoining(silent) => !silent.is_empty() && !sequencers().any(|node| silent.contains(&node)),
+        _ => false,
+    })
 }
 
 /// Tells a bank that is held that its disks are current. It begins no recovery, whatever else is wrong.

@@ -50,7 +50,7 @@ impl Known {
         match &answer.holdings {
             Holdings::Log(log) => self.learn_view(&log.ledger.view),
             Holdings::Records(held) => self.learn_view(&held.summary.ledger.view),
-            Holdings::View(view) => self.learn_view(view),
+            Holdings::View { view, .. } => self.learn_view(view),
             Holdings::Nothing => {}
         }
     }

@@ -13,7 +13,9 @@ impl Look<'_> {
             .flat_map(|no_leader| [no_leader].into_iter().chain(self.remedy().or_else(|| self.missing_voter())));
         let hold = (!crate::outage::held(self.bank).is_empty()).then(|| {
             let newest = ledger.describe_written_at();
-            format!("every machine has rebooted since {newest}, so the disks may be backups (run `tallow recover`)")
+            format!(
+                "no voter has run or kept its marker since {newest}, so the disks may be backups (run `tallow recover`)"
+            )
         });
         reasons.chain(hold).chain(self.lacking(None)).chain(freeze(ledger)).collect()
     }

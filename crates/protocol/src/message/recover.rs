@@ -62,7 +62,12 @@ pub enum Holdings {
     /// A store's records.
     Records(Box<RecordHoldings>),
     /// The view that a signer has in memory.
-    View(Box<View>),
+    View {
+        /// The view.
+        view: Box<View>,
+        /// Whether this process has heard a leader. Its marks then cover all that it has signed since.
+        has_heard_leader: bool,
+    },
     /// A signer that has had no view since it started keeps nothing.
     Nothing,
 }

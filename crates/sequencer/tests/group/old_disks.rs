@@ -53,9 +53,8 @@ fn two_old_disks_wait_for_the_third_even_if_it_had_no_vote_in_their_time() {
     assert!(!two_old_disks_serve(true), "two old disks committed a spend again");
 }
 
+/// operator-11: the recovered bank went on, and the spend was gone with no alarm.
 #[test]
-#[ignore = "known bug: operator-11"]
-#[should_panic(expected = "a committed spend was dropped with no command")]
 fn what_a_zone_that_missed_a_recovery_commits_with_an_old_disk_is_not_dropped() {
     let mut rig = Rig::new(2);
     let [missing, restored, demoted] = rig.roles();
@@ -78,15 +77,13 @@ fn what_a_zone_that_missed_a_recovery_commits_with_an_old_disk_is_not_dropped() 
     let own = rig.node(restored).disk.copy();
     reboot_on(&mut rig, restored, backup);
     rig.start(missing);
-    if !commits(&mut rig, 2) {
-        return;
-    }
+    assert!(commits(&mut rig, 2), "to those two, this is a lost zone and a reboot");
 
     reboot_on(&mut rig, restored, own);
     rig.node(demoted).is_paused = false;
     rig.run(ms(15_000));
-    let has_alarm = VOTERS.into_iter().any(|id| !rig.status(id).alarms.is_empty());
-    assert!(has_alarm || !commits(&mut rig, 2), "a committed spend was dropped with no command");
+    assert!(!commits(&mut rig, 2), "a committed spend was dropped with no command");
+    VOTERS.into_iter().for_each(|id| assert!(rig.status(id).alarms.concat().contains("history lost")));
 }
 
 /// The life of a sequencer that its answer to a signer names.

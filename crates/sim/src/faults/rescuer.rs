@@ -7,7 +7,7 @@ use crate::world::{Cut, Death};
 use crate::{Breach, Dice, World};
 use std::time::Duration;
 use tallow_admin::{Ending, Error, Exposure, RecoverOptions, RecoveryReport};
-use tallow_protocol::{Mark, NodeId};
+use tallow_protocol::{Mark, NodeId, Role};
 
 /// What the operator accepts when the loss is unknown. It is more than all the money of a run.
 const UNKNOWN_LOSS: u128 = 1 << 20;
@@ -57,6 +57,8 @@ struct Command {
     has_met_no_voucher: bool,
     /// Whether one sequencer alone was in a generation that has no commit, at some time since it began.
     has_met_lone_entrant: bool,
+    /// Whether two sequencers' disks had been harmed at some time since it began.
+    has_met_two_harmed_logs: bool,
     interruption: Option<Interruption>,
 }
 
@@ -67,6 +69,12 @@ enum Interruption {
     AfterFences(u64),
     Deafen(Duration),
     Kill(Duration),
+}
+
+/// Only nodes that have run throughout can then show that the two committed nothing more.
+fn has_two_harmed_logs(world: &World) -> bool {
+    world.ids(|member| member.role == Role::Sequencer).into_iter().filter(|id| world.observer.is_harmed(*id)).count()
+        > 1
 }
 
 impl Rescuer {
@@ -140,6 +148,7 @@ impl Rescuer {
         for mut command in std::mem::take(&mut self.commands) {
             command.has_met_no_voucher |= world.lacks_voucher();
             command.has_met_lone_entrant |= world.has_lone_entrant();
+            command.has_met_two_harmed_logs |= has_two_harmed_logs(world);
             command.is_all_in_reach &= world.is_all_history_in_reach();
             match world.conclusions.remove(&command.admin) {
                 Some(conclusion) => {
@@ -175,6 +184,7 @@ impl Rescuer {
                 outsiders: world.outsiders(),
                 has_met_no_voucher: world.lacks_voucher(),
                 has_met_lone_entrant: world.has_lone_entrant(),
+                has_met_two_harmed_logs: has_two_harmed_logs(world),
                 interruption,
             });
         }
@@ -197,11 +207,14 @@ impl Rescuer {
             }
         };
         world.coverage.hit(&format!("recover: {:?}", report.ending));
-        // Only the simulator can know that no disk has gone back in these two cases.
-        let has_lone_entrant = report.reasons.iter().any(|reason| reason.contains("remembers an earlier recovery"));
-        let fair_doubts = usize::from(command.has_met_no_voucher && report.may_be_restored)
-            + usize::from(command.has_met_lone_entrant && has_lone_entrant);
-        let is_fair = fair_doubts > 0 && report.reasons.len() == fair_doubts;
+        // Only the simulator can know that nothing was lost in these cases.
+        let is_fair_doubt = |reason: &String| {
+            let is_outage = reason.ends_with("may be backups");
+            is_outage && command.has_met_no_voucher
+                || command.has_met_lone_entrant && reason.contains("remembers an earlier recovery")
+                || command.has_met_two_harmed_logs && (is_outage || reason.starts_with("two logs are lost"))
+        };
+        let is_fair = !report.reasons.is_empty() && report.reasons.iter().all(is_fair_doubt);
         if command.is_all_in_reach && report.loss != Exposure::Nothing && !is_fair {
             world.fail(Breach::FalseReport.because(format!("nothing is lost, but recover says {report:?}")));
         }

@@ -52,7 +52,7 @@ pub(crate) struct Running {
     pub age_at_start: Duration,
     /// The members that it can dial and will admit.
     pub directory: Vec<Member>,
-    pub first_newcomer: Option<NodeId>,
+    pub first_newcomer: Option<tallow_protocol::NodeId>,
     pub inbox: Vec<Input>,
     /// How long its next turn will take to read the inbox.
     pub inbox_time: Duration,

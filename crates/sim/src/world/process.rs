@@ -47,7 +47,7 @@ pub(crate) struct Turn {
     pub jobs: Vec<Spawned>,
     pub members: Option<Vec<Member>>,
     pub access: Option<tallow_protocol::Access>,
-    pub first_newcomer: Option<NodeId>,
+    pub first_newcomer: Option<tallow_protocol::NodeId>,
     pub responses: Vec<(CallId, Response)>,
     pub halted: Option<Halt>,
     pub due: Duration,

@@ -101,31 +101,22 @@ fn stores_that_idled_on_a_fork_read_the_spends_from_the_only_log_that_has_them()
     paid.still_stands(&rig.gateways());
 }
 
+/// fork-known-5
 #[test]
-#[ignore = "known bug: fork-known-5"]
-#[should_panic(expected = "a lost spend was called safe")]
 fn a_spend_that_no_mark_on_disk_covers_yet_is_not_called_safe() {
-    for _ in 0..8 {
-        let mut rig = Rig::new(&[]);
-        let (coins, leader) = (rig.issue(1), rig.status()["leader"].as_str().unwrap().to_owned());
-        let mut holders: Vec<_> = rig.pick("sequencer").into_iter().map(|node| node.name).collect();
-        let laggard = holders.remove(usize::from(holders[0] == leader));
-        // No mark is written while one is being synced, so this widens a window of 10 ms.
-        rig.set_sync_time("signer store", Duration::from_millis(1500));
-        let coins = Paid::new(&rig.client(), coins).coins;
-        std::thread::sleep(Duration::from_millis(1700));
-        rig.signal(&laggard, Signal::STOP);
-        let paid = Paid::new(&rig.client_of(&leader[..1]), coins);
-        rig.end("all", Signal::KILL);
-        rig.set_sync_time("signer store", Duration::ZERO);
-        rig.erase(&holders.join(" "));
-        rig.start("all");
-        let mut said = String::new();
-        until("a verdict", || {
-            said = String::from_utf8_lossy(&tallow(rig.dir(), &["recover"]).stdout).into();
-            !said.is_empty()
-        });
-        let is_lost = said.contains("Nothing is lost") && verdict(&rig.client(), &paid.spent, PATIENCE) == Some(200);
-        assert!(!is_lost, "a lost spend was called safe");
-    }
+    let mut rig = Rig::new(&[]);
+    let (coins, leader) = (rig.issue(1), rig.status()["leader"].as_str().unwrap().to_owned());
+    let mut holders: Vec<_> = rig.pick("sequencer").into_iter().map(|node| node.name).collect();
+    let laggard = holders.remove(usize::from(holders[0] == leader));
+    rig.signal(&laggard, Signal::STOP);
+    Paid::new(&rig.client(), coins);
+    // Whether or not a mark was saved in time, nothing can show that it was.
+    rig.end("all", Signal::KILL);
+    rig.erase(&holders.join(" "));
+    rig.start("all");
+    until("a verdict that every node has a part in", || {
+        let said = String::from_utf8_lossy(&tallow(rig.dir(), &["recover"]).stdout).into_owned();
+        assert!(!said.contains("Nothing is lost"), "a spend that may be lost was called safe: {said}");
+        said.contains("The loss is unknown") && !said.contains("not answering")
+    });
 }

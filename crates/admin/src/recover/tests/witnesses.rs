@@ -1,6 +1,7 @@
 //! Who can show that the disks are not all backups.
 
 use super::*;
+use tallow_protocol::message::sequencer_admin::{OrderReply, Outcome, Standing, Status};
 
 /// Every disk holds a history whose log time has run on for this long since position 10, where these nodes stopped.
 /// Only they have run since the bank had a leader. Says whether that counts.
@@ -22,12 +23,12 @@ fn is_vouched_for(witnesses: &[u32], seconds: u64, voters: &[u32]) -> bool {
                 held.has_heard_leader = is_witness;
                 &mut held.summary.ledger
             }
-            Holdings::View(_) | Holdings::Nothing => continue,
+            Holdings::View { .. } | Holdings::Nothing => continue,
         };
         ledger.view.time += if is_witness { 0 } else { seconds };
     }
     let known = bank.known(&[]);
-    bank.inventory(&known).is_vouched_for(&bank.plan().unwrap().parent.ledger.view)
+    bank.inventory(&known).is_vouched_for(&bank.plan().unwrap())
 }
 
 /// vouch-3
@@ -43,4 +44,57 @@ fn a_sequencer_that_the_bank_went_on_without_is_no_witness() {
 fn stores_that_hung_since_before_the_backups_are_no_witnesses() {
     assert!(is_vouched_for(&[10, 11], 2, &[]) && !is_vouched_for(&[10, 13], 2, &[]));
     assert!(!is_vouched_for(&[10, 11], 3600, &[]));
+}
+
+/// Two logs have gone back or are empty, a third vouches, and the stores have been restarted on later records.
+fn after_two_logs_are_lost(lost: Option<LogId>, running_signers: &[u32]) -> (Exposure, bool) {
+    let mut bank = Bank::new(5, 20);
+    (1..=2).for_each(|id| bank.log(id, 0, 0).report.lost = lost);
+    bank.log(3, 19, 19).report.vouches = true;
+    for answer in bank.answers.values_mut() {
+        if let Holdings::Records(held) = &mut answer.holdings {
+            held.has_heard_leader = false;
+        }
+    }
+    running_signers.iter().for_each(|&id| bank.answer(id, Vec::new(), Holdings::View { view: Box::new(fixture::view(2)), has_heard_leader: true }));
+    let (known, plan) = (bank.known(&[]), bank.plan().unwrap());
+    (plan.exposure(), bank.inventory(&known).is_vouched_for(&plan))
+}
+
+/// fork-known-5: a signer replies before it saves its mark, so only one that has not stopped is sure to know.
+#[test]
+fn what_two_lost_logs_committed_last_is_known_only_to_nodes_that_kept_running() {
+    assert_eq!(after_two_logs_are_lost(Some(LogId::MAX), &[4, 5, 6]), (Exposure::Nothing, true));
+    assert_eq!(after_two_logs_are_lost(Some(LogId::MAX), &[4, 5]), (Exposure::Unknown, false));
+    assert!(!after_two_logs_are_lost(None, &[4, 5]).1, "old logs show no damage, but the stores are ahead of them");
+}
+
+/// desk-2: it decided after 3 s, and called the loss unknown.
+#[test]
+fn the_word_waits_for_a_roll_call_that_lacks_a_store() {
+    let mut bank = Bank::new(5, 20);
+    (1..=3).for_each(|id| _ = bank.log(id, 20, 20));
+    bank.silence(&[10]);
+    for answer in bank.answers.values_mut() {
+        if let Holdings::Records(held) = &mut answer.holdings {
+            held.has_heard_leader = false;
+        }
+    }
+    let options = RecoverOptions { disks_are_current: true, dry_run: true, ..RecoverOptions::default() };
+    let (mut admin, mut cx) = (Admin::new(recover(options), fixture::view(2).members), Context::new(1));
+    while cx.halted.is_none() {
+        cx.now += Duration::from_millis(25);
+        admin.flush(&mut cx);
+        let is_held = cx.now > Duration::from_secs(5);
+        for (to, message) in cx.messages.clone() {
+            if let Message::Order(Order { id, action: Action::Status }) = message {
+                let standing = Standing::Rejoining(if is_held { Vec::new() } else { vec![NodeId(10)] });
+                let status = crate::fixture::leader_status(to.node, fixture::view(2));
+                let outcome = Outcome::Status(Box::new(Status { standing, is_held, leader: None, ..status }));
+                admin.handle(Event::Message(to, OrderReply { id, outcome }.into()), &mut cx);
+            }
+        }
+        bank.serve(&mut admin, &mut cx);
+    }
+    assert_eq!(admin.finish().unwrap().loss, Exposure::Nothing);
 }
