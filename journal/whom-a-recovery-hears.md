@@ -49,6 +49,4 @@ every restored bank was held. A held bank has no leader, so the second rule now 
 
 The judge counts the records that only incomplete stores hold as lost, so it would not find fork-7 or operator-6.
 
-One `older-than-nodes` seed in about 500 starved its clients, and that is not mended. A `rotate seed` was lost, the operator wrongly said that the disks were
-current, and a gateway that had kept running went on listing the lost keyset as active. It takes no lower version of the view within a generation. The
-disaster now reboots the gateways, as a restore of their machines would, so it no longer shows this.
+One `older-than-nodes` seed in about 500 starved its clients, which was [keyset-1](bugs/keyset-1-a-gateway-lists-a-lost-keyset.md).

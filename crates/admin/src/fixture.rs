@@ -15,6 +15,7 @@ pub(crate) fn leader_status(leader: NodeId, view: View) -> Status {
         last: 1,
         stoppage: None,
         is_held: false,
+        unheard: Vec::new(),
         log_bytes: 0,
         replicas: Vec::new(),
         stores: Vec::new(),

@@ -14,6 +14,8 @@ use tallow_protocol::{Edition, EpochState, Lineage, Map, Timestamp};
 const TIME_STEP_SECONDS: u64 = 1;
 /// A catalogue that a signer confirmed this recently is served without asking again.
 const FRESH_FOR: Duration = Duration::from_millis(100);
+/// A ready signer is at most a poll behind its leader. If all are behind us for this long, the bank has gone back.
+const SIGNER_LAG_MAX: Duration = Duration::from_secs(3);
 /// How long a request waits for that confirmation before it gets what we have.
 const CONFIRM_WAIT_MAX: Duration = Duration::from_millis(250);
 /// The same while a ready signer is answering pings. The confirmation is then on its way, however slowly.
@@ -60,6 +62,8 @@ pub(crate) enum Inquiry {
 #[derive(Default)]
 pub(crate) struct Pages {
     rendered: Option<Rendered>,
+    /// Since when every ready signer that has answered has had an earlier view than ours.
+    ahead_since: Option<Duration>,
     /// When we sent the latest ping that a ready signer has answered.
     confirmed: Option<Duration>,
     /// Log time in that answer, or in a later catalogue.
@@ -73,7 +77,7 @@ pub(crate) struct Pages {
 
 impl Pages {
     pub(crate) fn edition(&self) -> Option<Edition> {
-        self.rendered.as_ref().map(|rendered| rendered.edition)
+        self.rendered.as_ref().filter(|rendered| !rendered.is_lost).map(|rendered| rendered.edition)
     }
 
     pub(crate) fn may_be_v1_bank(&self) -> bool {
@@ -83,14 +87,22 @@ impl Pages {
     /// Takes in a catalogue, and says whether it is newer than the last.
     pub(crate) fn update(&mut self, catalogue: &Catalogue) -> bool {
         let edition = catalogue.view.edition();
-        let newer = self
-            .rendered
-            .as_ref()
-            .is_none_or(|held| edition.is_news_to(held.edition) && !held.lineage.overrules(edition.generation));
+        let newer = self.rendered.as_ref().is_none_or(|held| {
+            (held.is_lost || edition.is_news_to(held.edition)) && !held.lineage.overrules(edition.generation)
+        });
         if newer {
             (self.rendered, self.time) = (Some(Rendered::new(catalogue)), self.time.max(catalogue.view.time));
         }
         newer
+    }
+
+    /// Notes the view of a ready signer. Returns whether the bank has gone back, so that any catalogue is news again.
+    pub(crate) fn notice_restore(&mut self, theirs: Edition, now: Duration) -> bool {
+        let is_ahead = |held: &&mut Rendered| held.edition.generation == theirs.generation && held.edition > theirs;
+        let held = self.rendered.as_mut().filter(is_ahead);
+        self.ahead_since = held.is_some().then(|| self.ahead_since.unwrap_or(now));
+        let is_restored = self.ahead_since.take_if(|since| now >= *since + SIGNER_LAG_MAX).is_some();
+        held.filter(|_| is_restored).map(|held| held.is_lost = true).is_some()
     }
 
     /// Notes that a ready signer had nothing newer, at this log time, when it answered a ping sent at `asked`.
@@ -183,6 +195,8 @@ impl Pages {
 
 struct Rendered {
     edition: Edition,
+    /// Whether it is of history that a restore has undone.
+    is_lost: bool,
     lineage: Lineage,
     is_v1_bank: bool,
     info: Response,
@@ -243,6 +257,7 @@ impl Rendered {
         let (edition, info) = (catalogue.view.edition(), info(catalogue));
         Self {
             edition,
+            is_lost: false,
             lineage: catalogue.lineage.clone(),
             is_v1_bank: catalogue.is_v1_bank,
             info,

@@ -30,6 +30,11 @@ impl Roster {
         is_newer
     }
 
+    /// Has it take the next view's members, whatever its version.
+    pub(crate) fn forget_edition(&mut self) {
+        self.edition = Edition::default();
+    }
+
     /// Pings to the missing signers bring the turns that this needs.
     pub(crate) fn flush(&mut self, has_signer: bool, cx: &mut Context<NoJob>) {
         if has_signer {

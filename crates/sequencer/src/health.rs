@@ -82,6 +82,7 @@ impl Sequencer {
             last: group.last().position,
             stoppage: self.stoppage(),
             is_held: group.is_held(),
+            unheard: group.unheard_voters(now),
             log_bytes: group.log().bytes(),
             replicas: membership::replicas(&state.membership).into_iter().map(replica).collect(),
             stores: self.trimmer.stores(now),

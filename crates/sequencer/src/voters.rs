@@ -71,16 +71,16 @@ pub(crate) fn settle(config: &Config, view: &View, group: &mut Group, cx: &Conte
     } else if !group.is_membership_synced() {
         None
     } else if current.voters.len() == membership::VOTERS {
-        demote_silent(config, group)
+        demote_silent(config, group, cx)
     } else {
         fill_vacancy(view, group, cx)
     };
     next.iter().for_each(|next| group.change_membership(next));
 }
 
-fn demote_silent(config: &Config, group: &Group) -> Option<Membership> {
+fn demote_silent(config: &Config, group: &Group, cx: &Context) -> Option<Membership> {
     let current = &group.state().membership;
-    let silent = *current.voters.iter().find(|&&voter| group.is_silent_for(voter, config.demote_after))?;
+    let silent = *current.voters.iter().find(|&&voter| group.is_silent_for(voter, config.demote_after, cx.now))?;
     let voters: Vec<NodeId> = current.voters.iter().copied().filter(|&voter| voter != silent).collect();
     if !voters.iter().all(|&voter| group.is_in_contact(voter)) {
         return None;

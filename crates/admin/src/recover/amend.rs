@@ -22,7 +22,7 @@ impl<'a> Inventory<'a> {
             term => term.is_some_and(|it| (mark.generation(), mark.term.number) > (it.generation, it.number)),
         };
         let signers = self.answers.values().filter_map(|answer| match &answer.holdings {
-            Holdings::View(view) if answer.seen.marks.iter().any(is_past) => Some(&**view),
+            Holdings::View { view, .. } if answer.seen.marks.iter().any(is_past) => Some(&**view),
             _ => None,
         });
         let views = self.candidates().filter(knows_own).map(|copy| &copy.ledger.view);

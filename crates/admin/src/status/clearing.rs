@@ -47,7 +47,12 @@ impl Look<'_> {
             None => self.view.members_with(Role::Sequencer).map(|member| member.id).collect(),
         };
         let left = self.outside(Role::Sequencer, Some(lost)).filter(|it| voters.contains(&it.id) && self.is_up(it));
-        let no_majority = (2 * left.count() <= voters.len()).then(|| "no majority of sequencers".into());
+        let left: Vec<NodeId> = left.map(|member| member.id).collect();
+        let deaf = left.iter().find_map(|&node| {
+            let unheard = *self.bank.sequencer(node)?.unheard.iter().find(|peer| left.contains(peer))?;
+            Some(format!("{} does not hear {}", self.bank.name(node), self.bank.name(unheard)))
+        });
+        let no_majority = (2 * left.len() <= voters.len()).then(|| "no majority of sequencers".into()).or(deaf);
         let lacking: Vec<_> = no_majority.into_iter().chain(self.lacking(Some(lost))).collect();
         ZoneStatus { name: lost.into(), survives_loss: lacking.is_empty(), lacking }
     }

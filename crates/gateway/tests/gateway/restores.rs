@@ -14,8 +14,6 @@ fn active(rig: &mut Rig) -> Vec<Value> {
 
 /// keyset-1. The operator says that the disks are current, so the bank goes on in the same generation.
 #[test]
-#[ignore = "known bug: keyset-1"]
-#[should_panic(expected = "the gateway does not list the restored bank's active keyset")]
 fn a_gateway_that_runs_through_a_restore_lists_the_keyset_that_the_bank_signs_with() {
     let mut rig = Rig::new();
     let backup = rig.view.clone();

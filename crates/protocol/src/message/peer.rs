@@ -42,6 +42,8 @@ pub struct Hello {
     pub sent_at: u64,
     /// The same, from the latest hello of the receiver's that the sender has had. This hello is no older than that one.
     pub echo: Option<u64>,
+    /// For how many milliseconds the sender has run without a sign of each voter.
+    pub silences: Vec<(NodeId, u64)>,
     /// What the sender holds.
     pub report: Report,
     /// Of the newest view that it knows of.

@@ -118,6 +118,8 @@ pub struct Status {
     pub stoppage: Option<String>,
     /// Whether it stays out only because no sequencer [vouches](super::peer::Report::vouches) for the bank.
     pub is_held: bool,
+    /// The voters from which nothing has reached it lately.
+    pub unheard: Vec<NodeId>,
     /// The size of its log files.
     pub log_bytes: u64,
     /// The voters, and any sequencer that is catching up to become one.

@@ -3,6 +3,7 @@
 //! We never tick the Raft library: its timeouts come from a generator that no seed replays, and it cannot tell a
 //! silent leader from a stall of our own. None of these timers bears on safety.
 
+use super::sessions::CONTACT_LIFE;
 use super::silence::{Silences, TIMEOUT_MAX};
 use super::{Group, membership};
 use crate::Context;
@@ -52,6 +53,8 @@ pub(super) struct Timers {
     /// Whether we have stepped aside for a candidate, or pushed ahead of one, since we last had a leader.
     has_broken_tie: bool,
     heard_at: BTreeMap<NodeId, Duration>,
+    /// For each voter that this process has never heard, how long a peer had not heard it either when this one started.
+    silent_before: BTreeMap<NodeId, Duration>,
     /// The term in which we last began to lead, and when.
     elected: (u64, Duration),
     heartbeat_at: Duration,
@@ -71,6 +74,7 @@ impl Timers {
             write_time: Duration::ZERO,
             has_broken_tie: false,
             heard_at: BTreeMap::new(),
+            silent_before: BTreeMap::new(),
             elected: (0, Duration::ZERO),
             heartbeat_at: Duration::ZERO,
             hand_over_until: Duration::ZERO,
@@ -150,10 +154,43 @@ impl Group {
         node == self.id || self.timers.heard_at.get(&node).is_some_and(|&at| self.timers.awake < at + CONTACT)
     }
 
-    /// Whether this peer has answered neither Raft's messages nor pings for so long, all while this process ran.
-    pub fn is_silent_for(&self, node: NodeId, time: Duration) -> bool {
-        let heard_at = self.timers.heard_at.get(&node).copied().unwrap_or_default();
-        node != self.id && self.timers.awake >= heard_at + time
+    /// Whether this peer has answered neither Raft's messages nor pings for so long, all while this process ran, or
+    /// before that a peer's.
+    pub fn is_silent_for(&self, node: NodeId, time: Duration, now: Duration) -> bool {
+        // The peer may only have been cut off from it, so this process listens for a while itself.
+        let is_unheard = self.timers.awake >= CONTACT_LIFE && !self.sessions.hears(node, now);
+        node != self.id && if is_unheard { self.silence_of(node) } else { self.own_silence_of(node) } >= time
+    }
+
+    /// The voters that it has had no sign of lately, by any message.
+    pub fn unheard_voters(&self, now: Duration) -> Vec<NodeId> {
+        let is_unheard = |node: &NodeId| self.own_silence_of(*node) >= CONTACT_LIFE && !self.sessions.hears(*node, now);
+        self.other_voters().into_iter().filter(is_unheard).collect()
+    }
+
+    fn own_silence_of(&self, node: NodeId) -> Duration {
+        self.timers.awake - self.timers.heard_at.get(&node).copied().unwrap_or_default()
+    }
+
+    fn silence_of(&self, node: NodeId) -> Duration {
+        let before = self.timers.silent_before.get(&node).filter(|_| !self.timers.heard_at.contains_key(&node));
+        self.own_silence_of(node) + before.copied().unwrap_or_default()
+    }
+
+    /// What it tells its peers, so that their restarts do not begin a silent voter's time again.
+    pub(super) fn silences(&self, now: Duration) -> Vec<(NodeId, u64)> {
+        let silent = self.other_voters().into_iter().filter(|node| !self.sessions.hears(*node, now));
+        silent.map(|node| (node, self.silence_of(node).as_millis() as u64)).collect()
+    }
+
+    pub(super) fn note_silences(&mut self, silences: &[(NodeId, u64)]) {
+        for &(node, millis) in silences {
+            let before = Duration::from_millis(millis).saturating_sub(self.timers.awake);
+            // Only the first word is taken. Two that passed a count to and fro could run it up.
+            if !before.is_zero() {
+                self.timers.silent_before.entry(node).or_insert(before);
+            }
+        }
     }
 
     /// Asks the voter that is furthest along to take over. Returns whether there is one.

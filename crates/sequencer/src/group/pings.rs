@@ -58,7 +58,7 @@ impl Pings {
 
 impl Group {
     /// The voters other than this node.
-    fn other_voters(&self) -> Vec<NodeId> {
+    pub(super) fn other_voters(&self) -> Vec<NodeId> {
         membership::voters(&self.state.membership).into_iter().filter(|&voter| voter != self.id).collect()
     }
 

@@ -133,7 +133,14 @@ impl Sessions {
         due
     }
 
-    pub fn greet(&self, (to, wants_answer): (Peer, bool), is_synced: bool, report: Report, cx: &mut Context) {
+    pub fn greet(
+        &self,
+        (to, wants_answer): (Peer, bool),
+        is_synced: bool,
+        report: Report,
+        silences: Vec<(NodeId, u64)>,
+        cx: &mut Context,
+    ) {
         let edition = self.directory.edition();
         let is_behind = self.peers.get(&to.node).and_then(|session| session.edition).is_some_and(|it| it < edition);
         let hello = Hello {
@@ -146,6 +153,7 @@ impl Sessions {
             clocks: Clocks::new(cx.wall_clock, cx.uptime),
             sent_at: cx.now.as_millis() as u64,
             echo: self.peers.get(&to.node).and_then(|session| session.sent_at),
+            silences,
             report,
             edition,
             view: is_behind.then(|| Box::new(self.directory.clone())),

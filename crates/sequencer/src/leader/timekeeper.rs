@@ -217,7 +217,14 @@ impl Keeper<'_> {
             Some(outage) => outage.anchors.is_empty() && outage.estimate.is_none(),
             None => timekeeping.anchors.is_empty(),
         };
-        if let Some(time) = readings.wall_unanimous().filter(|_| is_unused && is_timeless) {
+        // Release 0.1.0 left no anchors either. If every machine has been up since its last entry, there was no outage.
+        let was_only_stopped = |time: i64| {
+            let gap = time - signed(log_time.saturating_mul(1000));
+            (0..=OUTAGE_MAX).contains(&gap) && readings.are_up_for(gap)
+        };
+        if let Some(time) =
+            readings.wall_unanimous().filter(|time| is_timeless && (is_unused || was_only_stopped(*time)))
+        {
             timekeeping.outage = None;
             return self.anchor_at(time);
         }
@@ -320,5 +327,25 @@ impl Keeper<'_> {
             self.timekeeping.anchors.extend(unheard.into_iter().take(room));
         }
         (measured + drift.min(TOLERANCE), None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+    use tallow_protocol::fixture::START;
+
+    /// leads-10: it was taken for an outage, though every machine had been up for longer.
+    #[test]
+    fn an_upgrade_from_the_first_release_with_no_reboot_keeps_the_time() {
+        let membership = Membership { voters: [1, 2, 3].map(NodeId).into(), outgoing: Vec::new(), learner: None };
+        let lag = |stop: u64, uptime: u64| {
+            let wall = signed((START + stop) * 1000);
+            let reading = Reading { wall, uptime: Uptime::new(1, Duration::from_secs(uptime)) };
+            let readings = Readings::new(&membership, |_| Some(reading)).unwrap();
+            (wall - judge(&Timekeeping::default(), &readings, START, false).limit) / SECOND
+        };
+        assert_eq!([lag(240, 3600), lag(240, 100), lag(8 * 86_400, 9 * 86_400)], [0, 240, 8 * 86_400]);
     }
 }

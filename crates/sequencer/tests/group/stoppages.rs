@@ -32,9 +32,8 @@ fn a_voter_whose_disk_hangs_is_done_without_like_a_dead_one() {
     assert!(survives(hang), "a hung disk and one reboot stopped the bank");
 }
 
+/// log-4
 #[test]
-#[ignore = "known bug: log-4"]
-#[should_panic(expected = "a reboot 100 s after a zone was lost stopped the bank")]
 fn a_lost_zones_minute_is_not_started_again_by_restarts() {
     let survives = |restarts: bool| {
         let mut rig = Rig::new(2);

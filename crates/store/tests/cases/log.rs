@@ -143,6 +143,7 @@ impl Log {
                 last: committed,
                 stoppage: None,
                 is_held: false,
+                unheard: Vec::new(),
                 log_bytes: 0,
                 replicas: SEQUENCERS.map(|node| Replica { node, voter: true, matched: None }).into(),
                 stores: Vec::new(),

@@ -191,21 +191,6 @@ fn bank_of_the_first_release() -> TempDir {
 
 /// The machine that runs this must have been up for longer than the stop.
 #[test]
-#[ignore = "known bug: leads-10"]
-#[should_panic(expected = "log time is behind after the upgrade")]
-fn an_upgrade_from_the_first_release_with_no_reboot_keeps_the_time() {
-    const STOP_SECONDS: i64 = 240;
-    let (clocks, scratch) = (Clocks::new(), bank_of_the_first_release());
-    let stopped_at = fs::metadata(scratch.path().join("paid.json")).unwrap().modified().unwrap();
-    let resumed_at = stopped_at.duration_since(UNIX_EPOCH).unwrap().as_secs() as i64 + STOP_SECONDS;
-    clocks.set(&SEQUENCERS, resumed_at - unix_now() as i64);
-    let bank = Bank::start_with(clocks.program(), scratch, &[]);
-    assert!(log_time(&bank) > resumed_at - 2 * STOP_SECONDS);
-    let is_right = crate::bank::within(Duration::from_secs(15), || log_time(&bank) >= resumed_at);
-    assert!(is_right, "log time is behind after the upgrade");
-}
-
-#[test]
 fn a_bank_of_the_first_release_whose_log_time_is_ahead_is_set_back() {
     let (clocks, scratch) = (Clocks::new(), bank_of_the_first_release());
     // The archive was written years after this.

@@ -42,28 +42,18 @@ fn gateways_that_an_old_plan_does_not_name_do_not_count_as_working() {
     assert!(!is_ever_green(desk.path(), ""), "status is green with every gateway dead");
 }
 
+/// operator-13
 #[test]
-#[ignore = "known bug: operator-13"]
-#[should_panic(expected = "status says that the bank would survive losing the one zone that reaches both others")]
 fn two_zones_that_cannot_reach_each_other_are_no_spare() {
     let rig = Rig::new(&[]);
-    let leading_zone = || rig.status()["leader"].as_str().map(|name| name[..1].to_owned());
-    // The fault shows by other signs if a busy machine moves the lead to either end of the cut.
-    loop {
-        rig.await_health();
-        let Some(hub) = leading_zone() else { continue };
-        let ends: Vec<_> = ["a", "b", "c"].into_iter().filter(|zone| *zone != hub).collect();
-        rig.cut(ends[0], ends[1]);
-        std::thread::sleep(GRACE);
-        assert!(
-            !is_ever_green(rig.dir(), &format!("would survive losing {hub}.")),
-            "status says that the bank would survive losing the one zone that reaches both others"
-        );
-        if leading_zone() == Some(hub) {
-            break;
-        }
-        rig.network.heal();
-    }
+    let mut hub = String::new();
+    until("a leader", || rig.status()["leader"].as_str().map(|name| hub = name[..1].into()).is_some());
+    let ends: Vec<_> = ["a", "b", "c"].into_iter().filter(|zone| *zone != hub).collect();
+    rig.cut(ends[0], ends[1]);
+    // If a busy machine moves the lead to either end, the other end follows no leader, which gives the same verdict.
+    until("status to say that the one zone which reaches both others is no spare", || {
+        String::from_utf8_lossy(&tallow(rig.dir(), &["status"]).stdout).contains(&format!("would STOP without {hub}:"))
+    });
 }
 
 /// log-10

@@ -1,11 +1,10 @@
 //! `tallow recover` on a healthy bank, from an `admin/` that is damaged or out of date.
 
-use crate::bank::{Bank, PATIENCE, Paid, copy_folder, fail, tallow, until, verdict};
+use crate::bank::{Bank, Paid, copy_folder, fail, tallow, until};
 use crate::changes::{EVERY_ROLE, machine, without_machine};
 use crate::rig::Rig;
 use rustix::process::Signal;
 use std::fs;
-use std::time::Duration;
 use tempfile::TempDir;
 
 #[test]

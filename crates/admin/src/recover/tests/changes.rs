@@ -99,7 +99,11 @@ fn a_freeze_a_seed_and_a_key_that_only_a_running_signer_knows_of_are_kept() {
     let commands =
         [Command::Freeze { epoch: 1, frozen: true }, Command::Reseed(Hex([7; 16])), Command::TreasuryKeys(Vec::new())];
     (11..).zip(&commands).for_each(|(position, command)| later.apply(position, command));
-    bank.answer(4, vec![summary(1, 20, 13).history.head()], Holdings::View(Box::new(later.clone())));
+    bank.answer(
+        4,
+        vec![summary(1, 20, 13).history.head()],
+        Holdings::View { view: Box::new(later.clone()), has_heard_leader: false },
+    );
     assert_eq!(View { version: later.version, ..view_after(&bank.plan().unwrap()) }, later);
 }
 
@@ -109,7 +113,11 @@ fn a_fork_that_never_saw_the_new_key_does_not_bring_back_the_old() {
     own.ledger.view.apply(10, &Command::TreasuryKeys(Vec::new()));
     fork.ledger.view.apply(30, &Command::Freeze { epoch: 1, frozen: false });
     (10..15).for_each(|id| bank.store_on(id, own.clone()));
-    bank.answer(4, vec![fork.history.head()], Holdings::View(Box::new(fork.ledger.view.clone())));
+    bank.answer(
+        4,
+        vec![fork.history.head()],
+        Holdings::View { view: Box::new(fork.ledger.view.clone()), has_heard_leader: false },
+    );
     bank.store_on(15, fork);
     assert_eq!(view_after(&bank.plan().unwrap()).treasury_keys, []);
 }

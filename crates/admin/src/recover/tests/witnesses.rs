@@ -56,7 +56,9 @@ fn after_two_logs_are_lost(lost: Option<LogId>, running_signers: &[u32]) -> (Exp
             held.has_heard_leader = false;
         }
     }
-    running_signers.iter().for_each(|&id| bank.answer(id, Vec::new(), Holdings::View { view: Box::new(fixture::view(2)), has_heard_leader: true }));
+    running_signers.iter().for_each(|&id| {
+        bank.answer(id, Vec::new(), Holdings::View { view: Box::new(fixture::view(2)), has_heard_leader: true })
+    });
     let (known, plan) = (bank.known(&[]), bank.plan().unwrap());
     (plan.exposure(), bank.inventory(&known).is_vouched_for(&plan))
 }

@@ -62,9 +62,8 @@ impl Nemesis {
     /// Every node that has a backup gets it. Those that have joined since keep running, or lose their disks too.
     pub(super) fn restore_older_nodes(&mut self, course: Course, world: &mut World) {
         let is_all_lost = world.random.percent(30);
-        for id in world.ids(|_| true) {
+        for id in world.ids(|member| member.role != Role::Gateway) {
             match (world.nodes[&id].member.role, course.backups.get(&id)) {
-                (Role::Gateway, _) => world.end(id, Death::PowerLoss),
                 (Role::Signer, _) => wipe_signer(id, world),
                 (_, Some(backup)) => self.lose_disk(id, backup.disk.clone(), world),
                 (_, None) if is_all_lost => self.lose_disk(id, world.empty_disk(), world),
