@@ -175,7 +175,7 @@ impl Pages {
         let Some(reader) = self.inquiries.remove(&id).and_then(|it| self.waiting.get_mut(&it)) else { return false };
         reader.inquiry = match outcome {
             Outcome::Refused(_) | Outcome::Unknown(Doubt::TooOld) => Some(Inquiry::Unlisted),
-            Outcome::Unknown(Doubt::Busy) => Some(Inquiry::Displaced),
+            Outcome::Unknown(Doubt::Busy | Doubt::Behind) => Some(Inquiry::Displaced),
             _ => None,
         };
         true

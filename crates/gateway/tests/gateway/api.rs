@@ -30,6 +30,7 @@ fn a_refusal_has_a_code_and_a_doubt_has_a_reason() {
         (Doubt::NotYet(1234), "locktime"),
         (Doubt::NotPaid, "unpaid"),
         (Doubt::TooOld, "archived"),
+        (Doubt::Behind, "unavailable"),
         (Doubt::Frozen, "frozen"),
         (Doubt::Alarm, "books"),
         // The gateway tries other signers for these two, until it has held the request for as long as it may.

@@ -58,6 +58,17 @@ fn restore(rig: &mut Rig, backup: &Backup) {
     rig.restore(backup);
 }
 
+/// Starts a bank whose disks have been put back, and gives it a recovery that finds nothing lost.
+fn recover_unnoticed(rig: &mut Rig) {
+    rig.start("all");
+    until("the wrong answer to be taken", || tallow(rig.dir(), &["recover", "--disks-are-current"]).status.success());
+    // The stores must have heard a leader, or the loss of the logs would be an unknown one.
+    rig.await_health();
+    rig.erase("sequencer");
+    rig.start("all");
+    until("a recovery", || tallow(rig.dir(), &["recover"]).status.success());
+}
+
 /// Every node goes back, and the operator takes it for a power cut.
 fn restore_unnoticed(rig: &mut Rig, backup: &Backup) {
     rig.restore(backup);
@@ -209,9 +220,7 @@ fn a_rival_history_that_only_the_treasury_remembers_can_be_given_up() {
         _ = std::fs::remove_file(&mark);
         std::fs::write(&admin, &remembered).unwrap();
         rig.put_back(&backup, "all");
-        rig.erase("sequencer");
-        rig.start("all");
-        until("a recovery", || tallow(rig.dir(), &["recover", "--disks-are-current"]).status.success());
+        recover_unnoticed(&mut rig);
         rig.run(&["treasury", "payouts", "--after=0"]);
         std::fs::read(&mark).unwrap()
     });
@@ -231,9 +240,7 @@ fn a_mark_that_comes_after_a_recovery_which_knew_of_no_loss_is_not_passed() {
     melt(&rig, &coins, "Alice");
     let mark = as_core(&rig, PATIENCE, |core| core.mark(None)).into_result().unwrap();
     rig.put_back(&backup, "all");
-    rig.erase("sequencer");
-    rig.start("all");
-    until("a recovery", || tallow(rig.dir(), &["recover", "--disks-are-current"]).status.success());
+    recover_unnoticed(&mut rig);
     show_until_stopped(&rig, &mark);
     accept(&rig, &["--accept-loss=0", "--last-payout=1"]);
     as_core(&rig, PATIENCE, |core| core.mark(Some(&mark))).into_result().unwrap();

@@ -223,5 +223,6 @@ fn a_coin_of_a_keyset_that_lost_history_opened_is_not_refused() {
     rig.view.generation.number = 1;
     assert_eq!(code(rig.run(Swap(swap.clone()))), Code::KeysetUnknown, "no history can have opened it yet");
     rig.clock += 10;
-    assert_eq!(rig.run(Swap(swap)), Outcome::Unknown(Doubt::Unavailable));
+    // late-2: a gateway would hold the request for another signer if this one were only unavailable.
+    assert_eq!(rig.run(Swap(swap)), Outcome::Unknown(Doubt::Behind));
 }
