@@ -20,3 +20,5 @@ given up, and to expire coins on the word of wall clocks alone would be worse.
 
 **Tests.** `epochs_that_opened_or_expired_after_the_backup_do_not_wait_for_log_time`, `a_coin_of_a_keyset_that_lost_history_opened_is_not_refused` and
 `a_recovered_bank_takes_no_new_seed_while_log_time_is_an_epoch_behind`.
+
+The simulated operator at first took the refusal for a wrong answer, and then only repeated the command, which wrong clocks could leave refused for ever. It now confirms the time.

@@ -29,3 +29,18 @@ fn a_gateway_that_runs_through_a_restore_lists_the_keyset_that_the_bank_signs_wi
     assert!(rig.gateway.is_ready());
     assert_eq!(active(&mut rig), [restored], "the gateway does not list the restored bank's active keyset");
 }
+
+#[test]
+#[ignore = "known bug: late-3"]
+#[should_panic(expected = "a list that may lack keysets passes for current")]
+fn a_recovered_bank_whose_time_is_epochs_behind_says_that_its_list_may_be_short() {
+    let mut rig = Rig::new();
+    (rig.view.generation.number, rig.lag) = (1, 3600);
+    rig.run(2000);
+    assert_eq!(body(&rig.get("/v1/time", false))["lag"], 3600);
+    assert_eq!(
+        body(&rig.get("/v1/keysets", false))["current"],
+        false,
+        "a list that may lack keysets passes for current"
+    );
+}

@@ -250,11 +250,12 @@ fn a_demoted_voters_clock_must_confirm_an_outage_too() {
 
 #[test]
 #[ignore = "known bug: tally-3"]
-#[should_panic(expected = "s ahead")]
+#[should_panic(expected = "log time has passed the true time")]
 fn two_clocks_that_boot_a_little_ahead_open_no_lock_early() {
     let mut rig = used(9);
     power_cut(&mut rig, 5, [45, 45, 0]);
-    lead_after(&mut rig, 90);
+    pass(&mut rig, 90);
+    assert!(lead(&mut rig) <= 0, "log time has passed the true time");
 }
 
 /// tally-2: the new seed took the number of an epoch that the lost history had opened, and so killed its coins.

@@ -29,8 +29,8 @@ impl Nemesis {
     }
 }
 
-/// The operator who runs `tallow confirm-time`, though only after a long outage, or a fast timer and a reboot.
-/// Anything less must mend itself.
+/// The operator who runs `tallow confirm-time`, though only after a long outage, or a fast timer and a reboot, or when
+/// a refusal says to. Anything less must mend itself.
 #[derive(Default)]
 pub(super) struct Timeteller {
     command: Option<NodeId>,
@@ -47,12 +47,14 @@ impl Timeteller {
         note_clocks(world);
         if let Some(conclusion) = self.command.and_then(|admin| world.conclusions.remove(&admin)) {
             world.coverage.add("operator: confirmed the time", conclusion.is_ok().into());
+            world.observer.outage.wants_time &= conclusion.is_err();
             (self.command, self.rests_until) = (None, world.now() + world.random.millis(100, 2000));
         }
         let is_due = self.command.is_none() && world.now() >= self.rests_until;
         let dates = &world.observer.dates;
         let is_undated = !dates.is_given && dates.may_rest_on_fast_timer();
-        if is_due && (is_undated || world.observer.outage.has_struck && world.is_log_time_behind()) {
+        let outage = &world.observer.outage;
+        if is_due && (is_undated || outage.wants_time || outage.has_struck && world.is_log_time_behind()) {
             self.command = Some(world.administer(ConfirmTime::new(world.wall_clock().as_secs())));
         }
     }

@@ -15,6 +15,8 @@ pub(crate) struct Outage {
     pub is_restore: bool,
     /// Whether an operator has said since the long one that the disks are current.
     pub has_word: bool,
+    /// Whether the bank has told an operator to confirm the time, who has yet to do it.
+    pub wants_time: bool,
     /// The sequencers' machines that have started a process since they last lost power.
     up: BTreeSet<NodeId>,
     /// Those of them that have been up at a time when the bank could clear.
