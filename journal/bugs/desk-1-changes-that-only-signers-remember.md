@@ -6,6 +6,6 @@
 - **Cause.** The later view came only from logs, stores and `admin/seen.json`. A signer answered with its marks alone.
 - **Fix.** A signer answers with its view too, unless that is the bank's first or is borrowed. It counts if the signer's marks are past the chosen history's last change, or in a later term.
 - **Still so.** A signer keeps its view only in memory. If the signers have restarted too, and the folder is old, nothing in reach knows the change, and that seed's coins are dead.
-  And a signer has no outline, so one in a later term of another fork is believed, as `admin/` is.
+  Believing a signer in a later term caused [glean-1](glean-1-a-signers-fork-brings-back-a-key.md).
 - **Cost.** One view in each of a signer's answers to `recover`.
 - **Test.** `a_freeze_a_seed_and_a_key_that_only_a_running_signer_knows_of_are_kept`.

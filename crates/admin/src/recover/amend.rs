@@ -7,12 +7,25 @@ use super::histories::Candidate;
 use super::plan::Inventory;
 use super::sources::Replica;
 use std::cmp::Reverse;
+use tallow_cashu::Point;
 use tallow_protocol::message::recover::Holdings;
 use tallow_protocol::{Amendment, Epoch, EpochState, Mark, Member, NodeId, Placement, Role, View};
 
 impl<'a> Inventory<'a> {
     /// The latest view that the operator's folder or any node has, if it follows on from this copy's.
     pub fn later_view(&self, tip: Candidate<'a>) -> Option<&'a View> {
+        self.latest_view(tip, |_| true)
+    }
+
+    /// The treasury's keys as of that view. A signer may be on a fork that never saw this copy's keys, so it counts only if
+    /// it has seen those replaced.
+    pub fn later_keys(&self, tip: Candidate<'a>) -> Vec<Point> {
+        let own = &tip.ledger.view;
+        self.latest_view(tip, |former| former.contains(&own.treasury_keys)).unwrap_or(own).treasury_keys.clone()
+    }
+
+    /// `counts` is given the keys that a signer has seen replaced.
+    fn latest_view(&self, tip: Candidate<'a>, counts: impl Fn(&[Vec<Point>]) -> bool) -> Option<&'a View> {
         let own = &tip.ledger.view;
         let changed_in = tip.history.term_at(own.version);
         let knows_own = |copy: &Candidate| changed_in.is_some() && copy.history.term_at(own.version) == changed_in;
@@ -22,7 +35,11 @@ impl<'a> Inventory<'a> {
             term => term.is_some_and(|it| (mark.generation(), mark.term.number) > (it.generation, it.number)),
         };
         let signers = self.answers.values().filter_map(|answer| match &answer.holdings {
-            Holdings::View { view, .. } if answer.seen.marks.iter().any(is_past) => Some(&**view),
+            Holdings::View { view, former_keys, .. }
+                if counts(former_keys) && answer.seen.marks.iter().any(is_past) =>
+            {
+                Some(&**view)
+            }
             _ => None,
         });
         let views = self.candidates().filter(knows_own).map(|copy| &copy.ledger.view);
@@ -47,7 +64,14 @@ impl<'a> Inventory<'a> {
     }
 
     /// A removed store stays if it is among the `replicas`, and so does any node that nothing could take over from.
-    pub fn amendment(&self, view: &View, later: &View, newcomers: Vec<Member>, replicas: &[Replica]) -> Amendment {
+    pub fn amendment(
+        &self,
+        tip: Candidate<'a>,
+        later: &View,
+        newcomers: Vec<Member>,
+        replicas: &[Replica],
+    ) -> Amendment {
+        let view = &tip.ledger.view;
         let all = [&view.members[..], &newcomers].concat();
         let is_removed = |node: &Member| self.known.is_removed(node.id, Some(later));
         let has_heir = |old: &Member| {
@@ -57,7 +81,7 @@ impl<'a> Inventory<'a> {
         let stays =
             |node: &&Member| !is_removed(node) || !has_heir(node) || replicas.iter().any(|it| it.node == node.id);
         let members: Vec<Member> = all.iter().filter(stays).cloned().collect();
-        let (treasury_keys, epochs) = (later.treasury_keys.clone(), epochs(&view.epochs, &later.epochs));
+        let (treasury_keys, epochs) = (self.later_keys(tip), epochs(&view.epochs, &later.epochs));
         Amendment { treasury_keys, epochs, placement: placement(view, &members, replicas), members }
     }
 }

@@ -8,6 +8,7 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
+use tallow_cashu::Point;
 
 /// Asks a node what it holds. It is safe to send again.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -67,6 +68,8 @@ pub enum Holdings {
         view: Box<View>,
         /// Whether this process has heard a leader. Its marks then cover all that it has signed since.
         has_heard_leader: bool,
+        /// The lists of treasury keys that it has seen replaced.
+        former_keys: Vec<Vec<Point>>,
     },
     /// A signer that has had no view since it started keeps nothing.
     Nothing,

@@ -32,6 +32,8 @@ pub(crate) struct Follower {
     /// The bank's first view, while `view` is borrowed from a sequencer that lacks one of our marks. That one may only lag, and
     /// a retry needs just keys and the stores' places. But it may be of a lost history, so the first reliable word replaces it.
     genesis: Option<View>,
+    /// The lists of treasury keys that it has seen replaced.
+    pub former_keys: Vec<Vec<tallow_cashu::Point>>,
     /// Whether the bank was created in format version 1.
     pub is_v1_bank: bool,
     pub v2_feed: RefCell<V2Feed>,
@@ -60,6 +62,7 @@ impl Follower {
             position: 0,
             synced: false,
             genesis: None,
+            former_keys: Vec::new(),
             v2_feed: RefCell::default(),
             marks: Marks::default(),
             present: None,
@@ -186,7 +189,8 @@ impl Follower {
             if view.generation != self.view.generation {
                 self.position = 0;
             }
-            self.view = *view;
+            let former = std::mem::replace(&mut self.view, *view).treasury_keys;
+            self.former_keys.extend((former != self.view.treasury_keys).then_some(former));
             self.marks.follow(&self.view, from);
         }
         self.prompted |= self.view.generation != self.marks.generation();

@@ -102,11 +102,16 @@ fn a_freeze_a_seed_and_a_key_that_only_a_running_signer_knows_of_are_kept() {
     bank.answer(
         4,
         vec![summary(1, 20, 13).history.head()],
-        Holdings::View { view: Box::new(later.clone()), has_heard_leader: false },
+        Holdings::View {
+            view: Box::new(later.clone()),
+            has_heard_leader: false,
+            former_keys: vec![fixture::view(2).treasury_keys],
+        },
     );
     assert_eq!(View { version: later.version, ..view_after(&bank.plan().unwrap()) }, later);
 }
 
+/// glean-1
 #[test]
 fn a_fork_that_never_saw_the_new_key_does_not_bring_back_the_old() {
     let (mut bank, mut own, mut fork) = (Bank::new(20, 10), summary(1, 20, 10), summary(2, 5, 30));
@@ -115,8 +120,8 @@ fn a_fork_that_never_saw_the_new_key_does_not_bring_back_the_old() {
     (10..15).for_each(|id| bank.store_on(id, own.clone()));
     bank.answer(
         4,
-        vec![fork.history.head()],
-        Holdings::View { view: Box::new(fork.ledger.view.clone()), has_heard_leader: false },
+        vec![fork.history.head().next(Some(Term { number: 9, ..Term::default() }), [9; 16])],
+        Holdings::View { view: Box::new(fork.ledger.view.clone()), has_heard_leader: false, former_keys: Vec::new() },
     );
     bank.store_on(15, fork);
     assert_eq!(view_after(&bank.plan().unwrap()).treasury_keys, []);

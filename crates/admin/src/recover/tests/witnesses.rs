@@ -57,7 +57,11 @@ fn after_two_logs_are_lost(lost: Option<LogId>, running_signers: &[u32]) -> (Exp
         }
     }
     running_signers.iter().for_each(|&id| {
-        bank.answer(id, Vec::new(), Holdings::View { view: Box::new(fixture::view(2)), has_heard_leader: true })
+        bank.answer(
+            id,
+            Vec::new(),
+            Holdings::View { view: Box::new(fixture::view(2)), has_heard_leader: true, former_keys: Vec::new() },
+        )
     });
     let (known, plan) = (bank.known(&[]), bank.plan().unwrap());
     (plan.exposure(), bank.inventory(&known).is_vouched_for(&plan))
