@@ -18,6 +18,7 @@ No generation begins while a lot is missing.
 | No time limit gives a lot up | The operator can mend the link or stop the donor. A timer would lose records unasked. | Ten seconds, as for a replay. |
 
 Nothing can count what the union lacks, so the stated loss is what it was. A store on another fork, or one that an earlier loss left behind, gives nothing.
+A source that is on another fork takes no deposit feed, since there two histories do share keys ([glean-2](bugs/glean-2-two-feeds-under-one-number.md)).
 
 A log's segment does not keep the hash of the entry before it. So this one stream is admitted by the mark at which it must end, and is not checked against its start.
 

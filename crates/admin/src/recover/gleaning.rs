@@ -33,11 +33,12 @@ impl<'a> Inventory<'a> {
         let mut lots = BTreeMap::<NodeId, Vec<Lot>>::new();
         for (source, share) in sources.iter().filter(|(source, _)| is_kept(source.node)) {
             let is_full = source.descends && source.books == Some(&tip.ledger.totals);
+            let skips_feed = !source.descends || source.held.remnants.iter().any(|remnant| remnant.is_foreign);
             for &(donor, ref slots, after, head) in donors.iter().filter(|(donor, ..)| *donor != source.node) {
                 let is_further = !is_full && (!source.descends || head.position > source.position);
                 let useful = if is_further { share.clone() } else { share.intersection(orphans) };
                 for &slots in useful.intersection(slots).stretches() {
-                    let lot = Lot { donor, slots, after, head };
+                    let lot = Lot { donor, slots, after, head, skips_feed };
                     if !lot.is_among(&source.held.gleaned) {
                         lots.entry(source.node).or_default().push(lot);
                     }

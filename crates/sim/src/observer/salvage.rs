@@ -10,7 +10,7 @@ use crate::report::require;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_protocol::message::recover::{Holdings, Inspected};
-use tallow_protocol::{Claim, Loss, Lot, Mark, NodeId, Position, SlotSet, Slots, Source};
+use tallow_protocol::{Claim, DEPOSIT_FEED, Loss, Lot, Mark, NodeId, Position, Record, SlotSet, Slots, Source};
 
 /// One run of `tallow recover`, and what it could reach.
 #[derive(Default)]
@@ -122,7 +122,13 @@ impl Salvage {
             return Ok(());
         }
         let claims = survivor.entries(after, head.position).iter().flat_map(|logged| logged.claims());
-        for record in claims.cloned().flat_map(Claim::into_records).filter(|record| slots.contains(&record.key)) {
+        // A source with a fork's records keeps that fork's deposit feed.
+        let lots = &survivor.gleaned[&survivor.mark_at(position).expect("it is the recovery").generation()];
+        let is_owed = |Record { key, epoch, .. }: &Record| {
+            let is_skipped = *epoch == DEPOSIT_FEED && lots.iter().any(|lot| lot.skips_feed && lot.slots.contains(key));
+            slots.contains(key) && !is_skipped
+        };
+        for record in claims.cloned().flat_map(Claim::into_records).filter(is_owed) {
             let mut copies = survivor
                 .records(&record.key)
                 .iter()

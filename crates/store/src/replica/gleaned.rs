@@ -1,7 +1,7 @@
 //! What it has [gleaned](crate::copy::Gleaner) from others, and what it gives them.
 
 use super::{FEED_SHELVES, Frozen, Replica};
-use tallow_protocol::{History, Lot, SlotSet, Slots};
+use tallow_protocol::{DEPOSIT_FEED, History, Lot, SlotSet, Slots};
 use tallow_runs::{Damage, Import};
 
 impl Replica {
@@ -14,8 +14,8 @@ impl Replica {
         Frozen { head: self.head(), complete: Slots::ALL.into(), snapshot }
     }
 
-    pub(crate) fn begin_gleaning(&mut self, slots: Slots) -> Import {
-        self.engine.begin_gleaning(slots, FEED_SHELVES)
+    pub(crate) fn begin_gleaning(&mut self, lot: &Lot) -> Import {
+        self.engine.begin_gleaning(lot.slots, FEED_SHELVES).skipping(lot.skips_feed.then_some(DEPOSIT_FEED))
     }
 
     pub(crate) fn has_gleaned(&self, lot: &Lot) -> bool {

@@ -50,6 +50,7 @@ fn a_fork_that_only_a_trimmed_log_holds_is_kept_if_more_was_spent_in_it() {
     bank.log(1, 50, 50).after_min = 5;
     assert_eq!(bank.verdict(), (50, Exposure::Unknown, vec![10, 13]));
     assert_eq!(bank.lots(), [(10, 1, Some(5), 50), (13, 1, Some(5), 50)]);
+    assert!(bank.plan().unwrap().lots[&NodeId(10)][0].skips_feed, "glean-2: both forks gave out the same numbers");
 }
 
 #[test]
@@ -72,7 +73,13 @@ fn a_complete_source_takes_only_from_copies_of_its_history_that_got_further() {
 fn records_that_were_gleaned_for_another_history_are_not_passed_off_as_counted() {
     let mut bank = Bank::new(20, 10);
     (13..=15).for_each(|id| _ = bank.remnant(id, id.into(), false));
-    let lot = Lot { donor: NodeId(1), slots: Slots::ALL, after: None, head: summary(2, 20, 12).history.head() };
+    let lot = Lot {
+        donor: NodeId(1),
+        slots: Slots::ALL,
+        after: None,
+        head: summary(2, 20, 12).history.head(),
+        skips_feed: false,
+    };
     assert_eq!(bank.verdict().1, Exposure::AtMost(80));
     bank.store_of(13).gleaned.push(lot);
     assert_eq!(bank.verdict().1, Exposure::Unknown);
