@@ -24,3 +24,4 @@ A log's segment does not keep the hash of the entry before it. So this one strea
 
 The simulator's judge used to excuse any copy that an incomplete source had passed. That excuse is deleted. It now demands every record of every complete store
 and of every log in reach, and counts what was gleaned from those as standing, so that a later "absent" for one fails the run. It still demands nothing of a damaged donor.
+Nor of a sequencer that has been removed, since stores refuse its certificate. The judge first did, and a seed failed in which only such a log had some records. Those are lost, under the stated bound.

@@ -116,6 +116,10 @@ impl Salvage {
         if !survivor.holds(*head) {
             return Ok(());
         }
+        // No store can read the log of a sequencer whose certificate is revoked.
+        if self.trimmed.is_some() && survivor.view_at(position).member(*node).is_none() {
+            return Ok(());
+        }
         // A store that holds spends which an earlier recovery gave up has left the history too.
         let gave_up = |loss: &Loss| loss.generation > head.generation() && head.position > loss.intact;
         if survivor.ledger_at(position - 1).losses.iter().any(gave_up) {
