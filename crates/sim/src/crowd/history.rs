@@ -1,7 +1,9 @@
 //! What the clients sent and what they were told.
 
 use std::time::Duration;
-use tallow_cashu::treasury::{Cancellation, Deposit, DepositPage, MeltQuote, MintQuote, PayoutPage, QuoteState};
+use tallow_cashu::treasury::{
+    Cancellation, Deposit, DepositPage, MeltQuote, MintQuote, PayoutPage, QuoteState, SignedMark,
+};
 use tallow_cashu::{BlindSignature, BlindedMessage, Digest, Hex, KeysetId, Point, Proof, RestoreResponse};
 use tallow_cashu::{SpendId, Spent, StatusRequest, side_digest};
 use tallow_wallet::Refused;
@@ -103,6 +105,12 @@ pub(super) enum Question {
         through: u64,
         key: Point,
     },
+    /// One of the treasury's keepers shows the mark that it has.
+    Mark {
+        keeper: usize,
+        seen: Option<SignedMark>,
+        key: Point,
+    },
 }
 
 #[derive(Debug)]
@@ -113,6 +121,7 @@ pub(super) enum Answer {
     Deposits(DepositPage),
     Payouts(PayoutPage),
     Doubtful(PayoutPage),
+    Mark(SignedMark),
     States(Vec<Option<Spent>>),
     Restored(RestoreResponse),
     Refused(Refused),

@@ -16,6 +16,7 @@ use keysets::Keysets;
 use moves::Move;
 use std::collections::BTreeMap;
 use std::time::Duration;
+use tallow_cashu::treasury::SignedMark;
 use tallow_cashu::{Backing, BlindSignature, Hex, Proof, StatusRequest};
 use tallow_curve::schnorr::SecretKey;
 use tallow_curve::wallet;
@@ -59,6 +60,8 @@ pub struct Crowd {
     exchanges: Vec<Exchange>,
     /// The number of the last payout that the core system has.
     payouts_read: u64,
+    /// The mark that each of the treasury's two keepers has.
+    marks: [Option<SignedMark>; 2],
     /// Whether it has read the feed since every spend was settled.
     has_all_payouts: bool,
     /// How many of the bank's setbacks the thieves have answered.
@@ -98,6 +101,7 @@ impl Crowd {
             open: BTreeMap::new(),
             exchanges: Vec::new(),
             payouts_read: 0,
+            marks: [None, None],
             has_all_payouts: false,
             setbacks: 0,
             losses: 0,
@@ -143,6 +147,7 @@ impl Crowd {
             Answer::Refused(refused) => world.coverage.hit(&format!("answer: refused {}", refused.code)),
             Answer::TooOld => world.coverage.hit("answer: too old to tell"),
             Answer::Payouts(page) => self.take_payouts(world, page, open.insist),
+            Answer::Mark(mark) => self.keep_mark(&open.question, mark),
             // The last page of deposits is asked for only once the last page of payouts has come.
             Answer::Deposits(page) if open.insist => self.take_deposits(world, page),
             _ => {}

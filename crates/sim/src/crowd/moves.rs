@@ -39,6 +39,8 @@ pub(super) enum Move {
     Melt,
     /// The core system reads the feed, and may acknowledge it.
     ReadPayouts,
+    /// The treasury shows its mark, and gets a new one.
+    ShowMark,
 }
 
 impl Move {
@@ -48,7 +50,7 @@ impl Move {
         let others = [PayMany, Race, Overlap, ReuseOutput, ReuseSecret, Lock, Retry, Spoil, Cheat, Status, Restore];
         let others = others
             .into_iter()
-            .chain([LockTwins, Watch, Deposit, Melt, ReadPayouts])
+            .chain([LockTwins, Watch, Deposit, Melt, ReadPayouts, ShowMark])
             .map(|each| (each, random.pick(&[0, 1, 2, 4])));
         [(Issue, 2), (PayOne, 10)].into_iter().chain(others).collect()
     }
@@ -78,6 +80,8 @@ impl Crowd {
             2 => self.query_restore(world, spend),
             3 => self.send_spend(world, spend, false),
             4 => _ = self.overlap(world, spend),
+            // A disaster takes only the last few spends, so a mark must be this fresh to be lost.
+            5..=7 if !self.mix.contains(&(Move::ShowMark, 0)) => self.show_mark(world),
             _ => {}
         }
     }
@@ -166,6 +170,7 @@ impl Crowd {
             Move::Deposit => self.deposit(world),
             Move::Melt => self.melt(world)?,
             Move::ReadPayouts => self.read_payouts(world, false),
+            Move::ShowMark => self.show_mark(world),
             Move::Cheat => self.cheat(world, keyset)?,
             Move::Overlap | Move::Retry | Move::Spoil | Move::Status | Move::Restore => {
                 let spend = self.choose_spend(world)?;

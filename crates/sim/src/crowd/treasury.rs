@@ -5,8 +5,9 @@ use super::history::{Form, Output, Question, Spend, Standing};
 use super::moves::new_secret;
 use crate::{Call, Dice, World};
 use tallow_cashu::treasury::{Acknowledgement, Cancellation, Deposit, DepositPage, DepositQuery, MeltQuote, MintQuote};
-use tallow_cashu::treasury::{PayoutPage, PayoutQuery, QuoteVersion};
+use tallow_cashu::treasury::{MarkQuery, PayoutPage, PayoutQuery, QuoteVersion, SignedMark};
 use tallow_cashu::{Denomination, Digest, Hex, Point, Signature};
+use tallow_protocol::LastSeen;
 
 impl Crowd {
     /// Reports a payment for a new quote. Sometimes the quote is paid twice, or minted or cancelled before it is paid, and sometimes a
@@ -105,6 +106,29 @@ impl Crowd {
         Some(())
     }
 
+    /// The second keeper is seldom at work, so its mark often comes only after a recovery.
+    pub(super) fn show_mark(&mut self, world: &mut World) {
+        let (keeper, key) = (usize::from(world.random.percent(25)), Hex(world.treasury_key().public()));
+        let seen = self.marks[keeper].clone();
+        if let Some(LastSeen { mark, .. }) = seen.as_ref().and_then(SignedMark::decode)
+            && !world.log().holds(mark)
+            && !world.log().ledger().has_given_up(&mark)
+        {
+            let is_late = mark.generation() < world.log().head().generation();
+            world.coverage.hit(if is_late { "mark: lost by a recovery" } else { "mark: lost unnoticed" });
+        }
+        self.ask(world, Question::Mark { keeper, seen, key }, false);
+    }
+
+    /// A mark replaces only the one that was shown for it.
+    pub(super) fn keep_mark(&mut self, question: &Question, mark: &SignedMark) {
+        if let Question::Mark { keeper, seen, .. } = question
+            && self.marks[*keeper] == *seen
+        {
+            self.marks[*keeper] = Some(mark.clone());
+        }
+    }
+
     pub(super) fn read_payouts(&mut self, world: &mut World, insist: bool) {
         let key = Hex(world.treasury_key().public());
         self.ask(world, Question::Payouts { after: self.payouts_read, key }, insist);
@@ -167,6 +191,11 @@ pub(super) fn payouts_call(path: &str, after: u64, key: &mut Point, world: &Worl
 pub(super) fn acknowledge_call(through: u64, key: &mut Point, world: &World) -> Call {
     let signature = sign(&Acknowledgement::digest(&bank(world), through), key, world);
     Call::post("/v1/treasury/acknowledge", &Acknowledgement { through, signature })
+}
+
+pub(super) fn mark_call(seen: Option<SignedMark>, key: &mut Point, world: &World) -> Call {
+    let signature = sign(&MarkQuery::digest(&bank(world), seen.as_ref()), key, world);
+    Call::post("/v1/treasury/mark", &MarkQuery { seen, signature })
 }
 
 /// Asks for the state of the quote that a spend is about.

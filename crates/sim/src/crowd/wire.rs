@@ -23,6 +23,7 @@ pub(super) fn call(question: &mut Question, spends: &[Spend], world: &mut World)
         Question::Payouts { after, key } => treasury::payouts_call("/v1/treasury/payouts", *after, key, world),
         Question::Doubtful { after, key } => treasury::payouts_call("/v1/treasury/doubtful", *after, key, world),
         Question::Acknowledge { through, key } => treasury::acknowledge_call(*through, key, world),
+        Question::Mark { seen, key, .. } => treasury::mark_call(seen.clone(), key, world),
     }
 }
 
@@ -86,6 +87,7 @@ pub(super) fn answer(question: &Question, response: &Response) -> Result<Option<
         Question::Deposits { .. } => Outcome::from_http(status, body).map(Answer::Deposits),
         Question::Payouts { .. } => Outcome::from_http(status, body).map(Answer::Payouts),
         Question::Doubtful { .. } => Outcome::from_http(status, body).map(Answer::Doubtful),
+        Question::Mark { .. } => Outcome::from_http(status, body).map(Answer::Mark),
     };
     Ok(match outcome {
         Outcome::Cleared(answer) => Some(answer),

@@ -158,7 +158,7 @@ impl Log {
     }
 
     /// The books as they were at an earlier position.
-    pub(super) fn ledger_at(&self, position: Position) -> Ledger {
+    pub(crate) fn ledger_at(&self, position: Position) -> Ledger {
         let mut ledger = Ledger::new(self.view_at(0).clone());
         for Logged { mark, payload, entry, .. } in self.entries(0, position) {
             match (payload, entry) {

@@ -86,7 +86,9 @@ impl Judge<'_> {
                 self.lost.payouts.contains(through) && self.world.log().last_payout_before(exchange.sent_at) < *through
                     || self.was_answered_without(self.world.log().position_of_payout(*through), exchange)
             }
-            Question::Deposits { key, .. }
+            Question::Mark { seen: Some(seen), .. } if refused.is(Code::Malformed) => self.may_be_rival(seen),
+            Question::Mark { key, .. }
+            | Question::Deposits { key, .. }
             | Question::Payouts { key, .. }
             | Question::Doubtful { key, .. }
             | Question::Acknowledge { key, .. } => refused.is(Code::SignatureInvalid) && self.is_replaced(key),

@@ -6,6 +6,7 @@
 mod books;
 mod deposits;
 mod lost;
+mod marks;
 mod mending;
 
 use super::Crowd;
@@ -245,6 +246,7 @@ impl Judge<'_> {
             (Question::Deposits { after, .. }, Answer::Deposits(page)) => return self.check_deposits(*after, page),
             (Question::Payouts { after, .. }, Answer::Payouts(page)) => return self.check_payouts(*after, page),
             (Question::Acknowledge { .. }, Answer::Cleared(_)) | (Question::Doubtful { .. }, Answer::Doubtful(_)) => {}
+            (Question::Mark { seen, .. }, Answer::Mark(new)) => self.check_mark(seen.as_ref(), new)?,
             (Question::Status(StatusRequest { keyset: Some(id), .. }), Answer::Refused(refused))
                 if self.lost.explains_unknown(refused, &[*id], exchange.answered_at) => {}
             (Question::Restore(outputs), Answer::Refused(refused))
