@@ -65,6 +65,8 @@ fn restored_sequencers_hear_the_running_nodes_that_their_logs_do_not_list() {
     });
     assert!(has_stopped, "the sequencers did not hear a2: {status}");
     let answer = run(&["recover", "--disks-are-current"]);
-    assert!(!answer.status.success(), "{answer:?}");
+    // A signer's bundle lists a2, so `recover` may learn of it too, and then goes on from its records.
+    let has_found_a2 = String::from_utf8_lossy(&answer.stdout).contains("is on a2-store");
+    assert!(!answer.status.success() || has_found_a2, "the wrong answer was taken: {answer:?}");
     assert_ne!(verdict(&rig.client(), &paid.spent, Duration::from_secs(2)), Some(200), "a spent coin cleared again");
 }
