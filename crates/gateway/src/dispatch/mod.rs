@@ -251,7 +251,6 @@ impl Dispatcher {
         let need = match self.flights.is_empty() {
             _ if wants_news => Need::News,
             true => Need::Nothing,
-            false if self.has_waited(Lane::Payment, cx.now) => Need::Room,
             false => Need::Health,
         };
         (self.late, self.due) = (self.lateness(cx.now), self.signers.ping(need, catalogue, self.id_base, cx));

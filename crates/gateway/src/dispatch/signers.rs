@@ -77,12 +77,10 @@ impl Signers {
 
     /// The best signer with room in a lane: among the healthiest, one tried least recently, nearest, and least full.
     ///
-    /// New work goes to a slow or farther signer only if it `has_waited`, and never to a farther one that its own
-    /// gateways need. In a full bank all gateways would otherwise swap half of their work, and only add packets.
+    /// New work goes to a slow or farther signer only if it `has_waited`, since that adds packets.
     pub(super) fn choose(&self, lane: Lane, tried: &[NodeId], has_waited: bool) -> Option<usize> {
         let (best, nearest) = self.first_choice().filter(|&(best, _)| best != Health::Down)?;
-        let is_in_reach =
-            |signer: &Signer| signer.distance <= nearest || !tried.is_empty() || has_waited && !signer.is_needed;
+        let is_in_reach = |signer: &Signer| signer.distance <= nearest || !tried.is_empty() || has_waited;
         let worst = if has_waited { best.max(Health::Slow) } else { best };
         let rank = |(_, signer): &(usize, &Signer)| {
             let window = &signer.windows[lane as usize];
@@ -126,14 +124,13 @@ impl Signers {
             self.judge(last, (cx.now - last).min(interval), cx.now);
         }
         self.round_at = Some(cx.now);
-        let (mut well_count, nearest) = (0, self.first().map(|signer| signer.distance));
+        let mut well_count = 0;
         for signer in &mut self.signers {
             signer.is_watched = well_count < 2 || signer.is_busy() || need == Need::News || is_calm;
             well_count += usize::from(signer.health == Health::Well);
             if signer.is_watched || signer.pinged_at.is_none_or(|at| cx.now >= at + ROUND_IDLE) {
                 signer.note_ping(cx.now);
-                let is_needed = need == Need::Room && Some(signer.distance) == nearest;
-                cx.send(signer.id, Ping { id: id_base + cx.now.as_micros() as u64, catalogue, is_needed });
+                cx.send(signer.id, Ping { id: id_base + cx.now.as_micros() as u64, catalogue });
             }
         }
         cx.now + interval
@@ -170,8 +167,6 @@ pub(super) enum Need {
     Nothing,
     /// It has work, and must know soon if a signer fails.
     Health,
-    /// Payments are waiting, so it wants its nearest signers to itself.
-    Room,
     /// A client is waiting on the next pong.
     News,
 }

@@ -131,16 +131,15 @@ fn requests_are_held_through_a_long_outage_and_all_succeed() {
 }
 
 #[test]
-fn a_backlog_goes_to_a_farther_signer_only_if_no_other_gateway_needs_it() {
+fn only_a_backlog_goes_to_farther_signers() {
     let mut rig = Rig::new();
-    (rig.signers[0].items_per_step, rig.signers[1].is_needed) = (4, true);
-    rig.signers[2].items_per_step = 4;
+    rig.signers.iter_mut().for_each(|signer| signer.items_per_step = 4);
     rig.run(500);
-    assert!(rig.signers.iter().all(|signer| !signer.is_needed_by_us));
     (0..3000).for_each(|n| _ = rig.start("/v1/swap", payment(n)));
-    rig.run(300);
-    assert_eq!(rig.signers.each_ref().map(|signer| signer.started.is_empty()), [false, true, false]);
-    assert_eq!(rig.signers.each_ref().map(|signer| signer.is_needed_by_us), [true, false, false]);
+    rig.run(20);
+    assert_eq!(rig.signers.each_ref().map(|signer| signer.started.is_empty()), [false, true, true]);
+    rig.run(280);
+    assert!(rig.signers.iter().all(|signer| !signer.started.is_empty()));
 }
 
 #[test]

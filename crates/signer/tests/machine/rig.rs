@@ -192,7 +192,7 @@ impl Rig {
     }
 
     pub fn pong(&mut self) -> Pong {
-        self.tell(GATEWAY, Ping { id: 0, catalogue: None, is_needed: false });
+        self.tell(GATEWAY, Ping { id: 0, catalogue: None });
         let Some((_, Message::Pong(pong))) = self.cx.messages.pop() else { panic!("no pong") };
         pong
     }
