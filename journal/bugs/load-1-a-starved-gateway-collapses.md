@@ -40,7 +40,16 @@ The first table is of rough versions, in which the door was shut whenever the fr
 
 The rules for credit are within the noise once the door holds, so they were not kept. Shutting the door does better, but paying clients could then keep all newcomers out.
 
-**It is still open.** The collapse is gone, but the targets of 90% and 2 s are missed. The steady load's p99 reaches 7 to 9 s, and is about 1 s when the run ends.
+Last we ran the old and the new code in turn, on 10 cores beside other benchmarks. The old code did far better there than before, so the gain is clear only at three times.
+
+| | % of the best at 3 times | At 10 times | Seconds of 23 in which the steady load had a failure |
+|---|---|---|---|
+| Before | 56, 24, 31 | 60, 71, 89 | 17, 22, 20 |
+| After | 82, 82, 65 | 76, 78, 51 | 3, 0, 5 |
+
+The host held back the processors in the last run. Twelve floods of `bench/one_client.py` and `bench/crowd.py` were no worse beyond the noise of that run, and beside unread replies payments' p99 fell from 144 to 342 ms to 31 to 75.
+
+**It is still open.** The targets of 90% and 2 s are missed. The steady load's p99 reaches 7 to 10 s, and is 1 to 3 s when the run ends.
 Our first guess was that the thread should shed what it reads late, and that is the worst row above. A 503 must be read and written like a payment, so a thread that is
 offered ten times its best cannot even refuse it all. What is left unread is some 4,000 requests on the connections that are in, which is 5 s of work.
 Not tried: lowering a connection's limit on streams while the thread is behind, which would leave that backlog with the clients.

@@ -24,4 +24,5 @@ links between gateways and signers were full, and the other two were nearly idle
 parts clear up to 6 points less of their best, and the lowest in `0..56` is now 92%.
 
 **The rest is open.** Stores' disks at 2 MB/s, in three runs after the first change, cleared 100% of their best at three times the load, and 52, 62 and 48% at ten times.
-The slower recovery took over 4 s, 1 s and over 4 s.
+The slower recovery took over 4 s, 1 s and over 4 s. After both changes, [links met every target in two runs of three](load-3-connections-outgrow-the-room.md). For
+sequencers, stores and the log's disks the benchmark gave no verdict: on that machine the unstarved bank was too slow for it.

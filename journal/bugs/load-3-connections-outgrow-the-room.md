@@ -16,4 +16,9 @@ twelfth of the room in the best that we found. That is 25 ms of work, which one 
 displaced too, and its reader needed a 503 of its own, or it would have waited for 55 s.
 
 **Test.** `connections_that_flood_in_turn_share_one_room`, in `crates/gateway/tests/gateway/admission.rs`. The longest wait was 4.4 s. It had required a 200
-for all that was admitted. It now holds the displaced to the same bound, and checks that no signer saw them.
+for all that was admitted. It now holds the displaced to the same bound, and checks that no signer saw them. A reader (a model) pointed out that it would
+pass if nearly all were displaced, so it has a floor on what is served, and `a_light_client_is_never_displaced` shows who loses.
+
+**The benchmark has not confirmed it.** Of six runs of `bench/starve.py --part link`, three gave no verdict, since the unstarved bank was too slow on that machine, and so did all six of `log-disk`.
+The other three recovered within 2 s, and cleared 98, 89 and 92% of their best at three times the load, and 98, 98 and 93% at ten. An earlier machine gave 98 or 99. All signers share one slow link
+there, so the loss may be the price of [letting a backlog go to any signer](load-2-a-pause-excuses-a-backlog.md).

@@ -7,6 +7,9 @@
 
 **Cause.** It has not been traced. It lies in how the server accepts and evicts connections, and [the entry on crowds](../crowd.md) has the runs.
 
+On another machine, with four cores and other benchmarks beside it, `slow-headers` held even payments on kept connections for 0.7 to 1.8 s at p99, and new connections for 1.7 to 3 s, in six runs of six.
+Beside `unfinished-messages` those were 0.16 to 0.7 s and 0.6 to 1.4 s. Both floods fill the thread's memory. We do not know whether the machine or a later change is why that is worse than before.
+
 **It is open.**
 
 **No sure test.** It needs tens of thousands of real sockets, and shows in few runs.

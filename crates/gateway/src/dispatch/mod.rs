@@ -158,7 +158,8 @@ impl Dispatcher {
         self.enqueue(operation, lane, origin, size, now)
     }
 
-    /// Takes on a query that the gateway makes for its subscribers. Those have a budget, so none is turned away.
+    /// Takes on a query that the gateway makes for its subscribers. Those have a budget, so none is turned away. One that is
+    /// displaced is asked again at its coins' next poll.
     pub(crate) fn submit_own(&mut self, query: StatusRequest, haste: Haste, now: Duration) -> RequestId {
         let operation = Arc::new(Operation::Status(query));
         let (lane, size) = (if haste == Haste::Prompt { Lane::Payment } else { Lane::Status }, Size::new(&operation));

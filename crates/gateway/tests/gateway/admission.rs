@@ -98,6 +98,9 @@ fn connections_that_flood_in_turn_share_one_room() {
         let started = load.rig.signers.iter().map(|signer| signer.started.len() as u64).sum::<u64>();
         assert_eq!(started, load.sent - load.shed + served.len() as u64);
         assert_eq!(displaced.is_empty(), connections == 1);
+        // The signers are busy for the whole flood, and then with a queue that has the least room or more.
+        let least = CAPACITY * (250 * connections + 300).max(2000);
+        assert!(served.len() as u64 >= least * 95 / 100, "{} were served", served.len());
         let waits = displaced.iter().map(|(sent, ticket)| load.rig.responses[ticket].0 - sent);
         waits.fold(load.slowest(&served), u64::max)
     };
@@ -106,6 +109,26 @@ fn connections_that_flood_in_turn_share_one_room() {
         eight <= one.max(2100) * 11 / 10,
         "the queue outgrew its two seconds: {eight} ms, against {one} for one connection"
     );
+}
+
+/// load-3.
+#[test]
+fn a_light_client_is_never_displaced() {
+    let (mut load, mut payments, mut sent) = (Load::new(), Vec::new(), 1 << 40);
+    load.offer(CAPACITY, 3000, |_| {});
+    for step in 0..2000 {
+        // It has the flood's address, and pays ten at a time.
+        payments.extend(load.offer(if step % 100 == 0 { 10 } else { 0 }, 1, |rig| {
+            for _ in 0..20 * CAPACITY {
+                sent += 1;
+                _ = rig.post_as(Caller { connection: 1 + step / 250, network: 0 }, "/v1/swap", payment(sent));
+            }
+        }));
+    }
+    load.rig.run(3000);
+    assert!(load.rig.responses.values().any(|(_, response)| *response == Response::busy()), "none was displaced");
+    let slowest = load.slowest(&payments);
+    assert!(slowest <= 200 && load.shed == 0, "{slowest} ms, and {} shed", load.shed);
 }
 
 /// load-2.
