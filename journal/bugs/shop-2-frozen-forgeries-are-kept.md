@@ -6,7 +6,7 @@
 
 **Cause.** The bank answers "frozen" before it looks at a coin, so the swap never ends. The wallet let in coins that it knew to be frozen.
 
-**Fix.** It no longer does: status 4, and nothing is saved. Asking for the coins' proofs was not enough, since a keyset is frozen when its keys are stolen. A token that came before the freeze still holds
+**Fix.** It now only [asks whether they are spent](lane-2-a-spent-token-in-a-freeze.md). If not, it gives 4, and keeps no swap. Asking for the coins' proofs was not enough, since a keyset is frozen when its keys are stolen. A token that came before the freeze still holds
 its invoice, as it must: its swap may commit after a thaw.
 
 **Cost.** An honest frozen token must be given again after the thaw. `balance` no longer collects it.

@@ -140,7 +140,7 @@ impl Counters {
 
     /// The latest counters that the invoices of a lost wallet can have had.
     pub fn of_lost_invoices(&self) -> Range<u64> {
-        self.found.end.saturating_sub(SEARCHED_MAX)..self.found.end + INVOICE_REACH
+        self.signed_end.saturating_sub(SEARCHED_MAX)..self.signed_end + INVOICE_REACH
     }
 
     /// Notes a signed counter that a scan has found.

@@ -57,9 +57,6 @@ pub enum Error {
     /// The token is this wallet's own, and cannot come back until this time of the bank's, which is over a week off.
     #[error("the token is locked until second {0} of the bank's time")]
     LockedUntil(u64),
-    /// The token's coins are frozen. Give it again after a thaw, once the wallet has looked for new keysets.
-    #[error("the bank has frozen the token's coins")]
-    Frozen,
     /// The token's keysets are not this bank's.
     #[error(transparent)]
     Token(#[from] TokenError),

@@ -17,6 +17,7 @@ pub const RECALLED: u64 = 0;
 
 /// Stored refusals are recognised by these words.
 const RECEIVED_BY_A_COPY: &str = "another copy of this wallet has received these coins";
+pub const FROZEN: &str = "the bank has frozen the token's coins";
 pub const MAY_BE_PAID: &str = "another copy of this wallet may have been paid for the invoice, so write a new one";
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -36,6 +37,9 @@ pub struct Receive {
     /// Another token had paid that invoice when this one came.
     #[serde(default)]
     pub is_late: bool,
+    /// The coins were frozen when the token came.
+    #[serde(default)]
+    pub came_frozen: bool,
     /// Waits here while the bank is asked who has the coins.
     refusal: Option<Refused>,
     closing: Option<Closing>,
@@ -166,6 +170,10 @@ impl Receive {
         if self.is_late && !self.was_spent {
             self.hear(Reply::already_paid(), means.purse);
             return self.plan(means);
+        }
+        // The bank says nothing of a swap of unspent frozen coins, not even that they are forged, and may never thaw them.
+        if self.came_frozen && !self.was_spent && means.purse.any_frozen(&self.coins) {
+            return Ok(Move::Close(Closing::NotPaid { reason: FROZEN.into() }));
         }
         if self.may_be_second_payment(means.purse) && !means.is_scanning {
             self.look_for_lost_outputs(means)?;

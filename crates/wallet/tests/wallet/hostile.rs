@@ -86,10 +86,24 @@ fn a_token_of_a_frozen_keyset_is_not_kept_and_holds_up_no_invoice() {
     (bank.now, bank.frozen) = (2, Some(0));
     bank.rotate();
     shop.restart(&mut bank);
-    assert!(matches!(shop.wallet.receive_for(&frozen, invoice.id()), Err(Error::Frozen)));
+    let id = shop.wallet.receive_for(&frozen, invoice.id()).unwrap();
+    assert!(closed(shop.finish(&mut bank, id).unwrap()).is_frozen_token());
     let id = shop.wallet.receive_for(&bank.issue(21), invoice.id()).unwrap();
     assert_eq!(closed(shop.finish(&mut bank, id).unwrap()), Closing::Cleared { amount: 21 });
+    assert!(shop.receive(&mut bank, &frozen).unwrap().is_frozen_token());
     bank.frozen = None;
     shop.restart(&mut bank);
     assert_eq!(shop.receive(&mut bank, &frozen).unwrap(), Closing::Cleared { amount: 21 });
+}
+
+/// lane-2
+#[test]
+fn a_frozen_token_that_is_spent_gets_its_answer() {
+    let (mut bank, mut payer, mut shop, id, token) = paid(Some(0));
+    bank.now += 1;
+    payer.settle(&mut bank, id).unwrap();
+    bank.frozen = Some(0);
+    bank.rotate();
+    shop.restart(&mut bank);
+    assert_eq!(evidence(shop.receive(&mut bank, &token).unwrap()).finding().to_payer, 21);
 }

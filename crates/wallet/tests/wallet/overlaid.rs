@@ -92,3 +92,31 @@ fn a_restored_shop_takes_no_second_token_for_a_paid_invoice_and_takes_the_first_
         assert_eq!(shop.wallet.received_by_copy(id).unwrap().unwrap().1.invoice, Some(paid));
     }
 }
+
+/// lane-1
+#[test]
+fn a_sale_from_before_a_restore_does_not_count_against_an_invoice_that_is_later_than_the_backup() {
+    let (mut bank, mut payer, mut first) = world(0);
+    first.fund(&mut bank, 21);
+    let mut lost = User::restore(&mut bank, 2, Origin::Current, 300);
+    lost.fund(&mut bank, 50);
+    let backup = lost.copy_of_disk();
+    let token = payer.pay(&mut bank, &lost.wallet.invoice(21, None, None).unwrap()).unwrap();
+    let mut shop = overlay(&mut bank, &backup, &lost);
+    assert_eq!(shop.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 21 });
+}
+
+/// lane-3
+#[test]
+fn a_backup_that_brings_back_an_invoices_outputs_does_not_have_it_paid_again() {
+    let (mut bank, _, mut lost) = world(0);
+    let monday = lost.copy_of_disk();
+    let invoice = lost.wallet.invoice(21, None, None).unwrap().id();
+    let tuesday = lost.copy_of_disk();
+    let is_taken = [monday, tuesday].map(|backup| {
+        lost = overlay(&mut bank, &backup, &lost);
+        let id = lost.wallet.receive_for(&bank.issue(21), invoice).unwrap();
+        closed(lost.finish(&mut bank, id).unwrap()) == Closing::Cleared { amount: 21 }
+    });
+    assert_eq!(is_taken, [true, false]);
+}
