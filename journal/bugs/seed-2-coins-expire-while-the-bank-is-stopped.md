@@ -11,7 +11,7 @@ meanwhile, and was too late with its second try.
 So the trace shows no fault of the wallet. A stop does not put off expiry, and the judge excuses none that falls within one. With the default epochs
 the bank would have to be stopped for about a year.
 
-**Fix.** The market measures for how long the bank ran during the last tenth of each keyset's life. If that was under a quarter of the tenth, the seed ends there, and only what was said until then is judged. The
+**Fix.** The market measures for how long the bank ran during the last tenth of each keyset's life. If that was under a quarter of the tenth, and a token or a careful user may have had coins of that keyset, the seed ends there, and only what was said until then is judged. The
 measure is of the log alone, so no wallet can bring it about. `--coverage` counts such seeds. Excusing the expired coins and going on would have meant an excuse in five checks.
 
 **Cost.** Such a seed has no final count.

@@ -205,7 +205,7 @@ pub(crate) mod tests {
         let (token, text) = (token("a"), token("a").to_string());
         let signed = format!("{text}\nThanks for paying with cashu\nBob Smith\n{}", "Long Lane ".repeat(9));
         let labelled = format!("<a href=\"cashu:{text}\">{}...</a>", &text[..90]);
-        let joints = ["<br>", "<wbr>", "\n| ", "\n&gt; ", "\nAB> ", "\\r\\n", "=20\r\n", "\u{2060}"];
+        let joints = ["<br>", "<wbr>", "\n| ", "\n&gt; ", "\nAB> ", "\\n", "\\r\\n", "=20\r\n", "\u{2060}"];
         for message in joints.map(|joint| wrapped(&text, joint)).into_iter().chain([signed, labelled]) {
             assert!(find_token(&message).as_ref() == Ok(&token), "a message with one whole token was not read");
         }

@@ -3,8 +3,12 @@
 //! A stop does not put off expiry. Coins of a run last seconds, so a bank that stops and then catches up can pass the end
 //! of their life before any wallet could act. At a real bank that would take a stop of months.
 
+use super::Market;
+use crate::World;
 use std::collections::BTreeMap;
 use std::time::Duration;
+use tallow_cashu::token::Coin;
+use tallow_wallet::Wallet;
 
 /// Log time that has stood still for longer than this is that of a stopped bank.
 const TICK_MAX: Duration = Duration::from_secs(2);
@@ -16,6 +20,25 @@ pub struct Chances {
     watched_at: Duration,
     /// For how long the bank has run at each second of log time.
     served: BTreeMap<u64, Duration>,
+}
+
+impl Market {
+    /// Whether a keyset has just expired in a stop, with coins that a wallet would otherwise have had to save.
+    pub(super) fn has_stop_cost_coins(&mut self, world: &World) -> bool {
+        let (before, life) = (self.chances.time, world.setup.schedule.spendable);
+        self.chances.watch(world.log().view().time, world.now());
+        let is_denied = |expiry: &u64| *expiry > before && self.chances.was_denied(*expiry, life);
+        if !self.expiries.values().any(is_denied) {
+            return false;
+        }
+        let spends = self.swaps.committed(world);
+        let is_lost = |coin: &Coin| is_denied(&self.expiries[&coin.id]) && spends.of(coin).is_none();
+        // The coins of a wallet that is dead, or in the middle of a swap, cannot be seen.
+        let may_lose = |wallet: &Wallet| wallet.balance().tied_up > 0 || wallet.coins().iter().any(is_lost);
+        let mut tokens = self.payments.iter().filter_map(|payment| payment.token.as_ref());
+        self.users.iter().any(|user| user.looks_after_coins && user.wallet.as_ref().is_none_or(may_lose))
+            || tokens.any(|(token, _)| token.coins.iter().any(is_lost))
+    }
 }
 
 impl Chances {

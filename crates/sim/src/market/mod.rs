@@ -335,9 +335,7 @@ fn expires_in_a_run(schedule: Schedule) -> bool {
 impl Scenario for Market {
     fn handle(&mut self, event: ClientEvent, world: &mut World) -> Result<(), Violation> {
         if self.has_expiry && !self.is_cut_short {
-            self.chances.watch(world.log().view().time, world.now());
-            let life = world.setup.schedule.spendable;
-            self.is_cut_short = self.expiries.values().any(|expiry| self.chances.was_denied(*expiry, life));
+            self.is_cut_short = self.has_stop_cost_coins(world);
             world.coverage.add("market: cut short, as coins expired in a stop of the bank", self.is_cut_short.into());
         }
         match event {
