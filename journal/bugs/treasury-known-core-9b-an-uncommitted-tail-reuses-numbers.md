@@ -16,5 +16,5 @@ the chosen copy lacks, and none of the tail's own term, and it leaves out what a
 
 **What remains.** A restored bank that runs on unnoticed gives out deposit numbers again, and a later recovery does not know from where.
 
-**Tests.** `deposits_get_new_numbers_only_if_a_lost_commit_may_have_taken_their_place`, for the plan, and `the_deposits_of_an_uncommitted_tail_take_no_number_that_was_given_out`, for the feed.
-The second used to run on real processes. It had to repeat until a leader was left with a tail, so once fixed it would have run all of its 30 rounds.
+**Tests.** `the_deposits_of_an_uncommitted_tail_take_no_number_that_was_given_out`, which failed before, loads real processes and repeats until a leader is left with a tail.
+`deposits_get_new_numbers_only_if_a_lost_commit_may_have_taken_their_place` is for the plan, and `moved_deposits_are_listed_once_under_the_last_skipped_numbers` for the feed.

@@ -5,10 +5,13 @@ use crate::front::put_around;
 use crate::rig::{Backup, Rig};
 use crate::treasury::{money, quote, report, text, try_mint};
 use crate::treasury_commands::{melt, try_melt};
-use serde_json::Value;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
 use std::process::Command;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
+use std::thread::sleep;
 use std::time::Duration;
 use tallow_cashu::treasury::SignedMark;
 use tallow_chaos::WrongClocks;
@@ -357,4 +360,57 @@ fn ten_thousand_melts_of_one_do_not_stall_a_large_one() {
     std::thread::scope(|scope| (0..20).for_each(|_| _ = scope.spawn(melt_ones)));
     let large = try_melt(&bank.client(), &bank.issue(1024), "another");
     assert!(matches!(large, Outcome::Cleared(_)), "one customer's small melts hold up another's");
+}
+
+/// treasury-known-core-9b
+#[test]
+fn the_deposits_of_an_uncommitted_tail_take_no_number_that_was_given_out() {
+    let feed = |bank: &Bank| -> BTreeMap<_, _> {
+        listed(bank, "deposits", 0).iter().map(|item| (item["number"].as_u64(), item["payment"].clone())).collect()
+    };
+    // The leader is not always left with a deposit that no follower has.
+    for _ in 0..30 {
+        let mut rig = Rig::new(&[]);
+        let leader = text(&rig.status()["leader"]).to_owned();
+        let followers = rig.pick("sequencer").into_iter().map(|node| node.name).filter(|name| *name != leader);
+        let (followers, late) = (followers.collect::<Vec<_>>().join(" "), quote(&rig, 2));
+        let (folder, client) = (BankFolder::new(rig.dir()).unwrap(), rig.client().with_patience(Duration::ZERO));
+        let core =
+            CoreSystem { client: &client, key: &folder.treasury_key().unwrap(), bank: folder.receipt_key().unwrap() };
+        let report_one = || {
+            let quote = client.post::<Value>("/v1/mint/quote/treasury", &json!({ "amount": 1, "unit": "sat" }));
+            quote.and_then(|quote| core.deposit(text(&quote["request"]).parse().unwrap(), text(&quote["quote"])))
+        };
+        let is_over = AtomicBool::new(false);
+        std::thread::scope(|scope| {
+            for _ in 0..48 {
+                scope.spawn(|| {
+                    while !is_over.load(Ordering::Relaxed) {
+                        _ = report_one();
+                    }
+                });
+            }
+            sleep(Duration::from_millis(500));
+            rig.signal(&followers, Signal::STOP);
+            is_over.store(true, Ordering::Relaxed);
+            sleep(Duration::from_millis(500));
+            rig.end("all", Signal::KILL);
+        });
+        let backup = rig.back_up("all");
+        rig.start(&format!("{followers} store signer gateway"));
+        deposit(&rig, &late, "late");
+        let before = feed(&rig);
+        rig.start("all");
+        rig.await_health();
+        rig.put_back(&backup, "all");
+        rig.erase(&followers);
+        rig.start("all");
+        accept(&rig, &["--accept-loss=1000"]);
+        let has_changed = feed(&rig).iter().any(|(number, payment)| before.get(number).is_some_and(|it| it != payment));
+        assert!(!has_changed, "a deposit's number has changed its meaning");
+        // Nothing has been reported since the numbers jumped, so only a tail can be beyond the jump.
+        if feed(&rig).keys().any(|number| *number > Some(1 << 29)) {
+            return;
+        }
+    }
 }

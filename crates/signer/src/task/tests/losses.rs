@@ -102,7 +102,7 @@ fn the_items_that_a_store_of_a_fork_has_under_skipped_numbers_are_listed() {
 
 /// treasury-known-core-9b
 #[test]
-fn the_deposits_of_an_uncommitted_tail_take_no_number_that_was_given_out() {
+fn moved_deposits_are_listed_once_under_the_last_skipped_numbers() {
     let mut rig = Rig::new();
     (1..=3).for_each(|n| assert_eq!(rig.report(n, &n.to_string()), recorded()));
     rig.deposits.apply_command(NOW, &Command::RaiseLoss(1));

@@ -6,7 +6,7 @@ use crate::report::require;
 use crate::{Breach, Violation};
 use std::collections::BTreeMap;
 use tallow_cashu::treasury::{DepositPage, RecordedDeposit};
-use tallow_protocol::message::payouts::DepositNumbers;
+use tallow_protocol::Ledger;
 
 #[derive(Default)]
 pub(super) struct Deposits {
@@ -31,8 +31,6 @@ impl Judge<'_> {
             Answer::Deposits(page) => Some(page),
             _ => None,
         });
-        let feeds =
-            Vec::from_iter(self.world.observer.tree.branches.iter().map(|it| DepositNumbers::from(it.ledger())));
         let mut numbered = BTreeMap::new();
         for item in pages.flat_map(|page| &page.deposits).filter(|item| !self.lost.payments.contains(&item.payment)) {
             let fits = |index: &&usize| {
@@ -43,7 +41,8 @@ impl Judge<'_> {
                 return Err(Breach::WrongAnswer.because(format!("no committed deposit is {item:?}")));
             };
             // A recovery lists a deposit anew if it cannot tell that it had committed.
-            let number = feeds.iter().map(|feed| feed.filed_under(item.number)).filter(|it| *it > 0).min();
+            let mut branches = self.world.observer.tree.branches.iter();
+            let number = branches.find_map(|log| number_before_move(item.number, log.ledger()));
             let item = &RecordedDeposit { number: number.unwrap_or(item.number), ..item.clone() };
             let first = items.entry(index).or_insert_with(|| item.clone());
             require!(first == item, WrongAnswer, "the feed gave {first:?}, and also {item:?}");
@@ -72,4 +71,11 @@ impl Judge<'_> {
     pub(super) fn funded_by_payment_of(&self, spend: usize) -> Option<&usize> {
         self.deposits.funded.get(&self.spend(spend).form.report()?.payment)
     }
+}
+
+/// The number that the log gave to a deposit, if a recovery has listed it under this one.
+fn number_before_move(number: u64, ledger: &Ledger) -> Option<u64> {
+    let gap = ledger.deposit_gaps.iter().find(|gap| (gap.first..=gap.last).contains(&number))?;
+    let loss = ledger.losses.iter().find(|loss| loss.feed_gap.last_deposit == gap.last)?;
+    (gap.last - number < loss.feed_gap.moved_deposits).then(|| gap.first - 1 - (gap.last - number))
 }
