@@ -56,7 +56,7 @@ They are from reading. Tests that are not listed were found to be as strict as b
 | The reports of lost payouts | Exact numbers are checked only for a bank with no payouts | Stands |
 | A gateway cannot change or hide a payout | The third lie fails on its expiry alone | Put back |
 | The judge's excuse for a refused acknowledgement | Any earlier fork that is unsettled excuses it | Narrowed: the other side must have spoken during the call |
-| The judge's `Salvage::outdone` | Excuses any source that had got further, even an empty one | Deleted, since a source now [gleans](gleaning.md) |
+| The judge's `Salvage::outdone` | Excuses any source that had got further, even an empty one | Left only for a source that may not [glean](gleaning.md) |
 | Tests that cut all power | As strict: they gained the operator's answer | |
 | The simulated operator, the sequencers' random test, and an interrupted upgrade | They answer any hold, so a needless one can pass | The first two now fail on a hold without a cause. The upgrade's stands: nearly every run of it reboots all three. |
 | The market drops a payment whose payer chose to let its coins expire | Added after seed 175 was stuck on a right "not enough money", so the test was wrong. It is as strict on money, but takes such a wallet's word for the shortfall, also for a repeated invoice. | Stands, and should be narrowed |

@@ -1,8 +1,8 @@
 # Gleaning: a recovery pools what is left
 
 A recovery from the stores names one source for each slot, replaces every log, and has the other stores refill. So whatever the source lacked
-was lost, even if another node held it. Four reports were this one fault: peers that lack different runs, a backup that has the source's missing run,
-a trimmed log that has the newest entries, and a fork that only such a log holds. Each attempt to choose the source more cleverly had left another case.
+was lost, even if another node held it. Three reports were this one fault: peers that lack different runs, a backup that has the source's missing run,
+and a trimmed log that has the newest entries. Each attempt to choose the source more cleverly had left another case.
 
 Records are written once, so the union of any copies of one history is safe. `recover` now lists *lots*: a donor, some slots, and the entry at
 which the donor stands. The source fetches each from a store, which skips what it cannot read, or follows a log from wherever that begins.
@@ -18,10 +18,10 @@ No generation begins while a lot is missing.
 | No time limit gives a lot up | The operator can mend the link or stop the donor. A timer would lose records unasked. | Ten seconds, as for a replay. |
 
 Nothing can count what the union lacks, so the stated loss is what it was. A store on another fork, or one that an earlier loss left behind, gives nothing.
-A source that is on another fork takes no deposit feed, since there two histories do share keys ([glean-2](bugs/glean-2-two-feeds-under-one-number.md)).
+A source with another history's records takes nothing. It did at first, and then had [two records under one key](bugs/glean-3-two-records-under-one-key.md).
 
 A log's segment does not keep the hash of the entry before it. So this one stream is admitted by the mark at which it must end, and is not checked against its start.
 
-The simulator's judge used to excuse any copy that an incomplete source had passed. That excuse is deleted. It now demands every record of every complete store
+The simulator's judge used to excuse any copy that an incomplete source had passed. That excuse is left only for sources that may not glean. It now demands every record of every complete store
 and of every log in reach, and counts what was gleaned from those as standing, so that a later "absent" for one fails the run. It still demands nothing of a damaged donor.
 Nor of a sequencer that has been removed, since stores refuse its certificate. The judge first did, and a seed failed in which only such a log had some records. Those are lost, under the stated bound.

@@ -129,14 +129,12 @@ pub struct Lot {
     pub after: Option<Mark>,
     /// The last entry of which it has records.
     pub head: Mark,
-    /// Whether to leave out the deposit feed. A source with another history's records has other deposits under its numbers.
-    pub skips_feed: bool,
 }
 
 impl Lot {
     /// Whether these lots amount to all of it.
     pub fn is_among(&self, lots: &[Self]) -> bool {
-        let same = lots.iter().filter(|lot| Self { slots: self.slots, ..(*lot).clone() } == *self);
+        let same = lots.iter().filter(|lot| (lot.donor, lot.after, lot.head) == (self.donor, self.after, self.head));
         same.map(|lot| lot.slots).collect::<SlotSet>().covers(self.slots)
     }
 }

@@ -1,7 +1,8 @@
 //! What a source must take from other nodes before the new generation begins, so that no record in reach is lost.
 //!
-//! A source that is behind, damaged or on a fork may lack records that a damaged peer or a trimmed log still has. Records
-//! are written once, so it can add all that any copy of the chosen history holds.
+//! A source that is behind or damaged may lack records that a damaged peer or a trimmed log still has. Records
+//! are written once, so it can add all that any copy of the chosen history holds. But two histories can give one key
+//! different records, so a source that has any of another's takes nothing.
 
 use super::histories::Candidate;
 use super::plan::Inventory;
@@ -31,14 +32,18 @@ impl<'a> Inventory<'a> {
         let donors: Vec<_> = stores.chain(logs).filter(|(node, ..)| is_kept(*node)).collect();
 
         let mut lots = BTreeMap::<NodeId, Vec<Lot>>::new();
-        for (source, share) in sources.iter().filter(|(source, _)| is_kept(source.node)) {
-            let is_full = source.descends && source.books == Some(&tip.ledger.totals);
-            let skips_feed = !source.descends || source.held.remnants.iter().any(|remnant| remnant.is_foreign);
+        let is_unmixed = |Replica { descends, held, .. }: &Replica| {
+            *descends
+                && held.remnants.iter().all(|remnant| !remnant.is_foreign)
+                && held.gleaned.iter().all(|lot| tip.history.covers(&lot.head))
+        };
+        for (source, share) in sources.iter().filter(|(source, _)| is_kept(source.node) && is_unmixed(source)) {
+            let is_full = source.books == Some(&tip.ledger.totals);
             for &(donor, ref slots, after, head) in donors.iter().filter(|(donor, ..)| *donor != source.node) {
-                let is_further = !is_full && (!source.descends || head.position > source.position);
+                let is_further = !is_full && head.position > source.position;
                 let useful = if is_further { share.clone() } else { share.intersection(orphans) };
                 for &slots in useful.intersection(slots).stretches() {
-                    let lot = Lot { donor, slots, after, head, skips_feed };
+                    let lot = Lot { donor, slots, after, head };
                     if !lot.is_among(&source.held.gleaned) {
                         lots.entry(source.node).or_default().push(lot);
                     }

@@ -124,7 +124,15 @@ impl<'a> Inventory<'a> {
         let is_passed =
             |held: &BTreeSet<Mark>| by_commits.keys().any(|other| other.len() > held.len() && other.is_superset(held));
         let forks = by_commits.iter().filter(|(held, _)| !is_passed(held)).map(|(_, copy)| *copy);
-        forks.max_by_key(|tip| (tip.ledger.spent(), self.zones(self.followers(*tip)), tip.rank()))
+        forks.max_by_key(|tip| {
+            (self.has_records(*tip), tip.ledger.spent(), self.zones(self.followers(*tip)), tip.rank())
+        })
+    }
+
+    /// Whether any store has this copy's records, or can get them from it. A trimmed log is of no use to one on a fork.
+    fn has_records(&self, tip: Candidate<'a>) -> bool {
+        let Some(after_min @ 1..) = tip.log.map(|log| log.after_min) else { return true };
+        self.followers(tip).any(|copy| copy.log.is_none() && copy.history.head().position >= after_min)
     }
 
     /// The generation that nothing overrules. Among rivals it is the one in which the bank ran when this command began.

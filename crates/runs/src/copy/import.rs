@@ -23,7 +23,6 @@ pub struct Import {
     /// While this is held, the engine leaves memory for the filter of the open run.
     _room: Arc<()>,
     sound: Sound,
-    skipped: Option<EpochNumber>,
     open: Option<OpenRun>,
     imported: Imported,
 }
@@ -59,7 +58,6 @@ impl Import {
             is_broken: false,
             _room: room,
             sound: Sound::default(),
-            skipped: None,
             open: None,
             imported,
         }
@@ -68,12 +66,6 @@ impl Import {
     /// Has it leave out the rows that these parts hold.
     pub(crate) fn beside(mut self, sound: Sound) -> Self {
         self.sound = sound;
-        self
-    }
-
-    /// Has it leave out the rows of an epoch.
-    pub fn skipping(mut self, epoch: Option<EpochNumber>) -> Self {
-        self.skipped = epoch;
         self
     }
 
@@ -106,9 +98,7 @@ impl Import {
             return Err(Error::BadChunk("comes from a store that is behind the last"));
         }
         self.is_broken = true;
-        let skipped = self.skipped;
-        for batch in chunk.batches.iter().filter(|it| it.rows.place.shelf().is_none_or(|it| Some(it.epoch) != skipped))
-        {
+        for batch in &chunk.batches {
             let lacking = self.sound.lacking(batch);
             self.write(lacking.as_ref().unwrap_or(batch))?;
         }

@@ -274,10 +274,7 @@ impl Log {
             let mark = entries[written.position as usize - 1].mark;
             let brings = |lot: &Lot| {
                 let is_after = lot.after.is_none_or(|after| after.position < mark.position);
-                lot.slots.contains(key)
-                    && !(lot.skips_feed && written.record.epoch == DEPOSIT_FEED)
-                    && is_after
-                    && holds(lot.head, mark)
+                lot.slots.contains(key) && is_after && holds(lot.head, mark)
             };
             if !copies.any(|source| holds(source.head, mark))
                 && !self.gleaned[&recovery.term.generation].iter().any(brings)

@@ -10,7 +10,7 @@ use crate::report::require;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_protocol::message::recover::{Holdings, Inspected};
-use tallow_protocol::{Claim, DEPOSIT_FEED, Loss, Lot, Mark, NodeId, Position, Record, SlotSet, Slots, Source};
+use tallow_protocol::{Claim, Loss, Lot, Mark, NodeId, Position, SlotSet, Slots, Source};
 
 /// One run of `tallow recover`, and what it could reach.
 #[derive(Default)]
@@ -35,6 +35,8 @@ pub(super) struct Salvage {
     slots: SlotSet,
     /// If it is a log, the position up to which that was trimmed.
     trimmed: Option<Position>,
+    /// The stores that have withdrawn records of another history, or have gleaned up to this entry.
+    mixed: Vec<(NodeId, Option<Mark>)>,
 }
 
 impl Inquiry {
@@ -80,8 +82,20 @@ impl Inquiry {
                 _ => None,
             })
         };
+        let mut mixed = Vec::new();
+        for (&node, answer) in &self.answers {
+            let Holdings::Records(held) = &answer.holdings else { continue };
+            mixed.extend(held.remnants.iter().filter(|it| it.is_foreign).map(|_| (node, None)));
+            mixed.extend(held.gleaned.iter().map(|lot| (node, Some(lot.head))));
+        }
         let mut all: Vec<_> = logs()
-            .map(|(node, after_min, head)| Salvage { node, head, slots: Slots::ALL.into(), trimmed: Some(after_min) })
+            .map(|(node, after_min, head)| Salvage {
+                node,
+                head,
+                slots: Slots::ALL.into(),
+                trimmed: Some(after_min),
+                mixed: mixed.clone(),
+            })
             .collect();
         for (&node, answer) in present() {
             let Holdings::Records(held) = &answer.holdings else { continue };
@@ -93,7 +107,13 @@ impl Inquiry {
                     && tree.holding(*end).any(|branch| branch.holds(own))
             };
             let heads = logs().filter(feeds).map(|(.., end)| end).chain([own]);
-            all.extend(heads.map(|head| Salvage { node, head, slots: held.complete.clone(), trimmed: None }));
+            all.extend(heads.map(|head| Salvage {
+                node,
+                head,
+                slots: held.complete.clone(),
+                trimmed: None,
+                mixed: mixed.clone(),
+            }));
         }
         all
     }
@@ -103,6 +123,22 @@ impl Salvage {
     /// If it is a log of this history, the position after which it has the hash of every entry.
     pub fn hashes_after(&self, survivor: &Log) -> Option<Position> {
         self.trimmed.filter(|_| survivor.holds(self.head))
+    }
+
+    /// The slots of sources that glean nothing, since they have records that the history has left. A log counts for
+    /// none of those, and a store for none that go to an incomplete source which had got further.
+    pub fn ungleaned(&self, sources: &[Source], survivor: &Log, position: Position) -> SlotSet {
+        let losses = survivor.ledger_at(position - 1).losses;
+        let is_mixed = |Source { store, head, .. }: &&Source| {
+            !survivor.holds(*head)
+                || losses.iter().any(|loss| loss.generation > head.generation() && head.position > loss.intact)
+                || self.mixed.iter().any(|(node, end)| node == store && end.is_none_or(|end| !survivor.holds(end)))
+        };
+        sources.iter().filter(is_mixed).fold(SlotSet::default(), |slots, source| match self.trimmed {
+            Some(_) => slots.union(&source.slots),
+            None if source.head > self.head => slots.union(&source.orphans),
+            None => slots,
+        })
     }
 
     /// Checks the recovery that `survivor` holds at `position`. Nothing is demanded of the `excused` slots.
@@ -126,13 +162,7 @@ impl Salvage {
             return Ok(());
         }
         let claims = survivor.entries(after, head.position).iter().flat_map(|logged| logged.claims());
-        // A source with a fork's records keeps that fork's deposit feed.
-        let lots = &survivor.gleaned[&survivor.mark_at(position).expect("it is the recovery").generation()];
-        let is_owed = |Record { key, epoch, .. }: &Record| {
-            let is_skipped = *epoch == DEPOSIT_FEED && lots.iter().any(|lot| lot.skips_feed && lot.slots.contains(key));
-            slots.contains(key) && !is_skipped
-        };
-        for record in claims.cloned().flat_map(Claim::into_records).filter(is_owed) {
+        for record in claims.cloned().flat_map(Claim::into_records).filter(|record| slots.contains(&record.key)) {
             let mut copies = survivor
                 .records(&record.key)
                 .iter()

@@ -130,7 +130,7 @@ impl Haul {
             let tap = Tap::new(lot.donor, GLEANING_STREAM, lot.slots.into(), (after, lot.head), cx);
             Supply::Log { tap: Box::new(tap), records: Vec::new(), bytes: 0 }
         });
-        Self { id: cx.random.u64(..), import: Some(Box::new(replica.begin_gleaning(&lot))), lot, supply }
+        Self { id: cx.random.u64(..), import: Some(Box::new(replica.begin_gleaning(lot.slots))), lot, supply }
     }
 
     fn is_done(&self) -> bool {

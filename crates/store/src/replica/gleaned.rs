@@ -1,21 +1,22 @@
 //! What it has [gleaned](crate::copy::Gleaner) from others, and what it gives them.
 
 use super::{FEED_SHELVES, Frozen, Replica};
-use tallow_protocol::{DEPOSIT_FEED, History, Lot, SlotSet, Slots};
+use tallow_protocol::{History, Lot, SlotSet, Slots};
 use tallow_runs::{Damage, Import};
 
 impl Replica {
     /// All that it can read of its own history, complete or not.
     pub(crate) fn freeze_remains(&self, unreadable: &[Damage]) -> Frozen {
-        let own = self.note.withdrawn.iter().filter(|remnant| !remnant.is_foreign);
+        // After a loss, a coin whose record was given up may have been spent again.
+        let own = self.note.withdrawn.iter().filter(|it| !it.is_foreign && self.note.ledger.losses.is_empty());
         let own = own.fold(SlotSet::default(), |slots, remnant| slots.union(&remnant.slots));
         let withdrawn = own.without(&self.gleaned_slots(|lot| !self.history().covers(&lot.head)));
         let snapshot = self.engine.remains(&withdrawn, unreadable, FEED_SHELVES);
         Frozen { head: self.head(), complete: Slots::ALL.into(), snapshot }
     }
 
-    pub(crate) fn begin_gleaning(&mut self, lot: &Lot) -> Import {
-        self.engine.begin_gleaning(lot.slots, FEED_SHELVES).skipping(lot.skips_feed.then_some(DEPOSIT_FEED))
+    pub(crate) fn begin_gleaning(&mut self, slots: Slots) -> Import {
+        self.engine.begin_gleaning(slots, FEED_SHELVES)
     }
 
     pub(crate) fn has_gleaned(&self, lot: &Lot) -> bool {

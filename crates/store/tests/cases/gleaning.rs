@@ -2,8 +2,8 @@
 
 use crate::remnants::{files, finds_all};
 use crate::rig::Rig;
-use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{DEPOSIT_FEED, Entry, History, Kind, Lot, NodeId, Position, Slots, fixture};
+use tallow_protocol::message::read::{Answer, Lookup};
+use tallow_protocol::{History, Lot, NodeId, Position, Slots};
 
 /// The bank commits nothing more, as under a fence.
 fn fence(rig: &mut Rig) {
@@ -26,13 +26,7 @@ fn begin_generation(rig: &mut Rig) {
 
 fn lot(rig: &mut Rig, donor: u32, after: Option<Position>) -> Lot {
     let head = History::before_chain(rig.log.sequencer(1).stuck_at.expect("it is fenced")).head();
-    Lot {
-        donor: NodeId(donor),
-        slots: Slots::ALL,
-        after: after.map(|at| History::before_chain(at).head()),
-        head,
-        skips_feed: false,
-    }
+    Lot { donor: NodeId(donor), slots: Slots::ALL, after: after.map(|at| History::before_chain(at).head()), head }
 }
 
 /// A fenced bank with early spends and late ones, and a log that has only the late. `harm` is given a store, its runs
@@ -92,7 +86,7 @@ fn a_donor_passes_over_damage_that_it_had_not_found_and_one_that_is_silent_holds
     assert!(finds_all(&mut rig, 10, &spends));
 }
 
-/// salvage-2
+/// salvage-1
 #[test]
 fn a_source_gets_what_no_store_has_from_a_trimmed_log() {
     let (mut rig, spends, trimmed) = damaged(|rig, store, _, new| remove(rig, store, new));
@@ -102,9 +96,8 @@ fn a_source_gets_what_no_store_has_from_a_trimmed_log() {
     assert!(finds_all(&mut rig, 10, &spends));
 }
 
-/// glean-2 too.
 #[test]
-fn what_it_has_gleaned_changes_no_answer_before_the_recovery_and_can_leave_out_the_feed() {
+fn what_it_has_gleaned_changes_no_answer_before_the_recovery() {
     let mut rig = Rig::new(1, 1);
     rig.run(500);
     rig.paying = false;
@@ -113,16 +106,12 @@ fn what_it_has_gleaned_changes_no_answer_before_the_recovery_and_can_leave_out_t
     rig.pay();
     rig.log.trim_all();
     let (trimmed, spend) = (rig.log.end(), rig.pay());
-    let write = fixture::write(Kind::Note, DEPOSIT_FEED, 1 << 40, 1);
-    let listing = Lookup { key: write.key, scope: Scope::Shelf(write.shelf()) };
-    rig.log.append(Entry::Claims(vec![fixture::claim([write])]));
     (11..=12).for_each(|store| rig.crash(store));
     fence(&mut rig);
     rig.start(10);
-    let lots = [Lot { skips_feed: true, ..lot(&mut rig, 1, Some(trimmed)) }];
+    let lots = [lot(&mut rig, 1, Some(trimmed))];
     rig.glean(10, &lots);
     assert_eq!(rig.read(10, rig.new_read(0, vec![spend])).answers, [Answer::Absent]);
     begin_generation(&mut rig);
     assert!(finds_all(&mut rig, 10, &[spend]));
-    assert_eq!(rig.look_up(10, listing), Answer::Absent);
 }

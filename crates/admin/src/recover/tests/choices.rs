@@ -282,11 +282,14 @@ fn deposits_get_new_numbers_only_if_a_lost_commit_may_have_taken_their_place() {
 
 /// rescue-3
 #[test]
-fn a_fork_that_only_a_log_holds_goes_on_from_that_log_if_stores_can_read_it_from_its_start() {
+fn a_fork_that_only_a_log_holds_is_kept_if_stores_can_read_it_from_its_start_and_is_otherwise_named_as_lost() {
     let (mut bank, mut idle) = (Bank::new(20, 10), summary(1, 20, 10));
     idle.history.push(Some(Term { number: 2, nonce: 7, ..Term::default() }), [7; 16]);
     (1..=2).for_each(|id| bank.log_on(id, idle.clone()));
     (10..=15).for_each(|id| bank.store_on(id, idle.clone()));
     bank.log(3, 20, 20);
     assert_eq!(bank.verdict(), (20, Exposure::Unknown, vec![]));
+    bank.log(3, 20, 20).after_min = 5;
+    let plan = bank.plan().unwrap();
+    assert_eq!((plan.parent.history.head().position, plan.forks.values().next().unwrap().position), (11, 20));
 }
