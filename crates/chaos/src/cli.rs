@@ -158,13 +158,15 @@ fn play_all(run: &Run) -> Result<Verdict> {
             run.scenarios.iter().any(|it| it == scenario.name)
         }
     };
-    let queue = Mutex::new(SCENARIOS.iter().filter(is_chosen));
+    let (alone, together): (Vec<_>, Vec<_>) = SCENARIOS.iter().filter(is_chosen).partition(|it| it.is_alone);
+    let queue = Mutex::new(together.into_iter());
     let next = || queue.lock().expect("no player panics").next();
     let players = vec![(); run.jobs.get().min(SCENARIOS.len())];
     let verdicts = parallel::map_shares(&players, players.len(), |_| {
         std::iter::from_fn(next).map(|scenario| play(scenario, seed, run)).collect()
     });
-    verdicts.into_iter().try_fold(Verdict::Pass, |worst, verdict| Ok(worst.max(verdict?)))
+    let mut verdicts = verdicts.into_iter().chain(alone.into_iter().map(|scenario| play(scenario, seed, run)));
+    verdicts.try_fold(Verdict::Pass, |worst, verdict| Ok(worst.max(verdict?)))
 }
 
 fn play(scenario: &Scenario, seed: u64, run: &Run) -> Result<Verdict> {

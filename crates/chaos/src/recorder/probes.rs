@@ -4,7 +4,7 @@ use super::client::Client;
 use super::deal::{Coin, Deal};
 use super::wallet::Wallet;
 use super::{FULL_PATIENCE, Recorder};
-use crate::seed;
+use crate::{parallel, seed};
 use anyhow::{Context, Result, ensure};
 use std::sync::Arc;
 use std::thread;
@@ -67,6 +67,17 @@ impl Recorder {
                 coins.is_some_and(|coins| !coins.is_empty())
             })
         })
+    }
+
+    /// Makes so many payments side by side, each at one attempt.
+    pub fn pay_at_once(&self, count: usize) {
+        let coins = self.notes(count);
+        parallel::map_shares(&coins, count, |coins| {
+            let mut wallet = self.wallet();
+            let deal = wallet.private_swap(coins[0].clone());
+            wallet.client.send(&deal);
+            vec![self.shared.enter(deal)]
+        });
     }
 
     /// From now on, offers these coins again and again at every gateway, for new outputs each time.

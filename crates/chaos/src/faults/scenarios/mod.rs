@@ -27,12 +27,14 @@ pub struct Scenario {
     pub(super) epochs: Option<[u64; 3]>,
     /// Whether it needs an earlier release to start the bank.
     pub is_upgrade: bool,
+    /// Whether it must have the machine to itself.
+    pub is_alone: bool,
     /// Cases in the checker's report without which the scenario proves nothing.
     pub(super) must_see: &'static [&'static str],
 }
 
 const fn plain(name: &'static str, about: &'static str, play: fn(&mut Stage) -> Result<()>) -> Scenario {
-    Scenario { name, about, play, has_proxies: false, epochs: None, is_upgrade: false, must_see: &[] }
+    Scenario { name, about, play, has_proxies: false, epochs: None, is_upgrade: false, is_alone: false, must_see: &[] }
 }
 
 const fn proxied(name: &'static str, about: &'static str, play: fn(&mut Stage) -> Result<()>) -> Scenario {
@@ -97,7 +99,11 @@ pub const SCENARIOS: &[Scenario] = &[
     plain("kill-all", "Kills every process at once, with and without the sequencers' markers", processes::kill_all),
     plain("replace", "Replaces the leader, a dead follower and a dead store", members::replace),
     plain("move-ranges", "Adds a store to each zone, and then removes the first ones", members::move_ranges),
-    plain("saturate", "Offers more than the bank can clear, which must cause no election", processes::saturate),
+    // Other work on its two cores can pause the leader, and that rightly causes an election.
+    Scenario {
+        is_alone: true,
+        ..plain("saturate", "Offers more than the bank can clear, which must cause no election", processes::saturate)
+    },
     proxied("lose-zone", "Destroys the leader's zone, disks and all", zones::lose_zone),
     proxied("no-leader", "Asks about past spends while no two zones can talk", zones::no_leader),
     plain("rolling-restart", "Reboots one zone at a time", zones::rolling_restart),

@@ -118,7 +118,9 @@ pub fn empty_range(stage: &mut Stage) -> Result<()> {
     stores.iter().try_for_each(|name| swap_disk(stage, name, false))?;
     stage.bank.lift_faults()?;
     operator::expect_advice(stage, "empty stores")?;
-    // A payment that needs only the other ranges still clears, and raises the bound.
+    // A payment that needs only the other ranges still clears, and raises the bound. One in four does, but each wallet
+    // soon waits for one that does not.
+    stage.recorder.pay_at_once(64);
     operator::stop_wallets(stage)?;
     // No disk holds even the first spends of those ranges.
     let finding = operator::recover_with_loss(stage, 0)?;
