@@ -6,6 +6,7 @@ use crate::{Breach, Coverage, Violation};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_cashu::SpendId;
+use tallow_cashu::treasury::Payout;
 use tallow_protocol::message::peer::{Membership, Payload};
 use tallow_protocol::{BOOKS, CANCELLED, DEPOSIT_FEED, Generation, Lot, PayoutCursor};
 use tallow_protocol::{Claim, Command, Entry, EpochState, Key, Ledger, Map, Mark, Position, Record, Recovery, View};
@@ -247,8 +248,11 @@ impl Log {
         self.ledger.apply_recovery(position, recovery);
         // Only one run in thousands has a number that the lost history really gave to another payout.
         if recovery.loss.as_ref().is_some_and(|loss| loss.bound.is_none()) {
-            let is_listed = |number| self.ledger.doubtful_payouts().any(|(listed, _)| *listed == number);
-            let unlisted = owed.payouts.iter().map(|payout| payout.number).find(|number| !is_listed(*number));
+            // A quote that is melted again after a loss is listed once. Whoever has passed either number must find it.
+            let is_listed = |payout: &Payout| {
+                self.ledger.doubtful_payouts().any(|(number, quote)| *number <= payout.number && *quote == payout.quote)
+            };
+            let unlisted = owed.payouts.iter().find(|payout| !is_listed(payout)).map(|payout| payout.number);
             require!(
                 unlisted.is_none(),
                 Burned,
