@@ -225,6 +225,31 @@ pub(crate) mod tests {
     }
 
     #[test]
+    #[ignore = "known bug: copy-3"]
+    #[should_panic(expected = "initials on only some lines hid a token")]
+    fn a_token_is_found_though_only_some_of_its_lines_have_initials() {
+        let (token, text) = (token("a"), token("a").to_string());
+        let is_read = |message: &str| find_token(message).as_ref() == Ok(&token);
+        let mut unread = Vec::new();
+        // A mailer quotes each line, and then breaks those that this has made too long.
+        for width in [64, 72, 76] {
+            let lines = text.as_bytes().chunks(width).map(|line| format!("AB> {}", String::from_utf8_lossy(line)));
+            let lines: Vec<_> = lines.collect();
+            assert!(is_read(&lines.join("\n")));
+            let broken = lines.iter().flat_map(|line| line.as_bytes().chunks(width)).map(String::from_utf8_lossy);
+            unread.push(broken.collect::<Vec<_>>().join("\n"));
+        }
+        // Two quoted lines are selected from the token's first letter.
+        for tail in [10, 30, 60] {
+            let (start, end) = text.split_at(text.len() - tail);
+            assert!(is_read(&format!("AB> {start}\nAB> {end}")));
+            unread.push(format!("{start}\nAB> {end}"));
+        }
+        unread.retain(|message| !is_read(message));
+        assert!(unread.is_empty(), "initials on only some lines hid a token: {unread:#?}");
+    }
+
+    #[test]
     fn a_short_last_line_before_a_bracket_is_no_initials() {
         let texts = (0..=255).map(|last| {
             let mut token = token("a");

@@ -235,6 +235,43 @@ fn a_copys_sale_on_the_counters_of_an_unanswered_swap_still_counts() {
     assert!(is_refused(&sell(&mut snapshot, &mut bank, &tokens[2], &invoice), Code::AlreadySigned));
 }
 
+#[test]
+#[ignore = "known bug: copy-1"]
+#[should_panic(expected = "a backup with an unanswered swap took a second payment")]
+fn a_backup_takes_no_second_payment_while_a_swap_of_its_own_is_unanswered() {
+    for is_answered in [true, false] {
+        let (mut bank, mut eve, mut lost) = crowded();
+        let [invoice, eves] = [21, 37].map(|amount| lost.wallet.invoice(amount, None, None).unwrap());
+        let [first, second] = [21; 2].map(|amount| bank.issue(amount));
+        let waiting = lost.wallet.receive(&eve.pay(&mut bank, &eves).unwrap()).unwrap();
+        lost.next_swap(&mut bank);
+        let disk = lost.copy_of_disk();
+
+        // The refusal frees that swap's counters, and the sale gets them.
+        assert_eq!(eve.settle(&mut bank, eves.id()).unwrap(), Closing::Back { amount: 37 });
+        assert!(is_refused(&closed(lost.finish(&mut bank, waiting).unwrap()), Code::AlreadySpent));
+        assert_eq!(sell(&mut lost, &mut bank, &first, &invoice), Closing::Cleared { amount: 21 });
+
+        let mut backup = User { wallet: Wallet::open(disk.mount(), random()).unwrap(), disk, skew: 0 };
+        backup.wallet.rescan_copy(300).unwrap();
+        let arrives = |request: &Request| {
+            is_answered || request.ticket.deal != Some(waiting) || !matches!(request.call, Call::Swap(_))
+        };
+        let mut work = |backup: &mut User| {
+            while let Some(request) = backup.wallet.requests().unwrap().into_iter().find(arrives) {
+                backup.wallet.handle(request.ticket, bank.answer(&request.call), bank.now).unwrap();
+            }
+        };
+        work(&mut backup);
+        let id = backup.wallet.receive_for(&second, invoice.id()).unwrap();
+        work(&mut backup);
+        let closing = closed(backup.finish(&mut bank, id).unwrap());
+        let is_taken = closing == Closing::Cleared { amount: 21 };
+        assert!(is_refused(&closing, Code::AlreadySigned) || (is_taken && !is_answered), "{closing:?}");
+        assert!(!is_taken, "a backup with an unanswered swap took a second payment");
+    }
+}
+
 /// sale-4
 #[test]
 fn a_copy_knows_the_token_that_paid_whatever_its_lock() {

@@ -120,3 +120,26 @@ fn a_backup_that_brings_back_an_invoices_outputs_does_not_have_it_paid_again() {
     });
     assert_eq!(is_taken, [true, false]);
 }
+
+#[test]
+#[ignore = "known bug: copy-2"]
+#[should_panic(expected = "the second backup took a second payment")]
+fn a_second_backup_that_takes_the_folders_place_does_not_have_an_invoice_paid_again() {
+    for is_older_used_first in [false, true] {
+        let (mut bank, _, mut lost) = world(0);
+        let monday = lost.copy_of_disk();
+        let invoice = lost.wallet.invoice(21, None, None).unwrap().id();
+        let tuesday = lost.copy_of_disk();
+        let overlaid = overlay(&mut bank, if is_older_used_first { &monday } else { &tuesday }, &lost);
+        let is_taken = |bank: &mut Bank, mut shop: User| {
+            let id = shop.wallet.receive_for(&bank.issue(21), invoice).unwrap();
+            closed(shop.finish(bank, id).unwrap()) == Closing::Cleared { amount: 21 }
+        };
+        assert!(is_taken(&mut bank, overlaid));
+        let shop = copies::noticed_copy(&mut bank, tuesday);
+        assert_eq!(shop.available(), 21);
+        let is_taken_again = is_taken(&mut bank, shop);
+        assert!(!is_taken_again || is_older_used_first);
+        assert!(!is_taken_again, "the second backup took a second payment");
+    }
+}
