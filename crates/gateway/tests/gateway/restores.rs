@@ -12,11 +12,12 @@ fn active(rig: &mut Rig) -> Vec<Value> {
     keysets.iter().filter(|it| it["active"] == true).map(|it| it["id"].clone()).collect()
 }
 
-/// keyset-1. The operator says that the disks are current, so the bank goes on in the same generation.
-#[test]
-fn a_gateway_that_runs_through_a_restore_lists_the_keyset_that_the_bank_signs_with() {
+/// Loses a history with this many recoveries and a new seed. The operator says that the disks are current, so the bank goes
+/// on in the backups' generation.
+fn check_listing_after_a_restore(lost_recoveries: u32) {
     let mut rig = Rig::new();
     let backup = rig.view.clone();
+    rig.view.generation.number += lost_recoveries;
     rig.view.apply(100, &Command::Reseed(Hex([9; _])));
     rig.run(1000);
     let [restored, lost] = [&backup, &rig.view].map(|view| json!(keyset(view.active_epoch().number)));
@@ -28,6 +29,20 @@ fn a_gateway_that_runs_through_a_restore_lists_the_keyset_that_the_bank_signs_wi
     rig.run(30_000);
     assert!(rig.gateway.is_ready());
     assert_eq!(active(&mut rig), [restored], "the gateway does not list the restored bank's active keyset");
+}
+
+/// keyset-1
+#[test]
+fn a_gateway_that_runs_through_a_restore_lists_the_keyset_that_the_bank_signs_with() {
+    check_listing_after_a_restore(0);
+}
+
+/// roll-4
+#[test]
+#[ignore = "known bug: roll-4"]
+#[should_panic(expected = "the gateway does not list the restored bank's active keyset")]
+fn a_gateway_forgets_the_keyset_of_a_lost_history_that_had_a_recovery() {
+    check_listing_after_a_restore(1);
 }
 
 #[test]

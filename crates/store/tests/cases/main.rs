@@ -15,3 +15,4 @@ mod remnants;
 mod repair;
 mod rig;
 mod thrift;
+mod witnesses;

@@ -127,6 +127,26 @@ fn a_fork_that_never_saw_the_new_key_does_not_bring_back_the_old() {
     assert_eq!(view_after(&bank.plan().unwrap()).treasury_keys, []);
 }
 
+/// roll-3: the backups have the second key, and a signer that is further along the same term has the third.
+#[test]
+#[ignore = "known bug: roll-3"]
+#[should_panic(expected = "the replaced key is back")]
+fn a_second_rotation_that_only_a_restarted_signer_knows_of_is_kept() {
+    let [first, second, third] = [fixture::view(2).treasury_keys, vec![Hex([2; 33])], vec![Hex([3; 33])]];
+    let keys_after = |former_keys| {
+        let (mut bank, mut own) = (Bank::new(20, 10), summary(1, 20, 10));
+        own.ledger.view.apply(10, &Command::TreasuryKeys(second.clone()));
+        (10..=15).for_each(|id| bank.store_on(id, own.clone()));
+        let mut view = Box::new(own.ledger.view);
+        view.apply(11, &Command::TreasuryKeys(third.clone()));
+        let holdings = Holdings::View { view, has_heard_leader: true, former_keys };
+        bank.answer(4, vec![summary(1, 20, 11).history.head()], holdings);
+        view_after(&bank.plan().unwrap()).treasury_keys
+    };
+    assert_eq!(keys_after(vec![first.clone(), second.clone()]), third, "a signer that saw both rotations counts");
+    assert_eq!(keys_after(vec![first]), third, "the replaced key is back");
+}
+
 /// vouch-1
 #[test]
 fn an_epoch_that_was_opened_and_frozen_after_the_backup_stays_frozen() {

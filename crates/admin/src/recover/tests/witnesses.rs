@@ -46,6 +46,35 @@ fn stores_that_hung_since_before_the_backups_are_no_witnesses() {
     assert!(!is_vouched_for(&[10, 11], 3600, &[]));
 }
 
+/// Every sequencer and store is a backup, taken this long after all signers hung. The history that is lost replaced those
+/// signers, and they now answer again. Says whether they count.
+fn do_old_signers_vouch(seconds: u64, has_heard_leader: bool) -> bool {
+    let mut bank = Bank::new(5, 20);
+    (1..=3).for_each(|id| bank.log(id, 20, 20).ledger.view.time += seconds);
+    for answer in bank.answers.values_mut() {
+        if let Holdings::Records(held) = &mut answer.holdings {
+            held.has_heard_leader = false;
+            held.summary.ledger.view.time += seconds;
+        }
+    }
+    for id in 4..=6 {
+        let holdings = Holdings::View { view: Box::new(fixture::view(2)), has_heard_leader, former_keys: Vec::new() };
+        bank.answer(id, vec![summary(1, 5, 10).history.head()], holdings);
+    }
+    let known = bank.known(&[]);
+    bank.inventory(&known).is_vouched_for(&bank.plan().unwrap())
+}
+
+/// roll-1
+#[test]
+#[ignore = "known bug: roll-1"]
+#[should_panic(expected = "signers that hung vouch for a whole restore")]
+fn signers_that_hung_since_before_the_backups_are_no_witnesses() {
+    assert!(!do_old_signers_vouch(3600, false), "signers that have restarted do not count");
+    let verdicts = [3600, 2].map(|seconds| do_old_signers_vouch(seconds, true));
+    assert_eq!(verdicts, [false; 2], "signers that hung vouch for a whole restore");
+}
+
 /// Two logs have gone back or are empty, a third vouches, and the stores have been restarted on later records.
 fn after_two_logs_are_lost(lost: Option<LogId>, running_signers: &[u32]) -> (Exposure, bool) {
     let mut bank = Bank::new(5, 20);
