@@ -33,10 +33,11 @@ The 39 scripts of the worst rank were run again on a build that has the hold. Th
 
 ## What the fixes cost
 
-[The manual](../docs/performance.md#against-release-030) has the three runs of each build. The medians of CPU time differ by under 1%, which is inside 0.3.0's
+The first timing was of commit `08f7837`: 57,188, 54,793 and 57,083 one-coin payments a second, against 52,238, 54,854 and 59,647. The medians of CPU time differ by under 1%, which is inside 0.3.0's
 own range. Without cryptography, which did not change, a wallet-shaped payment took 536, 548 and 549 µs against 533, 518 and 513, so there may be 5% more
 work there. The worst p99 at 6,000 a second was 12.9 ms against 12.4. That was measured before the hold, which adds one test of a flag to a sequencer's turn.
-Locked payments were not timed.
+[The manual](../docs/performance.md#against-release-030) has the second, of `eeaf74cd`. Its totals are again within 1%. The gateway's share was 54, 52 and 51 µs against 51, 50 and 49, so it may do 4% more.
+Locked payments, marked sales and failovers at peak were not timed.
 
 ## Verdicts on changed tests
 
@@ -61,3 +62,38 @@ They are from reading. Tests that are not listed were found to be as strict as b
 | The simulated operator, the sequencers' random test, and an interrupted upgrade | They answer any hold, so a needless one can pass | The first two now fail on a hold without a cause. The upgrade's stands: nearly every run of it reboots all three. |
 | The market drops a payment whose payer chose to let its coins expire | Added after seed 175 was stuck on a right "not enough money", so the test was wrong. It is as strict on money, but takes such a wallet's word for the shortfall, also for a repeated invoice. | Stands, and should be narrowed |
 | Whether a lock opens | As strict. It took "not yet" for an answer and changed its outputs, and failed once on a busy machine. | |
+
+## The second round of fixes
+
+Three testers (models) of commit `e3cb804` found shop-1 to 11, desk-1 to 8 and tally-1 to 3. One recorded 572,667 requests under 1,401 faults, with overload, wrong
+clocks, lost disks, changes of members and all three rotations. Outside stated losses no coin was honoured twice, and no retry differed.
+
+| Fixes | Finds | Made by a fix |
+|---|---|---|
+| Vouching, log time, late marks and a fork's payouts | late-1 to 3 | late-1 and 2 |
+| Marks on sales | sale-1 to 5 | All |
+| Gleaning, and the changes that a recovery keeps | glean-1 to 4 | glean-1 to 3. The gleaning of forks was undone. |
+| Wallets' copies, and the gateway's queues | lane-1 to 5 | lane-1 to 4 |
+| The fixes of those | copy-1 to 4 | copy-1, 3 and 4 |
+| Whom sequencers hear, and `recover`'s verdict | roll-1 to 4 | roll-1 to 3. Signers as witnesses were undone. |
+| A record on `eeaf74cd`: 210,735 requests, 747 faults, four upgrades from 0.3.0 and five accepted losses. Every checked promise held. | audit-1 | No |
+
+So 20 of those 26 finds were made by a fix, and 12 of the 20 by fixes for copies of a wallet and for marks. Each rule for one more kind of backup broke another kind.
+
+**Only read, or not tried:** the fixes of disks-1, reports-5, log-7, desk-3, 5, 7 and 8, and roll-1, and a backlog that goes to any signer.
+
+The testers read the tests that those fixes changed. These are weaker than before, and stand:
+
+| Test | How |
+|---|---|
+| The judge, after two harmed logs | Excuses `recover`'s doubts even if stores in two zones kept running |
+| The judge, on a source with another history's records | Excuses all records of those slots, and takes the store's word that they are foreign |
+| The judge, on a removed sequencer's log | Would also excuse a newer sequencer that was never revoked |
+| The market | Ends a seed early if a stop of the bank can have cost coins, and nothing bounds how many end so |
+| `two_zones_that_cannot_reach_each_other_are_no_spare`, and fork-known-5's on real processes | Can pass without their fixes, by reading |
+| leads-10's | Became a unit test |
+| The narrow line's, and the lone zone's | 180 s for 45; avoids the log's last spend, which is log-7 |
+| desk-1's; a token beside a scan | Leave out roll-3 and copy-4, which have marked tests |
+| `a_restored_or_copied_payee_never_repeats_an_invoice` | With marks it expects a good token to be refused |
+
+The changes to `lost-reply` and `empty-range` were found as strict as before. So was that to `saturate`, though its reader notes that a stall of the bank's own is not ruled out.

@@ -4,10 +4,9 @@
 - **How it showed.** Every process was killed just after a reply, and the two sequencers that held the spend lost their disks. `recover` found nothing lost.
 - **Cause.** A signer replies up to 10 ms before it writes its mark, and 100 ms before it syncs it. `recover` took the marks on disk for complete, and the
   third sequencer's marker for proof of the rest, though the other two can commit without it. Two machines that die together under load are the same case.
-- **Fix.** It is in the verdict. With two logs known to be lost and no proof, the loss is unknown unless stores in two zones, or all signers, have run since
+- **Fix.** It is in the verdict. With two logs known to be lost and no proof, the loss is unknown unless stores in two zones have run since
   the bank had a leader. Old logs do not know that they are old, so if a store is ahead of every log, no sequencer vouches either.
-- **Also.** Signers did not count as witnesses before. If all have run throughout, their marks cover all that was signed, however the stores fared. So
-  three lost logs beside two restarted stores need no word from the operator.
+- **Undone.** At first all signers together counted as a witness too, since their marks cover all that was signed. That caused roll-1.
 - **Turned down.** Writing the mark before each reply puts a job on a payment's path, and still loses to a power cut. A record of a clean stop would spare
   some doubts, but must be cleared and synced before the next signature.
 - **Cost.** If two logs are lost while the whole bank is stopped, even cleanly, it takes `--accept-loss 0`, and payout numbers jump.

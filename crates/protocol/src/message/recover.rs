@@ -66,8 +66,6 @@ pub enum Holdings {
     View {
         /// The view.
         view: Box<View>,
-        /// Whether this process has heard a leader. Its marks then cover all that it has signed since.
-        has_heard_leader: bool,
         /// The lists of treasury keys that it has seen replaced.
         former_keys: Vec<Vec<Point>>,
     },

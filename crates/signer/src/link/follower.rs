@@ -82,11 +82,6 @@ impl Follower {
         Some((self.leader.filter(|_| self.is_in_generation())?, self.term))
     }
 
-    /// Whether it has heard one at any time since it started.
-    pub fn has_heard_leader(&self) -> bool {
-        self.term > 0
-    }
-
     pub fn hears_leader(&self, now: Duration) -> bool {
         let limit = |since| (self.late_at(since) - since).clamp(SILENCE_MAX.start, SILENCE_MAX.end);
         self.leader.is_some() && self.unanswered_since.is_none_or(|since| now - since < limit(since))

@@ -102,11 +102,7 @@ fn a_freeze_a_seed_and_a_key_that_only_a_running_signer_knows_of_are_kept() {
     bank.answer(
         4,
         vec![summary(1, 20, 13).history.head()],
-        Holdings::View {
-            view: Box::new(later.clone()),
-            has_heard_leader: false,
-            former_keys: vec![fixture::view(2).treasury_keys],
-        },
+        Holdings::View { view: Box::new(later.clone()), former_keys: vec![fixture::view(2).treasury_keys] },
     );
     assert_eq!(View { version: later.version, ..view_after(&bank.plan().unwrap()) }, later);
 }
@@ -121,7 +117,7 @@ fn a_fork_that_never_saw_the_new_key_does_not_bring_back_the_old() {
     bank.answer(
         4,
         vec![fork.history.head().next(Some(Term { number: 9, ..Term::default() }), [9; 16])],
-        Holdings::View { view: Box::new(fork.ledger.view.clone()), has_heard_leader: false, former_keys: Vec::new() },
+        Holdings::View { view: Box::new(fork.ledger.view.clone()), former_keys: Vec::new() },
     );
     bank.store_on(15, fork);
     assert_eq!(view_after(&bank.plan().unwrap()).treasury_keys, []);
@@ -139,7 +135,7 @@ fn a_second_rotation_that_only_a_restarted_signer_knows_of_is_kept() {
         (10..=15).for_each(|id| bank.store_on(id, own.clone()));
         let mut view = Box::new(own.ledger.view);
         view.apply(11, &Command::TreasuryKeys(third.clone()));
-        let holdings = Holdings::View { view, has_heard_leader: true, former_keys };
+        let holdings = Holdings::View { view, former_keys };
         bank.answer(4, vec![summary(1, 20, 11).history.head()], holdings);
         view_after(&bank.plan().unwrap()).treasury_keys
     };

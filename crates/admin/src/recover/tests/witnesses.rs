@@ -48,7 +48,7 @@ fn stores_that_hung_since_before_the_backups_are_no_witnesses() {
 
 /// Every sequencer and store is a backup, taken this long after all signers hung. The history that is lost replaced those
 /// signers, and they now answer again. Says whether they count.
-fn do_old_signers_vouch(seconds: u64, has_heard_leader: bool) -> bool {
+fn do_old_signers_vouch(seconds: u64) -> bool {
     let mut bank = Bank::new(5, 20);
     (1..=3).for_each(|id| bank.log(id, 20, 20).ledger.view.time += seconds);
     for answer in bank.answers.values_mut() {
@@ -58,7 +58,7 @@ fn do_old_signers_vouch(seconds: u64, has_heard_leader: bool) -> bool {
         }
     }
     for id in 4..=6 {
-        let holdings = Holdings::View { view: Box::new(fixture::view(2)), has_heard_leader, former_keys: Vec::new() };
+        let holdings = Holdings::View { view: Box::new(fixture::view(2)), former_keys: Vec::new() };
         bank.answer(id, vec![summary(1, 5, 10).history.head()], holdings);
     }
     let known = bank.known(&[]);
@@ -67,41 +67,30 @@ fn do_old_signers_vouch(seconds: u64, has_heard_leader: bool) -> bool {
 
 /// roll-1
 #[test]
-#[ignore = "known bug: roll-1"]
-#[should_panic(expected = "signers that hung vouch for a whole restore")]
 fn signers_that_hung_since_before_the_backups_are_no_witnesses() {
-    assert!(!do_old_signers_vouch(3600, false), "signers that have restarted do not count");
-    let verdicts = [3600, 2].map(|seconds| do_old_signers_vouch(seconds, true));
+    let verdicts = [3600, 2].map(do_old_signers_vouch);
     assert_eq!(verdicts, [false; 2], "signers that hung vouch for a whole restore");
 }
 
-/// Two logs have gone back or are empty, a third vouches, and the stores have been restarted on later records.
-fn after_two_logs_are_lost(lost: Option<LogId>, running_signers: &[u32]) -> (Exposure, bool) {
+/// Two logs have gone back or are empty, a third vouches, and the stores have later records. Every signer runs.
+fn after_two_logs_are_lost(lost: Option<LogId>, running_stores: &[u32]) -> (Exposure, bool) {
     let mut bank = Bank::new(5, 20);
     (1..=2).for_each(|id| bank.log(id, 0, 0).report.lost = lost);
     bank.log(3, 19, 19).report.vouches = true;
-    for answer in bank.answers.values_mut() {
-        if let Holdings::Records(held) = &mut answer.holdings {
-            held.has_heard_leader = false;
-        }
-    }
-    running_signers.iter().for_each(|&id| {
-        bank.answer(
-            id,
-            Vec::new(),
-            Holdings::View { view: Box::new(fixture::view(2)), has_heard_leader: true, former_keys: Vec::new() },
-        )
+    (10..=15).for_each(|id| bank.store_of(id).has_heard_leader = running_stores.contains(&id));
+    (4..=6).for_each(|id| {
+        bank.answer(id, Vec::new(), Holdings::View { view: Box::new(fixture::view(2)), former_keys: Vec::new() })
     });
     let (known, plan) = (bank.known(&[]), bank.plan().unwrap());
     (plan.exposure(), bank.inventory(&known).is_vouched_for(&plan))
 }
 
-/// fork-known-5: a signer replies before it saves its mark, so only one that has not stopped is sure to know.
+/// fork-known-5: a signer replies before it saves its mark, so only stores that have not stopped are sure to know.
 #[test]
 fn what_two_lost_logs_committed_last_is_known_only_to_nodes_that_kept_running() {
-    assert_eq!(after_two_logs_are_lost(Some(LogId::MAX), &[4, 5, 6]), (Exposure::Nothing, true));
-    assert_eq!(after_two_logs_are_lost(Some(LogId::MAX), &[4, 5]), (Exposure::Unknown, false));
-    assert!(!after_two_logs_are_lost(None, &[4, 5]).1, "old logs show no damage, but the stores are ahead of them");
+    assert_eq!(after_two_logs_are_lost(Some(LogId::MAX), &[10, 11]), (Exposure::Nothing, true));
+    assert_eq!(after_two_logs_are_lost(Some(LogId::MAX), &[10, 13]), (Exposure::Unknown, false));
+    assert!(!after_two_logs_are_lost(None, &[10, 13]).1, "old logs show no damage, but the stores are ahead of them");
 }
 
 /// desk-2: it decided after 3 s, and called the loss unknown.
