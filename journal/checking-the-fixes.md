@@ -78,9 +78,9 @@ clocks, lost disks, changes of members and all three rotations. Outside stated l
 | Whom sequencers hear, and `recover`'s verdict | roll-1 to 4 | roll-1 to 3. Signers as witnesses were undone. |
 | A record on `eeaf74cd`: 210,735 requests, 747 faults, four upgrades from 0.3.0 and five accepted losses. Every checked promise held. | audit-1 | No |
 
-So 20 of those 26 finds were made by a fix, and 12 of the 20 by fixes for copies of a wallet and for marks. Each rule for one more kind of backup broke another kind.
+So 20 of those 26 finds were made by a fix, and 12 of the 20 by fixes to the wallet. There, most rules for one more kind of backup broke another kind.
 
-**Only read, or not tried:** the fixes of disks-1, reports-5, log-7, desk-3, 5, 7 and 8, and roll-1, and a backlog that goes to any signer.
+**Only read, or not tried:** the fixes of disks-1, reports-5, log-7, desk-3, 5, 7 and 8, treasury-known-core-9b and shop-11, and a backlog that goes to any signer.
 
 The testers read the tests that those fixes changed. These are weaker than before, and stand:
 
