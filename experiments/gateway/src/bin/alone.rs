@@ -39,6 +39,7 @@ impl Machine for Signer {
                         steady_millis: 0,
                         ready: true,
                         stoppage: None,
+                        edition: Default::default(),
                         time: 0,
                         present: None,
                         threads: 1,
