@@ -77,8 +77,9 @@ clocks, lost disks, changes of members and all three rotations. Outside stated l
 | The fixes of those | copy-1 to 4 | copy-1, 3 and 4 |
 | Whom sequencers hear, and `recover`'s verdict | roll-1 to 4 | roll-1 to 3. Signers as witnesses were undone. |
 | A record on `eeaf74cd`: 210,735 requests, 747 faults, four upgrades from 0.3.0 and five accepted losses. Every checked promise held. | audit-1 | No |
+| The fix of roll-1 | witness-1 | No |
 
-So 20 of those 26 finds were made by a fix, and 12 of the 20 by fixes to the wallet. There, most rules for one more kind of backup broke another kind.
+So 20 of those 27 finds were made by a fix, and 12 of the 20 by fixes to the wallet. There, most rules for one more kind of backup broke another kind.
 
 **Only read, or not tried:** the fixes of disks-1, reports-5, log-7, desk-3, 5, 7 and 8, treasury-known-core-9b and shop-11, and a backlog that goes to any signer.
 
@@ -96,4 +97,4 @@ The testers read the tests that those fixes changed. These are weaker than befor
 | desk-1's; a token beside a scan | Leave out roll-3 and copy-4, which have marked tests |
 | `a_restored_or_copied_payee_never_repeats_an_invoice` | With marks it expects a good token to be refused |
 
-The changes to `lost-reply` and `empty-range` were found as strict as before. So was that to `saturate`, though its reader notes that a stall of the bank's own is not ruled out.
+The changes to `lost-reply`, `empty-range` and the judge's doubtful payouts were found as strict as before. So was that to `saturate`, though its reader notes that a stall of the bank's own is not ruled out.
