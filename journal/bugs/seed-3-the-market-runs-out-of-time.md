@@ -19,4 +19,8 @@ Both need epochs of seconds. We take them for the market's limit meeting its own
 **The second is open.** A scan could skip the keysets that open after it began. But which those are depends on a list that may be old, a mistake there loses coins, and no bank with real epochs would gain. The
 limit has not been changed.
 
-**No sure test.** Each took one seed in 1,800, and any change of code moves the seeds.
+**It came into CI's seeds** with the fix of roll-1, which shortened a message and so moved every run. In seed 182 the bank is again sixteen times as slow, with a keyset
+every 6 s. A wallet that is restored at 12.5 s has about a third of its restores answered, and is still scanning at 90 s. No recovery takes place in it.
+
+**Test.** `a_restored_wallet_ends_its_scan_at_a_slow_bank_whose_keysets_change_fast` plays that seed, and is expected to fail. CI plays the other 199 as before. Any change
+of code can move the seeds, so if this test passes, that alone does not show a fix.
