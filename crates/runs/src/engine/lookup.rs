@@ -7,7 +7,7 @@ use super::layout::Layout;
 use super::report::Effort;
 use super::shelves::Part;
 use crate::Damage;
-use crate::format::{Line, Pattern, Run};
+use crate::format::{Filter, Line, Pattern, Run};
 use crate::memtable::Memtable;
 use crate::rows::{Place, Rows, prefix};
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -91,7 +91,26 @@ pub struct ColdRead {
 #[derive(Debug)]
 struct Candidate {
     run: Arc<Run>,
+    filter: Option<Arc<Filter>>,
     meaning: Meaning,
+}
+
+impl Candidate {
+    /// As [`Run::read_block`]. If the block lacks a key that the filter has passed, the two must agree on the rest.
+    fn read(
+        &self,
+        block: usize,
+        key: &[u8],
+        wait: bool,
+        buffer: &mut Vec<u8>,
+        rows: &mut Rows,
+    ) -> Result<bool, Damage> {
+        let is_read = self.run.read_block(block, wait, buffer, rows)?;
+        if is_read && matches!(self.meaning, Meaning::Record(_)) && rows.find(key).is_none() {
+            self.run.check_against(self.filter.as_deref(), block, rows)?;
+        }
+        Ok(is_read)
+    }
 }
 
 /// What a match in a run would mean.
@@ -235,7 +254,7 @@ impl ColdRead {
         let key = self.key.0;
         while let Some(candidate) = self.candidates.pop() {
             let Some(block) = candidate.run.block_with(prefix(&key)) else { continue };
-            match candidate.run.read_block(block, wait, buffer, rows) {
+            match candidate.read(block, &key, wait, buffer, rows) {
                 Ok(true) => {}
                 Ok(false) => {
                     self.candidates.push(candidate);
@@ -280,7 +299,7 @@ impl ColdRead {
     fn consider(&mut self, part: &Part, pattern: &Pattern, meaning: Meaning, effort: &mut Effort) {
         effort.runs += 1;
         if part.filter.as_ref().is_none_or(|filter| filter.may_hold(pattern)) {
-            self.candidates.push(Candidate { run: part.run.clone(), meaning });
+            self.candidates.push(Candidate { run: part.run.clone(), filter: part.filter.clone(), meaning });
         }
     }
 }

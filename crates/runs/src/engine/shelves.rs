@@ -29,7 +29,7 @@ impl Part {
 }
 
 /// A run that has not been handed over for deletion, live or not.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Owned {
     pub run: Arc<Run>,
     pub filter: Option<Arc<Filter>>,

@@ -5,7 +5,7 @@ use super::shelves::Owned;
 use crate::epochs::Stages;
 use crate::folder::Folder;
 use crate::format::{Filter, Manifest, NewRun, Run, RunId, RunWriter, Settled};
-use crate::memtable::{self, Memtable, Segment};
+use crate::memtable::{self, KeySum, Memtable, Segment};
 use crate::rows::{Place, Rows};
 use crate::scan::{Scan, Source};
 use crate::slots::Stretch;
@@ -29,6 +29,7 @@ pub(super) enum Work {
         checkpoint: u64,
         settled: Settled,
         segments: Vec<Segment>,
+        sum: KeySum,
     },
     Merge {
         merge: Merge,
@@ -45,7 +46,7 @@ pub(super) enum Work {
         slots: Vec<Slots>,
     },
     /// Checks these prefixes of these runs, as far as one step goes. There is at least one.
-    Scrub(Vec<(Arc<Run>, (u64, u64))>),
+    Scrub(Vec<(Owned, (u64, u64))>),
     Sweep(Litter),
 }
 
@@ -101,8 +102,8 @@ impl Job for Task {
         let Self { folder, config, work } = self;
         let scribe = Scribe { folder: &folder, config: &config };
         Done(match work {
-            Work::Flush { checkpoint, settled, segments } => {
-                scribe.flush(&settled, &segments).map(|runs| Outcome::Flushed { checkpoint, runs })
+            Work::Flush { checkpoint, settled, segments, sum } => {
+                scribe.flush(&settled, &segments, sum).map(|runs| Outcome::Flushed { checkpoint, runs })
             }
             Work::Merge { merge, stages, .. } => scribe.merge(&merge, &stages).map(|run| Outcome::Merged(merge, run)),
             Work::Save { checkpoint, manifest } => {
@@ -117,10 +118,10 @@ impl Job for Task {
     }
 }
 
-fn scrub(stretches: &[(Arc<Run>, (u64, u64))], bytes: u64) -> Outcome {
+fn scrub(stretches: &[(Owned, (u64, u64))], bytes: u64) -> Outcome {
     let mut done = Default::default();
-    for (run, prefixes) in stretches {
-        match run.scrub(*prefixes, bytes) {
+    for (Owned { run, filter }, prefixes) in stretches {
+        match run.scrub(*prefixes, filter.as_deref(), bytes) {
             Ok(None) => done = (run.id(), prefixes.1),
             Ok(Some(next)) => return Outcome::Scrubbed((run.id(), next - 1), None),
             Err(damage) => return Outcome::Scrubbed((run.id(), damage.slots.prefixes().1), Some(damage)),
@@ -136,7 +137,7 @@ struct Scribe<'a> {
 }
 
 impl Scribe<'_> {
-    fn flush(&self, settled: &Settled, segments: &[Segment]) -> io::Result<Vec<(NewRun, bool)>> {
+    fn flush(&self, settled: &Settled, segments: &[Segment], sum: KeySum) -> io::Result<Vec<(NewRun, bool)>> {
         let Settled { stages, held, .. } = settled;
         let mut runs = Vec::new();
         let mut write = |place, sources: &[Rows]| {
@@ -151,6 +152,10 @@ impl Scribe<'_> {
         let mut shelves = memtable::sort(segments);
         for rows in shelves.iter().filter(|rows| stages.destiny(rows.place).is_some()) {
             write(rows.place, std::slice::from_ref(rows))?;
+        }
+        // This comes after the writes, so that it covers all the time for which the keys had no checksum.
+        if KeySum::of_sorted(&shelves) != sum {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a record changed in memory before it was saved"));
         }
         shelves.retain(|rows| stages.wants_locating(rows.place));
         shelves.iter_mut().for_each(Rows::locate);

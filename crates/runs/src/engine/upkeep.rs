@@ -145,7 +145,8 @@ impl Engine {
         let Pending { number, settled, .. } = self.pending.last().filter(|_| !self.upkeep.is_flushing)?;
         self.upkeep.is_flushing = true;
         let segments = self.pending.iter().flat_map(|pending| pending.memtable.segments()).collect();
-        Some(Work::Flush { checkpoint: *number, settled: settled.clone(), segments })
+        let sum = self.pending.iter().map(|pending| pending.memtable.sum()).sum();
+        Some(Work::Flush { checkpoint: *number, settled: settled.clone(), segments, sum })
     }
 
     fn finish_flush(&mut self, checkpoint: u64, runs: Vec<(NewRun, bool)>) {
@@ -220,14 +221,14 @@ impl Engine {
         let mut due: BinaryHeap<_> = due.map(|part| Reverse((end(part), part.slots))).collect();
         let (mut stretches, mut bytes) = (Vec::new(), 0);
         while let Some(Reverse((Some((id, last)), slots))) = due.pop() {
-            let run = &self.shelves.run(id)?.run;
-            bytes += run.bytes_in(slots).max(self.config.scrub_bytes / SCRUB_PARTS_MAX);
+            let owned = self.shelves.run(id)?;
+            bytes += owned.run.bytes_in(slots).max(self.config.scrub_bytes / SCRUB_PARTS_MAX);
             if bytes > self.config.scrub_bytes && !stretches.is_empty() {
                 break;
             }
             let first = slots.prefixes().0;
             let resume = scrubbed.filter(|(last_id, done)| *last_id == id && (first..last).contains(done));
-            stretches.push((run.clone(), (resume.map_or(first, |(_, done)| done + 1), last)));
+            stretches.push((owned.clone(), (resume.map_or(first, |(_, done)| done + 1), last)));
         }
         self.upkeep.is_scrubbing = !stretches.is_empty();
         self.upkeep.is_scrubbing.then_some(Work::Scrub(stretches))

@@ -129,6 +129,11 @@ impl Filter {
         rows.iter().for_each(|row| self.insert(&Pattern::of_row(rows.place, row.bytes)));
     }
 
+    /// Whether it passes every row. It does not stop at the first that fails, so that the cache misses overlap.
+    pub fn passes_all(&self, rows: &Rows) -> bool {
+        rows.iter().fold(true, |all, row| all & self.may_hold(&Pattern::of_row(rows.place, row.bytes)))
+    }
+
     #[inline]
     pub fn may_hold(&self, pattern: &Pattern) -> bool {
         pattern.is_in(self.line(pattern))

@@ -287,20 +287,29 @@ impl Run {
         self.decode(block, buffer, rows).map(|()| true)
     }
 
+    /// The filter and the blocks are two copies of the keys. If it rejects a row of a block, one of them changed while no
+    /// checksum covered it, and either would hide a record.
+    pub fn check_against(&self, filter: Option<&Filter>, block: usize, rows: &Rows) -> Result<(), Damage> {
+        if filter.is_none_or(|filter| filter.passes_all(rows)) { Ok(()) } else { Err(self.damage(block)) }
+    }
+
     /// Starts to read, in order, the blocks with these prefixes.
     pub fn blocks(&self, prefixes: (u64, u64)) -> Blocks<'_> {
         Blocks { run: self, unread: self.blocks_with(prefixes), buffer: Vec::new(), used: 0 }
     }
 
     /// Checks about `bytes` of the blocks with these prefixes. Returns the prefix to go on from, if any is left.
-    pub fn scrub(&self, prefixes: (u64, u64), bytes: u64) -> Result<Option<u64>, Damage> {
+    pub fn scrub(&self, prefixes: (u64, u64), filter: Option<&Filter>, bytes: u64) -> Result<Option<u64>, Damage> {
         let Range { start, end } = self.blocks_with(prefixes);
         let stop = end.min(start + bytes.div_ceil(self.summary.page_bytes.into()).max(1) as usize);
         // It is the disk that is being checked, not the cache.
         self.file.iter().for_each(|file| file.evict(self.offset(start)..self.offset(stop)));
         let mut blocks = Blocks { unread: start..stop, ..self.blocks(prefixes) };
         let mut rows = Rows::new(self.summary.place);
-        while blocks.read_next(&mut rows)? {}
+        for block in start..stop {
+            blocks.read_next(&mut rows)?;
+            self.check_against(filter, block, &rows)?;
+        }
         if stop < end {
             return Ok(Some(self.index.firsts[stop]));
         }
@@ -311,7 +320,8 @@ impl Run {
         is_sound.then_some(None).ok_or_else(|| self.total_damage())
     }
 
-    /// Reads the filter, or builds it again from the blocks in `slots` if it is damaged.
+    /// Reads the filter, or builds it again if it is damaged. That reads every block, since withdrawn slots may come back
+    /// into use, but only damage in the live `slots` stops it.
     pub fn load_filter(&self, slots: &[Slots]) -> Result<Filter, Damage> {
         let stored = self.read_filter();
         // A bad filter may be the one sign of a foreign file, whose blocks would make a filter that hides our records.
@@ -321,12 +331,15 @@ impl Run {
             return Ok(filter);
         }
         let (mut filter, mut rows) = (Filter::empty(self.summary.filter.bytes), Rows::new(self.summary.place));
-        for mut blocks in slots.iter().map(|slots| self.blocks(slots.prefixes())) {
-            while blocks.read_next(&mut rows)? {
-                filter.insert_rows(&rows);
+        let mut blocks = self.blocks(self.summary.slots.prefixes());
+        loop {
+            match blocks.read_next(&mut rows) {
+                Ok(true) => filter.insert_rows(&rows),
+                Ok(false) => return Ok(filter),
+                Err(damage) if slots.iter().any(|slots| slots.overlap(damage.slots).is_some()) => return Err(damage),
+                Err(_) => {}
             }
         }
-        Ok(filter)
     }
 }
 

@@ -122,9 +122,8 @@ fn old_disk_and_memory_wait(is_whole_machine: bool) {
     stays_spent(&rig, "b", &paid);
 }
 
+/// fork-known-4
 #[test]
-#[ignore = "known bug: fork-known-4"]
-#[should_panic(expected = "a spent coin cleared again")]
 fn a_record_that_changed_on_one_store_under_a_good_checksum_frees_no_coin() {
     const CRC_32_POLYNOMIAL: [u8; 5] = [0x41, 0x06, 0x71, 0xdb, 0x01];
     let mut rig = Rig::new(&[]);
