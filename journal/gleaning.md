@@ -18,13 +18,13 @@ No generation begins while a lot is missing.
 | No time limit gives a lot up | The operator can mend the link or stop the donor. A timer would lose records unasked. | Ten seconds, as for a replay. |
 
 Nothing can count what the union lacks, so the stated loss is what it was. A store on another fork, or one that an earlier loss left behind, gives nothing.
-A source with another history's records takes nothing. It did at first, and then had [two records under one key](bugs/glean-3-two-records-under-one-key.md).
+A source with another history's records takes nothing, though one that has [only idled](bugs/salvage-2-a-fork-in-a-trimmed-log.md) on a fork does. Any did at first, and then had [two records under one key](bugs/glean-3-two-records-under-one-key.md).
 
 A log's segment does not keep the hash of the entry before it. So this one stream is admitted by the mark at which it must end, and is not checked against its start.
 
-The simulator's judge used to excuse any copy that an incomplete source had passed. That excuse is left only for sources that may not glean. It now demands every record of every complete store
+The simulator's judge used to excuse any copy that an incomplete source had passed. That excuse is left only for sources that may not glean, and it checks their word for that against what they were fed. It now demands every record of every complete store
 and of every log in reach, and counts what was gleaned from those as standing, so that a later "absent" for one fails the run. It still demands nothing of a damaged donor.
-Nor of a sequencer that has been removed, since stores refuse its certificate. The judge first did, and a seed failed in which only such a log had some records. Those are lost, under the stated bound.
+Nor of a sequencer that some history has revoked, since stores refuse its certificate. The judge first did, and a seed failed in which only such a log had some records. Those are lost, under the stated bound.
 
 About 2,900 seeds with a forced disaster were run on the commits from `d0c48d0f` on, and 300 of those on the last, far short of the 25,000 that were wanted. One failed, through the simulated
 operator's not confirming the time, and passes since that was mended.

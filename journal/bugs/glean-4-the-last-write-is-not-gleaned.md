@@ -1,9 +1,11 @@
-# glean-4: a recovery gleans all but the logs' last write
-
-**Open.**
+# glean-4: a recovery gleaned all but the logs' last write
 
 - **Found by** a tester of the new recovery (a model), on real processes.
-- **How it shows.** The power fails everywhere, and the stores go back to before the logs begin. Under the accepted loss, 19 of 20 spends are kept, and the last clears again. Before gleaning all 20 did.
-- **Cause.** A sequencer feeds only what it knows to be committed, and a commit reaches its disk only with the next write. The chosen history includes that tail.
-- **The fix to try.** Let a fenced sequencer feed its tail on the gleaning stream, up to the mark that the lot names. It has not been tried.
-- **Test.** `a_source_takes_a_logs_entries_past_its_last_known_commit`, expected to fail.
+- **How it showed.** The power failed everywhere, and the stores went back to before the logs begin. Under the accepted loss, 19 of 20 spends were kept, and the last cleared again. Before gleaning all 20 did.
+- **Cause.** A sequencer fed only what it knew to be committed, and a commit reaches its disk only with the next write. The chosen history includes that tail.
+- **Fix.** A log's lot ends with its last entry, if the chosen history has that. The gleaning stream, and no other, is fed up to the mark that the lot names, for as long as the log holds it.
+  What is gleaned stays out of use unless the new generation begins after that mark, so no uncommitted record is ever answered from.
+- **Cost.** A lot can now end in entries that one log alone holds. If that sequencer stops after a source has taken the lot and before the generation begins, the history
+  ends short of the lot, and the source drops all that it gleaned for those slots. That is within the stated loss. The furthest log is taken last, to keep that time short.
+- **The judge** now demands each log's tail too. It first failed a seed for a lot whose end never committed, since it took every mark of a stream for a commit.
+- **Tests.** `a_source_takes_a_logs_entries_past_its_last_known_commit` and `only_a_stream_that_gleans_is_sent_the_tail`. Eight of 60 seeds of `hot-backups` glean a tail.

@@ -136,10 +136,7 @@ impl Feed {
         self.streams.iter_mut().for_each(|stream| stream.admit(group, cx));
         // Those nearest the end go first: payments are waiting for them.
         let has_more = loop {
-            let wanting = self
-                .streams
-                .iter()
-                .filter(|stream| stream.may_send() && !stream.is_blocked && stream.sent.position < self.applied.0);
+            let wanting = self.streams.iter().filter(|stream| stream.wants_more(self.applied.0) && !stream.is_blocked);
             let starts = wanting.map(|stream| stream.sent.position);
             let Some(front) = starts.clone().max() else { break false };
             let reach = if front >= edge { 0 } else { GATHER_ENTRIES };
@@ -176,8 +173,11 @@ impl Feed {
     /// Reads on from `start`, and sends one span to each stream with room that it meets. Returns where they end.
     fn pass(&mut self, start: Position, group: &Group, cx: &mut Context) -> Result<Position, Error> {
         let (mut through, mut bytes, mut missing) = (start, 0, None);
-        while through < group.state().position() && bytes < PASS_BYTES && missing.is_none() {
-            let is_met = |stream: &&mut Stream| stream.sent.position == through && stream.may_send();
+        // A pass that begins below the last commit ends there, so that only a stream which gleans is ever dealt the tail.
+        let committed = group.state().position();
+        let end = if start < committed { committed } else { group.log().last().position };
+        while through < end && bytes < PASS_BYTES && missing.is_none() {
+            let is_met = |stream: &&mut Stream| stream.sent.position == through && stream.wants_more(committed);
             self.streams.iter_mut().filter(is_met).for_each(|stream| stream.items = Some(Vec::new()));
             match group.log().read(through + 1) {
                 Ok(entry) => {
@@ -267,8 +267,10 @@ impl Stream {
         self.is_admitted && !self.is_closed
     }
 
-    fn may_send(&self) -> bool {
-        self.is_open() && self.unacknowledged_weight < WINDOW_BYTES
+    /// Whether it has room for an entry that it may be sent. A recovery counts on the tail that it has a store glean.
+    fn wants_more(&self, committed: Position) -> bool {
+        let end = if self.number == GLEANING_STREAM { self.seen.position } else { committed };
+        self.is_open() && self.unacknowledged_weight < WINDOW_BYTES && self.sent.position < end
     }
 
     /// Decides whether our log leads on from the store's. If a recovery has seen to it that it never will, says so.

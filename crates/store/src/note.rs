@@ -3,7 +3,7 @@
 use crate::Config;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_protocol::message::feed::Progress;
-use tallow_protocol::{Fingerprint, History, Ledger, Lot, NodeId, Position, Remnant, SlotSet, v1};
+use tallow_protocol::{Fingerprint, History, Ledger, Lot, Mark, NodeId, Position, Remnant, SlotSet, v1};
 
 const VERSION: u16 = 3;
 
@@ -42,6 +42,8 @@ pub(crate) struct Note {
     pub(crate) withdrawn: Vec<Remnant>,
     /// What it has taken from other nodes for a recovery. Those records are withdrawn too.
     pub(crate) gleaned: Vec<Lot>,
+    /// No entry after this one wrote a record. A fork that parted later has all of the store's records.
+    pub(crate) written: Mark,
 }
 
 impl Note {
@@ -57,7 +59,8 @@ impl Note {
     }
 
     fn from_v2((store, history, ledger, has_books, held): (NodeId, History, Ledger, bool, SlotSet)) -> Self {
-        Self { store, history, ledger, has_books, held, withdrawn: Vec::new(), gleaned: Vec::new() }
+        let written = history.head();
+        Self { store, history, ledger, has_books, held, withdrawn: Vec::new(), gleaned: Vec::new(), written }
     }
 
     pub(crate) fn progress(&self) -> Progress {

@@ -8,9 +8,18 @@ use super::histories::Candidate;
 use super::plan::Inventory;
 use super::sources::{Replica, Shares};
 use std::collections::BTreeMap;
-use tallow_protocol::{Loss, Lot, Mark, NodeId, SlotSet, Slots, View};
+use tallow_protocol::message::recover::RecordHoldings;
+use tallow_protocol::{Loss, Lot, Mark, NodeId, SlotSet, Slots, Summary, View};
 
 impl<'a> Inventory<'a> {
+    /// Whether every record that a store has, or may yet be fed, is of this history, though its last entries may not be.
+    /// Disks that have gone back and idled leave such stores.
+    pub fn has_only_idled(&self, held: &RecordHoldings, tip: Candidate, losses: &[Loss]) -> bool {
+        let Summary { history, ledger } = &held.summary;
+        let mut onward = self.candidates().filter(|copy| copy.history.covers(&history.head()));
+        tip.history.descends_from(&held.written, losses) && onward.all(|copy| copy.ledger.totals == ledger.totals)
+    }
+
     /// For each source that has any, the lots that it has yet to take.
     pub fn lots(
         &self,
@@ -21,26 +30,32 @@ impl<'a> Inventory<'a> {
         let stores = replicas.iter().filter(|replica| replica.descends && replica.head().position > 0);
         let stores = stores.map(|it| (it.node, it.slots.union(&it.followed()), None, it.head()));
         let logs = self.logs().filter_map(|(node, log)| {
-            let (end, position) = (log.report.committed?, log.after_min);
+            // A commit reaches a log's disk only with the next write, so the tail may hold confirmed spends.
+            let ends = [log.report.history.head(), log.report.committed?];
+            let end = ends.into_iter().find(|end| tip.history.descends_from(end, losses))?;
+            let position = log.after_min;
             let after =
                 Mark { term: log.report.history.term_at(position).unwrap_or_default(), position, hash: [0; 16] };
-            let is_ours = position < end.position && tip.history.descends_from(&end, losses);
-            is_ours.then(|| (node, Slots::ALL.into(), Some(after), end))
+            (position < end.position).then(|| (node, Slots::ALL.into(), Some(after), end))
         });
+        // The furthest comes last. If it were stopped once its lot is taken, the history would end short of that lot.
+        let mut logs = Vec::from_iter(logs);
+        logs.sort_by_key(|(.., end)| *end);
         // Nobody can read from a node whose certificate is revoked.
         let is_kept = |node: NodeId| !self.known.is_removed(node, Some(members));
         let donors: Vec<_> = stores.chain(logs).filter(|(node, ..)| is_kept(*node)).collect();
 
         let mut lots = BTreeMap::<NodeId, Vec<Lot>>::new();
         let is_unmixed = |Replica { descends, held, .. }: &Replica| {
-            *descends
+            (*descends || self.has_only_idled(held, tip, losses))
                 && held.remnants.iter().all(|remnant| !remnant.is_foreign)
                 && held.gleaned.iter().all(|lot| tip.history.covers(&lot.head))
         };
         for (source, share) in sources.iter().filter(|(source, _)| is_kept(source.node) && is_unmixed(source)) {
             let is_full = source.books == Some(&tip.ledger.totals);
+            let position = if source.descends { source.position } else { source.held.written.position };
             for &(donor, ref slots, after, head) in donors.iter().filter(|(donor, ..)| *donor != source.node) {
-                let is_further = !is_full && head.position > source.position;
+                let is_further = !is_full && head.position > position;
                 let useful = if is_further { share.clone() } else { share.intersection(orphans) };
                 for &slots in useful.intersection(slots).stretches() {
                     let lot = Lot { donor, slots, after, head };

@@ -129,10 +129,12 @@ impl<'a> Inventory<'a> {
         })
     }
 
-    /// Whether any store has this copy's records, or can get them from it. A trimmed log is of no use to one on a fork.
+    /// Whether any store has this copy's records, or can get them from it. A trimmed log is of no use to one that has
+    /// records of another fork.
     fn has_records(&self, tip: Candidate<'a>) -> bool {
         let Some(after_min @ 1..) = tip.log.map(|log| log.after_min) else { return true };
         self.followers(tip).any(|copy| copy.log.is_none() && copy.history.head().position >= after_min)
+            || self.stores().any(|(_, held)| self.has_only_idled(held, tip, &tip.ledger.losses))
     }
 
     /// The generation that nothing overrules. Among rivals it is the one in which the bank ran when this command began.

@@ -99,6 +99,8 @@ pub struct LogHoldings {
 pub struct RecordHoldings {
     /// As of the last entry that it has applied.
     pub summary: Summary,
+    /// No entry after this one wrote a record, in any slot.
+    pub written: Mark,
     /// Whether it has more of the ledger than the view. A store of format version 1 has not, until it catches up.
     pub has_books: bool,
     /// The slots of which it holds every record up to that entry.

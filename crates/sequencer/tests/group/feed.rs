@@ -3,7 +3,7 @@
 use crate::rig::*;
 use tallow_protocol::fixture::{claim, write};
 use tallow_protocol::message::claim::Verdict;
-use tallow_protocol::message::feed::{Follow, Item, Progress, Unfollow, WINDOW_BYTES};
+use tallow_protocol::message::feed::{Follow, GLEANING_STREAM, Item, Progress, Unfollow, WINDOW_BYTES};
 use tallow_protocol::message::recover::Inspect;
 use tallow_protocol::{Command, Kind, Message, SlotSet, Slots, Write};
 
@@ -71,6 +71,25 @@ fn a_backlog_comes_in_spans_that_a_narrow_line_carries_in_time() {
     let weight = |(_, message): &(_, Message)| if let Message::Span(span) = message { span.weight() } else { 0 };
     assert!(rig.inbox.iter().map(weight).sum::<usize>() > 100 << 10);
     assert!(rig.inbox.iter().all(|message| weight(message) < 65 << 10));
+}
+
+/// glean-4
+#[test]
+fn only_a_stream_that_gleans_is_sent_the_tail() {
+    let mut rig = Rig::new(2);
+    let [leader, one, two] = rig.roles();
+    rig.cuts.extend([(one, leader), (two, leader)]);
+    rig.send_claim(leader, rig.status(leader).committed, deposit(1, 1));
+    rig.run(ms(20));
+    let seen = *rig.marks.values().next_back().unwrap();
+    rig.post(CLIENT, leader, rig.new_follow(Slots::ALL.into(), 0));
+    rig.post(CLIENT, leader, Follow { stream: GLEANING_STREAM, seen, ..rig.new_follow(Slots::ALL.into(), 0) });
+    rig.run(ms(400));
+    let keys = |stream: u8| {
+        let spans = rig.inbox.iter().filter_map(|(_, it)| if let Message::Span(span) = it { Some(span) } else { None });
+        keys_in(spans.filter(|span| span.stream == stream).flat_map(items_of).collect())
+    };
+    assert_eq!((keys(0), keys(GLEANING_STREAM)), (vec![], keys_of(1..2)));
 }
 
 #[test]

@@ -35,8 +35,16 @@ pub(super) struct Salvage {
     slots: SlotSet,
     /// If it is a log, the position up to which that was trimmed.
     trimmed: Option<Position>,
-    /// The stores that have withdrawn records of another history, or have gleaned up to this entry.
-    mixed: Vec<(NodeId, Option<Mark>)>,
+    /// For each store, the last entries of which it has or may yet get records: its own, gleaned or withdrawn.
+    origins: Vec<(NodeId, Origin)>,
+}
+
+#[derive(Clone, Copy)]
+enum Origin {
+    Own(Mark),
+    Gleaned(Mark),
+    /// It says that these are of another history.
+    Withdrawn,
 }
 
 impl Inquiry {
@@ -82,19 +90,34 @@ impl Inquiry {
                 _ => None,
             })
         };
-        let mut mixed = Vec::new();
+        let copies = || {
+            self.answers.values().filter_map(|answer| match &answer.holdings {
+                Holdings::Log(log) => Some((&log.report.history, &log.ledger.totals)),
+                Holdings::Records(held) => Some((&held.summary.history, &held.summary.ledger.totals)),
+                _ => None,
+            })
+        };
+        let mut origins = Vec::new();
         for (&node, answer) in &self.answers {
             let Holdings::Records(held) = &answer.holdings else { continue };
-            mixed.extend(held.remnants.iter().filter(|it| it.is_foreign).map(|_| (node, None)));
-            mixed.extend(held.gleaned.iter().map(|lot| (node, Some(lot.head))));
+            let (head, totals) = (held.summary.history.head(), &held.summary.ledger.totals);
+            let may_get_more = copies().any(|(history, theirs)| history.covers(&head) && theirs != totals);
+            origins.push((node, Origin::Own(if may_get_more { head } else { held.written })));
+            origins.extend(held.remnants.iter().filter(|it| it.is_foreign).map(|_| (node, Origin::Withdrawn)));
+            origins.extend(held.gleaned.iter().map(|lot| (node, Origin::Gleaned(lot.head))));
         }
+        let tails = present().filter_map(|(node, answer)| match &answer.holdings {
+            Holdings::Log(log) => log.report.committed.map(|_| (*node, log.after_min, log.report.history.head())),
+            _ => None,
+        });
         let mut all: Vec<_> = logs()
+            .chain(tails)
             .map(|(node, after_min, head)| Salvage {
                 node,
                 head,
                 slots: Slots::ALL.into(),
                 trimmed: Some(after_min),
-                mixed: mixed.clone(),
+                origins: origins.clone(),
             })
             .collect();
         for (&node, answer) in present() {
@@ -112,7 +135,7 @@ impl Inquiry {
                 head,
                 slots: held.complete.clone(),
                 trimmed: None,
-                mixed: mixed.clone(),
+                origins: origins.clone(),
             }));
         }
         all
@@ -127,13 +150,17 @@ impl Salvage {
 
     /// The slots of sources that glean nothing, since they have records that the history has left. A log counts for
     /// none of those, and a store for none that go to an incomplete source which had got further.
-    pub fn ungleaned(&self, sources: &[Source], survivor: &Log, position: Position) -> SlotSet {
+    pub fn ungleaned(&self, sources: &[Source], survivor: &Log, position: Position, tree: &Tree) -> SlotSet {
         let losses = survivor.ledger_at(position - 1).losses;
-        let is_mixed = |Source { store, head, .. }: &&Source| {
-            !survivor.holds(*head)
-                || losses.iter().any(|loss| loss.generation > head.generation() && head.position > loss.intact)
-                || self.mixed.iter().any(|(node, end)| node == store && end.is_none_or(|end| !survivor.holds(end)))
+        let is_foreign = |(store, origin): &(NodeId, Origin)| match *origin {
+            Origin::Own(last) => {
+                let gave_up = |loss: &Loss| loss.generation > last.generation() && last.position > loss.intact;
+                !survivor.holds(last) || losses.iter().any(gave_up)
+            }
+            Origin::Gleaned(last) => !survivor.holds(last),
+            Origin::Withdrawn => tree.fed.get(store).into_iter().flatten().any(|(mark, _)| !survivor.holds(*mark)),
         };
+        let is_mixed = |source: &&Source| self.origins.iter().any(|it| it.0 == source.store && is_foreign(it));
         sources.iter().filter(is_mixed).fold(SlotSet::default(), |slots, source| match self.trimmed {
             Some(_) => slots.union(&source.slots),
             None if source.head > self.head => slots.union(&source.orphans),
@@ -153,7 +180,8 @@ impl Salvage {
             return Ok(());
         }
         // No store can read the log of a sequencer whose certificate is revoked.
-        if self.trimmed.is_some() && survivor.view_at(position).member(*node).is_none() {
+        let is_revoked = tree.branches.iter().any(|branch| branch.view().registry.access.revoked.contains(node));
+        if self.trimmed.is_some() && is_revoked && survivor.view_at(position).member(*node).is_none() {
             return Ok(());
         }
         // A store that holds spends which an earlier recovery gave up has left the history too.

@@ -4,7 +4,7 @@ use super::log::{Logged, Written};
 use super::{Log, Tree};
 use crate::report::require;
 use crate::{Breach, Violation};
-use tallow_protocol::message::feed::{Item, Span};
+use tallow_protocol::message::feed::{GLEANING_STREAM, Item, Span};
 use tallow_protocol::message::peer::Payload;
 use tallow_protocol::message::read::{Answer, Lookup, ReadReply, Scope};
 use tallow_protocol::{
@@ -22,6 +22,8 @@ pub(super) enum Statement {
     Version { mark: Mark, version: Position },
     /// The books that a store or a sequencer has kept up to an entry.
     Books(Mark, Box<Ledger>),
+    /// A store's last entry, and the last before that which it says may have written a record.
+    Written(Mark, Mark),
 }
 
 impl Statement {
@@ -39,8 +41,13 @@ impl Statement {
         match self {
             Self::Span(.., span) => span.stamp.mark,
             Self::Read(_, reply) => reply.mark,
-            Self::Version { mark, .. } | Self::View(mark, _) | Self::Books(mark, _) => *mark,
+            Self::Version { mark, .. } | Self::View(mark, _) | Self::Books(mark, _) | Self::Written(mark, _) => *mark,
         }
+    }
+
+    /// Whether it is of a log's tail, which a store gleans for a recovery that may never be finished.
+    pub fn is_tentative(&self) -> bool {
+        matches!(self, Self::Span(.., span) if span.stream == GLEANING_STREAM && span.stamp.mark.position > span.committed)
     }
 
     /// Judges it, and says whether that was possible yet. It must be true of some branch that holds its mark.
@@ -68,6 +75,13 @@ impl Statement {
                 let entries = log.entries(span.after, span.stamp.mark.position);
                 let items: Vec<_> = entries.iter().map(|logged| (logged.mark.hash, item(logged, slots))).collect();
                 require!(items == span.items, LogsDisagree, "node {from} sent {span:?}, but the log has {items:?}");
+            }
+            Self::Written(head, written) => {
+                let last = log.entries(0, head.position).iter().rfind(|logged| !logged.claims().is_empty());
+                let last = last.map(|logged| logged.mark).unwrap_or_default();
+                let has_skipped = tree.fed.get(&from).is_some_and(|fed| fed.contains(&(*written, true)));
+                let is_true = *written == last || has_skipped && *written > last && log.holds(*written);
+                require!(is_true, FalseReport, "node {from} wrote last at {written:?}, but the log at {last:?}");
             }
             Self::Read(lookups, reply) => {
                 // A read that expired has no answers.

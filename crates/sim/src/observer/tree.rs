@@ -27,6 +27,8 @@ pub(crate) struct Tree {
     generations: Vec<(Generation, Option<Duration>)>,
     /// What the sources of each had taken whole from other nodes.
     pub gleaned: BTreeMap<Generation, Vec<Lot>>,
+    /// The entries to which each store has been fed, each with whether it was told to skip there.
+    pub fed: BTreeMap<NodeId, BTreeSet<(Mark, bool)>>,
     /// The branch that the bank is on: the last to grow, unless that was late news of a generation that has ended.
     pub current: usize,
     /// When that branch last grew.
@@ -55,9 +57,19 @@ pub(super) struct Growth {
 
 impl Tree {
     pub fn new(genesis: View, time_error_max: Duration) -> Self {
-        let ((sent, offered, gleaned), branches) = (Default::default(), vec![Log::new(genesis, time_error_max)]);
+        let ((sent, offered, gleaned, fed), branches) = (Default::default(), vec![Log::new(genesis, time_error_max)]);
         let generations = vec![(Generation::default(), Some(Duration::ZERO))];
-        Self { sent, offered, branches, generations, gleaned, current: 0, grew_at: Duration::ZERO, rewritten: None }
+        Self {
+            sent,
+            offered,
+            branches,
+            generations,
+            gleaned,
+            fed,
+            current: 0,
+            grew_at: Duration::ZERO,
+            rewritten: None,
+        }
     }
 
     /// An operator's command sends the first entry of a generation.

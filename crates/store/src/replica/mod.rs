@@ -135,6 +135,7 @@ impl Replica {
         let (complete, records) = (self.complete.clone(), self.engine.usage().records);
         RecordHoldings {
             summary,
+            written: self.note.written,
             has_books: self.has_books(),
             complete,
             remnants: self.remnants(),
@@ -218,6 +219,7 @@ impl Replica {
             Item::Claims(records, turnover) => {
                 records.iter().for_each(|record| self.engine.insert(record));
                 self.note.ledger.apply_turnover(turnover);
+                self.note.written = self.head();
             }
             Item::Command(command) => {
                 self.note.ledger.apply_command(position, command);
@@ -274,7 +276,7 @@ impl Replica {
         self.note.held = self.note.held.intersection(keep).union(orphans);
         self.settle_gleaned(Some(&summary.history));
         self.damaged = self.engine.damaged().into_iter().collect();
-        self.note.history = summary.history;
+        (self.note.written, self.note.history) = (summary.history.head(), summary.history);
         self.hashes = [self.head().hash].into();
         self.adopt_books(summary.ledger);
         self.follow_view();

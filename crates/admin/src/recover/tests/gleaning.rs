@@ -40,17 +40,42 @@ fn no_generation_begins_until_a_damaged_source_has_what_its_peers_and_the_logs_h
     assert!(installs(&mut bank));
 }
 
-/// The stores hold every spend from before the fork, and the log holds every one since.
+/// One trimmed log has 50 spends. The other nodes share the first 7, and are on a fork of one entry. That is a spend in
+/// the logs if `logged`, and in the stores if `stored`.
+fn forked_beside_a_trimmed_log(logged: bool, stored: bool) -> Bank {
+    let (mut bank, mut idle) = (Bank::new(50, 50), summary(1, 50, 7));
+    let shared = idle.history.head();
+    idle.history.push(Some(Term { number: 2, nonce: 7, ..Term::default() }), [77; 16]);
+    let mut busy = idle.clone();
+    busy.history.push(None, [78; 16]);
+    busy.ledger.apply_claim(&claim([write(Kind::Note, 1, 8, 8), write(Kind::Output, 1, 78, 8)]));
+    (2..=3).for_each(|id| bank.log_on(id, if logged { busy.clone() } else { idle.clone() }));
+    for id in 10..=15 {
+        bank.store_on(id, if stored { busy.clone() } else { idle.clone() });
+        bank.store_of(id).written = if stored { busy.history.head() } else { shared };
+    }
+    bank.log(1, 50, 50).after_min = 5;
+    bank
+}
+
+/// salvage-2. The stores hold every spend from before the fork, and the log holds every one since.
+#[test]
+fn a_fork_that_only_a_trimmed_log_holds_is_kept_if_the_other_has_only_idled() {
+    let bank = forked_beside_a_trimmed_log(false, false);
+    assert_eq!(bank.verdict().0, 50, "the fork with the spends is given up");
+    assert_eq!(bank.lots(), [(10, 1, Some(5), 50), (13, 1, Some(5), 50)]);
+}
+
+#[test]
+fn a_source_that_may_yet_be_fed_a_record_of_its_own_fork_takes_none_of_another() {
+    assert_eq!(forked_beside_a_trimmed_log(true, false).lots(), []);
+}
+
 #[test]
 #[ignore = "known bug: salvage-2"]
 #[should_panic(expected = "the fork with the spends is given up")]
 fn a_fork_that_only_a_trimmed_log_holds_is_kept_if_more_was_spent_in_it() {
-    let (mut bank, mut idle) = (Bank::new(50, 50), summary(1, 50, 7));
-    idle.history.push(Some(Term { number: 2, nonce: 7, ..Term::default() }), [77; 16]);
-    (2..=3).for_each(|id| bank.log_on(id, idle.clone()));
-    (10..=15).for_each(|id| bank.store_on(id, idle.clone()));
-    bank.log(1, 50, 50).after_min = 5;
-    assert_eq!(bank.verdict().0, 50, "the fork with the spends is given up");
+    assert_eq!(forked_beside_a_trimmed_log(true, true).verdict().0, 50, "the fork with the spends is given up");
 }
 
 /// glean-2, glean-3
@@ -66,9 +91,8 @@ fn a_source_with_records_of_another_history_takes_nothing() {
     assert_eq!((bank.verdict().0, bank.lots()), (10, vec![]));
 }
 
+/// glean-4
 #[test]
-#[ignore = "known bug: glean-4"]
-#[should_panic(expected = "the log's last entry is not gleaned")]
 fn a_source_takes_a_logs_entries_past_its_last_known_commit() {
     let mut bank = Bank::new(20, 4);
     bank.log(1, 9, 10).after_min = 6;

@@ -121,6 +121,7 @@ impl Bank {
     fn store_holding(&mut self, id: u32, summary: Summary, complete: SlotSet) {
         let marks = vec![summary.history.head()];
         let held = RecordHoldings {
+            written: summary.history.head(),
             summary,
             has_books: true,
             complete,
