@@ -16,11 +16,16 @@ Both need epochs of seconds. We take them for the market's limit meeting its own
 
 **Fix of the first.** Once trade is over, each user settles, is counted and proves its coins at its own pace. No count depends on another user by then. The limit is still 60 s, for all of it.
 
-**The second is open.** A scan could skip the keysets that open after it began. But which those are depends on a list that may be old, a mistake there loses coins, and no bank with real epochs would gain. The
-limit has not been changed.
+**The second came into CI's seeds** with the fix of roll-1, which shortened a message and so moved every run. In seed 182 the bank was again sixteen times as slow, with a keyset
+every 6 s. A wallet that was restored at 12.5 s had about a third of its restores answered, and was still scanning at 90 s. So it was a hang after all: each rotation gave a wallet more
+restores to make than the bank answered in an epoch.
 
-**It came into CI's seeds** with the fix of roll-1, which shortened a message and so moved every run. In seed 182 the bank is again sixteen times as slow, with a keyset
-every 6 s. A wallet that is restored at 12.5 s has about a third of its restores answered, and is still scanning at 90 s. No recovery takes place in it.
+**Fix of the second.** A lost copy cannot have used a keyset that opened after it was lost. So a scan walks only the keysets of the first confirmed list after its first answer. That ended the scan of seed 182,
+which then failed on another wallet's probes: ten requests for each rotation, of which the bank answered four in an epoch. So a wallet also probes only the keysets of the first confirmed list since it was opened.
 
-**Test.** `a_restored_wallet_ends_its_scan_at_a_slow_bank_whose_keysets_change_fast` plays that seed, and is expected to fail. CI plays the other 199 as before. Any change
-of code can move the seeds, so if this test passes, that alone does not show a fix.
+Neither list is saved. We had put the fix off for fear of a list that is too old, and a saved one would be just that in a snapshot. A keyset is still marked as probed only once it has stopped issuing.
+
+**Cost.** None for `tallow wallet`. A program that keeps a wallet open, and is put back with its memory, no longer finds out by a probe in keysets that opened after its start. `rescan` does. The market's limit is unchanged.
+
+**Test.** `a_scan_ends_though_keysets_open_faster_than_it_walks_them` and `a_wallet_probes_no_keyset_that_opened_while_it_ran`. They replace the marked test of seed 182, which any change could move.
+`a_snapshot_from_the_middle_of_a_scan_walks_the_keysets_that_have_opened_since` guards the other side.

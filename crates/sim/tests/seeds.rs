@@ -38,14 +38,6 @@ fn payers_and_payees_agree_with_the_bank() {
     }
 }
 
-/// seed-3. `.ci/run` plays the rest of the market's first 200 seeds, and must take this one back once it passes.
-#[test]
-#[ignore = "known bug: seed-3"]
-#[should_panic(expected = "after 60s, while Trading, user 13 is still at")]
-fn a_restored_wallet_ends_its_scan_at_a_slow_bank_whose_keysets_change_fast() {
-    assert_eq!(run_with(Market::setup(182), Market::new).violation, None);
-}
-
 #[test]
 fn a_failed_leader_and_a_paused_follower_stay_within_their_bounds() {
     for trial in [Trial::FailedLeader, Trial::CatchUp] {

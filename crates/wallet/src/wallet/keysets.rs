@@ -74,6 +74,9 @@ impl Wallet {
         self.is_listing_old = is_old;
         // Version 1 ids need another derivation from the seed, and do not commit to their keys.
         listing.retain(|info| info.unit == self.settings.unit && matches!(info.id, KeysetId::V2(_)));
+        if !is_old {
+            self.first_listed.get_or_insert_with(|| listing.iter().map(|info| info.id).collect());
+        }
         let keysets = &mut self.state.purse.keysets;
         for (id, entry) in keysets.iter_mut() {
             let listed = listing.iter().find(|info| info.id == *id);

@@ -107,3 +107,72 @@ fn the_words_restore_a_sale_whose_reply_was_lost_after_a_rotation() {
     let found = User::restore(&mut bank, 2, Origin::Current, 300).available();
     assert!(found == 21, "the words did not restore the sale");
 }
+
+/// A wallet that is restored from the words of `world`'s payer, and has asked nothing yet.
+fn restoring(bank: &Bank, gap: u64) -> User {
+    let disk = SimDisk::new(0);
+    let wallet = Wallet::restore(disk.mount(), &settings(bank, 1), Origin::Current, gap, random()).unwrap();
+    User { wallet, disk, skew: 0 }
+}
+
+/// Answers requests up to and including the next restore. Says whether there was one.
+fn answer_one_restore(user: &mut User, bank: &mut Bank) -> bool {
+    while let Some(Request { ticket, call }) = user.wallet.requests().unwrap().into_iter().next() {
+        user.wallet.handle(ticket, bank.answer(&call), bank.now).unwrap();
+        if matches!(call, Call::Restore(_)) {
+            return true;
+        }
+    }
+    false
+}
+
+/// seed-3
+#[test]
+fn a_scan_ends_though_keysets_open_faster_than_it_walks_them() {
+    let (mut bank, _, _) = world(0);
+    let mut restored = restoring(&bank, 1001);
+    for _ in 0..12 {
+        if answer_one_restore(&mut restored, &mut bank) {
+            bank.now += 1;
+            bank.rotate();
+            restored.wallet.look_for_new_keysets();
+        }
+    }
+    assert_eq!((restored.available(), restored.wallet.scan_gap()), (1000, None));
+}
+
+#[test]
+fn a_snapshot_from_the_middle_of_a_scan_walks_the_keysets_that_have_opened_since() {
+    let (mut bank, _, _) = world(0);
+    let mut lost = restoring(&bank, 2001);
+    (0..2).for_each(|_| assert!(answer_one_restore(&mut lost, &mut bank)));
+    let disk = lost.copy_of_disk();
+    bank.now += 1;
+    bank.rotate();
+    lost.restart(&mut bank);
+    lost.fund(&mut bank, 7);
+    assert_eq!(User::start(&mut bank, disk, |disk| Wallet::open(disk.mount(), random())).available(), 1007);
+}
+
+/// seed-3. Its snapshot must still probe such a keyset.
+#[test]
+fn a_wallet_probes_no_keyset_that_opened_while_it_ran() {
+    let (mut bank, mut lost, _) = world(0);
+    let is_probed = |lost: &mut User, bank: &mut Bank| {
+        bank.now += 1;
+        bank.rotate();
+        lost.wallet.look_for_new_keysets();
+        lost.work(bank).unwrap();
+        lost.wallet.refresh().unwrap();
+        let has_asked = answer_one_restore(lost, bank);
+        lost.work(bank).unwrap();
+        has_asked
+    };
+    assert!(is_probed(&mut lost, &mut bank));
+    let disk = lost.copy_of_disk();
+    lost.fund(&mut bank, 7);
+    assert!(!is_probed(&mut lost, &mut bank));
+    let mut snapshot = User::start(&mut bank, disk, |disk| Wallet::open(disk.mount(), random()));
+    snapshot.catch_up(&mut bank);
+    assert_eq!(snapshot.available(), 1007);
+}
