@@ -87,7 +87,6 @@ The testers read the tests that those fixes changed. These are weaker than befor
 
 | Test | How |
 |---|---|
-| The judge, after two harmed logs | Excuses `recover`'s doubts even if stores in two zones kept running |
 | The judge, on a source with another history's records | Excuses all records of those slots, and takes the store's word that they are foreign. Since narrowed: the store must have been fed an entry that the history lacks, and one that only idled on a fork is not excused |
 | The judge, on a removed sequencer's log | Would also excuse a newer sequencer that was never revoked. Since narrowed: some history must have revoked it |
 | The market | Ends a seed early if a stop of the bank can have cost coins, and nothing bounds how many end so |

@@ -36,7 +36,7 @@ knew of holds: the special cases for claims, barriers, orders, signers and log t
   stops with "history lost", and a `recover` that found every mark on some store would say that nothing is lost.
 - **But stores that kept running are witnesses.** The manual says that three lost logs lose nothing if the stores kept running, and no sequencer can
   vouch then. So `recover` has no doubt if stores in two zones have heard a leader since they started. One zone would not do: it may have been cut off. Asking
-  for all three failed the chaos scenario `upgrade-undone`, in which a zone is down.
+  for all three failed the chaos scenario `upgrade-undone`, in which a zone is down. That was unsound, and [is undone](what-proves-nothing-lost.md).
 - **Markers of 0.2.0 and 0.3.0.** They say only that the disk is current, and 0.3.0 wrote them during a hold too. It set no anchor then, so such a marker
   vouches if the log has an anchor of this boot. An upgrade with no reboot needs no operator, and does not end a hold.
 - **A copied marker** is now all that a whole restore needs to pass, where the clocks used to catch it. So the memory folder

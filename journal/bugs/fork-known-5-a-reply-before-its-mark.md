@@ -13,3 +13,5 @@
 - **What is left.** Stores in two zones may keep running and never be sent a commit that a signer, killed within 10 ms, had replied to.
 - **Tests.** `a_spend_that_no_mark_on_disk_covers_yet_is_not_called_safe`, which no longer needs to hit the window, and
   `what_two_lost_logs_committed_last_is_known_only_to_nodes_that_kept_running`. The simulator's judge excuses these two doubts if it has harmed two logs.
+
+**Later.** No store or signer is a witness any more. [Only logs prove](../what-proves-nothing-lost.md) that nothing is lost, and `only_two_current_logs_show_that_nothing_is_lost` replaces the unit tests of `recover` above.

@@ -7,3 +7,5 @@
 - **Fix.** Signers are no witnesses again, and no longer say whether they have heard a leader. Applying `has_kept_up` to them, as vouch-3 did to stores, would close it only if the hang began over a minute before the backups.
 - **Cost.** If two logs are lost and the stores have restarted, the loss is unknown even though every signer kept running.
 - **Test.** `signers_that_hung_since_before_the_backups_are_no_witnesses`, with hangs of an hour and of two seconds. It failed before the fix. The tester's script was not run again.
+
+**Later.** No store or signer is a witness any more. [Only logs prove](../what-proves-nothing-lost.md) that nothing is lost, and `only_two_current_logs_show_that_nothing_is_lost` replaces the unit tests of `recover` above.

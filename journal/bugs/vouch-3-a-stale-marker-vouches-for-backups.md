@@ -25,3 +25,5 @@ opposite for a stop of 100 s, and now demands the hold there: every disk and mar
 
 **Tests.** `a_sequencer_that_was_down_since_before_the_backups_does_not_vouch_for_them` and `a_sequencer_that_missed_a_recovery_does_not_vouch_for_later_backups`,
 and for `recover`, `a_sequencer_that_the_bank_went_on_without_is_no_witness` and `stores_that_hung_since_before_the_backups_are_no_witnesses`.
+
+**Later.** No store or signer is a witness any more. [Only logs prove](../what-proves-nothing-lost.md) that nothing is lost, and `only_two_current_logs_show_that_nothing_is_lost` replaces the unit tests of `recover` above.

@@ -72,7 +72,7 @@ impl fmt::Display for Money {
         rest.iter().filter(|(amount, _)| *amount > 0).try_for_each(|(amount, what)| write!(f, ", {amount} {what}"))?;
         if self.has_unknown_loss {
             let (accepted, unit) = (self.loss_accepted, &self.unit);
-            write!(f, "\nThe bank has had a loss of unknown size, for which {accepted} {unit} was accepted. ")?;
+            write!(f, "\nThe bank may have had a loss of unknown size, for which {accepted} {unit} was accepted. ")?;
             f.write_str(&loss::describe_uncovered(&self.lost_payouts))?;
             f.write_str(&loss::describe_doubtful(self.doubtful_payouts))?;
         }

@@ -1,4 +1,4 @@
-//! Whose word shows that not every sequencer's disk is a backup. Sequencers and `tallow recover` go by the same rule.
+//! Whose word shows that not every sequencer's disk is a backup.
 
 use crate::NodeId;
 use crate::message::peer::Report;

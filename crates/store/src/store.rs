@@ -44,7 +44,6 @@ pub struct Store {
     reported: (Position, Duration),
     scrub_at: Duration,
     ready: bool,
-    has_heard_leader: bool,
     /// Once it is asked to stop, the entry to save first, which spares the next start a replay.
     stop_at: Option<Mark>,
     /// Where it stood on a branch that a recovery gave up, until it has been refilled.
@@ -78,7 +77,6 @@ impl Store {
             unswept: Some(disk),
             reported: (0, Duration::ZERO),
             ready: false,
-            has_heard_leader: false,
             stop_at: None,
             strayed_at: None,
             applied: 0,
@@ -141,7 +139,6 @@ impl Store {
                 if !seen.current.incarnations.admit(from.node, reply.stamp.incarnation) {
                     return;
                 }
-                self.has_heard_leader |= reply.leads;
                 reply.view.iter().for_each(|view| directory.learn(view, cx));
                 if reply.leads && reply.version == directory.view().version {
                     directory.confirm(cx);
@@ -180,11 +177,9 @@ impl Store {
             id,
             seen: self.seen.seen(),
             is_synced,
-            holdings: Holdings::Records(Box::new(self.replica.holdings(
-                self.seen.current.fence,
-                (self.reread.furthest(), self.gleaner.bytes()),
-                self.has_heard_leader,
-            ))),
+            holdings: Holdings::Records(Box::new(
+                self.replica.holdings(self.seen.current.fence, (self.reread.furthest(), self.gleaner.bytes())),
+            )),
         }
     }
 

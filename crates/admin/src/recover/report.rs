@@ -12,11 +12,11 @@ const SEND_AGAIN: &str = "Have your core system send again each recent cancellat
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Exposure {
-    /// Every spend that any node knows of is on record.
+    /// Every spend that was ever committed is on record.
     Nothing,
     /// The coins of the spends that are not on record were worth at most this much.
     AtMost(u128),
-    /// There may have been any number of spends beyond those on record.
+    /// There may have been any number of spends beyond those on record, or none.
     Unknown,
 }
 
@@ -90,6 +90,8 @@ pub struct RecoveryReport {
     pub loss: Exposure,
     /// Why the loss is unknown, if it is.
     pub reasons: Vec<String>,
+    /// Whether nothing shows a loss, even if nothing rules one out.
+    pub may_be_whole: bool,
     /// Whether the bank was clearing payments, and has been left to.
     pub is_running: bool,
     /// The other histories that are given up.
@@ -104,7 +106,7 @@ pub struct RecoveryReport {
     pub time: u64,
     /// When that entry was written, for people. It is later than its log time if that was behind after an outage.
     pub written_at: String,
-    /// Whether one reason is that every disk may be a backup, which `--disks-are-current` would answer.
+    /// Whether one reason is that the disks may be backups, which `--disks-are-current` would answer.
     pub may_be_restored: bool,
     /// The operator's changes that the history lacks, and that are made again.
     pub changes_kept: Vec<String>,
@@ -133,6 +135,7 @@ impl RecoveryReport {
             ending: Ending::Healthy,
             loss: Exposure::Nothing,
             reasons: Vec::new(),
+            may_be_whole: true,
             is_running: true,
             rivals: Vec::new(),
             origin: leader,
@@ -160,6 +163,7 @@ impl fmt::Display for RecoveryReport {
             ending,
             loss,
             reasons,
+            may_be_whole,
             is_running,
             rivals,
             origin,
@@ -211,9 +215,12 @@ impl fmt::Display for RecoveryReport {
             }
             Exposure::Unknown => {
                 writeln!(f, "The loss is unknown: {}.", reasons.join("; "))?;
+                if *may_be_whole {
+                    writeln!(f, "No node that answers knows of a spend that is missing, so there may be none.")?;
+                }
                 writeln!(
                     f,
-                    "Coins may be spent again, and payouts that your core system has not yet read may be gone."
+                    "The coins of any lost spend can be spent again, and payouts that your core system has not yet read may be gone."
                 )?;
                 writeln!(
                     f,
@@ -249,7 +256,7 @@ impl fmt::Display for RecoveryReport {
             }
             (Ending::Declined, ..) => f.write_str(
                 "The bank stays stopped. Start any node that is down, or run `tallow recover --accept-loss AMOUNT` with the \
-                 most by which keysets may be overdrawn. Add `--last-payout NUMBER`, the last that your core system has saved, or \
+                 most by which keysets may be overdrawn, which may be 0. Add `--last-payout NUMBER`, the last that your core system has saved, or \
                  payout numbers will jump ahead.",
             ),
             (Ending::Recovered, _, Some(last)) => write!(f, "Payments clear again. Payouts go on after number {last}. Changes that were made from another folder may be lost too, so run any recent `freeze`, `rotate` or `apply` again. {SEND_AGAIN}"),

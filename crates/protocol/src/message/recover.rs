@@ -117,6 +117,4 @@ pub struct RecordHoldings {
     pub records: u64,
     /// The highest generation that a recovery has set out to begin. A sequencer on a new disk has forgotten it.
     pub fence: Generation,
-    /// Whether this process has heard a leader. Its disk has then not gone back since the bank was clearing.
-    pub has_heard_leader: bool,
 }

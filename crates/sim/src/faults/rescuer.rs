@@ -7,7 +7,7 @@ use crate::world::{Cut, Death};
 use crate::{Breach, Dice, World};
 use std::time::Duration;
 use tallow_admin::{Ending, Error, Exposure, RecoverOptions, RecoveryReport};
-use tallow_protocol::{Mark, NodeId, Role};
+use tallow_protocol::{Mark, NodeId};
 
 /// What the operator accepts when the loss is unknown. It is more than all the money of a run.
 const UNKNOWN_LOSS: u128 = 1 << 20;
@@ -53,12 +53,8 @@ struct Command {
     is_all_in_reach: bool,
     /// The stores that the log did not list when it began, and that knew of commits which the log lacked.
     outsiders: Vec<(NodeId, Mark)>,
-    /// Whether no sequencer vouched for the bank at some time since it began.
-    has_met_no_voucher: bool,
-    /// Whether one sequencer alone was in a generation that has no commit, at some time since it began.
-    has_met_lone_entrant: bool,
-    /// Whether two sequencers' disks had been harmed at some time since it began.
-    has_met_two_harmed_logs: bool,
+    /// Whether two sequencers could not know that their disks were current, at some time since it began.
+    has_met_no_proof: bool,
     interruption: Option<Interruption>,
 }
 
@@ -69,12 +65,6 @@ enum Interruption {
     AfterFences(u64),
     Deafen(Duration),
     Kill(Duration),
-}
-
-/// Only nodes that have run throughout can then show that the two committed nothing more.
-fn has_two_harmed_logs(world: &World) -> bool {
-    world.ids(|member| member.role == Role::Sequencer).into_iter().filter(|id| world.observer.is_harmed(*id)).count()
-        > 1
 }
 
 impl Rescuer {
@@ -146,9 +136,10 @@ impl Rescuer {
             self.confirms_at = now + world.random.millis(500, 3000);
         }
         for mut command in std::mem::take(&mut self.commands) {
-            command.has_met_no_voucher |= world.lacks_voucher();
-            command.has_met_lone_entrant |= world.has_lone_entrant();
-            command.has_met_two_harmed_logs |= has_two_harmed_logs(world);
+            command.has_met_no_proof |= world.lacks_proof();
+            if command.options.disks_are_current && !command.options.dry_run {
+                world.observer.take_word();
+            }
             command.is_all_in_reach &= world.is_all_history_in_reach();
             match world.conclusions.remove(&command.admin) {
                 Some(conclusion) => {
@@ -182,9 +173,7 @@ impl Rescuer {
                 options,
                 is_all_in_reach: world.is_all_history_in_reach(),
                 outsiders: world.outsiders(),
-                has_met_no_voucher: world.lacks_voucher(),
-                has_met_lone_entrant: world.has_lone_entrant(),
-                has_met_two_harmed_logs: has_two_harmed_logs(world),
+                has_met_no_proof: world.lacks_proof(),
                 interruption,
             });
         }
@@ -207,14 +196,8 @@ impl Rescuer {
             }
         };
         world.coverage.hit(&format!("recover: {:?}", report.ending));
-        // Only the simulator can know that nothing was lost in these cases.
-        let is_fair_doubt = |reason: &String| {
-            let is_outage = reason.ends_with("may be backups");
-            is_outage && command.has_met_no_voucher
-                || command.has_met_lone_entrant && reason.contains("remembers an earlier recovery")
-                || command.has_met_two_harmed_logs && (is_outage || reason.starts_with("two logs are lost"))
-        };
-        let is_fair = !report.reasons.is_empty() && report.reasons.iter().all(is_fair_doubt);
+        // Without two current logs, only the simulator can know that nothing was lost.
+        let is_fair = command.has_met_no_proof && report.may_be_whole && report.silent.is_empty();
         if command.is_all_in_reach && report.loss != Exposure::Nothing && !is_fair {
             world.fail(Breach::FalseReport.because(format!("nothing is lost, but recover says {report:?}")));
         }

@@ -125,12 +125,7 @@ impl Replica {
         self.note.has_books
     }
 
-    pub(crate) fn holdings(
-        &self,
-        fence: Generation,
-        (reread, gleaned_bytes): (u64, u64),
-        has_heard_leader: bool,
-    ) -> RecordHoldings {
+    pub(crate) fn holdings(&self, fence: Generation, (reread, gleaned_bytes): (u64, u64)) -> RecordHoldings {
         let summary = Summary { history: self.note.history.clone(), ledger: self.note.ledger.clone() };
         let (complete, records) = (self.complete.clone(), self.engine.usage().records);
         RecordHoldings {
@@ -144,7 +139,6 @@ impl Replica {
             gleaned_bytes,
             records,
             fence,
-            has_heard_leader,
         }
     }
 

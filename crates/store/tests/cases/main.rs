@@ -15,4 +15,3 @@ mod remnants;
 mod repair;
 mod rig;
 mod thrift;
-mod witnesses;

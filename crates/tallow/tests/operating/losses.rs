@@ -83,7 +83,7 @@ fn deposits_are_mended(lost_stores: &str) -> usize {
     report_all();
     bank.run(&["audit"]);
     victims.restore();
-    until("the loss to be stated", || said(&bank, &["recover"]).contains("at most"));
+    until("the loss to be stated", || said(&bank, &["recover"]).contains("in the books and on no store"));
     bank.run(&["recover", "--accept-loss=100000"]);
 
     let kept = feed(&bank);

@@ -119,3 +119,21 @@ fn a_spend_that_no_mark_on_disk_covers_yet_is_not_called_safe() {
         said.contains("The loss is unknown") && !said.contains("not answering")
     });
 }
+
+/// witness-1
+#[test]
+fn stores_that_hung_through_a_backup_and_its_restore_do_not_show_that_nothing_is_lost() {
+    let (mut rig, hung) = (Rig::new(&["--stores=2"]), "a-store b-store-2");
+    let coins = rig.issue(1);
+    rig.await_health();
+    rig.signal(hung, Signal::STOP);
+    let backup = rig.back_up("sequencer signer gateway a-store-2 b-store c-store c-store-2");
+    Paid::new(&rig.client(), coins);
+    rig.restore(&backup);
+    rig.signal(hung, Signal::CONT);
+    until("a verdict that every node has a part in", || {
+        let said = String::from_utf8_lossy(&tallow(rig.dir(), &["recover"]).stdout).into_owned();
+        assert!(!said.contains("Nothing is lost"), "a spend that is lost was called safe: {said}");
+        said.contains("The loss is unknown") && !said.contains("not answering")
+    });
+}

@@ -53,10 +53,10 @@ fn a_whole_restore_whose_stores_are_ahead_of_its_logs_is_not_said_to_lose_nothin
     rig.put_back(&logs, "sequencer");
     rig.start("all");
     until("every store to be heard", || {
-        let report = tallow(rig.dir(), &["recover", "--dry-run", "--json"]).stdout;
+        let report = tallow(rig.dir(), &["recover", "--dry-run", "--json", "--disks-are-current"]).stdout;
         let report: serde_json::Value = serde_json::from_slice(&report).unwrap_or_default();
         let is_complete = report["silent"].as_array().is_some_and(Vec::is_empty);
-        assert!(!is_complete || report["may_be_restored"] == true && report["ending"] == "declined", "{report}");
+        assert!(!is_complete || report["loss"] == "unknown" && report["ending"] == "declined", "{report}");
         is_complete
     });
 }

@@ -65,11 +65,16 @@ fn restore(rig: &mut Rig, backup: &Backup) {
 fn recover_unnoticed(rig: &mut Rig) {
     rig.start("all");
     until("the wrong answer to be taken", || tallow(rig.dir(), &["recover", "--disks-are-current"]).status.success());
-    // The stores must have heard a leader, or the loss of the logs would be an unknown one.
     rig.await_health();
-    rig.erase("sequencer");
-    rig.start("all");
-    until("a recovery", || tallow(rig.dir(), &["recover"]).status.success());
+    // Logs that are current lose nothing, and only a bank without a leader is recovered.
+    rig.cut("sequencer", "sequencer");
+    until("the leader to step down", || rig.status()["leader"].is_null());
+    let dir = rig.dir();
+    std::thread::scope(|scope| {
+        scope.spawn(|| until("a recovery", || tallow(dir, &["recover"]).status.success()));
+        until("a new generation", || rig.metric("a-sequencer", "tallow_sequencer_generation") >= Some(1.0));
+        rig.network.heal();
+    });
 }
 
 /// Every node goes back, and the operator takes it for a power cut.

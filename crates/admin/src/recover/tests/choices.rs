@@ -27,7 +27,7 @@ impl Bank {
         self.answers.get_mut(&NodeId(id)).unwrap().seen.marks = vec![head];
     }
 
-    fn log_of(&mut self, id: u32) -> &mut LogHoldings {
+    pub(super) fn log_of(&mut self, id: u32) -> &mut LogHoldings {
         let Holdings::Log(log) = &mut self.answers.get_mut(&NodeId(id)).unwrap().holdings else { unreachable!() };
         log
     }
@@ -118,14 +118,9 @@ fn a_store_that_the_leader_does_not_list_is_heard_and_its_spends_are_kept() {
 /// operator-17
 #[test]
 fn nothing_is_called_safe_while_a_node_that_any_list_names_is_silent() {
-    let mut bank = Bank::new(20, 10);
-    for answer in bank.answers.values_mut() {
-        if let Holdings::Records(held) = &mut answer.holdings {
-            held.has_heard_leader = false;
-        }
-    }
+    let bank = Bank::new(20, 10);
     let silent = |known: &Known| {
-        let plan = bank.inventory(known).plan().unwrap();
+        let plan = apart_from_proof(bank.inventory(known).plan().unwrap());
         (plan.exposure(), plan.silent.into_iter().map(|node| node.name).collect::<Vec<_>>())
     };
     let unknown = (Exposure::Unknown, vec!["new-16".to_owned()]);
@@ -139,8 +134,9 @@ fn nothing_is_called_safe_while_a_node_that_any_list_names_is_silent() {
 
 /// rescue-2
 #[test]
-fn nodes_that_were_only_planned_do_not_count_while_stores_that_would_have_seen_them_join_still_run() {
+fn nodes_that_were_only_planned_do_not_count_if_current_logs_would_have_seen_them_join() {
     let mut bank = Bank::new(20, 10);
+    (1..=2).for_each(|id| bank.log(id, 10, 10).has_marker = true);
     let mut known = bank.known(&[fixture::view(2).members, vec![heir_of(10, 16)]].concat());
     [1, 2].into_iter().for_each(|zone| known.add_planned(applicant(heir_of(zone, 16 + zone)), None));
     assert_eq!(bank.inventory(&known).plan().unwrap().exposure(), Exposure::Nothing);
@@ -151,10 +147,9 @@ fn nodes_that_were_only_planned_do_not_count_while_stores_that_would_have_seen_t
 #[test]
 #[ignore = "known bug: rescue-2"]
 #[should_panic(expected = "it waits for sequencers that never existed")]
-fn nodes_that_were_only_planned_do_not_count_once_the_stores_have_restarted() {
+fn nodes_that_were_only_planned_do_not_count_once_two_logs_are_lost() {
     let mut bank = Bank::new(20, 10);
     bank.log(3, 10, 10).report.vouches = true;
-    (10..=15).for_each(|id| bank.store_of(id).has_heard_leader = false);
     let mut known = bank.known(&fixture::view(2).members);
     bank.inventory(&known).plan().expect("the bank can be recovered");
     [1, 2].into_iter().for_each(|zone| known.add_planned(applicant(heir_of(zone, 16 + zone)), None));
@@ -208,9 +203,11 @@ fn a_recovery_that_only_one_sequencer_remembers_may_have_been_followed_by_paymen
     (2..=3).for_each(|id| _ = bank.log(id, 10, 10));
     let report = &mut bank.log_of(1).report;
     (report.lineage.generation, report.fence, report.committed) = (FIRST, FIRST, None);
-    assert_eq!(bank.verdict().1, Exposure::Nothing, "stores that kept running would have seen them");
-    (10..=15).for_each(|id| bank.store_of(id).has_heard_leader = false);
+    (2..=3).for_each(|id| bank.log_of(id).has_marker = true);
+    assert_eq!(bank.verdict().1, Exposure::Nothing, "one of two current logs would have had a part in them");
+    bank.log_of(3).has_marker = false;
     assert_eq!(bank.verdict().1, Exposure::Unknown);
+    bank.log_of(2).has_marker = false;
     install(bank.log(1, 10, 10), None);
     assert_eq!(bank.verdict().1, Exposure::Unknown, "though it holds the generation's first entry");
     install(bank.log_of(2), None);

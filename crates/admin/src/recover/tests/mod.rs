@@ -3,11 +3,11 @@
 mod changes;
 mod choices;
 mod gleaning;
+mod proof;
 mod sources;
-mod witnesses;
 
 use super::known::Known;
-use super::plan::{Base, Blocker, Inventory, Plan};
+use super::plan::{Base, Blocker, Doubt, Inventory, Plan};
 use super::{Ending, Exposure, Recover, RecoverOptions};
 use crate::Admin;
 use std::collections::BTreeMap;
@@ -71,6 +71,12 @@ fn recover(options: RecoverOptions) -> Recover {
     Recover::new(options, &fixture::view(2).members)
 }
 
+/// Most of these banks have lost their logs, and that doubt would hide every other. [`proof`] tests it.
+fn apart_from_proof(mut plan: Plan) -> Plan {
+    plan.doubts.retain(|doubt| !matches!(doubt, Doubt::Unseen | Doubt::Outage));
+    plan
+}
+
 struct Bank {
     busy: Position,
     answers: BTreeMap<NodeId, Inspected>,
@@ -131,7 +137,6 @@ impl Bank {
             gleaned_bytes: 0,
             records: 0,
             fence: Generation::default(),
-            has_heard_leader: true,
         };
         self.answer(id, marks, Holdings::Records(Box::new(held)));
     }
@@ -146,7 +151,16 @@ impl Bank {
 
     /// The plan of an operator who has this roster.
     fn plan_for(&self, roster: &[Member]) -> Result<Plan, Blocker> {
-        self.inventory(&self.known(roster)).plan()
+        self.inventory(&self.known(roster)).plan().map(apart_from_proof)
+    }
+
+    /// Has every log know that it is current.
+    fn prove(&mut self) {
+        for answer in self.answers.values_mut() {
+            if let Holdings::Log(log) = &mut answer.holdings {
+                log.has_marker = true;
+            }
+        }
     }
 
     fn known(&self, roster: &[Member]) -> Known {
@@ -164,6 +178,7 @@ impl Bank {
             led: None,
             growing: None,
             expects_replay: true,
+            are_disks_current: false,
         }
     }
 
@@ -203,7 +218,7 @@ fn a_log_goes_on_with_its_uncommitted_tail_if_it_holds_every_mark() {
 }
 
 #[test]
-fn stores_that_are_ahead_of_every_log_lose_nothing_and_only_the_fullest_are_kept() {
+fn of_stores_that_are_ahead_of_every_log_only_the_fullest_are_kept() {
     let mut bank = Bank::new(8, 10);
     bank.log(3, 5, 6);
     // Nothing was spent after position 8, so only the store at 7 lacks anything.
@@ -348,6 +363,7 @@ fn a_generation_that_only_the_operator_remembers_is_stated() {
 fn a_run_after_an_interrupted_one_states_the_loss_that_the_first_one_wrote() {
     for (bound, exposure) in [(Some(24), Exposure::AtMost(24)), (None, Exposure::Unknown)] {
         let mut bank = Bank::new(20, 10);
+        bank.log(2, 10, 10).has_marker = true;
         install(bank.log(1, 10, 10), Some(bound));
         assert_eq!(bank.verdict(), (11, exposure, vec![]));
 
@@ -366,6 +382,7 @@ fn an_interrupted_run_is_not_taken_up_again_once_a_copy_goes_further() {
     bank.log(2, 10, 15);
     assert_eq!(bank.verdict().0, 11, "a tail that may never have been committed changes nothing");
     bank.log(2, 15, 15);
+    bank.prove();
     assert_eq!(bank.verdict(), (15, Exposure::Nothing, vec![]));
 }
 
@@ -498,7 +515,8 @@ fn of_two_runs_at_once_one_gets_through_even_if_it_must_wait_out_a_replay() {
     for seed in 0..10 {
         // The stores never get the last entry, which spends nothing.
         let mut bank = Bank::new(5, 9);
-        bank.log(1, 10, 10);
+        (1..=2).for_each(|id| _ = bank.log(id, 10, 10));
+        bank.prove();
         let admin = || Admin::new(recover(RecoverOptions::default()), fixture::view(2).members);
         let mut runs = [2 * seed, 2 * seed + 1].map(|seed| (admin(), Context::new(seed)));
         let mut installs = |tick: u64| {
@@ -519,6 +537,7 @@ fn run_with_orphans(accepted_loss: Option<u128>, spends: impl Fn(u64) -> Positio
         let mut bank = Bank::new(position, position);
         (1..=3).for_each(|id| bank.log(id, position, position).after_min = 1);
         (13..=15).for_each(|id| bank.store_holding(id, summary(1, position, position), SlotSet::default()));
+        bank.prove();
         cx.now = Duration::from_millis(25 * tick);
         bank.serve(&mut admin, &mut cx);
         cx.halted.is_some()
@@ -539,6 +558,7 @@ fn the_stated_loss_is_enough_although_other_slots_still_clear_payments() {
 fn a_generation_that_begins_from_nothing_follows_on_from_an_empty_log() {
     let mut bank = Bank::new(0, 0);
     (1..=3).for_each(|id| bank.log(id, 0, 0).after_min = 1);
+    bank.prove();
     let (mut admin, mut cx) =
         (Admin::new(recover(RecoverOptions::default()), fixture::view(2).members), Context::new(1));
     let install = (0..800).find_map(|tick| {

@@ -57,6 +57,7 @@ fn no_loss_is_offered_while_a_log_that_reaches_back_to_its_start_can_make_the_st
     let mut bank = Bank::new(20, 10);
     (13..=15).for_each(|id| _ = bank.remnant(id, 8, false));
     bank.log(1, 10, 10);
+    bank.prove();
     assert!(matches!(bank.plan(), Err(Blocker::Rereading(_))));
     let stalled = Inventory { expects_replay: false, ..bank.inventory(&bank.known(&[])) }.plan().unwrap();
     assert_eq!(stalled.exposure(), Exposure::Nothing, "a log may not know how far it is committed until it goes on");

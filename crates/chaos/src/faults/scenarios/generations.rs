@@ -27,7 +27,7 @@ pub fn rival(stage: &mut Stage) -> Result<()> {
         restored.iter().try_for_each(|name| swap_disk(stage, name, false))?;
         stage.bank.lift_faults()?;
         expect_advice(stage, "two empty logs")?;
-        operator::recover(stage)?;
+        operator::recover_without_logs(stage)?;
         stage.heal(Service::Some)?;
     }
     power_cut(stage)?;

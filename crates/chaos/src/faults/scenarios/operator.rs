@@ -28,13 +28,16 @@ impl Finding {
             return Ok(Self::Nothing);
         }
         ensure!(text.contains("--accept-loss"), "`tallow recover` failed:\n{text}");
-        let number = |rest: &str| rest.split(|it: char| !it.is_ascii_digit()).next()?.parse().ok();
-        match text.split("at most ").skip(1).find_map(number) {
+        match number_after("at most ", &text) {
             Some(amount) => Ok(Self::AtMost(amount)),
             None if text.contains("unknown") => Ok(Self::Unknown),
             None => bail!("`tallow recover` states no loss:\n{text}"),
         }
     }
+}
+
+fn number_after(words: &str, text: &str) -> Option<u64> {
+    text.split(words).skip(1).find_map(|rest| rest.split(|it: char| !it.is_ascii_digit()).next()?.parse().ok())
 }
 
 /// No payment may clear from now until the next phase, and `tallow status` must say why.
@@ -58,28 +61,19 @@ pub fn expect_advice(stage: &Stage, what: &str) -> Result<()> {
 
 /// Runs `tallow recover --dry-run`, which must leave the operator's files as they were.
 pub fn dry_run(stage: &Stage) -> Result<Finding> {
-    dry_run_with(stage, &[])
-}
-
-fn dry_run_with(stage: &Stage, flags: &[&str]) -> Result<Finding> {
     let files = || ["admin", "vault", "machines"].map(|name| disk::contents(&stage.bank.folder.join(name)).ok());
     let before = files();
-    let finding = Finding::of(&stage.bank.output(&[&["recover", "--dry-run"], flags].concat())?)?;
+    let finding = Finding::of(&stage.bank.output(&["recover", "--dry-run"])?)?;
     ensure!(before == files(), "`tallow recover --dry-run` changed the operator's files");
     Ok(finding)
 }
 
 /// Runs `tallow recover`, which must find nothing lost. The record shows whether that is true.
 pub fn recover(stage: &Stage) -> Result<()> {
-    recover_with(stage, &[])
-}
-
-/// The same, with these flags.
-pub fn recover_with(stage: &Stage, flags: &[&str]) -> Result<()> {
-    let finding = dry_run_with(stage, flags)?;
+    let finding = dry_run(stage)?;
     ensure!(finding == Finding::Nothing, "nothing is lost, but `tallow recover --dry-run` finds {finding:?}");
     stage.phase("  recover", Service::None);
-    run_recover(stage, flags)
+    run_recover(stage, &[])
 }
 
 /// Starts every node, waits for the bank to be held, and says that its disks are current.
@@ -133,10 +127,39 @@ fn last_payout(stage: &Stage) -> String {
 
 /// Accepts a loss that the bank cannot rule out, but that has not happened. So the record goes on, and allows none.
 pub fn recover_in_doubt(stage: &Stage) -> Result<()> {
-    let flag = acceptance(expect_refusal(stage)?);
+    expect_refusal(stage)?;
     stage.phase("  recover, accepting a loss", Service::None);
+    run_recover(stage, &accept_doubt(stage).each_ref().map(String::as_str))
+}
+
+/// The flags for that. From now on, deposit numbers may jump.
+pub fn accept_doubt(stage: &Stage) -> [String; 2] {
     stage.recorder.note_doubt();
-    run_recover(stage, &[&flag, &last_payout(stage)])
+    [acceptance(Finding::Unknown), last_payout(stage)]
+}
+
+/// Whether `tallow recover` knows of no spend that is missing. It must refuse all the same, since it cannot rule one out.
+pub fn is_only_in_doubt(stage: &Stage, flags: &[&str]) -> Result<bool> {
+    let output = stage.bank.output(&[&["recover"], flags].concat())?;
+    let said = text(&output);
+    ensure!(
+        Finding::of(&output)? == Finding::Unknown,
+        "two logs are lost, but the loss is not called unknown:\n{said}"
+    );
+    Ok(said.contains("so there may be none"))
+}
+
+/// Recovers from the loss of two or three logs, when the stores hold every spend. The record allows no loss.
+pub fn recover_without_logs(stage: &Stage) -> Result<()> {
+    ensure!(is_only_in_doubt(stage, &[])?, "nothing is lost, but `tallow recover` says that something is");
+    stage.phase("  recover, accepting a loss", Service::None);
+    run_recover(stage, &accept_doubt(stage).each_ref().map(String::as_str))
+}
+
+/// What `tallow recover` says that the books count and no store holds, beside a loss that it cannot bound.
+pub fn known_loss(stage: &Stage) -> Result<u64> {
+    let said = text(&stage.bank.output(&["recover", "--dry-run"])?);
+    number_after("worth up to ", &said).with_context(|| format!("the books show a loss, but it says:\n{said}"))
 }
 
 /// Stops the wallets. Ending the gateways withdraws the requests that they still hold.
@@ -149,6 +172,11 @@ pub fn stop_wallets(stage: &mut Stage) -> Result<()> {
 
 /// Accepts a real loss, which the checker compares with the stated one. Spends from before `since` must survive.
 pub fn recover_with_loss(stage: &mut Stage, since: Time) -> Result<Finding> {
+    recover_within(stage, since, None)
+}
+
+/// The same. A loss that is called unknown may be no more than `bound`.
+pub fn recover_within(stage: &mut Stage, since: Time, bound: Option<u64>) -> Result<Finding> {
     let finding = expect_refusal(stage)?;
     // Wallets that went on would spend lost coins again before the census could count them.
     stop_wallets(stage)?;
@@ -161,7 +189,7 @@ pub fn recover_with_loss(stage: &mut Stage, since: Time) -> Result<Finding> {
     std::thread::sleep(Duration::from_millis(fastrand::u64(..30).pow(2)));
     drop(first);
     stage.bank.command(&arguments)?;
-    let stated = if let Finding::AtMost(amount) = finding { Some(amount) } else { None };
+    let stated = if let Finding::AtMost(amount) = finding { Some(amount) } else { bound };
     stage.record_loss(Loss { since, stated })?;
     Ok(finding)
 }

@@ -18,8 +18,8 @@ pub fn killed(stage: &mut Stage) -> Result<()> {
     // A whole run is timed first, so that the kills fall within a run on a machine of any speed.
     roll_back_every_log(stage)?;
     stage.phase("  recover", Service::None);
-    let began = Instant::now();
-    operator::run_recover(stage, &[])?;
+    let (began, [loss, payout]) = (Instant::now(), operator::accept_doubt(stage));
+    operator::run_recover(stage, &[&loss, &payout])?;
     let whole_run = began.elapsed();
     stage.heal(Service::Some)?;
 
@@ -29,8 +29,9 @@ pub fn killed(stage: &mut Stage) -> Result<()> {
         // Squares favour the early steps, which are the quick ones. Sorted, they let each run get a little further.
         let mut shares = [(); 8].map(|()| fastrand::f64().powi(2));
         shares.sort_by(f64::total_cmp);
+        let [loss, payout] = operator::accept_doubt(stage);
         for share in shares {
-            let run = stage.bank.spawn(&["recover"])?;
+            let run = stage.bank.spawn(&["recover", &loss, &payout])?;
             sleep(whole_run.mul_f64(share));
             let sequencer = any(stage.bank.with_role("sequencer"));
             if kills_sequencers {
@@ -39,7 +40,7 @@ pub fn killed(stage: &mut Stage) -> Result<()> {
             drop(run);
             stage.bank.start(&sequencer)?;
         }
-        operator::run_recover(stage, &[])?;
+        operator::run_recover(stage, &[&loss, &payout])?;
         stage.heal(Service::Some)?;
     }
     Ok(())
@@ -49,16 +50,17 @@ pub fn raced(stage: &mut Stage) -> Result<()> {
     for head_start in [0, fastrand::u64(..20), fastrand::u64(..300)] {
         roll_back_every_log(stage)?;
         stage.phase("  recover twice at once", Service::None);
-        let bank = &stage.bank;
+        let (bank, [loss, payout]) = (&stage.bank, operator::accept_doubt(stage));
+        let run = || bank.output(&["recover", &loss, &payout]);
         let [first, second] = std::thread::scope(|scope| {
-            let first = scope.spawn(|| bank.output(&["recover"]));
+            let first = scope.spawn(run);
             sleep(Duration::from_millis(head_start));
-            [bank.output(&["recover"]), first.join().expect("running a command does not panic")]
+            [run(), first.join().expect("running a command does not panic")]
         });
         let outputs = [first?, second?];
         let said = outputs.each_ref().map(text).join("\n");
         ensure!(outputs.iter().any(|it| it.status.success()), "both runs of `tallow recover` failed:\n{said}");
-        ensure!(!said.contains("--accept-loss"), "nothing is lost, but one run speaks of a loss:\n{said}");
+        ensure!(!said.contains("--accept-loss"), "the loss is accepted, but one run asks for more:\n{said}");
         stage.heal(Service::Some)?;
     }
     Ok(())
@@ -83,7 +85,7 @@ pub fn needless(stage: &mut Stage) -> Result<()> {
     Ok(())
 }
 
-/// The logs go back, and so do all three replicas of some ranges. The other ranges' books bound the loss.
+/// The logs go back, and so do all three replicas of some ranges. The other ranges' books bound what is lost here.
 pub fn short_range(stage: &mut Stage) -> Result<()> {
     let stores = stage.bank.with_role("store").into_iter().step_by(2);
     let victims: Vec<_> = stage.bank.with_role("sequencer").into_iter().chain(stores).collect();
@@ -96,8 +98,9 @@ pub fn short_range(stage: &mut Stage) -> Result<()> {
     restore(stage, &victims)?;
     stage.bank.lift_faults()?;
     expect_stop(stage, "old logs, and old copies of some ranges")?;
-    let finding = operator::recover_with_loss(stage, since)?;
-    ensure!(matches!(finding, Finding::AtMost(_)), "the books bound the loss, but `tallow recover` found {finding:?}");
+    let bound = operator::known_loss(stage)?;
+    let finding = operator::recover_within(stage, since, Some(bound))?;
+    ensure!(finding == Finding::Unknown, "every log is old, but `tallow recover` found {finding:?}");
     stage.heal(Service::Some)
 }
 
@@ -109,7 +112,7 @@ pub fn empty_range(stage: &mut Stage) -> Result<()> {
     stage.bank.with_role("sequencer").iter().try_for_each(|name| swap_disk(stage, name, false))?;
     stage.bank.lift_faults()?;
     expect_stop(stage, "three empty logs")?;
-    operator::recover(stage)?;
+    operator::recover_without_logs(stage)?;
     stage.heal(Service::Some)?;
 
     let stores: Vec<_> = stage.bank.with_role("store").into_iter().step_by(2).collect();
@@ -185,7 +188,7 @@ pub fn undone(stage: &mut Stage) -> Result<()> {
     let zone = zone_of(stage, &sequencers[0]);
     back_up(stage, &zone)?;
     roll_back_every_log(stage)?;
-    operator::recover(stage)?;
+    operator::recover_without_logs(stage)?;
     stage.heal(Service::Some)?;
     spend_at_risk(stage)?;
 
@@ -199,7 +202,7 @@ pub fn undone(stage: &mut Stage) -> Result<()> {
     restore(stage, &sequencers)?;
     stage.bank.lift_faults()?;
     expect_stop(stage, "three logs from before the recovery")?;
-    operator::recover(stage)?;
+    operator::recover_without_logs(stage)?;
     stage.heal(Service::Some)
 }
 
@@ -223,8 +226,8 @@ pub fn sudden_loss(stage: &mut Stage) -> Result<()> {
         sequencers.iter().try_for_each(|name| swap_disk(stage, name, false))?;
         stage.bank.lift_faults()?;
         expect_stop(stage, "  three empty logs")?;
-        if operator::dry_run(stage)? == Finding::Nothing {
-            operator::recover(stage)?;
+        if operator::is_only_in_doubt(stage, &[])? {
+            operator::recover_without_logs(stage)?;
         } else {
             operator::recover_with_loss(stage, since)?;
         }
@@ -244,7 +247,8 @@ pub fn through_epochs(stage: &mut Stage) -> Result<()> {
     stage.bank.lift_faults()?;
     expect_stop(stage, "three old logs")?;
     stage.phase("  recover", Service::None);
-    stage.bank.command(&["recover"])?;
+    let [loss, payout] = operator::accept_doubt(stage);
+    stage.bank.command(&["recover", &loss, &payout])?;
     stage.phase("another whole life", Service::Some);
     sleep(KEYSET_LIFE);
     stage.heal(Service::Some)
@@ -264,7 +268,7 @@ pub fn while_moving(stage: &mut Stage) -> Result<()> {
     restore(stage, &sequencers)?;
     stage.bank.lift_faults()?;
     expect_stop(stage, "three old logs")?;
-    operator::recover(stage)?;
+    operator::recover_without_logs(stage)?;
     stage.phase("finish adding them", Service::Some);
     stage.bank.change_members(&[], &[])?;
     stage.linger();

@@ -35,7 +35,11 @@ pub fn old_logs(stage: &mut Stage) -> Result<()> {
         stage.bank.lift_faults()?;
         let disks = if is_second_old { "two old logs" } else { "an old log and an empty one" };
         expect_stop(stage, &format!("{disks}{}", if is_cold { ", all restarted" } else { "" }))?;
-        operator::recover_with(stage, if is_cold { &["--disks-are-current"] } else { &[] })?;
+        if is_cold {
+            // The stores show that this word is false.
+            operator::is_only_in_doubt(stage, &["--disks-are-current"])?;
+        }
+        operator::recover_without_logs(stage)?;
         stage.heal(Service::Some)?;
     }
     Ok(())
@@ -81,7 +85,7 @@ pub fn roll_back_every_log(stage: &mut Stage) -> Result<()> {
 
 pub fn all_logs_old(stage: &mut Stage) -> Result<()> {
     roll_back_every_log(stage)?;
-    operator::recover(stage)?;
+    operator::recover_without_logs(stage)?;
     stage.heal(Service::Some)
 }
 
@@ -105,7 +109,7 @@ pub fn empty_logs(stage: &mut Stage) -> Result<()> {
         let is_level = |node: &serde_json::Value| node["role"] == "store" && node["lag"] == 0;
         let nodes = status["nodes"].as_array().map(Vec::as_slice).unwrap_or_default();
         ensure!(!nodes.iter().any(is_level), "a store that is ahead of every log shows a lag of 0: {status}");
-        operator::recover(stage)?;
+        operator::recover_without_logs(stage)?;
         stage.heal(Service::Some)?;
     }
     Ok(())
@@ -233,7 +237,7 @@ pub fn format_logs(stage: &mut Stage) -> Result<()> {
     create_again(stage)?;
     stage.bank.lift_faults()?;
     expect_stop(stage, "format three empty logs")?;
-    operator::recover(stage)?;
+    operator::recover_without_logs(stage)?;
     stage.heal(Service::Some)
 }
 

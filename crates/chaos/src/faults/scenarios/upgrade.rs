@@ -119,8 +119,7 @@ pub fn old_logs(stage: &mut Stage, is_before: bool) -> Result<()> {
         // Stores that release 0.1.0 wrote have every spend, but not the totals or the payouts that are owed.
         operator::recover_with_loss(stage, stage.recorder.now())?;
     } else {
-        // The upgrade has stopped the stores too, so no node can tell that they are not backups.
-        operator::recover_with(stage, if is_before { &["--disks-are-current"] } else { &[] })?;
+        operator::recover_without_logs(stage)?;
     }
     stage.heal(Service::Some)
 }

@@ -1,0 +1,127 @@
+//! What shows that no commit is missing.
+
+use super::*;
+use crate::recover::RecoveryReport;
+use tallow_protocol::message::sequencer_admin::{OrderReply, Outcome, Standing, Status};
+
+/// What has become of a sequencer's disk, as far as it can tell.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Disk {
+    /// It has run throughout, or has kept its marker.
+    Current,
+    /// It holds all that anyone has seen, but its machine has rebooted.
+    Rebooted,
+    /// The stores have seen more.
+    Old,
+    Empty,
+}
+
+/// A bank in which every node answers. Every store and signer has seen position 20, and no node has seen more.
+fn bank_on(disks: [Disk; 3]) -> Bank {
+    let mut bank = Bank::new(5, 20);
+    for (id, disk) in (1..).zip(disks) {
+        match disk {
+            Disk::Current => {
+                let report = &mut bank.log(id, 20, 20).report;
+                (report.is_proven, report.vouches) = (true, true);
+            }
+            Disk::Rebooted => _ = bank.log(id, 20, 20),
+            Disk::Old => _ = bank.log(id, 10, 10),
+            Disk::Empty => bank.log(id, 0, 0).report.lost = Some(LogId::MAX),
+        }
+    }
+    for id in 4..=6 {
+        let holdings = Holdings::View { view: Box::new(fixture::view(2)), former_keys: Vec::new() };
+        bank.answer(id, vec![summary(1, 5, 20).history.head()], holdings);
+    }
+    bank
+}
+
+fn dry_run(mut bank: Bank, disks_are_current: bool) -> RecoveryReport {
+    let options = RecoverOptions { disks_are_current, dry_run: true, ..RecoverOptions::default() };
+    let (mut admin, mut cx) = (Admin::new(recover(options), fixture::view(2).members), Context::new(1));
+    while cx.halted.is_none() {
+        cx.now += Duration::from_millis(250);
+        bank.serve(&mut admin, &mut cx);
+    }
+    admin.finish().unwrap()
+}
+
+/// audit-1, witness-1, roll-1, vouch-3, fork-known-5: any two logs can have committed more, and told nobody that is left.
+#[test]
+fn only_two_current_logs_show_that_nothing_is_lost() {
+    let kinds = [Disk::Current, Disk::Rebooted, Disk::Old, Disk::Empty];
+    for disks in (0..64).map(|case| [1, 4, 16].map(|place| kinds[case / place % 4])) {
+        let report = dry_run(bank_on(disks), false);
+        let is_proven = disks.iter().filter(|disk| **disk == Disk::Current).count() >= 2;
+        let expected =
+            if is_proven { (Exposure::Nothing, Ending::Possible) } else { (Exposure::Unknown, Ending::Declined) };
+        assert_eq!((report.loss, report.ending), expected, "{disks:?}");
+        assert_eq!(report.to_string().contains("so there may be none"), !is_proven, "{report}");
+    }
+}
+
+#[test]
+fn the_operators_word_stands_in_for_markers_and_is_asked_for_only_where_it_would_do() {
+    use Disk::*;
+    for (disks, does) in [
+        ([Rebooted; 3], true),
+        ([Current, Rebooted, Empty], true),
+        ([Rebooted, Empty, Empty], false),
+        ([Current, Empty, Empty], false),
+        ([Old; 3], false),
+        ([Old, Old, Empty], false),
+    ] {
+        assert_eq!(dry_run(bank_on(disks), false).may_be_restored, does, "{disks:?}");
+        assert_eq!(dry_run(bank_on(disks), true).loss == Exposure::Nothing, does, "{disks:?}");
+    }
+}
+
+/// vouch-3
+#[test]
+fn a_sequencer_that_has_lost_its_vote_proves_nothing() {
+    let verdict = |disks| {
+        let mut bank = bank_on(disks);
+        for id in 1..=2 {
+            let report = &mut bank.log_of(id).report;
+            (report.voters_since, report.voters) = (8, [1, 2].map(NodeId).into());
+        }
+        dry_run(bank, false).loss
+    };
+    assert_eq!(verdict([Disk::Rebooted, Disk::Rebooted, Disk::Current]), Exposure::Unknown);
+    assert_eq!(verdict([Disk::Current, Disk::Empty, Disk::Empty]), Exposure::Nothing, "one of two voters is enough");
+}
+
+#[test]
+fn a_loss_that_is_known_is_stated_beside_the_doubt() {
+    let mut bank = bank_on([Disk::Empty; 3]);
+    (13..=15).for_each(|id| bank.store(id, 2));
+    let said = dry_run(bank, false).to_string();
+    assert!(said.contains("The loss is unknown") && said.contains("spends worth up to 24"), "{said}");
+    assert!(!said.contains("there may be none"), "{said}");
+}
+
+/// desk-2: it decided after 3 s, and called the loss unknown.
+#[test]
+fn the_word_waits_for_a_roll_call_that_lacks_a_store() {
+    let mut bank = Bank::new(5, 20);
+    (1..=3).for_each(|id| _ = bank.log(id, 20, 20));
+    bank.silence(&[10]);
+    let options = RecoverOptions { disks_are_current: true, dry_run: true, ..RecoverOptions::default() };
+    let (mut admin, mut cx) = (Admin::new(recover(options), fixture::view(2).members), Context::new(1));
+    while cx.halted.is_none() {
+        cx.now += Duration::from_millis(25);
+        admin.flush(&mut cx);
+        let is_held = cx.now > Duration::from_secs(5);
+        for (to, message) in cx.messages.clone() {
+            if let Message::Order(Order { id, action: Action::Status }) = message {
+                let standing = Standing::Rejoining(if is_held { Vec::new() } else { vec![NodeId(10)] });
+                let status = crate::fixture::leader_status(to.node, fixture::view(2));
+                let outcome = Outcome::Status(Box::new(Status { standing, is_held, leader: None, ..status }));
+                admin.handle(Event::Message(to, OrderReply { id, outcome }.into()), &mut cx);
+            }
+        }
+        bank.serve(&mut admin, &mut cx);
+    }
+    assert_eq!(admin.finish().unwrap().loss, Exposure::Nothing);
+}
