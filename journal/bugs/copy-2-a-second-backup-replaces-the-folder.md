@@ -1,6 +1,6 @@
 # copy-2: a second backup in the folder's place lets an invoice be paid twice
 
-**Open.** **Found by** a tester of the wallet (a model). It is what 96218287 left of [lane-3](lane-3-two-backups-in-turn.md). It shows at d0c48d0f and not at cad09895. We did not bisect, but the cause came with the
+**Found by** a tester of the wallet (a model). It is what 96218287 left of [lane-3](lane-3-two-backups-in-turn.md). It shows at d0c48d0f and not at cad09895. We did not bisect, but the cause came with the
 fix of [shop-8](shop-8-a-backup-copied-over-the-folder.md), 341587aa, which lies between them.
 
 **How it showed.** A shop was backed up on Monday, wrote an unlocked invoice of 21, and was backed up on Tuesday. Monday's backup was copied over the folder, and Ann's token cleared. Then the folder was lost, and
@@ -9,6 +9,9 @@ Tuesday's backup was used. Its scan found Ann's 21, yet Bob's token for the same
 **Cause.** `take_in_invoice` strips the outputs of an invoice that is later than the backup, so Ann's sale went to others. The fix of lane-3 reads `paid-ID.json`, which only the lost folder had. Tuesday's invoice still
 has its outputs, unsigned, and `Receive::plan` never asks the strays about such an invoice.
 
-**Left to try.** No fix has been tried. `Receive::plan` could ask the strays about every invoice, but a shop with one price would then refuse its open invoices after any restore. So the manual may have to admit this instead.
+**Fix.** Part of [one rule](../paid-once.md). No copy gives up an invoice's outputs while the bank can sign them. So Ann's sale is on the outputs that Tuesday's backup knows, and the bank refuses Bob's. A
+wallet that is restored from its words follows the same rule, which ends the manual's limit that a locked invoice could be paid again after a second restore.
 
-**Test.** `a_second_backup_that_takes_the_folders_place_does_not_have_an_invoice_paid_again`, which is expected to fail. Its first round, with Tuesday's backup both times, passes.
+**Cost.** A restored wallet searches for the outputs of each invoice that it is shown, among up to 20,000 counters. Before, it did so only in doubt.
+
+**Test.** `a_second_backup_that_takes_the_folders_place_does_not_have_an_invoice_paid_again`, and the random histories.

@@ -11,3 +11,5 @@
 **Cost.** Such a token from a stock wallet can expire behind a scan that outlasts it, unless its payer takes it back. The shop is told 4 throughout.
 
 **Test.** `a_shop_collects_while_its_scan_is_not_answered_once_the_coins_are_stale`.
+
+**Replaced.** That cost was [copy-4](copy-4-a-token-expires-behind-a-scan.md). Now the token is swapped, and only its verdict waits.

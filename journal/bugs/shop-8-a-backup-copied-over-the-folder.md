@@ -12,3 +12,5 @@ its [mark](../marks.md) tells the payer of the new ones. Moving the counters pas
 **Cost.** Each noticed copy reads every invoice and deal once. A later invoice that 0.3.0 wrote has no mark, keeps its outputs, and can still be refused.
 
 **Test.** `a_payment_that_is_later_than_the_backup_keeps_its_token`, `an_invoice_that_is_later_than_the_backup_can_be_paid_once`.
+
+**Since then.** Giving up the outputs made [copy-2](copy-2-a-second-backup-replaces-the-folder.md). An invoice now keeps them [until some are signed](../paid-once.md).

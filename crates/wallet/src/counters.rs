@@ -34,6 +34,8 @@ pub enum Purpose {
     Contested,
     /// Receiving a token. It may go as far as any restore does, so that take-backs which wait for a lock leave it room.
     Sale,
+    /// The same for an invoice, while it is not known which counters a lost copy has used.
+    SaleBesideScan,
     /// A swap of the wallet's own coins. It always gets counters, so it must wait while they are
     /// [used up](Counters::are_used_up).
     Own,
@@ -88,13 +90,16 @@ impl Counters {
 
     /// Uses up `count` counters, unless that could leave too long a gap.
     pub fn take(&mut self, count: usize, purpose: Purpose) -> Option<Range<u64>> {
+        if purpose == Purpose::SaleBesideScan {
+            self.avoid_lost_invoices();
+        }
         if purpose != Purpose::Own {
             self.advance_to(self.invoices_from);
         }
         let reach = match purpose {
             Purpose::Invoice => INVOICE_REACH,
             Purpose::Contested => CONTESTED_REACH,
-            Purpose::Sale => GAP_CROSSED,
+            Purpose::Sale | Purpose::SaleBesideScan => GAP_CROSSED,
             Purpose::Own => u64::MAX,
         };
         let taken = self.next..self.next + count as u64;
@@ -107,6 +112,18 @@ impl Counters {
     fn advance_to(&mut self, next: u64) {
         self.unsigned.extend(self.next..next);
         self.next = self.next.max(next);
+    }
+
+    /// Uses up the counters below `end`, for an invoice that a lost copy wrote.
+    pub fn keep_clear_of(&mut self, end: u64) {
+        if self.is_high() == (end > HIGH_START) {
+            self.advance_to(end);
+        }
+    }
+
+    /// Notes that the bank has signed `counter` or a later one, which brings more within reach.
+    pub fn note_collision(&mut self, counter: u64) {
+        self.signed_end = self.signed_end.max(counter + 1);
     }
 
     /// For a keyset that the bank will never answer about again.
@@ -138,9 +155,10 @@ impl Counters {
         self.found.clone()
     }
 
-    /// The latest counters that the invoices of a lost wallet can have had.
-    pub fn of_lost_invoices(&self) -> Range<u64> {
-        self.signed_end.saturating_sub(SEARCHED_MAX)..self.signed_end + INVOICE_REACH
+    /// The latest counters that the invoices of a lost wallet can have had. During a scan they may lie far ahead.
+    pub fn of_lost_invoices(&self, is_scanning: bool) -> Range<u64> {
+        let ahead = if is_scanning { SEARCHED_MAX } else { INVOICE_REACH };
+        self.signed_end.saturating_sub(SEARCHED_MAX)..self.signed_end + ahead
     }
 
     /// Notes a signed counter that a scan has found.
@@ -150,12 +168,9 @@ impl Counters {
             let Range { start, end } = if is_first { counter..counter } else { self.found.clone() };
             self.found = start.min(counter)..end.max(counter + 1);
         }
+        // The gap may hold a lost copy's invoices, which can still be paid.
+        self.advance_to(counter.min(self.next + GAP_CROSSED));
         self.note_signed(counter);
-    }
-
-    /// Has a later scan take a counter for news again, unless a swap of the wallet's own explains it first.
-    pub fn keep_in_doubt(&mut self, counter: u64) {
-        self.unsigned.insert(counter);
     }
 
     pub fn note_signed(&mut self, counter: u64) {

@@ -4,6 +4,7 @@
 //! coins: one for each bit of its amount, in rising order, on counters in a row. So a copy that has found such a row
 //! cannot rule out that an older invoice of that amount is paid.
 
+use crate::deal::OtherPayment;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -16,6 +17,9 @@ pub struct Strays {
     rows: BTreeMap<u64, u64>,
     /// The last round in which they were too many.
     overflowed_at: u64,
+    /// The same by its last counter, for a row that a swap of the wallet's own was asking for. It counts unless that clears.
+    #[serde(default)]
+    awaited: BTreeMap<u64, (u64, u64)>,
 }
 
 /// Coins of rising amounts on counters in a row, which end before `next`.
@@ -38,25 +42,45 @@ impl Strays {
     pub fn note(&mut self, row: u64, round: u64) {
         self.rows.insert(row, round);
         if self.rows.len() > ROWS_MAX {
-            *self = Self { rows: BTreeMap::new(), overflowed_at: round };
+            (self.rows, self.overflowed_at) = (BTreeMap::new(), round);
         }
     }
 
+    pub fn note_awaited(&mut self, counter: u64, row: u64, round: u64) {
+        self.awaited.insert(counter, (row, round));
+    }
+
+    /// Notes that a swap of the wallet's own has had this counter signed.
+    pub fn explain(&mut self, counter: u64) {
+        self.awaited.remove(&counter);
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.rows.is_empty() && self.overflowed_at == 0
+        self.rows.is_empty() && self.awaited.is_empty() && self.overflowed_at == 0
     }
 
     /// Whether a row that ends in the coins of `amount` was found after the invoice with this serial was written.
-    pub fn may_hold(&self, amount: u64, serial: u64) -> bool {
-        let smaller_coins = (amount & amount.wrapping_neg()).saturating_sub(1);
-        self.overflowed_at > serial
-            || self.rows.range(amount..=amount | smaller_coins).any(|(_, round)| *round > serial)
+    /// `is_awaited` says whether a swap that asks for a counter is still unanswered.
+    pub fn payment(&self, amount: u64, serial: u64, is_awaited: impl Fn(u64) -> bool) -> OtherPayment {
+        let values = amount..=amount | (amount & amount.wrapping_neg()).saturating_sub(1);
+        if self.overflowed_at > serial || self.rows.range(values.clone()).any(|(_, round)| *round > serial) {
+            return OtherPayment::Possible;
+        }
+        let alike = self.awaited.iter().filter(|(_, (row, round))| values.contains(row) && *round > serial);
+        let judge = |counter| if is_awaited(counter) { OtherPayment::Unknown } else { OtherPayment::Possible };
+        alike.map(|(counter, _)| judge(*counter)).max().unwrap_or_default()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    impl Strays {
+        fn may_hold(&self, amount: u64, serial: u64) -> bool {
+            self.payment(amount, serial, |_| false) == OtherPayment::Possible
+        }
+    }
 
     #[test]
     fn only_coins_that_rise_in_a_row_can_be_a_sale() {

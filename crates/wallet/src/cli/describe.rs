@@ -62,17 +62,25 @@ pub fn invoice(invoice: &Invoice) -> String {
 }
 
 /// Remarks on a token that has cleared, one to a line.
-pub fn received(Received { invoice: paid, unknown_invoice, is_repeat, short_lock }: &Received) -> Vec<String> {
+pub fn received(
+    Received { invoice: paid, unknown_invoice, is_repeat, may_be_second, short_lock }: &Received,
+) -> Vec<String> {
     let lock = |ShortLock { asked, left }| {
         format!(
             "short lock: the invoice asked for {asked} s, and {left} s were left. The coins are yours all the same."
         )
     };
+    let repeat = match may_be_second {
+        true => {
+            "already received: this token's coins are in the wallet, but another may have paid the invoice first. If so, refund this one."
+        }
+        false => "already received: this token cleared before, and brings no new money",
+    };
     let remarks = [
         paid.as_ref().map(invoice),
         unknown_invoice.map(|id| format!("The token names invoice {id}, of which this wallet has no record.")),
         short_lock.map(lock),
-        is_repeat.then(|| "already received: this token cleared before, and brings no new money".into()),
+        is_repeat.then(|| repeat.into()),
     ];
     remarks.into_iter().flatten().collect()
 }

@@ -2,7 +2,7 @@
 
 use super::{Closing, Means, Move, Question, Reply};
 use crate::counters::Purpose;
-use crate::purse::{Entry, Leaks, Purse, fewest_coins, value};
+use crate::purse::{Leaks, Purse, fewest_coins, value};
 use crate::{Error, Evidence, Id, Invoice, Lock, Output, Refused, Seed, SpentCoin, Swap, mark};
 use serde::{Deserialize, Serialize};
 use tallow_cashu::lock::{Condition, Signers, is_condition};
@@ -12,13 +12,34 @@ use tallow_cashu::{Code, Hex, Refusal};
 /// By how much two gateways' readings of the bank's time may differ.
 const TIME_SLACK_SECONDS: u64 = 5;
 
-/// The serial of an invoice whose outputs the wallet has lost, and that may be older than anything that a scan has found.
+/// The serial of an invoice for which the state has kept no counters, and that may be older than anything that a scan has found.
 pub const RECALLED: u64 = 0;
 
 /// Stored refusals are recognised by these words.
 const RECEIVED_BY_A_COPY: &str = "another copy of this wallet has received these coins";
 pub const FROZEN: &str = "the bank has frozen the token's coins";
 pub const MAY_BE_PAID: &str = "another copy of this wallet may have been paid for the invoice, so write a new one";
+
+/// Whether another token has paid an invoice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum OtherPayment {
+    /// No, or the bank will say so.
+    #[default]
+    None,
+    /// A scan, or the answer to another swap, has yet to tell.
+    Unknown,
+    /// A lost copy took in that amount, and nothing can tell for what.
+    Possible,
+    Certain,
+}
+
+/// What the wallet knows of a sale's invoice just now.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Prospect {
+    pub other: OtherPayment,
+    /// A swap is in flight whose answer decides whether this sale can be made, or on which outputs.
+    pub has_rival: bool,
+}
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Receive {
@@ -27,16 +48,19 @@ pub struct Receive {
     pub named: Option<Id>,
     /// That invoice with its outputs, if this wallet wrote it. The coins go to those outputs while the bank signs them,
     /// so that the bank itself refuses a second token, and a payer who cannot read marks knows the payee's spend.
-    invoice: Option<(Invoice, Vec<Output>)>,
+    pub invoice: Option<(Invoice, Vec<Output>)>,
     /// That invoice's place among the wallet's questions and invoices.
     #[serde(default)]
     pub invoice_serial: u64,
-    /// The invoice has no outputs, or its keyset no longer issues, so the coins go to new ones.
+    /// The invoice has no outputs that the bank can still sign, so the coins go to new ones.
     #[serde(default)]
     pub is_redirected: bool,
-    /// Another token had paid that invoice when this one came.
+    /// A recalled invoice's outputs have been looked for, which is slow.
+    #[serde(skip)]
+    pub is_searched: bool,
+    /// The token cleared before the wallet could know that another may have paid the invoice.
     #[serde(default)]
-    pub is_late: bool,
+    is_second: bool,
     /// The coins were frozen when the token came.
     #[serde(default)]
     pub came_frozen: bool,
@@ -79,6 +103,8 @@ pub struct Received {
     /// Whether it was [acknowledged](crate::Wallet::acknowledge) before, so that it brings no new money. A copy of a
     /// folder says so of a token that was under way when it was made and is spent by now, since the original may have gone on.
     pub is_repeat: bool,
+    /// Its coins are new, but another token may have paid its invoice first. The sale then counts as a repeat.
+    pub may_be_second: bool,
     /// Present if its coins were not locked for as long as the invoice asked.
     pub short_lock: Option<ShortLock>,
 }
@@ -126,6 +152,7 @@ impl Receive {
             invoice: self.invoice.as_ref().map(|(invoice, _)| invoice.clone()),
             unknown_invoice: self.named.filter(|_| self.invoice.is_none()),
             is_repeat: !self.is_unreported,
+            may_be_second: self.is_second,
             short_lock: self.short_lock,
         }
     }
@@ -160,6 +187,14 @@ impl Receive {
     }
 
     pub fn plan(&mut self, means: &mut Means) -> Result<Move, Error> {
+        let Prospect { other, has_rival } = means.prospect;
+        if self.is_unreported {
+            match other {
+                OtherPayment::None => {}
+                OtherPayment::Unknown => return Err(Error::NotReady),
+                OtherPayment::Possible | OtherPayment::Certain => (self.is_unreported, self.is_second) = (false, true),
+            }
+        }
         if let Some(closing) = self.closing.take() {
             return Ok(Move::Close(closing));
         }
@@ -167,7 +202,7 @@ impl Receive {
             return Ok(Move::Ask(Question::status(self.coins.clone(), true)));
         }
         // Spent coins go on to learn who has them, since a lost copy may have taken them for the invoice first.
-        if self.is_late && !self.was_spent {
+        if other == OtherPayment::Certain && !self.was_spent {
             self.hear(Reply::already_paid(), means.purse);
             return self.plan(means);
         }
@@ -175,16 +210,16 @@ impl Receive {
         if self.came_frozen && !self.was_spent && means.purse.any_frozen(&self.coins) {
             return Ok(Move::Close(Closing::NotPaid { reason: FROZEN.into() }));
         }
-        if self.may_be_second_payment(means.purse) && !means.is_scanning {
-            self.look_for_lost_outputs(means)?;
-        }
         let outputs = match self.invoice.as_ref().filter(|_| !self.is_redirected) {
+            _ if has_rival => return Err(Error::NotReady),
             // A past payee may know these outputs, and only the end of the scan has their coins moved.
             Some(_) if means.is_scanning && means.purse.leaks == Leaks::Possible => return Err(Error::NotReady),
             Some((_, outputs)) => outputs.clone(),
-            // Only the scan can tell whether a lost copy was paid. Until then the token is its payer's to take back.
-            None if self.invoice.is_some() && means.is_scanning => return Err(Error::NotReady),
-            None if self.may_be_second_payment(means.purse) => {
+            // Until the wallet knows, the token is its payer's to take back. But it must not expire meanwhile.
+            None if other == OtherPayment::Unknown && !self.is_stale(means.purse, means.time) => {
+                return Err(Error::NotReady);
+            }
+            None if other == OtherPayment::Possible && !self.was_spent => {
                 let refusal = Refusal::new(Code::AlreadySigned, MAY_BE_PAID).into();
                 let evidence = Evidence::new(self.invoice.as_ref().map(|(invoice, _)| invoice), Vec::new());
                 return Ok(Move::Close(Closing::Refused { refusal, evidence }));
@@ -194,35 +229,9 @@ impl Receive {
         Ok(Move::Ask(Question::Swap(self.swap(means.seed, means.purse, outputs)?)))
     }
 
-    /// Whether a lost copy may have taken another token for the invoice. Spent coins go on to learn who has them.
-    fn may_be_second_payment(&self, purse: &Purse) -> bool {
-        let Some((invoice, _)) = self.invoice.as_ref().filter(|_| !self.was_spent) else { return false };
-        let earliest = purse.keysets.get(&invoice.keyset).map_or(0, Entry::expiry);
-        let mut since = purse.keysets.values().filter(|entry| entry.expiry() >= earliest);
-        since.any(|entry| entry.strays.may_hold(invoice.amount, self.invoice_serial))
-    }
-
-    /// Ends that doubt for a recalled invoice, if its digest is of outputs that the bank still signs. Its lost self can
-    /// then have been paid only on those.
-    fn look_for_lost_outputs(&mut self, Means { purse, seed, .. }: &Means) -> Result<(), Error> {
-        let Entry { info, counters, .. } = purse.active()?;
-        let is_recalled = |(invoice, outputs): &&mut (Invoice, Vec<Output>)| {
-            self.invoice_serial == RECALLED && outputs.is_empty() && invoice.keyset == info.id
-        };
-        let Some((invoice, outputs)) = self.invoice.as_mut().filter(is_recalled) else { return Ok(()) };
-        let (amounts, searched) = (fewest_coins(invoice.amount), counters.of_lost_invoices());
-        let all = seed.outputs(info.id, searched.clone().map(|counter| (counter, 1)));
-        let Some(place) =
-            all.windows(amounts.len()).position(|row| Output::digest_as(row, &amounts) == invoice.outputs)
-        else {
-            return Ok(());
-        };
-        match searched.start + place as u64 {
-            // The scan found them unsigned, and the wallet's own swaps may have used them since.
-            first if first >= counters.found_by_scans().end => self.invoice_serial = u64::MAX,
-            first => (*outputs, self.is_redirected) = (seed.outputs(info.id, (first..).zip(amounts)), false),
-        }
-        Ok(())
+    /// Whether its coins are unspent, and have less than half their life left.
+    pub fn is_stale(&self, purse: &Purse, time: u64) -> bool {
+        !self.was_spent && self.coins.iter().any(|coin| purse.is_stale(coin, time))
     }
 
     /// The words do not restore random outputs. So a token waits for counters, unless that could be a long wait: for a
@@ -230,10 +239,13 @@ impl Receive {
     fn new_outputs(&self, means: &mut Means) -> Result<Vec<Output>, Error> {
         let amounts = fewest_coins(means.purse.net(&self.coins)?);
         let can_wait = match means.is_scanning {
-            true => !self.coins.iter().any(|coin| means.purse.is_stale(coin, means.time)),
+            true => !self.is_stale(means.purse, means.time),
             false => means.is_swapping,
         };
-        match means.on_counters(&amounts, Purpose::Sale)? {
+        // Other copies will know that the invoice is paid only if they find its coins.
+        let is_urgent_sale = means.is_scanning && !can_wait && self.invoice.is_some();
+        let purpose = if is_urgent_sale { Purpose::SaleBesideScan } else { Purpose::Sale };
+        match means.on_counters(&amounts, purpose)? {
             Some(outputs) => Ok(outputs),
             None if can_wait => Err(Error::NotReady),
             None => means.random_outputs(&amounts, None),

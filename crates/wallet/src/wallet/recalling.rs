@@ -30,7 +30,7 @@ impl Wallet {
             let Some((kind, id)) = name.strip_suffix(".json").and_then(|name| name.split_once('-')) else { continue };
             let taken_in = match (kind, id.parse()) {
                 ("invoice", Ok(id)) => self.take_in_invoice(id),
-                ("deal", Ok(id)) => self.take_in_payment(id),
+                ("deal", Ok(id)) => self.take_in_deal(id),
                 _ => Ok(()),
             };
             // A damaged file costs only its own deal.
@@ -41,21 +41,27 @@ impl Wallet {
         Ok(())
     }
 
-    /// Without a mark, a payer knows the payee only by the invoice's outputs, so such an invoice keeps them.
+    /// Without a mark, a payer knows the payee only by the invoice's outputs, so such an invoice never gives them up.
     fn take_in_invoice(&self, id: Id) -> Result<(), Error> {
         let is_later = |it: &Written| it.serial > self.state.serial && it.invoice.mark_key().is_some();
         let Some(written) = self.written(id)?.filter(is_later) else { return Ok(()) };
-        files::write(
-            &*self.disk,
-            &format!("invoice-{id}"),
-            &Written { outputs: Vec::new(), serial: RECALLED, ..written },
-        )
+        files::write(&*self.disk, &format!("invoice-{id}"), &Written { serial: RECALLED, ..written })
     }
 
-    fn take_in_payment(&mut self, id: Id) -> Result<(), Error> {
-        let Some(mut deal) = self.at_rest(id)?.filter(|deal| deal.closing.is_none() && !self.is_open(id)) else {
-            return Ok(());
-        };
+    fn take_in_deal(&mut self, id: Id) -> Result<(), Error> {
+        let Some(mut deal) = self.at_rest(id)?.filter(|_| !self.is_open(id)) else { return Ok(()) };
+        match &mut deal.task {
+            // Rounds have gone back with the state, and this sale must still count as older than the copy.
+            Task::Receive(receive) if receive.is_unreported && receive.round > self.state.serial => {
+                receive.round = self.state.serial;
+                self.lay_to_rest(id, &deal)
+            }
+            Task::Pay(_) if deal.closing.is_none() => self.take_in_payment(id, deal),
+            _ => Ok(()),
+        }
+    }
+
+    fn take_in_payment(&mut self, id: Id, mut deal: Deal) -> Result<(), Error> {
         if let Task::Pay(payment) = &mut deal.task
             && let Some(coin) = payment.handed().and_then(<[_]>::first)
             && !self.state.unsettled.contains_key(&id)

@@ -19,12 +19,14 @@ fn archived_coins_cannot_claim_the_signatures_of_an_invoice_that_another_token_p
     [&mut payer, &mut payee].into_iter().for_each(|user| user.restart(&mut bank));
     let invoice = payee.wallet.invoice(21, None, None).unwrap();
     let token = payer.pay(&mut bank, &invoice).unwrap();
-    assert_eq!(payee.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 21 });
 
     // One is still unanswered when its keyset is archived, and the other comes later.
     let [early, late] = [1, 2].map(|label| forgery(Token { memo: token.memo.clone(), ..old.clone() }, label));
     payee.wallet.receive(&early).unwrap();
-    payee.next_swap(&mut bank);
+    let unanswered = payee.next_swap(&mut bank);
+    let sale = payee.wallet.receive(&token).unwrap();
+    payee.work_but_for(&mut bank, &unanswered);
+    assert_eq!(payee.wallet.standing(sale).unwrap().map(closed), Some(Closing::Cleared { amount: 21 }));
     (bank.now, bank.archived) = (LIFE + 2, 1);
     payee.restart(&mut bank);
     assert!(is_refused(&payee.receive(&mut bank, &early).unwrap(), Code::AlreadySigned));

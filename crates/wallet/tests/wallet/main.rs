@@ -5,6 +5,7 @@
 mod bank;
 mod copies;
 mod expiry;
+mod histories;
 mod hostile;
 mod locks;
 mod marks;
@@ -57,10 +58,8 @@ impl User {
     }
 
     fn copy_of_disk(&self) -> SimDisk {
-        let (from, disk) = (self.disk.mount(), SimDisk::new(0));
-        for name in from.list().unwrap() {
-            disk.mount().replace(&name, &from.open(&name).unwrap().read_all().unwrap()).unwrap();
-        }
+        let disk = SimDisk::new(0);
+        copy_files(&self.disk, &disk);
         disk
     }
 
@@ -149,6 +148,13 @@ impl User {
 
     fn available(&self) -> u128 {
         self.wallet.balance().available
+    }
+}
+
+fn copy_files(from: &SimDisk, to: &SimDisk) {
+    let (from, to) = (from.mount(), to.mount());
+    for name in from.list().unwrap() {
+        to.replace(&name, &from.open(&name).unwrap().read_all().unwrap()).unwrap();
     }
 }
 

@@ -235,9 +235,8 @@ fn a_copys_sale_on_the_counters_of_an_unanswered_swap_still_counts() {
     assert!(is_refused(&sell(&mut snapshot, &mut bank, &tokens[2], &invoice), Code::AlreadySigned));
 }
 
+/// copy-1
 #[test]
-#[ignore = "known bug: copy-1"]
-#[should_panic(expected = "a backup with an unanswered swap took a second payment")]
 fn a_backup_takes_no_second_payment_while_a_swap_of_its_own_is_unanswered() {
     for is_answered in [true, false] {
         let (mut bank, mut eve, mut lost) = crowded();
@@ -266,9 +265,7 @@ fn a_backup_takes_no_second_payment_while_a_swap_of_its_own_is_unanswered() {
         let id = backup.wallet.receive_for(&second, invoice.id()).unwrap();
         work(&mut backup);
         let closing = closed(backup.finish(&mut bank, id).unwrap());
-        let is_taken = closing == Closing::Cleared { amount: 21 };
-        assert!(is_refused(&closing, Code::AlreadySigned) || (is_taken && !is_answered), "{closing:?}");
-        assert!(!is_taken, "a backup with an unanswered swap took a second payment");
+        assert!(is_refused(&closing, Code::AlreadySigned), "{closing:?}");
     }
 }
 

@@ -4,10 +4,8 @@ use super::*;
 
 /// Copies an old state over a folder that has gone on, and deletes nothing.
 fn overlay(bank: &mut Bank, backup: &SimDisk, user: &User) -> User {
-    let (from, disk) = (backup.mount(), user.copy_of_disk());
-    for name in from.list().unwrap() {
-        disk.mount().replace(&name, &from.open(&name).unwrap().read_all().unwrap()).unwrap();
-    }
+    let disk = user.copy_of_disk();
+    copy_files(backup, &disk);
     copies::noticed_copy(bank, disk)
 }
 
@@ -121,9 +119,8 @@ fn a_backup_that_brings_back_an_invoices_outputs_does_not_have_it_paid_again() {
     assert_eq!(is_taken, [true, false]);
 }
 
+/// copy-2
 #[test]
-#[ignore = "known bug: copy-2"]
-#[should_panic(expected = "the second backup took a second payment")]
 fn a_second_backup_that_takes_the_folders_place_does_not_have_an_invoice_paid_again() {
     for is_older_used_first in [false, true] {
         let (mut bank, _, mut lost) = world(0);
@@ -138,8 +135,19 @@ fn a_second_backup_that_takes_the_folders_place_does_not_have_an_invoice_paid_ag
         assert!(is_taken(&mut bank, overlaid));
         let shop = copies::noticed_copy(&mut bank, tuesday);
         assert_eq!(shop.available(), 21);
-        let is_taken_again = is_taken(&mut bank, shop);
-        assert!(!is_taken_again || is_older_used_first);
-        assert!(!is_taken_again, "the second backup took a second payment");
+        assert!(!is_taken(&mut bank, shop), "the second backup took a second payment");
     }
+}
+
+/// copy-5
+#[test]
+fn an_older_backup_over_the_folder_does_not_make_a_reported_sale_new() {
+    let (mut bank, _, mut lost, _, token) = paid(None);
+    let monday = lost.copy_of_disk();
+    (0..20).for_each(|_| _ = lost.wallet.invoice(1, None, None).unwrap());
+    let id = lost.wallet.receive(&token).unwrap();
+    lost.work(&mut bank).unwrap();
+    let tuesday = copies::noticed_copy(&mut bank, lost.copy_of_disk());
+    lost.wallet.acknowledge(id).unwrap();
+    assert!(overlay(&mut bank, &monday, &tuesday).wallet.received(id).unwrap().unwrap().is_repeat);
 }

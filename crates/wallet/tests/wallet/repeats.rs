@@ -53,6 +53,31 @@ fn a_restored_or_copied_payee_never_repeats_an_invoice() {
         let copy = lost.copy(&mut bank);
         let mut invoices = vec![lost.wallet.invoice(21, None, Some(9)).unwrap()];
         let mut tokens = vec![payer.pay(&mut bank, &invoices[0]).unwrap()];
+        let mut unused = User::restore(&mut bank, 2, Origin::Current, GAP);
+        invoices.push(unused.wallet.invoice(21, None, Some(9)).unwrap());
+        for payee in [Some(User::restore(&mut bank, 2, Origin::Current, GAP)), None, Some(copy)] {
+            let mut payee = payee.unwrap_or_else(|| User::restore(&mut bank, 2, Origin::Current, GAP));
+            let invoice = payee.wallet.invoice(21, None, Some(9)).unwrap();
+            let token = payer.pay(&mut bank, &invoice).unwrap();
+            assert!(invoices.iter().all(|earlier| earlier.id() != invoice.id()) && !tokens.contains(&token));
+            assert!(matches!(payee.wallet.receive_for(&tokens[0], invoice.id()), Err(Error::OtherInvoice { .. })));
+            assert_eq!(sell(&mut payee, &mut bank, &token), Some(true));
+            assert_eq!(evidence(payer.settle(&mut bank, invoice.id()).unwrap()).finding().to_payee, 21);
+            invoices.push(invoice);
+            tokens.push(token);
+        }
+    }
+}
+
+#[test]
+fn copies_that_run_side_by_side_repeat_no_invoice() {
+    for keeps_marks in [false, true] {
+        let (mut bank, mut payer, mut lost) = world(0);
+        bank.keeps_marks = keeps_marks;
+        lost.restart(&mut bank);
+        let copy = lost.copy(&mut bank);
+        let mut invoices = vec![lost.wallet.invoice(21, None, Some(9)).unwrap()];
+        let mut tokens = vec![payer.pay(&mut bank, &invoices[0]).unwrap()];
         let [restored, restored_again] = [(); 2].map(|()| User::restore(&mut bank, 2, Origin::Current, GAP));
         for (place, mut payee) in [copy, restored, restored_again].into_iter().enumerate() {
             let invoice = payee.wallet.invoice(21, None, Some(9)).unwrap();
@@ -61,7 +86,8 @@ fn a_restored_or_copied_payee_never_repeats_an_invoice() {
             assert!(matches!(payee.wallet.receive_for(&tokens[0], invoice.id()), Err(Error::OtherInvoice { .. })));
             if keeps_marks && place == 2 {
                 // It meets its twin's sale of 21, and cannot tell that this was for another invoice.
-                assert_eq!(sell(&mut payee, &mut bank, &token), None);
+                let Closing::Refused { refusal, .. } = payee.receive(&mut bank, &token).unwrap() else { panic!() };
+                assert!(refusal.detail.contains("may have been paid"), "{refusal}");
                 bank.now += 10;
                 assert_eq!(payer.settle(&mut bank, invoice.id()).unwrap(), Closing::Back { amount: 21 });
                 continue;

@@ -1,0 +1,104 @@
+//! Whether a token may pay its invoice.
+//!
+//! Every copy of the wallet collects on the invoice's own outputs for as long as the bank can sign them, so the bank
+//! decides. Only an invoice that has no such outputs is judged here, afresh before each step of its deal.
+
+use super::Wallet;
+use super::receiving::names;
+use crate::deal::{Deal, OtherPayment, Prospect, RECALLED, Receive, Task};
+use crate::purse::{Entry, fewest_coins};
+use crate::swap::Source;
+use crate::{Error, Id, Output};
+
+impl Wallet {
+    /// What stands in the way of a deal, if it is a sale. The deal must be out of the state.
+    pub(super) fn prospect(&mut self, id: Id, deal: &mut Deal) -> Result<Prospect, Error> {
+        let Task::Receive(receive) = &mut deal.task else { return Ok(Prospect::default()) };
+        let Some(invoice) = receive.own_invoice() else { return Ok(Prospect::default()) };
+        if self.payer_of(invoice)?.is_some_and(|payer| payer != id) {
+            return Ok(Prospect { other: OtherPayment::Certain, has_rival: false });
+        }
+        if receive.is_undecided() && !receive.look_first {
+            self.choose_outputs(receive)?;
+        }
+        let own = receive.invoice.as_ref().map_or(&[][..], |(_, outputs)| outputs);
+        let is_rival = |other: &Deal| match receive.is_redirected {
+            true => names(other, invoice) && other.swaps_in_doubt().next().is_some(),
+            false => receive.invoice_serial == RECALLED && own.iter().any(|output| has_in_flight(other, output)),
+        };
+        let has_rival = self.state.deals.values().any(is_rival);
+        let other = if receive.is_redirected { self.payment_to_a_copy(receive) } else { OtherPayment::None };
+        Ok(Prospect { other, has_rival })
+    }
+
+    /// Finds the outputs of a recalled invoice. Nothing has kept their counters for it, so it gives them up if some are signed.
+    fn choose_outputs(&mut self, receive: &mut Receive) -> Result<(), Error> {
+        let (is_scanning, round) = (self.state.scan().is_some(), self.state.next_serial());
+        let time = self.time.unwrap_or(0).saturating_add(self.lag);
+        let purse = &mut self.state.purse;
+        let (active, can_wait) = (purse.active()?.info.id, is_scanning && !receive.is_stale(purse, time));
+        let Receive { invoice: Some((invoice, outputs)), invoice_serial, is_redirected, is_searched, .. } = receive
+        else {
+            return Ok(());
+        };
+        let Some(Entry { counters, expired, .. }) = purse.keysets.get_mut(&invoice.keyset) else {
+            // The invoice is later than the state, and its keyset is archived, if the list is right.
+            *is_redirected |= !self.is_listing_old;
+            return is_redirected.then_some(()).ok_or(Error::NotReady);
+        };
+        if *invoice_serial != RECALLED {
+            return Ok(());
+        }
+        if outputs.is_empty() {
+            if *is_searched || *expired || can_wait {
+                return Ok(());
+            }
+            let (amounts, searched) = (fewest_coins(invoice.amount), counters.of_lost_invoices(is_scanning));
+            let all = self.settings.seed.outputs(invoice.keyset, searched.clone().map(|counter| (counter, 1)));
+            let place = all.windows(amounts.len()).position(|row| Output::digest_as(row, &amounts) == invoice.outputs);
+            *is_searched = !is_scanning;
+            let Some(first) = place.map(|place| searched.start + place as u64) else { return Ok(()) };
+            (*outputs, *is_redirected) = (self.settings.seed.outputs(invoice.keyset, (first..).zip(amounts)), false);
+        } else if invoice.mark_key().is_none() && !*is_redirected {
+            // Early releases gave invoices no serial, and kept no note that they were paid.
+            return Ok(());
+        }
+        let Source::Counter(first) = outputs[0].source else { return Ok(()) };
+        let own = first..first + outputs.len() as u64;
+        let is_taken = own.clone().any(|counter| !counters.is_unsigned(counter));
+        *is_redirected |= is_taken || *expired;
+        if !is_scanning {
+            counters.keep_clear_of(own.end);
+            // A copy could collect on other outputs only once these were taken, and scans have found nothing that late.
+            if is_taken && invoice.keyset == active && first >= counters.found_by_scans().end {
+                *invoice_serial = round;
+            }
+        }
+        Ok(())
+    }
+
+    /// What scans say of a payment on other outputs than the invoice's.
+    fn payment_to_a_copy(&self, receive: &Receive) -> OtherPayment {
+        let Some((invoice, _)) = &receive.invoice else { return OtherPayment::None };
+        let (keysets, serial) = (&self.state.purse.keysets, receive.invoice_serial);
+        let earliest = keysets.get(&invoice.keyset).map_or(0, Entry::expiry);
+        let in_keyset = |Entry { info, strays, .. }: &Entry| {
+            let is_awaited = |counter| {
+                let mut outputs = self.state.deals.values().flat_map(Deal::swaps_in_doubt).flat_map(|it| &it.outputs);
+                outputs.any(|output| (output.message.id, output.source) == (info.id, Source::Counter(counter)))
+            };
+            strays.payment(invoice.amount, serial, is_awaited)
+        };
+        let found = keysets.values().filter(|entry| entry.expiry() >= earliest).map(in_keyset).max();
+        match found.unwrap_or_default() {
+            found if self.state.scan().is_none() => found,
+            // The outputs of a recalled invoice may yet show that the row is another's.
+            OtherPayment::Possible if serial != RECALLED => OtherPayment::Possible,
+            _ => OtherPayment::Unknown,
+        }
+    }
+}
+
+fn has_in_flight(deal: &Deal, output: &Output) -> bool {
+    deal.swaps_in_doubt().flat_map(|swap| &swap.outputs).any(|other| other.secret == output.secret)
+}

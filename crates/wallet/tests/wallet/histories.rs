@@ -1,0 +1,253 @@
+//! Random lives of a shop whose invoices have several payers, whose messages get lost, and whose folder goes back.
+
+use super::*;
+use std::collections::BTreeSet;
+
+const AMOUNTS: [u64; 4] = [21, 21, 20, 8];
+const STEPS: usize = 40;
+
+/// What a command's line to the bank loses.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Loss {
+    Nothing,
+    Swaps,
+    RepliesToSwaps,
+    /// The swaps of all deals but the command's own.
+    EarlierSwaps,
+    Restores,
+}
+
+/// How the shop goes on from an earlier state.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Return {
+    Backup,
+    BackupOverTheFolder,
+    SnapshotAndRescan,
+    Words,
+}
+
+struct Offer {
+    invoice: usize,
+    token: Token,
+    is_taken_back: bool,
+    /// How often `receive` has given status 0.
+    sales: usize,
+}
+
+struct History {
+    dice: fastrand::Rng,
+    bank: Bank,
+    shop: User,
+    payers: User,
+    /// Tokens with less than half their life left.
+    stale: Vec<Token>,
+    invoices: Vec<Invoice>,
+    offers: Vec<Offer>,
+    backups: Vec<SimDisk>,
+    /// What the shop has taken in without an invoice, less what it has paid out.
+    other_income: i128,
+    returns: Vec<Return>,
+    log: Vec<String>,
+}
+
+impl History {
+    fn new(seed: u64) -> Self {
+        let mut bank = Bank::new(0);
+        let stale = (0..STEPS).map(|index| bank.issue(AMOUNTS[index % AMOUNTS.len()])).collect();
+        bank.now = LIFE * 6 / 10;
+        bank.rotate();
+        let [payers, shop] = [1, 2].map(|seed| User::create(&mut bank, seed));
+        let (dice, backups, log) = (fastrand::Rng::with_seed(seed), vec![shop.copy_of_disk()], vec![format!("{seed}")]);
+        let (invoices, offers, returns) = Default::default();
+        Self { dice, bank, shop, payers, stale, invoices, offers, backups, other_income: 0, returns, log }
+    }
+
+    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        choices[self.dice.usize(..choices.len())]
+    }
+
+    /// Lets the wallet go as far as it can on such a line.
+    fn work(&mut self, loss: Loss, own: Option<Id>) {
+        let (wallet, mut lost) = (&mut self.shop.wallet, BTreeSet::new());
+        for _ in 0..2 {
+            while let Some(Request { ticket, call }) = wallet.requests_but(&lost).unwrap().into_iter().next() {
+                let outcome = match (loss, &call) {
+                    (Loss::Swaps, Call::Swap(_)) | (Loss::Restores, Call::Restore(_)) => None,
+                    (Loss::EarlierSwaps, Call::Swap(_)) if ticket.deal != own => None,
+                    (Loss::RepliesToSwaps, Call::Swap(_)) => Some(self.bank.answer(&call)).filter(|_| false),
+                    _ => Some(self.bank.answer(&call)),
+                };
+                if outcome.is_none_or(|outcome| wallet.handle(ticket, outcome, self.bank.now).unwrap().is_some()) {
+                    lost.insert(ticket);
+                }
+            }
+            assert!(matches!(wallet.refresh(), Ok(()) | Err(Error::NotReady)));
+        }
+    }
+
+    fn open(&mut self) {
+        self.shop.wallet = Wallet::open(self.shop.disk.mount(), random()).unwrap();
+    }
+
+    /// Does what `receive --invoice` does.
+    fn receive(&mut self, index: usize, loss: Loss) {
+        self.log.push(format!("offer {index} for invoice {}, losing {loss:?}", self.offers[index].invoice));
+        let (token, invoice) = (self.offers[index].token.clone(), self.invoices[self.offers[index].invoice].clone());
+        self.open();
+        self.shop.wallet.recall(&invoice).unwrap();
+        self.work(loss, None);
+        let id = match self.shop.wallet.receive_for(&token, invoice.id()) {
+            Err(Error::NotReady | Error::NoSuchInvoice(_)) => return,
+            id => id.unwrap(),
+        };
+        self.work(loss, Some(id));
+        let wallet = &mut self.shop.wallet;
+        if let Some(received) = wallet.received(id).unwrap() {
+            assert!(!wallet.awaits_second_swap(id).unwrap());
+            wallet.acknowledge(id).unwrap();
+            self.offers[index].sales += usize::from(!received.is_repeat);
+            self.log.push(format!("  status {}", if received.is_repeat { 5 } else { 0 }));
+        }
+    }
+
+    fn go_back(&mut self, how: Return) {
+        let index = self.dice.usize(..self.backups.len());
+        self.log.push(format!("{how:?} {index}"));
+        self.returns.push(how);
+        if how == Return::Words {
+            let (disk, settings) = (SimDisk::new(0), settings(&self.bank, 2));
+            let wallet = Wallet::restore(disk.mount(), &settings, Origin::Current, 300, random()).unwrap();
+            self.shop = User { disk, wallet, skew: 0 };
+            return;
+        }
+        self.shop.disk = if how == Return::BackupOverTheFolder { self.shop.copy_of_disk() } else { SimDisk::new(0) };
+        copy_files(&self.backups[index], &self.shop.disk);
+        self.open();
+        match how {
+            Return::SnapshotAndRescan => self.shop.wallet.rescan(300).unwrap(),
+            _ => self.shop.wallet.rescan_copy(300).unwrap(),
+        }
+    }
+
+    fn step(&mut self, returns: &[Return]) {
+        use Loss::*;
+        let loss = self.pick(&[Nothing, Nothing, Nothing, Swaps, RepliesToSwaps, EarlierSwaps, Restores]);
+        match self.dice.u8(..100) {
+            0..16 => {
+                let (amount, lock) = (self.pick(&AMOUNTS), self.pick(&[None, Some(60)]));
+                self.open();
+                self.work(EarlierSwaps, None);
+                let Ok(invoice) = self.shop.wallet.invoice(amount, None, lock) else { return };
+                self.log.push(format!("invoice {} of {amount}, locked for {lock:?}", self.invoices.len()));
+                self.invoices.push(invoice);
+            }
+            16..20 => {
+                self.log.push("unpaid invoices".into());
+                (0..14).for_each(|_| _ = self.shop.wallet.invoice((1 << 15) - 1, None, None));
+                (0..15).for_each(|_| _ = self.shop.wallet.invoice(1, None, None));
+            }
+            20..50 if !self.invoices.is_empty() => {
+                let invoice = self.dice.usize(self.invoices.len().saturating_sub(3)..self.invoices.len());
+                let amount = self.invoices[invoice].amount;
+                let stale = self.stale.iter().position(|it| it.amount() == amount.into()).filter(|_| self.dice.bool());
+                self.log.push(format!("a token, stale: {}", stale.is_some()));
+                let token = stale.map_or_else(|| self.bank.issue(amount), |index| self.stale.remove(index));
+                self.offers.push(Offer { invoice, token, is_taken_back: false, sales: 0 });
+                self.receive(self.offers.len() - 1, loss);
+            }
+            50..56 if !self.offers.is_empty() => {
+                let index = self.dice.usize(..self.offers.len());
+                self.receive(index, loss);
+            }
+            56..61 if !self.offers.is_empty() => self.take_back(self.offers.len() - 1),
+            61..66 => self.trade(),
+            66..79 => {
+                self.log.push(format!("backup {}", self.backups.len()));
+                self.backups.push(self.shop.copy_of_disk());
+            }
+            79..83 => {
+                self.log.push("rescan".into());
+                self.shop.wallet.rescan(300).unwrap();
+            }
+            83..86 => {
+                self.log.push("rotation".into());
+                self.bank.now += 1;
+                self.bank.rotate();
+            }
+            86.. if !returns.is_empty() => {
+                let how = self.pick(returns);
+                self.go_back(how);
+            }
+            _ => {}
+        }
+    }
+
+    fn take_back(&mut self, index: usize) {
+        self.payers.restart(&mut self.bank);
+        let closing = self.payers.receive(&mut self.bank, &self.offers[index].token).unwrap();
+        self.offers[index].is_taken_back = matches!(closing, Closing::Cleared { .. });
+        self.log.push(format!("offer {index} is taken back: {}", self.offers[index].is_taken_back));
+    }
+
+    /// The shop pays somebody if it can, and otherwise takes in a token that pays no invoice.
+    fn trade(&mut self) {
+        self.log.push("other trade".into());
+        self.shop.catch_up(&mut self.bank);
+        if self.shop.available() < 7 {
+            self.shop.fund(&mut self.bank, 21);
+            self.other_income += 21;
+        } else {
+            let (_, token) = self.shop.send(&mut self.bank, 7);
+            self.payers.restart(&mut self.bank);
+            assert_eq!(self.payers.receive(&mut self.bank, &token).unwrap(), Closing::Cleared { amount: 7 });
+            self.other_income -= 7;
+        }
+    }
+
+    /// Every payer tries once more on a good line, and then takes back what is left.
+    fn judge(&mut self) {
+        (0..self.offers.len()).for_each(|index| self.receive(index, Loss::Nothing));
+        self.shop.catch_up(&mut self.bank);
+        let stood: BTreeSet<_> = self.offers.iter().filter(|it| !it.is_taken_back).map(|it| it.invoice).collect();
+        (0..self.offers.len()).for_each(|index| self.take_back(index));
+        let log = self.log.join("\n");
+        // snapshot-1: a snapshot reports a token again that was under way when it was taken.
+        let counted = if self.returns.contains(&Return::SnapshotAndRescan) { 1 } else { usize::MAX };
+        for invoice in 0..self.invoices.len() {
+            let offers = self.offers.iter().filter(|offer| offer.invoice == invoice);
+            let sales: usize = offers.clone().map(|offer| offer.sales.min(counted)).sum();
+            assert!(sales <= 1, "invoice {invoice} was sold twice in history {log}");
+            let taken = offers.filter(|offer| !offer.is_taken_back).count();
+            let due = usize::from(stood.contains(&invoice));
+            assert!(!self.returns.is_empty() || [sales, taken] == [due; 2], "invoice {invoice} in history {log}");
+        }
+        assert!(self.offers.iter().all(|offer| offer.sales == 0 || !offer.is_taken_back), "in history {log}");
+        let taken: u128 = self.offers.iter().filter(|it| !it.is_taken_back).map(|it| it.token.amount()).sum();
+        let held = [self.shop.available(), User::restore(&mut self.bank, 2, Origin::Current, 300).available()];
+        assert_eq!(held, [taken.strict_add_signed(self.other_income); 2], "in history {log}");
+    }
+}
+
+fn play(seeds: std::ops::Range<u64>, returns: &[Return]) {
+    for seed in seeds {
+        let mut history = History::new(seed);
+        (0..STEPS).for_each(|_| history.step(returns));
+        history.judge();
+    }
+}
+
+#[test]
+fn a_shop_that_was_never_copied_sells_each_invoice_that_is_paid_exactly_once() {
+    play(0..20, &[]);
+}
+
+/// copy-1, copy-2
+#[test]
+fn no_order_of_backups_sells_an_invoice_twice_or_loses_money() {
+    play(1000..1020, &[Return::Backup, Return::BackupOverTheFolder]);
+}
+
+#[test]
+fn no_mix_of_backups_snapshots_and_words_sells_an_invoice_twice_or_loses_money() {
+    play(2000..2020, &[Return::Backup, Return::BackupOverTheFolder, Return::SnapshotAndRescan, Return::Words]);
+}
