@@ -59,6 +59,21 @@ fn balance_repeats_a_refresh_and_gives_0_only_once_it_is_done() {
     assert_eq!(ann.user.ok(&["balance"]), format!("{} sat", 5 * ((1u64 << 52) - 1)));
 }
 
+/// mart-1
+#[test]
+fn balance_asks_again_until_a_gateway_confirms_the_time() {
+    let town = Town::start(&[]);
+    let ann = Customer::new(&town, "ann");
+    let cut_off_for = |requests: usize| {
+        let (mut count, old) = (0.., br#"{"time":1,"current":false}"#);
+        ann.set(move |path| (path == "/v1/time" && count.next()? < requests).then(|| (200, old.to_vec())));
+    };
+    cut_off_for(usize::MAX);
+    assert_eq!(ann.status(&["balance"]), 4);
+    cut_off_for(3);
+    assert_eq!(ann.user.once(&["balance"]).status, 0);
+}
+
 /// wallet-known-4. The bank has a fee, which a second swap would show.
 #[test]
 fn a_sale_after_many_unpaid_invoices_needs_no_second_swap() {

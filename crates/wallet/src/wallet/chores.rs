@@ -39,18 +39,25 @@ impl Wallet {
         self.state.purse.active().is_ok_and(|active| !active.counters.beyond_invoices().is_empty())
     }
 
+    /// Whether the time or the keysets that it goes by may be old, so that more may be due than it can tell.
+    pub(crate) fn may_be_behind(&self) -> bool {
+        self.is_time_old || self.is_listing_old
+    }
+
     /// Whether it has heard from the bank and done all that can be done now, and no freeze or refusal holds up a refresh.
     pub fn is_up_to_date(&self) -> bool {
         let (Ok(time), purse) = (self.check_ready(), &self.state.purse) else { return false };
-        let is_due = |coin: &Coin| {
-            let entry = &purse.keysets[&coin.id];
-            (entry.info.frozen || purse.is_resting(coin, time)) && !entry.expired && purse.is_stale(coin, time)
-        };
+        let is_stale = |coin: &Coin| !purse.keysets[&coin.id].expired && purse.is_stale(coin, time);
+        let is_due =
+            |coin: &Coin| (purse.keysets[&coin.id].info.frozen || purse.is_resting(coin, time)) && is_stale(coin);
         let can_wait = |(id, deal): (&Id, &Deal)| {
-            let is_upkeep = matches!(deal.task, Task::Refresh(_)) || self.state.overdue.contains(id);
+            let is_upkeep = matches!(deal.task, Task::Refresh(_))
+                || self.state.overdue.contains(id)
+                || self.state.deadlines.get(id).is_some_and(|deadline| *deadline <= time)
+                || deal.own_coins().iter().any(is_stale);
             self.chore(*id) == Some(Chore::Blocked) && !is_upkeep
         };
-        self.state.deals.iter().all(can_wait) && !purse.coins.iter().any(is_due)
+        !self.may_be_behind() && self.state.deals.iter().all(can_wait) && !purse.coins.iter().any(is_due)
     }
 
     /// The refreshes that are under way, but for those that wait for a frozen keyset. Until they end, the words may not
