@@ -60,7 +60,7 @@ They are from reading. Tests that are not listed were found to be as strict as b
 | The judge's `Salvage::outdone` | Excuses any source that had got further, even an empty one | Left only for a source that may not [glean](gleaning.md) |
 | Tests that cut all power | As strict: they gained the operator's answer | |
 | The simulated operator, the sequencers' random test, and an interrupted upgrade | They answer any hold, so a needless one can pass | The first two now fail on a hold without a cause. The upgrade's stands: nearly every run of it reboots all three. |
-| The market drops a payment whose payer chose to let its coins expire | Added after seed 175 was stuck on a right "not enough money", so the test was wrong. It is as strict on money, but takes such a wallet's word for the shortfall, also for a repeated invoice. | Stands, and should be narrowed |
+| The market drops a payment whose payer chose to let its coins expire | Added after seed 175 was stuck on a right "not enough money", so the test was wrong. It is as strict on money, but takes such a wallet's word for the shortfall, also for a repeated invoice. | Narrowed: it goes by the log's expiries and the payment's amount, and not for an invoice that has a token |
 | Whether a lock opens | As strict. It took "not yet" for an answer and changed its outputs, and failed once on a busy machine. | |
 
 ## The second round of fixes
@@ -89,7 +89,7 @@ The testers read the tests that those fixes changed. These are weaker than befor
 |---|---|
 | The judge, on a source with another history's records | Excuses all records of those slots, and takes the store's word that they are foreign. Since narrowed: the store must have been fed an entry that the history lacks, and one that only idled on a fork is not excused |
 | The judge, on a removed sequencer's log | Would also excuse a newer sequencer that was never revoked. Since narrowed: some history must have revoked it |
-| The market | Ends a seed early if a stop of the bank can have cost coins, and nothing bounds how many end so |
+| The market | Ends a seed early if a stop of the bank can have cost coins. A search now fails if more than about one in 40 end so; none of `0..200` did. |
 | `two_zones_that_cannot_reach_each_other_are_no_spare`, and fork-known-5's on real processes | Can pass without their fixes, by reading |
 | leads-10's | Became a unit test |
 | The narrow line's, and the lone zone's | 180 s for 45; avoids the log's last spend, which is log-7 |

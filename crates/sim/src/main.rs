@@ -151,6 +151,12 @@ fn search(options: &Options) -> io::Result<ExitCode> {
         out,
         "{seeds} seeds, {failed} failed: {spends} spends, {faults} faults, {elapsed:.0?} simulated in {took:.1?}"
     )?;
+    // Fewer than one in a hundred do. More would mean that the bank stops too easily, or that the excuse is too wide.
+    let cut_short = paths.get(Market::CUT_SHORT).map_or(0, |(seeds, _)| *seeds);
+    if cut_short > 1 + seeds / 40 {
+        writeln!(out, "{cut_short} seeds ended early, as coins expired in a stop of the bank: that is too many")?;
+        return Ok(ExitCode::FAILURE);
+    }
     if failed == slow && slow <= options.slow_max {
         return Ok(ExitCode::SUCCESS);
     }

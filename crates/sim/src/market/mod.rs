@@ -103,6 +103,9 @@ enum Caller {
 }
 
 impl Market {
+    /// The path of a seed that ends early, and so proves less than the others.
+    pub const CUT_SHORT: &str = "market: cut short, as coins expired in a stop of the bank";
+
     /// The bank of a seed, with keysets that last for the whole run, or rotate during it, or also expire.
     pub fn setup(seed: u64) -> Setup {
         let setup = Setup::new(seed);
@@ -336,7 +339,7 @@ impl Scenario for Market {
     fn handle(&mut self, event: ClientEvent, world: &mut World) -> Result<(), Violation> {
         if self.has_expiry && !self.is_cut_short {
             self.is_cut_short = self.has_stop_cost_coins(world);
-            world.coverage.add("market: cut short, as coins expired in a stop of the bank", self.is_cut_short.into());
+            world.coverage.add(Self::CUT_SHORT, self.is_cut_short.into());
         }
         match event {
             _ if self.is_cut_short => Ok(()),
