@@ -2,7 +2,7 @@
 
 | Lead | Outcome |
 |---|---|
-| A customer's text that names a file is read as that file | True, and left. `receive token.txt` is the documented use, and the program gets the same bytes in both cases, so any fix breaks the manual's own example. The manual passes a stranger's text on standard input. With `--invoice`, a token that was made for another invoice is refused. |
+| A customer's text that names a file is read as that file | True: [text-1](bugs/text-1-a-customers-text-names-a-file.md). |
 | `restore`, run again, ignores a new `--url` or `--ca` | Fixed: either changes the line, as `gateways` does. |
 | A proxy's JSON 400 passes for a refusal | Fixed: [shop-6](bugs/shop-6-a-proxys-400-is-final.md). |
 | A proxy's other replies pass for the bank's | Two did: [line-1](bugs/line-1-a-proxys-200-records-a-deposit.md) and [line-2](bugs/line-2-a-proxys-code-of-five-digits.md). By reading, every other 200 needs its own fields or a signature. |

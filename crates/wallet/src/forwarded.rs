@@ -106,7 +106,7 @@ fn unwrapped(text: &str) -> (String, Vec<usize>) {
 }
 
 /// Some mail quotes each line with its writer's initials, as in `AB>`. A token's last line can look the same before a
-/// bracket, so only what a line shares with its neighbour is taken for a quote.
+/// bracket. So where one is open, or the line ends there, only what it shares with its neighbour is taken for a quote.
 fn without_initials(text: &str) -> String {
     let is_quote = |part: &str| {
         let initials = part.trim_start().strip_suffix('>');
@@ -117,9 +117,13 @@ fn without_initials(text: &str) -> String {
         parts.take_while(|(own, others)| own == others && is_quote(own)).map(|(own, _)| own.len()).sum()
     };
     let mut lines = text.lines().map(str::trim_start).filter(|line| !line.is_empty()).peekable();
-    let (mut kept, mut previous) = (String::new(), "");
+    let (mut kept, mut previous, mut is_in_brackets) = (String::new(), "", false);
     while let Some(line) = lines.next() {
-        let quote = shared(line, previous).max(shared(line, lines.peek().unwrap_or(&"")));
+        let quote = match shared(line, line) {
+            all if !is_in_brackets && !line[all..].trim().is_empty() => all,
+            _ => shared(line, previous).max(shared(line, lines.peek().unwrap_or(&""))),
+        };
+        is_in_brackets = line[quote..].rmatches(['<', '>']).next().map_or(is_in_brackets, |last| last == "<");
         kept.extend([&line[quote..], "\n"]);
         previous = line;
     }
@@ -224,9 +228,8 @@ pub(crate) mod tests {
         }
     }
 
+    /// copy-3
     #[test]
-    #[ignore = "known bug: copy-3"]
-    #[should_panic(expected = "initials on only some lines hid a token")]
     fn a_token_is_found_though_only_some_of_its_lines_have_initials() {
         let (token, text) = (token("a"), token("a").to_string());
         let is_read = |message: &str| find_token(message).as_ref() == Ok(&token);
@@ -258,7 +261,9 @@ pub(crate) mod tests {
         });
         for (text, token) in texts {
             let (start, end) = text.split_at(text.len() - 1);
-            assert_eq!(find_token(&format!("<cashu:{start}\n{end}>\nor <cashu:{start}\n{end}>")), Ok(token));
+            assert_eq!(find_token(&format!("<cashu:{start}\n{end}>\nor <cashu:{start}\n{end}>")), Ok(token.clone()));
+            assert_eq!(find_token(&format!("AB> See <cashu:{start}\nAB> {end}> for it")), Ok(token.clone()));
+            assert_eq!(find_token(&format!("{start}\n{end}>")), Ok(token));
         }
     }
 

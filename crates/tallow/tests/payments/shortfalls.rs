@@ -112,3 +112,13 @@ fn nutshell_restores_a_shop_with_unpaid_invoices_between_its_sales() {
     assert!(found > 0);
     assert_eq!(found, 100, "Nutshell restored only a part of the coins");
 }
+
+#[test]
+#[ignore = "known bug: text-1"]
+#[should_panic(expected = "the shop was paid with its own token")]
+fn a_customers_text_is_not_read_as_the_file_that_it_names() {
+    let town = Town::start(&[]);
+    let (shop, refund) = (town.user("shop"), town.path("refund.txt"));
+    fs::write(&refund, shop.ok(&["send", "21"])).unwrap();
+    assert!(shop.once(&["receive", refund.to_str().unwrap()]).status != 0, "the shop was paid with its own token");
+}

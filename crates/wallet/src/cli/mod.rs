@@ -82,7 +82,7 @@ fn carry_out(args: &Args) -> Result<ExitCode> {
         }
         Command::Send { amount } => session()?.pay(|wallet| wallet.send(*amount)),
         Command::Receive { token, invoice, evidence } => {
-            let token = find_token(&text_or_file(token, "cashu", "a token")?)?;
+            let token = find_in_argument(token, find_token, "cashu", "a token")?;
             let id = invoice.as_ref().and_then(|given| given.parse::<Id>().ok());
             let whole = invoice.as_deref().filter(|_| id.is_none()).map(read_invoice).transpose()?;
             let mut online = folder.open()?;
@@ -125,17 +125,38 @@ fn verify(path: &Path, bank_key: &Point) -> Result<()> {
 }
 
 fn read_invoice(argument: &str) -> Result<Invoice> {
-    Ok(find_invoice(&text_or_file(argument, "tallowinvoice", "an invoice")?)?)
+    find_in_argument(argument, find_invoice, "tallowinvoice", "an invoice")
 }
 
-/// The text of the file that `argument` names, or else the argument itself if it has the `marker` of what is `wanted`.
-/// An argument that is neither is never repeated, since it may be a damaged secret.
-fn text_or_file(argument: &str, marker: &str, wanted: &str) -> Result<String> {
-    if argument != "-" && !Path::new(argument).exists() {
-        ensure!(argument.contains(marker), "the argument is neither {wanted} nor the name of a file");
-        return Ok(argument.to_owned());
+/// Finds what is `wanted` in the argument itself, or else in the file that it names. An argument that has neither a file
+/// nor the `marker` of what is wanted is never repeated, since it may be a damaged secret.
+fn find_in_argument<T, E: std::error::Error + Send + Sync + 'static>(
+    argument: &str,
+    find: fn(&str) -> Result<T, E>,
+    marker: &str,
+    wanted: &str,
+) -> Result<T> {
+    let found = find(argument);
+    if found.is_ok() || argument != "-" && !Path::new(argument).exists() {
+        ensure!(found.is_ok() || argument.contains(marker), "the argument is neither {wanted} nor the name of a file");
+        return Ok(found?);
     }
     let text = read_text(Path::new(argument))?;
     ensure!(!text.trim().is_empty(), "{argument} is empty");
-    Ok(text)
+    Ok(find(&text)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::forwarded::tests::token;
+
+    /// text-1
+    #[test]
+    fn an_argument_that_holds_a_token_is_text_though_it_names_a_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join(token("given").to_string());
+        std::fs::write(&path, token("filed").to_string()).unwrap();
+        assert_eq!(find_in_argument(path.to_str().unwrap(), find_token, "cashu", "a token").unwrap(), token("given"));
+    }
 }
