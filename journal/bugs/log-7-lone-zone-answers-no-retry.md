@@ -11,7 +11,7 @@ restart it then had only the bank's first view, though a retry needs just the ke
 so nothing lasting rests on that view:
 
 - It finds no leader by it, so it can neither claim nor confirm an absence, and it changes neither its members nor its marks.
-- It publishes no catalogue from it, since a gateway never goes back to an older one. So `/v1/keysets` still waits, at a gateway that has restarted too.
+- It publishes no lasting catalogue from it, since a gateway never goes back to an older one.
 - The first reliable answer replaces it even if that is older. The tasks and the keyring go with it, since the two may give one epoch different keys.
 
 Simply accepting the view would have been shorter. But a signer keeps the view with the highest version, so that of a lost history could have stayed.
@@ -21,10 +21,16 @@ a sequencer feeds no store whose mark it lacks (`Stream::admit`, in `sequencer/s
 that mark, in the same term or an earlier one. In the same term the log is a prefix of the store's history. In an earlier one it may be a fork, if two disks have gone back. But its entries
 are committed ones, the store keeps the higher mark that stops the bank, and a fence already lets the same entries through.
 
-**Still open.** The gateway lists no keysets, for the reason above. The fix to try is a catalogue that is marked as borrowed, and that any other replaces. And a log's disk
-learns of a commit only with its next write, so the spends of the last write still get a 503. The test first missed that, and failed whenever its spend was the last entry. It now has two more follow.
+**The keysets.** A signer lends the catalogue of such a view to a gateway that has none, marked as borrowed. The gateway never calls it current, and learns no members from it. It drops it at the first
+word of a ready signer or of any other catalogue, before it compares editions, so one of a lost history cannot stay.
+
+**The log's last write.** A log's disk learns of a commit only with its next write. A sequencer without a leader now feeds a store as far as the store's own mark, if its log has that very entry: the mark says that it committed.
+
+**What still gets a 503, and must.** A spend that is not in the zone at all. And one in the last write of a log that ends *below* the store's mark, so that no hash can be compared. An equal term nearly
+shows that this write committed. But a leader that was resumed from an image writes its term twice, and a retry would then be signed for a claim that never committed. The list of promises now says so.
 
 **Cost.** While it borrows, each of a signer's polls is answered with a whole view.
 
 **Tests.** `a_signer_that_starts_beside_a_lagging_sequencer_answers_what_needs_no_leader` and the one after it, in `crates/signer/tests/machine/outages.rs`.
-`crates/tallow/tests/operating/lone_zone.rs` has both halves on real processes, and the keysets as an expected failure.
+`crates/tallow/tests/operating/lone_zone.rs` has the signer, the store and the keysets on real processes. Also `borrowed_keysets_are_listed_as_not_current_and_give_way_to_any_others`
+and `a_lone_sequencer_feeds_its_tail_as_far_as_the_store_has_seen_it_committed`.

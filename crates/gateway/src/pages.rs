@@ -96,6 +96,21 @@ impl Pages {
         newer
     }
 
+    /// Takes a borrowed catalogue if it has no other. That is never called current.
+    pub(crate) fn borrow(&mut self, catalogue: &Catalogue) {
+        if self.rendered.is_none() {
+            self.update(catalogue);
+            self.confirmed = None;
+        }
+    }
+
+    /// Forgets a borrowed catalogue, since a better one can be had.
+    pub(crate) fn drop_borrowed(&mut self) {
+        if self.rendered.take_if(|held| held.is_borrowed).is_some() {
+            self.time = 0;
+        }
+    }
+
     /// Notes the view of a ready signer. Returns whether the bank has gone back, so that any catalogue is news again.
     pub(crate) fn notice_restore(&mut self, theirs: Edition, now: Duration) -> bool {
         let is_ahead = |held: &&mut Rendered| held.edition.generation == theirs.generation && held.edition > theirs;
@@ -197,6 +212,7 @@ struct Rendered {
     edition: Edition,
     /// Whether it is of history that a restore has undone.
     is_lost: bool,
+    is_borrowed: bool,
     lineage: Lineage,
     is_v1_bank: bool,
     info: Response,
@@ -260,6 +276,7 @@ impl Rendered {
             is_lost: false,
             lineage: catalogue.lineage.clone(),
             is_v1_bank: catalogue.is_v1_bank,
+            is_borrowed: catalogue.is_borrowed,
             info,
             active_keys,
             keysets: list(&listed),

@@ -55,6 +55,8 @@ struct Stream {
     fence: Generation,
     /// Whether our log holds both of those. Until it does, the stream is sent nothing.
     is_admitted: bool,
+    /// The last entry that it may be sent in this turn.
+    end: Position,
     /// Whether an entry of ours has been seen to hash on from the store's last.
     is_chained: bool,
     wants_books: bool,
@@ -104,6 +106,7 @@ impl Feed {
                 seen,
                 fence,
                 is_admitted: false,
+                end: 0,
                 is_chained: number == GLEANING_STREAM,
                 wants_books,
                 unacknowledged: VecDeque::new(),
@@ -136,7 +139,7 @@ impl Feed {
         self.streams.iter_mut().for_each(|stream| stream.admit(group, cx));
         // Those nearest the end go first: payments are waiting for them.
         let has_more = loop {
-            let wanting = self.streams.iter().filter(|stream| stream.wants_more(self.applied.0) && !stream.is_blocked);
+            let wanting = self.streams.iter().filter(|stream| stream.wants_more() && !stream.is_blocked);
             let starts = wanting.map(|stream| stream.sent.position);
             let Some(front) = starts.clone().max() else { break false };
             let reach = if front >= edge { 0 } else { GATHER_ENTRIES };
@@ -173,11 +176,11 @@ impl Feed {
     /// Reads on from `start`, and sends one span to each stream with room that it meets. Returns where they end.
     fn pass(&mut self, start: Position, group: &Group, cx: &mut Context) -> Result<Position, Error> {
         let (mut through, mut bytes, mut missing) = (start, 0, None);
-        // A pass that begins below the last commit ends there, so that only a stream which gleans is ever dealt the tail.
-        let committed = group.state().position();
-        let end = if start < committed { committed } else { group.log().last().position };
+        // It stops at the nearest end, so that no stream is dealt an entry past its own.
+        let ends = self.streams.iter().filter(|stream| stream.wants_more()).map(|stream| stream.end);
+        let end = ends.filter(|end| *end > start).min().unwrap_or(start);
         while through < end && bytes < PASS_BYTES && missing.is_none() {
-            let is_met = |stream: &&mut Stream| stream.sent.position == through && stream.wants_more(committed);
+            let is_met = |stream: &&mut Stream| stream.sent.position == through && stream.wants_more();
             self.streams.iter_mut().filter(is_met).for_each(|stream| stream.items = Some(Vec::new()));
             match group.log().read(through + 1) {
                 Ok(entry) => {
@@ -267,10 +270,9 @@ impl Stream {
         self.is_admitted && !self.is_closed
     }
 
-    /// Whether it has room for an entry that it may be sent. A recovery counts on the tail that it has a store glean.
-    fn wants_more(&self, committed: Position) -> bool {
-        let end = if self.number == GLEANING_STREAM { self.seen.position } else { committed };
-        self.is_open() && self.unacknowledged_weight < WINDOW_BYTES && self.sent.position < end
+    /// Whether it has room for an entry that it may be sent.
+    fn wants_more(&self) -> bool {
+        self.is_open() && self.unacknowledged_weight < WINDOW_BYTES && self.sent.position < self.end
     }
 
     /// Decides whether our log leads on from the store's. If a recovery has seen to it that it never will, says so.
@@ -278,9 +280,13 @@ impl Stream {
         let (state, after_min) = (group.state(), group.log().trimmed());
         self.is_blocked = false;
         if self.number == GLEANING_STREAM {
-            self.is_admitted = group.holds(&self.seen);
+            // The recovery counts on all of the lot, whether or not it was committed.
+            (self.is_admitted, self.end) = (group.holds(&self.seen), self.seen.position);
             return;
         }
+        // A commit reaches our disk only with the next write. Without a leader, only the store's mark can tell of the last.
+        let knows_more = !group.trusts_leader() && self.seen.position > state.position() && group.holds(&self.seen);
+        self.end = if knows_more { self.seen.position } else { state.position() };
         // Under a fence nothing more commits, and the recovery wants each store as far as it can get.
         // The store's mark of a lower rival generation would be lost under ours.
         let is_waived =

@@ -63,7 +63,13 @@ impl Keyring {
     pub fn catalogue(&self, view: &View, lineage: &Lineage, is_v1_bank: bool) -> Option<Catalogue> {
         let listed = view.epochs.iter().zip(&self.epochs).filter(|(epoch, _)| epoch.state != EpochState::Archived);
         let keysets = listed.map(|(_, keys)| keys.public.clone()).collect();
-        self.covers(view).then(|| Catalogue { view: view.clone(), keysets, lineage: lineage.clone(), is_v1_bank })
+        self.covers(view).then(|| Catalogue {
+            view: view.clone(),
+            keysets,
+            lineage: lineage.clone(),
+            is_v1_bank,
+            is_borrowed: false,
+        })
     }
 }
 

@@ -33,6 +33,8 @@ pub(super) struct Candidate<'a> {
     pub ledger: &'a Ledger,
     pub log: Option<&'a LogHoldings>,
     pub has_books: bool,
+    /// Whether it is a log that can go on, since its sequencer has not been replaced.
+    may_vote: bool,
 }
 
 impl Rival {
@@ -53,7 +55,8 @@ impl Candidate<'_> {
     /// Among copies of the same commits the best is the furthest, as Raft would have it. A recovery that was begun from
     /// those commits and interrupted is taken up again.
     fn rank(&self) -> impl Ord + use<> {
-        (self.history.head().generation(), self.last(), self.has_books, self.log.map(|log| Reverse(log.after_min)))
+        let reach = self.log.map(|log| Reverse(log.after_min));
+        (self.history.head().generation(), self.last(), self.has_books, self.may_vote, reach)
     }
 
     pub fn last(&self) -> LogId {
@@ -81,12 +84,14 @@ impl Candidate<'_> {
 
 impl<'a> Inventory<'a> {
     pub fn candidates(&self) -> impl Iterator<Item = Candidate<'a>> + use<'a> {
-        let logs = self.logs().map(|(node, log)| Candidate {
+        let known = self.known;
+        let logs = self.logs().map(move |(node, log)| Candidate {
             node,
             history: &log.report.history,
             ledger: &log.ledger,
             log: Some(log),
             has_books: true,
+            may_vote: known.keeps_sequencer(node) && !known.is_removed(node, None),
         });
         logs.chain(self.stores().map(|(node, held)| Candidate {
             node,
@@ -94,6 +99,7 @@ impl<'a> Inventory<'a> {
             ledger: &held.summary.ledger,
             log: None,
             has_books: held.has_books,
+            may_vote: false,
         }))
     }
 

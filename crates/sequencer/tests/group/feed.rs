@@ -5,7 +5,7 @@ use tallow_protocol::fixture::{claim, write};
 use tallow_protocol::message::claim::Verdict;
 use tallow_protocol::message::feed::{Follow, GLEANING_STREAM, Item, Progress, Unfollow, WINDOW_BYTES};
 use tallow_protocol::message::recover::Inspect;
-use tallow_protocol::{Command, Kind, Message, SlotSet, Slots, Write};
+use tallow_protocol::{Command, Key, Kind, Mark, Message, SlotSet, Slots, Write};
 
 const STORES: [u32; 3] = [10, 11, 12];
 
@@ -73,6 +73,32 @@ fn a_backlog_comes_in_spans_that_a_narrow_line_carries_in_time() {
     assert!(rig.inbox.iter().all(|message| weight(message) < 65 << 10));
 }
 
+fn keys_sent(rig: &Rig, stream: u8) -> Vec<Key> {
+    let spans = rig.inbox.iter().filter_map(|(_, it)| if let Message::Span(span) = it { Some(span) } else { None });
+    keys_in(spans.filter(|span| span.stream == stream).flat_map(items_of).collect())
+}
+
+/// log-7
+#[test]
+fn a_lone_sequencer_feeds_its_tail_as_far_as_the_store_has_seen_it_committed() {
+    let mut rig = Rig::new(2);
+    let [leader, one, two] = rig.roles();
+    rig.cuts.extend([(one, leader), (two, leader)]);
+    let marks = [1, 2].map(|n| {
+        rig.send_claim(leader, rig.status(leader).committed, deposit(1, n));
+        rig.run(ms(10));
+        *rig.marks.values().next_back().unwrap()
+    });
+    [one, two].into_iter().for_each(|id| rig.kill(id));
+    rig.run(ms(3000));
+    let other = Mark { hash: [1; 16], ..marks[0] };
+    for (stream, seen) in [(0, marks[0]), (1, other)] {
+        rig.post(CLIENT, leader, Follow { stream, seen, ..rig.new_follow(Slots::ALL.into(), 0) });
+    }
+    rig.run(ms(400));
+    assert_eq!((keys_sent(&rig, 0), keys_sent(&rig, 1)), (keys_of(1..2), vec![]));
+}
+
 /// glean-4
 #[test]
 fn only_a_stream_that_gleans_is_sent_the_tail() {
@@ -85,11 +111,7 @@ fn only_a_stream_that_gleans_is_sent_the_tail() {
     rig.post(CLIENT, leader, rig.new_follow(Slots::ALL.into(), 0));
     rig.post(CLIENT, leader, Follow { stream: GLEANING_STREAM, seen, ..rig.new_follow(Slots::ALL.into(), 0) });
     rig.run(ms(400));
-    let keys = |stream: u8| {
-        let spans = rig.inbox.iter().filter_map(|(_, it)| if let Message::Span(span) = it { Some(span) } else { None });
-        keys_in(spans.filter(|span| span.stream == stream).flat_map(items_of).collect())
-    };
-    assert_eq!((keys(0), keys(GLEANING_STREAM)), (vec![], keys_of(1..2)));
+    assert_eq!((keys_sent(&rig, 0), keys_sent(&rig, GLEANING_STREAM)), (vec![], keys_of(1..2)));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 use tallow_protocol::message::claim::BarrierReply;
 use tallow_protocol::message::view::{ViewQuery, ViewReply};
-use tallow_protocol::{NodeId, Position, Role, Timestamp, View, Waits};
+use tallow_protocol::{Mark, NodeId, Position, Role, Timestamp, View, Waits};
 
 const POLL_CALM: Duration = Duration::from_millis(250);
 /// While the leader is missing or late. The longer that lasts the less often it polls, since the leader may be busy.
@@ -32,6 +32,8 @@ pub(crate) struct Follower {
     /// The bank's first view, while `view` is borrowed from a sequencer that lacks one of our marks. That one may only lag, and
     /// a retry needs just keys and the stores' places. But it may be of a lost history, so the first reliable word replaces it.
     genesis: Option<View>,
+    /// Whether a sequencer that lacks one of our marks has answered with a log of our generation.
+    has_met_laggard: bool,
     /// The lists of treasury keys that it has seen replaced.
     pub former_keys: Vec<Vec<tallow_cashu::Point>>,
     /// Whether the bank was created in format version 1.
@@ -62,6 +64,7 @@ impl Follower {
             position: 0,
             synced: false,
             genesis: None,
+            has_met_laggard: false,
             former_keys: Vec::new(),
             v2_feed: RefCell::default(),
             marks: Marks::default(),
@@ -139,6 +142,11 @@ impl Follower {
         self.genesis.is_some()
     }
 
+    /// Whether only a sequencer that lacks one of our marks bears the view out. It may still be the bank's first.
+    pub fn rests_on_laggard(&self) -> bool {
+        !self.synced && self.has_met_laggard && self.is_in_generation()
+    }
+
     /// Takes a view for which nobody vouches, if we have no better. Returns whether it did.
     fn borrow(&mut self, view: Option<Box<View>>) -> bool {
         let is_of_use = |view: &View| {
@@ -166,6 +174,8 @@ impl Follower {
             if reply.term >= self.term {
                 self.lose(from);
             }
+            let Mark { term, position, .. } = reply.stamp.mark;
+            self.has_met_laggard |= !reply.is_reliable && position > 0 && term.generation == self.marks.generation();
             return !reply.is_reliable && self.borrow(reply.view);
         }
         // Terms can go back with the sequencers' disks, so any leader beats none.

@@ -47,7 +47,7 @@ fn a_signer_that_starts_beside_a_lagging_sequencer_answers_what_needs_no_leader(
     let request = rig.ask(query);
     assert_eq!(rig.outcome(request), Some(Outcome::Status(Vec::new())));
     let pong = rig.pong();
-    assert!(!pong.ready && pong.catalogue.is_none());
+    assert!(!pong.ready && pong.catalogue.is_some_and(|catalogue| catalogue.is_borrowed));
 }
 
 #[test]

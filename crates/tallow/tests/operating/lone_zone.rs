@@ -3,7 +3,6 @@
 use crate::bank::{Bank, PATIENCE, Paid, exchange, until, verdict};
 use crate::rig::Rig;
 use rustix::process::Signal;
-use std::time::Duration;
 
 /// Zone a, and a spend that all of its nodes had seen. Its store was stopped by this signal.
 fn lone_zone(store_signal: Signal) -> (Rig, Paid) {
@@ -52,12 +51,11 @@ fn a_lone_zone_answers_from_its_log_what_its_store_had_not_saved() {
     assert!(knows_the_spend(&lone_zone(Signal::KILL)));
 }
 
+/// log-7.
 #[test]
-#[ignore = "known bug: log-7"]
-#[should_panic(expected = "the lone zone lists no keysets")]
 fn a_lone_zone_lists_its_keysets() {
     let zone = lone_zone(Signal::TERM);
     assert!(knows_the_spend(&zone));
-    let reply = zone.0.client_of("a").attempt("/v1/keysets", None, Duration::from_secs(2));
+    let reply = zone.0.client_of("a").attempt("/v1/keysets", None, PATIENCE);
     assert!(reply.is_ok_and(|(status, _)| status == 200), "the lone zone lists no keysets");
 }

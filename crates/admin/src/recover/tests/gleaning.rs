@@ -125,3 +125,16 @@ fn records_that_were_gleaned_for_another_history_are_not_passed_off_as_counted()
     bank.store_of(13).gleaned.push(lot);
     assert_eq!(bank.verdict().1, Exposure::Unknown);
 }
+
+/// vault-2
+#[test]
+fn of_equal_logs_one_that_has_been_replaced_is_not_the_one_to_go_on_from() {
+    let mut bank = Bank::new(20, 9);
+    (1..=3).for_each(|id| _ = bank.log(id, 9, 10));
+    for replaced in [1, 2, 3].map(NodeId) {
+        let mut roster = fixture::view(2).members;
+        roster.iter_mut().filter(|it| it.id == replaced).for_each(|it| (it.id, it.name) = (NodeId(16), "new".into()));
+        let plan = bank.plan_for(&roster).unwrap();
+        assert!(plan.origin != replaced && matches!(plan.base, Base::Log(_)));
+    }
+}
