@@ -3,6 +3,8 @@
 | Lead | Outcome |
 |---|---|
 | A customer's text that names a file is read as that file | True: [text-1](bugs/text-1-a-customers-text-names-a-file.md). |
+| A backup's open deal does not read again whether its invoice is paid | Fixed: that is [asked before each step](paid-once.md). |
+| A snapshot's `rescan` can end while a swap that it awaits is unanswered | Fixed with copy-1. The random histories have that case. |
 | `restore`, run again, ignores a new `--url` or `--ca` | Fixed: either changes the line, as `gateways` does. |
 | A proxy's JSON 400 passes for a refusal | Fixed: [shop-6](bugs/shop-6-a-proxys-400-is-final.md). |
 | A proxy's other replies pass for the bank's | Two did: [line-1](bugs/line-1-a-proxys-200-records-a-deposit.md) and [line-2](bugs/line-2-a-proxys-code-of-five-digits.md). By reading, every other 200 needs its own fields or a signature. |

@@ -13,6 +13,14 @@ payer's token then got 3. Both payments are really received.
 copy may have used, which are its own next 300. Every shop would have to do so before every such sale, and the bank could then link its coming swaps. That is why probes wait for a rotation, and we have not built it.
 The other way is to undo marks, and lost money is worse. `rescan` after a rollback closes it, as does a record of shipped invoices.
 
+**The [one rule](../paid-once.md) for copies does not reach it,** since that needs a scan. The bank can answer a snapshot differently only about something that the lost sale touched, and its inputs are unknown. That leaves three fixes, none built:
+
+| Fix | Against it |
+|---|---|
+| Ask about the next 300 outputs | The bank links the coming swaps of shops that were never copied. |
+| Keep one counter for the next such sale, so that two copies collide on it | Those sales go one at a time, and their coins are no longer in a row. A copy finds a sale by its row, both to refuse a second token and to give 5 for the first. |
+| Have the bank record each mark's key once | It is exact, and a new kind of record in every role. |
+
 **Cost.** One status request for a token that comes after its invoice is paid.
 
 **Test.** `a_token_that_paid_an_invoice_is_a_repeat_though_a_snapshot_has_taken_another`. Expected to fail: `a_snapshot_takes_no_second_payment_on_other_outputs`.
