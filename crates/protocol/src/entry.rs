@@ -48,4 +48,6 @@ pub enum Command {
     Timekeeping(Box<Timekeeping>),
     /// Raises the sum of all accepted losses to this much, if it is less. The view stays as it is.
     RaiseLoss(u128),
+    /// Notes that the leader has refused a spend of more than this keyset issued. The view stays as it is.
+    Overdrawn(EpochNumber),
 }

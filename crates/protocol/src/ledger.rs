@@ -6,7 +6,8 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use tallow_cashu::Denomination;
 use tallow_cashu::treasury::Gap;
 
@@ -85,7 +86,7 @@ pub enum Objection {
 }
 
 /// Everything that the log determines, apart from the records.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Ledger {
     /// Epochs, members and placement.
     pub view: View,
@@ -101,6 +102,32 @@ pub struct Ledger {
     pub timekeeping: Timekeeping,
     /// The losses that operators have accepted, oldest first.
     pub losses: Vec<Loss>,
+    /// The keysets of which an overdraft has been refused since operators last allowed more.
+    pub refused_overdrafts: BTreeSet<EpochNumber>,
+}
+
+/// A bit of the stored fees that releases up to 0.3.0 never set, so their ledgers are read as they are.
+const REFUSALS_FOLLOW: u128 = 1 << 127;
+
+impl BorshSerialize for Ledger {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { view, totals, fees, payouts, deposit_gaps, timekeeping, losses, refused_overdrafts } = self;
+        let refusals = Some(refused_overdrafts).filter(|it| !it.is_empty());
+        let fees = fees | refusals.map_or(0, |_| REFUSALS_FOLLOW);
+        (view, totals, fees, payouts, deposit_gaps, timekeeping, losses).serialize(writer)?;
+        refusals.iter().try_for_each(|refusals| refusals.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Ledger {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (view, totals, fees, payouts, deposit_gaps, timekeeping, losses): (_, _, u128, _, _, _, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let refused_overdrafts =
+            if fees & REFUSALS_FOLLOW == 0 { BTreeSet::new() } else { BTreeSet::deserialize_reader(reader)? };
+        let fees = fees & !REFUSALS_FOLLOW;
+        Ok(Self { view, totals, fees, payouts, deposit_gaps, timekeeping, losses, refused_overdrafts })
+    }
 }
 
 impl Ledger {
@@ -114,6 +141,7 @@ impl Ledger {
             deposit_gaps: Vec::new(),
             timekeeping: Timekeeping::default(),
             losses: Vec::new(),
+            refused_overdrafts: BTreeSet::new(),
         }
     }
 
@@ -233,6 +261,7 @@ impl Ledger {
                 _ => loss.feed_gap.last_deposit.saturating_sub(self.last_deposit()),
             });
             self.losses.push(loss.clone());
+            self.forget_refusals(loss.accepted);
         }
     }
 
@@ -247,11 +276,20 @@ impl Ledger {
         match command {
             Command::Timekeeping(timekeeping) => self.timekeeping.clone_from(timekeeping),
             Command::RaiseLoss(sum) => self.raise_loss(sum.saturating_sub(self.losses_accepted())),
+            Command::Overdrawn(epoch) => _ = self.refused_overdrafts.insert(*epoch),
             _ => {}
         }
     }
 
+    /// What was refused may pass once more is allowed.
+    fn forget_refusals(&mut self, newly_allowed: u128) {
+        if newly_allowed > 0 {
+            self.refused_overdrafts.clear();
+        }
+    }
+
     fn raise_loss(&mut self, by: u128) {
+        self.forget_refusals(by);
         match self.losses.last_mut() {
             Some(latest) => latest.accepted += by,
             // No recovery noticed this loss, so it gives up no record and no number.
@@ -342,6 +380,17 @@ mod tests {
         assert_eq!(ledger.check(&mint), Err(Objection::Overdraft(BOOKS)));
         ledger.apply_claim(&claim([write(Note, BOOKS, 7, 8), write(Output, BOOKS, 7, 8)]));
         assert_eq!((ledger.deposits_owed(), ledger.check(&mint)), (8, Ok(())));
+    }
+
+    #[test]
+    fn a_ledger_keeps_the_encoding_of_release_0_3_until_an_overdraft_is_refused() {
+        let mut ledger = Ledger { fees: 7, ..Ledger::new(crate::fixture::view(1)) };
+        let Ledger { view, totals, fees, payouts, deposit_gaps, timekeeping, losses, .. } = &ledger;
+        let old = borsh::to_vec(&(view, totals, fees, payouts, deposit_gaps, timekeeping, losses)).unwrap();
+        assert_eq!(borsh::to_vec(&ledger).unwrap(), old);
+        assert_eq!(borsh::from_slice::<Ledger>(&old).unwrap(), ledger);
+        ledger.apply_command(1, &Command::Overdrawn(1));
+        assert_eq!(borsh::from_slice::<Ledger>(&borsh::to_vec(&ledger).unwrap()).unwrap(), ledger);
     }
 
     #[test]

@@ -2,15 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::time::Duration;
-use tallow_protocol::{EpochNumber, EpochState, Objection, View};
+use tallow_protocol::{EpochNumber, EpochState, Ledger, Objection, View};
 
 /// An alarm that only an event can show stays raised for this long after the last such event.
 pub(crate) const MEMORY: Duration = Duration::from_secs(600);
 
 #[derive(Debug, Default)]
 pub(crate) struct BooksAlarm {
-    /// Stolen keys stay stolen, so these do not clear with time.
-    overdrawn: BTreeSet<EpochNumber>,
+    /// The keysets whose overdraft is no longer news. The alarm for those is in the ledger, since stolen keys stay stolen.
+    reported: BTreeSet<EpochNumber>,
     /// The sum of the accepted losses under which those were refused.
     accepted: u128,
     /// The latest objection of any other kind, and when it was made.
@@ -23,7 +23,7 @@ impl BooksAlarm {
         match objection {
             // Any customer can bring this about, and it has an alarm of its own.
             Objection::PayoutsOwed => false,
-            Objection::Overdraft(epoch) if view.epoch(epoch).is_some() => self.overdrawn.insert(epoch),
+            Objection::Overdraft(epoch) if view.epoch(epoch).is_some() => self.reported.insert(epoch),
             _ => self.latest.replace((objection, now)).is_none_or(|(last, _)| last != objection),
         }
     }
@@ -35,17 +35,17 @@ impl BooksAlarm {
     /// Forgets the overdrafts that were refused before an operator allowed more. One that is refused again is news.
     pub fn allow(&mut self, accepted: u128) {
         if std::mem::replace(&mut self.accepted, accepted) < accepted {
-            self.overdrawn.clear();
+            self.reported.clear();
             self.latest.take_if(|(objection, _)| matches!(objection, Objection::Overdraft(_)));
         }
     }
 
     /// An overdraft is a danger only while the coins of its epoch can be spent.
-    pub fn objection(&self, view: &View) -> Option<Objection> {
+    pub fn objection(&self, ledger: &Ledger) -> Option<Objection> {
         let is_open = |number: &EpochNumber| {
-            view.epoch(*number).is_some_and(|epoch| epoch.state <= EpochState::Retired && !epoch.frozen)
+            ledger.view.epoch(*number).is_some_and(|epoch| epoch.state <= EpochState::Retired && !epoch.frozen)
         };
-        let overdraft = self.overdrawn.iter().copied().find(is_open).map(Objection::Overdraft);
+        let overdraft = ledger.refused_overdrafts.iter().copied().find(is_open).map(Objection::Overdraft);
         overdraft.or(self.latest.map(|(objection, _)| objection))
     }
 }
@@ -57,22 +57,22 @@ mod tests {
 
     #[test]
     fn each_cause_raises_the_alarm_for_as_long_as_it_lasts() {
-        let (mut alarm, mut view) = (BooksAlarm::default(), fixture::view(1));
-        alarm.note(Objection::PayoutsOwed, &view, Duration::ZERO);
-        assert_eq!(alarm.objection(&view), None);
+        let (mut alarm, mut ledger) = (BooksAlarm::default(), Ledger::new(fixture::view(1)));
+        alarm.note(Objection::PayoutsOwed, &ledger.view, Duration::ZERO);
+        assert_eq!(alarm.objection(&ledger), None);
 
-        alarm.note(Objection::CreatesValue, &view, Duration::ZERO);
+        alarm.note(Objection::CreatesValue, &ledger.view, Duration::ZERO);
         alarm.expire(MEMORY / 2);
-        assert_eq!(alarm.objection(&view), Some(Objection::CreatesValue));
-        alarm.note(Objection::Overdraft(1), &view, Duration::ZERO);
+        assert_eq!(alarm.objection(&ledger), Some(Objection::CreatesValue));
+        ledger.apply_command(1, &Command::Overdrawn(1));
         alarm.expire(100 * MEMORY);
         for (position, frozen) in [(1, true), (2, false)] {
-            assert_eq!(alarm.objection(&view).is_some(), frozen);
-            view.apply(position, &Command::Freeze { epoch: 1, frozen });
+            assert_eq!(alarm.objection(&ledger).is_some(), frozen);
+            ledger.apply_command(position, &Command::Freeze { epoch: 1, frozen });
         }
-        alarm.allow(0);
-        assert_eq!(alarm.objection(&view), Some(Objection::Overdraft(1)));
-        alarm.allow(1);
-        assert_eq!(alarm.objection(&view), None);
+        ledger.apply_command(3, &Command::RaiseLoss(0));
+        assert_eq!(alarm.objection(&ledger), Some(Objection::Overdraft(1)));
+        ledger.apply_command(4, &Command::RaiseLoss(1));
+        assert_eq!(alarm.objection(&ledger), None);
     }
 }

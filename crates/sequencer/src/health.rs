@@ -87,7 +87,7 @@ impl Sequencer {
             replicas: membership::replicas(&state.membership).into_iter().map(replica).collect(),
             stores: self.trimmer.stores(now),
             ledger: state.ledger.clone(),
-            has_refused_overdraft: matches!(self.vitals.books.objection(state.view()), Some(Objection::Overdraft(_))),
+            has_refused_overdraft: matches!(self.vitals.books.objection(&state.ledger), Some(Objection::Overdraft(_))),
             alarms: self.alarms().into_iter().filter_map(|(_, text)| text).collect(),
         }
     }
@@ -135,7 +135,7 @@ impl Sequencer {
         let history = log.damaged().next().map(|file| format!("the old log file {file} is damaged"));
         let is_over_budget = log.bytes() > self.config.budget_bytes.saturating_add(2 * self.config.segment_bytes);
         let budget = is_over_budget.then(|| "the log is over its budget: some range is not saved in two zones".into());
-        let objection = vitals.books.objection(group.state().view());
+        let objection = vitals.books.objection(&group.state().ledger);
         let is_backed_up = group.state().ledger.payouts.owed_count() >= Payouts::OWED_MAX;
         let payouts = is_backed_up.then(|| "melts must wait until the core system acknowledges some payouts".into());
         // Without a leader, or while it catches up, its log time is old whatever the clocks say.

@@ -63,6 +63,7 @@ fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), 
         Command::Time(_) | Command::Rewind(_) | Command::Timekeeping(_) => {
             Err("only the voters' clocks move log time".into())
         }
+        Command::Overdrawn(_) => Err("only the leader notes an overdraft".into()),
         Command::Freeze { epoch, .. } if view.epoch(*epoch).is_none() => Err(format!("there is no epoch {epoch}")),
         Command::Members(members) => check_members(members, view, membership),
         Command::Enrol(enrolment) => view.registry.check_enrolment(enrolment),

@@ -20,6 +20,7 @@ impl Subject {
     fn of(command: &Command) -> Option<Self> {
         match command {
             Command::Time(_) | Command::Rewind(_) | Command::Timekeeping(_) | Command::Audit => None,
+            Command::Overdrawn(_) => None,
             // It names the sum to reach, so a second copy changes nothing.
             Command::RaiseLoss(_) => None,
             Command::Freeze { .. } => Some(Self::Freezes),

@@ -23,7 +23,7 @@ use chunk::Chunk;
 use conflicts::Conflicts;
 use crowding::Crowding;
 use recent::Recent;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use std::vec::Drain;
 use tallow_protocol::message::claim::{Barrier, Claims, Verdict, VerdictRun};
@@ -54,6 +54,8 @@ pub(crate) struct Leader {
     /// Alarms, each with the round that must confirm that we still lead. A leader that has been deposed has not seen
     /// its successor issue coins, and would take them for forged.
     alarms: VecDeque<(u64, Peer, VerdictRun)>,
+    /// The latest entry that notes an overdraft. Alarms wait for it too, so one that a signer has heard of is on record.
+    overdraft_noted_at: Position,
     /// The size of each uncommitted entry, and their sum.
     uncommitted: VecDeque<(Position, usize)>,
     uncommitted_bytes: usize,
@@ -88,6 +90,7 @@ impl Leader {
             batch: Batch::default(),
             waiters: VecDeque::new(),
             alarms: VecDeque::new(),
+            overdraft_noted_at: 0,
             uncommitted: VecDeque::new(),
             uncommitted_bytes: 0,
             uncommitted_bytes_max: config.uncommitted_bytes_max,
@@ -122,6 +125,7 @@ impl Leader {
         now: Duration,
     ) {
         let (mut chunk, mut round) = (std::mem::take(&mut self.chunk), None);
+        let mut overdrawn = BTreeSet::new();
         for (from, Claims { first_tag, claims, .. }) in arrived {
             if self.uncommitted_bytes > self.uncommitted_bytes_max || group.is_disk_behind() {
                 outbox.push(from, VerdictRun::new(first_tag, claims.count(), Verdict::Busy));
@@ -141,6 +145,9 @@ impl Leader {
                     let verdict = self.judge(read_at, claim, bytes.len(), last, committed);
                     let run = VerdictRun::new(tag, 1, verdict);
                     tag = tag.wrapping_add(1);
+                    if let Verdict::Alarm(Objection::Overdraft(epoch)) = verdict {
+                        overdrawn.insert(epoch);
+                    }
                     match verdict {
                         Verdict::Committed => self.accept(claim, bytes, last + 1, from, run, now),
                         Verdict::Alarm(_) if self.alarms.len() < ALARMS_MAX => {
@@ -157,6 +164,13 @@ impl Leader {
         }
         self.chunk = chunk;
         self.close_batch(group);
+        for epoch in overdrawn {
+            // A leader that has been deposed may be wrong about this, but then its entry never commits.
+            if self.view().epoch(epoch).is_some() && !self.ledger.refused_overdrafts.contains(&epoch) {
+                self.command(Command::Overdrawn(epoch), None, group);
+                self.overdraft_noted_at = group.last().position;
+            }
+        }
     }
 
     /// The claim with what only the leader knows, if it lacks any of that.
@@ -263,7 +277,8 @@ impl Leader {
                 Waiter::Operator(to, id) => cx.reply(to, OrderReply { id, outcome: Outcome::Committed(position) }),
             }
         }
-        while let Some((_, to, run)) = self.alarms.pop_front_if(|(round, ..)| *round <= group.round_confirmed()) {
+        let is_due = |round| round <= group.round_confirmed() && self.overdraft_noted_at <= committed;
+        while let Some((_, to, run)) = self.alarms.pop_front_if(|(round, ..)| is_due(*round)) {
             outbox.push(to, run);
         }
         self.barriers.answer(group, cx)
