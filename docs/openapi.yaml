@@ -293,9 +293,18 @@ paths:
               properties:
                 request: { type: string, description: Case and white space are ignored. }
                 payment: { type: string, description: "The core system's id for the transfer, of 1 to 1,024 bytes." }
+                challenge: { type: string, pattern: "^[0-9a-fA-F]{64}$", description: Random bytes that ask for a signed 200. }
                 signature: { $ref: "#/components/schemas/Schnorr" }
       responses:
-        "200": { $ref: "#/components/responses/Recorded" }
+        "200":
+          description: It is committed. The body is empty unless the report has a challenge.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                properties:
+                  signature: { $ref: "#/components/schemas/Schnorr" }
         "400": { $ref: "#/components/responses/Refused" }
         "403": { $ref: "#/components/responses/Unauthorized" }
         "503": { $ref: "#/components/responses/Unknown" }

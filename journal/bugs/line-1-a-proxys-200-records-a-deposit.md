@@ -11,6 +11,6 @@ shows only that the bank is there.
 
 A field or a signature in the reply would be stronger. But the released API says that this reply has no fields, and a retry gets the same bytes across an upgrade.
 
-**Cost.** None. A proxy that itself answers `200 {}` is still believed, as is a gateway that lies. The deposit feed is signed, and shows both.
+**Cost.** None. A proxy that itself answered `200 {}` was still believed, which is [proxy-1](proxy-1-a-proxys-empty-200-or-10000.md).
 
 **Test.** `a_deposit_is_reported_again_until_the_bank_itself_answers`.

@@ -153,7 +153,7 @@ mod tests {
 
     fn deposit(n: u64) -> Claim {
         let request = DepositRequest { amount: 8, quote: Hex([5; 32]) };
-        let report = Deposit { request, payment: format!("payment {n}"), signature: Hex([0; 64]) };
+        let report = Deposit { request, payment: format!("payment {n}"), challenge: None, signature: Hex([0; 64]) };
         let [item, payment, request] = listing(&report, fixture::key(n), fixture::key(n));
         claim([item, payment, request, write(Kind::Note, BOOKS, n, 8), write(Kind::Output, BOOKS, n, 8)])
     }

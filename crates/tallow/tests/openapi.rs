@@ -109,11 +109,21 @@ fn the_bank_does_what_its_description_says() {
     api.call("/v1/mint/treasury", "", Some(mint.clone()), 503);
     let request = serde_json::from_value(quote["request"].clone()).unwrap();
     let signature = sign(Deposit::digest(&pubkey, &request, "1"));
-    api.post("/v1/treasury/deposit", json!(Deposit { request, payment: "1".into(), signature }));
+    api.post("/v1/treasury/deposit", json!(Deposit { request, payment: "1".into(), challenge: None, signature }));
     api.post("/v1/mint/treasury", mint);
-    api.call("/v1/treasury/deposit", "", Some(json!(Deposit { request, payment: "2".into(), signature })), 403);
+    api.call(
+        "/v1/treasury/deposit",
+        "",
+        Some(json!(Deposit { request, payment: "2".into(), challenge: None, signature })),
+        403,
+    );
     let signature = sign(Deposit::digest(&pubkey, &request, "2"));
-    api.call("/v1/treasury/deposit", "", Some(json!(Deposit { request, payment: "2".into(), signature })), 400);
+    api.call(
+        "/v1/treasury/deposit",
+        "",
+        Some(json!(Deposit { request, payment: "2".into(), challenge: None, signature })),
+        400,
+    );
     let signature = sign(DepositQuery::digest(&pubkey, 0, expiry));
     let page = api.post("/v1/treasury/deposits", json!(DepositQuery { after: 0, expiry, signature }));
     assert_eq!(page["deposits"][0]["request"], quote["request"]);
@@ -133,7 +143,10 @@ fn the_bank_does_what_its_description_says() {
     });
     api.call("/v1/treasury/cancel", "", Some(cancel.clone()), 503);
     let signature = sign(Deposit::digest(&pubkey, &request, "3"));
-    api.post("/v1/treasury/deposit", json!(Deposit { request, payment: "3".into(), signature }));
+    api.post(
+        "/v1/treasury/deposit",
+        json!(Deposit { request, payment: "3".into(), challenge: Some(Hex(random())), signature }),
+    );
     api.post("/v1/treasury/cancel", cancel);
     assert_eq!(api.get("/v1/mint/quote/treasury/{quote}", quote["quote"].as_str().unwrap())["cancelled"], true);
 

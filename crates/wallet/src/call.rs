@@ -3,6 +3,8 @@
 use crate::{Id, Keyset, KeysetInfo, Outcome, States};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use tallow_cashu::limits::{BODY_BYTES_MAX, SECRET_BYTES_MAX, WITNESS_BYTES_MAX};
+use tallow_cashu::{Backing, Proof};
 use tallow_cashu::{KeysetId, Point, RestoreRequest, RestoreResponse, Spent, StatusRequest, SwapRequest, SwapResponse};
 
 /// A question for the bank. Sending it any number of times, or never, is safe.
@@ -120,7 +122,7 @@ impl Call {
                 Clock { time, lag: Some(lag), .. } => Answer::LaggingTime { time, lag },
                 Clock { time, .. } => Answer::Time(Some(time)),
             }),
-            Self::Swap(_) => Outcome::from_http(status, body).map(Answer::Swap),
+            Self::Swap(request) => read_swap(request, status, body).map(Answer::Swap),
             Self::Status(request) => read_status(request, status, body).map(Answer::Status),
             Self::Restore(_) => Outcome::from_http(status, body).map(Answer::Restore),
         }
@@ -160,6 +162,23 @@ pub fn read_keys(info: &KeysetInfo, status: u16, body: &[u8]) -> Outcome<Keyset>
         keyset
             .map_or_else(|| Outcome::Unknown("the bank's keys do not match their keyset's id".into()), Outcome::Cleared)
     })
+}
+
+pub fn read_swap(request: &SwapRequest, status: u16, body: &[u8]) -> Outcome<SwapResponse> {
+    Outcome::from_http(status, body).unless_groundless(|| is_sound(request))
+}
+
+/// Whether it has none of the flaws for which the bank calls a swap malformed.
+fn is_sound(request: &SwapRequest) -> bool {
+    let is_on_curve = |point: &Point| tallow_curve::Point::parse(&point.0).is_some();
+    let is_sound = |input: &Proof| {
+        input.secret.len() <= SECRET_BYTES_MAX
+            && input.witness.as_ref().is_none_or(|witness| witness.len() <= WITNESS_BYTES_MAX)
+            && !matches!(&input.backing, Backing::Coin(c) if !is_on_curve(c))
+    };
+    request.inputs.iter().all(is_sound)
+        && request.outputs.iter().all(|output| is_on_curve(&output.b))
+        && to_json(request).len() <= BODY_BYTES_MAX
 }
 
 pub fn read_status(request: &StatusRequest, status: u16, body: &[u8]) -> Outcome<Vec<Option<Spent>>> {

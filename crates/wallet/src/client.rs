@@ -1,6 +1,6 @@
 //! A blocking HTTP and HTTPS client that retries across gateways.
 
-use crate::call::{read_keys, read_keysets, read_status, to_json};
+use crate::call::{read_keys, read_keysets, read_status, read_swap, to_json};
 use crate::hedge::Hedging;
 use crate::{Answer, Call, Keyset, KeysetInfo, Outcome, Swap, backoff, tls};
 use serde::de::DeserializeOwned;
@@ -298,7 +298,9 @@ impl Client {
 
     /// Sends a swap whose outputs are of `keyset`, checks the reply and unblinds it.
     pub fn swap(&self, swap: &Swap, keyset: &Keyset) -> Outcome<Vec<Coin>> {
-        self.post("/v1/swap", &swap.request()).and_then(|reply: SwapResponse| {
+        let request = swap.request();
+        let read = |status, body: &[u8]| read_swap(&request, status, body);
+        self.ask(&Call::Swap(request.clone()), read).and_then(|reply: SwapResponse| {
             swap.finish(keyset, &reply.signatures)
                 .map_or_else(|bad| Outcome::Unknown(bad.to_string()), Outcome::Cleared)
         })

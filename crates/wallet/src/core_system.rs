@@ -1,7 +1,7 @@
 //! The calls by which a bank's core system reports, cancels and lists deposits, and collects payouts.
 
 use crate::call::to_json;
-use crate::{Client, Outcome, Refused, unix_now};
+use crate::{Client, Outcome, Refused, random, unix_now};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -16,11 +16,18 @@ use tallow_curve::schnorr;
 /// How long someone who captures a query of a feed, or a cancellation, could replay it. It allows for clocks that differ.
 const QUERY_LIFE: Duration = Duration::from_secs(300);
 
-/// The bank says that a call is committed with `{}`. Any other JSON is somebody else's, such as a page for maintenance.
+/// The bank says that an acknowledgement is committed with `{}`. Any other JSON is somebody else's, such as a page for maintenance.
 type Recorded = BTreeMap<NoField, IgnoredAny>;
 
 #[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 enum NoField {}
+
+/// Whether a call gives the bank any grounds for [`Code::Malformed`], which a proxy may say too.
+#[derive(Clone, Copy, PartialEq)]
+enum Form {
+    Sound,
+    Doubtful,
+}
 
 /// Signs and sends the treasury's calls. Each is safe to make again.
 ///
@@ -42,11 +49,14 @@ impl CoreSystem<'_> {
     /// [`Code::PaymentReused`], its money has already been credited to another request.
     pub fn deposit(&self, request: DepositRequest, payment: &str) -> Outcome<()> {
         let signature = self.sign(Deposit::digest(&self.bank, &request, payment));
-        let deposit = Deposit { request, payment: payment.to_owned(), signature };
-        let refusal = Deposit::refusal_digest(&request, payment);
-        let needs =
-            |outcome: &Outcome<_>| matches!(outcome, Outcome::Refused(it) if it.is(Code::QuotePaid)).then_some(refusal);
-        self.post_attested("/v1/treasury/deposit", &deposit, needs).map(|_: Recorded| ())
+        let deposit = Deposit { request, payment: payment.to_owned(), challenge: Some(Hex(random())), signature };
+        let needs = |outcome: &Outcome<_>| match outcome {
+            Outcome::Cleared(_) => deposit.answer_digest(),
+            Outcome::Refused(it) if it.is(Code::QuotePaid) => Some(Deposit::refusal_digest(&request, payment)),
+            _ => None,
+        };
+        let form = if deposit.has_valid_id() && request.has_checksum() { Form::Sound } else { Form::Doubtful };
+        self.post_attested("/v1/treasury/deposit", &deposit, form, needs).map(|_: Attested| ())
     }
 
     /// Ends a deposit that has not been minted. Its payment id stays used, so report the payment again under a new one.
@@ -68,7 +78,7 @@ impl CoreSystem<'_> {
         let signature = self.sign(Cancellation::digest(&self.bank, &request, expiry, again));
         let order = Cancellation { request, expiry, again, signature };
         let needs = |outcome: &Outcome<_>| matches!(outcome, Outcome::Cleared(_)).then(|| order.answer_digest());
-        self.post_attested("/v1/treasury/cancel", &order, needs).map(|IgnoredAny| ())
+        self.post_attested("/v1/treasury/cancel", &order, Form::Sound, needs).map(|IgnoredAny| ())
     }
 
     /// The next deposits after a number. A page that the bank has not signed is no answer.
@@ -81,8 +91,15 @@ impl CoreSystem<'_> {
 
     /// The next unacknowledged payouts after a number. A page that the bank has not signed is no answer.
     pub fn payouts(&self, after: u64) -> Outcome<PayoutPage> {
+        match self.payout_page(after, Form::Doubtful) {
+            refusal @ Outcome::Refused(_) => self.if_feed_shows(refusal, |feed| after < feed.acknowledged),
+            outcome => outcome,
+        }
+    }
+
+    fn payout_page(&self, after: u64, form: Form) -> Outcome<PayoutPage> {
         let query = self.payout_query(after);
-        self.post("/v1/treasury/payouts", &query).and_then(|FreshPayoutPage { signed, fresh_signature }| {
+        self.post("/v1/treasury/payouts", &query, form).and_then(|FreshPayoutPage { signed, fresh_signature }| {
             self.if_signed(signed.page.fresh_digest(&query), fresh_signature, signed.page)
         })
     }
@@ -97,14 +114,29 @@ impl CoreSystem<'_> {
     /// Lets the bank forget every payout up to a number.
     pub fn acknowledge(&self, through: u64) -> Outcome<()> {
         let signature = self.sign(Acknowledgement::digest(&self.bank, through));
-        self.post("/v1/treasury/acknowledge", &Acknowledgement { through, signature }).map(|_: Recorded| ())
+        match self.post::<Recorded>("/v1/treasury/acknowledge", &Acknowledgement { through, signature }, Form::Doubtful)
+        {
+            Outcome::Cleared(_) => self.if_feed_shows(Outcome::Cleared(()), |feed| through <= feed.acknowledged),
+            Outcome::Refused(refused) => self.if_feed_shows(Outcome::Refused(refused), |feed| through > feed.last),
+            Outcome::Unknown(reason) => Outcome::Unknown(reason),
+        }
+    }
+
+    /// Believes an unsigned answer about the payout feed if the signed page at the feed's end agrees.
+    fn if_feed_shows<T>(&self, answer: Outcome<T>, agrees: impl FnOnce(PayoutPage) -> bool) -> Outcome<T> {
+        match self.payout_page(u64::MAX, Form::Sound).map(agrees) {
+            Outcome::Cleared(true) => answer,
+            Outcome::Unknown(reason) => Outcome::Unknown(reason),
+            _ => Outcome::Unknown("a gateway gave an answer that the signed feed does not bear out".into()),
+        }
     }
 
     /// Shows the bank the last mark that it gave, and returns a new one to keep. A bank that has gone back to before `seen`
     /// stops instead of answering.
     pub fn mark(&self, seen: Option<&SignedMark>) -> Outcome<SignedMark> {
         let query = MarkQuery { seen: seen.cloned(), signature: self.sign(MarkQuery::digest(&self.bank, seen)) };
-        self.post("/v1/treasury/mark", &query).and_then(|mark| match Self::is_signed_by(&self.bank, &mark) {
+        let form = if seen.is_some() { Form::Doubtful } else { Form::Sound };
+        self.post("/v1/treasury/mark", &query, form).and_then(|mark| match Self::is_signed_by(&self.bank, &mark) {
             true => Outcome::Cleared(mark),
             false => Outcome::Unknown("a gateway gave a mark that the bank has not signed".into()),
         })
@@ -130,7 +162,8 @@ impl CoreSystem<'_> {
         query: &impl Serialize,
         digest: impl Fn(&P) -> Digest,
     ) -> Outcome<P> {
-        self.post(path, query).and_then(|SignedPage { page, signature }| self.if_signed(digest(&page), signature, page))
+        self.post(path, query, Form::Sound)
+            .and_then(|SignedPage { page, signature }| self.if_signed(digest(&page), signature, page))
     }
 
     fn attests(&self, digest: Digest, body: &[u8]) -> bool {
@@ -146,8 +179,8 @@ impl CoreSystem<'_> {
         }
     }
 
-    fn post<T: DeserializeOwned>(&self, path: &str, call: &impl Serialize) -> Outcome<T> {
-        self.post_attested(path, call, |_| None)
+    fn post<T: DeserializeOwned>(&self, path: &str, call: &impl Serialize, form: Form) -> Outcome<T> {
+        self.post_attested(path, call, form, |_| None)
     }
 
     /// Like [`Client::post`], but gives up at once where only the caller can help: on bad credentials, and on a
@@ -158,6 +191,7 @@ impl CoreSystem<'_> {
         &self,
         path: &str,
         call: &impl Serialize,
+        form: Form,
         needs: impl Fn(&Outcome<T>) -> Option<Digest>,
     ) -> Outcome<T> {
         // The inner error says what the caller must mend.
@@ -168,7 +202,7 @@ impl CoreSystem<'_> {
             if serde_json::from_slice::<Unanswered>(body).is_ok_and(|it| it.reason == Reason::Unpaid) {
                 return Outcome::Cleared(Err("no deposit has been reported for this request; check it".into()));
             }
-            let outcome = Outcome::from_http(status, body);
+            let outcome = Outcome::from_http(status, body).unless_groundless(|| form == Form::Sound);
             if needs(&outcome).is_some_and(|digest| !self.attests(digest, body)) {
                 return Outcome::Cleared(Err("a gateway gave an answer that the bank has not signed".into()));
             }

@@ -73,6 +73,17 @@ impl<T: DeserializeOwned> Outcome<T> {
 }
 
 impl<T> Outcome<T> {
+    /// [`Code::Malformed`] is a round number that proxies use too, and a request can be damaged on its way. So it is no
+    /// answer to a request that its sender can see to be sound, of which another copy may have cleared.
+    pub(crate) fn unless_groundless(self, is_sound: impl FnOnce() -> bool) -> Self {
+        match self {
+            Self::Refused(refused) if refused.is(Code::Malformed) && is_sound() => {
+                Self::Unknown(format!("a sound request was called malformed: {refused}"))
+            }
+            outcome => outcome,
+        }
+    }
+
     /// Carries on from a cleared request.
     pub fn and_then<U>(self, next: impl FnOnce(T) -> Outcome<U>) -> Outcome<U> {
         match self {

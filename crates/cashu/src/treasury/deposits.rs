@@ -1,7 +1,7 @@
 //! The core system's report of a deposit, its cancellation, and the feed in which it can read them all back.
 
 use super::{DepositRequest, digest};
-use crate::{Digest, Point, Signature, SpendId};
+use crate::{Digest, Hex, Point, Signature, SpendId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,9 @@ pub struct Deposit {
     pub request: DepositRequest,
     /// The core system's id for the payment. One payment funds one request, and one request takes one payment.
     pub payment: String,
+    /// Random bytes, with which the sender asks that the bank sign its 200. Without them that is `{}`, as any proxy might say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub challenge: Option<Hex<32>>,
     /// Over [`Deposit::digest`].
     #[serde(default = "super::no_signature", deserialize_with = "super::read_signature")]
     pub signature: Signature,
@@ -24,6 +27,16 @@ impl Deposit {
     /// The hash to sign.
     pub fn digest(bank: &Point, request: &DepositRequest, payment: &str) -> Digest {
         digest("Tallow_Deposit_v1", &(bank, request, payment))
+    }
+
+    /// The hash that the bank signs when this report is recorded, if it has a challenge.
+    pub fn answer_digest(&self) -> Option<Digest> {
+        Some(digest("Tallow_DepositRecorded_v1", &(self.request, &self.payment, self.challenge?)))
+    }
+
+    /// Whether a bank would take its payment id for a new deposit.
+    pub fn has_valid_id(&self) -> bool {
+        (1..=PAYMENT_BYTES_MAX).contains(&self.payment.len())
     }
 
     /// The hash that the bank signs when another payment has paid the request, so that this one is to be given back.

@@ -84,9 +84,11 @@ pub enum Answer {
     Cancelled(Attested),
     /// Another payment has paid the request. It is over [`Deposit::refusal_digest`], and goes out as a refusal.
     AlreadyPaid(Attested),
+    /// The deposit, whose report has a challenge, is committed. It is over [`Deposit::answer_digest`].
+    Deposited(Attested),
 }
 
-/// The bank's word for an answer on which the core system gives money back, and which a gateway could otherwise make up.
+/// The bank's word for an answer on which the core system acts, and which a gateway could otherwise make up.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Attested {
     /// By the key that signs receipts.

@@ -30,6 +30,8 @@ pub(super) struct Deposit {
     survey: Survey,
     /// The position of the view under whose treasury keys the signature was checked.
     checked_at: Position,
+    /// The answer that the signature which it has asked for goes in.
+    attested: fn(api::Attested) -> api::Answer,
 }
 
 /// What the survey has found so far.
@@ -52,7 +54,7 @@ impl Deposit {
             Some((pass, need)) => (Some(pass), (Survey::default(), need)),
             None => (None, look_up(report, setting.refreshed, setting.known)),
         };
-        Ok((Self { digest, spend, pass, survey, checked_at: 0 }, need))
+        Ok((Self { digest, spend, pass, survey, checked_at: 0, attested: api::Answer::AlreadyPaid }, need))
     }
 
     pub fn advance(&mut self, progress: Progress, report: &api::Deposit, known: &Known) -> Result<Need, Stop> {
@@ -79,9 +81,9 @@ impl Deposit {
                 Ok(Need::Claim(self.survey.absent_at.min(self.checked_at), self.claim(report, &found, known)))
             }
             Progress::Attested(signatures) => {
-                Ok(treasury::reply(api::Answer::AlreadyPaid(api::Attested { signature: signatures[0] })))
+                Ok(treasury::reply((self.attested)(api::Attested { signature: signatures[0] })))
             }
-            Progress::Claimed(Claimed::Committed) => Ok(treasury::reply(api::Answer::Recorded {})),
+            Progress::Claimed(Claimed::Committed) => Ok(self.confirm(report)),
             Progress::Claimed(Claimed::ReadAgain(_)) => {
                 let need;
                 (self.survey, need) = look_up(report, None, known);
@@ -92,7 +94,7 @@ impl Deposit {
                 let need = self.survey.advance(progress);
                 // A retry is recognised first, since its key may have been replaced.
                 if self.is_recorded(report, need.is_none(), known) {
-                    return Ok(treasury::reply(api::Answer::Recorded {}));
+                    return Ok(self.confirm(report));
                 }
                 self.checked_at = known.position;
                 Ok(need.unwrap_or_else(|| {
@@ -100,6 +102,13 @@ impl Deposit {
                 }))
             }
         }
+    }
+
+    /// Says that the report is recorded.
+    fn confirm(&mut self, report: &api::Deposit) -> Need {
+        let Some(digest) = report.answer_digest() else { return treasury::reply(api::Answer::Recorded {}) };
+        self.attested = api::Answer::Deposited;
+        Need::Attest(smallvec![digest])
     }
 
     fn found(&self, report: &api::Deposit, known: &Known) -> Found {
@@ -126,7 +135,7 @@ impl Deposit {
         }
         if request.paid_by == Some(self.spend) {
             // Release 0.1.0 listed nothing, and took payment ids that are too long or have funded other requests.
-            let is_listable = payment.is_none() && !request.is_listed && has_valid_id(report);
+            let is_listable = payment.is_none() && !request.is_listed && report.has_valid_id();
             return !known.may_have_lost_records() || has_v2_payment || is_final && !is_listable;
         }
         false
@@ -147,7 +156,7 @@ impl Deposit {
 
 /// Refuses a report that is not [recorded](Deposit::is_recorded), on any grounds but that another payment came first.
 fn judge(report: &api::Deposit, found: &Found, known: &Known) -> Result<(), Refusal> {
-    if !has_valid_id(report) {
+    if !report.has_valid_id() {
         let detail = format!("a payment id must have 1 to {PAYMENT_BYTES_MAX} bytes");
         return Err(Refusal::new(Code::Malformed, detail));
     }
@@ -160,10 +169,6 @@ fn judge(report: &api::Deposit, found: &Found, known: &Known) -> Result<(), Refu
         return Err(Refusal::new(Code::PaymentReused, "this payment has funded another request"));
     }
     Ok(())
-}
-
-fn has_valid_id(report: &api::Deposit) -> bool {
-    (1..=PAYMENT_BYTES_MAX).contains(&report.payment.len())
 }
 
 fn look_up(report: &api::Deposit, confirmed: Option<Position>, known: &Known) -> (Survey, Need) {

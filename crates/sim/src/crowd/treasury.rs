@@ -29,7 +29,7 @@ impl Crowd {
                 continue;
             }
             let (digest, key) = (Deposit::digest(&bank(world), &request, &payment), world.treasury_key());
-            let order = Deposit { request, payment, signature: Hex(key.sign(&digest.0)) };
+            let order = Deposit { request, payment, challenge: None, signature: Hex(key.sign(&digest.0)) };
             let form = Form::Deposit { quote, order, digest };
             let standing = match version {
                 QuoteVersion::V1 => Standing::Fraud("its request has no checksum"),

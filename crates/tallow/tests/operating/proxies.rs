@@ -1,11 +1,26 @@
 //! What a proxy says in the bank's place is no answer to the core system.
 
-use crate::bank::Bank;
-use crate::front::put_around;
+use crate::bank::{Bank, tallow};
+use crate::front::{put_around, put_in_front};
 use crate::treasury::{quote, report, text};
+use crate::treasury_commands::melt;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-/// line-1, line-2
+const MALFORMED: (u16, &str) = (400, r#"{"code":10000,"detail":"Bad Request"}"#);
+
+/// What it returns has the proxy itself give a reply to the next call of a path.
+fn put_proxy_around(bank: &Bank) -> impl Fn(&'static str, (u16, &'static str)) + use<> {
+    let next = Arc::new(Mutex::new(None::<(&str, (u16, &str))>));
+    let own = Arc::clone(&next);
+    put_around(bank, move |path, pass_on| {
+        let own = own.lock().unwrap().take_if(|(awaited, _)| *awaited == path);
+        own.map_or_else(pass_on, |(_, (status, body))| (status, body.into()))
+    });
+    move |path, reply| *next.lock().unwrap() = Some((path, reply))
+}
+
+/// line-1, line-2, proxy-1
 #[test]
 fn a_deposit_is_reported_again_until_the_bank_itself_answers() {
     let bank = Bank::start(&[]);
@@ -14,18 +29,53 @@ fn a_deposit_is_reported_again_until_the_bank_itself_answers() {
         (200, r#""OK""#),
         (200, "[]"),
         (200, "null"),
+        (200, "{}"),
+        MALFORMED,
         (400, r#"{"code":40001,"detail":"Bad Request"}"#),
     ];
     let requests = replies.map(|_| quote(&bank, 5)["request"].take());
-    let next = Arc::new(Mutex::new(None::<(u16, &str)>));
-    let own = Arc::clone(&next);
-    put_around(&bank, move |path, pass_on| {
-        let own = own.lock().unwrap().take_if(|_| path == "/v1/treasury/deposit");
-        own.map_or_else(pass_on, |(status, body)| (status, body.into()))
-    });
+    let answer_next = put_proxy_around(&bank);
     for (reply, request) in replies.into_iter().zip(requests.iter().map(text)) {
-        *next.lock().unwrap() = Some(reply);
+        answer_next("/v1/treasury/deposit", reply);
         assert_eq!(report(bank.dir(), request, request), 0, "{reply:?}");
         assert!(bank.run(&["treasury", "deposits", "--after=0"]).contains(request), "{reply:?} passed for the bank's");
     }
+}
+
+/// proxy-1
+#[test]
+fn what_is_said_of_the_payout_feed_counts_only_if_a_signed_page_bears_it_out() {
+    let bank = Bank::start(&[]);
+    melt(&bank, &bank.issue(8), "Alice");
+    let answer_next = put_proxy_around(&bank);
+    let status = |order: [&str; 2]| tallow(bank.dir(), &["treasury", order[0], order[1]]).status.code().unwrap();
+    let in_doubt = [
+        ("/v1/treasury/acknowledge", (200, "{}"), ["acknowledge", "1"]),
+        ("/v1/treasury/acknowledge", MALFORMED, ["acknowledge", "1"]),
+        ("/v1/treasury/payouts", MALFORMED, ["payouts", "--after=0"]),
+        ("/v1/treasury/payouts", MALFORMED, ["doubtful", "--after=0"]),
+        ("/v1/treasury/doubtful", MALFORMED, ["doubtful", "--after=0"]),
+        ("/v1/treasury/deposits", MALFORMED, ["deposits", "--after=0"]),
+    ];
+    let statuses = in_doubt.map(|(path, reply, order)| {
+        answer_next(path, reply);
+        status(order)
+    });
+    // Where the bank never gives that code, the call is simply sent again.
+    assert_eq!(statuses, [4, 4, 4, 4, 0, 0]);
+    assert!(bank.run(&["treasury", "payouts", "--after=0"]).contains("Alice"));
+    let genuine = [["acknowledge", "2"], ["acknowledge", "1"], ["acknowledge", "1"], ["payouts", "--after=0"]];
+    assert_eq!(genuine.map(status), [3, 0, 0, 3]);
+}
+
+/// proxy-1
+#[test]
+fn a_swap_that_has_cleared_is_not_given_up_because_a_proxy_calls_it_malformed() {
+    let (bank, replies) = (Bank::start(&[]), AtomicUsize::new(0));
+    put_in_front(&bank, move |path, reply| {
+        let is_replaced = (path, reply.0) == ("/v1/swap", 200) && replies.fetch_add(1, Relaxed) % 2 == 0;
+        if is_replaced { (MALFORMED.0, MALFORMED.1.into()) } else { reply }
+    });
+    let token = bank.run(&["issue", "8"]);
+    assert_eq!(bank.run(&["issue", "--uncollected"]), token);
 }

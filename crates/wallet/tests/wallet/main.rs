@@ -10,6 +10,7 @@ mod hostile;
 mod locks;
 mod marks;
 mod overlaid;
+mod proxies;
 mod repeats;
 mod restoring;
 mod rotation;

@@ -12,7 +12,7 @@ pub fn call(call: Call) -> Operation {
 pub fn deposit(rig: &Rig, quote: &MintQuote, payment: &str, key: &schnorr::SecretKey) -> Operation {
     let digest = api::Deposit::digest(&rig.view.charter.receipt_key, &quote.request(), payment);
     let signature = Hex(key.sign(&digest.0));
-    call(Call::Deposit(api::Deposit { request: quote.request(), payment: payment.into(), signature }))
+    call(Call::Deposit(api::Deposit { request: quote.request(), payment: payment.into(), challenge: None, signature }))
 }
 
 pub fn quote(n: u64) -> MintQuote {

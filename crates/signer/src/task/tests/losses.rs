@@ -118,7 +118,7 @@ fn moved_deposits_are_listed_once_under_the_last_skipped_numbers() {
 /// Records the `n`th quote as paid, as release 0.2.0 did.
 fn record_in_version_2(rig: &mut Rig, n: u64, payment: &str) {
     let (known, one, request) = (rig.known(), Denomination::of(1).unwrap(), quote(n).request());
-    let report = Deposit { request, payment: payment.into(), signature: Hex([0; 64]) };
+    let report = Deposit { request, payment: payment.into(), challenge: None, signature: Hex([0; 64]) };
     let (number, [item, ..]) =
         (rig.deposits.last_deposit() + 1, deposits::listing(&report, fixture::key(0), fixture::key(0)));
     let [item, id] = [
