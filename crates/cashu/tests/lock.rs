@@ -343,20 +343,69 @@ fn every_coin_of_a_sig_all_spend_shows_the_preimage() {
     assert_eq!(Witness::parse(lock::witness_to_record(&inputs, 1)).unwrap().preimage, Some(PREIMAGE));
 }
 
+/// api-9
 #[test]
-#[ignore = "known bug: api-9"]
-#[should_panic(expected = "good witnesses were refused")]
 fn a_full_request_of_coins_that_are_locked_two_of_three_passes() {
     let coin = signed(&p2pk(json!([["pubkeys", public(1), public(2)], ["n_sigs", "2"]])), &[0, 1], None);
     assert_eq!(swap(std::slice::from_ref(&coin), 0), Unlocked);
     assert_eq!(swap(&vec![coin; ARRAY_ITEMS_MAX], 0), Unlocked, "good witnesses were refused");
 }
 
+/// So many coins that are locked 3 of 5 are just too many to try every pair.
+const PAST_THE_LIMIT: usize = lock::SIGNATURE_CHECKS_MAX / 15 + 1;
+
+fn three_of_five() -> String {
+    p2pk(json!([["pubkeys", public(1), public(2), public(3), public(4)], ["n_sigs", "3"]]))
+}
+
+/// api-9
+#[test]
+fn past_the_limit_small_locks_open_in_any_order_and_large_ones_in_that_of_their_keys() {
+    let two_of_three = signed(&p2pk(json!([["pubkeys", public(1), public(2)], ["n_sigs", "2"]])), &[2, 0], None);
+    let mut inputs = vec![coin(three_of_five()); PAST_THE_LIMIT];
+    lock::sign(&mut inputs, &outputs(), None, &[&KEYS[4], &KEYS[0], &KEYS[2]], None).unwrap();
+    inputs.push(two_of_three);
+    assert_eq!(swap(&inputs, 0), Unlocked);
+    for signers in [[0, 0, 0], [0, 2, 2], [0, 2, 5]] {
+        inputs[0] = signed(&three_of_five(), &signers, None);
+        assert_eq!(swap(&inputs, 0), Refused(Error::TooMuchWork), "{signers:?}");
+    }
+    let refunds = [json!(["locktime", "9"]), json!(["refund", public(5), public(6)]), json!(["n_sigs_refund", "2"])];
+    let tags = [vec![json!(["pubkeys", public(1), public(2), public(3), public(4), public(7)])], refunds.to_vec()];
+    inputs[0] = signed(&p2pk(json!(tags.concat())), &[5, 6], None);
+    assert_eq!([9, 10].map(|now| swap(&inputs, now)), [NotYet { from: 10 }, Unlocked]);
+}
+
+#[test]
+#[ignore = "known bug: api-9"]
+#[should_panic(expected = "good witnesses were refused")]
+fn a_large_request_of_large_locks_passes_with_its_signatures_in_any_order() {
+    let coin = signed(&three_of_five(), &[4, 2, 0], None);
+    assert_eq!(swap(std::slice::from_ref(&coin), 0), Unlocked);
+    assert_eq!(swap(&vec![coin; PAST_THE_LIMIT], 0), Unlocked, "good witnesses were refused");
+}
+
+#[test]
+fn no_request_calls_for_more_checks_than_its_secrets_have_room_for_keys() {
+    let keys: Vec<Point> = (1..=16).map(|n| Hex(SecretKey::new(&[n; 32]).unwrap().public())).collect();
+    let lock = |count: usize| {
+        let tag: Vec<_> = ["pubkeys".into()].into_iter().chain(keys[1..count].iter().map(Point::to_string)).collect();
+        p2pk(json!([tag]))
+    };
+    assert_eq!(verdict(&lock(lock::LOCK_CHECKS_MAX + 1), &[0]), Refused(Error::SecretTooLong));
+    let inputs = vec![signed(&lock(lock::LOCK_CHECKS_MAX), &[0; 7], None); 100];
+    for attempt in lock::attempts(&Spend { inputs: &inputs, outputs: &[], quote: None }).unwrap() {
+        let checks = std::cell::Cell::new(attempt.claims().count());
+        assert!(attempt.opens_at(&|_| checks.replace(checks.get() + 1) == usize::MAX).is_err());
+        assert_eq!([checks.get(), attempt.work()], [lock::LOCK_CHECKS_MAX; 2]);
+    }
+}
+
 #[test]
 fn work_is_bounded_but_a_full_request_of_ordinary_coins_passes() {
     let ordinary = signed(&p2pk(json!([["locktime", "1"], ["refund", public(1)]])), &[0], None);
     assert_eq!(swap(&vec![ordinary; ARRAY_ITEMS_MAX], 0), Unlocked);
-    let costly = signed(&p2pk(json!([["pubkeys", public(1), public(2), public(3)]])), &[3, 2, 1, 0], None);
+    let costly = signed(&p2pk(json!([["pubkeys", public(1), public(2), public(3)]])), &[4, 2, 1, 0], None);
     assert_eq!(swap(&vec![costly.clone(); lock::SIGNATURE_CHECKS_MAX / 16], 0), Unlocked);
     assert_eq!(swap(&vec![costly; lock::SIGNATURE_CHECKS_MAX / 16 + 1], 0), Refused(Error::TooMuchWork));
 }

@@ -9,6 +9,23 @@ use crate::{Digest, Point};
 /// Says whether a signature is valid.
 pub type Verifier<'a> = &'a dyn Fn(&Claim) -> bool;
 
+/// How signatures are matched with keys. A witness does not say which key made which.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Matching {
+    /// Each key is tried against every signature.
+    AnyOrder,
+    /// Each key is tried only against the first signature that no earlier key of its path made.
+    KeyOrder,
+}
+
+/// A witness, and how to check its signatures.
+pub(super) struct Shown<'a> {
+    pub witness: &'a Witness,
+    pub digest: &'a Digest,
+    pub matching: Matching,
+    pub verify: Verifier<'a>,
+}
+
 /// Who may spend a coin. There are two paths: the payee's is always open, and the refund opens after the locktime.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Condition {
@@ -77,8 +94,17 @@ impl Signers {
     }
 
     /// The first `wanted` keys that signed, if they are enough. One key counts once, however often it signs.
-    fn signed(&self, digest: &Digest, witness: &Witness, wanted: usize, verify: Verifier) -> Option<Vec<Point>> {
-        let has_signed = |key: &Point| witness.claims(key, digest).any(|claim| verify(&claim));
+    fn signed(&self, wanted: usize, shown: &Shown) -> Option<Vec<Point>> {
+        let mut matched = 0;
+        let has_signed = |key: &Point| {
+            let mut claims = shown.witness.claims(key, shown.digest);
+            let has_signed = match shown.matching {
+                Matching::AnyOrder => claims.any(|claim| (shown.verify)(&claim)),
+                Matching::KeyOrder => claims.nth(matched).is_some_and(|claim| (shown.verify)(&claim)),
+            };
+            matched += usize::from(has_signed);
+            has_signed
+        };
         let keys: Vec<_> = self.keys.iter().copied().filter(has_signed).take(wanted).collect();
         (keys.len() >= self.needed).then_some(keys)
     }
@@ -103,27 +129,28 @@ impl Condition {
     /// Judges a witness offline. `digest` is the coin's [`secret_digest`](super::secret_digest), or for SIG_ALL the
     /// [digest of the spend](super::Spend::digest).
     pub fn evidence(&self, digest: &Digest, witness: &Witness) -> Evidence {
+        let shown = Shown { witness, digest, matching: Matching::AnyOrder, verify: &Claim::holds };
         Evidence {
-            payee: self.payee_signed(digest, witness, usize::MAX, &Claim::holds),
-            refund: self.locktime.and_then(|_| self.refund.signed(digest, witness, usize::MAX, &Claim::holds)),
+            payee: self.payee_signed(usize::MAX, &shown),
+            refund: self.locktime.and_then(|_| self.refund.signed(usize::MAX, &shown)),
         }
     }
 
     /// The first second in which this witness spends the coin.
-    pub(super) fn opens_at(&self, digest: &Digest, witness: &Witness, verify: Verifier) -> Result<u64, Error> {
+    pub(super) fn opens_at(&self, shown: &Shown) -> Result<u64, Error> {
         self.check_keys()?;
-        if self.payee_signed(digest, witness, self.payee.needed, verify).is_some() {
+        if self.payee_signed(self.payee.needed, shown).is_some() {
             return Ok(0);
         }
         match self.locktime {
-            Some(last) if self.refund.signed(digest, witness, self.refund.needed, verify).is_some() => Ok(last + 1),
+            Some(last) if self.refund.signed(self.refund.needed, shown).is_some() => Ok(last + 1),
             _ => Err(Error::NotMet),
         }
     }
 
     /// The most signature checks that `opens_at` may need. Looking at a key counts as one.
-    pub(super) fn work(&self, witness: &Witness) -> usize {
-        self.keys().count() * witness.signatures.len().max(1)
+    pub(super) fn work(&self, witness: &Witness, matching: Matching) -> usize {
+        self.keys().count() * if matching == Matching::AnyOrder { witness.signatures.len().max(1) } else { 1 }
     }
 
     pub(super) fn check_keys(&self) -> Result<(), Error> {
@@ -135,8 +162,9 @@ impl Condition {
         self.payee.keys.iter().chain(&self.refund.keys)
     }
 
-    fn payee_signed(&self, digest: &Digest, witness: &Witness, wanted: usize, verify: Verifier) -> Option<Vec<Point>> {
-        let shown = |hash: Digest| witness.preimage.is_some_and(|preimage| Sha256::digest(preimage.0) == hash.0);
-        self.hash.is_none_or(shown).then(|| self.payee.signed(digest, witness, wanted, verify))?
+    fn payee_signed(&self, wanted: usize, shown: &Shown) -> Option<Vec<Point>> {
+        let is_opened =
+            |hash: Digest| shown.witness.preimage.is_some_and(|preimage| Sha256::digest(preimage.0) == hash.0);
+        self.hash.is_none_or(is_opened).then(|| self.payee.signed(wanted, shown))?
     }
 }

@@ -3,16 +3,21 @@
 use sha2::{Digest as _, Sha256};
 use tallow_curve::schnorr::{Claim, SecretKey};
 
+use super::condition::{Matching, Shown};
 use super::secret::Terms;
 use super::witness::Spelled;
 use super::{Condition, Error, Verifier, Witness, is_condition, secret_digest};
 use crate::{Backing, BlindedMessage, Digest, Hex, Proof};
 
-/// The most signature checks that one request may call for: keys times signatures, summed over its inputs.
+/// Up to this many pairs of a key and a signature, summed over a request's inputs, signatures may come in any order.
 ///
-/// A witness does not say which key made which signature, so each pair may have to be tried. This allows a full request
-/// of coins that have a payee's key, a refund key and two signatures.
+/// A witness does not say which key made which signature, so each pair may have to be tried. The largest request has about
+/// 100,000, which would take a signer seconds.
 pub const SIGNATURE_CHECKS_MAX: usize = 4096;
+
+/// In a larger request, a lock with more pairs than this needs its signatures in the order of its keys. That takes a check
+/// for each key, and this many keys fit in a secret, so no lock costs more.
+pub const LOCK_CHECKS_MAX: usize = 14;
 
 /// How far off a locktime must be, in seconds, for [`Attempt::judge`] to refuse a wrong witness.
 ///
@@ -59,6 +64,7 @@ pub struct Attempt {
     condition: Condition,
     digest: Digest,
     witness: Witness,
+    matching: Matching,
     is_blank: bool,
     /// What to say if the witness does not do. One that cannot be read shows nothing, which some locks allow.
     fault: Error,
@@ -67,17 +73,26 @@ pub struct Attempt {
 impl Attempt {
     /// The most signature checks that [`Attempt::opens_at`] may need.
     pub fn work(&self) -> usize {
-        self.condition.work(&self.witness)
+        self.condition.work(&self.witness, self.matching)
     }
 
-    /// Every signature check that it may need, for a caller that makes them in a batch.
+    /// The signature checks that it may need, for a caller that makes them in a batch. There are none if each depends on
+    /// the one before.
     pub fn claims(&self) -> impl Iterator<Item = Claim> {
-        self.condition.keys().flat_map(|key| self.witness.claims(key, &self.digest))
+        self.condition
+            .keys()
+            .filter(|_| self.matching == Matching::AnyOrder)
+            .flat_map(|key| self.witness.claims(key, &self.digest))
     }
 
     /// The first second at which the lock is open. Time does not enter, which is why verdicts are monotone in it.
     pub fn opens_at(&self, verify: Verifier) -> Result<u64, Error> {
-        let opens_at = self.condition.opens_at(&self.digest, &self.witness, verify);
+        let opens_at = self.condition.opens_at(&Shown {
+            witness: &self.witness,
+            digest: &self.digest,
+            matching: self.matching,
+            verify,
+        });
         opens_at.map_err(|error| if error == Error::NotMet { self.fault } else { error })
     }
 
@@ -120,11 +135,20 @@ pub fn attempts(spend: &Spend) -> Result<Vec<Attempt>, Error> {
             Ok(spelled) => (spelled.witness(), spelled.is_blank(), Error::NotMet),
             Err(error) => (Witness::default(), false, error),
         };
-        Attempt { digest: lock.digest(spend), condition: lock.condition, witness, is_blank, fault }
+        Attempt {
+            digest: lock.digest(spend),
+            condition: lock.condition,
+            witness,
+            matching: Matching::AnyOrder,
+            is_blank,
+            fault,
+        }
     };
-    let attempts: Vec<_> = locks(spend.inputs)?.into_iter().map(attempt).collect();
+    let mut attempts: Vec<_> = locks(spend.inputs)?.into_iter().map(attempt).collect();
     if attempts.iter().map(Attempt::work).sum::<usize>() > SIGNATURE_CHECKS_MAX {
-        return Err(Error::TooMuchWork);
+        for attempt in attempts.iter_mut().filter(|attempt| attempt.work() > LOCK_CHECKS_MAX) {
+            (attempt.matching, attempt.fault) = (Matching::KeyOrder, Error::TooMuchWork);
+        }
     }
     Ok(attempts)
 }
@@ -188,8 +212,8 @@ pub fn witness_to_record(inputs: &[Proof], index: usize) -> Option<&str> {
     inputs[if sig_all { 0 } else { index }].witness.as_deref().filter(|text| Spelled::parse(Some(text)).is_ok())
 }
 
-/// Gives each locked input its witness: a signature from each of `keys` that its condition names, and the preimage if it
-/// has a hash. Whether that is enough is for [`check`] to say.
+/// Gives each locked input its witness: a signature from each of `keys` that its condition names, in that order, and the
+/// preimage if it has a hash. Whether that is enough is for [`check`] to say.
 ///
 /// After signing a SIG_ALL spend, do not reorder or change its inputs or outputs.
 pub fn sign(
@@ -200,11 +224,12 @@ pub fn sign(
     preimage: Option<Hex<32>>,
 ) -> Result<(), Error> {
     for lock in locks(inputs)? {
-        let is_named = |key: &&SecretKey| {
+        let place = |key: &&SecretKey| {
             let [_tag, x @ ..] = key.public();
-            lock.condition.keys().any(|named| named.0[1..] == x)
+            lock.condition.keys().position(|named| named.0[1..] == x)
         };
-        let named: Vec<_> = keys.iter().copied().filter(is_named).collect();
+        let mut named: Vec<_> = keys.iter().copied().filter(|key| place(key).is_some()).collect();
+        named.sort_by_key(place);
         let digest = lock.digest(&Spend { inputs, outputs, quote });
         inputs[lock.input].witness = Some(Witness::new(&digest, &named, lock.condition.hash.and(preimage)).to_json());
     }
