@@ -46,13 +46,24 @@ fn gateways_that_an_old_plan_does_not_name_do_not_count_as_working() {
 #[test]
 fn two_zones_that_cannot_reach_each_other_are_no_spare() {
     let rig = Rig::new(&[]);
-    let mut hub = String::new();
-    until("a leader", || rig.status()["leader"].as_str().map(|name| hub = name[..1].into()).is_some());
-    let ends: Vec<_> = ["a", "b", "c"].into_iter().filter(|zone| *zone != hub).collect();
-    rig.cut(ends[0], ends[1]);
-    // If a busy machine moves the lead to either end, the other end follows no leader, which gives the same verdict.
-    until("status to say that the one zone which reaches both others is no spare", || {
-        String::from_utf8_lossy(&tallow(rig.dir(), &["status"]).stdout).contains(&format!("would STOP without {hub}:"))
+    let zone_of = |status: &serde_json::Value| status["leader"].as_str().map(|name| name[..1].to_owned());
+    let mut hub = None;
+    until("status to say that the one zone which reaches both others is no spare, and why", || {
+        let status = rig.status();
+        let Some(leading) = zone_of(&status) else { return false };
+        let ends: Vec<_> = ["a", "b", "c"].into_iter().filter(|zone| *zone != leading).collect();
+        // A busy machine may move the lead to either end. The verdict then has another reason, so the cut moves too.
+        if hub.as_ref() != Some(&leading) {
+            rig.network.heal();
+            rig.cut(ends[0], ends[1]);
+            hub = Some(leading);
+            return false;
+        }
+        let zone = status["zones"].as_array().unwrap().iter().find(|zone| zone["name"] == leading).unwrap();
+        let is_deaf = |[one, other]: [&str; 2]| {
+            zone["lacking"].to_string().contains(&format!("{one}-sequencer does not hear {other}-sequencer"))
+        };
+        zone["survives_loss"] == false && (is_deaf([ends[0], ends[1]]) || is_deaf([ends[1], ends[0]]))
     });
 }
 

@@ -104,13 +104,17 @@ fn stores_that_idled_on_a_fork_read_the_spends_from_the_only_log_that_has_them()
 #[test]
 fn a_spend_that_no_mark_on_disk_covers_yet_is_not_called_safe() {
     let mut rig = Rig::new(&[]);
-    let (coins, leader) = (rig.issue(1), rig.status()["leader"].as_str().unwrap().to_owned());
+    let coins = rig.issue(1);
+    // These disks stand for those that no mark had reached when the power went.
+    let unmarked = rig.back_up("store signer");
+    rig.await_health();
+    let leader = rig.status()["leader"].as_str().unwrap().to_owned();
     let mut holders: Vec<_> = rig.pick("sequencer").into_iter().map(|node| node.name).collect();
     let laggard = holders.remove(usize::from(holders[0] == leader));
     rig.signal(&laggard, Signal::STOP);
     Paid::new(&rig.client(), coins);
-    // Whether or not a mark was saved in time, nothing can show that it was.
     rig.end("all", Signal::KILL);
+    rig.put_back(&unmarked, "store signer");
     rig.erase(&holders.join(" "));
     rig.start("all");
     until("a verdict that every node has a part in", || {
