@@ -9,4 +9,4 @@
 **It is open, and no fix exists** but to upgrade the payer. An invoice that 0.3.0 can recognise names its outputs, which is [wallet-known-4](wallet-known-4-a-sale-that-the-words-miss.md). A new version letter
 would turn the doubtful answer into a refusal to pay at all. No money is lost: the shop refuses a second token. The manual and the steps to upgrade say so.
 
-**No sure test.** It needs the program of 0.3.0.
+**Test.** `a_payer_that_reads_no_marks_knows_the_payee_of_a_plain_invoice`, which is expected to fail. It applies that release's one rule to today's receipts, with a fresh shop as its control.

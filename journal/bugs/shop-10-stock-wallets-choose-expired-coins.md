@@ -9,4 +9,4 @@
 **It is open, and theirs.** The bank could make them drop such coins only by calling them spent. That would be a false answer, and would tell a payer that its payee had collected. The manual lists the fault,
 and the way out: `tallow wallet restore` sets expired coins aside. We ran that with Nutshell's words: it gave 4,096 and showed 100 as expired, and a new Nutshell received and spent them.
 
-**No sure test.** Some coins must expire within seconds, while others outlive several starts of Nutshell.
+**Test.** `nutshell_pays_with_good_coins_though_it_has_expired_ones`, which is expected to fail. Keysets that last seconds would race with Nutshell's starts, so they last days, and the test moves the bank's clocks.

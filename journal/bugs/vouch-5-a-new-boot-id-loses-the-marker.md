@@ -9,4 +9,4 @@ a copy", and the bank was held, where the manual said that no answer is needed. 
 
 **Not fixed.** It errs on the safe side, and without the boot id a copy that is put back after a reboot could pass. The manual now states the case.
 
-**Test.** None. A new boot id beside a kept folder is also what such a copy looks like, so the right behaviour cannot be asserted until there is other evidence.
+**Test.** `a_marker_outlasts_a_new_boot_id_of_its_container`, which is expected to fail. It keeps the very files, and changes only the boot id that they name.

@@ -227,6 +227,18 @@ mod tests {
         assert!(!finds_marker(&path), "a copied marker is trusted");
     }
 
+    #[test]
+    #[ignore = "known bug: vouch-5"]
+    #[should_panic(expected = "a folder that was never copied lost its marker")]
+    fn a_marker_outlasts_a_new_boot_id_of_its_container() {
+        let (_root, path) = used();
+        // The same files, as a start under another boot id would have left them.
+        let (origin, boot) = (path.join("origin"), fs::read_to_string(tallow_runtime::BOOT_ID).unwrap());
+        let earlier = fs::read_to_string(&origin).unwrap().replace(boot.trim(), "00000000-0000-4000-8000-000000000000");
+        fs::write(origin, earlier).unwrap();
+        assert!(finds_marker(&path), "a folder that was never copied lost its marker");
+    }
+
     /// final-3: it made a folder for this start alone, which a kill left behind to take up the last room.
     #[test]
     fn a_start_that_does_without_a_marker_takes_no_room() {

@@ -19,10 +19,10 @@ const DAY: i64 = 24 * HOUR;
 const SEQUENCERS: [&str; 3] = ["a-sequencer", "b-sequencer", "c-sequencer"];
 
 /// The clocks of a bank that is started with [`Clocks::program`].
-struct Clocks(TempDir, WrongClocks);
+pub struct Clocks(TempDir, WrongClocks);
 
 impl Clocks {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let scratch = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let wrong = WrongClocks::build(scratch.path()).unwrap();
         let ([settings, library], clocks) = (wrong.environment(), Self(scratch, wrong));
@@ -39,7 +39,7 @@ impl Clocks {
         self.0.path().join("tallow")
     }
 
-    fn set(&self, nodes: &[impl AsRef<str>], seconds: i64) {
+    pub fn set(&self, nodes: &[impl AsRef<str>], seconds: i64) {
         self.1.set(nodes, seconds).unwrap();
     }
 
@@ -47,7 +47,7 @@ impl Clocks {
         self.1.reboot().unwrap();
     }
 
-    fn start(&self, flags: &[&str]) -> Bank {
+    pub fn start(&self, flags: &[&str]) -> Bank {
         Bank::start_with(self.program(), TempDir::new().unwrap(), flags)
     }
 }

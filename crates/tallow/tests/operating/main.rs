@@ -7,6 +7,7 @@ mod clocks;
 mod creation;
 mod data_folders;
 mod dev;
+mod expired_coins;
 mod front;
 mod gateway_memory;
 mod health;
@@ -21,6 +22,8 @@ mod monitoring;
 mod names;
 mod narrow_links;
 mod newer_nodes;
+#[path = "../payments/nutshell.rs"]
+mod nutshell;
 mod old_data;
 mod old_folders;
 mod old_vaults;

@@ -6,6 +6,7 @@
 mod commands;
 mod files;
 mod link;
+mod nutshell;
 mod shortfalls;
 mod statuses;
 mod town;

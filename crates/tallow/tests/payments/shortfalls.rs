@@ -3,9 +3,7 @@
 use crate::town::{Town, copy_folder};
 use crate::user::User;
 use std::fs;
-use std::io::Write;
-use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::Command;
 
 #[test]
 #[ignore = "known bug: wallet-known-7"]
@@ -58,19 +56,8 @@ fn an_old_token_pays_no_invoice_that_was_written_after_a_rollback() {
     assert_eq!(reply.status, 3, "{reply:?}");
 }
 
-/// Runs Nutshell in a home of its own, and returns what it printed.
 fn nutshell(town: &Town, home: &str, arguments: &[&str], typed: &str) -> String {
-    let program = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../interop/.tools/nutshell/bin/cashu");
-    let (mut command, home) = (Command::new(program), town.path(home));
-    fs::create_dir_all(&home).unwrap();
-    // Without MINT_URL it would default to a public mint.
-    command.current_dir(&home).env_clear().env("HOME", &home).env("MINT_URL", &town.url);
-    command.args(["--yes", "--host", &town.url]).args(arguments).stdin(Stdio::piped()).stdout(Stdio::piped());
-    let mut child = command.spawn().expect("interop/install has installed Nutshell");
-    child.stdin.take().unwrap().write_all(typed.as_bytes()).unwrap();
-    let output = child.wait_with_output().unwrap();
-    assert!(output.status.success(), "{output:?}");
-    String::from_utf8(output.stdout).unwrap()
+    crate::nutshell::run(&town.url, &town.path(home), arguments, typed)
 }
 
 /// The balance that Nutshell finds from these words, with the option that the manual gives.

@@ -9,6 +9,7 @@ mod histories;
 mod hostile;
 mod locks;
 mod marks;
+mod old_payers;
 mod overlaid;
 mod proxies;
 mod repeats;
