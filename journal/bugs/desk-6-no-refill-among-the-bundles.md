@@ -3,7 +3,8 @@
 - **Found by** two testers of the operator's tools (models), on real processes. The fix of operator-5 caused it.
 - **How it showed.** An emptied sequencer and store exited at every start, and their advice led to `bundles`, which refuses in such a bank.
 - **Cause.** A node refuses to begin its data where a copy of the bundles would erase it. Nothing on an empty disk tells a lost one from a new bank's.
-- **Fix.** The refusal stays, since that copy is one way to lose the disk, and would lose it again. It now names the remedy that needs no bundles and no other machine: a link to a folder outside.
-  The manual no longer says only that such a bank runs as usual.
-- **Cost.** Unlike 0.3.0, such a node needs that one step.
-- **Test.** `a_machine_refuses_to_begin_its_data_among_its_bundles` takes the step.
+- **A first answer** kept the refusal, and named a link to a folder outside as the remedy. But the other two zones of such a bank keep their data in the same place, so to leave one down protected nothing.
+- **Fix.** The disk cannot tell an old bank from a new one, but the bundle can. Those of this release say `guards_data`, and only they refuse. A bank with its data there gets no new bundles, so its nodes refill as they did in 0.3.0.
+  They warn and report it, so the commands that end in a copy still refuse. `format` refuses whatever the bundle says.
+- **Cost.** One more field in `node.json`.
+- **Test.** `an_upgraded_bank_refills_a_lost_disk_among_its_bundles`. `a_machine_refuses_to_begin_its_data_among_its_bundles` still holds new bundles to the refusal.

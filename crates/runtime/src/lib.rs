@@ -36,4 +36,4 @@ pub use driver::{Driver, Handle, Settings, block_on, new_context};
 pub use gather::Gather;
 pub use pace::Pace;
 pub use remote::{Remote, Report};
-pub use transport::{Rejection, VersionConflict, identify, listen};
+pub use transport::{Rejection, VersionConflict, has_only_ipv6, identify, listen};

@@ -25,6 +25,13 @@ pub struct NodeSettings {
     pub listen: SocketAddr,
     /// Where it serves `/metrics`, `/health` and `/ready`.
     pub metrics_listen: SocketAddr,
+    /// The `host:port` whose addresses decide whether those two are to take IPv6, if the plan left that open.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub listen_name: Option<String>,
+    /// Whether it refuses to begin its data among the bundles. Those of releases up to 0.3.0 do not, since a bank that
+    /// already has its data there can get no new ones, and must still refill a lost disk.
+    #[serde(default)]
+    pub guards_data: bool,
     /// The folder of its state. A relative path starts from the folder that holds the bundle.
     pub data_dir: PathBuf,
     /// How many threads it computes on, if the plan says.

@@ -149,6 +149,9 @@ impl BankFolder {
                 name: node.name.clone(),
                 listen: node.listen,
                 metrics_listen: node.metrics_listen,
+                listen_name: node.listens_by_name.then(|| node.metrics_address.clone()),
+                // Only `tallow dev` writes the bundles of such a plan, and only for a bank that already has it.
+                guards_data: !plan.has_hazards(),
                 data_dir: node.data_dir.clone(),
                 threads: node.threads,
                 machine_nodes: plan.nodes.iter().filter(|other| other.machine == node.machine).count(),

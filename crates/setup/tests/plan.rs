@@ -115,11 +115,3 @@ fn a_byte_that_is_not_utf_8_is_named_by_its_line() {
     let error = Plan::read(file.path()).unwrap_err().to_string();
     assert!(error.contains(":3: this line is not UTF-8"), "{error}");
 }
-
-#[test]
-#[ignore = "known bug: tools-4"]
-#[should_panic(expected = "a machine with a host name takes no connection over IPv6")]
-fn a_machine_with_a_host_name_listens_on_every_interface() {
-    let plan = Plan::parse(&EXAMPLE.replace("\"192.0.2.1\"", "\"a1.example\"")).unwrap();
-    assert!(plan.nodes[0].listen.is_ipv6(), "a machine with a host name takes no connection over IPv6");
-}

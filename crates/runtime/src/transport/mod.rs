@@ -19,6 +19,7 @@ use directory::Directory;
 pub use greeting::VersionConflict;
 pub use identify::identify;
 pub use listener::listen;
+pub use names::has_only_ipv6;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io;

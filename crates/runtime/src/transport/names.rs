@@ -71,6 +71,12 @@ pub(crate) async fn resolve_most(addresses: impl Iterator<Item = String>) {
     _ = tokio::time::timeout(FIRST_WAIT_MAX, wait).await;
 }
 
+/// Whether `host:port` can be dialled only over IPv6. `None` if its look-up fails or hangs.
+pub async fn has_only_ipv6(address: &str) -> Option<bool> {
+    let found = tokio::time::timeout(FIRST_WAIT_MAX, resolve(address)).await.ok()?.ok()?;
+    Some(found.iter().all(SocketAddr::is_ipv6))
+}
+
 /// Gives a name these addresses for good, by making it seem that a look-up is still running.
 #[cfg(test)]
 pub(super) fn pin(address: &str, found: Vec<SocketAddr>) {

@@ -74,6 +74,8 @@ pub struct PlannedNode {
     pub metrics_address: String,
     /// What it binds for those.
     pub metrics_listen: SocketAddr,
+    /// Whether those two are wildcards that nobody chose, since its machine has a host name.
+    pub listens_by_name: bool,
     /// A gateway's public URL.
     pub url: Option<String>,
     /// The folder of its state.
@@ -122,6 +124,11 @@ impl Plan {
     pub fn refuse_hazards(&self, path: &Path) -> Result<(), Error> {
         let mistakes = Vec::from_iter(self.hazards.iter().cloned());
         if mistakes.is_empty() { Ok(()) } else { Err(Error::Plan { path: path.to_owned(), mistakes }) }
+    }
+
+    /// Whether [`Self::refuse_hazards`] would refuse it.
+    pub(crate) fn has_hazards(&self) -> bool {
+        !self.hazards.is_empty()
     }
 
     /// The node of this name.

@@ -71,6 +71,7 @@ impl Checker<'_> {
             listen: SocketAddr::new(node.listen.unwrap_or(if is_public { everywhere } else { private }), port),
             metrics_address: join(host, metrics_port),
             metrics_listen: SocketAddr::new(private, metrics_port),
+            listens_by_name: machine.listen.is_none() && private.is_unspecified() && node.listen != Some(private),
             url: (role == Role::Gateway).then(|| node.url.as_ref().map_or(usual_url, |url| self.url(url))),
             data_dir: self.data_dir(node.data.as_ref().or(machine.data.as_ref()), &name),
             threads: node.threads.as_ref().map(|threads| *threads.get_ref()),

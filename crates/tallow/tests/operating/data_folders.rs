@@ -1,8 +1,11 @@
 //! operator-5: data in a machine's folder of bundles, which the manual mirrors with `rsync --delete`.
 
 use crate::bank::{Bank, Paid, fail, succeed};
+use crate::monitoring::Tool;
+use rustix::process::Signal;
 use std::fs;
 use std::path::Path;
+use std::process::{Command, Stdio};
 use tallow_setup::EXAMPLE;
 use tempfile::TempDir;
 
@@ -110,4 +113,27 @@ fn a_bank_with_data_among_its_bundles_runs_and_copies_none_until_that_is_moved()
     Paid::new(&bank.client(), bank.issue(7));
     bank.restart(&[]);
     paid.still_stands(&bank.gateways());
+}
+
+/// desk-6
+#[test]
+fn an_upgraded_bank_refills_a_lost_disk_among_its_bundles() {
+    let bank = Bank::start(&["--no-restart"]);
+    let paid = Paid::new(&bank.client(), bank.issue(7));
+    bank.await_health();
+    let _running = ["a-sequencer", "a-store"].map(|name| {
+        let node = bank.node(name);
+        bank.end(name, Signal::KILL);
+        // The settings as 0.3.0 wrote them for `data = "data"`, where there is nothing.
+        let path = bank.dir().join("machines/a").join(name).join("node.json");
+        let mut settings: serde_json::Value = fs::read_to_string(&path).unwrap().parse().unwrap();
+        settings["data_dir"] = format!("data/{name}").into();
+        settings.as_object_mut().unwrap().remove("guards_data");
+        fs::write(path, settings.to_string()).unwrap();
+        Tool(Command::new(&node.command[0]).args(&node.command[1..]).stderr(Stdio::null()).spawn().unwrap())
+    });
+    bank.await_health();
+    assert!(bank.dir().join("machines/a/data/a-store").exists());
+    paid.still_stands(&bank.gateways());
+    fail(bank.dir(), &["bundles"], "keeps its data in its machine's folder of bundles");
 }
