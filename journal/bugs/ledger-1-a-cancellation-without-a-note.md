@@ -19,4 +19,12 @@ In the first history that mint must clear, with no further call: it is what the 
 
 A wait of fixed length only moves the race, since nothing bounds how long a pass takes. Only the core system can tell the two apart, which is what `again` is for.
 
+**A second reading** (by a model) looked for anything that survives the restore and differs between the two histories.
+
+- *The mark* could carry the sum of cancellations, and the bank hold mints until that sum is back. But marks of 0.3.0 carry none, a core system need not take any, and a cancellation may follow its last. It would narrow the case, and stop all mints for a core system that sends nothing again.
+- *The order of the pass* shows nothing, since the report is the same bytes in both.
+- *The customer's quote* is not stored, and a mint carries nothing from the lost history.
+
+So the proof stands. The cancellation that comes too late gets 20002, so the core system does learn which deposit was minted.
+
 **Test.** `a_cancelled_deposit_stays_so_if_its_report_is_sent_again_first`, an expected failure, sends the report both by command and over HTTP.

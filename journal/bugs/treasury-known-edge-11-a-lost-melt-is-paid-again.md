@@ -14,4 +14,7 @@ overdraws the keyset and gets a 503. That moves the loss to an honest customer u
 
 A payout that named its coins would let the core system put them back as spent. That would be a new call, which no existing core system makes, and it would not cover the swaps of the same lost history.
 
+**A second reading** (by a model) found no hole. A `Payout` holds a number, an amount, a destination and a quote, and the wallet's quote is made before its coins are chosen. A mark holds a hash of the log, which cannot give back a serial.
+Stores or logs that do hold the lost melt are used by the recovery, so this needs all of them gone. The same quote is already caught, since readers match by it. `status` and `audit` say that the amount does not cover lost payouts, and name their numbers.
+
 **Test.** `a_melt_that_the_core_system_has_paid_is_not_paid_again_beyond_the_accepted_loss`, which is expected to fail.

@@ -16,4 +16,10 @@ and one output may be one deposit, or the halves of two. An output's record name
 Once every report has been sent again, the feed does add up to what was deposited. But only the core system knows when that is, and cancellations are in no feed. So a fix needs a new call, in which it states its totals, and a new term in the books.
 No money is made meanwhile: each deposit is still minted once.
 
+**A second reading** (by a model, against `deposit.rs`, `traces.rs` and `Ledger::check`). The first argument holds. The second rules out only a recount of whole deposits, so a fix without a new call does exist:
+count records. The recovery would cut the books down to the records that are left, and a report would write and count just those of its records that are missing. Nothing need be paired.
+
+It is no small change, and was not built. A recovery knows only a bound on what is missing, and would need an exact recount of every range. A report that finds its note and lacks its output would be a claim that creates value,
+which the leader must refuse. And a deposit that is minted before its report comes again would overdraw the reduced books. So it would weaken the guards against making money in order to mend a figure.
+
 **Test.** `reports_and_cancellations_that_are_sent_again_are_counted_once`, which is expected to fail.
