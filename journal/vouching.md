@@ -29,7 +29,7 @@ knew of holds: the special cases for claims, barriers, orders, signers and log t
 
 ## Details that mattered
 
-- **The answer is not kept.** A sequencer takes it only while it is held. Otherwise one given today could pass a restore tomorrow.
+- **The answer is not kept.** A sequencer takes it only while it is held. Otherwise one given today could pass a restore tomorrow. It also names the incarnation that was held, in case it comes late.
 - **A marker vouches only for the disk that it names.** One whose disk has gone back shows that something was restored.
 - **A recovery that is not finished vouches for nothing.** If it were abandoned, the next would drop the doubt, and with it the accepted loss.
 - **`recover` must doubt too.** Backups are not taken at one instant, so after a whole restore the stores are often a little ahead of the logs. The bank
@@ -45,8 +45,7 @@ knew of holds: the special cases for claims, barriers, orders, signers and log t
 ## What it costs
 
 - After any power cut of all three sequencers' machines, payments wait for a person. Before, a cut of under ten minutes needed none.
-- So does a restart of all three whose markers are not on tmpfs, or die with their containers; an upgrade with a reboot of all three; and an upgrade from
-  0.1.0, whose marker is not read.
+- So does a restart of all three whose markers are not on tmpfs, or die with their containers, and an upgrade with a reboot of all three.
 - A held bank has no leader. So it may not answer retries of the last spends before the cut, and an operator's change waits 30 s before it gives up.
 - Nothing on a payment's path changed.
 

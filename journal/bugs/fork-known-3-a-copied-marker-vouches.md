@@ -10,12 +10,12 @@ and waiting for every voter at each restart would stop the bank whenever a zone 
 
 **Fix, for a copied folder.** Each start leaves a new file, `origin`, that holds the boot id and its own inode number. A copy has another inode or meets
 another boot, and the folder is then emptied. Putting the boot id in the marker was the first idea, but it misses a copy that is put back with no reboot.
-It costs nothing. A folder without the file is believed, since earlier releases left none. So is a copy that is written over the very files that it came
+It costs nothing. A folder without the file was believed, which was [vault-3](vault-3-a-marker-without-an-origin.md). So is a copy that is written over the very files that it came
 from, with no start between.
 
 **It is open for an image of a whole machine.** That keeps the boot id, the inodes and even the process, so nothing on the machine differs from one that
 was paused. The only nodes that differ are down, and the bank must go on when one zone is. No fix exists.
 
 **Tests.** In `crates/tallow/tests/operating/rollbacks.rs`, on real processes: `a_disk_that_comes_back_with_its_memory_folder_waits_for_the_zone_that_knows`
-passes. `a_machine_that_is_resumed_from_an_image_waits_for_the_zone_that_knows` is marked as expected to fail. It stands in for an image by deleting
-`origin`. A leader that is resumed with its process is tested only by the simulator.
+passes. `a_machine_that_is_resumed_from_an_image_waits_for_the_zone_that_knows` is marked as expected to fail. It stands in for an image by putting back the marker
+beside the present `origin`. A leader that is resumed with its process is tested only by the simulator.

@@ -6,6 +6,7 @@
 
 **Cause.** A marker of 0.1.0 is not read, so nothing vouches. That is meant, and the chaos scenario for upgrades answers the hold, but the manual left it out.
 
-**Fix.** The manual now gives the step: `tallow recover --disks-are-current`, once. The alarm no longer gives a reboot as the reason.
+**Fix.** At first only the manual changed. Now that marker is read: it has the same fields, and one more. That release held no bank, so a marker that it trusted vouches,
+unless it [is a copy](vault-3-a-marker-without-an-origin.md).
 
-**Test.** None of its own, since no behaviour changed.
+**Tests.** `a_marker_of_the_first_release_vouches`. The chaos scenarios for upgrades no longer answer a hold after an upgrade from 0.1.0 with no reboot.

@@ -14,7 +14,7 @@ pub(crate) fn leader_status(leader: NodeId, view: View) -> Status {
         mark: None,
         last: 1,
         stoppage: None,
-        is_held: false,
+        held: None,
         unheard: Vec::new(),
         log_bytes: 0,
         replicas: Vec::new(),

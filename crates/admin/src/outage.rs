@@ -4,12 +4,12 @@
 
 use crate::{Error, Procedure, Step, Survey};
 use tallow_protocol::message::sequencer_admin::{Action, Standing};
-use tallow_protocol::{Context, NoJob, NodeId, Role};
+use tallow_protocol::{Context, Incarnation, NoJob, NodeId, Role};
 
 /// The sequencers that wait only for that answer. There are none while the bank has a leader.
-pub(crate) fn held(bank: &Survey) -> Vec<NodeId> {
+pub(crate) fn held(bank: &Survey) -> Vec<(NodeId, Incarnation)> {
     let sequencers = bank.members().iter().filter(|member| member.role == Role::Sequencer && bank.leader().is_none());
-    sequencers.map(|member| member.id).filter(|&node| bank.sequencer(node).is_some_and(|it| it.is_held)).collect()
+    sequencers.filter_map(|member| Some((member.id, bank.sequencer(member.id)?.held?))).collect()
 }
 
 /// Whether some sequencer waits only for stores and signers. If they stay silent, it does without them after a while.
@@ -29,8 +29,8 @@ impl Procedure for ConfirmDisks {
     type Output = ();
 
     fn step(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Result<Step<()>, Error> {
-        for node in held(bank) {
-            bank.order(node, Action::ConfirmDisks, cx);
+        for (node, incarnation) in held(bank) {
+            bank.order(node, Action::ConfirmDisks(incarnation), cx);
         }
         Ok(if bank.leader().is_some() {
             Step::Done(())

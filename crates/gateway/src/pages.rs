@@ -7,7 +7,7 @@ use serde_json::json;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_cashu::{BlindedMessage, Code, Hex, KeysetId, Point, Refusal, RestoreRequest, limits, treasury};
-use tallow_protocol::message::operation::{Catalogue, Doubt, Operation, Outcome, RequestId};
+use tallow_protocol::message::operation::{Catalogue, Doubt, Operation, Outcome, Pong, RequestId};
 use tallow_protocol::{Edition, EpochState, Lineage, Map, Timestamp};
 
 /// Log time moves in whole seconds, so it is often this far behind without lagging.
@@ -70,6 +70,8 @@ pub(crate) struct Pages {
     time: Timestamp,
     /// The present time in that answer, which log time may be catching up with.
     present: Option<Timestamp>,
+    /// Whether that answer said that lost history may have opened later keysets.
+    may_lack_keysets: bool,
     waiting: BTreeMap<Ticket, Reader>,
     /// The readers whose inquiries have no outcome yet.
     inquiries: Map<RequestId, Ticket>,
@@ -88,7 +90,7 @@ impl Pages {
     pub(crate) fn update(&mut self, catalogue: &Catalogue) -> bool {
         let edition = catalogue.view.edition();
         let newer = self.rendered.as_ref().is_none_or(|held| {
-            (held.is_lost || edition.is_news_to(held.edition)) && !held.lineage.overrules(edition.generation)
+            held.is_lost || edition.is_news_to(held.edition) && !held.lineage.overrules(edition.generation)
         });
         if newer {
             (self.rendered, self.time) = (Some(Rendered::new(catalogue)), self.time.max(catalogue.view.time));
@@ -113,17 +115,18 @@ impl Pages {
 
     /// Notes the view of a ready signer. Returns whether the bank has gone back, so that any catalogue is news again.
     pub(crate) fn notice_restore(&mut self, theirs: Edition, now: Duration) -> bool {
-        let is_ahead = |held: &&mut Rendered| held.edition.generation == theirs.generation && held.edition > theirs;
+        let is_ahead = |held: &&mut Rendered| held.lineage.includes(theirs.generation) && held.edition > theirs;
         let held = self.rendered.as_mut().filter(is_ahead);
         self.ahead_since = held.is_some().then(|| self.ahead_since.unwrap_or(now));
         let is_restored = self.ahead_since.take_if(|since| now >= *since + SIGNER_LAG_MAX).is_some();
         held.filter(|_| is_restored).map(|held| held.is_lost = true).is_some()
     }
 
-    /// Notes that a ready signer had nothing newer, at this log time, when it answered a ping sent at `asked`.
-    pub(crate) fn confirm(&mut self, asked: Duration, time: Timestamp, present: Option<Timestamp>) {
+    /// Notes that a ready signer had nothing newer when it answered a ping sent at `asked`.
+    pub(crate) fn confirm(&mut self, asked: Duration, pong: &Pong) {
         if Some(asked) >= self.confirmed {
-            (self.confirmed, self.time, self.present) = (Some(asked), time, present);
+            (self.confirmed, self.time, self.present) = (Some(asked), pong.time, pong.present);
+            self.may_lack_keysets = pong.may_lack_keysets;
         }
     }
 
@@ -142,7 +145,7 @@ impl Pages {
                 }
                 render::json(&page, 0)
             }),
-            Page::Keysets if !is_fresh && !reader.hide_upcoming => {
+            Page::Keysets if (!is_fresh || self.may_lack_keysets) && !reader.hide_upcoming => {
                 self.rendered.as_ref().map(|it| it.old_keysets.clone())
             }
             _ => self.find(reader).cloned(),

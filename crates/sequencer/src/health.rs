@@ -81,7 +81,7 @@ impl Sequencer {
             mark: group.is_serving().then(|| LastSeen { mark: state.mark(), lineage: group.lineage().clone() }),
             last: group.last().position,
             stoppage: self.stoppage(),
-            is_held: group.is_held(),
+            held: group.held(),
             unheard: group.unheard_voters(now),
             log_bytes: group.log().bytes(),
             replicas: membership::replicas(&state.membership).into_iter().map(replica).collect(),

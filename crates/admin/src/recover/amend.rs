@@ -11,21 +11,32 @@ use tallow_cashu::Point;
 use tallow_protocol::message::recover::Holdings;
 use tallow_protocol::{Amendment, Epoch, EpochState, Mark, Member, NodeId, Placement, Role, View};
 
+type FormerKeys<'a> = &'a [Vec<Point>];
+
 impl<'a> Inventory<'a> {
     /// The latest view that the operator's folder or any node has, if it follows on from this copy's.
     pub fn later_view(&self, tip: Candidate<'a>) -> Option<&'a View> {
-        self.latest_view(tip, |_| true)
+        self.later_views(tip).first().map(|(view, _)| *view)
     }
 
-    /// The treasury's keys as of that view. A signer may be on a fork that never saw this copy's keys, so it counts only if
-    /// it has seen those replaced.
+    /// The treasury's keys, less any that may have been replaced.
+    ///
+    /// A signer may be on a fork that never saw this copy's keys, so its own are surely later only if it has seen those
+    /// replaced, and surely earlier only if they are the bank's first. Otherwise either list may be a thief's.
     pub fn later_keys(&self, tip: Candidate<'a>) -> Vec<Point> {
-        let own = &tip.ledger.view;
-        self.latest_view(tip, |former| former.contains(&own.treasury_keys)).unwrap_or(own).treasury_keys.clone()
+        let (own, views) = (&tip.ledger.view, self.later_views(tip));
+        let is_sure = |former: Option<FormerKeys>| former.is_none_or(|former| former.contains(&own.treasury_keys));
+        let sure = views.iter().find(|(_, former)| is_sure(*former)).map_or(own, |(view, _)| *view);
+        let is_in_doubt = |(view, former): &&(&View, Option<FormerKeys>)| {
+            view.edition() > sure.edition() && former.is_some_and(|former| !former.is_empty())
+        };
+        let mut keys = sure.treasury_keys.clone();
+        views.iter().filter(is_in_doubt).for_each(|(view, _)| keys.retain(|key| view.treasury_keys.contains(key)));
+        keys
     }
 
-    /// `counts` is given the keys that a signer has seen replaced.
-    fn latest_view(&self, tip: Candidate<'a>, counts: impl Fn(&[Vec<Point>]) -> bool) -> Option<&'a View> {
+    /// Every such view, the latest first. A signer's comes with the keys that it has seen replaced.
+    fn later_views(&self, tip: Candidate<'a>) -> Vec<(&'a View, Option<FormerKeys<'a>>)> {
         let own = &tip.ledger.view;
         let changed_in = tip.history.term_at(own.version);
         let knows_own = |copy: &Candidate| changed_in.is_some() && copy.history.term_at(own.version) == changed_in;
@@ -35,18 +46,18 @@ impl<'a> Inventory<'a> {
             term => term.is_some_and(|it| (mark.generation(), mark.term.number) > (it.generation, it.number)),
         };
         let signers = self.answers.values().filter_map(|answer| match &answer.holdings {
-            Holdings::View { view, former_keys, .. }
-                if counts(former_keys) && answer.seen.marks.iter().any(is_past) =>
-            {
-                Some(&**view)
+            Holdings::View { view, former_keys } if answer.seen.marks.iter().any(is_past) => {
+                Some((&**view, Some(&former_keys[..])))
             }
             _ => None,
         });
-        let views = self.candidates().filter(knows_own).map(|copy| &copy.ledger.view);
-        let views = views.chain(signers).chain(self.own_view);
-        let is_later =
-            |view: &&View| view.edition() > own.edition() && self.lineage(view.generation).includes(own.generation);
-        views.filter(is_later).max_by_key(|view| view.edition())
+        let views = self.candidates().filter(knows_own).map(|copy| &copy.ledger.view).chain(self.own_view);
+        let mut views: Vec<_> = views.map(|view| (view, None)).chain(signers).collect();
+        views.retain(|(view, _)| {
+            view.edition() > own.edition() && self.lineage(view.generation).includes(own.generation)
+        });
+        views.sort_by_key(|(view, _)| Reverse(view.edition()));
+        views
     }
 
     /// The nodes to add to `view`. There are none unless it lacks a change of members, since some may only be enrolled.
@@ -81,7 +92,9 @@ impl<'a> Inventory<'a> {
         let stays =
             |node: &&Member| !is_removed(node) || !has_heir(node) || replicas.iter().any(|it| it.node == node.id);
         let members: Vec<Member> = all.iter().filter(stays).cloned().collect();
-        let (treasury_keys, epochs) = (self.later_keys(tip), epochs(&view.epochs, &later.epochs));
+        // The latest view may be a fork's, and lack a freeze that another has.
+        let epochs = self.later_views(tip).iter().fold(view.epochs.clone(), |own, (it, _)| epochs(&own, &it.epochs));
+        let treasury_keys = self.later_keys(tip);
         Amendment { treasury_keys, epochs, placement: placement(view, &members, replicas), members }
     }
 }
@@ -136,6 +149,10 @@ pub(super) fn describe(before: &View, after: &View) -> Vec<String> {
     let mut lines = [unlisted(after, before, "added"), unlisted(before, after, "removed")].concat();
     lines.extend(frozen.map(|epoch| format!("epoch {} is frozen", epoch.number)));
     lines.extend((after.active_epoch().seed != before.active_epoch().seed).then(|| "the seed is rotated".into()));
-    lines.extend((after.treasury_keys != before.treasury_keys).then(|| "the treasury's key is replaced".into()));
+    let keys = match after.treasury_keys.is_empty() {
+        true => "no treasury key works until `tallow rotate treasury`, since the nodes differ on which is the newest",
+        false => "the treasury's key is replaced",
+    };
+    lines.extend((after.treasury_keys != before.treasury_keys).then(|| keys.into()));
     lines
 }

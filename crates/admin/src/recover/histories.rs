@@ -106,7 +106,7 @@ impl<'a> Inventory<'a> {
     /// All that anyone knows a generation to overrule.
     pub fn lineage(&self, generation: Generation) -> Lineage {
         let mut lineage = Lineage::new(generation, []);
-        let own = self.own_marks.iter().map(|seen| &seen.lineage);
+        let own = self.hearsay().map(|(_, seen)| &seen.lineage);
         let successors = self.logs().flat_map(|(_, log)| &log.report.successors);
         let told = self.answers.values().map(|answer| &answer.seen.lineage).chain(successors).chain(own);
         told.for_each(|told| lineage.merge(told));
@@ -201,7 +201,7 @@ impl<'a> Inventory<'a> {
             note(copy.settled(), Some(copy.node), copy.history.head().position, Some(copy.ledger));
         }
         let seen = self.answers.iter().flat_map(|(node, it)| it.seen.marks.iter().map(|mark| (Some(*node), *mark)));
-        for (node, mark) in seen.chain(self.own_marks.iter().map(|seen| (None, seen.mark))) {
+        for (node, mark) in seen.chain(self.hearsay().map(|(node, seen)| (node, seen.mark))) {
             note(mark.generation(), node, mark.position, None);
         }
         rivals

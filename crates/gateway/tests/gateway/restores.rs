@@ -39,15 +39,12 @@ fn a_gateway_that_runs_through_a_restore_lists_the_keyset_that_the_bank_signs_wi
 
 /// roll-4
 #[test]
-#[ignore = "known bug: roll-4"]
-#[should_panic(expected = "the gateway does not list the restored bank's active keyset")]
 fn a_gateway_forgets_the_keyset_of_a_lost_history_that_had_a_recovery() {
     check_listing_after_a_restore(1);
 }
 
+/// late-3
 #[test]
-#[ignore = "known bug: late-3"]
-#[should_panic(expected = "a list that may lack keysets passes for current")]
 fn a_recovered_bank_whose_time_is_epochs_behind_says_that_its_list_may_be_short() {
     let mut rig = Rig::new();
     (rig.view.generation.number, rig.lag) = (1, 3600);

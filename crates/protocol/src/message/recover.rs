@@ -3,8 +3,8 @@
 use super::peer::Report;
 use super::view::Seen;
 use crate::{
-    EpochNumber, Generation, Incarnation, Incarnations, Ledger, Lot, Mark, Member, Position, Remnant, SlotSet, Source,
-    Summary, Totals, View,
+    EpochNumber, Generation, Incarnation, Incarnations, LastSeen, Ledger, Lot, Mark, Member, NodeId, Position, Remnant,
+    SlotSet, Source, Summary, Totals, View,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
@@ -90,6 +90,8 @@ pub struct LogHoldings {
     pub committed_totals: BTreeMap<EpochNumber, Totals>,
     /// Whether it refuses a leader whose log contradicts its own.
     pub is_forked: bool,
+    /// The nodes that it has lately heard from a rival generation, which the command may be unable to ask.
+    pub rivals: Vec<(NodeId, LastSeen)>,
     /// Stores that it takes straight to the entry after `after_min`, which began a generation.
     pub sources: Vec<Source>,
 }

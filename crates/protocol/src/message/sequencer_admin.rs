@@ -47,9 +47,9 @@ pub enum Action {
     /// A sequencer that is fenced for the recovery's generation enters it. Repeat it until the answer is
     /// [`Outcome::Done`].
     Recover(Box<Install>),
-    /// The operator's word that no disk was restored. A sequencer that [is held](Status::is_held) then vouches for the
-    /// bank. Any other ignores it, so that the word is not kept for a later restore. All answer [`Outcome::Done`].
-    ConfirmDisks,
+    /// The operator's word that no disk was restored. A sequencer that [is held](Status::held) in this incarnation then
+    /// vouches for the bank. Any other ignores it, so that the word passes no later restore. All answer [`Outcome::Done`].
+    ConfirmDisks(Incarnation),
 }
 
 /// The start of a generation.
@@ -116,8 +116,8 @@ pub struct Status {
     pub last: Position,
     /// Why it takes no part in the bank, if it may take `tallow recover` to change that.
     pub stoppage: Option<String>,
-    /// Whether it stays out only because no sequencer [vouches](super::peer::Report::vouches) for the bank.
-    pub is_held: bool,
+    /// Its incarnation, if it stays out only because no sequencer [vouches](super::peer::Report::vouches) for the bank.
+    pub held: Option<Incarnation>,
     /// The voters from which nothing has reached it lately.
     pub unheard: Vec<NodeId>,
     /// The size of its log files.

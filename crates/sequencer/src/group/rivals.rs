@@ -7,18 +7,22 @@ use super::Group;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_protocol::message::peer::Report;
-use tallow_protocol::{Generation, History, Lineage, Mark, NodeId};
+use tallow_protocol::{Generation, History, LastSeen, Lineage, Mark, NodeId};
 
 /// How long a rival is remembered after it was last heard. Every node speaks to each sequencer several times as often.
 const MEMORY: Duration = Duration::from_secs(3);
 
 /// For each, the furthest commit that it knows of, and when it was last heard.
 #[derive(Debug, Default)]
-pub(super) struct Rivals(BTreeMap<NodeId, (Option<Mark>, Duration)>);
+pub(super) struct Rivals(BTreeMap<NodeId, (Option<LastSeen>, Duration)>);
 
 impl Rivals {
     pub fn marks(&self) -> impl Iterator<Item = Mark> {
-        self.0.values().filter_map(|(mark, _)| *mark)
+        self.commits().map(|(_, seen)| seen.mark)
+    }
+
+    pub fn commits(&self) -> impl Iterator<Item = (NodeId, LastSeen)> {
+        self.0.iter().filter_map(|(node, (seen, _))| Some((*node, seen.clone()?)))
     }
 
     pub fn expire(&mut self, now: Duration) {
@@ -30,9 +34,10 @@ impl Group {
     /// Says whether a node with this lineage and this furthest commit is a rival, and takes note of it.
     pub(super) fn note_rival(&mut self, from: NodeId, lineage: &Lineage, mark: Option<Mark>) -> bool {
         let is_rival = lineage.is_rival_of(&self.lineage);
+        let seen = || mark.map(|mark| LastSeen { mark, lineage: lineage.clone() });
         if !is_rival {
             self.rivals.0.remove(&from);
-        } else if self.rivals.0.insert(from, (mark, self.timers.awake())).is_none() {
+        } else if self.rivals.0.insert(from, (seen(), self.timers.awake())).is_none() {
             let generation = lineage.generation.number;
             tracing::error!(%from, generation, "ignoring a node of a generation that no recovery has settled with ours");
         }

@@ -17,6 +17,8 @@ const NAME: &str = "marker";
 const VERSION: u32 = 3;
 /// Releases 0.2.0 and 0.3.0 wrote the same fields, but no more trust than [`Trust::Disk`].
 const VERSION_WITHOUT_BANK: u32 = 2;
+/// Release 0.1.0 wrote the same and a `u64`. It held no bank, so all that it trusted is of a time when the bank was clearing.
+const VERSION_WITHOUT_HOLDS: u32 = 1;
 
 /// What a marker says of a disk that ends at its frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -37,11 +39,14 @@ pub(super) struct Note {
     pub trust: Trust,
 }
 
+/// The format's version, the bank and the node.
+type Owner = (u32, Fingerprint, NodeId);
+
 #[derive(Clone, Debug)]
 pub(super) struct Marker {
     /// Absent if this process leaves no note.
     file: Option<Arc<dyn File>>,
-    owner: (u32, Fingerprint, NodeId),
+    owner: Owner,
 }
 
 impl Marker {
@@ -61,9 +66,18 @@ impl Marker {
             other => Some(other.map_err(Error::Marker)?),
         };
         let bytes = file.as_ref().map(|file| file.read_all()).transpose().map_err(Error::Marker)?;
-        let found = unseal::<((u32, Fingerprint, NodeId), Note)>(&bytes.unwrap_or_default());
+        let bytes = bytes.unwrap_or_default();
+        let mut found = unseal::<(Owner, Note)>(&bytes);
+        if let (Some(file), Some((owner, note, _))) = (&file, unseal::<(Owner, Note, u64)>(&bytes)) {
+            // The next note is shorter, and must be all that the file holds.
+            file.set_size((bytes.len() - size_of::<u64>()) as u64).map_err(Error::Marker)?;
+            found = Some((owner, note));
+        }
         let note = match found.filter(|(owner, _)| (owner.1, owner.2) == (bank, node)) {
             Some(((VERSION_WITHOUT_BANK, ..), note)) if is_anchored && note.trust == Trust::Disk => {
+                Some(Note { trust: Trust::Bank, ..note })
+            }
+            Some(((VERSION_WITHOUT_HOLDS, ..), note)) if note.trust == Trust::Disk => {
                 Some(Note { trust: Trust::Bank, ..note })
             }
             Some(((VERSION | VERSION_WITHOUT_BANK, ..), note)) => Some(note),

@@ -29,7 +29,7 @@ fn is_held_after(rig: &mut Rig, seconds: u64) -> bool {
     }
     for id in VOTERS {
         let status = rig.status(id);
-        assert!(status.is_held && status.alarms.concat().contains("may be backups"));
+        assert!(status.held.is_some() && status.alarms.concat().contains("may be backups"));
         assert_eq!(rig.claim(id, status.committed, deposit(1, n)), Verdict::NotLeader);
         let audit = Action::Propose { version: status.ledger.view.version, command: Command::Audit };
         for action in [audit, Action::ConfirmTime(START + rig.now.as_secs())] {
@@ -75,12 +75,17 @@ fn a_hold_outlasts_restarts_and_reboots_until_an_operator_answers() {
 }
 
 #[test]
-fn a_word_that_comes_too_early_is_not_kept() {
+fn a_word_that_comes_too_early_or_too_late_ends_no_hold() {
     let mut rig = used(3);
     end_all(&mut rig, Rig::cut_power);
-    rig.start(1);
-    assert_eq!(rig.order(1, Action::ConfirmDisks), Outcome::Done);
     assert!(is_held_after(&mut rig, 0));
+    let word = Action::ConfirmDisks(rig.status(1).held.expect("it is held"));
+    end_all(&mut rig, Rig::cut_power);
+    rig.start(1);
+    assert_eq!(rig.order(1, word.clone()), Outcome::Done);
+    assert!(is_held_after(&mut rig, 0));
+    assert_eq!(rig.order(1, word), Outcome::Done);
+    assert!(is_held_after(&mut rig, 0), "a word for one outage has ended the hold of the next");
 }
 
 #[test]
@@ -231,12 +236,13 @@ fn a_sequencer_with_no_room_for_a_marker_runs_and_keeps_no_trust() {
 }
 
 /// Gives a stopped sequencer the marker that release 0.3.0 wrote for its disk once it had rejoined.
-fn leave_old_marker(rig: &mut Rig, id: u32) {
+fn leave_old_marker(rig: &mut Rig, id: u32, version: u32) {
     let file = rig.node(id).memory.mount().open("marker").unwrap();
     let mut bytes = file.read_all().unwrap();
     bytes.truncate(bytes.len() - 4);
-    bytes[..4].copy_from_slice(&2_u32.to_le_bytes());
+    bytes[..4].copy_from_slice(&version.to_le_bytes());
     *bytes.last_mut().unwrap() = 1;
+    bytes.extend(if version == 1 { &[7; 8][..] } else { &[] });
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     file.write_at(&bytes, 0).unwrap();
 }
@@ -250,7 +256,18 @@ fn a_marker_of_the_last_release_vouches_unless_it_was_written_during_a_hold() {
             assert!(is_held_after(&mut rig, 3600));
         }
         end_all(&mut rig, Rig::kill);
-        VOTERS.into_iter().for_each(|id| leave_old_marker(&mut rig, id));
+        VOTERS.into_iter().for_each(|id| leave_old_marker(&mut rig, id, 2));
         assert_eq!(is_held_after(&mut rig, 60), was_held);
     }
+}
+
+/// vouch-6
+#[test]
+fn a_marker_of_the_first_release_vouches() {
+    let mut rig = used(9);
+    end_all(&mut rig, Rig::kill);
+    VOTERS.into_iter().for_each(|id| leave_old_marker(&mut rig, id, 1));
+    assert!(!is_held_after(&mut rig, 60));
+    end_all(&mut rig, Rig::kill);
+    assert!(!is_held_after(&mut rig, 60), "the marker that took its place is not read");
 }

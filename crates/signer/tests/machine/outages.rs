@@ -62,3 +62,17 @@ fn a_view_that_nobody_vouched_for_gives_way_to_the_leaders_even_if_that_is_older
     let request = rig.ask(query);
     assert!(matches!(rig.outcome(request), Some(Outcome::Refused(_))));
 }
+
+/// late-3
+#[test]
+fn only_a_recovered_banks_signer_says_that_keysets_may_be_missing_while_log_time_is_epochs_behind() {
+    for (is_recovered, is_behind) in [(false, true), (true, false), (true, true)] {
+        let mut rig = Rig::new();
+        if is_recovered {
+            rig.log.recover(0, rig.log.head.position);
+        }
+        rig.log.lag = if is_behind { 3600 } else { 0 };
+        rig.run(1000);
+        assert_eq!(rig.pong().may_lack_keysets, is_recovered && is_behind);
+    }
+}

@@ -22,6 +22,8 @@ pub const GATEWAY: u32 = 7;
 pub struct Log {
     pub view: View,
     pub lineage: Lineage,
+    /// By how many seconds log time is behind.
+    pub lag: u64,
     pub head: Mark,
 }
 
@@ -77,7 +79,7 @@ impl Log {
             lineage: self.lineage.clone(),
             is_reliable: true,
             time: self.view.time,
-            present: Some(self.view.time),
+            present: Some(self.view.time + self.lag),
             version: self.view.version,
             view: Some(Box::new(self.view.clone())),
             ..ViewReply::default()
@@ -93,7 +95,7 @@ impl Rig {
         (view.charter.bank, view.charter.receipt_key) = (secrets().bank(), secrets().receipt_key());
         view.treasury_keys = vec![Hex(treasury.public())];
         let (disk, mut cx) = (SimDisk::new(1), Context::new(1));
-        let mut log = Log { view: view.clone(), lineage: Lineage::default(), head: Mark::default() };
+        let mut log = Log { view: view.clone(), lineage: Lineage::default(), lag: 0, head: Mark::default() };
         log.elect(100);
         let mut rig = Self {
             signer: start(&view, &disk, &mut cx),

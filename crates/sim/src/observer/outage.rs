@@ -5,7 +5,7 @@ use crate::report::require;
 use std::collections::{BTreeMap, BTreeSet};
 use tallow_protocol::message::claim::Verdict;
 use tallow_protocol::message::sequencer_admin::{Action, Order, OrderReply, Outcome};
-use tallow_protocol::{Message, NodeId, Position};
+use tallow_protocol::{Incarnation, Message, NodeId, Position};
 
 #[derive(Default)]
 pub(crate) struct Outage {
@@ -92,9 +92,12 @@ impl Outage {
         (self.question, self.may_vouch) = (None, self.up.clone());
     }
 
-    /// The word counts when it arrives, which can be after a later power cut.
-    pub(super) fn delivered(&mut self, message: &Message) {
-        if self.question.is_some() && matches!(message, Message::Order(Order { action: Action::ConfirmDisks, .. })) {
+    /// The word counts when it arrives, if it was given for the life that the sequencer is in.
+    pub(super) fn delivered(&mut self, message: &Message, life: Option<Incarnation>) {
+        if let Message::Order(Order { action: Action::ConfirmDisks(named), .. }) = message
+            && self.question.is_some()
+            && life == Some(*named)
+        {
             self.answer();
         }
     }

@@ -142,7 +142,7 @@ impl Log {
                 mark: None,
                 last: committed,
                 stoppage: None,
-                is_held: false,
+                held: None,
                 unheard: Vec::new(),
                 log_bytes: 0,
                 replicas: SEQUENCERS.map(|node| Replica { node, voter: true, matched: None }).into(),

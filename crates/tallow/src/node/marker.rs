@@ -4,9 +4,13 @@ use anyhow::{Context as _, Result, ensure};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 use std::{fs, io};
 use tallow_disk::{Disk, File, OsDisk};
 use tallow_setup::Bundle;
+
+/// Far longer than it takes to copy a marker.
+const COPY_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// Where a sequencer keeps the marker that proves its disk current after a restart.
 ///
@@ -47,15 +51,24 @@ pub fn open_memory(path: &Path) -> Result<Option<Arc<dyn Disk>>> {
 
 /// A marker that was put back together with its disk would vouch for that disk. So each start leaves a new file that
 /// names itself, by this boot and its inode, and a copy of that file names another.
-///
-/// Earlier releases left none, and nor does a sequencer that writes a deleted marker again.
 fn empty_if_copied(path: &Path, disk: &OsDisk) -> io::Result<()> {
     let origin = path.join("origin");
-    if origin.exists() && fs::read(&origin)? != identity(&origin)?.as_bytes() {
+    let is_original = match origin.exists() {
+        true => fs::read(&origin)? == identity(&origin)?.as_bytes(),
+        false => disk.list()?.iter().all(|name| was_written_in_place(&path.join(name))),
+    };
+    if !is_original {
         tracing::warn!(path = %path.display(), "the memory folder is a copy, so its marker proves nothing");
         empty(disk)?;
     }
     Ok(())
+}
+
+/// Earlier releases left no `origin`, but they wrote their marker again and again for as long as they ran. A copy is written
+/// once, as it is created, or is given an earlier time than that.
+fn was_written_in_place(file: &Path) -> bool {
+    let age = fs::metadata(file).ok().and_then(|it| it.modified().ok()?.duration_since(it.created().ok()?).ok());
+    age > Some(COPY_TIME_MAX)
 }
 
 /// `origin` goes last, or a start that is cut short would leave a marker that nothing shows to be a copy.
@@ -113,6 +126,7 @@ impl Folder {
         }
         ensure_ours(&self.path)?;
         ensure!(is_lost_with_power(&self.path)?, "{} is no longer on tmpfs", self.path.display());
+        renew_origin(&self.path)?;
         Ok(lock(&self.disk).create(name)?)
     }
 }
@@ -193,6 +207,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 #[cfg(target_os = "linux")]
 mod tests {
     use super::*;
+    use std::time::SystemTime;
     use tempfile::TempDir;
 
     /// Starts on the folder, and says whether it found a marker. It leaves one.
@@ -237,6 +252,35 @@ mod tests {
         let earlier = fs::read_to_string(&origin).unwrap().replace(boot.trim(), "00000000-0000-4000-8000-000000000000");
         fs::write(origin, earlier).unwrap();
         assert!(finds_marker(&path), "a folder that was never copied lost its marker");
+    }
+
+    /// vault-3
+    #[test]
+    fn a_marker_that_is_written_again_after_a_logout_has_an_origin() {
+        let (_root, path) = used();
+        let marker = open_memory(&path).unwrap().unwrap().open("marker").unwrap();
+        fs::remove_dir_all(&path).unwrap();
+        marker.write_at(b"note", 0).unwrap();
+        drop(marker);
+        assert!(path.join("origin").exists() && finds_marker(&path));
+    }
+
+    /// vault-3
+    #[test]
+    fn a_marker_of_an_earlier_release_is_believed_unless_it_is_a_copy() {
+        let hour = Duration::from_secs(3600);
+        let is_believed = |modified: &dyn Fn(SystemTime) -> SystemTime| {
+            let (_root, path) = used();
+            fs::remove_file(path.join("origin")).unwrap();
+            let marker = fs::File::options().write(true).open(path.join("marker")).unwrap();
+            // Linux gives a file on tmpfs its time of birth from version 5.18 on.
+            let created = marker.metadata().unwrap().created().ok()?;
+            marker.set_modified(modified(created)).unwrap();
+            Some(finds_marker(&path))
+        };
+        assert_ne!(is_believed(&|created| created + hour), Some(false));
+        assert_ne!(is_believed(&|created| created), Some(true), "a copy by `cp` is believed");
+        assert_ne!(is_believed(&|created| created - hour), Some(true), "a copy by `cp -a` is believed");
     }
 
     /// final-3: it made a folder for this start alone, which a kill left behind to take up the last room.

@@ -111,12 +111,18 @@ fn old_disk_and_memory_wait(is_whole_machine: bool) {
     let paid = Paid::new(&rig.client_of("a"), coins);
 
     rig.end("a", Signal::KILL);
-    rig.put_back(&backup, "b");
-    copy_folder(image.path(), &memory);
-    fs::set_permissions(&memory, std::os::unix::fs::PermissionsExt::from_mode(0o700)).unwrap();
     if is_whole_machine {
-        // An image keeps the boot id and the inodes, so this file would not show it.
-        fs::remove_file(memory.join("origin")).unwrap();
+        // An image keeps the boot id and the inodes, so only the files' contents go back.
+        rig.end("b", Signal::KILL);
+        for node in rig.pick("b").iter().filter(|node| node.data_dir.exists()) {
+            fs::remove_dir_all(&node.data_dir).unwrap();
+            copy_folder(&backup.folder.path().join(&node.name), &node.data_dir);
+        }
+        fs::copy(image.path().join("marker"), memory.join("marker")).unwrap();
+    } else {
+        rig.put_back(&backup, "b");
+        copy_folder(image.path(), &memory);
+        fs::set_permissions(&memory, std::os::unix::fs::PermissionsExt::from_mode(0o700)).unwrap();
     }
     rig.start("b c");
     stays_spent(&rig, "b", &paid);

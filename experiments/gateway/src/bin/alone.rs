@@ -42,6 +42,7 @@ impl Machine for Signer {
                         edition: Default::default(),
                         time: 0,
                         present: None,
+                        may_lack_keysets: false,
                         threads: 1,
                         queue_delay_micros: 0,
                         bulk_delay_micros: 0,

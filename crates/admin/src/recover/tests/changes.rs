@@ -123,24 +123,41 @@ fn a_fork_that_never_saw_the_new_key_does_not_bring_back_the_old() {
     assert_eq!(view_after(&bank.plan().unwrap()).treasury_keys, []);
 }
 
-/// roll-3: the backups have the second key, and a signer that is further along the same term has the third.
+/// roll-3: a signer that has restarted has seen only the bank's first key replaced. Its own may be the successor of the
+/// backups' key, or if it is on a fork, the one before.
 #[test]
-#[ignore = "known bug: roll-3"]
-#[should_panic(expected = "the replaced key is back")]
-fn a_second_rotation_that_only_a_restarted_signer_knows_of_is_kept() {
+fn no_key_comes_back_that_a_restarted_signer_may_have_seen_replaced() {
     let [first, second, third] = [fixture::view(2).treasury_keys, vec![Hex([2; 33])], vec![Hex([3; 33])]];
-    let keys_after = |former_keys| {
+    let keys_after = |signers_keys: &Vec<_>, former_keys| {
         let (mut bank, mut own) = (Bank::new(20, 10), summary(1, 20, 10));
         own.ledger.view.apply(10, &Command::TreasuryKeys(second.clone()));
         (10..=15).for_each(|id| bank.store_on(id, own.clone()));
         let mut view = Box::new(own.ledger.view);
-        view.apply(11, &Command::TreasuryKeys(third.clone()));
+        view.apply(11, &Command::TreasuryKeys(signers_keys.clone()));
         let holdings = Holdings::View { view, former_keys };
         bank.answer(4, vec![summary(1, 20, 11).history.head()], holdings);
         view_after(&bank.plan().unwrap()).treasury_keys
     };
-    assert_eq!(keys_after(vec![first.clone(), second.clone()]), third, "a signer that saw both rotations counts");
-    assert_eq!(keys_after(vec![first]), third, "the replaced key is back");
+    assert_eq!(
+        keys_after(&third, vec![first.clone(), second.clone()]),
+        third,
+        "a signer that saw both rotations counts"
+    );
+    assert_eq!(keys_after(&third, vec![first.clone()]), [], "a key that may have been replaced is back");
+    assert_eq!(keys_after(&second, vec![first.clone()]), second, "they agree");
+    assert_eq!(keys_after(&first, Vec::new()), second, "the first key is older than any other");
+}
+
+#[test]
+fn a_fork_with_a_higher_version_hides_no_freeze_that_another_signer_knows_of() {
+    let mut bank = Bank::new(20, 10);
+    for (id, version, epoch) in [(4, 11, 1), (5, 30, 2)] {
+        let mut view = Box::new(fixture::view(2));
+        view.apply(version, &Command::Freeze { epoch, frozen: true });
+        let mark = summary(1, 20, 10).history.head().next(Some(Term { number: id, ..Term::default() }), [9; 16]);
+        bank.answer(id as u32, vec![mark], Holdings::View { view, former_keys: Vec::new() });
+    }
+    assert!(view_after(&bank.plan().unwrap()).epochs.iter().all(|epoch| epoch.frozen));
 }
 
 /// vouch-1

@@ -35,11 +35,6 @@ impl Bank {
     /// Runs the command from the founders' roster, until it ends or has fenced a sequencer. Sequencer 1 says that it
     /// leads, and 2 that it follows.
     fn run_while_led(&mut self, recover: Recover) -> Option<RecoveryReport> {
-        self.run_with_alarms(recover, &[])
-    }
-
-    /// The same, while both raise these alarms.
-    fn run_with_alarms(&mut self, recover: Recover, alarms: &[String]) -> Option<RecoveryReport> {
         let (mut admin, mut cx) = (Admin::new(recover, fixture::view(2).members), Context::new(1));
         let fence = self.log_of(1).report.fence;
         for tick in 0..400 {
@@ -50,8 +45,7 @@ impl Bank {
                     let leader = crate::fixture::leader_status(NodeId(1), self.log_of(1).ledger.view.clone());
                     let standing = if to.node.0 == 1 { Standing::Leader } else { Standing::Follower };
                     let replicas = [1, 2, 3].map(|id| Replica { node: NodeId(id), voter: true, matched: None }).into();
-                    let outcome =
-                        Outcome::Status(Box::new(Status { standing, replicas, alarms: alarms.into(), ..leader }));
+                    let outcome = Outcome::Status(Box::new(Status { standing, replicas, ..leader }));
                     admin.handle(Event::Message(to, OrderReply { id, outcome }.into()), &mut cx);
                 }
             }
@@ -243,19 +237,18 @@ fn a_running_bank_is_not_fenced_for_a_recovery_that_would_then_be_declined() {
 
 /// roll-2: no list that the command has names the node, so only the sequencers have heard it.
 #[test]
-#[ignore = "known bug: roll-2"]
-#[should_panic(expected = "it finds nothing to recover, and does not name the rival")]
-fn a_rival_that_only_the_sequencers_hear_is_not_passed_over_in_silence() {
-    let run = |alarms: &[String]| {
-        let mut bank = Bank::new(20, 10);
-        (1..=3).for_each(|id| _ = bank.log(id, 10, 10));
-        let options = RecoverOptions { dry_run: true, ..RecoverOptions::default() };
-        bank.run_with_alarms(recover(options), alarms).expect("it reports")
-    };
-    assert_eq!(run(&[]).ending, Ending::Healthy);
-    let alarm = "a history that no recovery has settled with its own is held by node 16; run `tallow recover`";
-    let report = run(&[alarm.into()]).to_string();
-    assert!(report.contains("node 16"), "it finds nothing to recover, and does not name the rival: {report}");
+fn a_rival_that_only_the_sequencers_hear_is_named_and_can_be_given_up() {
+    let mut bank = Bank::new(20, 10);
+    (1..=3).for_each(|id| bank.log(id, 10, 10).has_marker = true);
+    let dry_run = || recover(RecoverOptions { dry_run: true, ..RecoverOptions::default() });
+    assert_eq!(bank.run_while_led(dry_run()).unwrap().ending, Ending::Healthy);
+
+    let generation = Generation { number: 1, nonce: 7 };
+    let mark = Mark { term: Term { generation, ..Term::default() }, position: 30, ..Mark::default() };
+    bank.log_of(2).rivals.push((NodeId(16), LastSeen { mark, lineage: Lineage::new(generation, []) }));
+    let report = bank.run_while_led(dry_run()).unwrap();
+    assert!(report.ending == Ending::Declined && report.to_string().contains("node 16"), "{report}");
+    assert!(bank.plan().unwrap().overruled.contains(&generation));
 }
 
 /// treasury-17

@@ -108,6 +108,7 @@ impl Bank {
             after_min: 0,
             committed_totals: known.ledger.totals,
             is_forked: false,
+            rivals: Vec::new(),
             sources: Vec::new(),
         };
         self.answer(id, vec![known.history.head()], Holdings::Log(Box::new(log)));

@@ -92,6 +92,16 @@ fn a_sequencer_that_has_lost_its_vote_proves_nothing() {
     assert_eq!(verdict([Disk::Current, Disk::Empty, Disk::Empty]), Exposure::Nothing, "one of two voters is enough");
 }
 
+/// vault-1
+#[test]
+fn the_empty_logs_of_sequencers_that_never_had_a_vote_are_no_loss() {
+    let mut bank = bank_on([Disk::Rebooted; 3]);
+    (16..=17).for_each(|id| bank.log(id, 0, 0).report.lost = Some(LogId::MAX));
+    let known = bank.known(&[]);
+    let plan = Inventory { are_disks_current: true, ..bank.inventory(&known) }.plan().unwrap();
+    assert_eq!(plan.exposure(), Exposure::Nothing);
+}
+
 #[test]
 fn a_loss_that_is_known_is_stated_beside_the_doubt() {
     let mut bank = bank_on([Disk::Empty; 3]);
@@ -117,7 +127,12 @@ fn the_word_waits_for_a_roll_call_that_lacks_a_store() {
             if let Message::Order(Order { id, action: Action::Status }) = message {
                 let standing = Standing::Rejoining(if is_held { Vec::new() } else { vec![NodeId(10)] });
                 let status = crate::fixture::leader_status(to.node, fixture::view(2));
-                let outcome = Outcome::Status(Box::new(Status { standing, is_held, leader: None, ..status }));
+                let outcome = Outcome::Status(Box::new(Status {
+                    standing,
+                    held: is_held.then(Default::default),
+                    leader: None,
+                    ..status
+                }));
                 admin.handle(Event::Message(to, OrderReply { id, outcome }.into()), &mut cx);
             }
         }

@@ -153,9 +153,8 @@ pub fn restore(stage: &mut Stage, names: &[String]) -> Result<()> {
 pub fn restore_memory(stage: &mut Stage, name: &str) -> Result<()> {
     let backup = backup_of(stage, name).join("memory");
     let Some(memory) = &stage.bank.node(name).memory_dir else { return Ok(()) };
-    disk::copy(&backup, memory)?;
-    // This file shows that a folder is a copy, which it does not in a snapshot.
-    Ok(std::fs::remove_file(memory.join("origin"))?)
+    // A copy of the whole folder would be noticed, which a snapshot is not.
+    Ok(std::fs::copy(backup.join("marker"), memory.join("marker")).map(drop)?)
 }
 
 /// The nodes in the same zone as this one, itself included.

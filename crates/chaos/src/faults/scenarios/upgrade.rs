@@ -20,14 +20,15 @@ fn fill(stage: &mut Stage) -> Result<()> {
     spend_at_risk(stage).map(drop)
 }
 
-/// Kills every node, and installs the new program. Says whether that leaves no marker that it can read.
+/// Kills every node, and installs the new program. Says whether that leaves no marker that it believes.
 fn install(stage: &mut Stage) -> Result<bool> {
     let (all, reboots) = (stage.bank.names(|_| true), fastrand::bool());
     stage.phase(if reboots { "cut the power, and install" } else { "kill all, and install" }, Service::None);
     stage.bank.kill(&all)?;
     all.iter().filter(|_| reboots).try_for_each(|name| reboot(stage, name))?;
     stage.bank.install();
-    Ok(reboots || stage.recorder.began_on_first_release())
+    // An earlier release's marker is told from a copy by its time of birth, which old kernels do not keep.
+    Ok(reboots || std::fs::metadata("/dev/shm").and_then(|it| it.created()).is_err())
 }
 
 /// Installs the new program, and brings the bank back on it.
@@ -132,7 +133,7 @@ pub fn recovered(stage: &mut Stage) -> Result<()> {
     let zone = zone_of(stage, &sequencers[0]);
     fill(stage)?;
     // Release 0.1.0 has no such command, and so no generations.
-    let recoveries = if stage.bank.output(&["recover", "--help"])?.status.success() { 2 } else { 0 };
+    let recoveries = if stage.recorder.began_on_first_release() { 0 } else { 2 };
     back_up(stage, &zone)?;
     for _ in 0..recoveries {
         back_up(stage, &zone)?;
