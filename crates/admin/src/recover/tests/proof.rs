@@ -111,32 +111,46 @@ fn a_loss_that_is_known_is_stated_beside_the_doubt() {
     assert!(!said.contains("there may be none"), "{said}");
 }
 
+/// Gives the word to sequencers that are held from this time on, and until then wait for store 10.
+fn give_word(mut bank: Bank, roster: &[Member], held_from: Duration) -> RecoveryReport {
+    let options = RecoverOptions { disks_are_current: true, dry_run: true, ..RecoverOptions::default() };
+    let (mut admin, mut cx) = (Admin::new(Recover::new(options, roster), roster.into()), Context::new(1));
+    while cx.halted.is_none() {
+        cx.now += Duration::from_millis(25);
+        admin.flush(&mut cx);
+        let is_held = cx.now > held_from;
+        for (to, message) in cx.messages.clone() {
+            if let (1..=3, Message::Order(Order { id, action: Action::Status })) = (to.node.0, message) {
+                let standing = Standing::Rejoining(if is_held { Vec::new() } else { vec![NodeId(10)] });
+                let status = crate::fixture::leader_status(to.node, fixture::view(2));
+                let status = Status { standing, held: is_held.then(Default::default), leader: None, ..status };
+                admin.handle(
+                    Event::Message(to, OrderReply { id, outcome: Outcome::Status(status.into()) }.into()),
+                    &mut cx,
+                );
+            }
+        }
+        bank.serve(&mut admin, &mut cx);
+    }
+    admin.finish().unwrap()
+}
+
 /// desk-2: it decided after 3 s, and called the loss unknown.
 #[test]
 fn the_word_waits_for_a_roll_call_that_lacks_a_store() {
     let mut bank = Bank::new(5, 20);
     (1..=3).for_each(|id| _ = bank.log(id, 20, 20));
     bank.silence(&[10]);
-    let options = RecoverOptions { disks_are_current: true, dry_run: true, ..RecoverOptions::default() };
-    let (mut admin, mut cx) = (Admin::new(recover(options), fixture::view(2).members), Context::new(1));
-    while cx.halted.is_none() {
-        cx.now += Duration::from_millis(25);
-        admin.flush(&mut cx);
-        let is_held = cx.now > Duration::from_secs(5);
-        for (to, message) in cx.messages.clone() {
-            if let Message::Order(Order { id, action: Action::Status }) = message {
-                let standing = Standing::Rejoining(if is_held { Vec::new() } else { vec![NodeId(10)] });
-                let status = crate::fixture::leader_status(to.node, fixture::view(2));
-                let outcome = Outcome::Status(Box::new(Status {
-                    standing,
-                    held: is_held.then(Default::default),
-                    leader: None,
-                    ..status
-                }));
-                admin.handle(Event::Message(to, OrderReply { id, outcome }.into()), &mut cx);
-            }
-        }
-        bank.serve(&mut admin, &mut cx);
-    }
-    assert_eq!(admin.finish().unwrap().loss, Exposure::Nothing);
+    assert_eq!(give_word(bank, &fixture::view(2).members, Duration::from_secs(5)).loss, Exposure::Nothing);
+}
+
+/// vault-7
+#[test]
+fn the_word_ends_a_hold_though_sequencers_that_were_only_enrolled_are_silent() {
+    let (mut bank, mut roster) = (bank_on([Disk::Rebooted; 3]), fixture::view(2).members);
+    let heirs = [0, 1].map(|index| Member { id: NodeId(16 + index), ..roster[index as usize].clone() });
+    (1..=3).for_each(|id| bank.log_of(id).ledger.view.registry.last_id = Some(NodeId(17)));
+    roster.extend(heirs);
+    assert!(matches!(bank.plan_for(&roster), Err(Blocker::Quorum(_))), "no generation may begin without them");
+    assert_eq!(give_word(bank, &roster, Duration::ZERO).loss, Exposure::Nothing);
 }

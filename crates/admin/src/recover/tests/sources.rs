@@ -64,3 +64,17 @@ fn no_loss_is_offered_while_a_log_that_reaches_back_to_its_start_can_make_the_st
     bank.log(1, 10, 10).after_min = 1;
     assert_eq!(bank.verdict().1, Exposure::AtMost(80));
 }
+
+/// sim-7002688: the second log's sequencer had been removed, so no store ever asked it.
+#[test]
+fn a_log_goes_on_only_once_the_complete_stores_are_within_its_reach() {
+    let mut bank = Bank::new(20, 10);
+    (13..=14).for_each(|id| _ = bank.remnant(id, 8, false));
+    bank.store(15, 3);
+    (1..=2).for_each(|id| bank.log(id, 10, 10).after_min = 5);
+    bank.log(3, 6, 6).after_min = 2;
+    let plan = bank.plan().unwrap();
+    assert_eq!((matches!(plan.base, Base::Log(_)), plan.replaying), (true, vec![NodeId(15)]));
+    let stalled = Inventory { expects_replay: false, ..bank.inventory(&bank.known(&[])) }.plan().unwrap();
+    assert!(matches!(stalled.base, Base::Stores(_)));
+}
