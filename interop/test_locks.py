@@ -7,7 +7,7 @@ from wallets import STOCK_WALLETS, CashuTs, Nutshell, Wallet, WalletError
 
 # The bank's code, cdk-cli's name for it, or a wallet's own complaint that it cannot sign.
 NOT_UNLOCKED = r"(?i)\b10001\b|token not verified|witness|signature"
-# Nutshell's locks expire, after which anyone may spend the coin. So a swap without a witness is early, not wrong.
+# Nutshell's locks expire, after which anyone may spend the coin. So a thief's swap is early, not wrong.
 NOT_YET = r"not yet: a locktime has not passed"
 
 
@@ -33,7 +33,7 @@ def test_the_bank_refuses_a_signature_by_the_wrong_key(wallets: Wallets, kind: t
     payee, thief = wallets.empty(kind), wallets.empty(CashuTs)
     token = wallets.funded(kind, 100).send(37, lock_to=payee.public_key())
 
-    with pytest.raises(WalletError, match=r"refused by the bank with code 10001"):
+    with pytest.raises(WalletError, match=NOT_YET if kind is Nutshell else r"refused by the bank with code 10001"):
         thief.receive_with_own_signature(token)
 
     payee.receive(token)

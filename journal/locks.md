@@ -90,3 +90,5 @@ letter, but wallets retried it, and nobody was told that the key was wrong.
 Log time alone is not enough, because it lags after an outage and then catches up, so the signer's clock must agree. A wrong
 clock can only turn a refusal back into a 503. A wrong preimage, and text that is no signature at all, count as a wrong
 witness. An empty witness does not: it is how a payer asks for the refund.
+
+**That choice was wrong,** and 0.4.0 is back to "always 503". Nothing bounds how long a copy waits before a gateway reads it: [steady-2](bugs/steady-2-a-refused-swap-waits-in-a-gateways-socket.md).

@@ -13,7 +13,7 @@ The limit stayed at first, and was put in the manual. A witness does not say whi
 seconds of a signer for one request. The refusal comes at once, says what to do, and loses nothing. Its code stays 10001, which refuses only those bytes: the same spend
 with fewer spare signatures can succeed, and released clients know that code.
 
-**Cost.** A locked coin's witness is parsed once more. Within ten minutes of the locktime, an unreadable witness gets a 503 like any other wrong one.
+**Cost.** A locked coin's witness is parsed once more. Before the locktime, an unreadable witness gets a 503 like any other wrong one.
 
 **Test.** `a_witness_that_cannot_be_read_is_only_a_wrong_one`, in `crates/cashu/tests/lock.rs`. The limit already had a test there.
 

@@ -16,7 +16,7 @@ Dropping [a closed connection's tasks](core-5-a-withdrawn-swap-runs-after-a-paus
 
 A request that is still wanted is then sent again with a new date.
 
-**What remains.** The bound is for copies that a gateway makes. A request that its client or a proxy sent to a second gateway is a second request.
+**What remains.** The bound is for copies that a gateway makes. A request that its client or a proxy sent to a second gateway is a second request. That was [steady-2](steady-2-a-refused-swap-waits-in-a-gateways-socket.md), whose fix removed the refusal.
 
 **Cost.** 24 bytes in each message of requests, and one comparison for each claim. A gateway that wakes from a long pause loses about 100 ms on its first requests.
 

@@ -153,8 +153,8 @@ fn a_witness_that_cannot_be_read_is_only_a_wrong_one() {
         assert_eq!(swap(&input(&refundable), 1001), Refused(Error::UnreadableWitness));
 
         let attempts = lock::attempts(&Spend { inputs: &input(&open), outputs: &[], quote: None }).unwrap();
-        let verdicts = [0, 900].map(|now| attempts[0].judge(now, now, &|claim| claim.holds()));
-        assert_eq!(verdicts, [Refused(Error::UnreadableWitness), NotYet { from: 1001 }]);
+        let verdicts = [0, 900].map(|now| attempts[0].judge(now, &|claim| claim.holds()));
+        assert_eq!(verdicts, [NotYet { from: 1001 }; 2]);
     }
 }
 
@@ -231,26 +231,28 @@ fn a_kind_with_escaped_letters_is_the_same_lock() {
     assert_eq!([verdict(&secret, &[0]), verdict(&secret, &[1])], [Unlocked, Refused(Error::NotMet)]);
 }
 
+/// steady-2
 #[test]
-fn a_wrong_witness_is_refused_only_long_before_the_locktime_by_both_clocks() {
-    let judge = |coin: &Proof, log_time, clock| {
+fn a_wrong_witness_is_refused_only_if_no_time_would_let_it_in() {
+    let judge = |coin: &Proof, log_time| {
         let spend = Spend { inputs: std::slice::from_ref(coin), outputs: &[], quote: None };
-        lock::attempts(&spend).unwrap()[0].judge(log_time, clock, &tallow_curve::schnorr::Claim::holds)
+        lock::attempts(&spend).unwrap()[0].judge(log_time, &tallow_curve::schnorr::Claim::holds)
     };
     let (early, refused) = (NotYet { from: 1001 }, Refused(Error::NotMet));
     let open_to_all = p2pk(json!([["locktime", "1000"]]));
     let showing = |witness: &str| Proof { witness: Some(witness.into()), ..coin(&open_to_all) };
     let wrong_preimage = signed(&secret("HTLC", hash(), json!([["locktime", "1000"]])), &[], Some(hash()));
     for wrong in [signed(&open_to_all, &[1], None), showing(r#"{"signatures":["junk"]}"#), wrong_preimage] {
-        let verdicts =
-            [(399, 399), (400, 0), (0, 400), (0, u64::MAX), (1001, 0)].map(|(log, own)| judge(&wrong, log, own));
-        assert_eq!(verdicts, [refused, early, early, early, Unlocked]);
+        assert_eq!([0, 399, 1000, 1001].map(|time| judge(&wrong, time)), [early, early, early, Unlocked]);
     }
     let refund = signed(&p2pk(json!([["locktime", "1000"], ["refund", public(1)]])), &[1], None);
     for waiting in [coin(&open_to_all), showing(""), showing(r#"{"signatures":[],"preimage":""}"#), refund] {
-        assert_eq!(judge(&waiting, 0, 0), early);
+        assert_eq!(judge(&waiting, 0), early);
     }
-    assert_eq!(judge(&signed(&open_to_all, &[0], None), 0, 0), Unlocked);
+    assert_eq!(judge(&signed(&open_to_all, &[0], None), 0), Unlocked);
+    for shut in [p2pk(json!([])), p2pk(json!([["locktime", "1000"], ["refund", public(1)]]))] {
+        assert_eq!([0, 1001].map(|time| judge(&signed(&shut, &[2], None), time)), [refused; 2]);
+    }
 }
 
 #[test]

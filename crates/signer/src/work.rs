@@ -49,7 +49,7 @@ pub(crate) enum Check {
     /// One of these keys signed one of these digests.
     Signature { keys: Vec<tallow_cashu::Point>, digests: Vec<Digest>, signature: Option<Signature> },
     /// A witness meets its condition now.
-    Lock { attempt: Box<lock::Attempt>, log_time: Timestamp, clock: Timestamp },
+    Lock { attempt: Box<lock::Attempt>, log_time: Timestamp },
 }
 
 // Weights follow the time that an item takes in a batch, so that every job is about as long as another.
@@ -169,7 +169,7 @@ impl Tools {
             };
             match item {
                 Check::Signature { .. } => signed(own.iter().any(|(claim, _)| verify(claim))),
-                Check::Lock { attempt, log_time, clock } => match attempt.judge(*log_time, *clock, &verify) {
+                Check::Lock { attempt, log_time } => match attempt.judge(*log_time, &verify) {
                     lock::Verdict::Unlocked => Checked::Holds,
                     lock::Verdict::NotYet { from } => Checked::NotYet(from),
                     lock::Verdict::Refused(error) => Checked::Locked(error),

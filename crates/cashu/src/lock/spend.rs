@@ -19,10 +19,9 @@ pub const SIGNATURE_CHECKS_MAX: usize = 4096;
 /// for each key, and this many keys fit in a secret, so no lock costs more.
 pub const LOCK_CHECKS_MAX: usize = 14;
 
-/// How far off a locktime must be, in seconds, for [`Attempt::judge`] to refuse a wrong witness.
+/// A signer claims no request once log time has moved on by half of this many seconds since its gateway sent it.
 ///
-/// The bank holds a request for at most a minute, in which log time can advance by ten. So no copy of a refused request
-/// is still inside the bank when its lock opens.
+/// A copy can wait for any time before a gateway reads it, so no refusal may rest on this.
 pub const LOCKTIME_MARGIN: u64 = 600;
 
 /// A swap or a melt, in the order and with the amounts that the client sent.
@@ -38,7 +37,7 @@ pub struct Spend<'a> {
 
 /// Whether a spend's witnesses open all its locks.
 ///
-/// As time passes, the only change in what [`check`] says is from `NotYet` to `Unlocked`.
+/// As time passes, the only change is from `NotYet` to `Unlocked`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     /// Every lock is open, or there is none.
@@ -48,7 +47,7 @@ pub enum Verdict {
         /// The first second of Unix time at which they are.
         from: u64,
     },
-    /// No time would allow these bytes, or else [`Attempt::judge`] found them wrong long before the locktime.
+    /// No time would allow these bytes.
     Refused(Error),
 }
 
@@ -65,7 +64,6 @@ pub struct Attempt {
     digest: Digest,
     witness: Witness,
     matching: Matching,
-    is_blank: bool,
     /// What to say if the witness does not do. One that cannot be read shows nothing, which some locks allow.
     fault: Error,
 }
@@ -101,17 +99,13 @@ impl Attempt {
         self.condition.locktime.is_some_and(|locktime| time > locktime)
     }
 
-    /// The bank's verdict, at a log time and by a signer's own clock.
+    /// The bank's verdict at a log time.
     ///
-    /// A lock without refund keys opens to any witness after its locktime, even to one that was meant for the payee's path
-    /// and is wrong. Its sender is better told so than left to retry for a day. The clock counts too because log time
-    /// can lag, and then catch up.
-    pub fn judge(&self, log_time: u64, clock: u64, verify: Verifier) -> Verdict {
-        let is_wrong = self.condition.refund.needed == 0 && !self.is_blank;
-        let is_far = self.condition.locktime > Some(log_time.max(clock).saturating_add(LOCKTIME_MARGIN));
+    /// A lock without refund keys opens to any witness after its locktime. So even a wrong one is only early, however far off
+    /// that is: a copy of its request may still be on its way then.
+    pub fn judge(&self, log_time: u64, verify: Verifier) -> Verdict {
         match self.opens_at(verify) {
             Ok(from) if from <= log_time => Verdict::Unlocked,
-            Ok(_) if is_wrong && is_far => Verdict::Refused(self.fault),
             Ok(from) => Verdict::NotYet { from },
             Err(error) => Verdict::Refused(error),
         }
@@ -131,18 +125,11 @@ pub fn check(spend: &Spend, now: u64) -> Verdict {
 /// The cheap half of [`check`], for a caller that shares out the signature checks. Every attempt must open.
 pub fn attempts(spend: &Spend) -> Result<Vec<Attempt>, Error> {
     let attempt = |lock: Lock| {
-        let (witness, is_blank, fault) = match Spelled::parse(spend.inputs[lock.input].witness.as_deref()) {
-            Ok(spelled) => (spelled.witness(), spelled.is_blank(), Error::NotMet),
-            Err(error) => (Witness::default(), false, error),
+        let (witness, fault) = match Witness::parse(spend.inputs[lock.input].witness.as_deref()) {
+            Ok(witness) => (witness, Error::NotMet),
+            Err(error) => (Witness::default(), error),
         };
-        Attempt {
-            digest: lock.digest(spend),
-            condition: lock.condition,
-            witness,
-            matching: Matching::AnyOrder,
-            is_blank,
-            fault,
-        }
+        Attempt { digest: lock.digest(spend), condition: lock.condition, witness, matching: Matching::AnyOrder, fault }
     };
     let mut attempts: Vec<_> = locks(spend.inputs)?.into_iter().map(attempt).collect();
     if attempts.iter().map(Attempt::work).sum::<usize>() > SIGNATURE_CHECKS_MAX {

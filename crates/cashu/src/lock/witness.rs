@@ -36,16 +36,11 @@ impl Spelled {
         }
     }
 
-    pub(super) fn witness(&self) -> Witness {
+    fn witness(&self) -> Witness {
         Witness {
             preimage: self.preimage.as_ref().and_then(|text| text.parse().ok()),
             signatures: self.signatures.iter().flatten().filter_map(|text| text.parse().ok()).collect(),
         }
-    }
-
-    /// Whether it offers nothing at all, not even text that fails to be a signature or a preimage.
-    pub(super) fn is_blank(&self) -> bool {
-        self.preimage.iter().chain(self.signatures.iter().flatten()).all(String::is_empty)
     }
 }
 

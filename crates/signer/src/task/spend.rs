@@ -242,13 +242,13 @@ impl Spend {
         if self.verified == Verified::Nothing && !self.locked.is_empty() {
             self.verified = Verified::Signatures;
             let attempts = deal.lock_attempts().map_err(stays_locked)?;
-            let (log_time, clock) = (setting.known.view.time, setting.known.clock);
+            let log_time = setting.known.view.time;
             // Log time can go back. The leader then returns any claim that is dated before it did.
             self.relies_on_time = attempts.iter().any(|attempt| attempt.is_past_locktime(log_time));
             if self.relies_on_time {
                 self.absent_at = self.absent_at.min(setting.known.position);
             }
-            let check = |attempt| Check::Lock { attempt: Box::new(attempt), log_time, clock };
+            let check = |attempt| Check::Lock { attempt: Box::new(attempt), log_time };
             let checks: Few<_> = attempts.into_iter().map(check).collect();
             if !checks.is_empty() {
                 return Ok(Need::Check(checks));

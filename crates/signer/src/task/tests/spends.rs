@@ -155,8 +155,9 @@ fn a_lock_that_never_opens_outweighs_one_that_opens_later() {
     assert!(matches!(rig.run(Swap(swap)), Outcome::Swapped(_)));
 }
 
+/// steady-2
 #[test]
-fn a_wrong_key_is_refused_unless_the_locktime_is_near_by_the_log_or_by_the_clock() {
+fn a_wrong_key_is_not_refused_if_a_late_copy_of_its_request_would_clear() {
     let mut rig = Rig::new();
     let [payee, thief] = [5, 6].map(|byte| schnorr::SecretKey::new(&[byte; 32]).unwrap());
     let coin = |seconds| {
@@ -169,10 +170,7 @@ fn a_wrong_key_is_refused_unless_the_locktime_is_near_by_the_log_or_by_the_clock
     assert_eq!(rig.run(Swap(swap.clone())), not_yet, "the last lock to open gives the time");
     let digest = lock::secret_digest(&swap.inputs[0].secret);
     swap.inputs[0].witness = Some(lock::Witness::new(&digest, &[&thief], None).to_json());
-    assert_eq!(code(rig.run(Swap(swap.clone()))), Code::ProofInvalid);
-    rig.clock += 1;
     assert_eq!(rig.run(Swap(swap.clone())), not_yet);
-    rig.clock -= 1;
     rig.pass(1, 2);
     assert_eq!(rig.run(Swap(swap)), not_yet);
 }
