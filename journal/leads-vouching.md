@@ -7,4 +7,3 @@
 | A fork's signer with a higher version hides a freeze | Reproduced in a unit test, and fixed with [roll-3](bugs/roll-3-a-restarted-signer-forgets-former-keys.md). |
 | A stale leader sets `has_heard_leader`; signers that hung are witnesses | Gone with [the witnesses](what-proves-nothing-lost.md). |
 | `admin/`'s own view brings its treasury keys unguarded | Left. The folder is what made the rotations, and only one that has followed a fork from before the kept key could be wrong. |
-| Seed 7004631 of `cloned-process`: two entries spend one coin | It is fork-known-3. A clone of the leader wrote position 29 again, and a signer read that from a store. The original had that entry's hash only on disk, and admitted the claim while it read it, as the promises say. Untried: send back each claim that was read before the oldest hash in memory. That is on a payment's path, and could starve a store that lags. The judge has no excuse for it. |

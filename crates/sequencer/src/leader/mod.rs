@@ -126,6 +126,8 @@ impl Leader {
     ) {
         let (mut chunk, mut round) = (std::mem::take(&mut self.chunk), None);
         let mut overdrawn = BTreeSet::new();
+        // An older mark is compared only later or never, and its store may be on another version of this very term.
+        self.read_min = self.read_min.max(group.log().first_hashed());
         for (from, Claims { first_tag, claims, .. }) in arrived {
             if self.uncommitted_bytes > self.uncommitted_bytes_max || group.is_disk_behind() {
                 outbox.push(from, VerdictRun::new(first_tag, claims.count(), Verdict::Busy));

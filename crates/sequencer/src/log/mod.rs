@@ -94,6 +94,11 @@ impl Log {
         }
     }
 
+    /// The first position of which [`Self::hash`] has the hash.
+    pub fn first_hashed(&self) -> Position {
+        self.hot_after
+    }
+
     /// As far as is known, every entry after this position can be read.
     pub fn unbroken_after(&self) -> Position {
         if self.replaced { self.hot_after } else { self.segments[self.first_unbroken()].after }

@@ -212,3 +212,16 @@ fn any_sequencer_keeps_the_books_as_of_an_audit_across_a_restart() {
     let Outcome::Audit(ledger) = rig.order(follower, Action::Audit(position)) else { panic!() };
     assert_eq!(ledger.totals[&1].issued, 16);
 }
+
+/// sim-7004631: a clone of the leader had written that entry again, and the claim was admitted while the hash was being read.
+#[test]
+fn a_claim_is_sent_back_if_the_entry_that_it_was_read_at_has_left_memory() {
+    let mut rig = Rig::new(9);
+    rig.commit(0..1);
+    let leader = rig.leader();
+    let read_at = rig.status(leader).committed;
+    rig.commit(1..200);
+    let verdict = rig.claim(leader, read_at, deposit(1, 500));
+    let Verdict::ReadAgain(position) = verdict else { panic!("its mark cannot be compared, and it got {verdict:?}") };
+    assert_eq!(rig.claim(leader, position, deposit(1, 500)), Verdict::Committed);
+}
