@@ -72,10 +72,17 @@ impl Spend {
                 Ok(self.read(setting.refreshed.unwrap_or(0), deal, setting))
             }
             Progress::Read(reading) => self.judge(&reading, deal, setting),
-            Progress::Checked(results) => {
-                all_hold(&results, deal)?;
-                self.check_locks_or_claim(deal, setting)
-            }
+            Progress::Checked(results) => match all_hold(&results, deal) {
+                // A copy may have cleared after our read, and before the note's key was replaced. Until the task has been
+                // refreshed, it starts again anyway.
+                Err(Stop::Unsure(refusal @ Outcome::Refused(_)))
+                    if self.has_note() && setting.refreshed.is_some() && self.absent_at < view.version =>
+                {
+                    self.barred = Some((view.version, refusal));
+                    Ok(self.read(view.version, deal, setting))
+                }
+                held => held.and_then(|()| self.check_locks_or_claim(deal, setting)),
+            },
             Progress::Claimed(Claimed::Committed) => Ok(Need::Sign(self.to_sign(deal))),
             Progress::Claimed(Claimed::ReadAgain(position)) => Ok(self.read(position, deal, setting)),
             Progress::Claimed(Claimed::Alarm) => Err(Doubt::Alarm.into()),
@@ -114,6 +121,10 @@ impl Spend {
         witnesses::share(&mut self.claim.writes);
         self.claim.writes.extend(booked(deal.booked_output()));
         self.claim.spend = deal.id(self.points.iter().map(|y| Hex(y.point.to_bytes())));
+    }
+
+    fn has_note(&self) -> bool {
+        self.claim.writes.iter().any(|write| write.kind == Kind::Note)
     }
 
     /// How many of its writes are inputs.
@@ -198,7 +209,7 @@ impl Spend {
         self.absent_at = reading.absent_at;
         // Unlike a coin, a note stops being valid when its key is replaced. Dating the claim no later than our view
         // makes the leader send it back if that has happened.
-        if self.claim.writes.iter().any(|write| write.kind == Kind::Note) {
+        if self.has_note() {
             self.absent_at = self.absent_at.min(setting.known.position);
             self.verified = Verified::Nothing;
         }

@@ -62,6 +62,28 @@ fn a_forged_coin_is_refused_at_any_place_among_coins_and_notes() {
     assert!(matches!(rig.run(Swap(swap)), Outcome::Swapped(_)));
 }
 
+/// doubt-1
+#[test]
+fn a_note_is_not_refused_if_a_copy_cleared_just_before_its_key_was_replaced() {
+    let mut rig = Rig::new();
+    let mut swap = rig.swap("a", "b");
+    let digest = note_digest(&rig.keyset(1), 8, &Hex(wallet::hash_to_curve(b"a")));
+    swap.inputs[0].backing = Backing::Note(Hex(rig.treasury.sign(&digest.0)));
+    // The signer has not heard of the note's key yet, which uses up its one doubt.
+    let keys = std::mem::take(&mut rig.view.treasury_keys);
+    let (mut task, read) = rig.start(Swap(swap.clone()));
+    assert!(matches!(rig.give(&mut task, rig.read(&read, &[])), Need::Refresh));
+    rig.view.treasury_keys = keys;
+    let read = rig.give(&mut task, Progress::Refreshed(NOW - 2));
+    let Progress::Read(reading) = rig.read(&read, &[]) else { panic!() };
+
+    let first = rig.run(Swap(swap));
+    assert!(matches!(first, Outcome::Swapped(_)));
+    rig.apply(NOW, &Command::TreasuryKeys(Vec::new()));
+    let need = rig.give(&mut task, Progress::Read(Reading { absent_at: NOW - 2, ..reading }));
+    assert_eq!(rig.finish(&mut task, need), first);
+}
+
 #[test]
 fn a_lagging_store_cannot_turn_a_retry_into_a_refusal() {
     let mut rig = Rig::new();
