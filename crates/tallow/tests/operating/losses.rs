@@ -174,8 +174,11 @@ fn a_loss_that_no_recovery_noticed_is_accepted_once_it_shows_as_an_overdraft() {
     let coins = bank.issue(100);
     drop(bank);
 
-    let bank = Bank::start_in(backup, &[]);
+    let mut bank = Bank::start_in(backup, &[]);
     assert!(is_overdraft(&bank, &coins));
+    // alarm-1
+    bank.restart(&[]);
+    until("the alarm to be back", || bank.status()["alarms"].to_string().contains("than was issued"));
     assert!(bank.run(&["recover", "--accept-loss=100"]).contains("is raised from 0 to 100"));
     assert!(!is_overdraft(&bank, &coins));
     bank.await_health();
