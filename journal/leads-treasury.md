@@ -9,7 +9,7 @@ Each was read against the code. Only those that name a test or a bug were run.
 | A snapshot can pass 16 MiB. | Fixed with [store-3](bugs/store-3-too-many-keysets.md): only gateways have that limit. |
 | The deposit feed's one slot outgrows a filter. | `Filter::bytes_for` stops at the largest size, and has a test. Past that a filter passes more absent keys, which costs reads and no answer. |
 | The alarm `books` is lost when its sequencer restarts. | Reproduced and fixed: [alarm-1](bugs/alarm-1-a-restart-clears-the-books-alarm.md). |
-| An acknowledgement that was refused as past the feed's end can come late and take unread payouts. | It needs a core system that acknowledges what this history never gave it. After a restore those payouts are [kept](bugs/ledger-3-a-second-page-drops-the-first.md), and a copy lives for a minute at most. |
+| An acknowledgement that was refused as past the feed's end can come late and take unread payouts. | It needs a core system that acknowledges what this history never gave it. After a restore those payouts are [kept](bugs/ledger-3-a-second-page-drops-the-first.md). A copy can live for any time, so the commands now send none: [ack-1](bugs/ack-1-a-refused-acknowledgement-counts-later.md). |
 | Under a wrong clock, restoring an older backup and then a newer one can give lower numbers. | They differ from those given before, and a reader that is past the feed's end is told to stop. `--last-payout` needs no clock. |
 | An item of 0.2.0 that survives in a gap can be listed twice. | It needs a recovery by 0.2.0 from a fork. The manual already has readers match by `payment` after a loss. |
 | A strict client may reject the new `signature` fields. | The changelog has the upgrade step. |

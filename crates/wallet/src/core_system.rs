@@ -112,7 +112,19 @@ impl CoreSystem<'_> {
     }
 
     /// Lets the bank forget every payout up to a number.
+    ///
+    /// One that is past the feed's end is refused without being sent, since a copy that was held up would count later.
     pub fn acknowledge(&self, through: u64) -> Outcome<()> {
+        self.payout_page(u64::MAX, Form::Sound).and_then(|PayoutPage { last, .. }| {
+            if through > last {
+                let detail = format!("the last payout is number {last}");
+                return Outcome::Refused(Refused { code: Code::Malformed.number(), detail });
+            }
+            self.send_acknowledgement(through)
+        })
+    }
+
+    fn send_acknowledgement(&self, through: u64) -> Outcome<()> {
         let signature = self.sign(Acknowledgement::digest(&self.bank, through));
         match self.post::<Recorded>("/v1/treasury/acknowledge", &Acknowledgement { through, signature }, Form::Doubtful)
         {

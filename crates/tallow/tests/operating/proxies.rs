@@ -79,3 +79,16 @@ fn a_swap_that_has_cleared_is_not_given_up_because_a_proxy_calls_it_malformed() 
     let token = bank.run(&["issue", "8"]);
     assert_eq!(bank.run(&["issue", "--uncollected"]), token);
 }
+
+/// ack-1
+#[test]
+fn an_acknowledgement_past_the_feeds_end_is_not_sent_for_a_gateway_to_hold() {
+    let (bank, sent) = (Bank::start(&[]), Arc::new(AtomicUsize::new(0)));
+    let counter = Arc::clone(&sent);
+    put_around(&bank, move |path, pass_on| {
+        counter.fetch_add(usize::from(path == "/v1/treasury/acknowledge"), Relaxed);
+        pass_on()
+    });
+    assert_eq!(tallow(bank.dir(), &["treasury", "acknowledge", "1"]).status.code(), Some(3));
+    assert_eq!(sent.load(Relaxed), 0, "a late copy would take the first payout unread");
+}
