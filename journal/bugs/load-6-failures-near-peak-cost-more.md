@@ -8,8 +8,12 @@ gave a p99 of 1 s for a few seconds, against a target of 250 ms.
 **Cause.** With slow syncs the gateways' windows must grow eightfold, and grow slowly near their limit. After a failure, the backlog drains only as
 fast as the spare capacity allows. [The entry on failures at peak](../failures-at-peak.md) has what was tried.
 
-**It is open.**
+**Fix, for slow syncs.** A window rose by the root of its headroom, which at 190 ms of 250 is 15% a round trip. That caution is for a queue that the last rise may have filled. If the last rise left the round trip
+within 2% of what it was, the next now takes the whole headroom. An idle window is no larger than before, so a storm gets no further than it did, which is what sank the earlier tries.
 
-**Test.** `slow_syncs_near_peak_leave_p99_under_a_quarter_of_a_second`, in `crates/gateway/tests/gateway/slow_commits.rs`, is marked as expected to
-fail. It shows the windows' part, on a scripted gateway: p99 is 377 ms in the third second. The failovers need real machines near their peak, and have
-no sure test.
+**Cost.** Perhaps a little with starved sequencers, whose round trips are noisy. In `tallow-sim 0..420 --load` they cleared about 94% of their best on average, against 96. Eight trials missed a bound, against seven.
+
+**Test.** `slow_syncs_near_peak_leave_p99_under_a_quarter_of_a_second`, in `crates/gateway/tests/gateway/slow_commits.rs`. On that scripted gateway p99 in the third second fell from 377 ms to 191, with commits of 190.
+We have not run `bench/faults.py` since, for want of a machine that clears 50,000 a second.
+
+**The failovers are open.** No fix was tried. They need real machines near their peak, and have no sure test.

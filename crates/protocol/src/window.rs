@@ -19,6 +19,8 @@ const BACKOFF: f64 = 0.8;
 /// A window shrinks towards this many times what is used. One that is far larger would let a storm straight through.
 const SPARE_FACTOR: f64 = 4.0;
 const SPARE_HALF_LIFE: Duration = Duration::from_millis(500);
+/// A rise that has lengthened the round trip by less than this factor has filled no queue.
+const FLAT: f64 = 1.02;
 /// After so many slow round trips at the smallest size, the peer has become slower, and not fuller.
 const FUTILE_ROUNDS_MAX: u32 = 4;
 
@@ -50,6 +52,8 @@ pub struct Window {
     steered_at: Duration,
     /// The latest answer to work that was sent since then. Until there is one, the last change cannot show.
     fresh_latency: Option<Duration>,
+    /// The round trip before the last change, if that was a rise.
+    latency_before_rise: Option<Duration>,
 }
 
 impl Window {
@@ -66,6 +70,7 @@ impl Window {
             futile_rounds: 0,
             steered_at: Duration::ZERO,
             fresh_latency: None,
+            latency_before_rise: None,
         }
     }
 
@@ -128,14 +133,18 @@ impl Window {
         let used = f64::from(std::mem::replace(&mut self.used, self.outstanding));
         let headroom = self.latency_allowed(latency).div_duration_f64(latency);
         let [min, start, max] = [self.limits.min, self.limits.start, self.limits.max].map(f64::from);
+        let is_flat = self.latency_before_rise.take().is_some_and(|before| latency < before.mul_f64(FLAT));
         let size = if used > 0.0 && (delay > DELAY_TARGET || headroom < 1.0) {
             // This is the share of a round trip that is left once the excess queue is gone. It applies to what was
             // used, or a window that is far larger than that would take several round trips to bite.
             let useful = 1.0 - delay.saturating_sub(DELAY_TARGET).div_duration_f64(latency.max(delay));
             self.size.min(used) * useful.min(headroom).clamp(FACTOR_MAX.recip(), BACKOFF)
         } else if used >= self.size.floor() {
-            // The first answers after a rise do not show it yet, so each rise takes half of the headroom.
-            self.size * if delay < DELAY_TARGET / 4 { headroom.sqrt().min(FACTOR_MAX) } else { 1.0 } + min / 2.0
+            // The first answers after a rise do not show it yet, so each rise takes half of the headroom. A peer that took
+            // the last one in its stride is slow and not full, and half would leave a backlog standing for seconds.
+            let factor = if is_flat { headroom } else { headroom.sqrt() };
+            self.latency_before_rise = Some(latency);
+            self.size * if delay < DELAY_TARGET / 4 { factor.min(FACTOR_MAX) } else { 1.0 } + min / 2.0
         } else {
             let faded = self.size * (-elapsed.div_duration_f64(SPARE_HALF_LIFE)).exp2();
             self.size.min(faded.max(start).max(SPARE_FACTOR * used))

@@ -38,9 +38,8 @@ fn p99_after_slowing(rate: u64) -> u64 {
     waits[waits.len() * 99 / 100]
 }
 
+/// load-6.
 #[test]
-#[ignore = "known bug: load-6"]
-#[should_panic(expected = "slow syncs cost more than their own time")]
 fn slow_syncs_near_peak_leave_p99_under_a_quarter_of_a_second() {
     assert!(p99_after_slowing(1) < 250);
     // This is one gateway's third of 50,000 payments a second.
