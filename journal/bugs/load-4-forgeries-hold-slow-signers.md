@@ -20,8 +20,44 @@ These are payments' p99s in ms on two cores of an AMD EPYC VM, with other benchm
 | That, with niceness 19 | 496, 164, 121 | 2,015, 1,909, 2,441 |
 
 None was kept. The last helps only against floods that fit in the lane's memory, honest large swaps then take 1 to 2.5 s, and stores' merges share that niceness.
-Not tried: resting the back line while payments wait for signers, which would slow every kind of flood, and also the 503s of a real overload.
 
-**It is open.**
+**Fix.** The flood takes the cores in two ways, and stopping either one leaves it the other. At the signers, the smallest window still keeps the background threads busy. The suspects' share of 1/32
+held only while payments waited at the gateway, and here they wait at the signers. At the gateway, a line that nobody else wants gets the whole thread, and spins on 503s.
 
-**No sure test.** It depends on the kernel's scheduler and on the machine, which the simulator does not model.
+- Suspects now keep to their share for 2 s after any signer says that a payment has waited 2 ms, so long as this gateway has payments in progress and they are not stalled.
+- While suspects wait for that reason, clients in debt get half a millisecond in ten. They stand in a line of their own, so large swaps and pollers lose nothing.
+  A replayer is no suspect by its own record, so a replay that is shed puts a client without credit just into debt.
+
+In these trials the whole back line rested. Each cell has three runs.
+
+| A payment waits, and that counts for | Share | Rest, ms | Forgeries | Replays |
+|---|---|--:|---|---|
+| Neither rule | | | 5,439 to 6,783 | 3,768 to 4,653 |
+| Always | Yes | None | 4,555 to 5,374 | 2,195 to 4,178 |
+| 2 ms, 2 s | No | 10 | 2,228 to 2,687 | 260 to 631 |
+| 10 ms, 0.5 s | Yes | 4 | 618 to 2,769 | 532 to 2,736 |
+| 2 ms, 0.5 s | Yes | 4 | 270 to 1,597 | 146 to 432 |
+| 2 ms, 2 s | Yes | 4 | 203 to 226 | 129 to 272 |
+| 10 ms, 2 s | Yes | 10 | 105 to 258 | 120 to 561 |
+| **2 ms, 2 s** | Yes | 10 | 77 to 98 | 97 to 135 |
+
+The sign must be faint and remembered long, since the remedy takes it away. Resting the whole back line for 10 ms made payments and large swaps slower on four cores, which is why debtors got their own.
+As kept, in turn with the old build:
+
+| Flood | Before | After |
+|---|---|---|
+| forgeries, six runs | 5,079 to 6,226 | 81 to 295 |
+| replays, six runs | 1,114 to 4,194 | 77 to 160 |
+| forgeries-by-proxy | 3,899 to 4,850 | 96 to 195 |
+| many-addresses | 5,472 to 6,554 | 112 to 148 |
+| resets | 4,751 to 5,210 | 140 to 432 |
+| large-replays | 3,375 to 3,555 | 220 to 909 |
+| status | 3,506 to 4,030 | 3,260 to 4,096 |
+
+**Cost.** On a busy bank suspects no longer get what payments leave. An honest client that has had a spend refused, and has no credit saved, is in debt until it pays. During a flood it then waits with the
+flood, if it shares its network.
+
+**Tests.** `crates/gateway/tests/gateway/suspects.rs` has the share and the debt, and `the_last_line_rests_between_its_turns_and_needs_nothing_to_wake_it`, in `crates/http/src/tasks.rs`, the rest.
+
+**It is still open** for status queries, and the target of 200 ms is missed in some runs of the others. The same rule for the status lane would hold honest pollers and restores to a small share of a
+trickle of payments, on any bank that is a little busy, so we did not try it. What is open has no sure test. It depends on the kernel's scheduler, which the simulator does not model.

@@ -5,11 +5,41 @@
 **How it shows.** Under `bench/one_client.py`, floods of connections held honest new ones for up to 774 ms, against a bound of 200. Under
 `bench/crowd.py`, idle merchants were evicted and could not get back in 2 of 72 runs, which were short of open files.
 
-**Cause.** It has not been traced. It lies in how the server accepts and evicts connections, and [the entry on crowds](../crowd.md) has the runs.
+On another machine `slow-headers` held payments for 0.7 to 1.8 s at p99, where the manual said 11 ms. We suspected the changes to eviction, but b30c74f does the same: 244 and 127 ms, and large swaps 1.1 to 1.3 s,
+against 412 ms and 1.4 s in the same minutes.
 
-On another machine, with four cores and other benchmarks beside it, `slow-headers` held even payments on kept connections for 0.7 to 1.8 s at p99, and new connections for 1.7 to 3 s, in six runs of six.
-Beside `unfinished-messages` those were 0.16 to 0.7 s and 0.6 to 1.4 s. Both floods fill the thread's memory. We do not know whether the machine or a later change is why that is worse than before.
+## Long heads
 
-**It is open.**
+**Cause.** The payments were not held on kept connections at all. Their generator connects during the flood, and from its address, so it stood at the door behind 9,000 others. Once in, it waited 40 ms. Each hostile
+connection had 24 KB read at the door and 16 more at the front, and cost the thread about 230 µs in all. The first machine could do that as fast as the flood came, and this one cannot.
 
-**No sure test.** It needs tens of thousands of real sockets, and shows in few runs.
+**What lost.** We first sent any request that was unfinished after 8 KiB to the back, whatever part of it that was. Payments then took 40 ms. But the backlog had only moved to where large swaps wait, and there it filled the
+memory: 5 to 12 requests failed in each run, which we take for evictions.
+
+**Fix.** A head that is unfinished after 8 KiB ends its step, and goes on in a line behind the back. It counts as stalled if memory is short. A proxy's connection is exempt.
+
+| Beside `slow-headers`, p99 in ms | Payments | Large swaps |
+|---|---|---|
+| Before | 244, 1,851, 2,032 | 1,745, 3,555, 3,146 |
+| After | 21, 27, 21 | 41, 51, 41 |
+
+**Cost.** One more line, which [load-4](load-4-forgeries-hold-slow-signers.md) shares. A client that does send such a head waits behind those without credit.
+
+**Tests.** `long_heads_that_never_end_give_way`, in `crates/http/tests/serve/full_thread.rs`, and one in `account.rs`.
+
+## Idle merchants
+
+**Cause,** by reading. Idle connections went by their age over their credit, and from the largest network first. A crowd fills a thread in seconds, so a merchant that had been idle for a minute went before any phone's dead
+connection, however often it had paid. So did any pool of more than about 80.
+
+**Fix.** An idle connection that has paid more than once goes after all that have not. A network that holds a sixteenth of the memory in such connections gets no such favour, since a payment to oneself is free.
+
+**Test.** `a_crowds_idle_connections_go_before_a_regulars`, in `crates/http/src/eviction.rs`.
+
+## What is open
+
+- The two merchants of `bench/crowd.py` may well be evicted still. Each of its 200 pays twice a second at random, so when the crowd has filled the thread a few have yet to pay twice. Nothing tells those from phones.
+- A flood whose connections begin as an honest one does still holds new connections from its own address, for as long as the thread takes to read it. Beside `unfinished-messages` they waited up to 0.5 s and large swaps 1.4 s. Beside
+  `pipelining` large swaps took 5 to 6 s, in five runs of six of the old and new builds. A large swap cannot be told from junk of its length before it has been read, so no order helps it. Other networks have turns of their own.
+
+**No sure test.** Both need tens of thousands of real sockets, and a thread that is slower than the flood.

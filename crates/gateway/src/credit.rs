@@ -1,7 +1,8 @@
 //! The one record of how each client has behaved: whether it has paid its way.
 //!
 //! Credit is counted in bytes, which stand for the thread's time. It never turns a client away. A client without credit
-//! waits behind the others for the thread, and one in debt also waits behind them for the signers.
+//! waits behind the others for the thread, and one in debt behind those. One that is deep in debt is a suspect, and also
+//! waits behind the others for the signers.
 
 use crate::{Caller, Response};
 use tallow_protocol::Map;
@@ -11,7 +12,9 @@ use tallow_protocol::Map;
 const GRANT: i32 = 32 << 10;
 /// A busy merchant saves up this much, so that a few refusals or large queries cost it nothing.
 const CREDIT_MAX: i32 = 32 * GRANT;
-/// The debt at which a client is suspected of forging. Only spends that a signer refused make debt.
+/// Between what a client has after its first payment and after its second.
+const REGULAR_MIN: i32 = 5 * GRANT / 2;
+/// The debt at which a client is suspected of forging. Only spends that a signer refused make so much.
 const DEBT_MAX: i32 = GRANT;
 /// Nothing says when a client behind a proxy has left, so all are forgotten once there are this many.
 const CLIENTS_MAX: usize = 1 << 17;
@@ -26,9 +29,19 @@ impl Credits {
         self.of(caller) > 0
     }
 
+    /// Whether it has wasted more than its credit on spends that paid nobody.
+    pub fn is_in_debt(&self, caller: Caller) -> bool {
+        self.of(caller) < 0
+    }
+
     /// What the client has left, which grows with each payment that it makes.
     pub fn balance(&self, caller: Caller) -> u64 {
         self.of(caller).max(0) as u64
+    }
+
+    /// Whether it has more than one payment earns, so that it is known to come back.
+    pub fn is_regular(&self, caller: Caller) -> bool {
+        self.of(caller) > REGULAR_MIN
     }
 
     /// Charges the client for bytes that were read from it or made for it.
@@ -63,6 +76,12 @@ impl Credits {
         self.update(caller, |credit| (credit - GRANT).max(-DEBT_MAX));
     }
 
+    /// Charges for a suspect's spend that was turned away. A replay is known by its content, so this makes no suspect of
+    /// those who share its connection.
+    pub(crate) fn record_shed_suspect(&mut self, caller: Caller) {
+        self.update(caller, |credit| if credit == 0 { -1 } else { credit });
+    }
+
     /// A subscriber is told of a spend. One spend can have many subscribers, so it only makes them newcomers again.
     pub(crate) fn record_notice(&mut self, caller: Caller) {
         self.update(caller, |credit| credit.max(GRANT));
@@ -84,6 +103,17 @@ impl Credits {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_second_payment_makes_a_regular() {
+        let (mut credits, caller) = (Credits::default(), Caller::default());
+        let mut pay = |_| {
+            credits.charge(caller, 5000);
+            credits.record_payment(caller, &Response::new(200, " ".repeat(1500)));
+            credits.is_regular(caller)
+        };
+        assert_eq!([1, 2].map(&mut pay), [false, true]);
+    }
 
     #[test]
     fn only_refused_spends_make_a_suspect_and_one_payment_clears_it() {

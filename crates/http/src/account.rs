@@ -11,6 +11,8 @@ use tallow_gateway::{Caller, Credits, Holding};
 const CREDIT_UNIT: u64 = 2 << 10;
 /// HTTP/2's tables may have this much that no request needs before that counts against their connection.
 const SPARE_BYTES_MAX: usize = 32 << 10;
+/// No wallet sends a head this long.
+const HEAD_BYTES_LONG: usize = 8 << 10;
 
 pub(crate) struct Account {
     pub(crate) caller: Caller,
@@ -20,6 +22,8 @@ pub(crate) struct Account {
     /// Its requests in progress, and how many of them wait for the bank. A connection counts its streams' too.
     pub(crate) requests: u32,
     pub(crate) at_bank: u32,
+    /// Over HTTP/1.1, how much the library has read in search of the end of a head.
+    pub(crate) head_bytes: usize,
     /// Whether the body of its latest request has yet to be read to the end.
     pub(crate) has_unread_body: bool,
     /// Over HTTP/1.1, whether the library has a request whose response it has yet to write in full.
@@ -59,6 +63,7 @@ impl Account {
             since,
             requests: 0,
             at_bank: 0,
+            head_bytes: 0,
             has_unread_body: false,
             owes_response: false,
             is_served: false,
@@ -84,6 +89,10 @@ impl Account {
         !self.is_midway() && !self.has_unread_body && !self.meter.has_unfinished() && !self.is_closing
     }
 
+    pub(crate) fn has_long_head(&self) -> bool {
+        self.head_bytes >= HEAD_BYTES_LONG
+    }
+
     fn is_midway(&self) -> bool {
         self.requests > 0 || self.unsent_bytes > 0 || self.meter.is_blocked
     }
@@ -98,6 +107,7 @@ impl Account {
     pub(crate) fn line(&self, credits: &Credits) -> Line {
         match self.kind {
             Kind::Proxy => Line::Front,
+            _ if self.has_long_head() || credits.is_in_debt(self.caller) => Line::Last,
             _ if !credits.has_credit(self.caller) => Line::Back,
             // A crowd that vanished together is told to close together, and nobody waits for that.
             _ if self.is_closing && !self.is_midway() => Line::Back,
@@ -109,19 +119,20 @@ impl Account {
 
     /// Describes it for eviction. `is_ready` says whether it waits in a line, and so may have a request unread.
     pub(crate) fn holding<T>(&self, item: T, bytes: usize, is_ready: bool, rules: &Judging) -> (Use, Holding<T>) {
-        let (age, has_credit) =
-            (rules.now.saturating_duration_since(self.since), rules.credits.has_credit(self.caller));
-        let is_midway = self.is_midway();
+        let (age, is_midway) = (rules.now.saturating_duration_since(self.since), self.is_midway());
+        let has_credit = rules.credits.has_credit(self.caller);
         // Only a first request and a wait for the bank end by themselves. A client can keep anything else up for nothing.
         let needed_bytes = SPARE_BYTES_MAX + 2 * self.requests as usize * STREAM_BYTES;
         let is_lean = self.table_bytes <= needed_bytes || self.kind == Kind::Proxy;
         let is_first_or_waiting = self.at_bank > 0 || !self.is_served && self.kind != Kind::Stream;
         let busy = if is_lean && is_first_or_waiting { Use::Active } else { Use::Kept };
+        let idle = if rules.credits.is_regular(self.caller) { Use::Regular } else { Use::Idle };
         let it = match (self.at_bank > 0, has_credit) {
             (true, true) => busy,
             (true, false) => Use::Unpaid,
+            _ if self.has_long_head() && self.kind != Kind::Proxy => Use::Slow,
             _ if self.kind == Kind::WebSocket && (!is_midway || has_credit && age < rules.grace) => Use::Subscriber,
-            _ if age >= rules.grace && !is_midway && !is_ready => Use::Idle,
+            _ if age >= rules.grace && !is_midway && !is_ready => idle,
             (_, true) if age < rules.grace => busy,
             // Its next request has come and has yet to be read, so the silence before that is no stall.
             (_, true) if !is_midway && self.kind != Kind::Newcomer => busy,
@@ -182,6 +193,15 @@ mod tests {
             account.holding((), 0, false, &Judging { now: account.since, grace: GRACE, credits: &Credits::default() }).0
         });
         assert_eq!(uses, [Use::Kept, Use::Active]);
+    }
+
+    /// load-5.
+    #[test]
+    fn a_long_head_waits_behind_those_without_credit_unless_it_is_a_proxys() {
+        let lines = [(Kind::Client, 2000), (Kind::Client, 8192), (Kind::Proxy, 8192)].map(|(kind, head_bytes)| {
+            Account { head_bytes, ..Account::new(Caller::default(), kind, 0, Instant::now()) }.line(&Credits::default())
+        });
+        assert_eq!(lines, [Line::Front, Line::Last, Line::Front]);
     }
 
     #[test]

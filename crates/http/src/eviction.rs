@@ -11,6 +11,8 @@ use tallow_protocol::Map;
 pub(crate) enum Use {
     /// It has had no request in progress for a while.
     Idle,
+    /// The same, but it has paid more than once.
+    Regular,
     /// It is in the middle of a request or a reply, and has stalled or has no credit.
     Slow,
     /// It waits for the bank, and has no credit.
@@ -28,6 +30,8 @@ enum Networks {
     All,
     /// Those that hold over a sixteenth of the memory, besides what is idle or active.
     Large,
+    /// Those whose regulars hold as much.
+    Hoarding,
 }
 
 /// The memory at which a thread takes no newcomers and makes room. The rest lets what it has begun finish.
@@ -46,10 +50,14 @@ pub(crate) fn choose<T>(mut holdings: Vec<(Use, Holding<T>)>, bytes_max: usize) 
     // Choosing sorts the holdings, so it frees enough not to be needed again at once.
     let (goal, mut chosen) = (full - max / 32, Vec::new());
     // Each step names the uses that it takes from, if together they hold more than so much, and of which networks.
-    let steps: [(&[Use], u64, Networks); 8] = [
+    let steps: [(&[Use], u64, Networks); 10] = [
         // No honest crowd leaves this much unfinished, and a flood that does must not close every idle connection.
         (&[Use::Slow], max / 4, Networks::All),
+        // A merchant that lost its connection to a crowd's dead ones would have to get back in through that crowd. But
+        // payments are cheap, so they buy a network only so much.
+        (&[Use::Idle, Use::Regular], 0, Networks::Hoarding),
         (&[Use::Idle], 0, Networks::All),
+        (&[Use::Regular], 0, Networks::All),
         // A network that fills the thread must neither cost the others a request, nor keep them out.
         (&[Use::Slow, Use::Unpaid], 0, Networks::Large),
         (&[Use::Subscriber], max / 2, Networks::Large),
@@ -61,14 +69,22 @@ pub(crate) fn choose<T>(mut holdings: Vec<(Use, Holding<T>)>, bytes_max: usize) 
         (&[Use::Subscriber, Use::Kept, Use::Active], max, Networks::All),
     ];
     let mut held: u64 = holdings.iter().map(|(_, holding)| holding.amount).sum();
-    let mut by_network = Map::<u64, u64>::default();
-    for (_, holding) in holdings.iter().filter(|(it, _)| !matches!(it, Use::Idle | Use::Active)) {
-        *by_network.entry(holding.network).or_default() += holding.amount;
-    }
-    by_network.retain(|_, amount| *amount > max / 16);
+    let [large, hoarding] = [&[Use::Slow, Use::Unpaid, Use::Subscriber, Use::Kept][..], &[Use::Regular]].map(|uses| {
+        let mut by_network = Map::<u64, u64>::default();
+        for (_, holding) in holdings.iter().filter(|(it, _)| uses.contains(it)) {
+            *by_network.entry(holding.network).or_default() += holding.amount;
+        }
+        by_network.retain(|_, amount| *amount > max / 16);
+        by_network
+    });
     for (uses, allowed, networks) in steps {
         let is_named = |(it, holding): &(Use, Holding<T>)| {
-            uses.contains(it) && (networks == Networks::All || by_network.contains_key(&holding.network))
+            uses.contains(it)
+                && match networks {
+                    Networks::All => true,
+                    Networks::Large => large.contains_key(&holding.network),
+                    Networks::Hoarding => hoarding.contains_key(&holding.network),
+                }
         };
         let named: u64 = holdings.iter().filter(|it| is_named(it)).map(|(_, holding)| holding.amount).sum();
         if held < full || named <= allowed {
@@ -139,6 +155,25 @@ mod tests {
             let groups = [("merchants", Use::Idle, 10_000, 30, false), ("flood", flood, 11_000, 30, is_one_network)];
             assert_eq!(losers(&groups), ["flood"]);
         }
+    }
+
+    /// load-5. The merchants have been idle for longer, and one that keeps a pool holds far more than any phone.
+    #[test]
+    fn a_crowds_idle_connections_go_before_a_regulars() {
+        let groups = [
+            ("merchants", Use::Regular, 5000, 30, false),
+            ("a pool", Use::Regular, 1000, 30, true),
+            ("phones", Use::Idle, 15_000, 30, false),
+        ];
+        assert_eq!(losers(&groups), ["phones"]);
+    }
+
+    #[test]
+    fn regulars_go_before_any_request_and_a_hoard_of_them_before_any_idle_connection() {
+        let groups = [("payers", Use::Unpaid, 1000, 30, false), ("merchants", Use::Regular, 20_000, 30, false)];
+        assert_eq!(losers(&groups), ["merchants"]);
+        let groups = [("phones", Use::Idle, 10_000, 30, false), ("hoard", Use::Regular, 11_000, 30, true)];
+        assert_eq!(losers(&groups), ["hoard"]);
     }
 
     /// api-11.

@@ -155,7 +155,14 @@ pub(crate) struct Lent<'a> {
 
 impl AsyncRead for Lent<'_> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(cx, buffer)
+        let before = buffer.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
+        self.tasks.own(|account| {
+            if account.requests == 0 && !account.has_unread_body {
+                account.head_bytes += buffer.filled().len() - before;
+            }
+        });
+        Poll::Ready(Ok(()))
     }
 }
 

@@ -12,6 +12,8 @@ use tallow_gateway::{Caller, FairQueue, Place};
 const DOOR_NETWORKS_MAX: usize = 128;
 /// A thread is behind while a client has waited this long in the front line.
 const BEHIND_AFTER: Duration = Duration::from_millis(250);
+/// How long the last line rests between its turns, if it must.
+const REST: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Line {
@@ -24,6 +26,9 @@ pub(crate) enum Line {
     Door,
     /// Clients that have used up their credit. Networks take turns.
     Back,
+    /// Clients that are in debt, or in the middle of a long head. At the back, a flood of them would hold up large swaps.
+    /// Networks take turns.
+    Last,
 }
 
 /// Where something waits.
@@ -32,6 +37,7 @@ pub(crate) enum Spot {
     Front,
     Door,
     Back(Place),
+    Last(Place),
 }
 
 /// What waits for one thread.
@@ -41,11 +47,14 @@ pub(crate) struct Lines<T> {
     front: VecDeque<(Instant, T)>,
     door: FairQueue<T>,
     back: FairQueue<T>,
+    last: FairQueue<T>,
+    last_rests_until: Option<Instant>,
 }
 
 impl<T> Lines<T> {
     pub(crate) fn new() -> Self {
-        Self { begun: VecDeque::new(), front: VecDeque::new(), door: FairQueue::default(), back: FairQueue::default() }
+        let (begun, front, door, back, last) = Default::default();
+        Self { begun, front, door, back, last, last_rests_until: None }
     }
 
     /// The most that a line gets in a round, but for the step that overruns it.
@@ -56,14 +65,15 @@ impl<T> Lines<T> {
             // One step. A connection can bring far more work than it costs to let in, and the thread has too much.
             Line::Door if is_behind() => Duration::from_nanos(1),
             Line::Door => Duration::from_millis(1),
-            Line::Back => Duration::from_micros(500),
+            Line::Back | Line::Last => Duration::from_micros(500),
         }
     }
 
-    /// Puts an item in a line, unless it has a `spot` already. One that has earned credit meanwhile leaves the back.
+    /// Puts an item in a line, unless it has a `spot` already. One whose credit has changed leaves the back lines.
     pub(crate) fn join(&mut self, line: Line, spot: Option<Spot>, caller: Caller, item: T, now: Instant) -> Spot {
         match spot {
             Some(Spot::Back(place)) if line != Line::Back => _ = self.back.remove(place),
+            Some(Spot::Last(place)) if line != Line::Last => _ = self.last.remove(place),
             Some(spot) => return spot,
             None => {}
         }
@@ -81,6 +91,7 @@ impl<T> Lines<T> {
                 Spot::Door
             }
             Line::Back => Spot::Back(self.back.push(caller, 1, item)),
+            Line::Last => Spot::Last(self.last.push(caller, 1, item)),
         }
     }
 
@@ -89,15 +100,31 @@ impl<T> Lines<T> {
             Line::Begun | Line::Front => self.begun.pop_front().or_else(|| Some(self.front.pop_front()?.1)),
             Line::Door => self.door.pop(),
             Line::Back => self.back.pop(),
+            Line::Last => self.last.pop(),
         }
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.begun.is_empty() && self.front.is_empty() && self.door.is_empty() && self.back.is_empty()
+    /// Whether a line has anything to serve now.
+    pub(crate) fn is_due(&self, line: Line, now: Instant) -> bool {
+        match line {
+            Line::Begun | Line::Front => !self.begun.is_empty() || !self.front.is_empty(),
+            Line::Door => !self.door.is_empty(),
+            Line::Back => !self.back.is_empty(),
+            Line::Last => !self.last.is_empty() && self.last_rests_until.is_none_or(|until| now >= until),
+        }
     }
 
-    pub(crate) fn has_any_at_back(&self) -> bool {
-        !self.back.is_empty()
+    pub(crate) fn is_idle(&self, now: Instant) -> bool {
+        ![Line::Front, Line::Door, Line::Back, Line::Last].into_iter().any(|line| self.is_due(line, now))
+    }
+
+    pub(crate) fn rest_last(&mut self, now: Instant) {
+        self.last_rests_until = Some(now + REST);
+    }
+
+    /// If anything is in the last line, when that line's latest rest ends.
+    pub(crate) fn rest_ends(&self) -> Option<Instant> {
+        self.last_rests_until.filter(|_| !self.last.is_empty())
     }
 
     /// How many wait at the door.
@@ -145,6 +172,6 @@ mod tests {
         for line in [Line::Back, Line::Back, Line::Front, Line::Front] {
             spot = Some(lines.join(line, spot, caller, (), Instant::now()));
         }
-        assert!(lines.pop(Line::Front).is_some() && lines.is_empty());
+        assert!(lines.pop(Line::Front).is_some() && lines.is_idle(Instant::now()));
     }
 }

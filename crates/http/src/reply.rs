@@ -31,7 +31,7 @@ impl InProgress {
     pub(crate) fn begin(tasks: &Rc<Tasks>, connection: TaskId, has_body: bool) -> Self {
         tasks.update(connection, |account| {
             (account.requests, account.has_unread_body, account.since) = (account.requests + 1, has_body, tasks.now());
-            account.owes_response = true;
+            (account.owes_response, account.head_bytes) = (true, 0);
         });
         Self { tasks: tasks.clone(), connection, is_at_bank: false }
     }

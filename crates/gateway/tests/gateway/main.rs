@@ -13,3 +13,4 @@ mod rig;
 mod slow_commits;
 mod slow_gateway;
 mod subscriptions;
+mod suspects;

@@ -71,33 +71,62 @@ fn an_idle_connection_is_not_charged_for_a_large_request_that_it_once_made() {
     });
 }
 
-/// api-11. With so long a grace, none of these clients ever counts as slow or idle.
+/// Has one address fill the server with connections that each send these bytes, and then another ask it something. With so
+/// long a grace, no client is ever too old.
+fn assert_a_newcomer_gets_in_beside(is_websocket: bool, bytes: &'static [u8]) {
+    let limits = Limits { memory_bytes: 2 << 20, grace_time: HOUR, idle_time: HOUR, ..Limits::default() };
+    with_limits(None, limits, async move |bank| {
+        // Half as many again as fit, and so few that the kernel takes them all.
+        let (clients, connected) = (WORKERS * if is_websocket { 150 } else { 100 }, Rc::new(Cell::new(0)));
+        for _ in 0..clients {
+            let (address, connected) = (bank.address, connected.clone());
+            spawn_local(async move {
+                let socket = TcpSocket::new_v4().unwrap();
+                socket.bind("127.0.0.9:0".parse().unwrap()).unwrap();
+                let mut socket = socket.connect(address).await.unwrap();
+                connected.update(|count| count + 1);
+                if is_websocket {
+                    socket = upgrade(socket).await?;
+                }
+                socket.write_all(bytes).await.ok()?;
+                socket.read_to_end(&mut Vec::new()).await.ok()
+            });
+        }
+        until(async || connected.get() == clients).await;
+        let payment = async { exchange(bank.connect().await, false, status_of(1)).await };
+        let response = tokio::time::timeout(Duration::from_secs(30), payment).await;
+        assert_eq!(states(&response.expect("a newcomer was kept out")), 1);
+    });
+}
+
+/// api-11.
 #[test]
 fn one_address_that_fills_the_server_keeps_no_other_out() {
-    const PREFLIGHT: &[u8] = b"OPTIONS /v1/swap HTTP/1.1\r\n\r\n";
-    for is_websocket in [true, false] {
-        let limits = Limits { memory_bytes: 2 << 20, grace_time: HOUR, idle_time: HOUR, ..Limits::default() };
-        with_limits(None, limits, async move |bank| {
-            // Half as many again as fit, and so few that the kernel takes them all.
-            let (clients, connected) = (WORKERS * if is_websocket { 150 } else { 100 }, Rc::new(Cell::new(0)));
-            for _ in 0..clients {
-                let (address, connected) = (bank.address, connected.clone());
-                spawn_local(async move {
-                    let socket = TcpSocket::new_v4().unwrap();
-                    socket.bind("127.0.0.9:0".parse().unwrap()).unwrap();
-                    let mut socket = socket.connect(address).await.unwrap();
-                    connected.update(|count| count + 1);
-                    if is_websocket {
-                        socket = upgrade(socket).await?;
-                    }
-                    socket.write_all(if is_websocket { &PONG[..1] } else { PREFLIGHT }).await.ok()?;
-                    socket.read_to_end(&mut Vec::new()).await.ok()
-                });
+    assert_a_newcomer_gets_in_beside(true, &PONG[..1]);
+    assert_a_newcomer_gets_in_beside(false, b"OPTIONS /v1/swap HTTP/1.1\r\n\r\n");
+}
+
+fn long_head() -> String {
+    format!("OPTIONS /v1/swap HTTP/1.1\r\nx: {}", "x".repeat(9000))
+}
+
+/// load-5. These have credit left, and were taken for first requests like any other.
+#[test]
+fn long_heads_that_never_end_give_way() {
+    assert_a_newcomer_gets_in_beside(false, long_head().leak().as_bytes());
+}
+
+#[test]
+fn long_heads_that_end_are_answered() {
+    with_little_memory(async |bank| {
+        let mut socket = bank.connect().await;
+        for _ in 0..5 {
+            socket.write_all((long_head() + "\r\n\r\n").as_bytes()).await.unwrap();
+            let mut heard = Vec::new();
+            while !heard.ends_with(b"\r\n\r\n") {
+                assert!(socket.read_buf(&mut heard).await.unwrap() > 0);
             }
-            until(async || connected.get() == clients).await;
-            let payment = async { exchange(bank.connect().await, false, status_of(1)).await };
-            let response = tokio::time::timeout(Duration::from_secs(30), payment).await;
-            assert_eq!(states(&response.expect("a newcomer was kept out")), 1);
-        });
-    }
+            assert!(heard.starts_with(b"HTTP/1.1 204"));
+        }
+    });
 }
