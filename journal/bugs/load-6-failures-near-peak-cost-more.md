@@ -9,9 +9,12 @@ gave a p99 of 1 s for a few seconds, against a target of 250 ms.
 fast as the spare capacity allows. [The entry on failures at peak](../failures-at-peak.md) has what was tried.
 
 **Fix, for slow syncs.** A window rose by the root of its headroom, which at 190 ms of 250 is 15% a round trip. That caution is for a queue that the last rise may have filled. If the last rise left the round trip
-within 2% of what it was, the next now takes the whole headroom. An idle window is no larger than before, so a storm gets no further than it did, which is what sank the earlier tries.
+within 2% of what it was, and the window has not had to shrink for 5 s, the next now takes the whole headroom. An idle window is no larger than before, so a storm gets no further than it did, which is what sank the earlier tries.
 
-**Cost.** Perhaps a little with starved sequencers, whose round trips are noisy. In `tallow-sim 0..420 --load` they cleared about 94% of their best on average, against 96. Eight trials missed a bound, against seven.
+At first we had no such 5 s. In `tallow-sim 0..420 --load` starved sequencers then cleared about 94% of their best, against 96, and eight trials missed a bound, against seven. Real starved signers cleared 97, 89 and 86% at
+three times the load, where an earlier day gave 97 to 99. A noisy round trip is often flat by chance. We did not show that this was the cause, and did not time real signers again. But a lasting overload keeps a window shrinking, so it now gets the old rule.
+
+**Cost.** None is known. But signers that are themselves near their limit get no help.
 
 **Test.** `slow_syncs_near_peak_leave_p99_under_a_quarter_of_a_second`, in `crates/gateway/tests/gateway/slow_commits.rs`. On that scripted gateway p99 in the third second fell from 377 ms to 191, with commits of 190.
 We have not run `bench/faults.py` since, for want of a machine that clears 50,000 a second.

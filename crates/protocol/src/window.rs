@@ -21,6 +21,8 @@ const SPARE_FACTOR: f64 = 4.0;
 const SPARE_HALF_LIFE: Duration = Duration::from_millis(500);
 /// A rise that has lengthened the round trip by less than this factor has filled no queue.
 const FLAT: f64 = 1.02;
+/// For this long after a window had to shrink, its peer counts as full, and a flat round trip as chance.
+const FULL_FOR: Duration = Duration::from_secs(5);
 /// After so many slow round trips at the smallest size, the peer has become slower, and not fuller.
 const FUTILE_ROUNDS_MAX: u32 = 4;
 
@@ -54,6 +56,7 @@ pub struct Window {
     fresh_latency: Option<Duration>,
     /// The round trip before the last change, if that was a rise.
     latency_before_rise: Option<Duration>,
+    full_until: Duration,
 }
 
 impl Window {
@@ -71,6 +74,7 @@ impl Window {
             steered_at: Duration::ZERO,
             fresh_latency: None,
             latency_before_rise: None,
+            full_until: Duration::ZERO,
         }
     }
 
@@ -135,6 +139,7 @@ impl Window {
         let [min, start, max] = [self.limits.min, self.limits.start, self.limits.max].map(f64::from);
         let is_flat = self.latency_before_rise.take().is_some_and(|before| latency < before.mul_f64(FLAT));
         let size = if used > 0.0 && (delay > DELAY_TARGET || headroom < 1.0) {
+            self.full_until = now + FULL_FOR;
             // This is the share of a round trip that is left once the excess queue is gone. It applies to what was
             // used, or a window that is far larger than that would take several round trips to bite.
             let useful = 1.0 - delay.saturating_sub(DELAY_TARGET).div_duration_f64(latency.max(delay));
@@ -142,7 +147,7 @@ impl Window {
         } else if used >= self.size.floor() {
             // The first answers after a rise do not show it yet, so each rise takes half of the headroom. A peer that took
             // the last one in its stride is slow and not full, and half would leave a backlog standing for seconds.
-            let factor = if is_flat { headroom } else { headroom.sqrt() };
+            let factor = if is_flat && now >= self.full_until { headroom } else { headroom.sqrt() };
             self.latency_before_rise = Some(latency);
             self.size * if delay < DELAY_TARGET / 4 { factor.min(FACTOR_MAX) } else { 1.0 } + min / 2.0
         } else {
