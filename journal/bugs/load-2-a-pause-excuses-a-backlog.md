@@ -26,3 +26,6 @@ parts clear up to 6 points less of their best, and the lowest in `0..56` is now 
 **The rest is open.** Stores' disks at 2 MB/s, in three runs after the first change, cleared 100% of their best at three times the load, and 52, 62 and 48% at ten times.
 The slower recovery took over 4 s, 1 s and over 4 s. After both changes, [links met every target in two runs of three](load-3-connections-outgrow-the-room.md). For
 sequencers, stores and the log's disks the benchmark gave no verdict: on that machine the unstarved bank was too slow for it.
+
+**Test of what is open.** Of 30 simulated trials of starved sequencers, about five miss a bound, and two seeds did so in every build that we tried, with 71 to 81% of their best.
+`starved_sequencers_clear_nine_tenths_of_their_best`, in `crates/sim/tests/starved.rs`, runs those first, and is marked as expected to fail. The simulator's stores' disks are never the limit.

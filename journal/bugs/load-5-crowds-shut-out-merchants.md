@@ -36,10 +36,12 @@ connection, however often it had paid. So did any pool of more than about 80.
 
 **Test.** `a_crowds_idle_connections_go_before_a_regulars`, in `crates/http/src/eviction.rs`.
 
+With all these changes, `bench/crowd.py` met its targets in three runs of three, with one thread and phones that vanish: 105 to 106% were paid, and merchants' p99 was 43 to 48 ms. Open files were not short there.
+
 ## What is open
 
 - The two merchants of `bench/crowd.py` may well be evicted still. Each of its 200 pays twice a second at random, so when the crowd has filled the thread a few have yet to pay twice. Nothing tells those from phones.
 - A flood whose connections begin as an honest one does still holds new connections from its own address, for as long as the thread takes to read it. Beside `unfinished-messages` they waited up to 0.5 s and large swaps 1.4 s. Beside
-  `pipelining` large swaps took 5 to 6 s, in five runs of six of the old and new builds. A large swap cannot be told from junk of its length before it has been read, so no order helps it. Other networks have turns of their own.
+  `pipelining` large swaps took 5 to 6 s, in five runs of six of the old and new builds, with other floods on the same machine. Alone they took 75 ms and 2.1 s. A large swap cannot be told from junk of its length before it has been read, so no order helps it. Other networks have turns of their own.
 
 **No sure test.** Both need tens of thousands of real sockets, and a thread that is slower than the flood.
