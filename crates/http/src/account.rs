@@ -89,8 +89,9 @@ impl Account {
         !self.is_midway() && !self.has_unread_body && !self.meter.has_unfinished() && !self.is_closing
     }
 
+    /// A proxy's is its client's doing, and what the library read past an upgrade is no head.
     pub(crate) fn has_long_head(&self) -> bool {
-        self.head_bytes >= HEAD_BYTES_LONG
+        self.kind == Kind::Client && self.head_bytes >= HEAD_BYTES_LONG
     }
 
     fn is_midway(&self) -> bool {
@@ -130,7 +131,7 @@ impl Account {
         let it = match (self.at_bank > 0, has_credit) {
             (true, true) => busy,
             (true, false) => Use::Unpaid,
-            _ if self.has_long_head() && self.kind != Kind::Proxy => Use::Slow,
+            _ if self.has_long_head() => Use::Slow,
             _ if self.kind == Kind::WebSocket && (!is_midway || has_credit && age < rules.grace) => Use::Subscriber,
             _ if age >= rules.grace && !is_midway && !is_ready => idle,
             (_, true) if age < rules.grace => busy,
@@ -198,10 +199,11 @@ mod tests {
     /// load-5.
     #[test]
     fn a_long_head_waits_behind_those_without_credit_unless_it_is_a_proxys() {
-        let lines = [(Kind::Client, 2000), (Kind::Client, 8192), (Kind::Proxy, 8192)].map(|(kind, head_bytes)| {
+        let heads = [(Kind::Client, 2000), (Kind::Client, 8192), (Kind::Proxy, 8192), (Kind::WebSocket, 8192)];
+        let lines = heads.map(|(kind, head_bytes)| {
             Account { head_bytes, ..Account::new(Caller::default(), kind, 0, Instant::now()) }.line(&Credits::default())
         });
-        assert_eq!(lines, [Line::Front, Line::Last, Line::Front]);
+        assert_eq!(lines, [Line::Front, Line::Last, Line::Front, Line::Front]);
     }
 
     #[test]
