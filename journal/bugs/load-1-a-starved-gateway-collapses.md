@@ -52,9 +52,9 @@ The host held back the processors in the last run. Twelve floods of `bench/one_c
 **It is still open.** The targets of 90% and 2 s are missed. The steady load's p99 reaches 7 to 10 s, and is 1 to 3 s when the run ends.
 Our first guess was that the thread should shed what it reads late, and that is the worst row above. A 503 must be read and written like a payment, so a thread that is
 offered ten times its best cannot even refuse it all. What is left unread is some 4,000 requests on the connections that are in, which is 5 s of work.
-Not tried: lowering a connection's limit on streams while the thread is behind, which would leave that backlog with the clients.
+Not tried: lowering a connection's limit on streams while the thread is behind, which would leave that backlog with the clients. Neither hyper 1.13 nor h2 0.4 can change it once a connection is open.
 
 **Cost.** A thread that is 250 ms behind lets in about 200 connections a second at most. A gateway that often runs late bounds a leader's queue less tightly.
 
 **Tests.** `a_gateway_that_seldom_runs_turns_nothing_away_from_idle_signers`, in `crates/gateway/tests/gateway/slow_gateway.rs`, shed 10,948 of 20,000 before.
-`a_thread_that_is_behind_finishes_what_it_has_read_and_lets_few_in`, in `crates/http/src/lines.rs`, pins the other two rules. What is open has no sure test.
+`a_thread_that_is_behind_finishes_what_it_has_read_and_lets_few_in`, in `crates/http/src/lines.rs`, pins the other two rules. What is open has no sure test: that backlog stands in sockets, and neither the simulator nor the gateway's rig has any.

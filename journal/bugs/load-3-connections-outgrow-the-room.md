@@ -22,3 +22,5 @@ pass if nearly all were displaced, so it has a floor on what is served, and `a_l
 **The benchmark has not confirmed it.** Of six runs of `bench/starve.py --part link`, three gave no verdict, since the unstarved bank was too slow on that machine, and so did all six of `log-disk`.
 The other three recovered within 2 s, and cleared 98, 89 and 92% of their best at three times the load, and 98, 98 and 93% at ten. An earlier machine gave 98 or 99. All signers share one slow link
 there, so the loss may be the price of [letting a backlog go to any signer](load-2-a-pause-excuses-a-backlog.md).
+
+The simulator cannot show that miss. In 30 trials of starved links with each of two builds, the lowest share was 92%.
