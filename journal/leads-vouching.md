@@ -7,3 +7,7 @@
 | A fork's signer with a higher version hides a freeze | Reproduced in a unit test, and fixed with [roll-3](bugs/roll-3-a-restarted-signer-forgets-former-keys.md). |
 | A stale leader sets `has_heard_leader`; signers that hung are witnesses | Gone with [the witnesses](what-proves-nothing-lost.md). |
 | `admin/`'s own view brings its treasury keys unguarded | Left. The folder is what made the rotations, and only one that has followed a fork from before the kept key could be wrong. |
+| Release 0.3.0 runs on a log that this one has written | True, and it would take an acknowledgement or an amended recovery for damage. The log's version is now 4, which it refuses by name. |
+| An amendment can make a seed active that no vault has | Left. Coins of that seed exist, so it must stay. It is the same as a vault that is older than the log, and the refusal names the way out. |
+| Plain `recover` once began a generation during a replacement of all three machines | Not reproduced. A bank that has no leader for a second is recovered, with no loss if the logs prove that. |
+| A bundle that is written during a change of address keeps its route; a backup under a name that was taken back is set aside in silence | Not looked into. |

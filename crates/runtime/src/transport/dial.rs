@@ -37,7 +37,7 @@ pub(super) async fn keep_link(transport: Rc<Transport>, peer: Peer, link: Rc<Lin
             match connect(&transport, identity, &address, &mut attempts).await.and_then(|it| it.checked(&transport)) {
                 Ok(session) => {
                     attempts = Attempts::default();
-                    transport.rejections.borrow_mut().remove(&member.name);
+                    transport.rejections.borrow_mut().remove(&node);
                     if last_complaint.take().is_some() {
                         tracing::info!(peer = member.name, "connected again");
                     }
@@ -45,7 +45,7 @@ pub(super) async fn keep_link(transport: Rc<Transport>, peer: Peer, link: Rc<Lin
                 }
                 Err(error) => error,
             };
-        transport.rejections.borrow_mut().extend(error.rejection().map(|why| (member.name.clone(), why)));
+        transport.rejections.borrow_mut().extend(error.rejection().map(|why| (node, why)));
         let complaint = error.to_string();
         if last_complaint.as_ref() != Some(&complaint) {
             tracing::warn!(peer = member.name, address, error = complaint, "cannot reach a peer");
@@ -112,6 +112,42 @@ mod tests {
     use std::net::SocketAddr;
     use tallow_protocol::message::view::ViewQuery;
     use tallow_protocol::{NodeId, Role, fixture};
+
+    /// vault-8: a removed sequencer's successor has its name and address, and answers in its place.
+    #[test]
+    fn a_rejection_counts_only_against_the_node_that_was_dialled() {
+        let rejected = block_on(async move {
+            let (view, authority) = (fixture::view(1), Authority::generate().unwrap());
+            let credentials = |role, id| {
+                let identity = Identity { bank: view.charter.bank, role, id: NodeId(id) };
+                let (trusted, own) = (authority.export().unwrap().certificate, authority.issue(identity).unwrap());
+                Credentials::new(identity, &trusted, &own).unwrap()
+            };
+            let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            listener.set_nonblocking(true).unwrap();
+            let routes = [(view.members[0].name.clone(), listener.local_addr().unwrap().to_string())].into();
+            let settings = |credentials, routes| Settings {
+                credentials,
+                members: view.members.clone(),
+                routes,
+                threads: 1,
+                remote: Remote::default(),
+            };
+            let successor =
+                Transport::new(settings(credentials(Role::Sequencer, 21), Default::default()), Rc::default());
+            let transport = Transport::new(settings(credentials(Role::Signer, 4), routes), Rc::default());
+            let ask = async {
+                while transport.rejections.borrow().is_empty() {
+                    transport.send(Peer::dialled(NodeId(1)), &ViewQuery::default().into());
+                    sleep(PAUSE).await;
+                }
+            };
+            successor.accept_from(listener).unwrap();
+            timeout(Duration::from_secs(60), ask).await.unwrap();
+            Vec::from_iter(transport.rejections.borrow().keys().copied())
+        });
+        assert_eq!(rejected.unwrap(), [NodeId(1)]);
+    }
 
     /// reports-4: every attempt began with the first address, and ran out of time there.
     #[test]

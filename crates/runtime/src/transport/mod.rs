@@ -86,8 +86,8 @@ pub enum Rejection {
     Certificate,
 }
 
-/// The peers whose last connection ended in a [`Rejection`], by name.
-pub type Rejections = Rc<RefCell<BTreeMap<String, Rejection>>>;
+/// The peers whose last connection ended in a [`Rejection`]. A name would not do, since a removed node's can be taken back.
+pub type Rejections = Rc<RefCell<BTreeMap<NodeId, Rejection>>>;
 
 impl LinkError {
     fn rejection(&self) -> Option<Rejection> {

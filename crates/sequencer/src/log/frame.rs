@@ -12,7 +12,8 @@ use tallow_protocol::message::peer::{LogEntry, LogId};
 use tallow_protocol::{Generation, Incarnations, Lineage, Mark, NodeId, Position};
 
 const MAGIC: [u8; 8] = *b"TALLOWLG";
-const VERSION: u32 = 3;
+/// Frames of version 3 are read as they are. Release 0.3.0 wrote those, and would take some of today's entries for damage.
+const VERSION: u32 = 4;
 const HEADER_BYTES: usize = 64;
 pub(super) const BLOCK_BYTES: usize = 4096;
 
@@ -244,6 +245,7 @@ mod tests {
     #[test]
     fn another_version_is_refused() {
         let (mut bytes, _) = file(1, 5, &[10]);
+        assert!(unseal::<Header>(&bytes[..HEADER_BYTES]).unwrap().version > 3, "release 0.3.0 would open this log");
         let header = Header { version: VERSION + 1, ..unseal(&bytes[..HEADER_BYTES]).unwrap() };
         bytes[..HEADER_BYTES].copy_from_slice(&seal(&header));
         assert!(matches!(scan(&bytes, 1, None), Err(Error::Version(version)) if version == VERSION + 1));

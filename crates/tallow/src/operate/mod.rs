@@ -93,12 +93,12 @@ impl Operator {
         let seen = self.folder.last_seen()?;
         let admin = Admin::new(procedure, settings.members.clone()).with_patience(self.patience).with_mark(seen);
         let sequencers = settings.members.iter().filter(|member| member.role == Role::Sequencer);
-        let sequencers: Vec<_> = sequencers.map(|member| member.name.clone()).collect();
+        let sequencers: Vec<_> = sequencers.cloned().collect();
         let driver = Driver::new(admin, new_context(), settings);
         let (handle, rejections) = (driver.handle(), driver.rejections());
         let majority = sequencers.len() / 2 + 1;
         let rejecting = move || -> Vec<_> {
-            let all = sequencers.iter().filter_map(|name| Some((name.clone(), *rejections.borrow().get(name)?)));
+            let all = sequencers.iter().filter_map(|it| Some((it.name.clone(), *rejections.borrow().get(&it.id)?)));
             all.filter(|(_, why)| is_own_certificate || *why != Rejection::Certificate).collect()
         };
         let (handle, rejecting) = block_on(async move {
