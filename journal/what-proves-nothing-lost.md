@@ -53,4 +53,4 @@ But it no longer says so, and needs `--accept-loss 0`. That unknown loss has the
 
 Its judge used to count only the entries that a node in reach knew of. It now holds a verdict other than "unknown" to the last commit, whoever knows of it, unless the run has had one of the three
 cases above. It used to excuse a doubt after two harmed logs, by the words of the reason. Now a doubt is fair only if, by the simulator's own record, two sequencers had lost power or data, or were superseded, and had not caught up.
-The mutant `OnlyLogsProve` takes the rule out.
+The mutant `OnlyLogsProve` takes the rule out. At first no seed caught it, since somebody had always heard of the last commit. So a quarter of the seeds of `two-disks-lost` now hide the last commits from every other node.

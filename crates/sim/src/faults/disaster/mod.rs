@@ -201,6 +201,7 @@ impl Nemesis {
         match kind {
             Disaster::OverwrittenTail => self.overwrite_tail(cast, holders, world),
             Disaster::LateNews => self.delay_news(cast, holders, world),
+            Disaster::TwoDisksLost if world.random.percent(25) => self.hide_commits(cast, holders, world),
             Disaster::StaggeredDisks => self.stagger(cast, holders, world),
             Disaster::Newcomer | Disaster::OlderThanNodes => self.prepare_change(kind, holders, world),
             _ => self.prepare(world.now(), holders, world),

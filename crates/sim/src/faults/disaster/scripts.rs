@@ -39,6 +39,15 @@ impl Nemesis {
         self.plan(blow_at, Later::Disaster(Act::Blow));
     }
 
+    /// Every other node keeps running, and is never sent the last commits.
+    pub(super) fn hide_commits(&mut self, cast: [NodeId; 3], holders: Vec<NodeId>, world: &mut World) {
+        let (blow_at, mut others) = (world.now() + world.random.millis(100, 1500), world.ids(|_| true));
+        others.retain(|id| !cast[..2].contains(id));
+        world.network.cuts.push(Cut { from: cast[..2].to_vec(), to: others, until: blow_at, holds: false });
+        holders.into_iter().for_each(|id| self.plan(world.now(), Later::Disaster(Act::BackUp(id))));
+        self.plan(blow_at, Later::Disaster(Act::Blow));
+    }
+
     /// The first old disk calls the roll while nobody knows of the last commits. They then learn of them from the
     /// second sequencer, and are out of reach by the time that this one has its old disk too.
     pub(super) fn stagger(&mut self, cast: [NodeId; 3], holders: Vec<NodeId>, world: &mut World) {
