@@ -149,8 +149,8 @@ impl Store {
                 cx.reply(from, ViewQuery { id: 0, edition: directory.view().edition(), seen: seen.seen() });
             }
             Message::Fetch(fetch) => self.server.handle(from, &fetch, self.config.chunk_bytes, replica, cx),
-            Message::Glean(Glean { generation, lots, donors }) if generation > replica.generation() => {
-                directory.meet(donors, cx);
+            Message::Glean(Glean { generation, lots, parties }) if generation > replica.generation() => {
+                directory.meet(parties, cx);
                 self.gleaner.want(lots, cx);
             }
             Message::FetchReply(reply) if self.gleaner.owns(reply.id) => self.gleaner.handle_chunk(reply, cx),

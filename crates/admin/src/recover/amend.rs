@@ -75,6 +75,7 @@ impl<'a> Inventory<'a> {
     }
 
     /// A removed store stays if it is among the `replicas`, and so does any node that nothing could take over from.
+    /// Signers that saw the removal refuse such a store, so it stays only to be copied from, if its zone has another that answers.
     pub fn amendment(
         &self,
         tip: Candidate<'a>,
@@ -95,7 +96,10 @@ impl<'a> Inventory<'a> {
         // The latest view may be a fork's, and lack a freeze that another has.
         let epochs = self.later_views(tip).iter().fold(view.epochs.clone(), |own, (it, _)| epochs(&own, &it.epochs));
         let treasury_keys = self.later_keys(tip);
-        Amendment { treasury_keys, epochs, placement: placement(view, &members, replicas), members }
+        let answering = members.iter().filter(|node| !is_removed(node) && replicas.iter().any(|it| it.node == node.id));
+        let may_own = |node: &&Member| !is_removed(node) || answering.clone().all(|heir| heir.zone != node.zone);
+        let owners: Vec<Member> = members.iter().filter(may_own).cloned().collect();
+        Amendment { treasury_keys, epochs, placement: placement(view, &owners, replicas), members }
     }
 }
 
@@ -115,7 +119,7 @@ fn epochs(own: &[Epoch], later: &[Epoch]) -> Vec<Epoch> {
     own.iter().map(follow).chain(opened).collect()
 }
 
-/// Gives each range of a store that is no longer listed to one of its zone: one that holds it, or else the least busy.
+/// Gives each range of a store that is not among the `members` to one of its zone: one that holds it, or else the least busy.
 fn placement(view: &View, members: &[Member], replicas: &[Replica]) -> Placement {
     let is_listed = |id: &NodeId| members.iter().any(|member| member.id == *id);
     let mut placement = view.placement.clone();

@@ -114,6 +114,10 @@ pub struct RecoveryReport {
     pub silent: Vec<String>,
     /// Those of them that only `bank.toml` names.
     pub unlisted: Vec<String>,
+    /// The most that the coins are worth whose spends the books count, and that may be on no store.
+    pub unrecorded: u128,
+    /// Removed stores that did not answer, and whose backups may hold those spends.
+    pub missed: Vec<String>,
     /// The stores that must copy records from their peers.
     pub refilling: Vec<String>,
     /// After an unknown loss, the number after which payouts go on.
@@ -147,6 +151,8 @@ impl RecoveryReport {
             changes_kept: Vec::new(),
             silent: Vec::new(),
             unlisted: Vec::new(),
+            unrecorded: 0,
+            missed: Vec::new(),
             refilling: Vec::new(),
             last_payout: None,
             lost_payouts: Vec::new(),
@@ -175,6 +181,8 @@ impl fmt::Display for RecoveryReport {
             changes_kept,
             silent,
             unlisted,
+            unrecorded,
+            missed,
             refilling,
             last_payout,
             lost_payouts,
@@ -230,6 +238,20 @@ impl fmt::Display for RecoveryReport {
                 )?;
             }
         }
+        if !missed.is_empty() {
+            let names = missed.join(", ");
+            writeln!(
+                f,
+                "Records that no other store has may be on {names}. Those have been removed since, and do not answer."
+            )?;
+            if *ending != Ending::Recovered {
+                writeln!(
+                    f,
+                    "Start them from their backups, with their old bundles. If certificates have been rotated since, use a copy of admin/ \
+                     that is as old. To do without them, accept a loss of at least {unrecorded}."
+                )?;
+            }
+        }
         if rivals.iter().any(|rival| !rival.holders.is_empty()) && !is_running && *ending != Ending::Recovered {
             writeln!(
                 f,
@@ -254,6 +276,10 @@ impl fmt::Display for RecoveryReport {
             (Ending::Declined, Exposure::AtMost(bound), _) => {
                 write!(f, "The bank stays stopped. Start any node that is down, or run `tallow recover --accept-loss {bound}`.")
             }
+            (Ending::Declined, ..) if !missed.is_empty() => f.write_str(
+                "The bank stays stopped. Start those stores, or run `tallow recover --accept-loss AMOUNT`. Add `--last-payout NUMBER`, the last \
+                 that your core system has saved, or payout numbers will jump ahead.",
+            ),
             (Ending::Declined, ..) => f.write_str(
                 "The bank stays stopped. Start any node that is down, or run `tallow recover --accept-loss AMOUNT` with the \
                  most by which keysets may be overdrawn, which may be 0. Add `--last-payout NUMBER`, the last that your core system has saved, or \

@@ -70,6 +70,17 @@ impl<'a> Inventory<'a> {
         self.expects_replay && replica.descends && is_wanted && self.logs().any(feeds)
     }
 
+    /// The names of the removed stores that are silent, and that own slots in this history of which the `sources` may lack records.
+    pub fn missed(&self, tip: Candidate<'a>, sources: &Shares, orphans: &SlotSet) -> Vec<String> {
+        let short = sources.iter().filter(|(source, _)| source.books != Some(&tip.ledger.totals));
+        let (short, view) = (short.fold(orphans.clone(), |all, (_, slots)| all.union(slots)), &tip.ledger.view);
+        let is_missed = |id| {
+            let is_gone = !self.answers.contains_key(&id) && self.known.is_removed(id, None);
+            is_gone && !view.placement.owned_by(id).intersection(&short).is_empty()
+        };
+        view.members.iter().filter(|member| is_missed(member.id)).map(|member| member.name.clone()).collect()
+    }
+
     /// Drops the stores that were removed in history that is lost, unless one alone holds some slots.
     ///
     /// Their certificates are revoked all the same, so nobody could read or copy from them.
@@ -145,9 +156,11 @@ impl<'a> Replica<'a> {
             is_complete,
             is_foreign,
         };
+        // A removed store owns nothing in the new view, and may have the most all the same.
+        let kept = if owned.is_empty() { &self.followed() } else { &owned };
         let remnants = self.held.remnants.iter().map(|Remnant { slots, lacks, is_foreign }| {
             let spent = if *is_foreign || !self.descends { 0 } else { spent.saturating_sub(*lacks) };
-            offer(slots.intersection(&owned), spent, false, *is_foreign)
+            offer(slots.intersection(kept), spent, false, *is_foreign)
         });
         let strayed = (!self.descends).then(|| offer(self.slots.clone(), spent, true, false));
         remnants.chain(strayed).chain([offer(owned.without(&self.slots), 0, false, false)]).collect()

@@ -109,5 +109,5 @@ messages! {
 
     50 Inspect(recover::Inspect): Admin => Sequencer | Store | Signer;
     51 Inspected(recover::Inspected): Sequencer | Store | Signer => Admin;
-    52 Glean(recover::Glean): Admin => Store;
+    52 Glean(recover::Glean): Admin => Sequencer | Store;
 }

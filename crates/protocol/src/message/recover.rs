@@ -31,15 +31,16 @@ pub struct Fence {
     pub incarnations: Incarnations,
 }
 
-/// Has a store take records from other nodes, and keep them aside for the recovery. It is safe to send again.
+/// Has a store take records from other nodes, and keep them aside for the recovery. Those nodes get it too, so that they
+/// let the store in. It is safe to send again.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Glean {
     /// The generation that the recovery is to begin.
     pub generation: Generation,
     /// All that it has yet to take.
     pub lots: Vec<Lot>,
-    /// The nodes that have them, of which an old disk may know nothing.
-    pub donors: Vec<Member>,
+    /// Every node that takes or gives a lot. An old disk may know nothing of the others.
+    pub parties: Vec<Member>,
 }
 
 /// The answer to an [`Inspect`].

@@ -1,11 +1,11 @@
 //! Feeding the stores, and trimming behind them.
 
 use crate::rig::*;
-use tallow_protocol::fixture::{claim, write};
+use tallow_protocol::fixture::{self, claim, write};
 use tallow_protocol::message::claim::Verdict;
 use tallow_protocol::message::feed::{Follow, GLEANING_STREAM, Item, Progress, Unfollow, WINDOW_BYTES};
-use tallow_protocol::message::recover::Inspect;
-use tallow_protocol::{Command, Key, Kind, Mark, Message, SlotSet, Slots, Write};
+use tallow_protocol::message::recover::{Fence, Glean, Inspect};
+use tallow_protocol::{Command, Generation, Key, Kind, Mark, Member, Message, NodeId, SlotSet, Slots, Write};
 
 const STORES: [u32; 3] = [10, 11, 12];
 
@@ -97,6 +97,24 @@ fn a_lone_sequencer_feeds_its_tail_as_far_as_the_store_has_seen_it_committed() {
     }
     rig.run(ms(400));
     assert_eq!((keys_sent(&rig, 0), keys_sent(&rig, 1)), (keys_of(1..2), vec![]));
+}
+
+/// vault-5
+#[test]
+fn a_fenced_sequencer_lets_in_the_stores_that_glean() {
+    let mut rig = Rig::new(2);
+    let new = Member { id: NodeId(20), ..fixture::view(1).member(NodeId(10)).unwrap().clone() };
+    let generation = Generation { number: 1, nonce: 0 };
+    let admits = |rig: &mut Rig| {
+        rig.post(CLIENT, 1, Glean { generation, lots: Vec::new(), parties: vec![new.clone()] });
+        rig.run(ms(100));
+        rig.node(1).admits(20)
+    };
+    assert!(!admits(&mut rig));
+    let fence = Some(Fence { generation, incarnations: Default::default() });
+    rig.post(CLIENT, 1, Inspect { id: 0, fence, marks: Vec::new() });
+    rig.run(ms(100));
+    assert!(admits(&mut rig));
 }
 
 /// glean-4

@@ -26,7 +26,13 @@ impl Replica {
     pub(crate) fn keep_gleaned(&mut self, lot: Lot, import: Import) {
         self.engine.keep_withdrawn(import);
         self.note.gleaned.push(lot);
+        self.retain();
         self.save_soon();
+    }
+
+    /// Tells the engine which slots to keep. Only the recovery may be giving it those that it has gleaned.
+    pub(super) fn retain(&mut self) {
+        self.engine.retain(self.followed.union(&self.gleaned_slots(|_| true)).stretches());
     }
 
     /// As a generation begins, settles what it has gleaned of the slots that it holds. That comes into use if it is

@@ -334,10 +334,13 @@ impl Replica {
 
     fn follow_view(&mut self) {
         let given = self.note.ledger.view.placement.followed_by(self.id());
-        (self.followed, self.leaving) = (given.union(&self.note.held), self.note.held.without(&given));
+        let before = std::mem::replace(&mut self.followed, given.union(&self.note.held));
+        self.leaving = self.note.held.without(&given);
         self.engine.set_epochs(&self.note.ledger.view.epochs);
-        self.engine.retain(self.followed.stretches());
-        self.forget_gleaned(&SlotSet::from(Slots::ALL).without(&self.followed));
+        // Until the next generation begins, it may yet be given slots that it has gleaned and never followed.
+        let has_begun = self.note.gleaned.iter().all(|lot| lot.head.generation() < self.generation());
+        self.forget_gleaned(&if has_begun { Slots::ALL.into() } else { before }.without(&self.followed));
+        self.retain();
         self.derive();
     }
 

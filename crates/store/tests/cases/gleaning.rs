@@ -3,7 +3,7 @@
 use crate::remnants::{files, finds_all};
 use crate::rig::Rig;
 use tallow_protocol::message::read::{Answer, Lookup};
-use tallow_protocol::{History, Lot, NodeId, Position, Slots};
+use tallow_protocol::{Command, Entry, History, Lot, NodeId, Position, Slots, View};
 
 /// The bank commits nothing more, as under a fence.
 fn fence(rig: &mut Rig) {
@@ -94,6 +94,51 @@ fn a_source_gets_what_no_store_has_from_a_trimmed_log() {
     rig.glean(10, &lots);
     begin_generation(&mut rig);
     assert!(finds_all(&mut rig, 10, &spends));
+}
+
+#[test]
+fn a_source_or_a_donor_that_crashes_at_any_point_of_a_haul_costs_no_record() {
+    for victim in [10, 11] {
+        let has_cut_short = |millis: &u64| {
+            let (mut rig, spends, trimmed) = damaged(|rig, store, old, new| {
+                remove(rig, store, &[new, if store == 11 { &[] } else { old }].concat())
+            });
+            rig.cut_off.insert(NodeId(12));
+            let lots = [lot(&mut rig, 11, None), lot(&mut rig, 1, Some(trimmed))];
+            rig.ask_to_glean(10, &lots);
+            rig.run(*millis);
+            let is_unfinished = rig.inspect(10).gleaned.len() < lots.len();
+            rig.crash(victim);
+            rig.start(victim);
+            rig.glean(10, &lots);
+            begin_generation(&mut rig);
+            assert!(finds_all(&mut rig, 10, &spends), "store {victim} crashed after {millis} ms");
+            is_unfinished
+        };
+        assert!((0..).map(|step| step * step * 5).take_while(has_cut_short).count() > 2);
+    }
+}
+
+/// vault-5
+#[test]
+fn a_new_store_keeps_what_it_gleans_of_slots_that_only_the_recovery_gives_it() {
+    let (mut rig, spends, _) = damaged(|_, _, _, _| ());
+    let new = rig.start_new(20, 0);
+    rig.run(1000);
+    let lots = [lot(&mut rig, 11, None)];
+    rig.glean(20, &lots);
+    (10..=12).chain([20]).for_each(|store| rig.crash(store));
+    let View { mut members, mut placement, .. } = rig.log.ledger().view.clone();
+    members.push(new);
+    placement.ranges.iter_mut().for_each(|range| range.replicas[0] = NodeId(20));
+    rig.log.append(Entry::Command(Command::Members(members)));
+    rig.log.append(Entry::Command(Command::Place(placement)));
+    rig.log.sequencers.values_mut().for_each(|sequencer| sequencer.stuck_at = None);
+    rig.log.trim_all();
+    rig.log.orphaned = Some(NodeId(20));
+    rig.start(20);
+    rig.run(1000);
+    assert!(finds_all(&mut rig, 20, &spends));
 }
 
 #[test]

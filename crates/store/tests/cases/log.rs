@@ -173,7 +173,11 @@ impl Log {
         if after < *trimmed {
             let (history, ledger) = (History::before_chain(committed), self.ledgers[committed as usize].clone());
             let (summary, incarnation) = (Box::new(Summary { history, ledger }), Default::default());
-            let orphans = if self.orphaned == Some(store) { slots.clone() } else { Default::default() };
+            let orphans = if self.orphaned == Some(store) {
+                summary.ledger.view.placement.followed_by(store)
+            } else {
+                Default::default()
+            };
             let keep = orphans.clone();
             let trimmed =
                 Trimmed { stream, attempt, incarnation, after_min: *trimmed, summary, keep, orphans, is_whole: false };

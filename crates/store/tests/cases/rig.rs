@@ -278,7 +278,7 @@ impl Rig {
 
     pub fn ask_to_glean(&mut self, store: u32, lots: &[Lot]) {
         let generation = Generation { number: 1, nonce: 0 };
-        self.send(OPERATOR, NodeId(store), Glean { generation, lots: lots.into(), donors: Vec::new() }.into());
+        self.send(OPERATOR, NodeId(store), Glean { generation, lots: lots.into(), parties: Vec::new() }.into());
     }
 
     pub fn await_gleaned(&mut self, store: u32, lots: &[Lot]) {

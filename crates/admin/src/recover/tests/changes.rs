@@ -75,6 +75,32 @@ fn a_removed_store_stays_listed_while_it_alone_has_records() {
     assert_eq!([10, 13].map(|id| view.member(NodeId(id)).is_some()), [false, true]);
 }
 
+/// vault-6
+#[test]
+fn a_removed_store_is_only_copied_from_if_its_zone_has_another() {
+    let (mut bank, roster) = (Bank::new(20, 10), replaced(&[1, 2, 3]));
+    bank.follow(&roster);
+    (10..=15).for_each(|id| bank.store(id, 10));
+    bank.silence(&[32, 35]);
+    let plan = bank.plan_for(&roster).unwrap();
+    let owns = |id: &u32| !view_after(&plan).placement.owned_by(NodeId(*id)).is_empty();
+    assert_eq!(Vec::from_iter((10..=35).filter(owns)), [12, 15, 30, 31, 33, 34]);
+    assert!(matches!(&plan.base, Base::Stores(sources) if sources.len() == 6) && plan.unrecorded.is_empty());
+}
+
+/// vault-4
+#[test]
+fn doing_without_the_backups_of_removed_stores_takes_the_value_of_their_records() {
+    let (mut bank, mut roster) = (Bank::new(20, 10), replaced(&[1, 2, 3]));
+    roster.extend(fixture::view(2).member(NodeId(15)).cloned());
+    bank.follow(&roster);
+    let plan = bank.plan_for(&roster).unwrap();
+    assert_eq!(plan.missed, [10, 11, 12].map(|id| fixture::view(2).member(NodeId(id)).unwrap().name.clone()));
+    assert_eq!([0, 79, 80].map(|amount| plan.is_accepted(Some(amount))), [false, false, true]);
+    bank.store(10, 10);
+    assert!(bank.plan_for(&roster).unwrap().is_accepted(Some(0)));
+}
+
 /// operator-12, operator-3
 #[test]
 fn a_freeze_a_seed_a_key_and_a_removal_that_only_the_folder_remembers_are_kept() {

@@ -1,0 +1,11 @@
+# vault-4: `recover` did without the backups of replaced stores, and did not say so
+
+- **Found by** a tester of backups (a model), on real processes.
+- **How it showed.** The backups were older than the replacement of three machines, which were off or shut out by a rotation. `recover` dated the loss from the backups, and took `--accept-loss 0`.
+  Every record ever written in half of the slots was gone, and 12 of 32 old coins cleared again.
+- **Cause.** Nothing waits for a removed node, and nothing named one. Under an unknown loss any amount would do, so the known part of the loss was not asked for.
+- **Fix.** The report names each removed store that is silent and owns, in the chosen history, slots of which the source may lack records. It says how to bring them in. Without them, the
+  operator must accept at least the value of those records. A refusal, as for a listed store, would be a dead end: a removed machine cannot be given a new bundle.
+- **Cost.** One more step for an operator whose old machines are really gone.
+- **Left.** If no disk that answers has any books, the amount is 0, and the stores are only named. After a rotation, the advice to use an old `admin/` is by reading.
+- **Test.** `doing_without_the_backups_of_removed_stores_takes_the_value_of_their_records`. The script now stops at its `--accept-loss 0`.
