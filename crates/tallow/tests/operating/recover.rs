@@ -105,7 +105,7 @@ fn stores_that_idled_on_a_fork_read_the_spends_from_the_only_log_that_has_them()
 fn a_spend_that_no_mark_on_disk_covers_yet_is_not_called_safe() {
     let mut rig = Rig::new(&[]);
     let coins = rig.issue(1);
-    // These disks stand for those that no mark had reached when the power went.
+    // These disks stand for those that no mark had reached before the kill. The laggard keeps its marker.
     let unmarked = rig.back_up("store signer");
     rig.await_health();
     let leader = rig.status()["leader"].as_str().unwrap().to_owned();
@@ -114,7 +114,7 @@ fn a_spend_that_no_mark_on_disk_covers_yet_is_not_called_safe() {
     rig.signal(&laggard, Signal::STOP);
     Paid::new(&rig.client(), coins);
     rig.end("all", Signal::KILL);
-    rig.put_back(&unmarked, "store signer");
+    rig.replace_data(&unmarked, "store signer");
     rig.erase(&holders.join(" "));
     rig.start("all");
     until("a verdict that every node has a part in", || {

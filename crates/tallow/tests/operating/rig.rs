@@ -160,8 +160,14 @@ impl Rig {
 
     /// Powers them off and gives them their data from a backup. They stay down.
     pub fn put_back(&mut self, backup: &Backup, who: &str) {
-        self.erase(who);
+        self.power_off(who);
+        self.replace_data(backup, who);
+    }
+
+    /// Gives nodes that have ended their data from a backup, on machines that stay up.
+    pub fn replace_data(&self, backup: &Backup, who: &str) {
         for node in self.pick(who) {
+            erase(&node.data_dir);
             assert!(self.names(&backup.who).contains(&node.name), "{} is not in the backup", node.name);
             let copy = backup.folder.path().join(&node.name);
             if copy.exists() {
