@@ -10,3 +10,5 @@
 - **Cost.** The verdict there is "unknown" and not "nothing is lost", since no outline can show that the idle fork had no spend.
 - **Tests.** `a_store_that_the_leader_does_not_list_is_heard_and_its_spends_are_kept`, and on real processes
   `a_recovery_keeps_the_spends_on_a_store_that_only_the_plan_names`.
+- **In the simulator.** A restored bank is now held, so it elects no leader whose list could replace the operator's. The mutant `AskUnlistedStores` therefore asks only the stores that some restored log lists.
+  The judge now fails a recovery that starts short of a store in reach which it never asked, and four of the first five seeds of `older-than-nodes` do.

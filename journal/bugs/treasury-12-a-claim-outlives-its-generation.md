@@ -22,3 +22,7 @@ carries a stamp, as verdicts and barriers do.
 
 **Tests.** `a_claim_dies_with_its_generation_when_the_treasury_brings_the_news` and `a_page_of_payouts_from_another_generation_is_not_signed`, on a new rig
 that drives a whole signer against a model bank. The race needs no luck there. Both failed before.
+
+**In the simulator.** The mutant `TasksDieWithGeneration` is the old logic. The judge now fails a claim none of whose keys its signer has read in that generation, without waiting for a coin to
+be honoured twice. (It first compared positions, and failed nearly every seed: a claim may name one below any read.) Even so, 400 seeds of `lone-zone` missed the mutant. A signer that has been cut off for a second
+gives up whatever waits for a leader, so only a task that is still being checked when the mark comes can survive. `sleeping-zone` slows that signer and heals the cut just after the mark, and its 35th seed fails.

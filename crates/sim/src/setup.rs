@@ -4,7 +4,6 @@
 //! bugs that need a quiet stretch, and buffers of production size never fill in a run this short.
 
 use crate::{Dice, Disaster};
-use clap::ValueEnum;
 use fastrand::Rng;
 use std::time::Duration;
 use tallow_cashu::Hex;
@@ -131,7 +130,7 @@ impl Setup {
             seed: random.u64(..),
             has_time_server: random.percent(15),
             genesis_error: if random.percent(5) { random.pick(&[8 * 3600, 20, -5]) } else { 0 },
-            disaster: random.choice(Disaster::value_variants()).copied().filter(|_| random.percent(DISASTER_PERCENT)),
+            disaster: random.choice(Disaster::drawn()).copied().filter(|_| random.percent(DISASTER_PERCENT)),
             slowness: random.pick(&[1, 1, 4, 16]),
         }
     }

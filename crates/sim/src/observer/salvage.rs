@@ -20,6 +20,8 @@ pub(crate) struct Inquiry {
     answers: BTreeMap<NodeId, Inspected>,
     /// Those that it has been handed since.
     unread: Vec<(NodeId, Inspected)>,
+    /// The nodes that it has asked.
+    pub(super) asked: BTreeSet<NodeId>,
     /// The nodes that have been ill, or cut off from it, at some time since it began.
     pub absent: BTreeSet<NodeId>,
     /// The stores and sequencers that have been cut off from each other.
@@ -62,6 +64,20 @@ impl Inquiry {
                 self.answers.insert(from, answer);
             }
         }
+    }
+
+    /// It may not start short of a store that it could have asked, given the entry that each has `applied`.
+    pub(super) fn check_unasked(
+        &self,
+        applied: &BTreeMap<NodeId, Mark>,
+        parent: Mark,
+        tree: &Tree,
+    ) -> Result<(), Violation> {
+        for (node, &head) in applied.iter().filter(|(it, _)| !self.asked.contains(it) && !self.absent.contains(it)) {
+            let is_ahead = is_past(head, parent, tree);
+            require!(!is_ahead, Forgotten, "a recovery started at {parent:?}, and never asked node {node} at {head:?}");
+        }
+        Ok(())
     }
 
     /// What the sources say that they have taken from nodes which had every record of it.
@@ -142,6 +158,10 @@ impl Inquiry {
     }
 }
 
+fn is_past(head: Mark, parent: Mark, tree: &Tree) -> bool {
+    head.position > parent.position && tree.holding(head).any(|branch| branch.holds(parent))
+}
+
 impl Salvage {
     /// If it is a log of this history, the position after which it has the hash of every entry.
     pub fn hashes_after(&self, survivor: &Log) -> Option<Position> {
@@ -173,7 +193,7 @@ impl Salvage {
         let (Self { node, head, .. }, slots) = (self, self.slots.without(excused));
         let after = self.trimmed.unwrap_or(0).min(head.position);
         let parent = survivor.mark_at(position - 1).expect("it is before the recovery");
-        let is_ahead = head.position > parent.position && tree.holding(*head).any(|branch| branch.holds(parent));
+        let is_ahead = is_past(*head, parent, tree);
         require!(!is_ahead, Forgotten, "a recovery started at {parent:?}, but node {node} in reach has {head:?}");
         // Only one side of a fork can go on.
         if !survivor.holds(*head) {

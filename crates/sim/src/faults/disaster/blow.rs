@@ -31,6 +31,7 @@ impl Nemesis {
             Newcomer => return self.part_from_voters(course, world),
             OlderThanNodes => return self.restore_older_nodes(course, world),
             SecondLoss => return self.begin_refill(course, world),
+            SleepingZone => return self.put_zone_to_sleep(course, world),
             _ => {}
         }
         if matches!(kind, FlippedBit | TwoZonesBack)

@@ -78,9 +78,16 @@ pub enum Disaster {
     SecondLoss,
     /// Every store gets a copy that was made while it ran, and that lacks a run.
     HotBackups,
+    /// A zone with a slow signer is cut off through a recovery, until the treasury's mark tells it of that.
+    SleepingZone,
 }
 
 impl Disaster {
+    /// Those that a seed may draw. The last is scripted for one race, and runs only when it is asked for.
+    pub(crate) fn drawn() -> &'static [Self] {
+        <Self as clap::ValueEnum>::value_variants().split_last().expect("there are some").1
+    }
+
     pub(crate) fn needs_process_image(self) -> bool {
         matches!(self, Self::ResumedProcess | Self::ClonedProcess)
     }

@@ -9,6 +9,8 @@ use tallow_protocol::{NodeId, Role};
 
 /// The longest that the operator is waited for.
 const WAIT_MAX: Duration = Duration::from_secs(12);
+/// How long the jobs of a sleeping zone's signer take, so that what it has read outlasts the news.
+const SLOW_JOB: Duration = Duration::from_millis(400);
 
 impl Nemesis {
     /// Sets the operator to work, once the `holders` of disks are backed up.
@@ -31,6 +33,11 @@ impl Nemesis {
         let has_come = match course.kind {
             Disaster::Newcomer => view.members_with(Role::Sequencer).count() > 3,
             Disaster::SecondLoss => view.generation.number > course.generation_before,
+            Disaster::SleepingZone => {
+                let mut shown = world.observer.shown.iter();
+                shown
+                    .any(|(id, mark)| course.absent.contains(id) && mark.generation().number > course.generation_before)
+            }
             _ => self.operator.unfinished().is_none(),
         };
         if !has_come && world.now() < deadline {
@@ -38,6 +45,13 @@ impl Nemesis {
         }
         match course.kind {
             Disaster::Newcomer => self.blow(world),
+            Disaster::SleepingZone => {
+                // The signer has yet to check the mark's signature.
+                let woken_at = world.now() + world.random.span(SLOW_JOB / 2, 2 * SLOW_JOB);
+                course.recoveries_before = self.rescuer.recoveries;
+                course.absent.clone().into_iter().for_each(|id| self.plan(woken_at + 2 * SLOW_JOB, Later::Mend(id)));
+                self.plan(woken_at, Later::Disaster(Act::End(woken_at)));
+            }
             Disaster::SecondLoss => {
                 self.plan(world.now() + world.random.millis(100, 900), Later::Disaster(Act::LoseSource))
             }
@@ -95,6 +109,21 @@ impl Nemesis {
             world.node(id).sluggish = Duration::from_millis(100);
         }
         self.watch_until(world.now() + WAIT_MAX, world);
+    }
+
+    /// The leader's zone is cut off, and a second sequencer loses its disk. Clients still reach that zone.
+    pub(super) fn put_zone_to_sleep(&mut self, mut course: Course, world: &mut World) {
+        course.absent = zone_of(course.cast[0], world);
+        world.network.isolated.extend(&course.absent);
+        for id in world.ids(|member| member.role == Role::Signer && course.absent.contains(&member.id)) {
+            world.node(id).sluggish = SLOW_JOB;
+        }
+        self.lose_disk(course.cast[1], world.empty_disk(), world);
+        course.generation_before = world.log().view().generation.number;
+        self.disaster = Some(course);
+        world.setbacks += 1;
+        self.rescuer.hurry();
+        self.watch_until(world.now() + 2 * WAIT_MAX, world);
     }
 
     pub(super) fn lose_source(&mut self, world: &mut World) {
