@@ -115,6 +115,9 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [One deadline for a wallet's command](one-deadline.md)
 - [Marks: a sale says which invoice it collects](marks.md)
 - [What a recovery's source takes from other nodes](gleaning.md)
-- What became of the leads about [sequencers](leads-sequencers.md), [recovery](leads-recovery.md), [the treasury](leads-treasury.md), [wallets](leads-wallet.md) and [overload](leads-overload.md)
+- [An invoice is paid once, whichever copy is asked](paid-once.md)
+- [What proves that nothing is lost](what-proves-nothing-lost.md)
+- [The finders' scripts, run again](the-finders-scripts.md)
+- What became of the leads about [sequencers](leads-sequencers.md), [vouching](leads-vouching.md), [recovery](leads-recovery.md), [the treasury](leads-treasury.md), [wallets](leads-wallet.md) and [overload](leads-overload.md)
 - [Checking the fixes, and the tests that changed for 0.4.0](checking-the-fixes.md)
 - [Where the documents of 0.3.0 disagreed](contradictions.md)

@@ -19,17 +19,7 @@ Before the fixes, three testers of 0.3.0 found clients-1 to 12, core-1 to 5 and 
 
 **No tester has tried** the fixes of door-1 and 2, disks-2 and 4, vouch-1 and api-9, nor that of half of log-7. Those of rescue-1 to 4 had little testing.
 
-## The finders' scripts
-
-The 39 scripts of the worst rank were run again on a build that has the hold. Thirty no longer show their bug, and none does.
-
-| Script | Why it gives no verdict |
-|---|---|
-| operator-5, wallet-14, wallet-known-4 | The program now refuses their first step, or gives status 4 there. |
-| treasury-8 | It needs a run that still waits after it has printed. |
-| store-1 | It expects two stores to give a run the same name. |
-| fork-1, fork-7, fork-11 | They did not show their bugs before the hold, and now stop in their set-up. fork-7 meets a hold. By reading, so does fork-1, since `tallow dev` erases its markers when it stops, and fork-11 puts back a copy of a memory folder. |
-| store-3 | It ran out of the 500 s that it was given, with swaps clearing at 7,646 keysets, which is past the old stop. |
+The finders' scripts were [run again](the-finders-scripts.md).
 
 ## What the fixes cost
 
