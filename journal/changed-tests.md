@@ -142,3 +142,26 @@ Their targets stand, but figures from before and after cannot be compared.
 | The crowd's best rate can come from a control on the same cores. | Neither way. The control's rate is only ever corrected upwards. |
 | The starvation benchmark has 4 busy loops for signers, not 24, a longer lead-in, and bounded streams. | Easier, but it now fails unless the starved part is the limit. |
 | A simulated bank's best rate is a slope, not a count. | It removes an error of either sign. It is the best of several tries, so the target tends to fall a little. |
+
+## These rows at 0.4.0
+
+A model went through the loosened checks above once more, to see whose cause the fixes of 0.4.0 had removed. [That release's own changes](checking-the-fixes.md#verdicts-on-changed-tests) are
+listed elsewhere. The verdicts rest on reading, except where a run is named. It found none that was still to be put back.
+
+| Row | Verdict |
+|---|---|
+| No market wallet is destroyed during a freeze | Already put back, since the words restore a sale from its first swap. A fire still spares a shop with hundreds of unpaid invoices while it has coins to move or to thaw. |
+| Wallets die within 1,500 writes | 0.3.0 kept 600, and so does 0.4.0. |
+| The six that were "looser than they needed to be" or "should be" | They were narrowed at the time. |
+| The operator drops or redirects a task; no zone is lost while a replaced sequencer is listed | Stands. A recovery now keeps the operator's changes, but only those that something in reach knows of. In 150 seeds of `rival-generation`, six freezes were still refused for a lost epoch. Without the rule on zones, 450 seeds of three disasters passed, which shows only that the state is rare. |
+| A lock may run 68 s long; a date may be 60 s early; the operator confirms the time | Stand. No evidence can tell these cases apart, and the second is of the kind of tally-3, which is open. |
+| The four on memory images: a hidden source's loss, its records, entries after a plan, and a mark that is trimmed | Stand. The cause is fork-known-3, which is open, and the promises list it. |
+| 11003 from across a fork; a branch that runs on; an audit that a fork splits; a signer that a store misleads | Stand. Each needs a fork that cannot be detected. The promises name the wrong refusal too. |
+| The operator may recover; a loss may be "unknown", and is then not held to its amount | Stand. These are stops by design, and 0.4.0 has more of them. |
+| No records of a store past an earlier loss; "archived" from a fork's source | Stand. Gleaning takes only records of the chosen history. |
+| A mark of another generation stops a leader only in a poll | Stricter since: a node's testimony counts too. |
+| Payments are held for unready signers, not silent ones; cold reads are bulk reads; `StoreWindow` | Stand. They follow the design, which has not changed. |
+| 200 ms for notices; 1 s for new connections and large swaps beside a flood; the starvation benchmark's loops | Stand. The causes are among the open bugs of load, and a tighter bound would fail on a slow machine. |
+| An old certificate is tried until all three refuse | Stands. A command still ends at a majority. |
+| The market's links heal where coins last 36 s; coins that are never refreshed expire | Stand. The last tenth of such a life is 4 s, which bad links alone can use up. |
+| The ledger's benchmark allows for claims that were given up | Stands. An error is still no answer. |

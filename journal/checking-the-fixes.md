@@ -80,9 +80,9 @@ The testers read the tests that those fixes changed. These are weaker than befor
 | The judge, on a source with another history's records | Excuses all records of those slots, and takes the store's word that they are foreign. Since narrowed: the store must have been fed an entry that the history lacks, and one that only idled on a fork is not excused |
 | The judge, on a removed sequencer's log | Would also excuse a newer sequencer that was never revoked. Since narrowed: some history must have revoked it |
 | The market | Ends a seed early if a stop of the bank can have cost coins. A search now fails if more than about one in 40 end so; none of `0..200` did. |
-| `two_zones_that_cannot_reach_each_other_are_no_spare`, and fork-known-5's on real processes | Can pass without their fixes, by reading |
-| leads-10's | Became a unit test |
-| The narrow line's, and the lone zone's | 180 s for 45; avoids the log's last spend, which is log-7 |
+| `two_zones_that_cannot_reach_each_other_are_no_spare`, and fork-known-5's on real processes | Could pass without their fixes. The first now demands its reason, and the second stores and signers whose disks have no mark of the spend. Each was then seen to fail without its fix. |
+| leads-10's | Became a unit test, which was seen to fail without the fix. On real processes only timing would tell, since the old code catches up in under a minute. |
+| The narrow line's, and the lone zone's | 180 s for 45, and it was seen to fail at 180 s without the fix; avoids the log's last spend, which is log-7 |
 | desk-1's; a token beside a scan | Leave out roll-3 and copy-4, which have marked tests |
 | `a_restored_or_copied_payee_never_repeats_an_invoice` | With marks it expects a good token to be refused |
 
