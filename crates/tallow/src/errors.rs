@@ -3,6 +3,7 @@
 use crate::Cli;
 use clap::error::{ContextKind, ErrorKind};
 use clap::{CommandFactory, FromArgMatches};
+use std::path::Path;
 use std::process::ExitCode;
 use tallow_wallet::Failure;
 use tallow_wallet::cli::EXIT_NOT_KNOWN_YET;
@@ -13,7 +14,7 @@ const EXIT_USAGE: u8 = 2;
 /// Parses the command line, runs it, and reports any error.
 pub fn main() -> ExitCode {
     let arguments: Vec<_> = std::env::args_os().skip(1).map(|each| each.to_string_lossy().into_owned()).collect();
-    let has_secret = holds_secret(&arguments.join(" "));
+    let has_secret = holds_secret(&arguments.iter().map(|each| without_folder(each)).collect::<Vec<_>>().join(" "));
     let parsed = Cli::command().try_get_matches().and_then(|matches| Ok((Cli::from_arg_matches(&matches)?, matches)));
     let (cli, matches) = match parsed {
         Ok(parsed) => parsed,
@@ -39,6 +40,12 @@ pub fn main() -> ExitCode {
     })
 }
 
+/// A folder that exists is no secret, though the names in its path may all be seed words.
+fn without_folder(argument: &str) -> &str {
+    let folder = Path::new(argument).ancestors().find(|it| it.is_dir()).and_then(Path::to_str);
+    &argument[folder.map_or(0, str::len)..]
+}
+
 /// The parser quotes what it rejects, and its hints quote parts of that. One stray word of a phrase, or one line of a
 /// token, cannot be told from other text, so no value is shown if there may be a secret among the arguments.
 fn report_usage(error: &clap::Error, has_secret: bool, is_for_wallet: bool) -> ExitCode {
@@ -56,4 +63,20 @@ fn report_usage(error: &clap::Error, has_secret: bool, is_for_wallet: bool) -> E
         eprint!("{}", hide(&error.to_string()));
     }
     EXIT_USAGE.into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// mart-4
+    #[test]
+    fn the_folders_of_a_path_are_not_seed_words() {
+        let (root, words) = (tempfile::tempdir().unwrap(), "home/frame/legal/case/client/evidence/march/april/paper");
+        let path = root.path().join(words).join("evidence.json");
+        let is_secret = || holds_secret(without_folder(path.to_str().unwrap()));
+        assert!(is_secret());
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        assert!(!is_secret());
+    }
 }

@@ -1,0 +1,13 @@
+# mart-4: a path was refused as seed words
+
+**Found by** a tester of the wallet (a model).
+
+**How it showed.** `wallet verify /home/frank/legal/case/client/evidence/march/evidence.json --bank-key K` was refused.
+
+**Cause.** Nine of twelve words in a row were on the list.
+
+**Fix.** The part of an argument that is an existing folder is not searched. Words with slashes between them are still hidden, and refused if there is no such folder.
+
+**Cost.** An error about such a path still hides it.
+
+**Test.** `the_folders_of_a_path_are_not_seed_words`.
