@@ -16,3 +16,7 @@
 | A mark can push a lock's witness past its limit | Dismissed by reading. The lock would then not open, and `mark::add` leaves such a witness as it was. |
 | A proxy that alters a mark makes a sale look stolen, even on the invoice's own outputs | True by reading, and left. A wrong mark must count against outputs, or wallet-known-8 returns. No money moves. |
 | An old token that repeats a lost swap uses up a snapshot's new invoice | True by reading, and as before marks, when it used up that invoice's outputs. |
+| `balance` gives 0 for a blocked sale or `settle` whose one retry is lost | A sale with stale coins now gives 4: [stall-7](bugs/stall-7-a-frozen-sale-expires-behind-status-zero.md). The rest is dismissed by reading: fresh coins outlast the manual's year, and a `settle` gives 4 from its deadline. |
+| A token after `%`, or written `CashuB`, is passed over | Fixed: [mart-3](bugs/mart-3-a-token-after-a-percent-sign.md). |
+| Lines joined by `</div><div>`, `&gt;&nbsp;` or RTF's `\par` are "damaged" | Left. The status is 1 and the token is unharmed; the wallet reads no markup but line breaks. |
+| A path is refused as seed words | Fixed: [mart-4](bugs/mart-4-a-path-is-taken-for-seed-words.md). |

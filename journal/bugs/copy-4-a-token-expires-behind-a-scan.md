@@ -15,7 +15,7 @@ payer's `settle` says so.
 Our first plan gave that swap random outputs, like others beside a scan. But their second swap merges coins and pays a fee, so a later copy would find no row of the invoice's amount, and would sell it again. So the
 sale takes counters, 200 past the last that is known to be signed. If the bank says that they are signed, it knows of a later one, and goes 200 further.
 
-**Cost.** Each such sale leaves a gap of up to 200 counters, and each collision begins the scan again. A shop may owe a second payer a refund. A seed that 0.1.0 may have used still takes random outputs there, since a past payee may know its counters.
+**Cost.** Each such sale leaves a gap of up to 200 counters, and each collision begins the scan again. A shop may owe a second payer a refund. A seed that 0.1.0 may have used still took random outputs there, since a past payee may know its counters: see [stall-1](stall-1-an-upgraded-shop-sells-on-random-outputs.md).
 
 **Test.** `a_token_for_an_invoice_does_not_expire_behind_a_scan`, and `a_backup_saves_a_stale_token_beside_its_scan_and_only_then_says_whether_it_is_the_first`.
 `a_shop_collects_while_its_scan_is_not_answered_once_the_coins_are_stale` expects 121 again.

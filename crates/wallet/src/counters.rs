@@ -49,6 +49,9 @@ pub struct Counters {
     /// One more than the highest counter that is known to be signed.
     #[serde(default)]
     signed_end: u64,
+    /// The same among the counters below [`HIGH_START`].
+    #[serde(default)]
+    low_end: u64,
     /// A lost wallet with this seed may have written invoices on the counters below this one.
     #[serde(default)]
     invoices_from: u64,
@@ -155,10 +158,13 @@ impl Counters {
         self.found.clone()
     }
 
-    /// The latest counters that the invoices of a lost wallet can have had. During a scan they may lie far ahead.
-    pub fn of_lost_invoices(&self, is_scanning: bool) -> Range<u64> {
+    /// The high and the low counters that the invoices of a lost wallet can have had. During a scan they may lie far ahead.
+    pub fn of_lost_invoices(&self, is_scanning: bool) -> [Range<u64>; 2] {
         let ahead = if is_scanning { SEARCHED_MAX } else { INVOICE_REACH };
-        self.signed_end.saturating_sub(SEARCHED_MAX)..self.signed_end + ahead
+        match self.signed_end >= HIGH_START {
+            true => [HIGH_START..self.signed_end + ahead, 0..self.low_end + ahead],
+            false => [0..0, 0..self.signed_end + ahead],
+        }
     }
 
     /// Notes a signed counter that a scan has found.
@@ -175,6 +181,9 @@ impl Counters {
 
     pub fn note_signed(&mut self, counter: u64) {
         self.unsigned.remove(&counter);
+        if counter < HIGH_START - 1 {
+            self.low_end = self.low_end.max(counter + 1);
+        }
         self.signed_end = self.signed_end.max(counter + 1);
         self.next = self.next.max(self.signed_end);
         self.free = self.free.split_off(&self.signed_end);

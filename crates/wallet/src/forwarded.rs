@@ -78,7 +78,10 @@ fn invoice_bodies(text: &str) -> Vec<Body> {
 /// Whatever follows `prefix`, if `is_start` holds for it. Each ends where the next begins.
 fn bodies(text: &str, prefix: &str, is_start: fn(&str) -> bool) -> Vec<Body> {
     let (text, breaks) = unwrapped(text);
-    let starts = text.match_indices(prefix).map(|(start, _)| start);
+    // A phone may have made its first letter a capital.
+    let lower = text.to_ascii_lowercase();
+    let starts =
+        lower.match_indices(prefix).map(|(start, _)| start).filter(|it| text[it + 1..].starts_with(&prefix[1..]));
     let starts: Vec<_> = starts.filter(|start| is_start(&text[start + prefix.len()..])).collect();
     let ends = starts.iter().skip(1).copied().chain([text.len()]);
     let body = |(&start, end): (&usize, usize)| {
@@ -91,7 +94,9 @@ fn bodies(text: &str, prefix: &str, is_start: fn(&str) -> bool) -> Vec<Body> {
 
 /// Undoes escapes and takes out the fillers. It also returns the places where those were.
 fn unwrapped(text: &str) -> (String, Vec<usize>) {
-    let text = without_initials(&percent_encoding::percent_decode_str(text).decode_utf8_lossy());
+    // A token's first two letters are hex digits, but no escape.
+    let text = text.replace("%cashu", "% cashu").replace("%Cashu", "% Cashu");
+    let text = without_initials(&percent_encoding::percent_decode_str(&text).decode_utf8_lossy());
     let (mut rest, mut joined, mut breaks) = (&*text, String::new(), Vec::new());
     while let Some(letter) = rest.chars().next() {
         let filler = FILLERS.iter().filter(|_| !letter.is_ascii_alphanumeric()).find(|it| rest.starts_with(**it));
@@ -123,7 +128,11 @@ fn without_initials(text: &str) -> String {
             all if !is_in_brackets && !line[all..].trim().is_empty() => all,
             _ => shared(line, previous).max(shared(line, lines.peek().unwrap_or(&""))),
         };
-        is_in_brackets = line[quote..].rmatches(['<', '>']).next().map_or(is_in_brackets, |last| last == "<");
+        // What is in brackets begins with a letter, and "<3" or "a < b" opens none.
+        let opens = |rest: &str| rest.chars().next().is_none_or(|first| first.is_ascii_alphabetic());
+        let mut marks = line[quote..].rmatch_indices(['<', '>']);
+        let last = marks.find(|(at, mark)| *mark == ">" || opens(&line[quote + at + 1..]));
+        is_in_brackets = last.map_or(is_in_brackets, |(_, mark)| mark == "<");
         kept.extend([&line[quote..], "\n"]);
         previous = line;
     }
@@ -250,6 +259,35 @@ pub(crate) mod tests {
         }
         unread.retain(|message| !is_read(message));
         assert!(unread.is_empty(), "initials on only some lines hid a token: {unread:#?}");
+    }
+
+    /// stall-8
+    #[test]
+    fn a_sign_that_opens_no_bracket_hides_no_token() {
+        let (token, text) = (token("a"), token("a").to_string());
+        let (start, end) = text.split_at(text.len() - 30);
+        for before in ["Thanks <3", "1 < 2"] {
+            assert_eq!(find_token(&format!("{before}\n{start}\nAB> {end}")), Ok(token.clone()));
+        }
+    }
+
+    #[test]
+    #[ignore = "known bug: stall-8"]
+    #[should_panic(expected = "initials in brackets hid a token")]
+    fn a_token_in_brackets_is_found_though_only_some_of_its_lines_have_initials() {
+        let (token, text) = (token("a"), token("a").to_string());
+        let (start, end) = text.split_at(text.len() - 30);
+        assert!(find_token(&format!("<cashu:{start}\nAB> {end}>")) == Ok(token), "initials in brackets hid a token");
+    }
+
+    /// mart-3
+    #[test]
+    fn a_token_is_found_after_a_percent_sign_or_with_a_capital() {
+        let (token, text, other) = (token("a"), token("a").to_string(), token("b"));
+        for form in [format!("100%{text}"), format!("C{}", &text[1..]), format!("100%C{}", &text[1..])] {
+            assert_eq!(find_token(&form), Ok(token.clone()));
+            assert_eq!(find_token(&format!("{other} and {form}")), Err(TokenError::Several(2)));
+        }
     }
 
     #[test]

@@ -5,7 +5,7 @@ use crate::{Id, Output};
 use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
-use tallow_cashu::{BlindedMessage, Hex, KeysetId};
+use tallow_cashu::{BlindedMessage, Digest, Hex, KeysetId};
 use tallow_curve::Backend;
 use tallow_curve::schnorr::SecretKey;
 
@@ -50,6 +50,11 @@ impl Seed {
     /// The key that [marks](crate::mark) the swap of one invoice's coins.
     pub(crate) fn mark_key(&self, invoice: Id, amount: u64) -> SecretKey {
         self.key(&[b"Tallow_MarkKey_v1", &invoice.0, &amount.to_be_bytes()])
+    }
+
+    /// What an invoice has in place of a digest if it names no outputs. Only its payee can tell, and is spared a search.
+    pub(crate) fn digest_of_no_outputs(&self, nonce: Id) -> Digest {
+        Hex(self.derive(&[b"Tallow_NoOutputs_v1", &nonce.0]))
     }
 
     /// The keys that may take back the coins paid for one invoice.

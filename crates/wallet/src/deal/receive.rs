@@ -55,6 +55,9 @@ pub struct Receive {
     /// The invoice has no outputs that the bank can still sign, so the coins go to new ones.
     #[serde(default)]
     pub is_redirected: bool,
+    /// A recalled invoice's counters seem to have gone to other swaps. It leaves them if the bank says so too.
+    #[serde(default)]
+    pub seems_displaced: bool,
     /// A recalled invoice's outputs have been looked for, which is slow.
     #[serde(skip)]
     pub is_searched: bool,
@@ -210,15 +213,15 @@ impl Receive {
         if self.came_frozen && !self.was_spent && means.purse.any_frozen(&self.coins) {
             return Ok(Move::Close(Closing::NotPaid { reason: FROZEN.into() }));
         }
+        let is_stale = self.is_stale(means.purse, means.time);
+        let may_be_leaked = means.is_scanning && means.purse.leaks == Leaks::Possible;
         let outputs = match self.invoice.as_ref().filter(|_| !self.is_redirected) {
             _ if has_rival => return Err(Error::NotReady),
             // A past payee may know these outputs, and only the end of the scan has their coins moved.
-            Some(_) if means.is_scanning && means.purse.leaks == Leaks::Possible => return Err(Error::NotReady),
+            Some(_) if means.is_checking_leaks || may_be_leaked && !is_stale => return Err(Error::NotReady),
             Some((_, outputs)) => outputs.clone(),
             // Until the wallet knows, the token is its payer's to take back. But it must not expire meanwhile.
-            None if other == OtherPayment::Unknown && !self.is_stale(means.purse, means.time) => {
-                return Err(Error::NotReady);
-            }
+            None if other == OtherPayment::Unknown && !is_stale => return Err(Error::NotReady),
             None if other == OtherPayment::Possible && !self.was_spent => {
                 let refusal = Refusal::new(Code::AlreadySigned, MAY_BE_PAID).into();
                 let evidence = Evidence::new(self.invoice.as_ref().map(|(invoice, _)| invoice), Vec::new());
@@ -308,6 +311,11 @@ impl Receive {
             }
             Reply::Refused { try_other_outputs: true, .. } if self.invoice_of_outputs().is_none() => {}
             Reply::Refused { refusal, .. } if refusal.is(Code::KeysetInactive) => self.is_redirected = true,
+            Reply::Refused { refusal, try_other_outputs: true }
+                if refusal.is(Code::AlreadySigned) && self.seems_displaced =>
+            {
+                self.is_redirected = true;
+            }
             Reply::Refused { refusal, .. } if refusal.is(Code::AlreadySpent) => self.refusal = Some(refusal),
             Reply::Refused { refusal, .. } => {
                 self.closing = Some(Closing::Refused { refusal, evidence: Evidence::new(invoice, Vec::new()) });

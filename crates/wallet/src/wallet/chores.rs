@@ -54,7 +54,8 @@ impl Wallet {
             let is_upkeep = matches!(deal.task, Task::Refresh(_))
                 || self.state.overdue.contains(id)
                 || self.state.deadlines.get(id).is_some_and(|deadline| *deadline <= time)
-                || deal.own_coins().iter().any(is_stale);
+                || deal.own_coins().iter().any(is_stale)
+                || matches!(&deal.task, Task::Receive(receive) if receive.coins.iter().any(is_stale));
             self.chore(*id) == Some(Chore::Blocked) && !is_upkeep
         };
         !self.may_be_behind() && self.state.deals.iter().all(can_wait) && !purse.coins.iter().any(is_due)

@@ -43,7 +43,7 @@ impl Wallet {
 
     /// Without a mark, a payer knows the payee only by the invoice's outputs, so such an invoice never gives them up.
     fn take_in_invoice(&self, id: Id) -> Result<(), Error> {
-        let is_later = |it: &Written| it.serial > self.state.serial && it.invoice.mark_key().is_some();
+        let is_later = |it: &Written| self.state.is_unaware_of(it.serial) && it.invoice.mark_key().is_some();
         let Some(written) = self.written(id)?.filter(is_later) else { return Ok(()) };
         files::write(&*self.disk, &format!("invoice-{id}"), &Written { serial: RECALLED, ..written })
     }
@@ -52,7 +52,7 @@ impl Wallet {
         let Some(mut deal) = self.at_rest(id)?.filter(|_| !self.is_open(id)) else { return Ok(()) };
         match &mut deal.task {
             // Rounds have gone back with the state, and this sale must still count as older than the copy.
-            Task::Receive(receive) if receive.is_unreported && receive.round > self.state.serial => {
+            Task::Receive(receive) if receive.is_unreported && self.state.is_unaware_of(receive.round) => {
                 receive.round = self.state.serial;
                 self.lay_to_rest(id, &deal)
             }

@@ -8,7 +8,11 @@ use super::receiving::names;
 use crate::deal::{Deal, OtherPayment, Prospect, RECALLED, Receive, Task};
 use crate::purse::{Entry, fewest_coins};
 use crate::swap::Source;
-use crate::{Error, Id, Output};
+use crate::{Error, Id, Invoice, Output, Seed};
+use std::ops::Range;
+
+/// So many counters are searched at a time for an invoice's outputs.
+const SEARCHED_TOGETHER: usize = 2000;
 
 impl Wallet {
     /// What stands in the way of a deal, if it is a sale. The deal must be out of the state.
@@ -31,7 +35,8 @@ impl Wallet {
         Ok(Prospect { other, has_rival })
     }
 
-    /// Finds the outputs of a recalled invoice. Nothing has kept their counters for it, so it gives them up if some are signed.
+    /// Finds the outputs of a recalled invoice. Nothing has kept their counters for it, so it gives them up if the bank has
+    /// signed some. The folder's own record is not enough, since it lacks counters that it has skipped.
     fn choose_outputs(&mut self, receive: &mut Receive) -> Result<(), Error> {
         let (is_scanning, round) = (self.state.scan().is_some(), self.state.next_serial());
         let time = self.time.unwrap_or(0).saturating_add(self.lag);
@@ -53,12 +58,10 @@ impl Wallet {
             if *is_searched || *expired || can_wait {
                 return Ok(());
             }
-            let (amounts, searched) = (fewest_coins(invoice.amount), counters.of_lost_invoices(is_scanning));
-            let all = self.settings.seed.outputs(invoice.keyset, searched.clone().map(|counter| (counter, 1)));
-            let place = all.windows(amounts.len()).position(|row| Output::digest_as(row, &amounts) == invoice.outputs);
             *is_searched = !is_scanning;
-            let Some(first) = place.map(|place| searched.start + place as u64) else { return Ok(()) };
-            (*outputs, *is_redirected) = (self.settings.seed.outputs(invoice.keyset, (first..).zip(amounts)), false);
+            let searched = counters.of_lost_invoices(is_scanning);
+            let Some(found) = find_outputs(&self.settings.seed, invoice, searched) else { return Ok(()) };
+            (*outputs, *is_redirected) = (found, false);
         } else if invoice.mark_key().is_none() && !*is_redirected {
             // Early releases gave invoices no serial, and kept no note that they were paid.
             return Ok(());
@@ -66,11 +69,12 @@ impl Wallet {
         let Source::Counter(first) = outputs[0].source else { return Ok(()) };
         let own = first..first + outputs.len() as u64;
         let is_taken = own.clone().any(|counter| !counters.is_unsigned(counter));
-        *is_redirected |= is_taken || *expired;
+        receive.seems_displaced = is_taken;
+        *is_redirected |= is_taken && receive.was_spent || *expired;
         if !is_scanning {
             counters.keep_clear_of(own.end);
             // A copy could collect on other outputs only once these were taken, and scans have found nothing that late.
-            if is_taken && invoice.keyset == active && first >= counters.found_by_scans().end {
+            if is_taken && *is_redirected && invoice.keyset == active && first >= counters.found_by_scans().end {
                 *invoice_serial = round;
             }
         }
@@ -97,6 +101,23 @@ impl Wallet {
             _ => OtherPayment::Unknown,
         }
     }
+}
+
+/// The outputs that an invoice names, if they begin at one of these counters. The latest are tried first.
+fn find_outputs(seed: &Seed, invoice: &Invoice, searched: [Range<u64>; 2]) -> Option<Vec<Output>> {
+    if invoice.nonce.is_some_and(|nonce| invoice.outputs == seed.digest_of_no_outputs(nonce)) {
+        return None;
+    }
+    let amounts = fewest_coins(invoice.amount);
+    let find_below = |(lowest, last): (u64, u64)| {
+        let start = (last + 1).saturating_sub(SEARCHED_TOGETHER as u64).max(lowest);
+        let all = seed.outputs(invoice.keyset, (start..last + amounts.len() as u64).map(|counter| (counter, 1)));
+        let place = all.windows(amounts.len()).position(|row| Output::digest_as(row, &amounts) == invoice.outputs);
+        place.map(|place| start + place as u64)
+    };
+    let parts = |range: Range<u64>| range.clone().rev().step_by(SEARCHED_TOGETHER).map(move |last| (range.start, last));
+    let first = searched.into_iter().flat_map(parts).find_map(find_below)?;
+    Some(seed.outputs(invoice.keyset, (first..).zip(amounts)))
 }
 
 fn has_in_flight(deal: &Deal, output: &Output) -> bool {

@@ -20,6 +20,8 @@ pub struct Bank {
     pub allows_locked_twins: bool,
     /// Releases up to 0.3.0 do not.
     pub keeps_marks: bool,
+    /// The fees that it has been paid.
+    pub fees: u128,
     fee_ppk: u64,
     receipts: schnorr::SecretKey,
     keysets: Vec<(Keyset, BTreeMap<u64, SigningKey>)>,
@@ -38,6 +40,7 @@ impl Bank {
             frozen: None,
             allows_locked_twins,
             keeps_marks: true,
+            fees: 0,
             fee_ppk,
             receipts,
             keysets,
@@ -178,6 +181,7 @@ impl Bank {
                 receipt.signature = Hex(self.receipts.sign(&receipt.digest().0));
                 self.spent.insert((input.id, y), receipt);
             }
+            self.fees += fee(inputs.iter().map(|_| self.fee_ppk));
             self.signed.extend(outputs.iter().map(|output| (output.b, *output)));
         }
         Outcome::Cleared(SwapResponse { signatures: outputs.iter().map(|output| self.sign(output)).collect() })

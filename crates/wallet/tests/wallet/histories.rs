@@ -23,6 +23,8 @@ enum Return {
     Backup,
     BackupOverTheFolder,
     SnapshotAndRescan,
+    /// The wallet is not told.
+    Snapshot,
     Words,
 }
 
@@ -44,7 +46,9 @@ struct History {
     invoices: Vec<Invoice>,
     offers: Vec<Offer>,
     backups: Vec<SimDisk>,
-    /// What the shop has taken in without an invoice, less what it has paid out.
+    /// What the bank charges for any of these swaps.
+    fee: u64,
+    /// What the shop has taken in without an invoice, less what it has paid out, and with the fees that others bore.
     other_income: i128,
     returns: Vec<Return>,
     log: Vec<String>,
@@ -52,14 +56,15 @@ struct History {
 
 impl History {
     fn new(seed: u64) -> Self {
-        let mut bank = Bank::new(0);
-        let stale = (0..STEPS).map(|index| bank.issue(AMOUNTS[index % AMOUNTS.len()])).collect();
+        let fee = u64::from(seed.is_multiple_of(3));
+        let mut bank = Bank::new(fee);
+        let stale = (0..STEPS).map(|index| bank.issue(AMOUNTS[index % AMOUNTS.len()] + fee)).collect();
         bank.now = LIFE * 6 / 10;
         bank.rotate();
         let [payers, shop] = [1, 2].map(|seed| User::create(&mut bank, seed));
         let (dice, backups, log) = (fastrand::Rng::with_seed(seed), vec![shop.copy_of_disk()], vec![format!("{seed}")]);
         let (invoices, offers, returns) = Default::default();
-        Self { dice, bank, shop, payers, stale, invoices, offers, backups, other_income: 0, returns, log }
+        Self { dice, bank, shop, payers, stale, invoices, offers, backups, fee, other_income: 0, returns, log }
     }
 
     fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
@@ -125,6 +130,7 @@ impl History {
         self.open();
         match how {
             Return::SnapshotAndRescan => self.shop.wallet.rescan(300).unwrap(),
+            Return::Snapshot => {}
             _ => self.shop.wallet.rescan_copy(300).unwrap(),
         }
     }
@@ -132,7 +138,7 @@ impl History {
     fn step(&mut self, returns: &[Return]) {
         use Loss::*;
         let loss = self.pick(&[Nothing, Nothing, Nothing, Swaps, RepliesToSwaps, EarlierSwaps, Restores]);
-        match self.dice.u8(..100) {
+        match self.dice.u8(..104) {
             0..16 => {
                 let (amount, lock) = (self.pick(&AMOUNTS), self.pick(&[None, Some(60)]));
                 self.open();
@@ -148,7 +154,7 @@ impl History {
             }
             20..50 if !self.invoices.is_empty() => {
                 let invoice = self.dice.usize(self.invoices.len().saturating_sub(3)..self.invoices.len());
-                let amount = self.invoices[invoice].amount;
+                let amount = self.invoices[invoice].amount + self.fee;
                 let stale = self.stale.iter().position(|it| it.amount() == amount.into()).filter(|_| self.dice.bool());
                 self.log.push(format!("a token, stale: {}", stale.is_some()));
                 let token = stale.map_or_else(|| self.bank.issue(amount), |index| self.stale.remove(index));
@@ -174,6 +180,10 @@ impl History {
                 self.bank.now += 1;
                 self.bank.rotate();
             }
+            100.. => {
+                self.bank.frozen = self.bank.frozen.xor(Some(0));
+                self.log.push(format!("stale coins are frozen: {}", self.bank.frozen.is_some()));
+            }
             86.. if !returns.is_empty() => {
                 let how = self.pick(returns);
                 self.go_back(how);
@@ -182,9 +192,16 @@ impl History {
         }
     }
 
-    fn take_back(&mut self, index: usize) {
+    fn give_to_payers(&mut self, token: &Token) -> Closing {
+        let fees = self.bank.fees;
         self.payers.restart(&mut self.bank);
-        let closing = self.payers.receive(&mut self.bank, &self.offers[index].token).unwrap();
+        let closing = self.payers.receive(&mut self.bank, token).unwrap();
+        self.other_income += (self.bank.fees - fees) as i128;
+        closing
+    }
+
+    fn take_back(&mut self, index: usize) {
+        let closing = self.give_to_payers(&self.offers[index].token.clone());
         self.offers[index].is_taken_back = matches!(closing, Closing::Cleared { .. });
         self.log.push(format!("offer {index} is taken back: {}", self.offers[index].is_taken_back));
     }
@@ -193,26 +210,33 @@ impl History {
     fn trade(&mut self) {
         self.log.push("other trade".into());
         self.shop.catch_up(&mut self.bank);
-        if self.shop.available() < 7 {
+        if self.shop.available() < (7 + 2 * self.fee).into() {
             self.shop.fund(&mut self.bank, 21);
             self.other_income += 21;
         } else {
-            let (_, token) = self.shop.send(&mut self.bank, 7);
-            self.payers.restart(&mut self.bank);
-            assert_eq!(self.payers.receive(&mut self.bank, &token).unwrap(), Closing::Cleared { amount: 7 });
-            self.other_income -= 7;
+            let id = self.shop.wallet.send(7).unwrap();
+            let Standing::Handed(token) = self.shop.finish(&mut self.bank, id).unwrap() else {
+                return assert!(self.returns.contains(&Return::Snapshot), "only a snapshot counts on spent coins");
+            };
+            assert_eq!(self.give_to_payers(&token), Closing::Cleared { amount: 7 });
+            self.other_income -= token.amount() as i128;
         }
     }
 
     /// Every payer tries once more on a good line, and then takes back what is left.
     fn judge(&mut self) {
+        self.bank.frozen = None;
         (0..self.offers.len()).for_each(|index| self.receive(index, Loss::Nothing));
+        if self.returns.contains(&Return::Snapshot) {
+            self.shop.wallet.rescan(300).unwrap();
+        }
         self.shop.catch_up(&mut self.bank);
         let stood: BTreeSet<_> = self.offers.iter().filter(|it| !it.is_taken_back).map(|it| it.invoice).collect();
         (0..self.offers.len()).for_each(|index| self.take_back(index));
         let log = self.log.join("\n");
         // snapshot-1: a snapshot reports a token again that was under way when it was taken.
-        let counted = if self.returns.contains(&Return::SnapshotAndRescan) { 1 } else { usize::MAX };
+        let is_snapshot = |how: &Return| matches!(how, Return::Snapshot | Return::SnapshotAndRescan);
+        let counted = if self.returns.iter().any(is_snapshot) { 1 } else { usize::MAX };
         for invoice in 0..self.invoices.len() {
             let offers = self.offers.iter().filter(|offer| offer.invoice == invoice);
             let sales: usize = offers.clone().map(|offer| offer.sales.min(counted)).sum();
@@ -224,7 +248,7 @@ impl History {
         assert!(self.offers.iter().all(|offer| offer.sales == 0 || !offer.is_taken_back), "in history {log}");
         let taken: u128 = self.offers.iter().filter(|it| !it.is_taken_back).map(|it| it.token.amount()).sum();
         let held = [self.shop.available(), User::restore(&mut self.bank, 2, Origin::Current, 300).available()];
-        assert_eq!(held, [taken.strict_add_signed(self.other_income); 2], "in history {log}");
+        assert_eq!(held, [taken.strict_add_signed(self.other_income) - self.bank.fees; 2], "in history {log}");
     }
 }
 
@@ -250,4 +274,11 @@ fn no_order_of_backups_sells_an_invoice_twice_or_loses_money() {
 #[test]
 fn no_mix_of_backups_snapshots_and_words_sells_an_invoice_twice_or_loses_money() {
     play(2000..2020, &[Return::Backup, Return::BackupOverTheFolder, Return::SnapshotAndRescan, Return::Words]);
+}
+
+#[test]
+#[ignore = "known bug: sale-1"]
+#[should_panic(expected = "was sold twice")]
+fn no_order_of_snapshots_sells_an_invoice_twice() {
+    play(0..200, &[Return::Snapshot]);
 }

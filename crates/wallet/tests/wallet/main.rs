@@ -11,6 +11,7 @@ mod locks;
 mod marks;
 mod old_payers;
 mod overlaid;
+mod paid_once;
 mod proxies;
 mod repeats;
 mod restoring;

@@ -3,7 +3,7 @@
 use super::*;
 
 /// Copies an old state over a folder that has gone on, and deletes nothing.
-fn overlay(bank: &mut Bank, backup: &SimDisk, user: &User) -> User {
+pub fn overlay(bank: &mut Bank, backup: &SimDisk, user: &User) -> User {
     let disk = user.copy_of_disk();
     copy_files(backup, &disk);
     copies::noticed_copy(bank, disk)

@@ -1,0 +1,223 @@
+//! An invoice is paid once, also where a folder is from an earlier release, is very busy, or has branched.
+
+use super::copies::noticed_copy;
+use super::expiry::beside_a_scan;
+use super::*;
+
+/// Changes the saved state to what an earlier release left.
+fn edit_state(bank: &mut Bank, user: &mut User, edit: impl FnOnce(&mut serde_json::Value)) {
+    let disk = user.disk.mount();
+    let mut file: serde_json::Value =
+        serde_json::from_slice(&disk.open("state.json").unwrap().read_all().unwrap()).unwrap();
+    edit(&mut file["content"]["purse"]);
+    disk.replace("state.json", file.to_string().as_bytes()).unwrap();
+    user.restart(bank);
+}
+
+/// A shop whose folder is from 0.1.0, and has been checked against the bank.
+fn upgraded() -> (Bank, User) {
+    let (mut bank, _, mut shop) = world(0);
+    edit_state(&mut bank, &mut shop, |purse| purse["leaks"] = "Possible".into());
+    (bank, shop)
+}
+
+/// Whether a new token for the invoice gives status 0.
+fn sells(bank: &mut Bank, shop: &mut User, invoice: &Invoice) -> bool {
+    shop.wallet.recall(invoice).unwrap();
+    let id = shop.wallet.receive_for(&bank.issue(invoice.amount), invoice.id()).unwrap();
+    shop.work(bank).unwrap();
+    is_sold(shop, id)
+}
+
+fn is_sold(shop: &User, id: Id) -> bool {
+    shop.wallet.received(id).unwrap().is_some_and(|received| !received.is_repeat)
+}
+
+fn a_backup_sells(bank: &mut Bank, backup: SimDisk, invoice: &Invoice) -> bool {
+    let mut shop = noticed_copy(bank, backup);
+    sells(bank, &mut shop, invoice)
+}
+
+fn crowd(shop: &mut User) {
+    (0..40).for_each(|_| _ = shop.wallet.invoice(31, None, None).unwrap());
+}
+
+/// A wallet that has its words and has yet to scan.
+fn restoring(bank: &Bank, origin: Origin) -> User {
+    let disk = SimDisk::new(0);
+    User { wallet: Wallet::restore(disk.mount(), &settings(bank, 2), origin, 300, random()).unwrap(), disk, skew: 0 }
+}
+
+/// Gives a shop that is scanning a stale token for each invoice, and then lets the scan end.
+fn sell_beside_a_scan(bank: &mut Bank, shop: &mut User, sales: &[(Invoice, Token)]) {
+    beside_a_scan(LIFE * 6 / 10, bank, shop);
+    let start = |(invoice, token): &(Invoice, Token)| {
+        shop.wallet.recall(invoice).unwrap();
+        shop.wallet.receive_for(token, invoice.id()).unwrap()
+    };
+    let ids: Vec<_> = sales.iter().map(start).collect();
+    expiry::work_beside_a_scan(bank, shop);
+    shop.work(bank).unwrap();
+    assert!(ids.into_iter().all(|id| is_sold(shop, id)));
+}
+
+/// stall-1
+#[test]
+fn a_backup_finds_the_sales_that_an_upgraded_shop_made_beside_a_scan() {
+    let (mut bank, mut shop) = upgraded();
+    crowd(&mut shop);
+    let sales = [21, 9].map(|amount| (shop.wallet.invoice(amount, None, None).unwrap(), bank.issue(amount)));
+    let backup = shop.copy_of_disk();
+    shop.wallet.rescan(300).unwrap();
+    sell_beside_a_scan(&mut bank, &mut shop, &sales);
+    assert!(!a_backup_sells(&mut bank, backup, &sales[0].0));
+}
+
+/// stall-2
+#[test]
+fn a_shop_that_has_moved_to_high_counters_still_collects_on_an_invoices_own_outputs() {
+    for has_only_words in [false, true] {
+        let (mut bank, mut lost) = upgraded();
+        lost.fund(&mut bank, 100);
+        let monday = lost.copy_of_disk();
+        lost.send(&mut bank, 7);
+        let invoice = lost.wallet.invoice(21, None, Some(60)).unwrap();
+        let tuesday = lost.copy_of_disk();
+        let mut shop = match has_only_words {
+            true => User::restore(&mut bank, 2, Origin::Unknown, 300),
+            false => overlaid::overlay(&mut bank, &monday, &lost),
+        };
+        assert!(sells(&mut bank, &mut shop, &invoice));
+        assert_eq!(User::restore(&mut bank, 2, Origin::Unknown, 300).available(), 121);
+        assert!(!a_backup_sells(&mut bank, tuesday, &invoice));
+    }
+}
+
+#[test]
+fn one_of_two_tokens_pays_an_invoice_whose_counters_another_swap_has_taken() {
+    let (mut bank, _, mut lost) = world(0);
+    lost.fund(&mut bank, 100);
+    let backup = lost.copy_of_disk();
+    let invoice = lost.wallet.invoice(21, None, None).unwrap();
+    let mut shop = overlaid::overlay(&mut bank, &backup, &lost);
+    shop.send(&mut bank, 7);
+    let ids = [(); 2].map(|()| shop.wallet.receive_for(&bank.issue(21), invoice.id()).unwrap());
+    shop.work(&mut bank).unwrap();
+    assert_eq!((ids.iter().filter(|id| is_sold(&shop, **id)).count(), shop.available()), (1, 114));
+}
+
+/// What a shop has once a token's coins have expired, if its scan was not answered until then.
+fn saved_behind_a_scan(bank: &mut Bank, shop: &mut User, invoice: &Invoice) -> u128 {
+    beside_a_scan(1, bank, shop);
+    shop.wallet.recall(invoice).unwrap();
+    shop.wallet.receive_for(&bank.issue(21), invoice.id()).unwrap();
+    [LIFE * 6 / 10, 901, LIFE + 2].into_iter().for_each(|time| beside_a_scan(time, bank, shop));
+    shop.work(bank).unwrap();
+    shop.available()
+}
+
+/// stall-3
+#[test]
+fn a_token_does_not_expire_behind_the_rescan_of_an_upgraded_shop() {
+    let (mut bank, mut shop) = upgraded();
+    let invoice = shop.wallet.invoice(21, None, None).unwrap();
+    shop.wallet.rescan(300).unwrap();
+    assert_eq!(saved_behind_a_scan(&mut bank, &mut shop, &invoice), 21);
+}
+
+/// stall-4
+#[test]
+fn a_shop_that_an_earlier_release_restored_collects_on_an_invoices_own_outputs() {
+    let (mut bank, _, mut lost) = world(0);
+    let invoice = lost.wallet.invoice(21, None, Some(60)).unwrap();
+    lost.fund(&mut bank, 8);
+    let mut shop = User::restore(&mut bank, 2, Origin::Current, 300);
+    edit_state(&mut bank, &mut shop, |purse| {
+        purse["keysets"][invoice.keyset.to_string()]["unsigned"].as_array_mut().unwrap().clear();
+    });
+    assert!(sells(&mut bank, &mut shop, &invoice));
+    let mut shop = User::restore(&mut bank, 2, Origin::Current, 300);
+    assert!(!sells(&mut bank, &mut shop, &invoice));
+}
+
+/// Uses up about 200 counters in each round, and has the bank sign few.
+fn trade(bank: &mut Bank, shop: &mut User, rounds: usize) {
+    for _ in 0..rounds {
+        (0..13).for_each(|_| _ = shop.wallet.invoice((1 << 15) - 1, None, None).unwrap());
+        shop.fund(bank, 2);
+    }
+}
+
+/// stall-5
+#[test]
+fn a_restored_shop_finds_an_invoices_outputs_however_old_they_are() {
+    let (mut bank, _, mut lost) = world(0);
+    let invoice = lost.wallet.invoice(21, None, Some(60)).unwrap();
+    let backup = lost.copy_of_disk();
+    trade(&mut bank, &mut lost, 104);
+    let mut shop = User::restore(&mut bank, 2, Origin::Current, 300);
+    assert!(sells(&mut bank, &mut shop, &invoice));
+    assert!(!a_backup_sells(&mut bank, backup, &invoice));
+}
+
+/// stall-6
+#[test]
+fn a_backup_from_another_branch_hides_no_sale() {
+    let (mut bank, _, mut lost) = world(0);
+    let monday = lost.copy_of_disk();
+    crowd(&mut lost);
+    let invoice = lost.wallet.invoice(21, None, None).unwrap();
+    let tuesday = lost.copy(&mut bank);
+    assert!(sells(&mut bank, &mut lost, &invoice));
+    let mut friday = noticed_copy(&mut bank, monday);
+    (0..2).for_each(|_| crowd(&mut friday));
+    let mut shop = overlaid::overlay(&mut bank, &friday.disk, &tuesday);
+    assert!(!sells(&mut bank, &mut shop, &invoice));
+}
+
+#[test]
+#[ignore = "known bug: copy-6"]
+#[should_panic(expected = "a backup took a second payment")]
+fn a_backup_takes_no_second_payment_after_a_restored_shop_took_the_first_without_its_invoice() {
+    let (mut bank, mut payer, mut lost) = world(0);
+    let invoice = lost.wallet.invoice(21, None, None).unwrap();
+    let token = payer.pay(&mut bank, &invoice).unwrap();
+    let mut shop = User::restore(&mut bank, 2, Origin::Current, 300);
+    assert_eq!(shop.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 21 });
+    assert!(!a_backup_sells(&mut bank, lost.copy_of_disk(), &invoice), "a backup took a second payment");
+}
+
+#[test]
+#[ignore = "known bug: copy-7"]
+#[should_panic(expected = "a backup took a second payment")]
+fn a_backup_finds_the_sales_that_older_words_made_beside_their_first_scan() {
+    let (mut bank, mut lost) = upgraded();
+    crowd(&mut lost);
+    let sales = [21, 9].map(|amount| (lost.wallet.invoice(amount, None, Some(60)).unwrap(), bank.issue(amount)));
+    let mut shop = restoring(&bank, Origin::Unknown);
+    sell_beside_a_scan(&mut bank, &mut shop, &sales);
+    assert!(!a_backup_sells(&mut bank, lost.copy_of_disk(), &sales[0].0), "a backup took a second payment");
+}
+
+#[test]
+#[ignore = "known bug: copy-8"]
+#[should_panic(expected = "a token expired behind a scan")]
+fn a_token_does_not_expire_behind_the_first_scan_of_older_words() {
+    let (mut bank, mut lost) = upgraded();
+    let invoice = lost.wallet.invoice(21, None, Some(60)).unwrap();
+    let mut shop = restoring(&bank, Origin::Unknown);
+    assert!(saved_behind_a_scan(&mut bank, &mut shop, &invoice) == 21, "a token expired behind a scan");
+}
+
+#[test]
+#[ignore = "known bug: copy-9"]
+#[should_panic(expected = "a backup took a second payment")]
+fn a_backup_takes_no_second_payment_for_random_outputs_that_a_restored_shop_could_not_use() {
+    let (mut bank, _, mut lost) = world(0);
+    lost.without_marks(&mut bank);
+    crowd(&mut lost);
+    let invoice = lost.wallet.invoice(21, None, Some(60)).unwrap();
+    let mut shop = User::restore(&mut bank, 2, Origin::Current, 300);
+    assert!(sells(&mut bank, &mut shop, &invoice));
+    assert!(!a_backup_sells(&mut bank, lost.copy_of_disk(), &invoice), "a backup took a second payment");
+}

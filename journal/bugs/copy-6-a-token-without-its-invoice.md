@@ -1,0 +1,11 @@
+# copy-6: a backup is paid again after a restored wallet took a token without its invoice (open)
+
+**Found by** the author of the [one rule](../paid-once.md) (a model), by reasoning, and then shown on the wallet's rig.
+
+**How it shows.** A wallet that has only its words takes a token with a plain `receive`. A backup that has the invoice then gives 0 for a second token. Both payments are really received.
+
+**Cause.** The token's memo has only the invoice's id, so the first sale cannot use the invoice's outputs. The backup finds them unsigned, and the bank signs them.
+
+**It is open.** The backup does find a row of that amount. Refusing on that alone would turn away every open invoice of a shop with one price whenever a backup is put back, which `a_restored_shop_takes_no_second_token_for_a_paid_invoice_and_takes_the_first_for_an_open_one` forbids. Having the bank record each mark's key once would end it, as it would [sale-1](sale-1-a-snapshot-is-paid-twice.md). Neither was built.
+
+**Test.** Expected to fail: `a_backup_takes_no_second_payment_after_a_restored_shop_took_the_first_without_its_invoice`.

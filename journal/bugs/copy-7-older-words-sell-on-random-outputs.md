@@ -1,0 +1,11 @@
+# copy-7: a backup is paid again after older words sold beside their scan (open)
+
+**Found by** the author of the [one rule](../paid-once.md) (a model), by reasoning, and then shown on the wallet's rig.
+
+**How it shows.** Words of 0.1.0 or of another wallet are restored. During their slow scan, two stale tokens pay recalled invoices that name no outputs. A backup then gives 0 for a second token.
+
+**Cause.** Until that scan ends, a past payee may know any low counter, so the sales take random outputs. Their second swap merges them, and leaves no row for the backup to find. It is what is left of [stall-1](stall-1-an-upgraded-shop-sells-on-random-outputs.md).
+
+**It is open.** Counters would let that payee take the money, and waiting would let it expire. A second payment loses nobody's coins. Left to try: collect on high counters, and move the whole wallet there.
+
+**Test.** Expected to fail: `a_backup_finds_the_sales_that_older_words_made_beside_their_first_scan`.

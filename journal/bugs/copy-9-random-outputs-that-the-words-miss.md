@@ -1,0 +1,11 @@
+# copy-9: a backup is paid again for an invoice with random outputs (open)
+
+**Found by** the author of the fix of [stall-5](stall-5-an-old-invoices-outputs-are-not-found.md) (a model), on the wallet's rig.
+
+**How it shows.** A locked invoice has random outputs, since it was out of reach under 0.3.0 or at a bank of 0.3.0. A wallet that has only its words is given it, and takes a token. A backup then gives 0 for a second.
+
+**Cause.** The words cannot find those outputs, so the first sale goes on others. The backup collects on the invoice's own, and asks nothing of what its scan found.
+
+**It is open.** Left to try: judge an invoice with random outputs by the scan's rows too. That would refuse some honest payers after a backup. It ends by itself when that invoice's keyset stops issuing.
+
+**Test.** Expected to fail: `a_backup_takes_no_second_payment_for_random_outputs_that_a_restored_shop_could_not_use`.
