@@ -20,3 +20,5 @@
 | A token after `%`, or written `CashuB`, is passed over | Fixed: [mart-3](bugs/mart-3-a-token-after-a-percent-sign.md). |
 | Lines joined by `</div><div>`, `&gt;&nbsp;` or RTF's `\par` are "damaged" | Left. The status is 1 and the token is unharmed; the wallet reads no markup but line breaks. |
 | A path is refused as seed words | Fixed: [mart-4](bugs/mart-4-a-path-is-taken-for-seed-words.md). |
+| A sale waits for a rival swap however stale its token is | True by reading, and left. The rival has the same invoice or the same counters, so the wait is what keeps the invoice paid once. The payer can take the token back. |
+| A sale beside a scan can land on a lost invoice's outputs | True by reading, and left: the scan has yet to say where those are. That invoice is then collected on others if it is recalled, and otherwise its token gets 3. |

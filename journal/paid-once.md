@@ -28,5 +28,5 @@ any earlier backup, in the folder's place or over it, to a snapshot with `rescan
 
 On the old code it failed at its 9th history of backups, with [copy-5](bugs/copy-5-an-older-backup-makes-a-sale-new.md), which no tester had found, and at its 18th with words. The new code passed 3,000, and CI plays 60. They had no fees, no freezes, no expiry and no snapshot without `rescan`.
 
-A third of them now have a fee, and stale coins are frozen and thawed. Snapshots without `rescan` are in a marked test, since they show sale-1. They still have no expiry, no folder of an earlier release and few counters, and
-that is where a tester then found [stall-1](bugs/stall-1-an-upgraded-shop-sells-on-random-outputs.md) to [stall-6](bugs/stall-6-another-branch-hides-a-sale.md).
+A third of them now have a fee, and stale coins are frozen and thawed. Snapshots without `rescan` are in a marked test, since they show sale-1. They still have no expiry and few counters, and had no folder of an earlier release.
+That is where a tester then found [stall-1](bugs/stall-1-an-upgraded-shop-sells-on-random-outputs.md) to [stall-6](bugs/stall-6-another-branch-hides-a-sale.md). A folder of 0.1.0 has been added since.

@@ -40,6 +40,7 @@ struct History {
     dice: fastrand::Rng,
     bank: Bank,
     shop: User,
+    origin: Origin,
     payers: User,
     /// Tokens with less than half their life left.
     stale: Vec<Token>,
@@ -55,16 +56,19 @@ struct History {
 }
 
 impl History {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, origin: Origin) -> Self {
         let fee = u64::from(seed.is_multiple_of(3));
         let mut bank = Bank::new(fee);
         let stale = (0..STEPS).map(|index| bank.issue(AMOUNTS[index % AMOUNTS.len()] + fee)).collect();
         bank.now = LIFE * 6 / 10;
         bank.rotate();
-        let [payers, shop] = [1, 2].map(|seed| User::create(&mut bank, seed));
+        let [payers, mut shop] = [1, 2].map(|seed| User::create(&mut bank, seed));
+        if origin == Origin::Unknown {
+            paid_once::make_upgraded(&mut bank, &mut shop);
+        }
         let (dice, backups, log) = (fastrand::Rng::with_seed(seed), vec![shop.copy_of_disk()], vec![format!("{seed}")]);
         let (invoices, offers, returns) = Default::default();
-        Self { dice, bank, shop, payers, stale, invoices, offers, backups, fee, other_income: 0, returns, log }
+        Self { dice, bank, shop, origin, payers, stale, invoices, offers, backups, fee, other_income: 0, returns, log }
     }
 
     fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
@@ -108,7 +112,9 @@ impl History {
         self.work(loss, Some(id));
         let wallet = &mut self.shop.wallet;
         if let Some(received) = wallet.received(id).unwrap() {
-            assert!(!wallet.awaits_second_swap(id).unwrap());
+            if wallet.awaits_second_swap(id).unwrap() {
+                return assert_eq!(self.origin, Origin::Unknown, "only a move to high counters takes a second swap");
+            }
             wallet.acknowledge(id).unwrap();
             self.offers[index].sales += usize::from(!received.is_repeat);
             self.log.push(format!("  status {}", if received.is_repeat { 5 } else { 0 }));
@@ -247,14 +253,15 @@ impl History {
         }
         assert!(self.offers.iter().all(|offer| offer.sales == 0 || !offer.is_taken_back), "in history {log}");
         let taken: u128 = self.offers.iter().filter(|it| !it.is_taken_back).map(|it| it.token.amount()).sum();
-        let held = [self.shop.available(), User::restore(&mut self.bank, 2, Origin::Current, 300).available()];
-        assert_eq!(held, [taken.strict_add_signed(self.other_income) - self.bank.fees; 2], "in history {log}");
+        let in_folder = self.shop.available() + self.bank.fees;
+        let by_words = User::restore(&mut self.bank, 2, self.origin, 300).available() + self.bank.fees;
+        assert_eq!([in_folder, by_words], [taken.strict_add_signed(self.other_income); 2], "in history {log}");
     }
 }
 
-fn play(seeds: std::ops::Range<u64>, returns: &[Return]) {
+fn play(seeds: std::ops::Range<u64>, origin: Origin, returns: &[Return]) {
     for seed in seeds {
-        let mut history = History::new(seed);
+        let mut history = History::new(seed, origin);
         (0..STEPS).for_each(|_| history.step(returns));
         history.judge();
     }
@@ -262,23 +269,33 @@ fn play(seeds: std::ops::Range<u64>, returns: &[Return]) {
 
 #[test]
 fn a_shop_that_was_never_copied_sells_each_invoice_that_is_paid_exactly_once() {
-    play(0..20, &[]);
+    play(0..20, Origin::Current, &[]);
 }
 
 /// copy-1, copy-2
 #[test]
 fn no_order_of_backups_sells_an_invoice_twice_or_loses_money() {
-    play(1000..1020, &[Return::Backup, Return::BackupOverTheFolder]);
+    play(1000..1020, Origin::Current, &[Return::Backup, Return::BackupOverTheFolder]);
 }
 
 #[test]
 fn no_mix_of_backups_snapshots_and_words_sells_an_invoice_twice_or_loses_money() {
-    play(2000..2020, &[Return::Backup, Return::BackupOverTheFolder, Return::SnapshotAndRescan, Return::Words]);
+    play(
+        2000..2020,
+        Origin::Current,
+        &[Return::Backup, Return::BackupOverTheFolder, Return::SnapshotAndRescan, Return::Words],
+    );
+}
+
+/// stall-1 to stall-3. Such a copy scans 100,000 counters, so these are few.
+#[test]
+fn no_order_of_an_upgraded_shops_backups_sells_an_invoice_twice_or_loses_money() {
+    play(3000..3001, Origin::Unknown, &[Return::Backup, Return::BackupOverTheFolder]);
 }
 
 #[test]
 #[ignore = "known bug: sale-1"]
 #[should_panic(expected = "was sold twice")]
 fn no_order_of_snapshots_sells_an_invoice_twice() {
-    play(0..200, &[Return::Snapshot]);
+    play(0..200, Origin::Current, &[Return::Snapshot]);
 }

@@ -17,8 +17,12 @@ fn edit_state(bank: &mut Bank, user: &mut User, edit: impl FnOnce(&mut serde_jso
 /// A shop whose folder is from 0.1.0, and has been checked against the bank.
 fn upgraded() -> (Bank, User) {
     let (mut bank, _, mut shop) = world(0);
-    edit_state(&mut bank, &mut shop, |purse| purse["leaks"] = "Possible".into());
+    make_upgraded(&mut bank, &mut shop);
     (bank, shop)
+}
+
+pub fn make_upgraded(bank: &mut Bank, shop: &mut User) {
+    edit_state(bank, shop, |purse| purse["leaks"] = "Possible".into());
 }
 
 /// Whether a new token for the invoice gives status 0.
@@ -220,4 +224,58 @@ fn a_backup_takes_no_second_payment_for_random_outputs_that_a_restored_shop_coul
     let mut shop = User::restore(&mut bank, 2, Origin::Current, 300);
     assert!(sells(&mut bank, &mut shop, &invoice));
     assert!(!a_backup_sells(&mut bank, lost.copy_of_disk(), &invoice), "a backup took a second payment");
+}
+
+/// A shop with open invoices whose keyset has stopped issuing, so that it collects on other outputs.
+fn rotated<const N: usize>(amounts: [u64; N]) -> (Bank, User, [Invoice; N]) {
+    let (mut bank, _, mut shop) = world(0);
+    let invoices = amounts.map(|amount| shop.wallet.invoice(amount, None, None).unwrap());
+    bank.now += 1;
+    bank.rotate();
+    shop.catch_up(&mut bank);
+    (bank, shop, invoices)
+}
+
+#[test]
+#[ignore = "known bug: sale-1"]
+#[should_panic(expected = "a snapshot took a second payment")]
+fn a_snapshot_takes_no_second_payment_after_an_older_backup_took_the_first() {
+    let (mut bank, mut lost, [first, second]) = rotated([9, 21]);
+    let monday = lost.copy_of_disk();
+    assert!(sells(&mut bank, &mut lost, &first));
+    assert!(a_backup_sells(&mut bank, monday, &second));
+    assert!(!sells(&mut bank, &mut lost, &second), "a snapshot took a second payment");
+}
+
+#[test]
+fn the_words_know_a_token_that_paid_on_other_outputs_without_its_invoice() {
+    let (mut bank, mut lost, [invoice]) = rotated([21]);
+    lost.fund(&mut bank, 8);
+    let token = bank.issue(21);
+    lost.wallet.receive_for(&token, invoice.id()).unwrap();
+    lost.work(&mut bank).unwrap();
+    let mut shop = User::restore(&mut bank, 2, Origin::Current, 300);
+    let id = shop.wallet.receive(&token).unwrap();
+    shop.work(&mut bank).unwrap();
+    assert!(shop.wallet.received_by_copy(id).unwrap().is_some());
+}
+
+#[test]
+fn a_backup_takes_a_payment_though_two_other_tokens_added_up_to_it() {
+    let (mut bank, mut lost, [invoice]) = rotated([20]);
+    let backup = lost.copy_of_disk();
+    [16, 4].into_iter().for_each(|amount| lost.fund(&mut bank, amount));
+    assert!(a_backup_sells(&mut bank, backup, &invoice));
+}
+
+#[test]
+fn an_unanswered_sale_on_other_outputs_holds_up_no_other() {
+    let (mut bank, mut shop, invoices) = rotated([9, 21]);
+    shop.wallet.receive_for(&bank.issue(9), invoices[0].id()).unwrap();
+    let refused = shop.next_swap(&mut bank);
+    shop.wallet.handle(refused.ticket, bank.answer(&refused.call), bank.now).unwrap();
+    let late = shop.next_swap(&mut bank);
+    let id = shop.wallet.receive_for(&bank.issue(21), invoices[1].id()).unwrap();
+    shop.work_but_for(&mut bank, &late);
+    assert!(is_sold(&shop, id));
 }
