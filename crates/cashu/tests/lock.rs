@@ -378,6 +378,20 @@ fn past_the_limit_small_locks_open_in_any_order_and_large_ones_in_that_of_their_
     assert_eq!([9, 10].map(|now| swap(&inputs, now)), [NotYet { from: 10 }, Unlocked]);
 }
 
+/// latch-2
+#[test]
+fn a_payee_with_unsorted_signatures_is_never_told_to_wait_until_anyone_can_spend() {
+    let lapsing =
+        p2pk(json!([["pubkeys", public(1), public(2), public(3), public(4)], ["n_sigs", "3"], ["locktime", "9"]]));
+    let verdicts = |signers: &[usize]| {
+        let inputs = vec![signed(&lapsing, signers, None); ARRAY_ITEMS_MAX];
+        [9, 10].map(|now| swap(&inputs, now))
+    };
+    assert_eq!(verdicts(&[4, 2, 0]), [Refused(Error::TooMuchWork); 2]);
+    assert_eq!(verdicts(&[0, 2, 4]), [Unlocked; 2]);
+    assert_eq!(verdicts(&[]), [NotYet { from: 10 }, Unlocked]);
+}
+
 #[test]
 #[ignore = "known bug: api-9"]
 #[should_panic(expected = "good witnesses were refused")]

@@ -142,6 +142,10 @@ impl Condition {
         if self.payee_signed(self.payee.needed, shown).is_some() {
             return Ok(0);
         }
+        // Its signatures may be good, and only out of order. To wait would give the coin to anyone.
+        if shown.matching == Matching::KeyOrder && self.refund.needed == 0 {
+            return Err(Error::NotMet);
+        }
         match self.locktime {
             Some(last) if self.refund.signed(self.refund.needed, shown).is_some() => Ok(last + 1),
             _ => Err(Error::NotMet),
