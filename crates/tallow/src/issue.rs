@@ -96,6 +96,8 @@ fn has_expired(client: &Client, id: KeysetId) -> Outcome<bool> {
     }
     match client.call(&format!("/v1/keys/{id}"), None) {
         Outcome::Refused(refused) if refused.is(Code::KeysetUnknown) => Outcome::Cleared(true),
+        // The bank refuses this call for nothing else.
+        Outcome::Refused(refused) => Outcome::Unknown(refused.to_string()),
         listed => listed.map(|Listed { keysets: [info] }| info.expired),
     }
 }

@@ -1,6 +1,7 @@
 //! What a wallet asks of the bank, and what it takes for an answer. The driver carries them, by HTTP or otherwise.
 
 use crate::{Id, Keyset, KeysetInfo, Outcome, States};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tallow_cashu::limits::{BODY_BYTES_MAX, SECRET_BYTES_MAX, WITNESS_BYTES_MAX};
@@ -111,20 +112,22 @@ impl Call {
     /// Reads its HTTP reply.
     pub fn read(&self, status: u16, body: &[u8]) -> Outcome<Answer> {
         match self {
-            Self::Keysets => Outcome::from_http(status, body).map(|Page { keysets, current }| match current {
+            Self::Keysets => read_plain(status, body).map(|Page { keysets, current }| match current {
                 Some(false) => Answer::OldKeysets(keysets),
                 _ => Answer::Keysets(keysets),
             }),
             Self::Keys(info) => read_keys(info, status, body).map(Answer::Keys),
             Self::Time if status == 404 => Outcome::Cleared(Answer::Time(None)),
-            Self::Time => Outcome::from_http(status, body).map(|clock| match clock {
+            Self::Time => read_plain(status, body).map(|clock| match clock {
                 Clock { time, current: false, .. } => Answer::OldTime(time),
                 Clock { time, lag: Some(lag), .. } => Answer::LaggingTime { time, lag },
                 Clock { time, .. } => Answer::Time(Some(time)),
             }),
             Self::Swap(request) => read_swap(request, status, body).map(Answer::Swap),
             Self::Status(request) => read_status(request, status, body).map(Answer::Status),
-            Self::Restore(_) => Outcome::from_http(status, body).map(Answer::Restore),
+            Self::Restore(request) => Outcome::from_http(status, body)
+                .unless_groundless(|| request.outputs.iter().all(|output| is_on_curve(&output.b)))
+                .map(Answer::Restore),
         }
     }
 }
@@ -146,8 +149,17 @@ pub fn to_json(request: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(request).expect("requests have only string keys")
 }
 
+/// Reads the reply to a call that has nothing in it which could be malformed.
+pub fn read_plain<T: DeserializeOwned>(status: u16, body: &[u8]) -> Outcome<T> {
+    Outcome::from_http(status, body).unless_groundless(|| true)
+}
+
+fn is_on_curve(point: &Point) -> bool {
+    tallow_curve::Point::parse(&point.0).is_some()
+}
+
 pub fn read_keysets(status: u16, body: &[u8]) -> Outcome<Vec<KeysetInfo>> {
-    Outcome::from_http(status, body).map(|page: Page<_>| page.keysets)
+    read_plain(status, body).map(|page: Page<_>| page.keysets)
 }
 
 pub fn read_keys(info: &KeysetInfo, status: u16, body: &[u8]) -> Outcome<Keyset> {
@@ -156,7 +168,7 @@ pub fn read_keys(info: &KeysetInfo, status: u16, body: &[u8]) -> Outcome<Keyset>
         id: KeysetId,
         keys: BTreeMap<u64, Point>,
     }
-    Outcome::from_http(status, body).and_then(|page: Page<Keys>| {
+    read_plain(status, body).and_then(|page: Page<Keys>| {
         let keys = page.keysets.into_iter().find(|keys| keys.id == info.id);
         let keyset = keys.map(|Keys { keys, .. }| Keyset { info: info.clone(), keys }).filter(Keyset::matches_id);
         keyset
@@ -170,7 +182,6 @@ pub fn read_swap(request: &SwapRequest, status: u16, body: &[u8]) -> Outcome<Swa
 
 /// Whether it has none of the flaws for which the bank calls a swap malformed.
 fn is_sound(request: &SwapRequest) -> bool {
-    let is_on_curve = |point: &Point| tallow_curve::Point::parse(&point.0).is_some();
     let is_sound = |input: &Proof| {
         input.secret.len() <= SECRET_BYTES_MAX
             && input.witness.as_ref().is_none_or(|witness| witness.len() <= WITNESS_BYTES_MAX)
@@ -182,7 +193,8 @@ fn is_sound(request: &SwapRequest) -> bool {
 }
 
 pub fn read_status(request: &StatusRequest, status: u16, body: &[u8]) -> Outcome<Vec<Option<Spent>>> {
-    Outcome::from_http(status, body).and_then(|states: States| {
+    let is_sound = || request.ys.iter().all(is_on_curve);
+    Outcome::from_http(status, body).unless_groundless(is_sound).and_then(|states: States| {
         let states = states.about(&request.ys);
         states.map_or_else(|| Outcome::Unknown("the bank answered about other coins".into()), Outcome::Cleared)
     })

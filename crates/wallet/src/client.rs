@@ -1,6 +1,6 @@
 //! A blocking HTTP and HTTPS client that retries across gateways.
 
-use crate::call::{read_keys, read_keysets, read_status, read_swap, to_json};
+use crate::call::{read_keys, read_keysets, read_plain, read_status, read_swap, to_json};
 use crate::hedge::Hedging;
 use crate::{Answer, Call, Keyset, KeysetInfo, Outcome, Swap, backoff, tls};
 use serde::de::DeserializeOwned;
@@ -232,7 +232,7 @@ impl Client {
 
     /// The key that signs the bank's receipts.
     pub fn receipt_key(&self) -> Outcome<Point> {
-        self.call("/v1/info", None).map(|info: Info| info.pubkey)
+        self.insist("/v1/info", None, read_plain).map(|info: Info| info.pubkey)
     }
 
     /// Carries one of a wallet's calls to the bank.

@@ -7,6 +7,7 @@ mod copies;
 mod expiry;
 mod histories;
 mod hostile;
+mod large_locks;
 mod locks;
 mod marks;
 mod old_payers;
