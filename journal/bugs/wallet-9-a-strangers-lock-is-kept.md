@@ -8,7 +8,7 @@
 
 **Fix.** `wallet/door.rs` lets in only a token that opens now, or the wallet's own, by its refund key, within a week. An earlier release's tokens meet
 the same test at the first fresh reading of the time. It adds the bank's margin of ten minutes, so a swap that is dropped cannot have committed and is
-not inside the bank.
+not inside the bank. That was not enough: see [latch-4](latch-4-a-dropped-swap-clears-later.md).
 
 At first an own token that opened later than a week was an error. Market seeds 28 and 90 failed: the bank's time had been put back by a year. It is
 now "not known yet", and nothing is kept.

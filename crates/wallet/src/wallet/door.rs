@@ -86,15 +86,17 @@ impl Wallet {
         matches!(task, Some(Task::Receive(receive)) if receive.opens_at.is_none() && receive.is_undecided())
     }
 
-    /// Drops the tokens that an earlier release kept and this one would not. `time` is the bank's, this instant. Their
-    /// swaps cannot have committed, and the margin outlasts any copy of them that is still inside the bank.
+    /// Drops the tokens that an earlier release kept and this one would not. `time` is the bank's, this instant. A
+    /// copy of a swap can arrive at any time, so one that was sent is kept if its locks open before its coins expire.
     pub(super) fn turn_out_old_tokens(&mut self, time: u64) {
         let unchecked: Vec<_> = self.state.deals.keys().copied().filter(|id| self.is_unchecked(*id)).collect();
         for id in unchecked {
             let mut deal = self.state.deals.remove(&id).expect("listed above");
             let swap = deal.swaps_in_doubt().next().cloned();
             let Task::Receive(receive) = &mut deal.task else { unreachable!("only a token is unchecked") };
-            receive.opens_at = self.opens_at(receive, swap.as_ref(), time.saturating_add(LOCKTIME_MARGIN)).ok();
+            let expiry = receive.coins.iter().map(|coin| self.state.purse.keysets[&coin.id].expiry()).min();
+            let latest = expiry.filter(|_| swap.is_some()).unwrap_or(0).max(time.saturating_add(LOCKTIME_MARGIN));
+            receive.opens_at = self.opens_at(receive, swap.as_ref(), latest).ok();
             if receive.opens_at.is_some() {
                 self.state.deals.insert(id, deal);
             } else if let Some(swap) = swap.filter(|_| receive.invoice_of_outputs().is_none()) {

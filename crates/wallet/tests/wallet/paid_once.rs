@@ -6,11 +6,7 @@ use super::*;
 
 /// Changes the saved state to what an earlier release left.
 fn edit_state(bank: &mut Bank, user: &mut User, edit: impl FnOnce(&mut serde_json::Value)) {
-    let disk = user.disk.mount();
-    let mut file: serde_json::Value =
-        serde_json::from_slice(&disk.open("state.json").unwrap().read_all().unwrap()).unwrap();
-    edit(&mut file["content"]["purse"]);
-    disk.replace("state.json", file.to_string().as_bytes()).unwrap();
+    stuck::edit_file(user, "state.json", |state| edit(&mut state["purse"]));
     user.restart(bank);
 }
 

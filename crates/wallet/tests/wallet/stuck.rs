@@ -45,8 +45,12 @@ fn late_world() -> (Bank, User) {
 }
 
 fn locked_to_a_stranger(bank: &Bank, amount: u64) -> Token {
+    locked_until(bank, amount, FAR_OFF)
+}
+
+fn locked_until(bank: &Bank, amount: u64, locktime: u64) -> Token {
     let key = Hex(tallow_curve::schnorr::SecretKey::new(&[9; 32]).unwrap().public());
-    let condition = Condition { locktime: Some(FAR_OFF), ..Condition::to_key(key) };
+    let condition = Condition { locktime: Some(locktime), ..Condition::to_key(key) };
     bank.issue_with(&[(amount, &condition.to_secret(&random()).unwrap())])
 }
 
@@ -192,6 +196,26 @@ fn such_tokens_that_an_earlier_release_kept_are_dropped_and_others_are_not() {
     let honest = payer.pay(&mut bank, &invoice).unwrap();
     assert_eq!(shop.receive(&mut bank, &honest).unwrap(), Closing::Cleared { amount: 64 });
     assert_eq!(shop.available(), 66);
+}
+
+/// latch-4
+#[test]
+fn an_earlier_releases_swap_is_kept_if_a_late_copy_of_it_can_clear() {
+    let (mut bank, _, mut shop) = world(0);
+    let token = locked_until(&bank, 64, 900);
+    bank.now = 901;
+    shop.restart(&mut bank);
+    let id = shop.wallet.receive(&token).unwrap();
+    let late = shop.next_swap(&mut bank);
+    // That release sent the swap before the locktime.
+    edit_file(&shop, "state.json", |state| state["deals"][id.to_string()]["task"]["Receive"]["opens_at"] = Value::Null);
+    bank.now = 1;
+    shop.restart(&mut bank);
+    bank.now = 901;
+    assert!(matches!(bank.answer(&late.call), Outcome::Cleared(_)));
+    shop.restart(&mut bank);
+    assert_eq!(shop.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 64 });
+    assert!(!shop.wallet.received(id).unwrap().unwrap().is_repeat);
 }
 
 /// purse-6
