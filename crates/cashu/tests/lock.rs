@@ -378,6 +378,17 @@ fn past_the_limit_small_locks_open_in_any_order_and_large_ones_in_that_of_their_
     assert_eq!([9, 10].map(|now| swap(&inputs, now)), [NotYet { from: 10 }, Unlocked]);
 }
 
+/// latch-1
+#[test]
+fn a_large_refund_is_signed_in_the_order_of_the_refund_keys() {
+    let payee = json!(["pubkeys", public(1), public(2), public(3), public(4)]);
+    let refund = json!(["refund", public(3), public(1)]);
+    let tags = json!([payee, ["n_sigs", "4"], ["locktime", "9"], refund, ["n_sigs_refund", "2"]]);
+    let mut inputs = vec![coin(p2pk(tags)); PAST_THE_LIMIT];
+    lock::sign(&mut inputs, &outputs(), None, &[&KEYS[0], &KEYS[1], &KEYS[3]], None).unwrap();
+    assert_eq!(swap(&inputs, 10), Unlocked);
+}
+
 /// latch-2
 #[test]
 fn a_payee_with_unsorted_signatures_is_never_told_to_wait_until_anyone_can_spend() {

@@ -1,10 +1,11 @@
 //! What a lock means, and what a witness proves about it.
 
 use sha2::{Digest as _, Sha256};
+use std::collections::VecDeque;
 use tallow_curve::schnorr::Claim;
 
 use super::{Error, Witness};
-use crate::{Digest, Point};
+use crate::{Digest, Point, Signature};
 
 /// Says whether a signature is valid.
 pub type Verifier<'a> = &'a dyn Fn(&Claim) -> bool;
@@ -134,6 +135,17 @@ impl Condition {
             payee: self.payee_signed(usize::MAX, &shown),
             refund: self.locktime.and_then(|_| self.refund.signed(usize::MAX, &shown)),
         }
+    }
+
+    /// Joins two lists of signatures. If each is in the order of the keys, so is the result.
+    pub fn merge(&self, digest: &Digest, lists: [Vec<Signature>; 2]) -> Vec<Signature> {
+        let (mut lists, mut merged) = (lists.map(VecDeque::from), Vec::new());
+        for key in self.keys() {
+            let is_its = |it: &mut Signature| Claim { public: key.0, digest: digest.0, signature: it.0 }.holds();
+            merged.extend(lists.iter_mut().find_map(|list| list.pop_front_if(is_its)));
+        }
+        merged.extend(lists.into_iter().flatten());
+        merged
     }
 
     /// The first second in which this witness spends the coin.

@@ -7,7 +7,7 @@ use super::condition::{Matching, Shown};
 use super::secret::Terms;
 use super::witness::Spelled;
 use super::{Condition, Error, Verifier, Witness, is_condition, secret_digest};
-use crate::{Backing, BlindedMessage, Digest, Hex, Proof};
+use crate::{Backing, BlindedMessage, Digest, Hex, Point, Proof};
 
 /// Up to this many pairs of a key and a signature, summed over a request's inputs, signatures may come in any order.
 ///
@@ -211,10 +211,13 @@ pub fn sign(
     preimage: Option<Hex<32>>,
 ) -> Result<(), Error> {
     for lock in locks(inputs)? {
-        let place = |key: &&SecretKey| {
-            let [_tag, x @ ..] = key.public();
-            lock.condition.keys().position(|named| named.0[1..] == x)
-        };
+        let is_for = |named: &Point, key: &SecretKey| named.0[1..] == key.public()[1..];
+        let Condition { payee, refund, hash, .. } = &lock.condition;
+        let held = payee.keys.iter().filter(|named| keys.iter().any(|key| is_for(named, key))).count();
+        // A key may be on both paths, so the one that these keys can take sets the order.
+        let is_payee = held >= payee.needed && (hash.is_none() || preimage.is_some());
+        let paths = if is_payee { [payee, refund] } else { [refund, payee] };
+        let place = |key: &&SecretKey| paths.iter().flat_map(|path| &path.keys).position(|named| is_for(named, key));
         let mut named: Vec<_> = keys.iter().copied().filter(|key| place(key).is_some()).collect();
         named.sort_by_key(place);
         let digest = lock.digest(&Spend { inputs, outputs, quote });

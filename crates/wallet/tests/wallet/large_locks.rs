@@ -6,9 +6,8 @@ use tallow_cashu::token::Coin;
 use tallow_curve::schnorr::SecretKey;
 use tallow_wallet::Swap;
 
+/// latch-1
 #[test]
-#[ignore = "known bug: latch-1"]
-#[should_panic(expected = "a good token is called unusable")]
 fn the_wallet_puts_its_signature_among_the_carried_ones_in_key_order() {
     let keys = [1, 2, 3, 4, 5].map(|byte| SecretKey::new(&[byte; 32]).unwrap());
     let payee = Signers { keys: keys.iter().map(|key| Hex(key.public())).collect(), needed: 3 };
