@@ -56,6 +56,16 @@ mod tests {
     use tallow_protocol::{Command, fixture};
 
     #[test]
+    fn an_overdraft_is_news_once_for_each_amount_that_is_allowed() {
+        let (mut alarm, view) = (BooksAlarm::default(), fixture::view(1));
+        let is_news = [0, 0, 1, 1].map(|accepted| {
+            alarm.allow(accepted);
+            alarm.note(Objection::Overdraft(1), &view, Duration::ZERO)
+        });
+        assert_eq!(is_news, [true, false, true, false]);
+    }
+
+    #[test]
     fn each_cause_raises_the_alarm_for_as_long_as_it_lasts() {
         let (mut alarm, mut ledger) = (BooksAlarm::default(), Ledger::new(fixture::view(1)));
         alarm.note(Objection::PayoutsOwed, &ledger.view, Duration::ZERO);

@@ -6,6 +6,10 @@ use crate::treasury::{quote, report, text};
 use crate::treasury_commands::melt;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
+use tallow_cashu::treasury::Acknowledgement;
+use tallow_cashu::{Code, Hex};
+use tallow_setup::BankFolder;
+use tallow_wallet::Outcome;
 
 const MALFORMED: (u16, &str) = (400, r#"{"code":10000,"detail":"Bad Request"}"#);
 
@@ -64,6 +68,12 @@ fn what_is_said_of_the_payout_feed_counts_only_if_a_signed_page_bears_it_out() {
     // Where the bank never gives that code, the call is simply sent again.
     assert_eq!(statuses, [4, 4, 4, 4, 0, 0]);
     assert!(bank.run(&["treasury", "payouts", "--after=0"]).contains("Alice"));
+    // The command does not send this one, but a core system may.
+    let folder = BankFolder::new(bank.dir()).unwrap();
+    let digest = Acknowledgement::digest(&folder.receipt_key().unwrap(), 2);
+    let past_the_end = Acknowledgement { through: 2, signature: Hex(folder.treasury_key().unwrap().sign(&digest.0)) };
+    let answer = bank.client().post::<serde_json::Value>("/v1/treasury/acknowledge", &past_the_end);
+    assert!(matches!(&answer, Outcome::Refused(it) if it.is(Code::Malformed)), "{answer:?}");
     let genuine = [["acknowledge", "2"], ["acknowledge", "1"], ["acknowledge", "1"], ["payouts", "--after=0"]];
     assert_eq!(genuine.map(status), [3, 0, 0, 3]);
 }

@@ -194,7 +194,14 @@ fn a_wrong_key_is_not_refused_if_a_late_copy_of_its_request_would_clear() {
     swap.inputs[0].witness = Some(lock::Witness::new(&digest, &[&thief], None).to_json());
     assert_eq!(rig.run(Swap(swap.clone())), not_yet);
     rig.pass(1, 2);
-    assert_eq!(rig.run(Swap(swap)), not_yet);
+    assert_eq!(rig.run(Swap(swap.clone())), not_yet);
+
+    // The keyset does not outlast the first lock, so the second shows what a late copy gets.
+    let mut late = SwapRequest { inputs: swap.inputs.split_off(1), outputs: vec![rig.output("b", 4)] };
+    late.inputs[0].witness = swap.inputs[0].witness.take();
+    assert_eq!(rig.run(Swap(late.clone())), Outcome::Unknown(Doubt::NotYet(fixture::START + 8)));
+    rig.pass(8, 3);
+    assert!(matches!(rig.run(Swap(late)), Outcome::Swapped(_)));
 }
 
 #[test]
