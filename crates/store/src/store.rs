@@ -149,8 +149,13 @@ impl Store {
                 cx.reply(from, ViewQuery { id: 0, edition: directory.view().edition(), seen: seen.seen() });
             }
             Message::Fetch(fetch) => self.server.handle(from, &fetch, self.config.chunk_bytes, replica, cx),
-            Message::Glean(Glean { generation, lots, parties }) if generation > replica.generation() => {
+            Message::Glean(Glean { generation, lots, stale, parties }) if generation > replica.generation() => {
                 directory.meet(parties, cx);
+                // An order from a recovery that has been overtaken must not undo its successor's work.
+                if generation >= seen.current.fence && replica.drop_stale(&stale) {
+                    // A haul leaves out what the store had when it began.
+                    self.gleaner.want(Vec::new(), cx);
+                }
                 self.gleaner.want(lots, cx);
             }
             Message::FetchReply(reply) if self.gleaner.owns(reply.id) => self.gleaner.handle_chunk(reply, cx),

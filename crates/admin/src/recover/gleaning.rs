@@ -9,7 +9,7 @@ use super::plan::Inventory;
 use super::sources::{Replica, Shares};
 use std::collections::BTreeMap;
 use tallow_protocol::message::recover::RecordHoldings;
-use tallow_protocol::{Loss, Lot, Mark, NodeId, SlotSet, Slots, Summary, View};
+use tallow_protocol::{History, Loss, Lot, Mark, NodeId, SlotSet, Slots, Summary, View};
 
 impl<'a> Inventory<'a> {
     /// Whether every record that a store has, or may yet be fed, is of this history, though its last entries may not be.
@@ -20,7 +20,7 @@ impl<'a> Inventory<'a> {
         tip.history.descends_from(&held.written, losses) && onward.all(|copy| copy.ledger.totals == ledger.totals)
     }
 
-    /// For each source that has any, the lots that it has yet to take.
+    /// For each source that has work to do, the lots that it has yet to take. One that has [`stale`] lots drops those first.
     pub fn lots(
         &self,
         (tip, losses, members): (Candidate<'a>, &[Loss], &View),
@@ -38,7 +38,7 @@ impl<'a> Inventory<'a> {
                 Mark { term: log.report.history.term_at(position).unwrap_or_default(), position, hash: [0; 16] };
             (position < end.position).then(|| (node, Slots::ALL.into(), Some(after), end))
         });
-        // The furthest comes last. If it were stopped once its lot is taken, the history would end short of that lot.
+        // The furthest comes last. If it were stopped once its lot is taken, that lot would be stale.
         let mut logs = Vec::from_iter(logs);
         logs.sort_by_key(|(.., end)| *end);
         // Nobody can read from a node whose certificate is revoked.
@@ -49,9 +49,13 @@ impl<'a> Inventory<'a> {
         let is_unmixed = |Replica { descends, held, .. }: &Replica| {
             (*descends || self.has_only_idled(held, tip, losses))
                 && held.remnants.iter().all(|remnant| !remnant.is_foreign)
-                && held.gleaned.iter().all(|lot| tip.history.covers(&lot.head))
         };
         for (source, share) in sources.iter().filter(|(source, _)| is_kept(source.node) && is_unmixed(source)) {
+            if !stale(source.held, tip.history).is_empty() {
+                lots.insert(source.node, Vec::new());
+                continue;
+            }
+            let share = &share.without(&foreign_slots(source.held, tip.history));
             let is_full = source.books == Some(&tip.ledger.totals);
             let position = if source.descends { source.position } else { source.held.written.position };
             for &(donor, ref slots, after, head) in donors.iter().filter(|(donor, ..)| *donor != source.node) {
@@ -69,10 +73,19 @@ impl<'a> Inventory<'a> {
     }
 }
 
+/// The lots that a store has taken for an earlier plan, that this history lacks, and that the store can drop.
+pub(super) fn stale(held: &RecordHoldings, history: &History) -> Vec<Lot> {
+    let is_stale = |lot: &&Lot| !history.covers(&lot.head) && !held.withdrawn.covers(lot.slots);
+    held.gleaned.iter().filter(is_stale).cloned().collect()
+}
+
+fn foreign_slots(held: &RecordHoldings, history: &History) -> SlotSet {
+    held.gleaned.iter().filter(|lot| !history.covers(&lot.head)).map(|lot| lot.slots).collect()
+}
+
 /// Whether a run that chose another history has left records among the orphans, which would come into use with the rest.
 pub(super) fn has_foreign_lots(tip: Candidate, sources: &Shares, orphans: &SlotSet) -> bool {
-    sources.iter().any(|(source, share)| {
-        let foreign = source.held.gleaned.iter().filter(|lot| !tip.history.covers(&lot.head)).map(|lot| lot.slots);
-        !share.intersection(orphans).intersection(&foreign.collect()).is_empty()
-    })
+    sources
+        .iter()
+        .any(|(it, share)| !share.intersection(orphans).intersection(&foreign_slots(it.held, tip.history)).is_empty())
 }

@@ -39,6 +39,9 @@ pub struct Glean {
     pub generation: Generation,
     /// All that it has yet to take.
     pub lots: Vec<Lot>,
+    /// Lots that it has taken for a history that ends elsewhere. It first drops all that it has gleaned of their slots,
+    /// but where that lies among its own withdrawn records.
+    pub stale: Vec<Lot>,
     /// Every node that takes or gives a lot. An old disk may know nothing of the others.
     pub parties: Vec<Member>,
 }
@@ -110,6 +113,8 @@ pub struct RecordHoldings {
     pub complete: SlotSet,
     /// What it has of other slots.
     pub remnants: Vec<Remnant>,
+    /// The slots of which it may have withdrawn records of its own.
+    pub withdrawn: SlotSet,
     /// How far it has read the log again from its start, to make slots complete.
     pub reread: Position,
     /// What it has taken from other nodes, and not yet put to use.

@@ -9,9 +9,10 @@ use crate::{Context, Error};
 use bytes::Bytes;
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind::NotFound;
 use std::sync::Arc;
 use std::time::Duration;
-use tallow_disk::Disk;
+use tallow_disk::{Disk, is_damage};
 use tallow_protocol::Position;
 use tallow_protocol::message::peer::LogEntry;
 
@@ -56,7 +57,7 @@ impl History {
         let wanted = &self.wanted.take() - &self.loading;
         let is_crowded = wanted.len() + self.loading.len() + self.cached.len() > SEGMENTS_MAX;
         self.cached.retain_mut(|cached| {
-            if cached.was_read.take() {
+            if cached.was_read.take() && !cached.loaded.is_in_doubt {
                 cached.read_at = cx.now;
             }
             cx.now < cached.read_at + if is_crowded { CROWDED_LIFE } else { LIFE }
@@ -74,7 +75,7 @@ impl History {
         self.loading.remove(&loaded.sequence);
         self.damaged = self.damaged.split_off(&sequence_min);
         if is_held {
-            if !loaded.is_whole && self.damaged.insert(loaded.sequence) {
+            if !loaded.is_whole && !loaded.is_in_doubt && self.damaged.insert(loaded.sequence) {
                 tracing::error!(file = Segment::name(loaded.sequence), "an old log file is damaged");
             }
             self.cached.push(Cached { loaded, was_read: Cell::new(false), read_at: now });
@@ -98,6 +99,8 @@ pub(crate) struct Loaded {
     pub(super) state: Option<Bytes>,
     entries: BTreeMap<Position, LogEntry>,
     is_whole: bool,
+    /// Whether the read failed for a reason that says nothing of the file, such as a lack of descriptors. It is soon read again.
+    is_in_doubt: bool,
 }
 
 impl Loaded {
@@ -109,7 +112,9 @@ impl Loaded {
 impl Load {
     pub fn run(self) -> Loaded {
         let Segment { sequence, after, .. } = self.segment;
-        let scan = self.scan().unwrap_or_else(|error| {
+        let scan = self.scan();
+        let is_in_doubt = matches!(&scan, Err(Error::Disk(error)) if !is_damage(error) && error.kind() != NotFound);
+        let scan = scan.unwrap_or_else(|error| {
             tracing::error!(file = Segment::name(sequence), %error, "cannot read an old log file");
             frame::Scan::default()
         });
@@ -123,11 +128,35 @@ impl Load {
             entries.extend((frame.after + 1..).zip(frame.entries).filter(is_committed));
         }
         let is_whole = state.is_some() && entries.len() as u64 == self.through - after;
-        Loaded { sequence, state, entries, is_whole }
+        Loaded { sequence, state, entries, is_whole, is_in_doubt }
     }
 
     fn scan(&self) -> Result<frame::Scan, Error> {
         let bytes = self.disk.open(&Segment::name(self.segment.sequence))?.salvage(u64::MAX)?.bytes;
         frame::scan(&bytes, self.segment.sequence, Some(self.segment.salt))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tallow_disk::SimDisk;
+    use tallow_protocol::message::peer::LogId;
+
+    /// salvage-4
+    #[test]
+    fn a_read_that_fails_for_no_fault_of_the_file_is_not_remembered_as_damage() {
+        let is_damaged = |disk| {
+            let (segment, terms) =
+                (Segment { sequence: 1, salt: 0, after: 0, bytes: 0 }, Terms(vec![LogId::default()]));
+            let mut history = History::default();
+            history.insert(Load { disk, segment, through: 1, terms }.run(), true, 0, Duration::ZERO);
+            history.is_damaged(1)
+        };
+        let disk = SimDisk::new(1);
+        let failing = disk.mount();
+        disk.kill();
+        assert!(!is_damaged(failing));
+        assert!(is_damaged(disk.mount()), "a file that is missing is damage");
     }
 }

@@ -99,6 +99,11 @@ impl Log {
         self.hot_after
     }
 
+    /// The first position for which [`Log::hash`] has an answer.
+    pub fn first_hash(&self) -> Position {
+        self.hot_after
+    }
+
     /// As far as is known, every entry after this position can be read.
     pub fn unbroken_after(&self) -> Position {
         if self.replaced { self.hot_after } else { self.segments[self.first_unbroken()].after }

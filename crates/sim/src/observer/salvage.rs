@@ -120,7 +120,9 @@ impl Inquiry {
             let may_get_more = copies().any(|(history, theirs)| history.covers(&head) && theirs != totals);
             origins.push((node, Origin::Own(if may_get_more { head } else { held.written })));
             origins.extend(held.remnants.iter().filter(|it| it.is_foreign).map(|_| (node, Origin::Withdrawn)));
-            origins.extend(held.gleaned.iter().map(|lot| (node, Origin::Gleaned(lot.head))));
+            // It can drop any other lot, and take the rest again.
+            let lasting = held.gleaned.iter().filter(|lot| !held.withdrawn.intersection(&lot.slots.into()).is_empty());
+            origins.extend(lasting.map(|lot| (node, Origin::Gleaned(lot.head))));
         }
         let tails = present().filter_map(|(node, answer)| match &answer.holdings {
             Holdings::Log(log) => log.report.committed.map(|_| (*node, log.after_min, log.report.history.head())),

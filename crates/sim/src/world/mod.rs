@@ -257,7 +257,7 @@ impl World {
         turn.jobs.iter().for_each(|&job| self.queue_job(id, job));
         turn.tail.iter().for_each(|(after, entries)| self.observer.tree.offer(id, *after, entries, now));
         turn.messages.iter().for_each(|(to, message)| self.send(id, *to, message));
-        met.into_iter().for_each(|(from, mark)| self.observer.voters.meet(id, from, mark, now));
+        met.into_iter().for_each(|(from, mark)| self.observer.voters.meet(id, from, mark, turn.first_hash, now));
         turn.responses.into_iter().for_each(|(call, response)| self.respond(call, response));
         match turn.halted {
             None => self.request_turn(id, now + sleep),

@@ -44,6 +44,8 @@ pub(crate) struct Turn {
     pub messages: Vec<(Peer, Message)>,
     /// What a sequencer that has answered a recovery holds after its last commit, and the position of that.
     pub tail: Option<(Position, Vec<LogEntry>)>,
+    /// The first position whose hash a sequencer has in memory.
+    pub first_hash: Position,
     pub jobs: Vec<Spawned>,
     pub members: Option<Vec<Member>>,
     pub access: Option<tallow_protocol::Access>,
@@ -79,6 +81,10 @@ pub(crate) trait Face: Machine + Sized {
         None
     }
 
+    fn first_hash(&self) -> Position {
+        0
+    }
+
     fn poll_response(&mut self) -> Option<(Ticket, Response)> {
         None
     }
@@ -94,6 +100,10 @@ impl Face for Store {}
 impl Face for Sequencer {
     fn tail(&self) -> Option<(Position, Vec<LogEntry>)> {
         Some(self.uncommitted())
+    }
+
+    fn first_hash(&self) -> Position {
+        self.first_hash()
     }
 }
 
@@ -185,6 +195,7 @@ impl<M: Face + 'static> Process for Runner<M> {
         Turn {
             messages,
             tail: is_inspected.then(|| self.machine.tail()).flatten(),
+            first_hash: self.machine.first_hash(),
             jobs,
             members: self.cx.members.take(),
             access: self.cx.access.take(),

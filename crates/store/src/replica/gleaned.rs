@@ -35,6 +35,24 @@ impl Replica {
         self.engine.retain(self.followed.union(&self.gleaned_slots(|_| true)).stretches());
     }
 
+    /// Drops all that it has gleaned of the slots of these lots, since nothing tells their records from the others'. Nor
+    /// from its own withdrawn ones, so it spares those slots. Returns whether it dropped any.
+    pub(crate) fn drop_stale(&mut self, stale: &[Lot]) -> bool {
+        let is_stale = |lot: &Lot| stale.iter().any(|it| (it.donor, it.head) == (lot.donor, lot.head));
+        let slots = self.gleaned_slots(is_stale).without(&self.withdrawn_slots());
+        if slots.is_empty() {
+            return false;
+        }
+        slots.stretches().iter().for_each(|slots| self.engine.drop_withdrawn(*slots));
+        self.forget_gleaned(&slots);
+        self.save_soon();
+        true
+    }
+
+    pub(super) fn withdrawn_slots(&self) -> SlotSet {
+        self.note.withdrawn.iter().fold(SlotSet::default(), |slots, remnant| slots.union(&remnant.slots))
+    }
+
     /// As a generation begins, settles what it has gleaned of the slots that it holds. That comes into use if it is
     /// part of the history to which the store `skips`. A store that has followed the log there has no need of it.
     pub(super) fn settle_gleaned(&mut self, skips: Option<&History>) {

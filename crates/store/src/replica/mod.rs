@@ -134,6 +134,7 @@ impl Replica {
             has_books: self.has_books(),
             complete,
             remnants: self.remnants(),
+            withdrawn: self.withdrawn_slots(),
             reread,
             gleaned: self.note.gleaned.clone(),
             gleaned_bytes,

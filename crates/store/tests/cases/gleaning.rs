@@ -119,6 +119,34 @@ fn a_source_or_a_donor_that_crashes_at_any_point_of_a_haul_costs_no_record() {
     }
 }
 
+/// proof-1
+#[test]
+fn a_source_that_drops_a_stale_lot_keeps_none_of_its_records_and_takes_the_rest_again() {
+    let mut rig = Rig::new(1, 1);
+    rig.run(500);
+    rig.paying = false;
+    rig.run(100);
+    rig.stop(10);
+    rig.pay();
+    rig.log.trim_all();
+    let (trimmed, kept, end) = (rig.log.end(), rig.pay(), rig.log.end());
+    let tail = rig.pay();
+    (11..=12).for_each(|store| rig.crash(store));
+    fence(&mut rig);
+    rig.start(10);
+    let long = lot(&mut rig, 1, Some(trimmed));
+    let short = Lot { donor: NodeId(2), head: History::before_chain(end).head(), ..long.clone() };
+    rig.glean(10, &[short.clone(), long.clone()]);
+    // The second order is a late copy of the first.
+    for _ in 0..2 {
+        rig.ask_to_glean_again(10, std::slice::from_ref(&short), std::slice::from_ref(&long));
+        rig.await_gleaned(10, std::slice::from_ref(&short));
+    }
+    begin_generation(&mut rig);
+    assert!(finds_all(&mut rig, 10, &[kept]));
+    assert_eq!(rig.look_up(10, tail), Answer::Absent);
+}
+
 /// vault-5
 #[test]
 fn a_new_store_keeps_what_it_gleans_of_slots_that_only_the_recovery_gives_it() {

@@ -277,8 +277,12 @@ impl Rig {
     }
 
     pub fn ask_to_glean(&mut self, store: u32, lots: &[Lot]) {
-        let generation = Generation { number: 1, nonce: 0 };
-        self.send(OPERATOR, NodeId(store), Glean { generation, lots: lots.into(), parties: Vec::new() }.into());
+        self.ask_to_glean_again(store, lots, &[]);
+    }
+
+    pub fn ask_to_glean_again(&mut self, store: u32, lots: &[Lot], stale: &[Lot]) {
+        let (generation, lots, stale) = (Generation { number: 1, nonce: 0 }, lots.into(), stale.into());
+        self.send(OPERATOR, NodeId(store), Glean { generation, lots, stale, parties: Vec::new() }.into());
     }
 
     pub fn await_gleaned(&mut self, store: u32, lots: &[Lot]) {

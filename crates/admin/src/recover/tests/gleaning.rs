@@ -138,3 +138,21 @@ fn of_equal_logs_one_that_has_been_replaced_is_not_the_one_to_go_on_from() {
         assert!(plan.origin != replaced && matches!(plan.base, Base::Log(_)));
     }
 }
+
+/// proof-1
+#[test]
+fn a_source_whose_lot_ends_past_the_history_drops_it_and_gleans_again() {
+    let mut bank = Bank::new(20, 4);
+    (1..=3).for_each(|id| bank.log(id, 9, 9 + u64::from(id == 3)).after_min = 6);
+    for (source, lots) in bank.plan().unwrap().lots {
+        bank.store_of(source.0).gleaned = lots;
+    }
+    assert!(bank.plan().unwrap().lots.is_empty());
+    bank.silence(&[3]);
+    let plan = bank.plan().unwrap();
+    assert_eq!(Vec::from_iter(plan.lots), [10, 13].map(|id| (NodeId(id), Vec::new())), "no generation may begin yet");
+    let stale = crate::recover::gleaning::stale(bank.store_of(10), &plan.parent.history);
+    assert_eq!(Vec::from_iter(stale.iter().map(|lot| lot.donor)), [NodeId(3)]);
+    bank.store_of(10).gleaned.clear();
+    assert_eq!(bank.lots(), [(10, 1, Some(6), 9), (10, 2, Some(6), 9)]);
+}

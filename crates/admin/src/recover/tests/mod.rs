@@ -133,6 +133,7 @@ impl Bank {
             has_books: true,
             complete,
             remnants: Vec::new(),
+            withdrawn: SlotSet::default(),
             reread: 0,
             gleaned: Vec::new(),
             gleaned_bytes: 0,
