@@ -26,4 +26,4 @@ Testers and reviewers (models) listed these and had no time for them. "By readin
 | A source or a donor is killed in mid-haul | No record is lost. A test crashes each at a range of moments, on the store's rig. It was not tried on real processes. |
 | A fork's signer brings its epochs and removals into a recovery | Meant, by reading. The operator did remove those nodes, and a revoked one stays so. Epochs are taken only if they follow on from the kept ones, and clients have been told of them. A node that the kept history removed is not added again, since its id is spent. |
 | A sequencer takes any error in reading an old log file, such as EMFILE, for damage | It is salvage-4, and fixed. |
-| Only the stores go back, to backups of stores that the surviving log has since removed | By reading, a recovery does not use them: it takes only stores that the chosen history lists. The loss is stated. Not run. |
+| Only the stores go back, to backups of stores that the surviving log has since removed | It is heir-2, and open. |

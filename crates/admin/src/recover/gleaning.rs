@@ -41,8 +41,11 @@ impl<'a> Inventory<'a> {
         // The furthest comes last. If it were stopped once its lot is taken, that lot would be stale.
         let mut logs = Vec::from_iter(logs);
         logs.sort_by_key(|(.., end)| *end);
-        // Nobody can read from a node whose certificate is revoked.
-        let is_kept = |node: NodeId| !self.known.is_removed(node, Some(members));
+        // A removed store takes part if it stays listed, and nobody here has seen its certificate revoked.
+        let is_kept = |node: NodeId| {
+            !self.known.is_removed(node, Some(members))
+                || replicas.iter().any(|it| it.node == node) && !self.is_refused(node)
+        };
         let donors: Vec<_> = stores.chain(logs).filter(|(node, ..)| is_kept(*node)).collect();
 
         let mut lots = BTreeMap::<NodeId, Vec<Lot>>::new();

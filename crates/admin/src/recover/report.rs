@@ -116,7 +116,7 @@ pub struct RecoveryReport {
     pub unlisted: Vec<String>,
     /// The most that the coins are worth whose spends the books count, and that may be on no store.
     pub unrecorded: u128,
-    /// Removed stores that did not answer, and whose backups may hold those spends.
+    /// Removed stores that did not answer or could not be used, and whose backups may hold those spends.
     pub missed: Vec<String>,
     /// The stores that must copy records from their peers.
     pub refilling: Vec<String>,
@@ -242,13 +242,13 @@ impl fmt::Display for RecoveryReport {
             let names = missed.join(", ");
             writeln!(
                 f,
-                "Records that no other store has may be on {names}. Those have been removed since, and do not answer."
+                "Records that no other store has may be on {names}. Those have been removed since, and do not answer or cannot be used."
             )?;
             if *ending != Ending::Recovered {
                 writeln!(
                     f,
-                    "Start them from their backups, with their old bundles. If certificates have been rotated since, use a copy of admin/ \
-                     that is as old. To do without them, accept a loss of at least {unrecorded}."
+                    "Start them from their backups, with their old bundles. That helps only if certificates have not been rotated since, and \
+                     no sequencer's or store's disk is from after their removal. To do without them, accept a loss of at least {unrecorded}."
                 )?;
             }
         }

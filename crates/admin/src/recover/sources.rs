@@ -70,27 +70,56 @@ impl<'a> Inventory<'a> {
         self.expects_replay && replica.descends && is_wanted && self.logs().any(feeds)
     }
 
-    /// The names of the removed stores that are silent, and that own slots in this history of which the `sources` may lack records.
-    pub fn missed(&self, tip: Candidate<'a>, sources: &Shares, orphans: &SlotSet) -> Vec<String> {
-        let short = sources.iter().filter(|(source, _)| source.books != Some(&tip.ledger.totals));
-        let (short, view) = (short.fold(orphans.clone(), |all, (_, slots)| all.union(slots)), &tip.ledger.view);
-        let is_missed = |id| {
-            let is_gone = !self.answers.contains_key(&id) && self.known.is_removed(id, None);
-            is_gone && !view.placement.owned_by(id).intersection(&short).is_empty()
+    /// The names of the removed stores that may have records which the `sources` lack, and that are not among the `replicas`.
+    pub fn missed(&self, tip: Candidate<'a>, replicas: &[Replica], sources: &Shares, orphans: &SlotSet) -> Vec<String> {
+        let short_of = |position: Position| {
+            let is_short = |it: &Replica| it.books != Some(&tip.ledger.totals) && it.position < position;
+            sources
+                .iter()
+                .filter(|(source, _)| is_short(source))
+                .fold(orphans.clone(), |all, (_, slots)| all.union(slots))
         };
-        view.members.iter().filter(|member| is_missed(member.id)).map(|member| member.name.clone()).collect()
+        let is_missed = |id: NodeId| {
+            let (slots, position) = match self.stores().find(|(node, _)| *node == id) {
+                Some((_, held)) => (held_in_part(held), held.summary.history.head().position),
+                None => (tip.ledger.view.placement.owned_by(id), Position::MAX),
+            };
+            let is_unused = self.known.is_removed(id, None) && replicas.iter().all(|it| it.node != id);
+            is_unused && position > 0 && !slots.intersection(&short_of(position)).is_empty()
+        };
+        self.known.nodes().filter(|node| is_missed(node.id)).map(|node| node.name.clone()).collect()
     }
 
-    /// Drops the stores that were removed in history that is lost, unless one alone holds some slots.
+    /// Whether a sequencer or store that answers has seen the node's removal, and so refuses its certificate.
+    pub fn is_refused(&self, node: NodeId) -> bool {
+        self.candidates().any(|copy| copy.ledger.view.registry.access.revoked.contains(&node))
+    }
+
+    /// Drops the stores that were removed in history that is lost, unless one may have records that no other has.
     ///
-    /// Their certificates are revoked all the same, so nobody could read or copy from them.
+    /// Any store that has kept its disk may refuse it unseen. So unless a new one of its zone can copy from it, and no
+    /// node is known to refuse it, it stays only if it alone holds some slots.
     pub fn pass_over_removed(&self, replicas: &mut Vec<Replica>, view: &View) {
         let is_removed = |replica: &Replica| self.known.is_removed(replica.node, Some(view));
-        let kept = replicas.iter().filter(|replica| !is_removed(replica) && replica.position > 0);
-        let held = kept.fold(SlotSet::default(), |slots, replica| slots.union(&replica.slots));
-        let is_needed = |replica: &Replica| replica.position > 0 && !replica.slots.without(&held).is_empty();
-        replicas.retain(|replica| !is_removed(replica) || is_needed(replica));
+        let is_needed = |old: &Replica| {
+            let is_heir = |it: &Replica| {
+                !is_removed(it) && it.slots.is_empty() && self.known.zone_of(it.node) == self.known.zone_of(old.node)
+            };
+            let is_usable = old.descends && !self.is_refused(old.node) && replicas.iter().any(is_heir);
+            let is_as_full = |it: &Replica| it.descends && it.position > old.position || it.is_level_with(old);
+            let kept =
+                replicas.iter().filter(|it| !is_removed(it) && it.position > 0 && (!is_usable || is_as_full(it)));
+            let own = if is_usable { held_in_part(old.held) } else { old.slots.clone() };
+            old.position > 0 && !kept.fold(own, |slots, it| slots.without(&it.slots)).is_empty()
+        };
+        let spare = Vec::from_iter(replicas.iter().filter(|it| is_removed(it) && !is_needed(it)).map(|it| it.node));
+        replicas.retain(|replica| !spare.contains(&replica.node));
     }
+}
+
+/// The slots of which a store has any records of its own history.
+fn held_in_part(held: &RecordHoldings) -> SlotSet {
+    held.remnants.iter().filter(|it| !it.is_foreign).fold(held.complete.clone(), |slots, it| slots.union(&it.slots))
 }
 
 impl Replica<'_> {

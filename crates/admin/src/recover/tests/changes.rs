@@ -88,6 +88,65 @@ fn a_removed_store_is_only_copied_from_if_its_zone_has_another() {
     assert!(matches!(&plan.base, Base::Stores(sources) if sources.len() == 6) && plan.unrecorded.is_empty());
 }
 
+/// Store 10 has been replaced, and its backup is at position 10. Those of the other stores are at 4, and the logs are lost.
+fn with_the_newest_backup_replaced() -> (Bank, Vec<Member>) {
+    let (mut bank, mut roster) = (Bank::new(20, 4), fixture::view(2).members);
+    roster.iter_mut().filter(|it| it.id.0 == 10).for_each(|it| (it.id, it.name) = (NodeId(30), "new".into()));
+    bank.follow(&roster);
+    [10, 13].into_iter().for_each(|id| bank.store(id, 10));
+    (bank, roster)
+}
+
+/// heir-1
+#[test]
+fn a_replaced_store_whose_backup_is_the_newest_is_the_source() {
+    let (bank, roster) = with_the_newest_backup_replaced();
+    let plan = bank.plan_for(&roster).unwrap();
+    assert!(matches!(&plan.base, Base::Stores(sources) if sources.iter().any(|it| it.store == NodeId(10))));
+    assert!(plan.unrecorded.is_empty() && view_after(&plan).placement.owned_by(NodeId(10)).is_empty());
+}
+
+/// heir-3
+#[test]
+fn replaced_stores_whose_backups_are_damaged_pool_what_they_have() {
+    let (mut bank, roster) = (Bank::new(20, 10), replaced(&[1, 2, 3]));
+    bank.follow(&roster);
+    (10..=12).for_each(|id| bank.store(id, 10));
+    (13..=15).for_each(|id| _ = bank.remnant(id, id.into(), false));
+    let lots = bank.plan_for(&roster).unwrap().lots;
+    assert_eq!(Vec::from_iter(lots[&NodeId(13)].iter().map(|lot| lot.donor.0)), [14, 15]);
+}
+
+/// The same bank, but a sequencer's disk is from after the removal.
+fn plan_with_a_removal_remembered() -> Plan {
+    let (mut bank, roster) = with_the_newest_backup_replaced();
+    let log = bank.log(1, 12, 12);
+    log.after_min = 11;
+    log.ledger.view.apply(11, &Command::Members(roster.clone()));
+    let owners = log.ledger.view.placement.ranges.iter_mut().flat_map(|range| &mut range.replicas);
+    owners.filter(|id| id.0 == 10).for_each(|id| *id = NodeId(30));
+    bank.plan_for(&roster).unwrap()
+}
+
+/// heir-2
+#[test]
+fn a_replaced_store_that_cannot_be_used_is_named_and_its_value_asked_for() {
+    let plan = plan_with_a_removal_remembered();
+    assert!(plan.missed.len() == 1 && !plan.is_accepted(Some(0)));
+}
+
+#[test]
+#[ignore = "known bug: heir-2, heir-4"]
+#[should_panic(expected = "a running backup is not used")]
+fn the_backup_of_a_replaced_store_is_used_though_a_log_remembers_its_removal() {
+    let plan = plan_with_a_removal_remembered();
+    let is_source = matches!(&plan.base, Base::Stores(sources) if sources.iter().any(|it| it.store == NodeId(10)));
+    assert!(
+        is_source || plan.lots.values().flatten().any(|lot| lot.donor == NodeId(10)),
+        "a running backup is not used"
+    );
+}
+
 /// vault-4
 #[test]
 fn doing_without_the_backups_of_removed_stores_takes_the_value_of_their_records() {
