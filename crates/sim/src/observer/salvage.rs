@@ -74,7 +74,7 @@ impl Inquiry {
         tree: &Tree,
     ) -> Result<(), Violation> {
         for (node, &head) in applied.iter().filter(|(it, _)| !self.asked.contains(it) && !self.absent.contains(it)) {
-            // An order is repeated until it is done, and by then a store may have joined the generation that it begins.
+            // An order is repeated until it is done, and by then a store may have joined a later generation.
             let is_ahead = head.generation() == parent.generation() && is_past(head, parent, tree);
             require!(!is_ahead, Forgotten, "a recovery started at {parent:?}, and never asked node {node} at {head:?}");
         }

@@ -117,7 +117,20 @@ fn replaced_stores_whose_backups_are_damaged_pool_what_they_have() {
     assert_eq!(Vec::from_iter(lots[&NodeId(13)].iter().map(|lot| lot.donor.0)), [14, 15]);
 }
 
-/// The same bank, but a sequencer's disk is from after the removal.
+/// heir-5
+#[test]
+fn a_replaced_store_that_is_the_source_gleans_the_logs() {
+    let (mut bank, roster) = (Bank::new(20, 4), replaced(&[1, 2, 3]));
+    let roster = [&fixture::view(2).members[..9], &roster[9..]].concat();
+    bank.follow(&roster);
+    (10..=15).for_each(|id| bank.store(id, 4));
+    bank.log(1, 10, 10).after_min = 6;
+    bank.answer(5, vec![summary(1, 20, 11).history.head()], Holdings::Nothing);
+    let lots = bank.plan_for(&roster).unwrap().lots;
+    assert_eq!(Vec::from_iter(lots.iter().map(|(source, lots)| (source.0, lots[0].donor.0))), [(10, 1), (13, 1)]);
+}
+
+/// The bank whose newest backup is of a replaced store, but a sequencer's disk is from after the removal.
 fn plan_with_a_removal_remembered() -> Plan {
     let (mut bank, roster) = with_the_newest_backup_replaced();
     let log = bank.log(1, 12, 12);
