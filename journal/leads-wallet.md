@@ -22,3 +22,4 @@
 | A path is refused as seed words | Fixed: [mart-4](bugs/mart-4-a-path-is-taken-for-seed-words.md). |
 | A sale waits for a rival swap however stale its token is | True by reading, and left. The rival has the same invoice or the same counters, so the wait is what keeps the invoice paid once. The payer can take the token back. |
 | A sale beside a scan can land on a lost invoice's outputs | True by reading, and left: the scan has yet to say where those are. That invoice is then collected on others if it is recalled, and otherwise its token gets 3. |
+| Market seed 7201002, at 77a663b7: a first sale gets 5, "another may have paid" | The trace fits the manual's limit. The one wallet that was lost went back to a snapshot, made sales on other outputs after a rotation, and only then scanned. A snapshot cannot tell which invoices it wrote after the rollback. The judge excuses the refusal in that case, but not this 5, and was left as it is. We did not check which of the lost wallet's coins matched. |

@@ -6,10 +6,11 @@
 
 **Cause.** The first backup's scan moved it to high counters. The counters that it skipped were not listed as unsigned, so it took the invoice's for signed and collected on others, against [rule 1](../paid-once.md). A wallet with only its words did not search the low counters at all.
 
-**Fix.** The bank decides. A recalled invoice whose counters seem to be taken tries them all the same, and leaves them when the bank says that they are signed. Mending the list instead would have left [stall-4](stall-4-an-earlier-restore-lists-no-gaps.md). The search covers low counters too.
+**Fix.** A move to high counters first lists as unsigned the low ones that a lost invoice can have. The search covers low counters too. A folder that an earlier release moved has no such list, and is [stall-4](stall-4-an-earlier-restore-lists-no-gaps.md).
 
-Our first version also took the wallet's own verdict of "already paid" for the bank's refusal, and went round for ever. The tests passed, and one of 2,100 random histories overflowed its stack.
+Our first fix, in 66b52e25, let the bank decide: an invoice whose counters seemed taken tried them all the same, and left them when refused. It mended stall-4 too, and was undone for [branch-1](branch-1-a-sale-on-unlisted-counters.md), [branch-2](branch-2-another-tokens-signatures.md)
+and [branch-3](branch-3-a-sale-on-skipped-low-counters.md). Before it landed it also took the wallet's own "already paid" for the bank's refusal, and went round for ever: the tests passed, and one of 2,100 random histories overflowed its stack.
 
-**Cost.** One refused swap for an invoice whose counters really are taken, which shows the bank that this sale and the swap that took them are one wallet's. A sale on low counters needs a second swap in a wallet that has left them.
+**Cost.** A sale on low counters needs a second swap in a wallet that has left them.
 
 **Test.** `a_shop_that_has_moved_to_high_counters_still_collects_on_an_invoices_own_outputs`, `one_of_two_tokens_pays_an_invoice_whose_counters_another_swap_has_taken`.

@@ -196,6 +196,10 @@ impl Counters {
     }
 
     pub fn move_high(&mut self) {
+        // A lost copy's invoices can still be paid, so their counters must not pass for signed.
+        if !self.is_high() {
+            self.advance_to(self.signed_end + INVOICE_REACH);
+        }
         // A scan starts at the first high counter, so that is within reach as if its predecessor were signed.
         self.note_signed(HIGH_START - 1);
     }

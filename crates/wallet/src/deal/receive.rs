@@ -55,9 +55,6 @@ pub struct Receive {
     /// The invoice has no outputs that the bank can still sign, so the coins go to new ones.
     #[serde(default)]
     pub is_redirected: bool,
-    /// A recalled invoice's counters seem to have gone to other swaps. It leaves them if the bank says so too.
-    #[serde(default)]
-    pub seems_displaced: bool,
     /// A recalled invoice's outputs have been looked for, which is slow.
     #[serde(skip)]
     pub is_searched: bool,
@@ -311,11 +308,6 @@ impl Receive {
             }
             Reply::Refused { try_other_outputs: true, .. } if self.invoice_of_outputs().is_none() => {}
             Reply::Refused { refusal, .. } if refusal.is(Code::KeysetInactive) => self.is_redirected = true,
-            Reply::Refused { refusal, try_other_outputs: true }
-                if refusal.is(Code::AlreadySigned) && self.seems_displaced =>
-            {
-                self.is_redirected = true;
-            }
             Reply::Refused { refusal, .. } if refusal.is(Code::AlreadySpent) => self.refusal = Some(refusal),
             Reply::Refused { refusal, .. } => {
                 self.closing = Some(Closing::Refused { refusal, evidence: Evidence::new(invoice, Vec::new()) });

@@ -35,8 +35,7 @@ impl Wallet {
         Ok(Prospect { other, has_rival })
     }
 
-    /// Finds the outputs of a recalled invoice. Nothing has kept their counters for it, so it gives them up if the bank has
-    /// signed some. The folder's own record is not enough, since it lacks counters that it has skipped.
+    /// Finds the outputs of a recalled invoice. Nothing has kept their counters for it, so it gives them up if some are signed.
     fn choose_outputs(&mut self, receive: &mut Receive) -> Result<(), Error> {
         let (is_scanning, round) = (self.state.scan().is_some(), self.state.next_serial());
         let time = self.time.unwrap_or(0).saturating_add(self.lag);
@@ -69,12 +68,11 @@ impl Wallet {
         let Source::Counter(first) = outputs[0].source else { return Ok(()) };
         let own = first..first + outputs.len() as u64;
         let is_taken = own.clone().any(|counter| !counters.is_unsigned(counter));
-        receive.seems_displaced = is_taken;
-        *is_redirected |= is_taken && receive.was_spent || *expired;
+        *is_redirected |= is_taken || *expired;
         if !is_scanning {
             counters.keep_clear_of(own.end);
             // A copy could collect on other outputs only once these were taken, and scans have found nothing that late.
-            if is_taken && *is_redirected && invoice.keyset == active && first >= counters.found_by_scans().end {
+            if is_taken && invoice.keyset == active && first >= counters.found_by_scans().end {
                 *invoice_serial = round;
             }
         }

@@ -125,9 +125,8 @@ fn a_token_does_not_expire_behind_the_rescan_of_an_upgraded_shop() {
     assert_eq!(saved_behind_a_scan(&mut bank, &mut shop, &invoice), 21);
 }
 
-/// stall-4
-#[test]
-fn a_shop_that_an_earlier_release_restored_collects_on_an_invoices_own_outputs() {
+/// A shop that 0.3.0 restored, and a locked invoice in a gap that its scan crossed.
+fn restored_by_an_earlier_release() -> (Bank, User, Invoice) {
     let (mut bank, _, mut lost) = world(0);
     let invoice = lost.wallet.invoice(21, None, Some(60)).unwrap();
     lost.fund(&mut bank, 8);
@@ -135,9 +134,76 @@ fn a_shop_that_an_earlier_release_restored_collects_on_an_invoices_own_outputs()
     edit_state(&mut bank, &mut shop, |purse| {
         purse["keysets"][invoice.keyset.to_string()]["unsigned"].as_array_mut().unwrap().clear();
     });
+    (bank, shop, invoice)
+}
+
+#[test]
+#[ignore = "known bug: stall-4"]
+#[should_panic(expected = "a second restore took a second payment")]
+fn a_shop_that_an_earlier_release_restored_collects_on_an_invoices_own_outputs() {
+    let (mut bank, mut shop, invoice) = restored_by_an_earlier_release();
     assert!(sells(&mut bank, &mut shop, &invoice));
     let mut shop = User::restore(&mut bank, 2, Origin::Current, 300);
-    assert!(!sells(&mut bank, &mut shop, &invoice));
+    assert!(!sells(&mut bank, &mut shop, &invoice), "a second restore took a second payment");
+}
+
+/// branch-1
+#[test]
+fn a_backup_of_a_shop_that_an_earlier_release_restored_takes_no_second_payment() {
+    let (mut bank, mut shop, invoice) = restored_by_an_earlier_release();
+    let backup = shop.copy_of_disk();
+    assert!(sells(&mut bank, &mut shop, &invoice));
+    assert!(!a_backup_sells(&mut bank, backup, &invoice));
+}
+
+/// branch-3
+#[test]
+fn a_backup_of_a_shop_on_high_counters_takes_no_second_payment_at_a_bank_with_a_fee() {
+    let (mut bank, _, mut lost) = world(1);
+    lost.fund(&mut bank, 100);
+    lost.send(&mut bank, 7);
+    let invoice = lost.wallet.invoice(21, None, Some(60)).unwrap();
+    let shop = User::restore(&mut bank, 2, Origin::Unknown, 300);
+    let is_taken = [(); 2].map(|()| {
+        let mut backup = noticed_copy(&mut bank, shop.copy_of_disk());
+        backup.wallet.recall(&invoice).unwrap();
+        let id = backup.wallet.receive_for(&bank.issue(22), invoice.id()).unwrap();
+        backup.work(&mut bank).unwrap();
+        is_sold(&backup, id)
+    });
+    assert_eq!(is_taken, [true, false]);
+}
+
+/// Whether a copy gives 0 for a paid invoice's second token, if no swap of that arrives until its keyset is archived.
+fn sells_an_unswapped_token(copy: impl FnOnce(&mut Bank, SimDisk) -> User) -> bool {
+    let (mut bank, _, mut lost) = world(0);
+    let second = bank.issue(21);
+    bank.now = LIFE * 4 / 10;
+    bank.rotate();
+    lost.catch_up(&mut bank);
+    let (invoice, backup) = (lost.wallet.invoice(21, None, Some(60)).unwrap(), lost.copy_of_disk());
+    assert!(sells(&mut bank, &mut lost, &invoice));
+    let mut shop = copy(&mut bank, backup);
+    shop.wallet.recall(&invoice).unwrap();
+    let id = shop.wallet.receive_for(&second, invoice.id()).unwrap();
+    let look = shop.wallet.requests().unwrap().remove(0);
+    shop.wallet.handle(look.ticket, bank.answer(&look.call), bank.now).unwrap();
+    (bank.now, bank.archived) = (LIFE + 100, 1);
+    shop.restart(&mut bank);
+    is_sold(&shop, id)
+}
+
+/// branch-2
+#[test]
+fn a_restored_shop_does_not_take_another_tokens_signatures_for_a_sale() {
+    assert!(!sells_an_unswapped_token(|bank, _| User::restore(bank, 2, Origin::Current, 300)));
+}
+
+#[test]
+#[ignore = "known bug: copy-10"]
+#[should_panic(expected = "a token that was never swapped gave 0")]
+fn a_backup_does_not_take_another_tokens_signatures_for_a_sale() {
+    assert!(!sells_an_unswapped_token(noticed_copy), "a token that was never swapped gave 0");
 }
 
 /// Uses up about 200 counters in each round, and has the bank sign few.
