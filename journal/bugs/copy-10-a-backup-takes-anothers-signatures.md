@@ -1,6 +1,6 @@
 # copy-10: a backup gives 0 for a token that it never swapped (open)
 
-**Found by** the author of the fix of [branch-2](branch-2-another-tokens-signatures.md) (a model), on the wallet's rig.
+**Found by** the author of the fix of [branch-2](branch-2-another-tokens-signatures.md) (a model), on the wallet's rig. Its tester showed it on real processes, also with 0.3.0.
 
 **How it shows.** An invoice is paid, and the shop goes back to a backup from before that. A second token comes, and no swap of it reaches the bank until its keyset is archived. It then gets 0, and brings no money.
 

@@ -8,6 +8,6 @@
 
 **Fix.** `%cashu` is no escape, and a prefix may begin with a capital.
 
-**Cost.** None.
+**Cost.** By reading, a word such as "CashuBot" before 64 letters without punctuation now counts as a damaged token, as "cashuBot" did.
 
 **Test.** `a_token_is_found_after_a_percent_sign_or_with_a_capital`.

@@ -10,6 +10,6 @@
 
 **It is open.** Inside a real bracket the two readings differ only in what follows. A token has no checksum, so trying both was what caused line-3. Looking ahead for another `>` was not built.
 
-**Cost.** None.
+**Cost.** By reading, a token in a bracket that opens with a space can have a short last line of capitals cut as initials.
 
 **Test.** `a_sign_that_opens_no_bracket_hides_no_token`. Expected to fail: `a_token_in_brackets_is_found_though_only_some_of_its_lines_have_initials`.

@@ -147,6 +147,41 @@ fn a_shop_that_an_earlier_release_restored_collects_on_an_invoices_own_outputs()
     assert!(!sells(&mut bank, &mut shop, &invoice), "a second restore took a second payment");
 }
 
+#[test]
+#[ignore = "known bug: branch-4"]
+#[should_panic(expected = "a second restore took a second payment")]
+fn a_shop_that_an_earlier_release_moved_to_high_counters_collects_on_an_invoices_own_outputs() {
+    let (mut bank, _, mut lost) = world(0);
+    trade(&mut bank, &mut lost, 2);
+    lost.send(&mut bank, 1);
+    let invoice = lost.wallet.invoice(21, None, Some(60)).unwrap();
+    let mut shop = User::restore(&mut bank, 2, Origin::Unknown, 300);
+    edit_state(&mut bank, &mut shop, |purse| purse["keysets"][invoice.keyset.to_string()]["low_end"] = 0.into());
+    assert!(sells(&mut bank, &mut shop, &invoice));
+    let mut shop = User::restore(&mut bank, 2, Origin::Unknown, 300);
+    assert!(!sells(&mut bank, &mut shop, &invoice), "a second restore took a second payment");
+}
+
+/// branch-5
+#[test]
+fn a_lost_swap_for_an_invoice_whose_counters_are_taken_ends_once_its_coins_are_archived() {
+    let (mut bank, _, mut lost) = world(0);
+    let token = bank.issue(21);
+    bank.now = LIFE * 4 / 10;
+    bank.rotate();
+    lost.catch_up(&mut bank);
+    lost.fund(&mut bank, 100);
+    let backup = lost.copy_of_disk();
+    let invoice = lost.wallet.invoice(21, None, None).unwrap();
+    let mut shop = overlaid::overlay(&mut bank, &backup, &lost);
+    shop.send(&mut bank, 7);
+    let id = shop.wallet.receive_for(&token, invoice.id()).unwrap();
+    shop.next_swap(&mut bank);
+    (bank.now, bank.archived) = (LIFE + 100, 1);
+    shop.restart(&mut bank);
+    assert!(is_refused(&closed(shop.finish(&mut bank, id).unwrap()), Code::KeysetExpired));
+}
+
 /// branch-1
 #[test]
 fn a_backup_of_a_shop_that_an_earlier_release_restored_takes_no_second_payment() {
