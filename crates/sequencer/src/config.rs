@@ -1,7 +1,7 @@
 //! What a sequencer is told when it starts.
 
 use std::time::Duration;
-use tallow_protocol::{NodeId, View};
+use tallow_protocol::{NodeId, Timestamp, View};
 
 /// A sequencer's identity, sizes and patience. Only its identity affects safety.
 #[derive(Clone, Debug)]
@@ -22,6 +22,8 @@ pub struct Config {
     pub uncommitted_bytes_max: usize,
     /// How long a voter is silent before the leader takes its vote away.
     pub demote_after: Duration,
+    /// When the marker's file was created, by the wall clock. It tells an earlier release's marker from a copy.
+    pub marker_created_at: Timestamp,
 }
 
 impl Config {
@@ -36,6 +38,7 @@ impl Config {
             recent_bytes: 32 << 20,
             uncommitted_bytes_max: 16 << 20,
             demote_after: Duration::from_secs(60),
+            marker_created_at: 0,
         }
     }
 }

@@ -54,10 +54,13 @@ impl Marker {
     ///
     /// `is_anchored` is whether the log has an anchor of this boot of the machine. An earlier release trusted its marker
     /// during a hold too, but set no anchor then.
+    ///
+    /// `is_younger` is whether the file was created after the log's last commit. An earlier release's is then a copy.
     pub fn open(
         memory: Option<&dyn Disk>,
         (bank, node): (Fingerprint, NodeId),
         is_anchored: bool,
+        is_younger: bool,
     ) -> Result<(Self, Option<Note>), Error> {
         let owner = (VERSION, bank, node);
         let Some(memory) = memory else { return Ok((Self { file: None, owner }, None)) };
@@ -74,6 +77,7 @@ impl Marker {
             found = Some((owner, note));
         }
         let note = match found.filter(|(owner, _)| (owner.1, owner.2) == (bank, node)) {
+            Some(((..VERSION, ..), _)) if is_younger => None,
             Some(((VERSION_WITHOUT_BANK, ..), note)) if is_anchored && note.trust == Trust::Disk => {
                 Some(Note { trust: Trust::Bank, ..note })
             }

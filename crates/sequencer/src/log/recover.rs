@@ -83,7 +83,8 @@ pub(crate) fn recover(
     log.segments.drain(..held.map_or(0, |missing| missing + 1));
 
     let is_anchored = state.ledger.timekeeping.anchors.iter().any(|it| (it.node, it.uptime.boot) == (config.id, boot));
-    let (marker, note) = Marker::open(memory, (config.genesis.charter.bank, config.id), is_anchored)?;
+    let is_younger = config.marker_created_at > state.ledger.view.time;
+    let (marker, note) = Marker::open(memory, (config.genesis.charter.bank, config.id), is_anchored, is_younger)?;
     // What cannot be read may hide a last frame. Only a marker can say that it does not.
     lost = lost.max((note.is_none() && (may_go_on || is_spare_unreadable)).then_some(LogId::MAX));
     lost = lost.max(note.map(|note| note.reach).filter(|&reach| reach > log.last()));

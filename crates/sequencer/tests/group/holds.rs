@@ -271,3 +271,15 @@ fn a_marker_of_the_first_release_vouches() {
     end_all(&mut rig, Rig::kill);
     assert!(!is_held_after(&mut rig, 60), "the marker that took its place is not read");
 }
+
+/// proof-3: a copy that was written twice looked like a marker that a running release had rewritten.
+#[test]
+fn an_earlier_releases_marker_is_a_copy_if_its_file_is_younger_than_the_log() {
+    for version in [1, 2] {
+        let mut rig = used(9);
+        end_all(&mut rig, Rig::kill);
+        VOTERS.into_iter().for_each(|id| leave_old_marker(&mut rig, id, version));
+        rig.markers_created_at = tallow_protocol::fixture::START + rig.now.as_secs() + 2;
+        assert!(is_held_after(&mut rig, 60));
+    }
+}

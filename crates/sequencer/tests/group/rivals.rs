@@ -2,8 +2,9 @@
 
 use crate::rig::*;
 use tallow_disk::SimDisk;
+use tallow_protocol::message::recover::{Holdings, Inspect, Inspected};
 use tallow_protocol::message::view::Seen;
-use tallow_protocol::{Generation, Lineage};
+use tallow_protocol::{Generation, LastSeen, Lineage, Message, NodeId};
 
 fn lineage(number: u32, earlier: &[u32]) -> Lineage {
     let generation = |number: &u32| Generation { number: *number, nonce: 0 };
@@ -133,4 +134,20 @@ fn a_majority_that_ran_on_from_before_a_recovery_stops_instead_of_dropping_its_c
     rig.run(ms(10_000));
     assert_eq!(rig.find_leader(), None);
     [1, 2].into_iter().for_each(|id| assert_eq!(rig.keys(id), [keys_of(0..1), keys_of(2..3)].concat()));
+}
+
+/// roll-2
+#[test]
+fn a_sequencer_tells_a_recovery_how_far_a_rival_reaches() {
+    let (mut rig, _, seen) = parted(2, 1);
+    let (leader, mark) = (rig.leader(), *seen.marks.iter().max().unwrap());
+    rig.observers.insert(6, seen);
+    rig.show(6, leader);
+    rig.run(ms(100));
+    rig.post(CLIENT, leader, Inspect { id: 0, fence: None, marks: Vec::new() });
+    let rivals = rig.receive(ms(100), |message| match message {
+        Message::Inspected(Inspected { holdings: Holdings::Log(log), .. }) => Some(log.rivals.clone()),
+        _ => None,
+    });
+    assert_eq!(rivals.unwrap(), [(NodeId(6), LastSeen { mark, lineage: lineage(2, &[]) })]);
 }

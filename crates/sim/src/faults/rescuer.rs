@@ -55,6 +55,8 @@ struct Command {
     outsiders: Vec<(NodeId, Mark)>,
     /// Whether two sequencers could not know that their disks were current, at some time since it began.
     has_met_no_proof: bool,
+    /// Whether some sequencer's disk had been harmed, at some time since it began.
+    has_met_harm: bool,
     interruption: Option<Interruption>,
 }
 
@@ -137,8 +139,9 @@ impl Rescuer {
         }
         for mut command in std::mem::take(&mut self.commands) {
             command.has_met_no_proof |= world.lacks_proof();
+            command.has_met_harm |= world.observer.harmed_logs() > 0;
             if command.options.disks_are_current && !command.options.dry_run {
-                world.observer.take_word();
+                world.observer.take_word(command.admin);
             }
             command.is_all_in_reach &= world.is_all_history_in_reach();
             match world.conclusions.remove(&command.admin) {
@@ -174,6 +177,7 @@ impl Rescuer {
                 is_all_in_reach: world.is_all_history_in_reach(),
                 outsiders: world.outsiders(),
                 has_met_no_proof: world.lacks_proof(),
+                has_met_harm: world.observer.harmed_logs() > 0,
                 interruption,
             });
         }
@@ -197,7 +201,11 @@ impl Rescuer {
         };
         world.coverage.hit(&format!("recover: {:?}", report.ending));
         // Without two current logs, only the simulator can know that nothing was lost.
-        let is_fair = command.has_met_no_proof && report.may_be_whole && report.silent.is_empty();
+        let is_true = |reason: &String| command.has_met_harm || !reason.starts_with("two logs are lost");
+        let is_fair = command.has_met_no_proof
+            && report.reasons.iter().all(is_true)
+            && report.may_be_whole
+            && report.silent.is_empty();
         if command.is_all_in_reach && report.loss != Exposure::Nothing && !is_fair {
             world.fail(Breach::FalseReport.because(format!("nothing is lost, but recover says {report:?}")));
         }

@@ -4,7 +4,7 @@ use anyhow::{Context as _, Result, ensure};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io};
 use tallow_disk::{Disk, File, OsDisk};
 use tallow_setup::Bundle;
@@ -69,6 +69,12 @@ fn empty_if_copied(path: &Path, disk: &OsDisk) -> io::Result<()> {
 fn was_written_in_place(file: &Path) -> bool {
     let age = fs::metadata(file).ok().and_then(|it| it.modified().ok()?.duration_since(it.created().ok()?).ok());
     age > Some(COPY_TIME_MAX)
+}
+
+/// When the marker's file was created, or the end of time if that is not known.
+pub fn created_at(folder: &Path) -> u64 {
+    let created = fs::metadata(folder.join("marker")).and_then(|it| it.created()).ok();
+    created.and_then(|it| it.duration_since(UNIX_EPOCH).ok()).map_or(u64::MAX, |it| it.as_secs())
 }
 
 /// `origin` goes last, or a start that is cut short would leave a marker that nothing shows to be a copy.

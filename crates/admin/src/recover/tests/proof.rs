@@ -14,9 +14,10 @@ enum Disk {
     /// The stores have seen more.
     Old,
     Empty,
+    Silent,
 }
 
-/// A bank in which every node answers. Every store and signer has seen position 20, and no node has seen more.
+/// A bank in which every other node answers. Every store and signer has seen position 20, and no node has seen more.
 fn bank_on(disks: [Disk; 3]) -> Bank {
     let mut bank = Bank::new(5, 20);
     for (id, disk) in (1..).zip(disks) {
@@ -27,6 +28,7 @@ fn bank_on(disks: [Disk; 3]) -> Bank {
             }
             Disk::Rebooted => _ = bank.log(id, 20, 20),
             Disk::Old => _ = bank.log(id, 10, 10),
+            Disk::Silent => bank.silence(&[id]),
             Disk::Empty => bank.log(id, 0, 0).report.lost = Some(LogId::MAX),
         }
     }
@@ -50,8 +52,12 @@ fn dry_run(mut bank: Bank, disks_are_current: bool) -> RecoveryReport {
 /// audit-1, witness-1, roll-1, vouch-3, fork-known-5: any two logs can have committed more, and told nobody that is left.
 #[test]
 fn only_two_current_logs_show_that_nothing_is_lost() {
-    let kinds = [Disk::Current, Disk::Rebooted, Disk::Old, Disk::Empty];
-    for disks in (0..64).map(|case| [1, 4, 16].map(|place| kinds[case / place % 4])) {
+    let kinds = [Disk::Current, Disk::Rebooted, Disk::Old, Disk::Empty, Disk::Silent];
+    for disks in (0..125).map(|case| [1, 5, 25].map(|place| kinds[case / place % 5])) {
+        if disks.iter().filter(|disk| **disk == Disk::Silent).count() > 1 {
+            assert!(matches!(bank_on(disks).plan(), Err(Blocker::Sequencers(_))));
+            continue;
+        }
         let report = dry_run(bank_on(disks), false);
         let is_proven = disks.iter().filter(|disk| **disk == Disk::Current).count() >= 2;
         let expected =
@@ -120,7 +126,9 @@ fn give_word(mut bank: Bank, roster: &[Member], held_from: Duration) -> Recovery
         admin.flush(&mut cx);
         let is_held = cx.now > held_from;
         for (to, message) in cx.messages.clone() {
-            if let (1..=3, Message::Order(Order { id, action: Action::Status })) = (to.node.0, message) {
+            if let (1..=3, Message::Order(Order { id, action: Action::Status })) = (to.node.0, message)
+                && bank.answers.contains_key(&to.node)
+            {
                 let standing = Standing::Rejoining(if is_held { Vec::new() } else { vec![NodeId(10)] });
                 let status = crate::fixture::leader_status(to.node, fixture::view(2));
                 let status = Status { standing, held: is_held.then(Default::default), leader: None, ..status };
@@ -153,4 +161,13 @@ fn the_word_ends_a_hold_though_sequencers_that_were_only_enrolled_are_silent() {
     roster.extend(heirs);
     assert!(matches!(bank.plan_for(&roster), Err(Blocker::Quorum(_))), "no generation may begin without them");
     assert_eq!(give_word(bank, &roster, Duration::ZERO).loss, Exposure::Nothing);
+}
+
+/// proof-2: the third sequencer had reported to the others, and then fell silent.
+#[test]
+fn the_word_makes_up_for_no_silent_voter_beside_an_empty_log() {
+    for (second, loss) in [(Disk::Empty, Exposure::Unknown), (Disk::Rebooted, Exposure::Nothing)] {
+        let bank = bank_on([Disk::Rebooted, second, Disk::Silent]);
+        assert_eq!(give_word(bank, &fixture::view(2).members, Duration::ZERO).loss, loss);
+    }
 }

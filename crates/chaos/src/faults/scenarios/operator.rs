@@ -132,10 +132,10 @@ pub fn recover_in_doubt(stage: &Stage) -> Result<()> {
     run_recover(stage, &accept_doubt(stage).each_ref().map(String::as_str))
 }
 
-/// The flags for that. From now on, deposit numbers may jump.
+/// The flags for that, which allow no overdraft. From now on, deposit numbers may jump.
 pub fn accept_doubt(stage: &Stage) -> [String; 2] {
     stage.recorder.note_doubt();
-    [acceptance(Finding::Unknown), last_payout(stage)]
+    [acceptance(Finding::AtMost(0)), last_payout(stage)]
 }
 
 /// Whether `tallow recover` knows of no spend that is missing. It must refuse all the same, since it cannot rule one out.
@@ -149,9 +149,14 @@ pub fn is_only_in_doubt(stage: &Stage, flags: &[&str]) -> Result<bool> {
     Ok(said.contains("so there may be none"))
 }
 
+pub fn expect_only_doubt(stage: &Stage, flags: &[&str]) -> Result<()> {
+    ensure!(is_only_in_doubt(stage, flags)?, "nothing is lost, but `tallow recover` says that something is");
+    Ok(())
+}
+
 /// Recovers from the loss of two or three logs, when the stores hold every spend. The record allows no loss.
 pub fn recover_without_logs(stage: &Stage) -> Result<()> {
-    ensure!(is_only_in_doubt(stage, &[])?, "nothing is lost, but `tallow recover` says that something is");
+    expect_only_doubt(stage, &[])?;
     stage.phase("  recover, accepting a loss", Service::None);
     run_recover(stage, &accept_doubt(stage).each_ref().map(String::as_str))
 }

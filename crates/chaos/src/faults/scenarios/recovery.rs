@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 pub fn killed(stage: &mut Stage) -> Result<()> {
     // A whole run is timed first, so that the kills fall within a run on a machine of any speed.
     roll_back_every_log(stage)?;
+    operator::expect_only_doubt(stage, &[])?;
     stage.phase("  recover", Service::None);
     let (began, [loss, payout]) = (Instant::now(), operator::accept_doubt(stage));
     operator::run_recover(stage, &[&loss, &payout])?;
@@ -246,6 +247,7 @@ pub fn through_epochs(stage: &mut Stage) -> Result<()> {
     restore(stage, &sequencers)?;
     stage.bank.lift_faults()?;
     expect_stop(stage, "three old logs")?;
+    operator::expect_only_doubt(stage, &[])?;
     stage.phase("  recover", Service::None);
     let [loss, payout] = operator::accept_doubt(stage);
     stage.bank.command(&["recover", &loss, &payout])?;

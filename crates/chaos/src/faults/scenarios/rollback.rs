@@ -37,7 +37,7 @@ pub fn old_logs(stage: &mut Stage) -> Result<()> {
         expect_stop(stage, &format!("{disks}{}", if is_cold { ", all restarted" } else { "" }))?;
         if is_cold {
             // The stores show that this word is false.
-            operator::is_only_in_doubt(stage, &["--disks-are-current"])?;
+            operator::expect_only_doubt(stage, &["--disks-are-current"])?;
         }
         operator::recover_without_logs(stage)?;
         stage.heal(Service::Some)?;
