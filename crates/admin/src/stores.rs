@@ -4,12 +4,13 @@ use crate::plan::Zone;
 use crate::{Error, Procedure, Progress, Step, Survey, members};
 use std::collections::BTreeSet;
 use tallow_protocol::message::store_admin::StoreStatus;
-use tallow_protocol::{Command, Context, Member, NoJob, NodeId, Position, Role, SlotSet, View};
+use tallow_protocol::{Command, Context, Member, NoJob, NodeId, Position, Role, SlotSet, Slots, View};
 
 /// Changes the set of stores, and evens out the keys in each zone that it touches.
 ///
 /// New stores are listed, and then made incoming for their share. Each range changes hands once its new store
-/// holds all of it durably and has caught up with the log. Old stores are unlisted once they hold nothing.
+/// holds all of it durably and has caught up with the log. Old stores are unlisted once they own nothing, and the rest
+/// hold every slot.
 #[derive(Debug)]
 pub struct ChangeStores {
     add: Vec<Member>,
@@ -138,7 +139,68 @@ impl Procedure for ChangeStores {
         if remaining == view.members {
             return Ok(Step::Done(()));
         }
+        // A store that owns no range may still have the only copy, if a recovery has made it the source for its heirs.
+        let is_current = |status: &&StoreStatus| status.generation == view.generation && status.position >= committed;
+        let staying = remaining.iter().filter_map(|member| bank.store(member.id)).filter(is_current);
+        let held = staying.fold(SlotSet::default(), |held, status| held.union(&status.complete));
+        if !held.covers(Slots::ALL) {
+            let text = "waiting for the stores that stay to hold every range".into();
+            return Ok(Step::Working(Progress { text, done: held.count().into(), total: Slots::ALL.count().into() }));
+        }
         bank.propose(Command::Members(remaining), cx);
         Ok(Step::waiting("unlisting the old stores"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Admin;
+    use std::time::Duration;
+    use tallow_protocol::message::sequencer_admin::{Action, Order, OrderReply, Outcome, Replica, Standing, Status};
+    use tallow_protocol::message::store_admin::StoreQuery;
+    use tallow_protocol::{Event, Machine, Message, fixture};
+
+    /// Whether it unlists a store that owns no range, while the others hold these slots as of this position.
+    fn unlists(complete: SlotSet, position: Position) -> bool {
+        let mut view = fixture::view(1);
+        view.members.push(Member { id: NodeId(20), name: "old".into(), ..view.member(NodeId(10)).unwrap().clone() });
+        let procedure = ChangeStores::new(Vec::new(), vec![NodeId(20)]);
+        let (mut admin, mut cx) = (Admin::new(procedure, view.members.clone()), Context::new(1));
+        for tick in 0..20 {
+            cx.now = Duration::from_millis(50 * tick);
+            admin.flush(&mut cx);
+            for (to, message) in std::mem::take(&mut cx.messages) {
+                let answer = match message {
+                    Message::Order(Order { id, action: Action::Status }) => {
+                        let standing = if to.node == NodeId(1) { Standing::Leader } else { Standing::Follower };
+                        let replicas =
+                            [1, 2, 3].map(|id| Replica { node: NodeId(id), voter: true, matched: None }).into();
+                        let status =
+                            Status { standing, replicas, ..crate::fixture::leader_status(NodeId(1), view.clone()) };
+                        OrderReply { id, outcome: Outcome::Status(Box::new(status)) }.into()
+                    }
+                    Message::Order(Order { action: Action::Propose { command: Command::Members(_), .. }, .. }) => {
+                        return true;
+                    }
+                    Message::StoreQuery(StoreQuery { id }) => {
+                        let (complete, position) =
+                            if to.node == NodeId(20) { (Slots::ALL.into(), 1) } else { (complete.clone(), position) };
+                        StoreStatus { id, position, complete, ..StoreStatus::default() }.into()
+                    }
+                    _ => continue,
+                };
+                admin.handle(Event::Message(to, answer), &mut cx);
+            }
+        }
+        false
+    }
+
+    /// heir-6: a recovery had made it the source for its heirs.
+    #[test]
+    fn a_store_stays_listed_until_those_that_stay_hold_every_slot() {
+        assert!(!unlists(SlotSet::default(), 1), "the only store that has the records is unlisted");
+        assert!(!unlists(Slots::ALL.into(), 0), "an empty disk passes for one that has the records");
+        assert!(unlists(Slots::ALL.into(), 1));
     }
 }

@@ -142,7 +142,6 @@ fn a_sequencer_tells_a_recovery_how_far_a_rival_reaches() {
     let (mut rig, _, seen) = parted(2, 1);
     let (leader, mark) = (rig.leader(), *seen.marks.iter().max().unwrap());
     rig.observers.insert(6, seen);
-    rig.show(6, leader);
     rig.run(ms(100));
     rig.post(CLIENT, leader, Inspect { id: 0, fence: None, marks: Vec::new() });
     let rivals = rig.receive(ms(100), |message| match message {
