@@ -46,7 +46,9 @@ impl<'a> Inventory<'a> {
         let is_reprieved = descends && !tip.history.descends_from(&head, &tip.ledger.losses);
         let has_left = !is_forked && !tip.history.covers(&head);
         let feeds = |log: &&LogHoldings| self.expects_replay && descends && head.position >= log.after_min;
-        let ends = self.logs().map(|(_, log)| log).filter(feeds).filter_map(|log| Some((log.report.committed?, log)));
+        // A sequencer that was replaced may still be running, but no store asks it for anything.
+        let listed = self.logs().filter(|(node, _)| tip.ledger.view.member(*node).is_some());
+        let ends = listed.map(|(_, log)| log).filter(feeds).filter_map(|log| Some((log.report.committed?, log)));
         let end = ends.filter(|(end, _)| *end > head && tip.history.covers(end)).max_by_key(|(end, _)| *end);
         let (position, books) = match end {
             Some((end, log)) => (end.position, Some(&log.committed_totals)),

@@ -77,4 +77,6 @@ fn a_log_goes_on_only_once_the_complete_stores_are_within_its_reach() {
     assert_eq!((matches!(plan.base, Base::Log(_)), plan.replaying), (true, vec![NodeId(15)]));
     let stalled = Inventory { expects_replay: false, ..bank.inventory(&bank.known(&[])) }.plan().unwrap();
     assert!(matches!(stalled.base, Base::Stores(_)));
+    (1..=2).for_each(|id| bank.log_of(id).ledger.view.members.retain(|member| member.id != NodeId(3)));
+    assert_eq!(bank.verdict().1, Exposure::AtMost(80), "a dry run counts on a sequencer that is removed");
 }
