@@ -10,3 +10,5 @@
 - **Treasury calls weigh nothing, and a pong can pass 16 MiB.** Mended with [api-7](bugs/api-7-long-fields.md) and [store-3](bugs/store-3-too-many-keysets.md).
 - **`slow-headers` is worse since eviction changed.** Dismissed by running b30c74f beside it: see [load-5](bugs/load-5-crowds-shut-out-merchants.md).
 - **Once, 300 ms between zones stopped new spends for 14 s.** Not settled. Its tester could not repeat it, and we have not tried.
+- **A mint that is not yet paid counts as waste, so a wallet that retries it becomes a suspect.** A tester's reading, which we did not run. Since [queue-1](bugs/queue-1-honest-suspects-wait.md), a suspect is held to its share only while payments wait at the gateway.
+- **A large request still overdraws its whole lane while payments wait at the gateway.** True, by reading, and older than queue-1. The lane then waits until payments have repaid it or their queue empties. Not run.

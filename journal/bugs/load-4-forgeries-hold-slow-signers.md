@@ -21,12 +21,12 @@ These are payments' p99s in ms on two cores of an AMD EPYC VM, with other benchm
 
 None was kept. The last helps only against floods that fit in the lane's memory, honest large swaps then take 1 to 2.5 s, and stores' merges share that niceness.
 
-**Fix.** The flood takes the cores in two ways, and stopping either one leaves it the other. At the signers, the smallest window still keeps the background threads busy. The suspects' share of 1/32
+**A fix that was undone.** The flood takes the cores in two ways, and stopping either one leaves it the other. At the signers, the smallest window still keeps the background threads busy. The suspects' share of 1/32
 held only while payments waited at the gateway, and here they wait at the signers. At the gateway, a line that nobody else wants gets the whole thread, and spins on 503s.
 
-- Suspects now keep to their share for 2 s after any signer says that a payment has waited 2 ms, so long as this gateway has payments in progress and they are not stalled.
-- While suspects wait for that reason, clients in debt get half a millisecond in ten. They stand in a line of their own, so large swaps and pollers lose nothing.
-  A replayer is no suspect by its own record, so a replay that is shed puts a client without credit just into debt.
+- Suspects kept to their share for 2 s after any signer said that a payment had waited 2 ms, so long as this gateway had payments in progress and they were not stalled.
+- While suspects waited for that reason, clients in debt got half a millisecond in ten. They stood in a line of their own, so large swaps and pollers lost nothing.
+  A replayer is no suspect by its own record, so a replay that was shed put a client without credit just into debt.
 
 In these trials the whole back line rested. Each cell has three runs.
 
@@ -42,7 +42,7 @@ In these trials the whole back line rested. Each cell has three runs.
 | **2 ms, 2 s** | Yes | 10 | 77 to 98 | 97 to 135 |
 
 The sign must be faint and remembered long, since the remedy takes it away. Resting the whole back line for 10 ms made payments and large swaps slower on four cores, which is why debtors got their own.
-As kept, in turn with the old build:
+As committed in 9448be76, in turn with the old build:
 
 | Flood | Before | After |
 |---|---|---|
@@ -54,10 +54,11 @@ As kept, in turn with the old build:
 | large-replays | 3,375 to 3,555 | 220 to 909 |
 | status | 3,506 to 4,030 | 3,260 to 4,096 |
 
-**Cost.** On a busy bank suspects no longer get what payments leave. An honest client that has had a spend refused, and has no credit saved, is in debt until it pays. During a flood it then waits with the
-flood, if it shares its network.
+**Why it was undone.** We had thought that honest clients would pay only during a flood. But two spent coins make a suspect, and with no flood at all such tills waited over 10 s or got 503s:
+see [queue-1](queue-1-honest-suspects-wait.md). That is worse than a flood on a machine with two cores. Both rules are gone, since the second acted only through the first. The column "Before" holds again, though it was not measured again.
 
-**Tests.** `crates/gateway/tests/gateway/suspects.rs` has the share and the debt, and `the_last_line_rests_between_its_turns_and_needs_nothing_to_wake_it`, in `crates/http/src/tasks.rs`, the rest.
+**It is open.** What is left to try is a share for each network, in place of one for the lane, with a way to tell a flood's network from a till's. That would not help against many addresses. The status lane needs
+something else again: the same rule there would hold honest pollers to a small share of a trickle of payments.
 
-**It is still open** for status queries, and the target of 200 ms is missed in some runs of the others. The same rule for the status lane would hold honest pollers and restores to a small share of a
-trickle of payments, on any bank that is a little busy, so we did not try it. What is open has no sure test. It depends on the kernel's scheduler, which the simulator does not model.
+**Test.** `forgeries_keep_to_their_share_while_payments_wait_at_a_signer`, in `crates/gateway/tests/gateway/suspects.rs`, is expected to fail. It shows the signers' half of the cause. The delay itself depends on the
+kernel's scheduler, which the simulator does not model.

@@ -23,7 +23,7 @@ memory: 5 to 12 requests failed in each run, which we take for evictions.
 | Before | 244, 1,851, 2,032 | 1,745, 3,555, 3,146 |
 | After | 21, 27, 21 | 41, 51, 41 |
 
-**Cost.** One more line, which [load-4](load-4-forgeries-hold-slow-signers.md) shares. A client that does send such a head waits behind those without credit.
+**Cost.** One more line. A client that does send such a head waits behind those without credit.
 
 **Tests.** `long_heads_that_never_end_give_way`, in `crates/http/tests/serve/full_thread.rs`, and one in `account.rs`.
 

@@ -1,8 +1,7 @@
 //! The one record of how each client has behaved: whether it has paid its way.
 //!
 //! Credit is counted in bytes, which stand for the thread's time. It never turns a client away. A client without credit
-//! waits behind the others for the thread, and one in debt behind those. One that is deep in debt is a suspect, and also
-//! waits behind the others for the signers.
+//! waits behind the others for the thread, and one in debt also waits behind them for the signers.
 
 use crate::{Caller, Response};
 use tallow_protocol::Map;
@@ -12,16 +11,22 @@ use tallow_protocol::Map;
 const GRANT: i32 = 32 << 10;
 /// A busy merchant saves up this much, so that a few refusals or large queries cost it nothing.
 const CREDIT_MAX: i32 = 32 * GRANT;
-/// Between what a client has after its first payment and after its second.
-const REGULAR_MIN: i32 = 5 * GRANT / 2;
-/// The debt at which a client is suspected of forging. Only spends that a signer refused make so much.
+/// The debt at which a client is suspected of forging. Only spends that a signer refused make debt.
 const DEBT_MAX: i32 = GRANT;
 /// Nothing says when a client behind a proxy has left, so all are forgotten once there are this many.
 const CLIENTS_MAX: usize = 1 << 17;
 
 /// The credit of each client of one thread.
 #[derive(Default)]
-pub struct Credits(Map<u64, i32>);
+pub struct Credits(Map<u64, Record>);
+
+#[derive(Clone, Copy)]
+struct Record {
+    credit: i32,
+    payments: u8,
+}
+
+const NEWCOMER: Record = Record { credit: GRANT, payments: 0 };
 
 impl Credits {
     /// Whether the client has any credit left.
@@ -29,19 +34,14 @@ impl Credits {
         self.of(caller) > 0
     }
 
-    /// Whether it has wasted more than its credit on spends that paid nobody.
-    pub fn is_in_debt(&self, caller: Caller) -> bool {
-        self.of(caller) < 0
-    }
-
     /// What the client has left, which grows with each payment that it makes.
     pub fn balance(&self, caller: Caller) -> u64 {
         self.of(caller).max(0) as u64
     }
 
-    /// Whether it has more than one payment earns, so that it is known to come back.
+    /// Whether it has paid more than once, so that it is known to come back.
     pub fn is_regular(&self, caller: Caller) -> bool {
-        self.of(caller) > REGULAR_MIN
+        self.0.get(&caller.connection).is_some_and(|record| record.payments > 1)
     }
 
     /// Charges the client for bytes that were read from it or made for it.
@@ -68,18 +68,14 @@ impl Credits {
     /// A payment cancels any debt. A large one earns more, since its request was as large as its response.
     pub(crate) fn record_payment(&mut self, caller: Caller, response: &Response) {
         let earned = GRANT + response.body.len().min(CREDIT_MAX as usize) as i32;
-        self.update(caller, |credit| (credit.max(0) + earned).min(CREDIT_MAX));
+        let record = self.record(caller);
+        record.credit = (record.credit.max(0) + earned).min(CREDIT_MAX);
+        record.payments = record.payments.saturating_add(1);
     }
 
     /// Charges for a spend that a signer worked on, and that paid nobody.
     pub(crate) fn record_waste(&mut self, caller: Caller) {
         self.update(caller, |credit| (credit - GRANT).max(-DEBT_MAX));
-    }
-
-    /// Charges for a suspect's spend that was turned away. A replay is known by its content, so this makes no suspect of
-    /// those who share its connection.
-    pub(crate) fn record_shed_suspect(&mut self, caller: Caller) {
-        self.update(caller, |credit| if credit == 0 { -1 } else { credit });
     }
 
     /// A subscriber is told of a spend. One spend can have many subscribers, so it only makes them newcomers again.
@@ -88,15 +84,19 @@ impl Credits {
     }
 
     fn of(&self, caller: Caller) -> i32 {
-        self.0.get(&caller.connection).copied().unwrap_or(GRANT)
+        self.0.get(&caller.connection).unwrap_or(&NEWCOMER).credit
     }
 
     fn update(&mut self, caller: Caller, change: impl FnOnce(i32) -> i32) {
+        let record = self.record(caller);
+        record.credit = change(record.credit);
+    }
+
+    fn record(&mut self, caller: Caller) -> &mut Record {
         if self.0.len() >= CLIENTS_MAX {
             self.0.clear();
         }
-        let credit = self.0.entry(caller.connection).or_insert(GRANT);
-        *credit = change(*credit);
+        self.0.entry(caller.connection).or_insert(NEWCOMER)
     }
 }
 

@@ -108,7 +108,7 @@ impl Account {
     pub(crate) fn line(&self, credits: &Credits) -> Line {
         match self.kind {
             Kind::Proxy => Line::Front,
-            _ if self.has_long_head() || credits.is_in_debt(self.caller) => Line::Last,
+            _ if self.has_long_head() => Line::Last,
             _ if !credits.has_credit(self.caller) => Line::Back,
             // A crowd that vanished together is told to close together, and nobody waits for that.
             _ if self.is_closing && !self.is_midway() => Line::Back,

@@ -12,8 +12,6 @@ use tallow_gateway::{Caller, FairQueue, Place};
 const DOOR_NETWORKS_MAX: usize = 128;
 /// A thread is behind while a client has waited this long in the front line.
 const BEHIND_AFTER: Duration = Duration::from_millis(250);
-/// How long the last line rests between its turns, if it must.
-const REST: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Line {
@@ -26,8 +24,7 @@ pub(crate) enum Line {
     Door,
     /// Clients that have used up their credit. Networks take turns.
     Back,
-    /// Clients that are in debt, or in the middle of a long head. At the back, a flood of them would hold up large swaps.
-    /// Networks take turns.
+    /// Clients in the middle of a long head. At the back, a flood of them would hold up large swaps. Networks take turns.
     Last,
 }
 
@@ -48,13 +45,12 @@ pub(crate) struct Lines<T> {
     door: FairQueue<T>,
     back: FairQueue<T>,
     last: FairQueue<T>,
-    last_rests_until: Option<Instant>,
 }
 
 impl<T> Lines<T> {
     pub(crate) fn new() -> Self {
         let (begun, front, door, back, last) = Default::default();
-        Self { begun, front, door, back, last, last_rests_until: None }
+        Self { begun, front, door, back, last }
     }
 
     /// The most that a line gets in a round, but for the step that overruns it.
@@ -104,27 +100,13 @@ impl<T> Lines<T> {
         }
     }
 
-    /// Whether a line has anything to serve now.
-    pub(crate) fn is_due(&self, line: Line, now: Instant) -> bool {
-        match line {
-            Line::Begun | Line::Front => !self.begun.is_empty() || !self.front.is_empty(),
-            Line::Door => !self.door.is_empty(),
-            Line::Back => !self.back.is_empty(),
-            Line::Last => !self.last.is_empty() && self.last_rests_until.is_none_or(|until| now >= until),
-        }
+    pub(crate) fn is_empty(&self) -> bool {
+        self.begun.is_empty() && self.front.is_empty() && self.door.is_empty() && !self.has_any_at_back()
     }
 
-    pub(crate) fn is_idle(&self, now: Instant) -> bool {
-        ![Line::Front, Line::Door, Line::Back, Line::Last].into_iter().any(|line| self.is_due(line, now))
-    }
-
-    pub(crate) fn rest_last(&mut self, now: Instant) {
-        self.last_rests_until = Some(now + REST);
-    }
-
-    /// If anything is in the last line, when that line's latest rest ends.
-    pub(crate) fn rest_ends(&self) -> Option<Instant> {
-        self.last_rests_until.filter(|_| !self.last.is_empty())
+    /// Whether anything waits in the back line or the last.
+    pub(crate) fn has_any_at_back(&self) -> bool {
+        !self.back.is_empty() || !self.last.is_empty()
     }
 
     /// How many wait at the door.
@@ -172,6 +154,6 @@ mod tests {
         for line in [Line::Back, Line::Back, Line::Front, Line::Front] {
             spot = Some(lines.join(line, spot, caller, (), Instant::now()));
         }
-        assert!(lines.pop(Line::Front).is_some() && lines.is_idle(Instant::now()));
+        assert!(lines.pop(Line::Front).is_some() && lines.is_empty());
     }
 }

@@ -87,10 +87,9 @@ impl Woken {
     }
 }
 
-/// Lends out what the gateway knows of its clients.
+/// Lends out the clients' credit, which the gateway keeps.
 pub(crate) trait Lender {
     fn credits<R>(&self, call: impl FnOnce(&mut Credits) -> R) -> R;
-    fn holds_suspects_back(&self) -> bool;
 }
 
 impl Tasks {
@@ -214,17 +213,13 @@ impl Tasks {
 
     /// Whether no task can take a step.
     pub(crate) fn is_idle(&self) -> bool {
-        self.lines.borrow().is_idle(self.now()) && self.woken.lock().is_empty()
+        self.lines.borrow().is_empty() && self.woken.lock().is_empty()
     }
 
     /// Waits until some task can take a step.
     pub(crate) async fn until_ready(&self) {
         while self.is_idle() {
-            let (woken, rest_ends) = (self.woken.has_any.notified(), self.lines.borrow().rest_ends());
-            if let Some(end) = rest_ends {
-                return drop(tokio::time::timeout_at(end.into(), woken).await);
-            }
-            woken.await;
+            self.woken.has_any.notified().await;
         }
     }
 
@@ -232,18 +227,12 @@ impl Tasks {
     pub(crate) async fn run_round(&self, lender: &impl Lender) {
         self.serve(Line::Front, lender);
         self.serve(Line::Door, lender);
-        let is_due = |line| self.lines.borrow().is_due(line, self.now());
-        if is_due(Line::Back) || is_due(Line::Last) {
+        if self.lines.borrow().has_any_at_back() {
             // A flood's step can be long. So the gateway first sends on what the front has brought, and afterwards it
             // hears the signers' answers in time for the next round.
             yield_now().await;
             self.serve(Line::Back, lender);
-            if is_due(Line::Last) {
-                self.serve(Line::Last, lender);
-                if lender.holds_suspects_back() {
-                    self.lines.borrow_mut().rest_last(self.now());
-                }
-            }
+            self.serve(Line::Last, lender);
             yield_now().await;
         }
     }
@@ -304,52 +293,5 @@ impl Tasks {
         task.work = Some((work, waker));
         let cost = STEP_COST + task.account.meter.end_step();
         (task.account.kind != Kind::Proxy).then_some((task.account.caller, cost))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use std::rc::Rc;
-    use std::time::Duration;
-
-    /// A gateway that always holds suspects back.
-    #[derive(Default)]
-    struct Pressed(RefCell<Credits>);
-
-    impl Lender for Pressed {
-        fn credits<R>(&self, call: impl FnOnce(&mut Credits) -> R) -> R {
-            call(&mut self.0.borrow_mut())
-        }
-
-        fn holds_suspects_back(&self) -> bool {
-            true
-        }
-    }
-
-    /// load-4.
-    #[test]
-    fn the_last_line_rests_between_its_turns_and_needs_nothing_to_wake_it() {
-        let (tasks, steps) = (Tasks::new(Limits::default()), Rc::new(RefCell::new(Vec::new())));
-        let account = Account { head_bytes: 1 << 20, ..Account::new(Caller::default(), Kind::Client, 0, tasks.now()) };
-        let noted = steps.clone();
-        let spin = std::future::poll_fn(move |cx| {
-            noted.borrow_mut().push(Instant::now());
-            // Each step uses up the line's turn.
-            std::thread::sleep(Duration::from_millis(1));
-            cx.waker().wake_by_ref();
-            std::task::Poll::Pending
-        });
-        tasks.spawn(account, None, spin);
-        let serve = async move {
-            for _ in 0..15 {
-                tasks.until_ready().await;
-                tasks.run_round(&Pressed::default()).await;
-            }
-        };
-        let serve = async { tokio::time::timeout(Duration::from_secs(50), serve).await };
-        tallow_runtime::block_on(serve).unwrap().expect("the rest never ended");
-        assert!(steps.borrow().len() >= 3, "the rounds were spent in spinning");
-        assert!(steps.borrow().windows(2).all(|pair| pair[1] - pair[0] >= Duration::from_millis(10)));
     }
 }

@@ -43,10 +43,6 @@ const PAUSE_MAX: Duration = Duration::from_secs(2);
 const STALLED_AFTER: Duration = Duration::from_millis(300);
 /// One signer is given up to this much work before the next is chosen, so that batches stay whole.
 const BATCH_WORK: u32 = 64;
-/// A signer at which a payment has waited this long has no time to spare.
-const PRESSED_AFTER: Duration = Duration::from_millis(2);
-/// It counts as such for this long, since holding suspects back takes the sign away.
-const PRESSED_FOR: Duration = Duration::from_secs(2);
 
 pub(crate) struct Dispatcher {
     gateway: Option<Member>,
@@ -69,9 +65,6 @@ pub(crate) struct Dispatcher {
     able_at: Duration,
     /// Whether there was an outage at the last tick.
     was_outage: bool,
-    /// Until when the signers count as having no time to spare, and whether they did at the last turn.
-    pressed_until: Duration,
-    are_signers_pressed: bool,
     failovers: u64,
     hedges: u64,
 }
@@ -94,8 +87,6 @@ impl Dispatcher {
             progressed: Duration::ZERO,
             able_at: Duration::ZERO,
             was_outage: false,
-            pressed_until: Duration::ZERO,
-            are_signers_pressed: false,
             failovers: 0,
             hedges: 0,
         };
@@ -240,9 +231,6 @@ impl Dispatcher {
     pub(crate) fn handle_pong(&mut self, from: NodeId, pong: &Pong, now: Duration) -> Option<Duration> {
         let asked = pong.id.checked_sub(self.id_base).map(Duration::from_micros).filter(|&asked| asked <= now)?;
         self.signers.get_mut(from)?.handle_pong(pong, now - asked, now);
-        if Duration::from_micros(pong.queue_delay_micros.into()) >= PRESSED_AFTER {
-            self.pressed_until = now + PRESSED_FOR;
-        }
         if pong.ready && pong.stoppage != Some(Stoppage::NoStore) {
             self.able_at = self.able_at.max(asked.saturating_sub(Duration::from_micros(pong.stall_micros.into())));
         }
@@ -279,8 +267,6 @@ impl Dispatcher {
         if cx.now >= self.ticked + TICK || self.was_outage && !self.is_outage(cx.now) {
             self.tick(cx);
         }
-        // Payments that are stalled earn the other lanes no share.
-        self.are_signers_pressed = cx.now < self.pressed_until && !self.is_stalled(cx.now);
         for lane in Lane::ALL {
             self.start(lane, screen, cx);
         }
@@ -291,10 +277,6 @@ impl Dispatcher {
     /// Each signer, and whether it is up.
     pub(crate) fn signers(&self) -> impl Iterator<Item = (NodeId, bool)> {
         self.signers.iter().map(|signer| (signer.id, signer.health != Health::Down))
-    }
-
-    pub(crate) fn holds_suspects_back(&self) -> bool {
-        !self.queues[Lane::Suspect as usize].is_empty() && self.keeps_to_share(Lane::Suspect)
     }
 
     pub(crate) fn has_ready_signer(&self) -> bool {
@@ -483,14 +465,7 @@ impl Dispatcher {
 
     fn may_start(&self, lane: Lane) -> bool {
         let queue = &self.queues[lane as usize];
-        !queue.is_empty() && (queue.allowance >= 0.0 || !self.keeps_to_share(lane))
-    }
-
-    /// Whether payments are waiting. For suspects, those that wait at a signer count too. The smallest window of theirs
-    /// keeps a signer's background threads busy, and on a small machine those take cores that payments need.
-    fn keeps_to_share(&self, lane: Lane) -> bool {
-        let payments = &self.queues[Lane::Payment as usize];
-        !payments.is_empty() || lane == Lane::Suspect && self.are_signers_pressed && payments.bytes > 0
+        !queue.is_empty() && (queue.allowance >= 0.0 || self.queues[Lane::Payment as usize].is_empty())
     }
 
     /// Keeps the other lanes to their shares while payments are waiting.
@@ -499,7 +474,7 @@ impl Dispatcher {
             for (other, queue) in Lane::ALL.into_iter().zip(&mut self.queues) {
                 queue.allowance = (queue.allowance + work * other.share()).min(BATCH_WORK.into());
             }
-        } else if self.keeps_to_share(lane) {
+        } else if !self.queues[Lane::Payment as usize].is_empty() {
             self.queues[lane as usize].allowance -= work;
         }
     }
