@@ -26,7 +26,8 @@ The finders' scripts were [run again](the-finders-scripts.md).
 The first timing was of commit `08f7837`: 57,188, 54,793 and 57,083 one-coin payments a second, against 52,238, 54,854 and 59,647. The medians of CPU time differ by under 1%, which is inside 0.3.0's
 own range. Without cryptography, which did not change, a wallet-shaped payment took 536, 548 and 549 µs against 533, 518 and 513, so there may be 5% more
 work there. The worst p99 at 6,000 a second was 12.9 ms against 12.4. That was measured before the hold, which adds one test of a flag to a sequencer's turn.
-[The manual](../docs/performance.md#against-release-030) has the second, of `eeaf74cd`. Its totals are again within 1%. The gateway's share was 54, 52 and 51 µs against 51, 50 and 49, so it may do 4% more.
+The second was of `eeaf74cd`: 59,694, 57,267 and 59,793 a second against 49,823, 59,568 and 59,712, with one p99 of 112 ms. Its CPU totals were again within 1%. The gateway's share was 54, 52 and 51 µs against 51, 50 and 49, so it may do 4% more.
+[The manual](../docs/performance.md#against-release-030) has the third, of `32f94a8c`, on a noisier host. Its median rate is 6% lower, which is inside 0.3.0's range, and the gateway's share is 5% higher in the median.
 Locked payments, marked sales and failovers at peak were not timed.
 
 ## Verdicts on changed tests
@@ -87,3 +88,33 @@ The testers read the tests that those fixes changed. These are weaker than befor
 | `a_restored_or_copied_payee_never_repeats_an_invoice` | With marks it expects a good token to be refused |
 
 The changes to `lost-reply`, `empty-range` and the judge's doubtful payouts were found as strict as before. So was that to `saturate`, though its reader notes that a stall of the bank's own is not ruled out.
+
+## The third round of fixes
+
+Three testers (models) of commit `d9e5069e` found vault-1 to 8, mart-1 and 2, and steady-1 and 2; steady-1 is vault-3 again. One recorded 248,399 requests under damaged files, full disks, power cuts,
+540 elections and moved ranges, with no lost spend and no wrong answer. It extended an earlier checker, and did not write its own.
+
+| Fixes | Finds | Made by those fixes |
+|---|---|---|
+| [One rule for a paid invoice](paid-once.md), `balance`, scans | stall-1 to 8 | stall-1 |
+| The fixes of those | branch-1 to 5 | All. Four went when the fix of stall-4 was undone. |
+| [What proves that nothing is lost](what-proves-nothing-lost.md), markers, gleaning, a lone zone | proof-1 to 3 | proof-1 |
+| Locks, notes, acknowledgements, proxies, the alarm | latch-1 to 4 | latch-1 and 2 |
+| Backups of replaced stores, the log's version | heir-1 to 6 | heir-3 and 6 |
+| The gateway's floods | queue-1 and 2 | queue-1. The fix of load-4 was undone. |
+
+The fixes that deleted a mechanism held best: no tester broke the rule that only current logs prove anything, apart from a dry run that skipped it. Those that gave the wallet one more thing
+to guess from its folder made five new bugs at once, although 2,100 random histories had passed over them.
+
+The testers read the tests that these fixes changed. These are weaker than before, and stand:
+
+| Test | How |
+|---|---|
+| Most unit tests of `recover`'s plan | They leave out the doubt that lost logs now cause, so as to go on checking bounds and sources. A table of 125 states checks that doubt. |
+| `recover-killed` and `recover-raced` | They accept a loss of 0, so only the simulator still kills a recovery that proves that nothing is lost. |
+| roll-3's | It demanded the newest treasury key, and now demands that neither works, since a fork gives the same answers. |
+| The judge, on gleaned entries past a log's commit | They are judged only if they are ever committed. |
+| `queries_after_rotations_go_together_if_they_begin_together_and_otherwise_take_turns` | It reopens the wallet in each round, since one that stays open no longer probes. |
+| `long_heads_that_never_end_give_way` | It can pass without an eviction. |
+
+Seeds that nobody had run: 5,100 with a forced disaster on `d9e5069e` found sim-7002688 and sim-7004631, and 5,400 on `77a663b7` found nothing. Of 1,500 market seeds on `77a663b7`, one failed: 7201002.
