@@ -44,4 +44,5 @@ With all these changes, `bench/crowd.py` met its targets in three runs of three,
 - A flood whose connections begin as an honest one does still holds new connections from its own address, for as long as the thread takes to read it. Beside `unfinished-messages` they waited up to 0.5 s and large swaps 1.4 s. Beside
   `pipelining` large swaps took 5 to 6 s, in five runs of six of the old and new builds, with other floods on the same machine. Alone they took 75 ms and 2.1 s. A large swap cannot be told from junk of its length before it has been read, so no order helps it. Other networks have turns of their own.
 
-**No sure test.** Both need tens of thousands of real sockets, and a thread that is slower than the flood.
+**Test.** `a_flood_of_connections_holds_a_newcomer_from_its_address_for_a_second_at_most`, in `crates/http/src/tasks.rs`, is expected to fail. It puts 9,000 connections at a thread's real door, counts those that go before a newcomer,
+and prices them at the measured 230 µs. A newcomer from another network is its control. Only the benchmarks show the large swaps and the evicted merchants.

@@ -29,8 +29,17 @@ word of a ready signer or of any other catalogue, before it compares editions, s
 **What still gets a 503, and must.** A spend that is not in the zone at all. And one in the last write of a log that ends *below* the store's mark, so that no hash can be compared. An equal term nearly
 shows that this write committed. But a leader that was resumed from an image writes its term twice, and a retry would then be signed for a claim that never committed. The list of promises now says so.
 
+**Why no fix exists.** Take a follower that syncs a claim, and is cut off before it hears more. In one history the leader syncs it too, and the client is told. In another the leader dies before its own
+sync, the other two go on without the claim, and its coin can pay somebody else. The follower's zone has heard the same in both, so it answers a retry the same in both. Signatures would make money from nothing in
+the second, and a refusal would burn the outputs in the first. That leaves a 503.
+
+A leader could hold its verdict until two zones knew of the commit, for a second sync in every payment. The third zone would still lack the spend, and only waiting for all three mends that, which would stop the bank with any zone.
+
 **Cost.** While it borrows, each of a signer's polls is answered with a whole view.
 
 **Tests.** `a_signer_that_starts_beside_a_lagging_sequencer_answers_what_needs_no_leader` and the one after it, in `crates/signer/tests/machine/outages.rs`.
 `crates/tallow/tests/operating/lone_zone.rs` has the signer, the store and the keysets on real processes. Also `borrowed_keysets_are_listed_as_not_current_and_give_way_to_any_others`
 and `a_lone_sequencer_feeds_its_tail_as_far_as_the_store_has_seen_it_committed`.
+
+`crates/sequencer/tests/group/feed.rs` plays both histories. `a_lone_zone_gets_the_record_of_every_confirmed_spend_that_it_has_synced` is the first, and is expected to fail. The test before it shows that the
+follower's messages are equal in the two, and that the lost claim is withheld.

@@ -295,3 +295,66 @@ impl Tasks {
         (task.account.kind != Kind::Proxy).then_some((task.account.caller, cost))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::rc::Rc;
+    use std::time::Duration;
+
+    impl Lender for RefCell<Credits> {
+        fn credits<R>(&self, call: impl FnOnce(&mut Credits) -> R) -> R {
+            call(&mut self.borrow_mut())
+        }
+    }
+
+    /// A crowd's connections from one network each have so many requests unread, and then another client has one. Returns
+    /// how many of the crowd's are served before it. Only the order counts, so this machine's speed does not.
+    fn served_before(client: Caller, kind: Kind, connections: u64, requests: usize) -> u32 {
+        let (tasks, served) = (Rc::new(Tasks::new(Limits::default())), Rc::new(RefCell::new(Vec::new())));
+        let crowd = (1..=connections).map(|connection| (Caller { connection, network: 0 }, requests));
+        for (caller, requests) in crowd.chain([(client, 1)]) {
+            let (thread, served) = (tasks.clone(), served.clone());
+            tasks.spawn(Account::new(caller, kind, 0, Instant::now()), None, async move {
+                for served in std::iter::repeat_n(served, requests) {
+                    let stream = Account::new(caller, Kind::Stream, 0, Instant::now());
+                    thread.spawn(stream, None, async move { served.borrow_mut().push(caller) });
+                }
+            });
+        }
+        let rounds = async move {
+            let credits = RefCell::new(Credits::default());
+            while !tasks.is_idle() {
+                tasks.run_round(&credits).await;
+            }
+        };
+        tallow_runtime::block_on(rounds).unwrap();
+        served.borrow().iter().position(|caller| *caller == client).unwrap() as u32
+    }
+
+    /// The figures are those of `bench/starve.py --part gateway`: a thread that clears 800 payments a second, and has 4,000
+    /// unread on 500 connections.
+    #[test]
+    #[ignore = "known bug: load-1"]
+    #[should_panic(expected = "a payment stood behind unread requests")]
+    fn a_starved_thread_holds_a_light_clients_payment_for_two_seconds_at_most() {
+        let (payment_time, wait_max) = (Duration::from_secs(1) / 800, Duration::from_secs(2));
+        let wait = |connections| served_before(Caller::default(), Kind::Client, connections, 8) * payment_time;
+        assert!(wait(100) <= wait_max);
+        let wait = wait(500);
+        assert!(wait <= wait_max, "a payment stood behind unread requests for {wait:?}");
+    }
+
+    /// The figures are those of `bench/one_client.py`: 9,000 connections at the door, which cost 230 µs each.
+    #[test]
+    #[ignore = "known bug: load-5"]
+    #[should_panic(expected = "a newcomer stood behind its neighbour's flood")]
+    fn a_flood_of_connections_holds_a_newcomer_from_its_address_for_a_second_at_most() {
+        let (connection_time, wait_max) = (Duration::from_micros(230), Duration::from_secs(1));
+        let wait =
+            |network| served_before(Caller { connection: 0, network }, Kind::Newcomer, 9000, 1) * connection_time;
+        assert!(wait(1) <= wait_max / 100);
+        let wait = wait(0);
+        assert!(wait <= wait_max, "a newcomer stood behind its neighbour's flood for {wait:?}");
+    }
+}

@@ -99,6 +99,55 @@ fn a_lone_sequencer_feeds_its_tail_as_far_as_the_store_has_seen_it_committed() {
     assert_eq!((keys_sent(&rig, 0), keys_sent(&rig, 1)), (keys_of(1..2), vec![]));
 }
 
+/// A follower syncs a claim and is then cut off, so it hears no more of it. If `commits`, the leader has synced the claim
+/// too and confirms it. If not, the leader dies before its own sync, and the other two go on without the claim.
+///
+/// Returns all that the follower has heard from its peers, and what it then feeds to a store of its zone.
+fn feed_of_a_follower_that_is_cut_off_after_a_sync(commits: bool) -> (Vec<Message>, Vec<Key>) {
+    let mut rig = Rig::new(2);
+    let [leader, lone, other] = rig.roles();
+    rig.run(ms(105));
+    (rig.tape, rig.node(leader).job_micros) = (Some(Vec::new()), 10_000..10_001);
+    rig.cuts.insert((leader, other));
+    let tag = rig.send_claim(leader, rig.status(leader).committed, deposit(1, 1));
+    rig.run(ms(8));
+    let heard = rig.tape.take().unwrap().into_iter().filter(|(_, to, _)| *to == lone).map(|(.., it)| it).collect();
+    assert!(rig.status(lone).last > rig.status(lone).committed);
+    rig.cuts.clear();
+    rig.isolate(lone);
+    if commits {
+        assert_eq!(rig.verdict(tag, ms(100)), Some(Verdict::Committed));
+    } else {
+        rig.kill(leader);
+        rig.start(leader);
+    }
+    rig.run(ms(3000));
+    let next = rig.leader();
+    assert_eq!(rig.keys(next), if commits { keys_of(1..2) } else { vec![] });
+
+    rig.inbox.clear();
+    rig.post(CLIENT, lone, rig.new_follow(Slots::ALL.into(), 0));
+    rig.run(ms(400));
+    assert!(rig.inbox.iter().any(|(from, it)| *from == lone && matches!(it, Message::Span(_))));
+    (heard, keys_sent(&rig, 0))
+}
+
+/// log-7. This is why the next test cannot pass: the retry of a spend that never committed would be signed.
+#[test]
+fn a_lone_sequencer_withholds_a_lost_claim_and_has_heard_just_what_it_would_of_a_confirmed_one() {
+    let [(heard, fed), (heard_of_confirmed, _)] = [false, true].map(feed_of_a_follower_that_is_cut_off_after_a_sync);
+    assert!(!heard.is_empty() && heard == heard_of_confirmed);
+    assert_eq!(fed, []);
+}
+
+#[test]
+#[ignore = "known bug: log-7"]
+#[should_panic(expected = "the lone zone lacks a confirmed spend")]
+fn a_lone_zone_gets_the_record_of_every_confirmed_spend_that_it_has_synced() {
+    let (_, fed) = feed_of_a_follower_that_is_cut_off_after_a_sync(true);
+    assert_eq!(fed, keys_of(1..2), "the lone zone lacks a confirmed spend");
+}
+
 /// vault-5
 #[test]
 fn a_fenced_sequencer_lets_in_the_stores_that_glean() {
