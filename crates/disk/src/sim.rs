@@ -46,7 +46,8 @@ struct Contents {
     unsynced: Vec<Change>,
     /// The numbers of the sectors that cannot be read.
     spoilt: BTreeSet<usize>,
-    is_unopenable: bool,
+    /// Why it cannot be opened, if it cannot.
+    refusal: Option<ErrorKind>,
 }
 
 #[derive(Debug)]
@@ -188,7 +189,15 @@ impl SimDisk {
     /// # Panics
     /// If there is no such file.
     pub fn spoil_inode(&self, name: &str) {
-        lock(&self.inode(name)).is_unopenable = true;
+        lock(&self.inode(name)).refusal = Some(ErrorKind::InvalidData);
+    }
+
+    /// Takes away the right to open a file, or gives it back.
+    ///
+    /// # Panics
+    /// If there is no such file.
+    pub fn set_forbidden(&self, name: &str, is_forbidden: bool) {
+        lock(&self.inode(name)).refusal = is_forbidden.then_some(ErrorKind::PermissionDenied);
     }
 
     fn inode(&self, name: &str) -> Inode {
@@ -219,8 +228,7 @@ impl Device {
 
     /// The kernel loads a file's inode for anything that is done to its name.
     fn load(&self, name: &str) -> io::Result<()> {
-        let is_spoilt = self.names.get(name).is_some_and(|inode| lock(inode).is_unopenable);
-        if is_spoilt { Err(ErrorKind::InvalidData.into()) } else { Ok(()) }
+        self.names.get(name).and_then(|inode| lock(inode).refusal).map_or(Ok(()), |kind| Err(kind.into()))
     }
 
     fn change_name(&mut self, remove: Option<&str>, insert: Option<(&str, Inode)>) {

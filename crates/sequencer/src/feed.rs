@@ -359,7 +359,7 @@ impl Stream {
     ) {
         let (stream, attempt, incarnation) = (self.number, self.attempt, group.stamp().incarnation);
         let (keep, orphans) = source.map(|it| (it.slots.clone(), it.orphans.clone())).unwrap_or_default();
-        let (summary, is_whole) = (Box::new(summary), group.log().unbroken_after() == 0);
+        let (summary, is_whole) = (Box::new(summary), group.log().is_whole());
         cx.reply(self.store, Trimmed { stream, attempt, incarnation, after_min, summary, keep, orphans, is_whole });
         self.is_closed = true;
     }

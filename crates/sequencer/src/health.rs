@@ -132,7 +132,7 @@ impl Sequencer {
             format!("a history that no recovery has settled with its own is held by {names}; run `tallow recover`")
         });
         let repair = group.is_damaged().then(|| "its log is empty, old or damaged, and is not repaired yet".into());
-        let history = log.damaged().next().map(|file| format!("the old log file {file} is damaged"));
+        let history = log.unreadable().next().map(|file| format!("the old log file {file} is damaged or unreadable"));
         let is_over_budget = log.bytes() > self.config.budget_bytes.saturating_add(2 * self.config.segment_bytes);
         let budget = is_over_budget.then(|| "the log is over its budget: some range is not saved in two zones".into());
         let objection = vitals.books.objection(&group.state().ledger);

@@ -22,6 +22,8 @@ const SEGMENTS_MAX: usize = 4;
 const CROWDED_LIFE: Duration = Duration::from_millis(100);
 /// How long it stays unread otherwise.
 const LIFE: Duration = Duration::from_secs(2);
+/// How long reads of a segment fail, for no fault of the file, before nobody waits for it any more.
+const PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
 pub(super) struct History {
@@ -30,6 +32,8 @@ pub(super) struct History {
     /// Raft reads through a shared reference, so a miss is noted in a cell.
     wanted: RefCell<BTreeSet<u64>>,
     damaged: BTreeSet<u64>,
+    /// The segments whose last read was in doubt, with the times of the first such read and of the last.
+    doubts: BTreeMap<u64, (Duration, Duration)>,
 }
 
 #[derive(Debug)]
@@ -53,7 +57,14 @@ impl History {
         self.damaged.contains(&sequence)
     }
 
+    /// Whether it is damaged, or has been unreadable for some time. Only damage is for good.
+    pub fn is_unreadable(&self, sequence: u64) -> bool {
+        self.is_damaged(sequence) || self.doubts.get(&sequence).is_some_and(|(first, last)| *last >= *first + PATIENCE)
+    }
+
     pub fn start_loads(&mut self, cx: &mut Context, load: impl Fn(u64) -> Option<Load>) {
+        // Readers have gone elsewhere, so nothing else would show that it can be read again.
+        self.wanted.get_mut().extend(self.doubts.keys().next_back());
         let wanted = &self.wanted.take() - &self.loading;
         let is_crowded = wanted.len() + self.loading.len() + self.cached.len() > SEGMENTS_MAX;
         self.cached.retain_mut(|cached| {
@@ -74,7 +85,10 @@ impl History {
     pub fn insert(&mut self, loaded: Loaded, is_held: bool, sequence_min: u64, now: Duration) {
         self.loading.remove(&loaded.sequence);
         self.damaged = self.damaged.split_off(&sequence_min);
+        self.doubts = self.doubts.split_off(&sequence_min);
+        let first = self.doubts.remove(&loaded.sequence).map_or(now, |(first, _)| first);
         if is_held {
+            self.doubts.extend(loaded.is_in_doubt.then_some((loaded.sequence, (first, now))));
             if !loaded.is_whole && !loaded.is_in_doubt && self.damaged.insert(loaded.sequence) {
                 tracing::error!(file = Segment::name(loaded.sequence), "an old log file is damaged");
             }

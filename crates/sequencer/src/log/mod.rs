@@ -104,15 +104,19 @@ impl Log {
         self.hot_after
     }
 
-    /// As far as is known, every entry after this position can be read.
+    /// As far as is known, no entry after this position is lost. A recovery waits for a file that is only unreadable.
     pub fn unbroken_after(&self) -> Position {
-        if self.replaced { self.hot_after } else { self.segments[self.first_unbroken()].after }
+        if self.replaced { self.hot_after } else { self.segments[self.first_after(History::is_damaged)].after }
     }
 
-    /// The index of the first segment after the last one that is known to be damaged.
-    fn first_unbroken(&self) -> usize {
-        let damaged = self.segments.iter().rposition(|segment| self.history.is_damaged(segment.sequence));
-        damaged.map_or(0, |index| index + 1)
+    /// Whether every entry that there has been can be read, as far as is known.
+    pub fn is_whole(&self) -> bool {
+        self.unbroken_after() == 0 && self.unreadable().next().is_none()
+    }
+
+    /// The index of the first segment after the last such one.
+    fn first_after(&self, is_such: fn(&History, u64) -> bool) -> usize {
+        self.segments.iter().rposition(|segment| is_such(&self.history, segment.sequence)).map_or(0, |index| index + 1)
     }
 
     /// Moves the log out, and leaves one that holds only `state`.
@@ -164,7 +168,7 @@ impl Log {
     ///
     /// A follower that starts from it gets all that the stores may still need, which the newest would not give it.
     pub fn snapshot(&self) -> Option<Bytes> {
-        let index = self.first_unbroken();
+        let index = self.first_after(History::is_unreadable);
         if self.replaced || index + 1 == self.segments.len() {
             return Some(self.checkpoint.clone());
         }
@@ -206,10 +210,10 @@ impl Log {
         oldest
     }
 
-    /// The segments in which a load found entries missing.
-    pub fn damaged(&self) -> impl Iterator<Item = String> {
+    /// The segments in which a load found entries missing, or that loads keep failing to read.
+    pub fn unreadable(&self) -> impl Iterator<Item = String> {
         let sequences = self.segments.iter().map(|segment| segment.sequence);
-        sequences.filter(|&sequence| self.history.is_damaged(sequence)).map(Segment::name)
+        sequences.filter(|&sequence| self.history.is_unreadable(sequence)).map(Segment::name)
     }
 
     /// Starts the loads that reads have asked for, and forgets segments that nobody reads any more.

@@ -301,6 +301,42 @@ fn damage_in_an_old_file_costs_only_the_entries_that_it_hits() {
     assert_eq!(rig.status(wiped).ledger.totals[&1].issued, 800);
 }
 
+/// salvage-5
+#[test]
+fn an_old_file_that_stays_unreadable_holds_up_no_follower_and_counts_again_once_it_can_be_read() {
+    let (mut rig, file) = (Rig::new(7), "log-00000000000000000004");
+    rig.commit(0..100);
+    let [leader, wiped, _] = rig.roles();
+    rig.node(leader).disk.set_forbidden(file, true);
+    rig.kill(wiped);
+    rig.add(wiped);
+    rig.start(wiped);
+    let is_filled =
+        |rig: &mut Rig| rig.status(wiped).ledger.totals.get(&1).is_some_and(|it| it.issued == 800).then_some(());
+    assert!(rig.until(ms(30_000), is_filled).is_some(), "the follower is never filled");
+    assert!(rig.status(leader).alarms[0].contains(file));
+    assert!(!rig.follow(leader, Slots::ALL.into(), 0).unwrap_err().is_whole, "a store would count on all of the log");
+
+    rig.node(leader).disk.set_forbidden(file, false);
+    rig.run(ms(5000));
+    assert_eq!(rig.status(leader).alarms, [""; 0]);
+    assert_eq!(rig.keys(leader), keys_of(0..100));
+}
+
+/// The simulator's judge takes a sequencer's word for which marks it must first read from its disk.
+#[test]
+fn a_busy_log_has_the_hashes_of_its_last_eight_entries_in_memory() {
+    let mut rig = Rig::new(7);
+    let leader = rig.leader();
+    for n in 0..200 {
+        let before = rig.status(leader).committed;
+        rig.commit(n..n + 1);
+        let first_hash = rig.node(leader).first_hash();
+        assert!(n < 50 || first_hash + 8 <= before, "it has only the hashes from {first_hash} to {before}");
+    }
+    assert!(rig.node(leader).first_hash() > 0, "nothing left its memory");
+}
+
 #[test]
 fn a_damaged_file_is_dropped_once_no_store_needs_it() {
     let mut rig = Rig::new(7);
