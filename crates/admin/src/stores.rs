@@ -10,7 +10,7 @@ use tallow_protocol::{Command, Context, Member, NoJob, NodeId, Position, Role, S
 ///
 /// New stores are listed, and then made incoming for their share. Each range changes hands once its new store
 /// holds all of it durably and has caught up with the log. Old stores are unlisted once they own nothing, and the rest
-/// hold every slot.
+/// hold every slot: in the old store's zone or twice, if that store may have it.
 #[derive(Debug)]
 pub struct ChangeStores {
     add: Vec<Member>,
@@ -141,8 +141,18 @@ impl Procedure for ChangeStores {
         }
         // A store that owns no range may still have the only copy, if a recovery has made it the source for its heirs.
         let is_current = |status: &&StoreStatus| status.generation == view.generation && status.position >= committed;
-        let staying = remaining.iter().filter_map(|member| bank.store(member.id)).filter(is_current);
-        let held = staying.fold(SlotSet::default(), |held, status| held.union(&status.complete));
+        let staying = remaining.iter().filter_map(|it| Some((it, &bank.store(it.id).filter(is_current)?.complete)));
+        let (mut held, mut twice) = (SlotSet::default(), SlotSet::default());
+        for (_, complete) in staying.clone() {
+            twice = twice.union(&held.intersection(complete));
+            held = held.union(complete);
+        }
+        // Nor may it take one of the last two copies away, unless its zone has the other.
+        for old in self.remove.iter().filter_map(|id| view.member(*id)) {
+            let own = bank.store(old.id).map_or(Slots::ALL.into(), |status| status.complete.clone());
+            let near = staying.clone().filter(|(member, _)| member.zone == old.zone);
+            held = held.without(&near.fold(own.without(&twice), |needed, (_, complete)| needed.without(complete)));
+        }
         if !held.covers(Slots::ALL) {
             let text = "waiting for the stores that stay to hold every range".into();
             return Ok(Step::Working(Progress { text, done: held.count().into(), total: Slots::ALL.count().into() }));
@@ -161,8 +171,8 @@ mod tests {
     use tallow_protocol::message::store_admin::StoreQuery;
     use tallow_protocol::{Event, Machine, Message, fixture};
 
-    /// Whether it unlists a store that owns no range, while the others hold these slots as of this position.
-    fn unlists(complete: SlotSet, position: Position) -> bool {
+    /// Whether it unlists a store of the first zone that owns no range, while these stores hold every slot as of this position.
+    fn unlists(holders: &[u32], position: Position) -> bool {
         let mut view = fixture::view(1);
         view.members.push(Member { id: NodeId(20), name: "old".into(), ..view.member(NodeId(10)).unwrap().clone() });
         let procedure = ChangeStores::new(Vec::new(), vec![NodeId(20)]);
@@ -184,8 +194,7 @@ mod tests {
                         return true;
                     }
                     Message::StoreQuery(StoreQuery { id }) => {
-                        let (complete, position) =
-                            if to.node == NodeId(20) { (Slots::ALL.into(), 1) } else { (complete.clone(), position) };
+                        let complete = holders.contains(&to.node.0).then_some(Slots::ALL).into_iter().collect();
                         StoreStatus { id, position, complete, ..StoreStatus::default() }.into()
                     }
                     _ => continue,
@@ -199,8 +208,16 @@ mod tests {
     /// heir-6: a recovery had made it the source for its heirs.
     #[test]
     fn a_store_stays_listed_until_those_that_stay_hold_every_slot() {
-        assert!(!unlists(SlotSet::default(), 1), "the only store that has the records is unlisted");
-        assert!(!unlists(Slots::ALL.into(), 0), "an empty disk passes for one that has the records");
-        assert!(unlists(Slots::ALL.into(), 1));
+        assert!(!unlists(&[20], 1), "the only store that has the records is unlisted");
+        assert!(!unlists(&[10, 11, 12, 20], 0), "an empty disk passes for one that has the records");
+        assert!(unlists(&[10, 11, 12, 20], 1));
+    }
+
+    /// heir-7
+    #[test]
+    fn a_store_stays_listed_while_it_has_one_of_the_last_two_copies() {
+        assert!(!unlists(&[11, 20], 1), "one copy is left of two");
+        assert!(unlists(&[10, 20], 1), "its heir has taken its place");
+        assert!(unlists(&[11, 12, 20], 1) && unlists(&[11], 1));
     }
 }
