@@ -27,3 +27,9 @@ Testers and reviewers (models) listed these and had no time for them. "By readin
 | A fork's signer brings its epochs and removals into a recovery | Meant, by reading. The operator did remove those nodes, and a revoked one stays so. Epochs are taken only if they follow on from the kept ones, and clients have been told of them. A node that the kept history removed is not added again, since its id is spent. |
 | A sequencer takes any error in reading an old log file, such as EMFILE, for damage | It is salvage-4, and fixed. |
 | Only the stores go back, to backups of stores that the surviving log has since removed | It is heir-2, and open. |
+| An old log file that stays unreadable blocks a store's filling | Not a store's: it turns to another log or a peer. It blocked a follower's, which is salvage-5, and fixed. |
+| `apply` unlists all old stores while one copy is left | It is heir-7, and fixed. |
+| The judge excuses a recovery for any unasked store of another generation | True. It now excuses only a store of the generation that the order begins, or of one planned later. |
+| The judge takes a sequencer's word for which hashes it has in memory, with no floor | True. No floor holds always, since a log may begin a new file after one entry. `a_busy_log_has_the_hashes_of_its_last_eight_entries_in_memory` holds a busy log to the old one. |
+| A gateway's test of shed replays was deleted with an assertion that still held | True. It is back, as `a_payment_is_served_at_once_on_a_connection_whose_replays_were_shed`. |
+| `tallow chaos` may find a loss on a slow machine, where it expects only a doubt | True by reading, in three ways. It gave the last commit 500 ms, and now waits until the leader has stepped down. It begins again if an election came between. And it takes no verdict for which a running node was too slow. |

@@ -1,6 +1,6 @@
 //! What a flood of forgeries gets of the signers.
 
-use crate::rig::{FORGED, Rig, payment, swap};
+use crate::rig::{FORGED, Rig, payment, point, swap};
 use tallow_gateway::{Answer, Caller};
 
 const PAYER: Caller = Caller { connection: 0, network: 0 };
@@ -58,4 +58,20 @@ fn forgeries_keep_to_their_share_while_payments_wait_at_a_signer() {
 fn suspects_are_not_held_back_from_signers_with_time_to_spare() {
     let mut bank = Bank::new(50);
     assert!(bank.settle(1, 4) >= 3990);
+}
+
+/// A replay is known by its content, so it makes no suspect of those who share its connection.
+#[test]
+fn a_payment_is_served_at_once_on_a_connection_whose_replays_were_shed() {
+    let mut rig = Bank::new(1).0;
+    let replay = |n| format!(r#"{{"ignored":{n},{}"#, &swap(0, 10, point(n))[1..]);
+    let mut shed = 0;
+    for n in 0..10_000 {
+        shed += u32::from(matches!(rig.post_as(FLOOD, "/v1/swap", replay(n)), Answer::Now(it) if it.status == 503));
+        rig.run(n % 2);
+    }
+    assert!(shed > 0);
+    let (sent, answer) = (rig.now(), rig.post_as(FLOOD, "/v1/swap", payment(1)));
+    assert_eq!(rig.wait(answer).status, 200);
+    assert!(rig.now() - sent <= 100 && rig.gateway.credits().has_credit(FLOOD));
 }

@@ -140,7 +140,16 @@ pub fn accept_doubt(stage: &Stage) -> [String; 2] {
 
 /// Whether `tallow recover` knows of no spend that is missing. It must refuse all the same, since it cannot rule one out.
 pub fn is_only_in_doubt(stage: &Stage, flags: &[&str]) -> Result<bool> {
-    let output = stage.bank.output(&[&["recover"], flags].concat())?;
+    // It waits only 3 s for each node, and a verdict without one that runs says nothing of this bank.
+    let running = stage.bank.names(|node| node.is_running());
+    let output = wait_for("`tallow recover` to hear every node that runs", || {
+        let output = stage.bank.output(&[&["recover"], flags].concat())?;
+        let said = text(&output);
+        let lists = ["Not answering: ", "no answer from "].map(|words| said.split_once(words).unwrap_or_default().1);
+        let mut silent = lists.iter().flat_map(|list| list.split(['.', ';']).next().unwrap_or_default().split(", "));
+        let is_short = !output.status.success() && silent.any(|name| running.iter().any(|it| it == name));
+        Ok((!is_short).then_some(output))
+    })?;
     let said = text(&output);
     ensure!(
         Finding::of(&output)? == Finding::Unknown,

@@ -86,10 +86,7 @@ pub fn power_cut(stage: &mut Stage) -> Result<()> {
 /// Kills the sequencers, but only once every store that runs has applied every commit. Spends then survive their logs.
 pub fn drain_and_kill(stage: &mut Stage) -> Result<()> {
     stage.phase("kill the sequencers", Service::None);
-    let [leader, followers @ ..] = stage.bank.sequencers()?;
-    stage.bank.kill(&followers)?;
-    // An acknowledgement that is on its way can still commit an entry.
-    sleep(Duration::from_millis(500));
+    let leader = wait_for("the last leader to be left alone", || leave_leader_alone(stage))?;
     let bank = &stage.bank;
     let positions = |role: &'static str, metric: &'static str| {
         bank.nodes
@@ -104,6 +101,28 @@ pub fn drain_and_kill(stage: &mut Stage) -> Result<()> {
         Ok(positions("store", "tallow_store_position").all(|applied| applied >= Some(committed)).then_some(()))
     })?;
     stage.bank.kill(&[leader])
+}
+
+/// Kills the followers, and returns the leader once it can commit no more. If an election came between, it undoes that.
+fn leave_leader_alone(stage: &mut Stage) -> Result<Option<String>> {
+    let [leader, followers @ ..] = stage.bank.sequencers()?;
+    let running = stage.bank.names(|node| node.is_running() && followers.contains(&node.name));
+    let metric = |stage: &Stage, name: &str| {
+        let node = stage.bank.nodes.iter().find(|node| node.name == leader).expect("it is a node");
+        wait_for(name, || Ok(stage.bank.metric(node, name)))
+    };
+    let term = metric(stage, "tallow_sequencer_term")?;
+    if metric(stage, "tallow_sequencer_leads")? == 0.0 {
+        return Ok(None);
+    }
+    stage.bank.kill(&followers)?;
+    // Until it steps down, an acknowledgement that is on its way or its own sync can still commit an entry.
+    sleep(Duration::from_millis(500));
+    wait_for("the leader to step down", || Ok((metric(stage, "tallow_sequencer_leads")? == 0.0).then_some(())))?;
+    if metric(stage, "tallow_sequencer_term")? == term {
+        return Ok(Some(leader));
+    }
+    stage.bank.start_all(&running).map(|()| None)
 }
 
 /// Spends some coins under load, and from then on tries to spend them again at every gateway. Returns them.
