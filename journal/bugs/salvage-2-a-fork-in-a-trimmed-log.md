@@ -17,5 +17,9 @@
   would be half recorded, and its retry would get a 200 or a final 400 by which input is found first. That is glean-3 again. The store's own fork must go whole.
 - **The fix to try.** Read the keys of the store's fork from a log that is on it, and delete those records before gleaning. The engine cannot delete one record today. It cannot work once that log is trimmed past
   the fork too, since a record does not say which entry wrote it. Either way one fork's spends are given up, and only the amount differs.
+- **Why no simple fix is sound.** The store holds the shared start and the poorer fork in one set of runs, and the log holds the richer fork's end. There are three things to do with those.
+  Keeping the store alone is today's. Keeping the log alone gives up the shared start, which is nearly always more than either fork. Any union needs one record for each key that both forks wrote, and so must drop
+  the whole of each spend that loses a key. But a record names neither its entry nor the other keys of its spend, which are on other stores. So only a log of the poorer fork can name them.
+  A backup of a store from before the fork, and not older than the log's start, does let the richer fork be kept, if that store is started on it.
 - **Tests.** `a_fork_that_only_a_trimmed_log_holds_is_kept_if_the_other_has_only_idled`, and the one after it. The simulator's judge checks each store's mark.
   `a_fork_that_only_a_trimmed_log_holds_is_kept_if_more_was_spent_in_it` now has a spend in both forks, and is expected to fail.

@@ -147,6 +147,40 @@ fn a_source_that_drops_a_stale_lot_keeps_none_of_its_records_and_takes_the_rest_
     assert_eq!(rig.look_up(10, tail), Answer::Absent);
 }
 
+#[test]
+#[ignore = "known bug: proof-1"]
+#[should_panic(expected = "a spend that the history lacks is in use")]
+fn a_refilling_source_keeps_its_own_records_and_none_of_a_stale_lot() {
+    let mut rig = Rig::new(4, 1);
+    rig.run(500);
+    rig.paying = false;
+    let own = rig.pay();
+    rig.run(100);
+    rig.stop(10);
+    rig.pay();
+    rig.run(100);
+    rig.log.trim_all();
+    rig.start(10);
+    rig.run_until("it skips", |rig| rig.metric(10, "store_rebuilds") > 0.0);
+    (11..=12).for_each(|store| rig.crash(store));
+    rig.run(1000);
+    rig.stop(10);
+    let (trimmed, tail) = (rig.log.end(), rig.pay());
+    fence(&mut rig);
+    let stale = [lot(&mut rig, 1, Some(trimmed))];
+    // No sequencer knows that the tail is committed, so the store gets it only as a lot.
+    rig.log.sequencers.values_mut().for_each(|sequencer| sequencer.stuck_at = Some(trimmed));
+    rig.start(10);
+    rig.glean(10, &stale);
+    let held = rig.inspect(10);
+    assert!(held.withdrawn.covers(Slots::ALL) && held.summary.history.head().position <= trimmed);
+    rig.ask_to_glean_again(10, &[], &stale);
+    rig.run(1000);
+    begin_generation(&mut rig);
+    assert!(finds_all(&mut rig, 10, &[own]));
+    assert_eq!(rig.look_up(10, tail), Answer::Absent, "a spend that the history lacks is in use");
+}
+
 /// vault-5
 #[test]
 fn a_new_store_keeps_what_it_gleans_of_slots_that_only_the_recovery_gives_it() {

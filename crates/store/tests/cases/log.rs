@@ -1,7 +1,7 @@
 //! A stand-in for the three sequencers, which a test can hold back and trim at will. Node 1 leads.
 
 use std::collections::BTreeMap;
-use tallow_protocol::message::feed::{Follow, Item, Span, Trimmed};
+use tallow_protocol::message::feed::{Follow, GLEANING_STREAM, Item, Span, Trimmed};
 use tallow_protocol::message::sequencer_admin::{Action, OrderReply, Outcome, Replica, Standing, Status};
 use tallow_protocol::message::view::{Stamp, ViewReply};
 use tallow_protocol::{ChainHash, Command, Entry, History, Key, Ledger, Mark, Message, NodeId, Position, Record};
@@ -169,7 +169,8 @@ impl Log {
 
     fn span(&mut self, id: NodeId, key @ (store, _): (NodeId, u8)) -> Message {
         let (committed, Sequencer { stuck_at, trimmed, streams }) = (self.committed(id), &self.sequencers[&id]);
-        let Follow { stream, attempt, ref slots, after: Mark { position: after, .. }, .. } = streams[&key];
+        let Follow { stream, attempt, ref slots, after: Mark { position: after, .. }, seen, .. } = streams[&key];
+        let committed = if stream == GLEANING_STREAM { committed.max(seen.position) } else { committed };
         if after < *trimmed {
             let (history, ledger) = (History::before_chain(committed), self.ledgers[committed as usize].clone());
             let (summary, incarnation) = (Box::new(Summary { history, ledger }), Default::default());
