@@ -15,6 +15,7 @@ No generation begins while a lot is missing.
 | What is gleaned is saved as withdrawn | It outlasts a crash, and changes no answer if the command is interrupted and the next chooses another history. | Inserting it. A store would then hold records from beyond its position. Keeping it in memory. A kill just after the logs were replaced would lose it. |
 | The source is not listed as an orphan for it | An orphan is declared complete whatever it lacks, so damage found meanwhile would pass the stated bound. | |
 | One lot at a time, less what the source has | The disk needs room only for what was missing. A lot that stands still for 2 s lets the next begin. | |
+| A removed store's backup is read by the command | Its certificate stays revoked. See [heir-2](bugs/heir-2-a-remembered-removal-shuts-out-the-backup.md). | Lifting the revocation for one recovery. |
 | No time limit gives a lot up | The operator can mend the link or stop the donor. A timer would lose records unasked. | Ten seconds, as for a replay. |
 
 Nothing can count what the union lacks, so the stated loss is what it was. A store on another fork, or one that an earlier loss left behind, gives nothing.

@@ -26,7 +26,7 @@ Testers and reviewers (models) listed these and had no time for them. "By readin
 | A source or a donor is killed in mid-haul | No record is lost. A test crashes each at a range of moments, on the store's rig. It was not tried on real processes. |
 | A fork's signer brings its epochs and removals into a recovery | Meant, by reading. The operator did remove those nodes, and a revoked one stays so. Epochs are taken only if they follow on from the kept ones, and clients have been told of them. A node that the kept history removed is not added again, since its id is spent. |
 | A sequencer takes any error in reading an old log file, such as EMFILE, for damage | It is salvage-4, and fixed. |
-| Only the stores go back, to backups of stores that the surviving log has since removed | It is heir-2, and open. |
+| Only the stores go back, to backups of stores that the surviving log has since removed | It is heir-2, and fixed. |
 | An old log file that stays unreadable blocks a store's filling | Not a store's: it turns to another log or a peer. It blocked a follower's, which is salvage-5, and fixed. |
 | `apply` unlists all old stores while one copy is left | It is heir-7, and fixed. |
 | The judge excuses a recovery for any unasked store of another generation | True. It now excuses only a store of the generation that the order begins, or of one planned later. |

@@ -16,6 +16,11 @@ pub trait Procedure {
     /// Takes in an answer to a message of its own.
     fn handle(&mut self, _from: NodeId, _message: &Message) {}
 
+    /// Answers a node's question, at once.
+    fn answer(&mut self, _question: &Message) -> Option<Message> {
+        None
+    }
+
     /// Ends the procedure after it has stood still for too long.
     fn give_up(&mut self, _bank: &Survey, progress: &Progress) -> Result<Self::Output, Error> {
         Err(Error::Stalled(progress.to_string()))
@@ -173,6 +178,7 @@ impl<P: Procedure> Machine for Admin<P> {
     fn handle(&mut self, event: Event<NoJob>, cx: &mut Context<NoJob>) {
         match event {
             Event::Message(from, message) => {
+                self.procedure.answer(&message).into_iter().for_each(|answer| cx.reply(from, answer));
                 self.procedure.handle(from.node, &message);
                 self.bank.handle(from.node, message, cx);
             }

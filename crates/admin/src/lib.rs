@@ -42,7 +42,7 @@ pub use money::{EpochStatus, Money};
 pub use outage::ConfirmDisks;
 pub use permit::{Founder, FounderDisk, Permit, Refusal};
 pub use read_view::{ReadAnyView, ReadView};
-pub use recover::{Ending, Exposure, Recover, RecoverOptions, RecoveryReport, RivalHistory};
+pub use recover::{Backup, Ending, Exposure, Recover, RecoverOptions, RecoveryReport, RivalHistory};
 pub use replace_sequencer::ReplaceSequencer;
 pub use status::{Health, NodeStatus, Status, StatusReport, ZoneStatus};
 pub use stores::ChangeStores;

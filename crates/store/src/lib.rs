@@ -11,6 +11,7 @@
 //! goes on following the log. Records are written once, so a copy only adds to what is there, and nothing is
 //! deleted to make way for it.
 
+mod backup;
 mod cold;
 mod config;
 mod copy;
@@ -28,6 +29,7 @@ mod replies;
 mod seen;
 mod store;
 
+pub use backup::Backup;
 pub use config::Config;
 pub use job::{Done, Job};
 pub use note::OpenError;

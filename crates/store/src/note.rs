@@ -73,6 +73,12 @@ impl Note {
     }
 
     pub(crate) fn decode(bytes: &[u8], config: &Config) -> Result<Self, OpenError> {
+        let note = Self::read(bytes)?;
+        note.check_owner(config.id, config.genesis.charter.bank).map(|()| note)
+    }
+
+    /// Any store's note.
+    pub(crate) fn read(bytes: &[u8]) -> Result<Self, OpenError> {
         let (version, body) = bytes.split_first_chunk().ok_or(OpenError::Format)?;
         let note = match u16::from_le_bytes(*version) {
             1 => borsh::from_slice(body).map(Self::from_v1).ok(),
@@ -80,12 +86,12 @@ impl Note {
             VERSION => borsh::from_slice(body).ok(),
             _ => None,
         };
-        let note = note.ok_or(OpenError::Format)?;
-        let (store, bank) = (note.store, note.ledger.view.charter.bank);
-        if (store, bank) != (config.id, config.genesis.charter.bank) {
-            return Err(OpenError::Foreign { store, bank });
-        }
-        Ok(note)
+        note.ok_or(OpenError::Format)
+    }
+
+    pub(crate) fn check_owner(&self, own_id: NodeId, own_bank: Fingerprint) -> Result<(), OpenError> {
+        let (store, bank) = (self.store, self.ledger.view.charter.bank);
+        if (store, bank) == (own_id, own_bank) { Ok(()) } else { Err(OpenError::Foreign { store, bank }) }
     }
 }
 

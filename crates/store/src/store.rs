@@ -149,7 +149,9 @@ impl Store {
                 cx.reply(from, ViewQuery { id: 0, edition: directory.view().edition(), seen: seen.seen() });
             }
             Message::Fetch(fetch) => self.server.handle(from, &fetch, self.config.chunk_bytes, replica, cx),
-            Message::Glean(Glean { generation, lots, stale, parties }) if generation > replica.generation() => {
+            Message::Glean(Glean { generation, lots, stale, parties, backups })
+                if generation > replica.generation() =>
+            {
                 directory.meet(parties, cx);
                 // An order from a recovery that has been overtaken must not undo its successor's work.
                 if generation >= seen.current.fence && replica.drop_stale(&stale) {
@@ -157,6 +159,7 @@ impl Store {
                     self.gleaner.want(Vec::new(), cx);
                 }
                 self.gleaner.want(lots, cx);
+                self.gleaner.couriers = backups.into_iter().map(|donor| (donor, from)).collect();
             }
             Message::FetchReply(reply) if self.gleaner.owns(reply.id) => self.gleaner.handle_chunk(reply, cx),
             Message::FetchReply(reply) => self.fetcher.handle(from.node, reply, &mut self.peers, cx),

@@ -27,7 +27,9 @@ impl<'a> Inventory<'a> {
         replicas: &[Replica],
         (sources, orphans): (&Shares, &SlotSet),
     ) -> BTreeMap<NodeId, Vec<Lot>> {
-        let stores = replicas.iter().filter(|replica| replica.descends && replica.head().position > 0);
+        let backups = self.stores().filter(|(node, _)| self.known.backups.contains(node));
+        let backups = Vec::from_iter(backups.map(|(node, held)| self.replica(node, held, tip, losses, false)));
+        let stores = replicas.iter().chain(&backups).filter(|replica| replica.descends && replica.head().position > 0);
         let stores = stores.map(|it| (it.node, it.slots.union(&it.followed()), None, it.head()));
         let logs = self.logs().filter_map(|(node, log)| {
             // A commit reaches a log's disk only with the next write, so the tail may hold confirmed spends.
@@ -41,9 +43,10 @@ impl<'a> Inventory<'a> {
         // The furthest comes last. If it were stopped once its lot is taken, that lot would be stale.
         let mut logs = Vec::from_iter(logs);
         logs.sort_by_key(|(.., end)| *end);
-        // A removed store takes part if it stays listed, and nobody here has seen its certificate revoked.
+        // A removed store takes part if it stays listed, and nobody here has seen its certificate revoked. A backup needs none.
         let is_kept = |node: NodeId| {
             !self.known.is_removed(node, Some(members))
+                || self.known.backups.contains(&node)
                 || replicas.iter().any(|it| it.node == node) && !self.is_refused(node)
         };
         let donors: Vec<_> = stores.chain(logs).filter(|(node, ..)| is_kept(*node)).collect();

@@ -139,8 +139,10 @@ impl<'a> Inventory<'a> {
     /// records of another fork.
     fn has_records(&self, tip: Candidate<'a>) -> bool {
         let Some(after_min @ 1..) = tip.log.map(|log| log.after_min) else { return true };
-        self.followers(tip).any(|copy| copy.log.is_none() && copy.history.head().position >= after_min)
-            || self.stores().any(|(_, held)| self.has_only_idled(held, tip, &tip.ledger.losses))
+        let runs = |node: NodeId| !self.known.backups.contains(&node);
+        self.followers(tip)
+            .any(|copy| copy.log.is_none() && runs(copy.node) && copy.history.head().position >= after_min)
+            || self.stores().any(|(node, held)| runs(node) && self.has_only_idled(held, tip, &tip.ledger.losses))
     }
 
     /// The generation that nothing overrules. Among rivals it is the one in which the bank ran when this command began.

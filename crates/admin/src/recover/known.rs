@@ -18,6 +18,8 @@ pub(super) struct Known {
     revoked: BTreeSet<NodeId>,
     /// The nodes of the operator's plan that cannot be asked, since nothing has told their ids.
     nameless: Vec<Applicant>,
+    /// The stores whose answers come from [backups](super::backups).
+    pub backups: BTreeSet<NodeId>,
 }
 
 /// A sequencer, store or signer that has not answered.

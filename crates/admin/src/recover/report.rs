@@ -118,6 +118,8 @@ pub struct RecoveryReport {
     pub unrecorded: u128,
     /// Removed stores that did not answer or could not be used, and whose backups may hold those spends.
     pub missed: Vec<String>,
+    /// The removed stores whose backups give records to the others.
+    pub backups_used: Vec<String>,
     /// The stores that must copy records from their peers.
     pub refilling: Vec<String>,
     /// After an unknown loss, the number after which payouts go on.
@@ -153,6 +155,7 @@ impl RecoveryReport {
             unlisted: Vec::new(),
             unrecorded: 0,
             missed: Vec::new(),
+            backups_used: Vec::new(),
             refilling: Vec::new(),
             last_payout: None,
             lost_payouts: Vec::new(),
@@ -183,6 +186,7 @@ impl fmt::Display for RecoveryReport {
             unlisted,
             unrecorded,
             missed,
+            backups_used,
             refilling,
             last_payout,
             lost_payouts,
@@ -238,6 +242,13 @@ impl fmt::Display for RecoveryReport {
                 )?;
             }
         }
+        if !backups_used.is_empty() {
+            let names = backups_used.join(", ");
+            writeln!(
+                f,
+                "The records in the backups of {names} are kept, so the real loss may be far smaller, or none."
+            )?;
+        }
         if !missed.is_empty() {
             let names = missed.join(", ");
             writeln!(
@@ -247,8 +258,8 @@ impl fmt::Display for RecoveryReport {
             if *ending != Ending::Recovered {
                 writeln!(
                     f,
-                    "Start them from their backups, with their old bundles. That helps only if certificates have not been rotated since, and \
-                     no sequencer's or store's disk is from after their removal. To do without them, accept a loss of at least {unrecorded}."
+                    "Give the backup of each one's data folder with `--store-backup FOLDER`. To do without them, accept a loss of at least {}.",
+                    unrecorded.max(&1)
                 )?;
             }
         }
@@ -277,7 +288,7 @@ impl fmt::Display for RecoveryReport {
                 write!(f, "The bank stays stopped. Start any node that is down, or run `tallow recover --accept-loss {bound}`.")
             }
             (Ending::Declined, ..) if !missed.is_empty() => f.write_str(
-                "The bank stays stopped. Start those stores, or run `tallow recover --accept-loss AMOUNT`. Add `--last-payout NUMBER`, the last \
+                "The bank stays stopped. Give those backups, or run `tallow recover --accept-loss AMOUNT`. Add `--last-payout NUMBER`, the last \
                  that your core system has saved, or payout numbers will jump ahead.",
             ),
             (Ending::Declined, ..) => f.write_str(

@@ -72,8 +72,8 @@ impl<'a> Inventory<'a> {
         self.expects_replay && replica.descends && is_wanted && self.logs().any(feeds)
     }
 
-    /// The names of the removed stores that may have records which the `sources` lack, and that are not among the `replicas`.
-    pub fn missed(&self, tip: Candidate<'a>, replicas: &[Replica], sources: &Shares, orphans: &SlotSet) -> Vec<String> {
+    /// The names of the removed stores that may have records which the `sources` lack, and that are not `used`.
+    pub fn missed(&self, tip: Candidate<'a>, used: &[NodeId], sources: &Shares, orphans: &SlotSet) -> Vec<String> {
         let short_of = |position: Position| {
             let is_short = |it: &Replica| it.books != Some(&tip.ledger.totals) && it.position < position;
             sources
@@ -86,7 +86,7 @@ impl<'a> Inventory<'a> {
                 Some((_, held)) => (held_in_part(held), held.summary.history.head().position),
                 None => (tip.ledger.view.placement.owned_by(id), Position::MAX),
             };
-            let is_unused = self.known.is_removed(id, None) && replicas.iter().all(|it| it.node != id);
+            let is_unused = self.known.is_removed(id, None) && !used.contains(&id);
             is_unused && position > 0 && !slots.intersection(&short_of(position)).is_empty()
         };
         self.known.nodes().filter(|node| is_missed(node.id)).map(|node| node.name.clone()).collect()
@@ -94,7 +94,8 @@ impl<'a> Inventory<'a> {
 
     /// Whether a sequencer or store that answers has seen the node's removal, and so refuses its certificate.
     pub fn is_refused(&self, node: NodeId) -> bool {
-        self.candidates().any(|copy| copy.ledger.view.registry.access.revoked.contains(&node))
+        let mut running = self.candidates().filter(|copy| !self.known.backups.contains(&copy.node));
+        running.any(|copy| copy.ledger.view.registry.access.revoked.contains(&node))
     }
 
     /// Drops the stores that were removed in history that is lost, unless one may have records that no other has.

@@ -1,5 +1,6 @@
 //! Between `tallow recover` and the nodes: what each one holds of the bank's history.
 
+use super::copy::Fetch;
 use super::peer::Report;
 use super::view::Seen;
 use crate::{
@@ -44,6 +45,17 @@ pub struct Glean {
     pub stale: Vec<Lot>,
     /// Every node that takes or gives a lot. An old disk may know nothing of the others.
     pub parties: Vec<Member>,
+    /// The donors that are only backups. The sender reads those, and answers a [`FetchBackup`].
+    pub backups: Vec<NodeId>,
+}
+
+/// Asks the command that sent a [`Glean`] for one chunk of a backup.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct FetchBackup {
+    /// The store that wrote the backup.
+    pub donor: NodeId,
+    /// What that store would be asked.
+    pub fetch: Fetch,
 }
 
 /// The answer to an [`Inspect`].

@@ -155,7 +155,11 @@ fn a_fenced_sequencer_lets_in_the_stores_that_glean() {
     let new = Member { id: NodeId(20), ..fixture::view(1).member(NodeId(10)).unwrap().clone() };
     let generation = Generation { number: 1, nonce: 0 };
     let admits = |rig: &mut Rig| {
-        rig.post(CLIENT, 1, Glean { generation, lots: Vec::new(), stale: Vec::new(), parties: vec![new.clone()] });
+        rig.post(
+            CLIENT,
+            1,
+            Glean { generation, lots: Vec::new(), stale: Vec::new(), parties: vec![new.clone()], backups: Vec::new() },
+        );
         rig.run(ms(100));
         rig.node(1).admits(20)
     };

@@ -8,10 +8,12 @@ use crate::feed::tap::Tap;
 use crate::job::Work;
 use crate::replica::Replica;
 use crate::{Config, Context};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_protocol::message::copy::{Fetch, FetchReply};
 use tallow_protocol::message::feed::{GLEANING_STREAM, Item, Span, Unfollow};
-use tallow_protocol::{Lot, NodeId, Record};
+use tallow_protocol::message::recover::FetchBackup;
+use tallow_protocol::{Lot, NodeId, Peer, Record};
 use tallow_runs::Import;
 
 /// Lots are taken one by one, so that each adds only what the others lacked. But none waits longer for one that stands still.
@@ -23,6 +25,8 @@ const RETRY: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(crate) struct Gleaner {
+    /// The donors that are only backups, each with the command that reads it.
+    pub(crate) couriers: BTreeMap<NodeId, Peer>,
     wanted: Vec<Lot>,
     wanted_at: Duration,
     hauls: Vec<Haul>,
@@ -116,7 +120,7 @@ impl Gleaner {
             self.advanced_at = cx.now;
         }
         for haul in &mut self.hauls {
-            let bytes = haul.flush(config, replica, cx);
+            let bytes = haul.flush(config, replica, self.couriers.get(&haul.lot.donor), cx);
             if bytes > 0 {
                 (self.bytes, self.advanced_at) = (self.bytes + bytes as u64, cx.now);
             }
@@ -141,14 +145,18 @@ impl Haul {
     }
 
     /// Asks for more. Returns how much of a log it has taken.
-    fn flush(&mut self, config: &Config, replica: &Replica, cx: &mut Context) -> usize {
+    fn flush(&mut self, config: &Config, replica: &Replica, courier: Option<&Peer>, cx: &mut Context) -> usize {
         let (id, Lot { donor, slots, head, .. }) = (self.id, &self.lot);
         match &mut self.supply {
             Supply::Store { ask_at } => {
                 if let Some(cursor) = self.import.as_ref().and_then(|it| it.cursor()).filter(|_| cx.now >= *ask_at) {
                     *ask_at = cx.now + config.fetch_timeout;
                     let (generation, position_min, cursor) = (head.generation(), head.position, encode(&cursor));
-                    cx.send(*donor, Fetch { id, slots: *slots, generation, position_min, cursor, takes_remains: true });
+                    let fetch = Fetch { id, slots: *slots, generation, position_min, cursor, takes_remains: true };
+                    match courier {
+                        Some(command) => cx.reply(*command, FetchBackup { donor: *donor, fetch }),
+                        None => cx.send(*donor, fetch),
+                    }
                 }
                 0
             }

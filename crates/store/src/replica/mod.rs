@@ -72,6 +72,10 @@ impl Replica {
             opened => opened?,
         };
         let note = engine.note().map_or_else(|| Ok(Note::genesis(config)), |bytes| Note::decode(bytes, config))?;
+        Ok(Self::new(engine, note))
+    }
+
+    pub(crate) fn new(engine: Engine, note: Note) -> Self {
         let mut replica = Self {
             engine,
             durable: note.progress(),
@@ -91,7 +95,7 @@ impl Replica {
         };
         replica.follow_view();
         replica.notice_damage();
-        Ok(replica)
+        replica
     }
 
     pub(crate) fn id(&self) -> NodeId {

@@ -282,7 +282,11 @@ impl Rig {
 
     pub fn ask_to_glean_again(&mut self, store: u32, lots: &[Lot], stale: &[Lot]) {
         let (generation, lots, stale) = (Generation { number: 1, nonce: 0 }, lots.into(), stale.into());
-        self.send(OPERATOR, NodeId(store), Glean { generation, lots, stale, parties: Vec::new() }.into());
+        self.send(
+            OPERATOR,
+            NodeId(store),
+            Glean { generation, lots, stale, parties: Vec::new(), backups: Vec::new() }.into(),
+        );
     }
 
     pub fn await_gleaned(&mut self, store: u32, lots: &[Lot]) {

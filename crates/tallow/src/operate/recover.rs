@@ -2,10 +2,14 @@
 
 use super::{Operator, print};
 use crate::cli::Folder;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use tallow_admin::{Applicant, Ending, RaiseLoss, Recover, RecoverOptions};
-use tallow_protocol::Role;
+use std::sync::Arc;
+use tallow_admin::{Applicant, Backup, Ending, RaiseLoss, Recover, RecoverOptions};
+use tallow_disk::OsDisk;
+use tallow_protocol::{Fingerprint, Role};
 use tallow_runtime::{block_on, identify};
 use tallow_setup::PlannedNode;
 use tokio::task::JoinSet;
@@ -32,6 +36,11 @@ pub struct Options {
     /// After a reboot of every sequencer's machine: no disk was restored from a backup, so nothing is missing
     #[arg(long)]
     disks_are_current: bool,
+    /// Keep the records in this backup of the data folder of a store that has been removed. May be given for several
+    ///
+    /// The folder is only read. Whoever could change it can mark coins as spent, so give none from a machine that was stolen.
+    #[arg(long, value_name = "FOLDER")]
+    store_backup: Vec<PathBuf>,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -44,10 +53,11 @@ fn parse_amount(text: &str) -> Result<u128> {
     Ok(amount)
 }
 
-pub fn run(Options { bank, dry_run, accept_loss, last_payout, disks_are_current, json }: Options) -> Result<ExitCode> {
+pub fn run(options: Options) -> Result<ExitCode> {
+    let Options { bank, dry_run, accept_loss, last_payout, disks_are_current, store_backup, json } = options;
     let options = RecoverOptions { dry_run, accepted_loss: accept_loss, last_payout, disks_are_current };
     let operator = Operator { is_dry_run: dry_run, ..Operator::open(bank.open()?)? };
-    let mut report = operator.run(prepare(&operator, options)?)?;
+    let mut report = operator.run(prepare(&operator, options, &store_backup)?)?;
     if let (Ending::Healthy, Some(sum)) = (report.ending, options.accepted_loss) {
         report.accepted = Some(operator.run(RaiseLoss::new(sum, dry_run))?);
     }
@@ -56,10 +66,21 @@ pub fn run(Options { bank, dry_run, accept_loss, last_payout, disks_are_current,
 }
 
 /// Tells the procedure all that the folder knows beyond `admin/`, which may be older than `bank.toml`.
-fn prepare(operator: &Operator, options: RecoverOptions) -> Result<Recover> {
+fn prepare(operator: &Operator, options: RecoverOptions, backups: &[PathBuf]) -> Result<Recover> {
     let settings = operator.folder.admin(&operator.plan)?;
     let mut recover = Recover::new(options, &settings.members);
     operator.folder.last_view()?.into_iter().for_each(|view| recover.remember_view(view));
+    let mut folders = BTreeMap::new();
+    for folder in backups {
+        let bank = settings.credentials.identity().bank;
+        let mut backup =
+            open_backup(folder, bank).with_context(|| format!("cannot use the backup {}", folder.display()))?;
+        if let Some(other) = folders.insert(backup.id(), folder) {
+            bail!("{} and {} are backups of one store; give only one of them", other.display(), folder.display());
+        }
+        recover
+            .add_backup(backup.id(), Backup { held: backup.holdings(), fetch: Box::new(move |it| backup.fetch(it)) });
+    }
     // That folder may be another user's, and the bank must be recoverable without it.
     match crate::treasury_mark::kept(&operator.folder) {
         Ok(seen) => seen.into_iter().for_each(|seen| recover.remember(seen)),
@@ -75,4 +96,9 @@ fn prepare(operator: &Operator, options: RecoverOptions) -> Result<Recover> {
     let asked = block_on(async { unlisted.into_iter().map(ask).collect::<JoinSet<_>>().join_all().await })?;
     asked.into_iter().for_each(|(node, id)| recover.expect(node, id));
     Ok(recover)
+}
+
+fn open_backup(folder: &Path, bank: Fingerprint) -> Result<tallow_store::Backup> {
+    ensure!(folder.is_dir(), "there is no such folder");
+    Ok(tallow_store::Backup::open(Arc::new(OsDisk::new(folder)?), bank)?)
 }

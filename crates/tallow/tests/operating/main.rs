@@ -36,6 +36,7 @@ mod rig;
 mod rollbacks;
 mod rotations;
 mod status;
+mod store_backups;
 mod taken_ports;
 mod treasury;
 mod treasury_commands;

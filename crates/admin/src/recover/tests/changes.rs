@@ -131,33 +131,48 @@ fn a_replaced_store_that_is_the_source_gleans_the_logs() {
 }
 
 /// The bank whose newest backup is of a replaced store, but a sequencer's disk is from after the removal.
-fn plan_with_a_removal_remembered() -> Plan {
+fn with_a_removal_remembered() -> (Bank, Vec<Member>) {
     let (mut bank, roster) = with_the_newest_backup_replaced();
     let log = bank.log(1, 12, 12);
     log.after_min = 11;
     log.ledger.view.apply(11, &Command::Members(roster.clone()));
     let owners = log.ledger.view.placement.ranges.iter_mut().flat_map(|range| &mut range.replicas);
     owners.filter(|id| id.0 == 10).for_each(|id| *id = NodeId(30));
-    bank.plan_for(&roster).unwrap()
+    (bank, roster)
 }
 
 /// heir-2
 #[test]
 fn a_replaced_store_that_cannot_be_used_is_named_and_its_value_asked_for() {
-    let plan = plan_with_a_removal_remembered();
+    let (bank, roster) = with_a_removal_remembered();
+    let plan = bank.plan_for(&roster).unwrap();
     assert!(plan.missed.len() == 1 && !plan.is_accepted(Some(0)));
+    assert!(plan.lots.values().flatten().all(|lot| lot.donor != NodeId(10)), "a revoked machine adds records unasked");
 }
 
+/// heir-2
 #[test]
-#[ignore = "known bug: heir-2, heir-4"]
-#[should_panic(expected = "a running backup is not used")]
 fn the_backup_of_a_replaced_store_is_used_though_a_log_remembers_its_removal() {
-    let plan = plan_with_a_removal_remembered();
-    let is_source = matches!(&plan.base, Base::Stores(sources) if sources.iter().any(|it| it.store == NodeId(10)));
-    assert!(
-        is_source || plan.lots.values().flatten().any(|lot| lot.donor == NodeId(10)),
-        "a running backup is not used"
-    );
+    let (mut bank, roster) = with_a_removal_remembered();
+    let mut known = bank.known(&roster);
+    known.backups.insert(NodeId(10));
+    let plan = bank.inventory(&known).plan().unwrap();
+    assert!(matches!(&plan.base, Base::Stores(sources) if sources.iter().all(|it| it.store != NodeId(10))));
+    assert!(plan.lots.values().flatten().any(|lot| lot.donor == NodeId(10)) && plan.missed.is_empty());
+
+    bank.store_on(10, summary(2, 20, 10));
+    let plan = bank.inventory(&known).plan().unwrap();
+    assert!(plan.backups_used.is_empty() && plan.missed.len() == 1, "the records of another history are taken");
+}
+
+/// vault-4
+#[test]
+fn an_amount_of_nothing_does_not_do_without_removed_stores_whose_worth_no_books_show() {
+    let (mut bank, roster) = (Bank::new(20, 10), replaced(&[1, 2, 3]));
+    bank.follow(&roster);
+    let plan = bank.plan_for(&roster).unwrap();
+    assert!(plan.missed.len() == 6 && plan.unrecorded.is_empty());
+    assert_eq!([0, 1].map(|amount| plan.is_accepted(Some(amount))), [false, true]);
 }
 
 /// vault-4

@@ -1,0 +1,99 @@
+//! `tallow recover` with the backup of a store that has been replaced.
+
+use crate::bank::{Bank, Paid, copy_folder, fail, tallow, until};
+use crate::changes::machine;
+use crate::rig::Rig;
+use rustix::process::Signal;
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs;
+use std::path::Path;
+use tempfile::TempDir;
+
+/// A bank whose stores and certificates were all replaced after a payment, and the folder that `a-store` left.
+fn with_new_stores() -> (Rig, Paid, TempDir) {
+    let (bank, backup) = (Bank::start(&["--no-restart"]), TempDir::new().unwrap());
+    let paid = Paid::new(&bank.client(), bank.issue(255));
+    bank.run(&["audit"]);
+    let folder = bank.node("a-store").data_dir;
+    bank.end("a-store", Signal::TERM);
+    copy_folder(&folder, &backup.path().join("a-store"));
+    bank.edit_plan(|plan| {
+        let mut plan: toml::Table = plan.parse().unwrap();
+        for machine in plan["machine"].as_array_mut().unwrap() {
+            machine["node"].as_array_mut().unwrap().retain(|node| node["role"].as_str() != Some("store"));
+        }
+        ["a", "b", "c"]
+            .iter()
+            .fold(plan.to_string(), |plan, zone| plan + &machine(&format!("{zone}2"), zone, &["store"]))
+    });
+    bank.apply();
+    (0..3).for_each(|_| _ = bank.run(&["rotate", "certificates"]));
+    (Rig::take_over(bank), paid, backup)
+}
+
+/// Accepts any loss, once every node answers.
+fn recover(rig: &Rig, flags: &[&str]) {
+    until("a recovery", || {
+        let output = tallow(rig.dir(), &[&["recover", "--accept-loss=100000", "--json"], flags].concat());
+        output.status.success()
+    });
+    rig.await_health();
+}
+
+fn contents(folder: &Path) -> BTreeMap<OsString, Vec<u8>> {
+    let files = fs::read_dir(folder).unwrap().map(Result::unwrap);
+    files.map(|file| (file.file_name(), fs::read(file.path()).unwrap())).collect()
+}
+
+fn lose_and_recover(mut rig: Rig, lost: &str, backup: &TempDir) -> Rig {
+    let folder = backup.path().join("a-store");
+    fs::write(folder.join("ffffffffffff.run"), "a run that no manifest lists").unwrap();
+    let before = contents(&folder);
+    rig.erase(lost);
+    rig.start(lost);
+    recover(&rig, &[&format!("--store-backup={}", folder.display())]);
+    assert!(contents(&folder) == before, "the backup was changed");
+    rig
+}
+
+/// heir-2, heir-4
+#[test]
+fn a_replaced_stores_backup_is_used_though_every_log_remembers_its_removal() {
+    let (mut rig, paid, backup) = with_new_stores();
+    // This leaves logs that do not reach back to the payment.
+    rig.erase("sequencer");
+    rig.start("sequencer");
+    recover(&rig, &[]);
+    let rig = lose_and_recover(rig, "store", &backup);
+    paid.still_stands(&rig.gateways());
+    rig.run(&["audit"]);
+}
+
+/// heir-4
+#[test]
+fn a_replaced_stores_backup_is_enough_once_every_disk_is_lost() {
+    let (rig, paid, backup) = with_new_stores();
+    let rig = lose_and_recover(rig, "all", &backup);
+    paid.still_stands(&rig.gateways());
+    Paid::new(&rig.client(), paid.coins);
+    rig.run(&["audit"]);
+}
+
+#[test]
+fn a_folder_that_is_no_backup_of_a_removed_store_is_refused() {
+    let mut rig = Rig::new(&[]);
+    rig.issue(1);
+    rig.run(&["audit"]);
+    let backup = rig.back_up("a-store a-sequencer");
+    let (copies, running) = (backup.folder.path(), rig.node("b-store").data_dir);
+    let flag = |folder: &Path| format!("--store-backup={}", folder.display());
+    for (folder, cause) in [
+        (copies.join("typo"), "there is no such folder"),
+        (copies.join("a-sequencer"), "no checkpoint of a store"),
+        (copies.join("a-store"), "a-store has not been removed"),
+        (running, "in use by another process"),
+    ] {
+        fail(rig.dir(), &["recover", "--accept-loss=0", &flag(&folder)], cause);
+    }
+}
