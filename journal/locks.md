@@ -56,8 +56,8 @@ may be disputed should use the default flag.
 
 A witness does not say which key made which signature. The limits of 1,024 bytes allow 14 keys and 7 signatures, so 98
 checks a coin, or about five seconds for a request of 1,000 coins. A refused request spends nothing and can be sent
-again. A limit for each coin small enough to fix that would forbid ordinary multisig. The limit is therefore on the
-request: keys times signatures, summed, at most 4,096, counted before any curve arithmetic. Any one coin fits.
+again. A limit for each coin small enough to fix that would forbid ordinary multisig. The limit was therefore put on the
+request: keys times signatures, summed, at most 4,096. It refused good witnesses, and [has gone](bugs/api-9-locks-refuse-good-witnesses.md#the-limit).
 
 On one busy core of an Intel Xeon, one run each:
 

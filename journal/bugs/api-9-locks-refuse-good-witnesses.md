@@ -9,33 +9,31 @@ refused where 682 cleared.
 
 **Fix.** A witness that cannot be read is now a wrong one that shows nothing, so the lock decides. It is not recorded, since wallets parse the witnesses in a status.
 
-The limit stayed at first, and was put in the manual. A witness does not say which key made which signature, so the largest request could call for about 100,000 checks, which is
-seconds of a signer for one request. The refusal comes at once, says what to do, and loses nothing. Its code stays 10001, which refuses only those bytes: the same spend
-with fewer spare signatures can succeed, and released clients know that code.
-
 **Cost.** A locked coin's witness is parsed once more. Before the locktime, an unreadable witness gets a 503 like any other wrong one.
 
-**Test.** `a_witness_that_cannot_be_read_is_only_a_wrong_one`, in `crates/cashu/tests/lock.rs`. The limit already had a test there.
+**Test.** `a_witness_that_cannot_be_read_is_only_a_wrong_one`, in `crates/cashu/tests/lock.rs`.
 
 ## The limit
 
-A line in the manual is no fix. Three ways out were weighed first, and none was built.
+A witness does not say which key made which signature, and BIP-340 hashes the key into the challenge, so each pair may have to be tried. The largest request has 98,000 pairs. If its last
+witness is wrong it can be sent again for nothing.
 
-- *No limit.* The worst request is then 1,000 coins of 14 keys and 7 signatures: 98,000 checks, or about 3 s by the signer's weights. If its last witness is wrong it can be sent
-  again for nothing, and each time it fills a gateway's window for large spends, which admits one request of any size. That trades a refusal which loses nothing for a way to stall others.
-- *Checking in instalments, up to the first lock that stays shut.* The sender puts that one last.
-- *A higher limit.* It would hide the report's case, and move the bug to the next kind of lock.
+**What failed.** First the limit was only put in the manual. Then a request past it was checked in one pass, which took the signatures to be in the order of their keys. That left good witnesses
+refused, and made four more bugs: [latch-1](latch-1-the-wallet-appends-its-signature.md), latch-2, [hasp-1 and hasp-2](hasp-1-the-order-of-signatures-again.md).
 
-**Fix.** A request past the limit is no longer refused. Its locks are checked in one pass that takes the signatures to be in the order of their keys, which needs one check for each key. A secret has room for 14 keys,
-so a lock with up to 14 pairs costs no more than that in any order, and keeps the full search. So 1,000 coins locked 2 of 3 or 3 of 4 clear as they come, and 1,000 of any lock clear if sorted. `lock::sign` sorts.
+**Fix.** There is no limit, and no rule on order. A lock's verdict depends on its own bytes alone. What protects others was there already: the gateway weighs such a request by its pairs and gives it a
+slow lane, and the signer checks its locks in turns at low priority.
 
-The plan was a second, full search of whatever that pass left shut. It would need two rounds in the signer. And a lock that the pass opens only by its refund would be left shut before its locktime and not after, so a
-request could be refused and later clear. Now the way of checking depends on the bytes alone.
+**What we guessed wrongly.** We twice kept the limit because the worst request would cost seven times as much. But checks in key order cannot be batched, and these can. It had never been timed.
 
-**Cost.** The worst request is 14,000 checks, which cannot be batched, where it was 4,096 in batches. Its weight at the signer says so, and it goes in turns like other large work. It was not timed.
+**Cost.** 1,000 coins of 12 keys and 7 signatures, on signers with two threads and a very busy machine, in alternating runs. Each figure is one run's median, in ms.
 
-**What stays open.** Large locks whose signatures are out of order, in a request past the limit. BIP-340 hashes the key into the challenge, so a signature does not reveal its key, and a good witness in an unknown
-order costs as much to check as a bad one. Only the first way out above would accept them all.
+| | In key order | No limit |
+|---|--:|--:|
+| That request | 1,108, 1,400 | 1,691, 1,900, 2,191 |
+| A swap of 1 coin, beside four clients that repeat it | 11.4, 11.5 | 11.8, 11.6, 10.7 |
+| A swap of 100 coins, beside them | 34, 37 | 27, 21, 17 |
 
-**Tests.** `a_full_request_of_coins_that_are_locked_two_of_three_passes`, `past_the_limit_small_locks_open_in_any_order_and_large_ones_in_that_of_their_keys`, and
-`no_request_calls_for_more_checks_than_its_secrets_have_room_for_keys`. `a_large_request_of_large_locks_passes_with_its_signatures_in_any_order` is expected to fail.
+Signers without the batch engine were not timed, and would pay the whole seven times. A wallet checks a stranger's token without batches too: up to 98 checks a coin, where it was 42.
+
+**Tests.** `a_full_request_of_coins_that_are_locked_two_of_three_passes`, `a_large_request_of_large_locks_passes_with_its_signatures_in_any_order` and `no_lock_calls_for_more_checks_than_it_declares_or_than_98`.

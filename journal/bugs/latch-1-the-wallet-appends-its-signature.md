@@ -13,4 +13,6 @@ A stranger's token would cost a wallet as much. A refusal that loses nothing, an
 
 **Cost.** Up to two checks for each key of a coin that carries a witness.
 
-**Tests.** `the_wallet_puts_its_signature_among_the_carried_ones_in_key_order`, which failed first, and `a_large_refund_is_signed_in_the_order_of_the_refund_keys`.
+**Later.** That fix was [wrong for some refunds](hasp-1-the-order-of-signatures-again.md), and went with the limit.
+
+**Tests.** `the_wallet_adds_its_signature_to_the_carried_ones_of_a_large_token`, which failed first, and `a_large_refund_opens_though_its_keys_are_payees_in_another_order`.

@@ -10,4 +10,6 @@
 
 **Cost.** After the locktime, such a request must leave out its useless signatures, as in 0.3.0.
 
+**Later.** The rule on order [has gone](hasp-1-the-order-of-signatures-again.md), and this fix with it. Those signatures now clear.
+
 **Test.** `a_payee_with_unsorted_signatures_is_never_told_to_wait_until_anyone_can_spend`.

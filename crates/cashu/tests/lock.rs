@@ -353,8 +353,8 @@ fn a_full_request_of_coins_that_are_locked_two_of_three_passes() {
     assert_eq!(swap(&vec![coin; ARRAY_ITEMS_MAX], 0), Unlocked, "good witnesses were refused");
 }
 
-/// So many coins that are locked 3 of 5 are just too many to try every pair.
-const PAST_THE_LIMIT: usize = lock::SIGNATURE_CHECKS_MAX / 15 + 1;
+/// So many coins that are locked 3 of 5 have over 4,096 pairs of a key and a signature, which was once the limit.
+const MANY: usize = 274;
 
 fn three_of_five() -> String {
     p2pk(json!([["pubkeys", public(1), public(2), public(3), public(4)], ["n_sigs", "3"]]))
@@ -362,15 +362,15 @@ fn three_of_five() -> String {
 
 /// api-9
 #[test]
-fn past_the_limit_small_locks_open_in_any_order_and_large_ones_in_that_of_their_keys() {
+fn one_wrong_witness_among_many_large_locks_is_refused() {
     let two_of_three = signed(&p2pk(json!([["pubkeys", public(1), public(2)], ["n_sigs", "2"]])), &[2, 0], None);
-    let mut inputs = vec![coin(three_of_five()); PAST_THE_LIMIT];
+    let mut inputs = vec![coin(three_of_five()); MANY];
     lock::sign(&mut inputs, &outputs(), None, &[&KEYS[4], &KEYS[0], &KEYS[2]], None).unwrap();
     inputs.push(two_of_three);
     assert_eq!(swap(&inputs, 0), Unlocked);
     for signers in [[0, 0, 0], [0, 2, 2], [0, 2, 5]] {
         inputs[0] = signed(&three_of_five(), &signers, None);
-        assert_eq!(swap(&inputs, 0), Refused(Error::TooMuchWork), "{signers:?}");
+        assert_eq!(swap(&inputs, 0), Refused(Error::NotMet), "{signers:?}");
     }
     let refunds = [json!(["locktime", "9"]), json!(["refund", public(5), public(6)]), json!(["n_sigs_refund", "2"])];
     let tags = [vec![json!(["pubkeys", public(1), public(2), public(3), public(4), public(7)])], refunds.to_vec()];
@@ -380,11 +380,11 @@ fn past_the_limit_small_locks_open_in_any_order_and_large_ones_in_that_of_their_
 
 /// latch-1
 #[test]
-fn a_large_refund_is_signed_in_the_order_of_the_refund_keys() {
+fn a_large_refund_opens_though_its_keys_are_payees_in_another_order() {
     let payee = json!(["pubkeys", public(1), public(2), public(3), public(4)]);
     let refund = json!(["refund", public(3), public(1)]);
     let tags = json!([payee, ["n_sigs", "4"], ["locktime", "9"], refund, ["n_sigs_refund", "2"]]);
-    let mut inputs = vec![coin(p2pk(tags)); PAST_THE_LIMIT];
+    let mut inputs = vec![coin(p2pk(tags)); MANY];
     lock::sign(&mut inputs, &outputs(), None, &[&KEYS[0], &KEYS[1], &KEYS[3]], None).unwrap();
     assert_eq!(swap(&inputs, 10), Unlocked);
 }
@@ -398,43 +398,41 @@ fn a_payee_with_unsorted_signatures_is_never_told_to_wait_until_anyone_can_spend
         let inputs = vec![signed(&lapsing, signers, None); ARRAY_ITEMS_MAX];
         [9, 10].map(|now| swap(&inputs, now))
     };
-    assert_eq!(verdicts(&[4, 2, 0]), [Refused(Error::TooMuchWork); 2]);
+    assert_eq!(verdicts(&[4, 2, 0]), [Unlocked; 2]);
     assert_eq!(verdicts(&[0, 2, 4]), [Unlocked; 2]);
     assert_eq!(verdicts(&[]), [NotYet { from: 10 }, Unlocked]);
 }
 
+/// api-9
 #[test]
-#[ignore = "known bug: api-9"]
-#[should_panic(expected = "good witnesses were refused")]
 fn a_large_request_of_large_locks_passes_with_its_signatures_in_any_order() {
     let coin = signed(&three_of_five(), &[4, 2, 0], None);
     assert_eq!(swap(std::slice::from_ref(&coin), 0), Unlocked);
-    assert_eq!(swap(&vec![coin; PAST_THE_LIMIT], 0), Unlocked, "good witnesses were refused");
+    assert_eq!(swap(&vec![coin; MANY], 0), Unlocked, "good witnesses were refused");
 }
 
 #[test]
-fn no_request_calls_for_more_checks_than_its_secrets_have_room_for_keys() {
+fn no_lock_calls_for_more_checks_than_it_declares_or_than_98() {
     let keys: Vec<Point> = (1..=16).map(|n| Hex(SecretKey::new(&[n; 32]).unwrap().public())).collect();
     let lock = |count: usize| {
         let tag: Vec<_> = ["pubkeys".into()].into_iter().chain(keys[1..count].iter().map(Point::to_string)).collect();
         p2pk(json!([tag]))
     };
-    assert_eq!(verdict(&lock(lock::LOCK_CHECKS_MAX + 1), &[0]), Refused(Error::SecretTooLong));
-    let inputs = vec![signed(&lock(lock::LOCK_CHECKS_MAX), &[0; 7], None); 100];
+    assert_eq!(verdict(&lock(15), &[0]), Refused(Error::SecretTooLong));
+    let inputs = vec![signed(&lock(14), &[0; 7], None); 100];
     for attempt in lock::attempts(&Spend { inputs: &inputs, outputs: &[], quote: None }).unwrap() {
-        let checks = std::cell::Cell::new(attempt.claims().count());
+        let checks = std::cell::Cell::new(0);
         assert!(attempt.opens_at(&|_| checks.replace(checks.get() + 1) == usize::MAX).is_err());
-        assert_eq!([checks.get(), attempt.work()], [lock::LOCK_CHECKS_MAX; 2]);
+        assert_eq!([checks.get(), attempt.claims().count(), attempt.work()], [98; 3]);
     }
 }
 
 #[test]
-fn work_is_bounded_but_a_full_request_of_ordinary_coins_passes() {
+fn a_full_request_passes_with_or_without_spare_signatures() {
     let ordinary = signed(&p2pk(json!([["locktime", "1"], ["refund", public(1)]])), &[0], None);
     assert_eq!(swap(&vec![ordinary; ARRAY_ITEMS_MAX], 0), Unlocked);
     let costly = signed(&p2pk(json!([["pubkeys", public(1), public(2), public(3)]])), &[4, 2, 1, 0], None);
-    assert_eq!(swap(&vec![costly.clone(); lock::SIGNATURE_CHECKS_MAX / 16], 0), Unlocked);
-    assert_eq!(swap(&vec![costly; lock::SIGNATURE_CHECKS_MAX / 16 + 1], 0), Refused(Error::TooMuchWork));
+    assert_eq!(swap(&vec![costly; ARRAY_ITEMS_MAX], 0), Unlocked);
 }
 
 #[test]
@@ -535,5 +533,19 @@ proptest! {
             // A payee's wallet must not take for locked what the bank takes for plain.
             prop_assert_eq!((verdict, Condition::parse(&damaged)), (Unlocked, Ok(None)));
         }
+    }
+}
+
+/// hasp-2
+#[test]
+fn a_lock_gets_the_same_verdict_in_a_large_request_as_alone() {
+    let payee = [json!(["pubkeys", public(1), public(2), public(3), public(4)]), json!(["n_sigs", "3"])];
+    let lock = |more: &[serde_json::Value]| p2pk(json!([&payee, more].concat()));
+    let lapsing = lock(&[json!(["locktime", "9"])]);
+    let refundable = lock(&[json!(["locktime", "9"]), json!(["refund", public(4)])]);
+    let coins = [signed(&lapsing, &[5, 6, 7], None), signed(&refundable, &[4, 2, 0], None)];
+    for count in [1, MANY] {
+        let verdicts = coins.clone().map(|coin| [9, 10].map(|now| swap(&vec![coin.clone(); count], now)));
+        assert_eq!(verdicts, [[NotYet { from: 10 }, Unlocked], [Unlocked; 2]], "{count}");
     }
 }

@@ -9,7 +9,8 @@ use serde_json::{Value, json};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
-use tallow_cashu::lock::{Condition, SIGNATURE_CHECKS_MAX, Signers, Witness, secret_digest};
+use tallow_cashu::limits::ARRAY_ITEMS_MAX;
+use tallow_cashu::lock::{Condition, Signers, Witness, secret_digest};
 use tallow_cashu::token::Coin;
 use tallow_cashu::treasury::MintQuote;
 use tallow_cashu::{Code, Hex, Point, SwapResponse};
@@ -101,7 +102,7 @@ impl Bench {
         let keys: Vec<_> = (0..LOCK_KEYS).map(|_| new_key()).collect();
         let payee = Signers { keys: keys.iter().map(|key| Hex(key.public())).collect(), needed: 1 };
         let lock = Condition { payee, ..Condition::to_key(Hex(keys[0].public())) };
-        let (count, stranger) = (SIGNATURE_CHECKS_MAX / (LOCK_KEYS * LOCK_SIGNATURES), new_key());
+        let (count, stranger) = (ARRAY_ITEMS_MAX, new_key());
         let mut inputs: Vec<_> = self.coins(count, Some(&lock))?.iter().map(Coin::to_input).collect();
         for (index, input) in inputs.iter_mut().enumerate() {
             let mut signers = [&stranger; LOCK_SIGNATURES];

@@ -151,9 +151,7 @@ impl Swap {
             let mut joint = own.clone();
             for (input, coin) in joint.inputs.iter_mut().zip(coins).filter(|(_, coin)| can_carry_witness(coin)) {
                 let mut witness = lock::Witness::parse(coin.witness.as_deref()).unwrap_or_default();
-                let lists = [witness.signatures, lock::Witness::parse(input.witness.as_deref())?.signatures];
-                let condition = lock::Condition::parse(&coin.secret)?.expect("only a lock carries a witness");
-                witness.signatures = condition.merge(&lock::secret_digest(&coin.secret), lists);
+                witness.signatures.extend(lock::Witness::parse(input.witness.as_deref())?.signatures);
                 input.witness = Some(witness.to_json());
             }
             if joint.opens_at().is_ok_and(|from| from < opens_at.unwrap_or(u64::MAX)) {

@@ -1,29 +1,18 @@
 //! What a lock means, and what a witness proves about it.
 
 use sha2::{Digest as _, Sha256};
-use std::collections::VecDeque;
 use tallow_curve::schnorr::Claim;
 
 use super::{Error, Witness};
-use crate::{Digest, Point, Signature};
+use crate::{Digest, Point};
 
 /// Says whether a signature is valid.
 pub type Verifier<'a> = &'a dyn Fn(&Claim) -> bool;
-
-/// How signatures are matched with keys. A witness does not say which key made which.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Matching {
-    /// Each key is tried against every signature.
-    AnyOrder,
-    /// Each key is tried only against the first signature that no earlier key of its path made.
-    KeyOrder,
-}
 
 /// A witness, and how to check its signatures.
 pub(super) struct Shown<'a> {
     pub witness: &'a Witness,
     pub digest: &'a Digest,
-    pub matching: Matching,
     pub verify: Verifier<'a>,
 }
 
@@ -96,16 +85,7 @@ impl Signers {
 
     /// The first `wanted` keys that signed, if they are enough. One key counts once, however often it signs.
     fn signed(&self, wanted: usize, shown: &Shown) -> Option<Vec<Point>> {
-        let mut matched = 0;
-        let has_signed = |key: &Point| {
-            let mut claims = shown.witness.claims(key, shown.digest);
-            let has_signed = match shown.matching {
-                Matching::AnyOrder => claims.any(|claim| (shown.verify)(&claim)),
-                Matching::KeyOrder => claims.nth(matched).is_some_and(|claim| (shown.verify)(&claim)),
-            };
-            matched += usize::from(has_signed);
-            has_signed
-        };
+        let has_signed = |key: &Point| shown.witness.claims(key, shown.digest).any(|claim| (shown.verify)(&claim));
         let keys: Vec<_> = self.keys.iter().copied().filter(has_signed).take(wanted).collect();
         (keys.len() >= self.needed).then_some(keys)
     }
@@ -130,22 +110,11 @@ impl Condition {
     /// Judges a witness offline. `digest` is the coin's [`secret_digest`](super::secret_digest), or for SIG_ALL the
     /// [digest of the spend](super::Spend::digest).
     pub fn evidence(&self, digest: &Digest, witness: &Witness) -> Evidence {
-        let shown = Shown { witness, digest, matching: Matching::AnyOrder, verify: &Claim::holds };
+        let shown = Shown { witness, digest, verify: &Claim::holds };
         Evidence {
             payee: self.payee_signed(usize::MAX, &shown),
             refund: self.locktime.and_then(|_| self.refund.signed(usize::MAX, &shown)),
         }
-    }
-
-    /// Joins two lists of signatures. If each is in the order of the keys, so is the result.
-    pub fn merge(&self, digest: &Digest, lists: [Vec<Signature>; 2]) -> Vec<Signature> {
-        let (mut lists, mut merged) = (lists.map(VecDeque::from), Vec::new());
-        for key in self.keys() {
-            let is_its = |it: &mut Signature| Claim { public: key.0, digest: digest.0, signature: it.0 }.holds();
-            merged.extend(lists.iter_mut().find_map(|list| list.pop_front_if(is_its)));
-        }
-        merged.extend(lists.into_iter().flatten());
-        merged
     }
 
     /// The first second in which this witness spends the coin.
@@ -154,10 +123,6 @@ impl Condition {
         if self.payee_signed(self.payee.needed, shown).is_some() {
             return Ok(0);
         }
-        // Its signatures may be good, and only out of order. To wait would give the coin to anyone.
-        if shown.matching == Matching::KeyOrder && self.refund.needed == 0 {
-            return Err(Error::NotMet);
-        }
         match self.locktime {
             Some(last) if self.refund.signed(self.refund.needed, shown).is_some() => Ok(last + 1),
             _ => Err(Error::NotMet),
@@ -165,8 +130,10 @@ impl Condition {
     }
 
     /// The most signature checks that `opens_at` may need. Looking at a key counts as one.
-    pub(super) fn work(&self, witness: &Witness, matching: Matching) -> usize {
-        self.keys().count() * if matching == Matching::AnyOrder { witness.signatures.len().max(1) } else { 1 }
+    ///
+    /// A witness does not say which key made which signature, so each pair may have to be tried.
+    pub(super) fn work(&self, witness: &Witness) -> usize {
+        self.keys().count() * witness.signatures.len().max(1)
     }
 
     pub(super) fn check_keys(&self) -> Result<(), Error> {

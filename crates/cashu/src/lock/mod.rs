@@ -26,10 +26,7 @@ mod witness;
 
 pub use condition::{Condition, Evidence, Path, Signers, Verifier};
 pub use secret::{is_condition, secret_digest};
-pub use spend::{
-    Attempt, LOCK_CHECKS_MAX, LOCKTIME_MARGIN, SIGNATURE_CHECKS_MAX, Spend, Verdict, attempts, check, sign,
-    witness_to_record,
-};
+pub use spend::{Attempt, LOCKTIME_MARGIN, Spend, Verdict, attempts, check, sign, witness_to_record};
 pub use witness::Witness;
 
 use crate::limits::{SECRET_BYTES_MAX, WITNESS_BYTES_MAX};
@@ -53,12 +50,6 @@ pub enum Error {
     /// The coins can be spent in separate requests.
     #[error("if one input is SIG_ALL, all must have the same kind, data and tags")]
     MixedSigAll,
-    /// Another witness might do, or this one in a smaller request.
-    #[error(
-        "keys times signatures, summed over the inputs, are over {SIGNATURE_CHECKS_MAX}, so a witness must have the \
-         signatures that it needs in the order of their keys: sort them, or send fewer coins"
-    )]
-    TooMuchWork,
 }
 
 impl From<Error> for Refusal {

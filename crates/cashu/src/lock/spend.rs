@@ -3,21 +3,11 @@
 use sha2::{Digest as _, Sha256};
 use tallow_curve::schnorr::{Claim, SecretKey};
 
-use super::condition::{Matching, Shown};
+use super::condition::Shown;
 use super::secret::Terms;
 use super::witness::Spelled;
 use super::{Condition, Error, Verifier, Witness, is_condition, secret_digest};
-use crate::{Backing, BlindedMessage, Digest, Hex, Point, Proof};
-
-/// Up to this many pairs of a key and a signature, summed over a request's inputs, signatures may come in any order.
-///
-/// A witness does not say which key made which signature, so each pair may have to be tried. The largest request has about
-/// 100,000, which would take a signer seconds.
-pub const SIGNATURE_CHECKS_MAX: usize = 4096;
-
-/// In a larger request, a lock with more pairs than this needs its signatures in the order of its keys. That takes a check
-/// for each key, and this many keys fit in a secret, so no lock costs more.
-pub const LOCK_CHECKS_MAX: usize = 14;
+use crate::{Backing, BlindedMessage, Digest, Hex, Proof};
 
 /// A signer claims no request once log time has moved on by half of this many seconds since its gateway sent it.
 ///
@@ -63,7 +53,6 @@ pub struct Attempt {
     condition: Condition,
     digest: Digest,
     witness: Witness,
-    matching: Matching,
     /// What to say if the witness does not do. One that cannot be read shows nothing, which some locks allow.
     fault: Error,
 }
@@ -71,26 +60,17 @@ pub struct Attempt {
 impl Attempt {
     /// The most signature checks that [`Attempt::opens_at`] may need.
     pub fn work(&self) -> usize {
-        self.condition.work(&self.witness, self.matching)
+        self.condition.work(&self.witness)
     }
 
-    /// The signature checks that it may need, for a caller that makes them in a batch. There are none if each depends on
-    /// the one before.
+    /// The signature checks that it may need, for a caller that makes them in a batch.
     pub fn claims(&self) -> impl Iterator<Item = Claim> {
-        self.condition
-            .keys()
-            .filter(|_| self.matching == Matching::AnyOrder)
-            .flat_map(|key| self.witness.claims(key, &self.digest))
+        self.condition.keys().flat_map(|key| self.witness.claims(key, &self.digest))
     }
 
     /// The first second at which the lock is open. Time does not enter, which is why verdicts are monotone in it.
     pub fn opens_at(&self, verify: Verifier) -> Result<u64, Error> {
-        let opens_at = self.condition.opens_at(&Shown {
-            witness: &self.witness,
-            digest: &self.digest,
-            matching: self.matching,
-            verify,
-        });
+        let opens_at = self.condition.opens_at(&Shown { witness: &self.witness, digest: &self.digest, verify });
         opens_at.map_err(|error| if error == Error::NotMet { self.fault } else { error })
     }
 
@@ -129,15 +109,9 @@ pub fn attempts(spend: &Spend) -> Result<Vec<Attempt>, Error> {
             Ok(witness) => (witness, Error::NotMet),
             Err(error) => (Witness::default(), error),
         };
-        Attempt { digest: lock.digest(spend), condition: lock.condition, witness, matching: Matching::AnyOrder, fault }
+        Attempt { digest: lock.digest(spend), condition: lock.condition, witness, fault }
     };
-    let mut attempts: Vec<_> = locks(spend.inputs)?.into_iter().map(attempt).collect();
-    if attempts.iter().map(Attempt::work).sum::<usize>() > SIGNATURE_CHECKS_MAX {
-        for attempt in attempts.iter_mut().filter(|attempt| attempt.work() > LOCK_CHECKS_MAX) {
-            (attempt.matching, attempt.fault) = (Matching::KeyOrder, Error::TooMuchWork);
-        }
-    }
-    Ok(attempts)
+    Ok(locks(spend.inputs)?.into_iter().map(attempt).collect())
 }
 
 fn locks(inputs: &[Proof]) -> Result<Vec<Lock>, Error> {
@@ -199,7 +173,7 @@ pub fn witness_to_record(inputs: &[Proof], index: usize) -> Option<&str> {
     inputs[if sig_all { 0 } else { index }].witness.as_deref().filter(|text| Spelled::parse(Some(text)).is_ok())
 }
 
-/// Gives each locked input its witness: a signature from each of `keys` that its condition names, in that order, and the
+/// Gives each locked input its witness: a signature from each of `keys` that its condition names, and the
 /// preimage if it has a hash. Whether that is enough is for [`check`] to say.
 ///
 /// After signing a SIG_ALL spend, do not reorder or change its inputs or outputs.
@@ -211,15 +185,8 @@ pub fn sign(
     preimage: Option<Hex<32>>,
 ) -> Result<(), Error> {
     for lock in locks(inputs)? {
-        let is_for = |named: &Point, key: &SecretKey| named.0[1..] == key.public()[1..];
-        let Condition { payee, refund, hash, .. } = &lock.condition;
-        let held = payee.keys.iter().filter(|named| keys.iter().any(|key| is_for(named, key))).count();
-        // A key may be on both paths, so the one that these keys can take sets the order.
-        let is_payee = held >= payee.needed && (hash.is_none() || preimage.is_some());
-        let paths = if is_payee { [payee, refund] } else { [refund, payee] };
-        let place = |key: &&SecretKey| paths.iter().flat_map(|path| &path.keys).position(|named| is_for(named, key));
-        let mut named: Vec<_> = keys.iter().copied().filter(|key| place(key).is_some()).collect();
-        named.sort_by_key(place);
+        let is_named = |key: &&SecretKey| lock.condition.keys().any(|named| named.0[1..] == key.public()[1..]);
+        let named: Vec<_> = keys.iter().copied().filter(is_named).collect();
         let digest = lock.digest(&Spend { inputs, outputs, quote });
         inputs[lock.input].witness = Some(Witness::new(&digest, &named, lock.condition.hash.and(preimage)).to_json());
     }
