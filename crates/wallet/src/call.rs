@@ -126,7 +126,7 @@ impl Call {
             Self::Swap(request) => read_swap(request, status, body).map(Answer::Swap),
             Self::Status(request) => read_status(request, status, body).map(Answer::Status),
             Self::Restore(request) => Outcome::from_http(status, body)
-                .unless_groundless(|| request.outputs.iter().all(|output| is_on_curve(&output.b)))
+                .unless_groundless(|| request.outputs.iter().all(|output| is_on_curve(&output.b)) && fits(request))
                 .map(Answer::Restore),
         }
     }
@@ -152,6 +152,10 @@ pub fn to_json(request: &impl Serialize) -> Vec<u8> {
 /// Reads the reply to a call that has nothing in it which could be malformed.
 pub fn read_plain<T: DeserializeOwned>(status: u16, body: &[u8]) -> Outcome<T> {
     Outcome::from_http(status, body).unless_groundless(|| true)
+}
+
+fn fits(request: &impl Serialize) -> bool {
+    to_json(request).len() <= BODY_BYTES_MAX
 }
 
 fn is_on_curve(point: &Point) -> bool {
@@ -187,13 +191,11 @@ fn is_sound(request: &SwapRequest) -> bool {
             && input.witness.as_ref().is_none_or(|witness| witness.len() <= WITNESS_BYTES_MAX)
             && !matches!(&input.backing, Backing::Coin(c) if !is_on_curve(c))
     };
-    request.inputs.iter().all(is_sound)
-        && request.outputs.iter().all(|output| is_on_curve(&output.b))
-        && to_json(request).len() <= BODY_BYTES_MAX
+    request.inputs.iter().all(is_sound) && request.outputs.iter().all(|output| is_on_curve(&output.b)) && fits(request)
 }
 
 pub fn read_status(request: &StatusRequest, status: u16, body: &[u8]) -> Outcome<Vec<Option<Spent>>> {
-    let is_sound = || request.ys.iter().all(is_on_curve);
+    let is_sound = || request.ys.iter().all(is_on_curve) && fits(request);
     Outcome::from_http(status, body).unless_groundless(is_sound).and_then(|states: States| {
         let states = states.about(&request.ys);
         states.map_or_else(|| Outcome::Unknown("the bank answered about other coins".into()), Outcome::Cleared)

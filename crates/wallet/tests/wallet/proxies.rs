@@ -1,6 +1,6 @@
 //! What a proxy says in the bank's place is no answer to a wallet.
 
-use tallow_cashu::limits::{SECRET_BYTES_MAX, WITNESS_BYTES_MAX};
+use tallow_cashu::limits::{BODY_BYTES_MAX, SECRET_BYTES_MAX, WITNESS_BYTES_MAX};
 use tallow_cashu::{Backing, Hex, Proof, RestoreRequest, StatusRequest, SwapRequest};
 use tallow_wallet::{Call, Outcome, Output, random, serial};
 
@@ -39,4 +39,14 @@ fn neither_an_empty_object_nor_code_10000_answers_a_sound_call() {
             assert!(matches!(call.read(status, body.as_bytes()), Outcome::Unknown(_)), "{call:?} {body}");
         }
     }
+}
+
+/// hasp-3
+#[test]
+fn a_query_that_is_too_long_for_the_bank_is_refused_for_good() {
+    let status = StatusRequest { ys: vec![serial("s"); BODY_BYTES_MAX / 66], keyset: None, receipts: false };
+    let restore = RestoreRequest { outputs: vec![swap().outputs[0]; BODY_BYTES_MAX / 132] };
+    let reply = br#"{"code":10000,"detail":"the body is longer than 4194304 bytes"}"#;
+    let is_refused = |call: Call| matches!(call.read(400, reply), Outcome::Refused(_));
+    assert_eq!([Call::Status(status), Call::Restore(restore)].map(is_refused), [true; 2]);
 }
