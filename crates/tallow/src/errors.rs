@@ -40,10 +40,16 @@ pub fn main() -> ExitCode {
     })
 }
 
-/// A folder that exists is no secret, though the names in its path may all be seed words.
-fn without_folder(argument: &str) -> &str {
-    let folder = Path::new(argument).ancestors().find(|it| it.is_dir()).and_then(Path::to_str);
-    &argument[folder.map_or(0, str::len)..]
+/// A folder that exists is no secret, though the names in its path may all be seed words. It may be joined to its option.
+fn without_folder(argument: &str) -> String {
+    let (option, value) = argument.split_at(match argument.as_bytes() {
+        [b'-', b'-', ..] => argument.find('=').map_or(0, |at| at + 1),
+        [b'-', b'a'..=b'z', b'=', ..] => 3,
+        [b'-', b'a'..=b'z', ..] => 2,
+        _ => 0,
+    });
+    let folder = Path::new(value).ancestors().find(|it| it.is_dir()).and_then(Path::to_str);
+    format!("{option}{}", &value[folder.map_or(0, str::len)..])
 }
 
 /// The parser quotes what it rejects, and its hints quote parts of that. One stray word of a phrase, or one line of a
@@ -74,9 +80,13 @@ mod tests {
     fn the_folders_of_a_path_are_not_seed_words() {
         let (root, words) = (tempfile::tempdir().unwrap(), "home/frame/legal/case/client/evidence/march/april/paper");
         let path = root.path().join(words).join("evidence.json");
-        let is_secret = || holds_secret(without_folder(path.to_str().unwrap()));
-        assert!(is_secret());
+        let forms = ["", "--wallet=", "-w", "-w="].map(|option| format!("{option}{}", path.display()));
+        let are_secret = || forms.each_ref().map(|it| holds_secret(&without_folder(it)));
+        assert_eq!(are_secret(), [true; 4]);
         std::fs::create_dir_all(path.parent().unwrap()).unwrap();
-        assert!(!is_secret());
+        assert_eq!(are_secret(), [false; 4]);
+        for secret in [format!("--{words}=/"), format!("--wallet={words}"), format!("-é{words}")] {
+            assert!(holds_secret(&without_folder(&secret)), "{secret}");
+        }
     }
 }

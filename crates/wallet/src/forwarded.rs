@@ -17,6 +17,8 @@ const BASE64: GeneralPurpose = GeneralPurpose::new(
 );
 /// Anything with fewer bytes than this is a word that only starts like a token, such as the name of a file.
 const TOKEN_BYTES_MIN: usize = 48;
+/// A line that has this many letters and nothing else is a piece of a token or an invoice.
+const LINE_LETTERS_MIN: usize = 20;
 
 /// What links, mail, chat and code put where they break a long word. White space goes too.
 const FILLERS: [&str; 18] = [
@@ -111,7 +113,8 @@ fn unwrapped(text: &str) -> (String, Vec<usize>) {
 }
 
 /// Some mail quotes each line with its writer's initials, as in `AB>`. A token's last line can look the same before a
-/// bracket. So where one is open, or the line ends there, only what it shares with its neighbour is taken for a quote.
+/// bracket. So where one is open, or the line ends there, only what it shares with its neighbour is taken for a quote,
+/// or what the word in the bracket goes on after.
 fn without_initials(text: &str) -> String {
     let is_quote = |part: &str| {
         let initials = part.trim_start().strip_suffix('>');
@@ -126,7 +129,11 @@ fn without_initials(text: &str) -> String {
     while let Some(line) = lines.next() {
         let quote = match shared(line, line) {
             all if !is_in_brackets && !line[all..].trim().is_empty() => all,
-            _ => shared(line, previous).max(shared(line, lines.peek().unwrap_or(&""))),
+            all => {
+                let ends = line[..all].match_indices('>').map(|(at, _)| at + 1);
+                let inside = ends.filter(|end| is_in_brackets && goes_on(&line[*end..])).max().unwrap_or(0);
+                inside.max(shared(line, previous)).max(shared(line, lines.peek().unwrap_or(&"")))
+            }
         };
         // What is in brackets begins with a letter, and "<3" or "a < b" opens none.
         let opens = |rest: &str| rest.chars().next().is_none_or(|first| first.is_ascii_alphabetic());
@@ -137,6 +144,15 @@ fn without_initials(text: &str) -> String {
         previous = line;
     }
     kept
+}
+
+/// Whether the rest of a line is more of a wrapped word: letters up to a closing bracket, or too many for an ordinary word.
+fn goes_on(rest: &str) -> bool {
+    let rest = rest.trim();
+    let after = rest.trim_start_matches(|it: char| it.is_ascii_alphanumeric() || "-_+/=\\".contains(it));
+    // An arrow closes nothing.
+    let has_letters = !matches!(&rest[..rest.len() - after.len()], "" | "-" | "=");
+    has_letters && after.starts_with('>') || after.is_empty() && rest.len() >= LINE_LETTERS_MIN
 }
 
 /// Decodes as much of the start of `text` as is Base64, in either alphabet.
@@ -271,13 +287,27 @@ pub(crate) mod tests {
         }
     }
 
+    /// stall-8
     #[test]
-    #[ignore = "known bug: stall-8"]
-    #[should_panic(expected = "initials in brackets hid a token")]
     fn a_token_in_brackets_is_found_though_only_some_of_its_lines_have_initials() {
-        let (token, text) = (token("a"), token("a").to_string());
-        let (start, end) = text.split_at(text.len() - 30);
-        assert!(find_token(&format!("<cashu:{start}\nAB> {end}>")) == Ok(token), "initials in brackets hid a token");
+        for last in 0..=255 {
+            let mut token = token("a");
+            token.coins[0].c.0[32] = last;
+            let text = token.to_string();
+            let text = text.trim_end_matches('=');
+            for (tail, quote) in [1, 2, 3, 30].into_iter().flat_map(|tail| ["AB> ", "> J>"].map(|it| (tail, it))) {
+                let (start, end) = text.split_at(text.len() - tail);
+                let (first, second) = start.split_at(start.len() - 40);
+                // A lone dash before the bracket is an arrow.
+                let forms = [format!("{start}\n{quote}{end}"), format!("{first}\n{quote}{second}\n{end}")];
+                for lines in &forms[usize::from(end == "-")..] {
+                    for after in ["", " thanks\nCD> Regards", " a -> b\n>"] {
+                        let message = format!("<cashu:{lines}>{after}");
+                        assert!(find_token(&message).as_ref() == Ok(&token), "misread: {message}");
+                    }
+                }
+            }
+        }
     }
 
     /// mart-3
@@ -301,6 +331,11 @@ pub(crate) mod tests {
             let (start, end) = text.split_at(text.len() - 1);
             assert_eq!(find_token(&format!("<cashu:{start}\n{end}>\nor <cashu:{start}\n{end}>")), Ok(token.clone()));
             assert_eq!(find_token(&format!("AB> See <cashu:{start}\nAB> {end}> for it")), Ok(token.clone()));
+            for after in
+                ["thanks\nCD> Regards", "thanks\n>", "https://bank.example/how/to/receive", "a -> b", "-> b", "=> b"]
+            {
+                assert_eq!(find_token(&format!("<cashu:{start}\n{end}> {after}")), Ok(token.clone()), "{after}");
+            }
             assert_eq!(find_token(&format!("{start}\n{end}>")), Ok(token));
         }
     }
