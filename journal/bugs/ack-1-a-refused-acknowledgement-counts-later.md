@@ -12,4 +12,13 @@
 
 **Limits.** A core system that speaks HTTP must make that check itself, as the manual says; the promises already leave this refusal out. A restore between the two calls is [treasury-18](treasury-18-an-acknowledgement-outlives-its-history.md).
 
-**Test.** `an_acknowledgement_past_the_feeds_end_is_not_sent_for_a_gateway_to_hold`.
+**Why the bank does not end it.** The early acknowledgement and the proper one that comes later are the same bytes. The bank must take the second, and these ways to tell them apart were weighed:
+
+| The bank could | But |
+|---|---|
+| Give a 503, so that no refusal becomes untrue | 0.3.0's manual says to stop on the 400, and to repeat on a 503. A core system with a bad record would repeat until the feed had grown, and surely take unread payouts. Today that needs a held copy. |
+| Take only numbers that it has served in a page | Each read would need a log entry, or a new leader would not know, and 0.3.0's callers do not read again before they repeat. A page that was served may also never have arrived. |
+| Record the refused number, and refuse it for ever | A core system that has mended its records is told to stop when it rightly reaches that number. |
+| Ask for an expiry under the signature | 0.3.0's callers send none. |
+
+**Tests.** `an_acknowledgement_past_the_feeds_end_is_not_sent_for_a_gateway_to_hold`. Expected to fail: `a_late_copy_of_a_refused_acknowledgement_takes_no_payout`.

@@ -28,4 +28,8 @@ After a loss every report is repeated. Deposits of 0.1.0 are in no feed.
 **Limits.** A core system that speaks HTTP must make these checks itself. A proxy's 10000 to the call for a mark still gives status 1, before any work is done. One that copies Cashu's other
 codes, such as 11001, is a gateway that lies, and is believed.
 
+The bank cannot end that, since it never sees the call that a proxy answers. It could sign every 200, but 0.3.0's `openapi.yaml` allows that reply no field, and a caller that would check a signature can as
+well send a `challenge`.
+
 **Tests.** The three in `crates/tallow/tests/operating/proxies.rs`, each seen to fail first, and `only_a_swap_with_a_flaw_is_refused_as_malformed`.
+Expected to fail: `a_report_without_a_challenge_gets_an_answer_that_a_proxy_cannot_give`.

@@ -4,12 +4,13 @@ use crate::bank::{Bank, tallow};
 use crate::front::{put_around, put_in_front};
 use crate::treasury::{quote, report, text};
 use crate::treasury_commands::melt;
+use serde_json::Value;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use tallow_cashu::treasury::Acknowledgement;
+use tallow_cashu::treasury::{Acknowledgement, Deposit};
 use tallow_cashu::{Code, Hex};
 use tallow_setup::BankFolder;
-use tallow_wallet::Outcome;
+use tallow_wallet::{Client, Outcome};
 
 const MALFORMED: (u16, &str) = (400, r#"{"code":10000,"detail":"Bad Request"}"#);
 
@@ -22,6 +23,14 @@ fn put_proxy_around(bank: &Bank) -> impl Fn(&'static str, (u16, &'static str)) +
         own.map_or_else(pass_on, |(_, (status, body))| (status, body.into()))
     });
     move |path, reply| *next.lock().unwrap() = Some((path, reply))
+}
+
+/// Sends it as a core system that speaks HTTP does, without first reading the feed's end.
+fn send_acknowledgement(bank: &Bank, through: u64) -> Outcome<Value> {
+    let folder = BankFolder::new(bank.dir()).unwrap();
+    let digest = Acknowledgement::digest(&folder.receipt_key().unwrap(), through);
+    let signature = Hex(folder.treasury_key().unwrap().sign(&digest.0));
+    bank.client().post("/v1/treasury/acknowledge", &Acknowledgement { through, signature })
 }
 
 /// line-1, line-2, proxy-1
@@ -69,10 +78,7 @@ fn what_is_said_of_the_payout_feed_counts_only_if_a_signed_page_bears_it_out() {
     assert_eq!(statuses, [4, 4, 4, 4, 0, 0]);
     assert!(bank.run(&["treasury", "payouts", "--after=0"]).contains("Alice"));
     // The command does not send this one, but a core system may.
-    let folder = BankFolder::new(bank.dir()).unwrap();
-    let digest = Acknowledgement::digest(&folder.receipt_key().unwrap(), 2);
-    let past_the_end = Acknowledgement { through: 2, signature: Hex(folder.treasury_key().unwrap().sign(&digest.0)) };
-    let answer = bank.client().post::<serde_json::Value>("/v1/treasury/acknowledge", &past_the_end);
+    let answer = send_acknowledgement(&bank, 2);
     assert!(matches!(&answer, Outcome::Refused(it) if it.is(Code::Malformed)), "{answer:?}");
     let genuine = [["acknowledge", "2"], ["acknowledge", "1"], ["acknowledge", "1"], ["payouts", "--after=0"]];
     assert_eq!(genuine.map(status), [3, 0, 0, 3]);
@@ -101,4 +107,35 @@ fn an_acknowledgement_past_the_feeds_end_is_not_sent_for_a_gateway_to_hold() {
     });
     assert_eq!(tallow(bank.dir(), &["treasury", "acknowledge", "1"]).status.code(), Some(3));
     assert_eq!(sent.load(Relaxed), 0, "a late copy would take the first payout unread");
+}
+
+#[test]
+#[ignore = "known bug: ack-1"]
+#[should_panic(expected = "a late copy took a payout that nobody had read")]
+fn a_late_copy_of_a_refused_acknowledgement_takes_no_payout() {
+    let bank = Bank::start(&[]);
+    assert!(matches!(send_acknowledgement(&bank, 1), Outcome::Refused(_)));
+    melt(&bank, &bank.issue(8), "Alice");
+    assert!(!matches!(send_acknowledgement(&bank, 1), Outcome::Unknown(_)));
+    let feed = tallow(bank.dir(), &["treasury", "payouts", "--after=0"]).stdout;
+    assert!(String::from_utf8_lossy(&feed).contains("Alice"), "a late copy took a payout that nobody had read");
+}
+
+#[test]
+#[ignore = "known bug: proxy-1"]
+#[should_panic(expected = "a proxy's answer was the same as the bank's")]
+fn a_report_without_a_challenge_gets_an_answer_that_a_proxy_cannot_give() {
+    let bank = Bank::start(&[]);
+    let answer_next = put_proxy_around(&bank);
+    let folder = BankFolder::new(bank.dir()).unwrap();
+    let (request, payment) = (serde_json::from_value(quote(&bank, 5)["request"].take()).unwrap(), "881".to_owned());
+    let digest = Deposit::digest(&folder.receipt_key().unwrap(), &request, &payment);
+    let signature = Hex(folder.treasury_key().unwrap().sign(&digest.0));
+    let report = Deposit { request, payment, challenge: None, signature };
+    let proxy = Client::new(&folder.plan().unwrap().urls, None).unwrap();
+    let send = || proxy.post::<Value>("/v1/treasury/deposit", &report).into_result().unwrap();
+    answer_next("/v1/treasury/deposit", (200, "{}"));
+    let proxys = send();
+    assert_eq!(bank.run(&["treasury", "deposits", "--after=0"]), "");
+    assert!(send() != proxys, "a proxy's answer was the same as the bank's");
 }
