@@ -11,4 +11,7 @@ then got 5, though no run had given 0. No coins were lost.
 
 **Cost.** Any other that 0.3.0 kept stays until its locktime. Meanwhile it holds its counters, and its invoice if it collects on other outputs, and `balance` gives 4 once its coins are stale. The wallet admits no new ones.
 
+**A lead, dismissed.** A reader feared that the kept swaps make commands slow. Each gets one try a command, and none is waited for. On a real bank and a busy machine, with 100 that 0.3.0 had kept, `balance`,
+`invoice`, `send` and `receive` gave 0 in 0.5 to 0.8 s. Release 0.3.0 took 0.9 to 1.4 s on that folder, and with one such swap or none they take 0.1 to 0.2 s.
+
 **Test.** `an_earlier_releases_swap_is_kept_if_a_late_copy_of_it_can_clear`.
