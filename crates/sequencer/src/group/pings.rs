@@ -40,15 +40,28 @@ impl Pings {
         }
     }
 
-    fn median(&self, node: NodeId) -> Option<Duration> {
+    /// The round trip to a node that so many of its samples are shorter than.
+    fn ranked(&self, node: NodeId, rank: usize) -> Option<Duration> {
         let mut samples: Vec<_> = self.round_trips.get(&node).filter(|it| it.len() == SAMPLES)?.clone().into();
-        Some(*samples.select_nth_unstable(SAMPLES / 2).1)
+        Some(*samples.select_nth_unstable(rank).1)
+    }
+
+    fn median(&self, node: NodeId) -> Option<Duration> {
+        self.ranked(node, SAMPLES / 2)
+    }
+
+    /// How long a node's longer turns keep a ping waiting, apart from the way there and back.
+    fn long_turn(&self, node: NodeId) -> Option<Duration> {
+        Some(self.ranked(node, SAMPLES * 7 / 8)? - self.ranked(node, 0)?)
     }
 
     fn judge(&mut self, leader: NodeId, peers: &[NodeId], now: Duration) {
         let medians: Option<Vec<_>> = peers.iter().map(|&peer| self.median(peer)).collect();
         if let Some((medians, leaders)) = medians.zip(self.median(leader)) {
-            let limit = late_after(medians.iter().copied());
+            // A leader has several times a follower's work, so under overload most pings meet a long turn of its, and few
+            // one of a follower's. That follower would do no better in its place.
+            let long_turn = peers.iter().filter_map(|&peer| self.long_turn(peer)).min().unwrap_or_default();
+            let limit = late_after(medians.iter().copied()) + long_turn;
             let (is_late, is_anyone_late) = (leaders > limit, medians.iter().any(|&median| median > limit));
             self.resting_until.take_if(|until| !is_late && (is_anyone_late || now >= *until));
             self.is_complaining = is_late && self.resting_until.is_none();
@@ -105,5 +118,30 @@ impl Group {
             }
             samples.push_back(now.saturating_sub(Duration::from_micros(sent_micros)));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a follower complains. For the leader and for its peer: the usual round trip in milliseconds, and how many
+    /// pings also meet a turn of 100 ms.
+    fn complains(trips: [(u64, usize); 2]) -> bool {
+        let (mut pings, nodes) = (Pings::default(), [NodeId(1), NodeId(2)]);
+        for (node, (usual, held)) in nodes.into_iter().zip(trips) {
+            let sample = |index| Duration::from_millis(if index < held { usual + 100 } else { usual });
+            pings.round_trips.insert(node, (0..SAMPLES).map(sample).collect());
+        }
+        pings.judge(nodes[0], &nodes, Duration::ZERO);
+        pings.is_complaining
+    }
+
+    /// load-2
+    #[test]
+    fn a_leaders_long_turns_are_no_cause_for_complaint_if_its_followers_often_have_them_too() {
+        assert!(!complains([(2, 36), (2, 12)]), "an overload costs a hand-over");
+        assert!(complains([(2, 36), (2, 3)]));
+        assert!(complains([(82, 0), (22, 0)]));
     }
 }

@@ -269,10 +269,11 @@ impl Leader {
     pub fn answer(&mut self, group: &Group, outbox: &mut Outbox, cx: &mut Context) -> u64 {
         assert!(group.leads() && group.term() == self.term);
         let committed = group.state().position();
+        let bytes_before = self.uncommitted_bytes;
         while let Some((_, bytes)) = self.uncommitted.pop_front_if(|(position, _)| *position <= committed) {
             self.uncommitted_bytes -= bytes;
-            self.crowding.add(bytes, cx.now);
         }
+        self.crowding.note_turn(bytes_before - self.uncommitted_bytes, cx.now);
         while let Some((position, waiter)) = self.waiters.pop_front_if(|(position, _)| *position <= committed) {
             match waiter {
                 Waiter::Signer(to, run, since) => outbox.push(to, VerdictRun { held: (cx.now - since).into(), ..run }),

@@ -19,6 +19,8 @@ use tallow_protocol::{ChainHash, Ledger, Mark, Metrics, NodeId, Position, SlotSe
 const HEARTBEAT: Duration = Duration::from_millis(20);
 /// The least [patience](Feed::patience). It is below an election's length, so a lost leader costs only the election.
 const PATIENCE_MIN: Duration = Duration::from_millis(75);
+/// The same while the leader is crowded. Commits then come in large batches, and each sequencer is silent and behind in its turn.
+const PATIENCE_CROWDED: Duration = Duration::from_millis(500);
 const HALF_LIFE: Duration = Duration::from_millis(400);
 /// For how long the sequencers are probed often, after a reason for doubt. It outlasts the slowest election.
 const WORRY: Duration = Duration::from_millis(300);
@@ -70,7 +72,8 @@ impl Feed {
     /// How long the source may be silent. It grows while sources are slow, since probing busy sequencers, or going from
     /// one to the next, only takes their time from commits. It doubles with each source that does not answer at all.
     fn patience(&self, now: Duration) -> Duration {
-        PATIENCE_MIN.max(self.silences.late_after(self.stream.as_ref().map_or(now, |stream| stream.heard_at)))
+        let least = if self.sources.is_leader_crowded(now) { PATIENCE_CROWDED } else { PATIENCE_MIN };
+        least.max(self.silences.late_after(self.stream.as_ref().map_or(now, |stream| stream.heard_at)))
     }
 
     pub(crate) fn handle_span(&mut self, from: NodeId, mut span: Span, seen: &mut SeenFile, cx: &mut Context) {

@@ -160,10 +160,17 @@ impl Sources {
     }
 
     /// Orders the sequencers as sources: our own zone's first, then a crowded leader, and a slow one last.
+    ///
+    /// Beside a crowded leader none counts as slow. A probe's wait then shows only whether it met a batch.
     pub(super) fn distance(&self, id: NodeId, directory: &Directory, now: Duration) -> (bool, bool, bool) {
         let limit = late_after(self.sequencers.values().filter(|it| now < it.down_at).map(|it| it.waits.longest(now)));
         let sequencer = self.sequencers.get(&id).copied().unwrap_or_default();
-        (sequencer.waits.longest(now) > limit, sequencer.is_crowded, !directory.is_near(id))
+        let is_slow = sequencer.waits.longest(now) > limit && !self.is_leader_crowded(now);
+        (is_slow, sequencer.is_crowded, !directory.is_near(id))
+    }
+
+    pub(super) fn is_leader_crowded(&self, now: Duration) -> bool {
+        self.sequencers.values().any(|it| it.is_crowded && now < it.down_at)
     }
 
     /// Whether this sequencer is up, current and not under suspicion.

@@ -51,6 +51,25 @@ fn a_store_leaves_a_crowded_leader_and_comes_back_when_it_is_calm() {
     rig.assert_audit_passes();
 }
 
+/// load-2. Each move has a busy sequencer send records again, and one to the leader takes its time from commits.
+#[test]
+fn beside_a_crowded_leader_stores_sit_out_their_sources_long_turns_but_not_a_failure() {
+    let mut rig = Rig::new(3, 1);
+    rig.log.is_crowded = true;
+    rig.run(2000);
+    let switches = |rig: &Rig| [10, 11, 12].map(|store| rig.metric(store, "store_source_switches"));
+    let before = switches(&rig);
+    for follower in [2, 3, 2, 3] {
+        rig.cut_off.insert(NodeId(follower));
+        rig.run(200);
+        rig.cut_off.clear();
+        rig.run(950);
+    }
+    assert_eq!(switches(&rig), before);
+    rig.cut_off.insert(NodeId(2));
+    assert!(worst_delay(&mut rig, 11) < 650);
+}
+
 #[test]
 fn lost_spans_are_fetched_again() {
     let mut rig = Rig::new(4, 2);
