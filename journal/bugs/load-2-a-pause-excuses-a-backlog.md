@@ -23,9 +23,32 @@ links between gateways and signers were full, and the other two were nearly idle
 **Cost.** [The rule had shortened](../starved-parts.md#the-storms) the wallet-shaped storm from 39 s to about 36, on machines whose network was the limit. We could not measure that again. The simulator's other starved
 parts clear up to 6 points less of their best, and the lowest in `0..56` is now 92%.
 
+**Three more causes made starved sequencers miss in the simulator,** in about one trial of five, with as little as 71% of their best. We logged the leader's bytes by kind, and each time that a store changed its source.
+
+1. **The leader fed a store, or not, by chance.** That is a quarter of its work. It told its zone's stores to go elsewhere only above 40 MB a second, which a starved one never reaches. It now does so when its turns come late, too.
+2. **Stores went from source to source,** about twice a second each. Under overload commits come in large batches, so each sequencer is silent, slow or behind in its turn, and each move has records sent again. Beside a crowded leader a store now allows
+   its source 500 ms, and calls none slow.
+3. **A busy leader was taken for a slow one,** and handed over. Most pings meet one of its long turns and only a quarter meet a follower's, so the medians were 76 and 9 ms. The limit now adds the length of the follower's own longer turns.
+
+| Starved sequencers, in seeds from 1,000 | Trials that missed a bound |
+|---|--:|
+| Before | 6 of 25 |
+| The first two | 4 of 16 |
+| And the leader may be six times as slow to answer as a follower, not twice | 0 of 32 |
+| Instead, the limit adds four times what the follower's median is above its least | 4 of 48 |
+| **Instead, it adds what the seventh eighth is above the least** | None of those four |
+
+The third row would have left a leader in place that is 60 ms late, between zones that are 20 ms apart. The first cause alone lifted two failing seeds only from 74 and 87% to 79 and 91.
+
+**Cost.** For about half a second after a leader has stalled for 80 ms, and for as long as it stays behind, a store takes 500 ms and not 75 to leave a source that has frozen. Signers read from other replicas meanwhile. Noisy
+followers are slower to depose a slow leader. None of this was timed on real processes.
+
+**Tests.** `a_leader_whose_turns_come_late_is_crowded_however_little_it_commits`, `beside_a_crowded_leader_stores_sit_out_their_sources_long_turns_but_not_a_failure` and
+`a_leaders_long_turns_are_no_cause_for_complaint_if_its_followers_often_have_them_too`.
+
 **The rest is open.** Stores' disks at 2 MB/s, in three runs after the first change, cleared 100% of their best at three times the load, and 52, 62 and 48% at ten times.
 The slower recovery took over 4 s, 1 s and over 4 s. After both changes, [links met every target in two runs of three](load-3-connections-outgrow-the-room.md). For
 sequencers, stores and the log's disks the benchmark gave no verdict: on that machine the unstarved bank was too slow for it.
 
-**Test of what is open.** Of 30 simulated trials of starved sequencers, about five miss a bound, and two seeds did so in every build that we tried, with 71 to 81% of their best.
-`starved_sequencers_clear_nine_tenths_of_their_best`, in `crates/sim/tests/starved.rs`, runs those first, and is marked as expected to fail. The simulator's stores' disks are never the limit.
+**Test of what is open.** `starved_sequencers_clear_nine_tenths_of_their_best`, in `crates/sim/tests/starved.rs`, is marked as expected to fail. The usual trial now misses too seldom for it, so it runs one with the same bounds whose
+sequencers are four times as slow again. That missed in 12 seeds of 18 before these changes, and in 3 of 6 with the fourth row. The simulator's stores' disks are never the limit.

@@ -24,3 +24,4 @@ The other three recovered within 2 s, and cleared 98, 89 and 92% of their best a
 there, so the loss may be the price of [letting a backlog go to any signer](load-2-a-pause-excuses-a-backlog.md).
 
 The simulator cannot show that miss. In 30 trials of starved links with each of two builds, the lowest share was 92%.
+Its links are one for each pair of nodes, so we also tried one that all gateways and signers share, as in the benchmark. Four seeds, three of them with a zone down, cleared 97 to 99%, and we did not keep that trial.

@@ -60,5 +60,8 @@ see [queue-1](queue-1-honest-suspects-wait.md). That is worse than a flood on a 
 **It is open.** What is left to try is a share for each network, in place of one for the lane, with a way to tell a flood's network from a till's. That would not help against many addresses. The status lane needs
 something else again: the same rule there would hold honest pollers to a small share of a trickle of payments.
 
+We weighed that share and did not build it. It would pass the test below, but by the table a share alone leaves forgeries at 4.6 s or more. It helps only together with a rest for the flood's line, and only a quiet machine can
+tune the two. It would also hold the tills behind a flood's address to the flood's share, which is queue-1 again for them.
+
 **Test.** `forgeries_keep_to_their_share_while_payments_wait_at_a_signer`, in `crates/gateway/tests/gateway/suspects.rs`, is expected to fail. It shows the signers' half of the cause. The delay itself depends on the
 kernel's scheduler, which the simulator does not model.

@@ -19,4 +19,10 @@ three times the load, where an earlier day gave 97 to 99. A noisy round trip is 
 **Test.** `slow_syncs_near_peak_leave_p99_under_a_quarter_of_a_second`, in `crates/gateway/tests/gateway/slow_commits.rs`. On that scripted gateway p99 in the third second fell from 377 ms to 191, with commits of 190.
 We have not run `bench/faults.py` since, for want of a machine that clears 50,000 a second.
 
-**The failovers are open.** No fix was tried. They need real machines near their peak, and have no sure test.
+**The failovers are open.** The simulator shows them with sequencers that can clear about 1,400 payments a second. At 1,000 to 1,100, a paused or deaf leading zone held a payment for 0.6 to 0.7 s in 3 seeds of 12, though the bank
+kept within 500 ms before and afterwards. At 950 it cost about 0.3 s. With signers as the limit it cost 0.35 s at most, even at nearly all that two of them can clear.
+
+In the one trace that we read, which was at 950, the election took about a tenth of a second and the backlog most of a second to drain. Meanwhile the deaf zone's stores kept probing the new leader, and the others moved between sources.
+No fix was tried: the nearer a bank is to its limit, the longer any backlog lasts.
+
+`near_peak_the_loss_of_the_leaders_zone_costs_half_a_second_at_most`, in `crates/sim/tests/starved.rs`, tries up to 80 seeds, and is expected to fail.

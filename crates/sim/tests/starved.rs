@@ -1,16 +1,26 @@
-//! A bank whose slowest part is the limit loses little of its rate to an overload.
+//! A bank whose slowest part is the limit loses little of its rate to an overload, and little time to a failure.
 
-use tallow_sim::{Breach, Trial};
+use tallow_sim::{Breach, Trial, Violation};
 
-/// load-2. About one seed in seven shows it. The first two have done so in every build that we tried.
+/// The first miss of a bound in so many seeds that a bug which shows in one of five cannot hide.
+fn first_miss(trial: Trial) -> Option<(u64, Violation)> {
+    let (seed, violation) = (0..80).find_map(|seed| Some((seed, trial.run(seed).violation?)))?;
+    assert!(matches!(violation.breach, Breach::Slow | Breach::Collapsed), "seed {seed}: {violation:?}");
+    Some((seed, violation))
+}
+
 #[test]
 #[ignore = "known bug: load-2"]
 #[should_panic(expected = "starved sequencers missed a bound")]
 fn starved_sequencers_clear_nine_tenths_of_their_best() {
-    for seed in [240, 226, 86, 324].into_iter().chain(1000..1080) {
-        if let Some(violation) = Trial::StarvedSequencers.run(seed).violation {
-            assert_eq!(violation.breach, Breach::Slow, "seed {seed}: {violation:?}");
-            panic!("starved sequencers missed a bound with seed {seed}: {violation:?}");
-        }
-    }
+    let miss = first_miss(Trial::CrawlingSequencers);
+    assert!(miss.is_none(), "starved sequencers missed a bound: {miss:?}");
+}
+
+#[test]
+#[ignore = "known bug: load-6"]
+#[should_panic(expected = "the loss of the leader's zone held a payment")]
+fn near_peak_the_loss_of_the_leaders_zone_costs_half_a_second_at_most() {
+    let miss = first_miss(Trial::FailedZoneNearPeak);
+    assert!(miss.is_none(), "the loss of the leader's zone held a payment: {miss:?}");
 }

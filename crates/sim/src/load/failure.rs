@@ -1,6 +1,7 @@
 //! A node or a zone fails under a steady load, and comes back.
 
 use super::clients::Load;
+use super::overload::SEQUENCER_SLOWNESS;
 use super::{Bench, Trial, millis};
 use crate::report::require;
 use crate::world::Cut;
@@ -12,6 +13,8 @@ pub(super) const PEAK: Load = Load { steady: 600, burst: 0, in_flight: 0, polls:
 const OUTAGE: Duration = millis(3000);
 /// Neither the failure nor its end may add more than this to the worst wait without a fault.
 const DELAY_MAX: Duration = millis(150);
+/// What the promises allow for a lost leader, at any load.
+const PROMISED_WAIT_MAX: Duration = millis(500);
 const CATCH_UP_MAX: Duration = millis(10_000);
 /// A node has caught up once it holds all that was committed this long ago.
 const LAG_MAX: Duration = millis(100);
@@ -50,6 +53,27 @@ pub(super) fn play(trial: Trial, bench: &mut Bench) -> Result<(), Violation> {
         [began_at - usual..ended_at, ended_at..end].map(|it| bench.clients.wait(100, &it, bench.world.now()));
     bench.note(format_args!("worst wait {usual:.0?} before, {during:.0?} during and {after:.0?} after"));
     require!(during.max(after) <= usual + DELAY_MAX, Slow, "a payment took {:.0?}", during.max(after));
+    Ok(())
+}
+
+/// The bound is judged only if the bank kept to it both before the failure and at its end, so that the load is not too much.
+pub(super) fn near_peak(bench: &mut Bench) -> Result<(), Violation> {
+    for id in bench.world.ids(|member| member.role == Role::Sequencer) {
+        bench.world.node(id).speed.cpu = SEQUENCER_SLOWNESS;
+    }
+    let load = Load { steady: bench.world.random.u64(1000..1100), ..Load::default() };
+    warm_up(load, bench)?;
+    let usual = warm_up(load, bench)?;
+    let (victims, blow) = (bench.zone_of(bench.leader()), bench.world.random.pick(&[Blow::Pause, Blow::Deafen]));
+    let began_at = bench.world.now();
+    strike(blow, &victims, bench)?;
+    let now = bench.world.now();
+    let [worst, last] =
+        [began_at - usual, now - PROMISED_WAIT_MAX * 6 / 5].map(|from| bench.clients.wait(100, &(from..now), now));
+    bench.note(format_args!("{blow:?} at {}/s", load.steady));
+    bench.note(format_args!("worst wait {usual:.0?} before, {worst:.0?} during and {last:.0?} at its end"));
+    let keeps_up = usual.max(last) <= PROMISED_WAIT_MAX;
+    require!(!keeps_up || worst <= PROMISED_WAIT_MAX, Slow, "a payment took {worst:.0?}");
     Ok(())
 }
 

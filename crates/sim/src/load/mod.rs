@@ -46,6 +46,12 @@ pub enum Trial {
     ThrottledNode,
     /// Syncs take 100 ms on two sequencers.
     SlowSyncs,
+    /// As `StarvedSequencers`, but four times as slow. It misses its bounds (load-2), so only its marked test runs it.
+    #[value(name = "deep")]
+    CrawlingSequencers,
+    /// The leader's zone fails while the sequencers have little time to spare. The same holds for it (load-6).
+    #[value(name = "peak")]
+    FailedZoneNearPeak,
 }
 
 impl Trial {
@@ -68,10 +74,11 @@ impl Trial {
     fn play(self, bench: &mut Bench) -> Result<(), Violation> {
         use Trial::*;
         match self {
-            StarvedSigners | StarvedStores | StarvedSequencers | StarvedDisks | StarvedLinks => {
+            StarvedSigners | StarvedStores | StarvedSequencers | StarvedDisks | StarvedLinks | CrawlingSequencers => {
                 overload::play(self, bench)
             }
             FailedLeader | FailedFollower | FailedSigner | FailedStore | FailedZone => failure::play(self, bench),
+            FailedZoneNearPeak => failure::near_peak(bench),
             CatchUp => failure::catch_up(bench),
             DistantLeader | ThrottledNode => slow::slow_node(self, bench),
             SlowSyncs => slow::slow_syncs(bench),

@@ -14,6 +14,8 @@ const PAUSE_MAX: Duration = millis(1000);
 /// This long after the overload, the steady load's p99 must be within 50 ms or twice what it was before.
 const RECOVERY_MAX: Duration = millis(2000);
 const P99_MAX: Duration = millis(50);
+/// Sequencers that are this many times as slow clear about 1,400 payments a second, in three zones or in two.
+pub(super) const SEQUENCER_SLOWNESS: u32 = 1500;
 
 pub(super) fn play(trial: Trial, bench: &mut Bench) -> Result<(), Violation> {
     starve(trial, bench);
@@ -60,9 +62,10 @@ fn starve(trial: Trial, bench: &mut Bench) {
         match (trial, node.member.role) {
             (Trial::StarvedSigners, Role::Signer) => node.speed.cpu = 35,
             (Trial::StarvedStores, Role::Store) => node.speed.cpu = 700,
-            (Trial::StarvedSequencers, Role::Sequencer) => node.speed.cpu = 1500,
+            (Trial::StarvedSequencers, Role::Sequencer) => node.speed.cpu = SEQUENCER_SLOWNESS,
             (Trial::StarvedDisks, Role::Sequencer) => node.speed.disk = 3000,
             (Trial::StarvedLinks, _) => node.speed.link = 600,
+            (Trial::CrawlingSequencers, Role::Sequencer) => node.speed.cpu = 4 * SEQUENCER_SLOWNESS,
             _ => {}
         }
     }
