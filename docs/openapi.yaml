@@ -103,6 +103,7 @@ paths:
               properties:
                 inputs: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/Input" } }
                 outputs: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/Output" } }
+                sale: { $ref: "#/components/schemas/Hex32", description: Only one swap with this value is ever made. Others get 90002. }
       responses:
         "200": { $ref: "#/components/responses/Signed" }
         "400": { $ref: "#/components/responses/Refused" }
@@ -626,7 +627,7 @@ components:
         active: { type: boolean }
         input_fee_ppk: { type: integer, minimum: 0, description: "The fee for each input, in thousandths of the unit." }
         final_expiry: { type: integer, description: The Unix time from which its coins cannot be spent. }
-        marks: { const: true, description: The bank keeps a mark on a plain coin for its receipt. }
+        marks: { const: true, description: "The bank keeps a mark on a plain coin for its receipt, and records a swap's sale." }
         frozen: { const: true, description: Present while an operator has stopped new spends of it. }
         expired: { const: true, description: Present for good once log time has reached `final_expiry`. }
     Input:

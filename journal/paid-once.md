@@ -2,6 +2,8 @@
 
 After [marks](marks.md), each rule for one more kind of backup broke another kind. Whether a token might pay was decided in five places, at different moments, and the answer was saved in the deal.
 
+Since then the bank [records each sale](recorded-sales.md), and the third rule holds only for invoices of 0.3.0.
+
 ## The rule
 
 1. **Every copy collects on the invoice's own outputs for as long as the bank can sign them.** Then the bank decides, whatever the folder knows. An invoice leaves them only when its keyset has stopped issuing, or
@@ -28,5 +30,5 @@ any earlier backup, in the folder's place or over it, to a snapshot with `rescan
 
 On the old code it failed at its 9th history of backups, with [copy-5](bugs/copy-5-an-older-backup-makes-a-sale-new.md), which no tester had found, and at its 18th with words. The new code passed 3,000, and CI plays 60. They had no fees, no freezes, no expiry and no snapshot without `rescan`.
 
-A third of them now have a fee, and stale coins are frozen and thawed. Snapshots without `rescan` are in a marked test, since they show sale-1. They still have no expiry and few counters, and had no folder of an earlier release.
+A third of them now have a fee, and stale coins are frozen and thawed. Snapshots without `rescan` showed sale-1. They still have no expiry and few counters, and had no folder of an earlier release.
 That is where a tester then found [stall-1](bugs/stall-1-an-upgraded-shop-sells-on-random-outputs.md) to [stall-6](bugs/stall-6-another-branch-hides-a-sale.md). A folder of 0.1.0 has been added since.

@@ -1,4 +1,4 @@
-# branch-4: a wallet that 0.3.0 moved to high counters gives up an invoice's outputs (open)
+# branch-4: a wallet that 0.3.0 moved to high counters gives up an invoice's outputs
 
 **Found by** a tester of the wallet (a model). The fix of [stall-2](stall-2-skipped-counters-pass-for-signed.md) made it, in 66b52e25.
 
@@ -6,6 +6,6 @@
 
 **Cause.** That folder does not know how far its low counters went, so it misses the invoice's outputs and collects on others. The second restore now finds them unsigned. Before, neither searched there, and the second found the first's row.
 
-**It is open.** It is [stall-4](stall-4-an-earlier-restore-lists-no-gaps.md) on high counters, and has the same fix left to try. The search was not undone: without it, any restore of such words followed by a backup sells the invoice twice, with no earlier release involved.
+**Fix.** It is [stall-4](stall-4-an-earlier-restore-lists-no-gaps.md) on high counters, and has the same fix: the bank [records each sale](../recorded-sales.md).
 
-**Test.** Expected to fail: `a_shop_that_an_earlier_release_moved_to_high_counters_collects_on_an_invoices_own_outputs`.
+**Test.** `a_shop_that_an_earlier_release_moved_to_high_counters_collects_on_an_invoices_own_outputs`, whose invoice is now one of 0.3.0.

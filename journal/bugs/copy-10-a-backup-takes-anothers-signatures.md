@@ -1,4 +1,4 @@
-# copy-10: a backup gives 0 for a token that it never swapped (open)
+# copy-10: a backup gives 0 for a token that it never swapped
 
 **Found by** the author of the fix of [branch-2](branch-2-another-tokens-signatures.md) (a model), on the wallet's rig. Its tester showed it on real processes, also with 0.3.0.
 
@@ -6,6 +6,8 @@
 
 **Cause.** For archived coins a restore stands in for the swap. It finds the first token's signatures on the invoice's outputs, and the note of which token paid went with the lost folder.
 
-**It is open.** The bank no longer knows which swap it signed. Left to try: refuse a token whose outputs a scan had found signed before its swap was sent, or give 5 for any such answer in a copy. The first must not trust the lists of earlier releases, as [stall-4](stall-4-an-earlier-restore-lists-no-gaps.md) shows.
+**Fix.** A restore never gives 0 for an invoice. If the outputs were known to be signed before the swap was first sent, the token is refused. That is trusted only for an invoice of this release, since earlier ones did not list every unsigned counter. Otherwise the wallet gives 5, says that another token may have paid, and scans. Any folder may be a snapshot, so it does not ask whether it is a copy.
 
-**Test.** Expected to fail: `a_backup_does_not_take_another_tokens_signatures_for_a_sale`.
+**Cost.** A shop whose true sale had no answer until 30 days after the token's expiry gets 5 in place of 0. A [sale's record](../recorded-sales.md) with a spend id would tell exactly, at 53 bytes for ever in place of 21.
+
+**Test.** `a_backup_does_not_take_another_tokens_signatures_for_a_sale`, `a_snapshot_does_not_take_another_tokens_signatures_for_a_sale`.

@@ -1,4 +1,4 @@
-# copy-7: a backup is paid again after older words sold beside their scan (open)
+# copy-7: a backup is paid again after older words sold beside their scan
 
 **Found by** the author of the [one rule](../paid-once.md) (a model), by reasoning, and then shown on the wallet's rig.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Until that scan ends, a past payee may know any low counter, so the sales take random outputs. Their second swap merges them, and leaves no row for the backup to find. It is what is left of [stall-1](stall-1-an-upgraded-shop-sells-on-random-outputs.md).
 
-**It is open.** Counters would let that payee take the money, and waiting would let it expire. A second payment loses nobody's coins. Left to try: collect on high counters, and move the whole wallet there.
+**Fix.** The bank [records each sale](../recorded-sales.md), whatever its outputs are. Counters would have let that payee take the money, and waiting would have let it expire.
 
-**Test.** Expected to fail: `a_backup_finds_the_sales_that_older_words_made_beside_their_first_scan`.
+**Test.** `a_backup_finds_the_sales_that_older_words_made_beside_their_first_scan`.

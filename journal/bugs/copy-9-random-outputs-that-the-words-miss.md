@@ -1,4 +1,4 @@
-# copy-9: a backup is paid again for an invoice with random outputs (open)
+# copy-9: a backup is paid again for an invoice with random outputs
 
 **Found by** the author of the fix of [stall-5](stall-5-an-old-invoices-outputs-are-not-found.md) (a model), on the wallet's rig.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The words cannot find those outputs, so the first sale goes on others. The backup collects on the invoice's own, and asks nothing of what its scan found.
 
-**It is open.** Left to try: judge an invoice with random outputs by the scan's rows too. That would refuse some honest payers after a backup. It ends by itself when that invoice's keyset stops issuing.
+**Fix.** The bank [records each sale](../recorded-sales.md), also for an invoice of 0.3.0. At a bank that is still of 0.3.0 it is [sale-6](sale-6-a-sale-from-before-the-upgrade.md).
 
-**Test.** Expected to fail: `a_backup_takes_no_second_payment_for_random_outputs_that_a_restored_shop_could_not_use`.
+**Test.** `a_backup_takes_no_second_payment_for_random_outputs_that_a_restored_shop_could_not_use`. Its bank is now upgraded after the invoice is written.

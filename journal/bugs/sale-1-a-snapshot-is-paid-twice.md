@@ -1,4 +1,4 @@
-# sale-1: a snapshot takes a second payment on other outputs (partly open)
+# sale-1: a snapshot takes a second payment on other outputs
 
 **Found by** a tester of [marks](../marks.md) (a model). For an invoice that names no outputs, marks made it. After a rotation it is what is left of [clients-4](clients-4-a-restored-shop-and-its-invoices.md).
 
@@ -9,7 +9,7 @@ payer's token then got 3. Both payments are really received.
 
 **Fix of the second half.** Such a token is asked about first, so the one that paid gets 5.
 
-**The first half is open.** The snapshot's files are those of a shop that was never rolled back, and its swap shares nothing with the lost one. It can learn of that only by asking the bank about the outputs that a
+**The first half stayed open for a while.** The snapshot's files are those of a shop that was never rolled back, and its swap shares nothing with the lost one. It can learn of that only by asking the bank about the outputs that a
 copy may have used, which are its own next 300. Every shop would have to do so before every such sale, and the bank could then link its coming swaps. That is why probes wait for a rotation, and we have not built it.
 The other way is to undo marks, and lost money is worse. `rescan` after a rollback closes it, as does a record of shipped invoices.
 
@@ -42,8 +42,10 @@ The second is the same in every copy, and passes that. Neither was landed, since
 | `an_invoice_without_outputs_is_paid_once` | Only its set-up: kept counters change how many invoices are within reach. |
 
 By reading, the second also misreads all that earlier releases wrote, whose rows and invoices lie across the kept counters. Every search would need both layouts, and restored words cannot tell which kept counters a lost invoice has.
-The market and stock wallets were not run on either. So the second version is left to finish, and the bank's record of marks to try. Only that would also end [copy-6](copy-6-a-token-without-its-invoice.md).
+The market and stock wallets were not run on either.
 
-**Cost.** One status request for a token that comes after its invoice is paid.
+**Cost of the second half.** One status request for a token that comes after its invoice is paid.
 
-**Test.** `a_token_that_paid_an_invoice_is_a_repeat_though_a_snapshot_has_taken_another`. Expected to fail: `a_snapshot_takes_no_second_payment_on_other_outputs`, `no_order_of_snapshots_sells_an_invoice_twice`, and the one with an older backup above.
+**Fix.** The third way: the bank now [records each sale](../recorded-sales.md). What earlier releases sold is [sale-6](sale-6-a-sale-from-before-the-upgrade.md).
+
+**Test.** `a_token_that_paid_an_invoice_is_a_repeat_though_a_snapshot_has_taken_another`, `a_snapshot_takes_no_second_payment_on_other_outputs`, `no_order_of_snapshots_sells_an_invoice_twice`, and the one with an older backup above.

@@ -1,4 +1,4 @@
-# stall-4: a wallet that 0.3.0 restored gives up an invoice's outputs (open)
+# stall-4: a wallet that 0.3.0 restored gives up an invoice's outputs
 
 **Found by** a tester of the wallet (a model).
 
@@ -6,6 +6,8 @@
 
 **Cause.** 0.3.0 did not list the gaps that its scan crossed as unsigned, so the invoice's counters pass for signed.
 
-**It is open.** The first fix of [stall-2](stall-2-skipped-counters-pass-for-signed.md) mended it, made worse bugs, and was undone. Left to try: have such a folder scan once more, and list what it finds unsigned. If 0.3.0 itself took the first token, that is [copy-6](copy-6-a-token-without-its-invoice.md).
+**Fix.** The wallet still gives up those outputs, but the bank [records each sale](../recorded-sales.md) and refuses the second token. No further scan is needed. If 0.3.0 itself took the first token, that is [sale-6](sale-6-a-sale-from-before-the-upgrade.md).
 
-**Test.** Expected to fail: `a_shop_that_an_earlier_release_restored_collects_on_an_invoices_own_outputs`.
+**What failed.** The first fix of [stall-2](stall-2-skipped-counters-pass-for-signed.md) mended it, made worse bugs, and was undone.
+
+**Test.** `a_shop_that_an_earlier_release_restored_collects_on_an_invoices_own_outputs`, whose invoice is now one of 0.3.0.

@@ -81,7 +81,13 @@ pub struct SwapRequest {
     pub inputs: Vec<Proof>,
     /// What is asked for in return.
     pub outputs: Vec<BlindedMessage>,
+    /// Names the sale that it collects. Of all swaps with one such name, the bank makes only the first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sale: Option<SaleId>,
 }
+
+/// Whoever knows it can use it up, so a payee derives it from a secret and tells only the bank.
+pub type SaleId = Hex<32>;
 
 /// The answer to a swap.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

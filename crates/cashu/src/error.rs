@@ -49,6 +49,8 @@ pub enum Code {
     PubkeyInvalid = 20009,
     /// The core system's payment has funded another request. This code is Tallow's own.
     PaymentReused = 90001,
+    /// Another spend has collected the swap's sale. This code is Tallow's own.
+    SaleCollected = 90002,
 }
 
 impl Code {

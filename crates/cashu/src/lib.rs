@@ -16,7 +16,7 @@ pub mod token;
 pub mod treasury;
 
 pub use coin::{Backing, BlindSignature, BlindedMessage, Dleq, Proof};
-pub use coin::{RestoreRequest, RestoreResponse, SwapRequest, SwapResponse};
+pub use coin::{RestoreRequest, RestoreResponse, SaleId, SwapRequest, SwapResponse};
 pub use error::{Code, Reason, Refusal, Unanswered};
 pub use hex::{Digest, Hex, Point, Signature};
 pub use keyset::{DENOMINATIONS, Denomination, KeysetId, keyset_id};

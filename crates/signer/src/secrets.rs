@@ -2,7 +2,7 @@
 //!
 //! Stored records and issued coins depend on each derivation here, so none may ever change.
 
-use tallow_cashu::{Denomination, Digest, Hex, Point};
+use tallow_cashu::{Denomination, Digest, Hex, Point, SaleId};
 use tallow_curve::{SigningKey, schnorr};
 use tallow_protocol::{EpochNumber, Fingerprint, Key, Kind, Table};
 use zeroize::Zeroizing;
@@ -16,6 +16,7 @@ pub struct Secrets {
     output_hasher: Secret,
     book_hasher: Secret,
     payment_hasher: Secret,
+    sale_hasher: Secret,
     nonces: Secret,
     pub(crate) receipts: schnorr::SecretKey,
     seeds: Vec<(Fingerprint, Secret)>,
@@ -37,6 +38,7 @@ impl Secrets {
             output_hasher: derive("tallow v1 output keys", &index),
             book_hasher: derive("tallow v1 book keys", &index),
             payment_hasher: derive("tallow v2 payment keys", &index),
+            sale_hasher: derive("tallow v4 sale keys", &index),
             nonces: derive("tallow v1 quote nonces", &index),
             receipts: first_scalar(&derive("tallow v1 receipt key", &receipt), &[], schnorr::SecretKey::new),
             seeds: seeds.iter().map(|seed| (seed_fingerprint(seed), derive("tallow v1 coin keys", seed))).collect(),
@@ -80,6 +82,11 @@ impl Secrets {
     /// The key under which the core system's id for a payment is recorded.
     pub(crate) fn payment_key(&self, payment: &str) -> Key {
         Key(truncate(blake3::keyed_hash(&self.payment_hasher, payment.as_bytes()).as_bytes()))
+    }
+
+    /// The key under which a sale is recorded.
+    pub(crate) fn sale_key(&self, sale: &SaleId) -> Key {
+        Key(truncate(blake3::keyed_hash(&self.sale_hasher, &sale.0).as_bytes()))
     }
 
     /// The key under which a deposit request, given by its digest, is listed.

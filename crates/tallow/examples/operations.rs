@@ -85,7 +85,7 @@ impl Bench {
     /// New coins, each worth 1.
     fn coins(&self, count: usize, lock: Option<&Condition>) -> Result<Vec<Coin>> {
         let notes = (0..count).map(|_| note(&self.treasury, self.keyset.info.id, 1, Hex(random()).to_string()));
-        let swap = Swap { inputs: notes.collect(), outputs: self.outputs(count, lock)? };
+        let swap = Swap::new(notes.collect(), self.outputs(count, lock)?);
         Ok(self.client.swap(&swap, &self.keyset).into_result()?)
     }
 
@@ -111,7 +111,7 @@ impl Bench {
             }
             input.witness = Some(Witness::new(&secret_digest(&input.secret), &signers, None).to_json());
         }
-        Ok(Swap { inputs, outputs: self.outputs(count, None)? })
+        Ok(Swap::new(inputs, self.outputs(count, None)?))
     }
 
     fn send<T: DeserializeOwned>(&self, path: &str, request: &Value) -> Result<(T, Duration)> {
@@ -141,7 +141,7 @@ impl Bench {
     fn restore(&self, outputs: &[Output]) -> Result<Duration> {
         let messages: Vec<_> = outputs.iter().map(|output| output.message).collect();
         let (SwapResponse { signatures }, took) = self.send("/v1/restore", &json!({"outputs": messages}))?;
-        Swap { inputs: Vec::new(), outputs: outputs.to_vec() }.finish(&self.keyset, &signatures)?;
+        Swap::new(Vec::new(), outputs.to_vec()).finish(&self.keyset, &signatures)?;
         Ok(took)
     }
 
@@ -160,7 +160,7 @@ impl Bench {
     }
 
     fn mint(&self, quote: &MintQuote) -> Result<Duration> {
-        let swap = Swap { inputs: Vec::new(), outputs: self.outputs(quote.amount as usize, None)? };
+        let swap = Swap::new(Vec::new(), self.outputs(quote.amount as usize, None)?);
         let request = json!({"quote": quote, "outputs": swap.request().outputs});
         let (SwapResponse { signatures }, took) = self.send("/v1/mint/treasury", &request)?;
         swap.finish(&self.keyset, &signatures)?;

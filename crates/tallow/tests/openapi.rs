@@ -104,7 +104,7 @@ fn the_bank_does_what_its_description_says() {
     api.post("/v1/treasury/acknowledge", json!(Acknowledgement { through: 1, signature }));
 
     let quote = api.post("/v1/mint/quote/treasury", json!({ "amount": 2, "unit": "sat" }));
-    let outputs = Swap { inputs: Vec::new(), outputs: Output::split(id, 2, random) }.request().outputs;
+    let outputs = Swap::new(Vec::new(), Output::split(id, 2, random)).request().outputs;
     let mint = json!({ "quote": quote["quote"], "outputs": outputs });
     api.call("/v1/mint/treasury", "", Some(mint.clone()), 503);
     let request = serde_json::from_value(quote["request"].clone()).unwrap();

@@ -5,7 +5,7 @@ use crate::{Id, Output};
 use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
-use tallow_cashu::{BlindedMessage, Digest, Hex, KeysetId};
+use tallow_cashu::{BlindedMessage, Digest, Hex, KeysetId, SaleId};
 use tallow_curve::Backend;
 use tallow_curve::schnorr::SecretKey;
 
@@ -50,6 +50,12 @@ impl Seed {
     /// The key that [marks](crate::mark) the swap of one invoice's coins.
     pub(crate) fn mark_key(&self, invoice: Id, amount: u64) -> SecretKey {
         self.key(&[b"Tallow_MarkKey_v1", &invoice.0, &amount.to_be_bytes()])
+    }
+
+    /// What the bank knows the sale of one invoice by. A token's memo and value give it, so every copy of the wallet has the
+    /// same, and a token of another value cannot use it up.
+    pub(crate) fn sale_id(&self, invoice: Id, amount: u64) -> SaleId {
+        Hex(self.derive(&[b"Tallow_Sale_v1", &invoice.0, &amount.to_be_bytes()]))
     }
 
     /// What an invoice has in place of a digest if it names no outputs. Only its payee can tell, and is spared a search.

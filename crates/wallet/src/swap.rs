@@ -4,7 +4,7 @@ use crate::Keyset;
 use serde::{Deserialize, Serialize};
 use tallow_cashu::token::{Coin, CoinDleq};
 use tallow_cashu::{Backing, BlindSignature, BlindedMessage, Denomination, Digest, Hex, KeysetId, Point, Proof};
-use tallow_cashu::{SpendId, SwapRequest, lock, note_digest, side_digest};
+use tallow_cashu::{SaleId, SpendId, SwapRequest, lock, note_digest, side_digest};
 use tallow_curve::{Signed, schnorr, wallet};
 
 /// The point Y by which the bank knows the coin with this secret.
@@ -119,9 +119,17 @@ pub struct Swap {
     pub inputs: Vec<Proof>,
     /// What is asked for, all of one keyset.
     pub outputs: Vec<Output>,
+    /// The sale that it collects, which the bank lets only one swap do.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sale: Option<SaleId>,
 }
 
 impl Swap {
+    /// A swap that names no sale.
+    pub fn new(inputs: Vec<Proof>, outputs: Vec<Output>) -> Self {
+        Self { inputs, outputs, sale: None }
+    }
+
     /// Issues `amount` of new money in keyset `id`, with one note for each power of two.
     pub fn issue(
         treasury: &schnorr::SecretKey,
@@ -130,12 +138,12 @@ impl Swap {
         mut random: impl FnMut() -> [u8; 32],
     ) -> Self {
         let note = |coin: Denomination| note(treasury, id, coin.amount(), Hex(random()).to_string());
-        Self { inputs: Denomination::split(amount).map(note).collect(), outputs: Output::split(id, amount, random) }
+        Self::new(Denomination::split(amount).map(note).collect(), Output::split(id, amount, random))
     }
 
     /// Exchanges `coins` for new ones worth `amount`, which must be their value less the fee.
     pub fn exchange(coins: &[Coin], id: KeysetId, amount: u64, random: impl FnMut() -> [u8; 32]) -> Self {
-        Self { inputs: coins.iter().map(Coin::to_input).collect(), outputs: Output::split(id, amount, random) }
+        Self::new(coins.iter().map(Coin::to_input).collect(), Output::split(id, amount, random))
     }
 
     /// Exchanges `coins` for `outputs`, signing their locks with `keys`. Fails if no passing of time would open them.
@@ -143,7 +151,7 @@ impl Swap {
     /// The witnesses that the coins carry are used only if `keys` are not enough, since a payer could add a signature of
     /// its own that leaves a receipt in doubt.
     pub fn unlocking(coins: &[Coin], outputs: Vec<Output>, keys: &[&schnorr::SecretKey]) -> Result<Self, lock::Error> {
-        let mut own = Self { inputs: coins.iter().map(Coin::to_input).collect(), outputs };
+        let mut own = Self::new(coins.iter().map(Coin::to_input).collect(), outputs);
         let messages = own.request().outputs;
         lock::sign(&mut own.inputs, &messages, None, keys, None)?;
         let opens_at = own.opens_at();
@@ -172,7 +180,8 @@ impl Swap {
 
     /// What to send.
     pub fn request(&self) -> SwapRequest {
-        SwapRequest { inputs: self.inputs.clone(), outputs: self.outputs.iter().map(|output| output.message).collect() }
+        let outputs = self.outputs.iter().map(|output| output.message).collect();
+        SwapRequest { inputs: self.inputs.clone(), outputs, sale: self.sale }
     }
 
     /// The name under which the bank records it.

@@ -6,7 +6,8 @@ use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt;
 use tallow_protocol::message::store_admin::{RangeCount, RecountState};
-use tallow_protocol::{BOOKS, CANCELLED, DEPOSIT_FEED, EpochNumber, EpochState, Ledger, Position, Range, Totals};
+use tallow_protocol::{BOOKS, CANCELLED, DEPOSIT_FEED, SALES};
+use tallow_protocol::{EpochNumber, EpochState, Ledger, Position, Range, Totals};
 
 /// What an audit shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -126,13 +127,16 @@ impl AuditReport {
 
     fn compare_books(&mut self, ledger: &Ledger, mut recounted: Option<BTreeMap<EpochNumber, Totals>>) {
         let mut all = Totals::default();
-        for number in
-            [BOOKS, CANCELLED, DEPOSIT_FEED].into_iter().chain(ledger.view.epochs.iter().map(|epoch| epoch.number))
+        for number in [BOOKS, CANCELLED, DEPOSIT_FEED, SALES]
+            .into_iter()
+            .chain(ledger.view.epochs.iter().map(|epoch| epoch.number))
         {
             let (epoch, books) = (ledger.view.epoch(number), ledger.totals.get(&number).copied().unwrap_or_default());
             let recount = recounted.as_mut().filter(|_| epoch.is_none_or(|epoch| epoch.state != EpochState::Archived));
             let recount = recount.map(|sums| sums.remove(&number).unwrap_or_default());
-            all += books;
+            if number != SALES {
+                all += books;
+            }
             if let Some(recount) = recount.filter(|recount| !is_explained(number, *recount, ledger)) {
                 let (books, recount) = (describe(books), describe(recount));
                 self.failures.push(format!("in epoch {number} the books have {books}, but the stores have {recount}"));
@@ -162,7 +166,7 @@ fn is_explained(epoch: EpochNumber, recount: Totals, ledger: &Ledger) -> bool {
     let mut recount_max = recount;
     ledger.losses.iter().filter_map(|loss| loss.unrecorded.get(&epoch)).for_each(|lost| recount_max += *lost);
     let may_exceed = ledger.losses.iter().any(|loss| {
-        loss.uncounted_through.is_some_and(|last| epoch <= last || [CANCELLED, DEPOSIT_FEED].contains(&epoch))
+        loss.uncounted_through.is_some_and(|last| epoch <= last || [CANCELLED, DEPOSIT_FEED, SALES].contains(&epoch))
     });
     books.since(&recount_max) == Totals::default() && (may_exceed || recount.since(&books) == Totals::default())
 }

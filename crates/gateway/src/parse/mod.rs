@@ -38,11 +38,13 @@ pub(crate) fn swap(body: &[u8]) -> Result<Parsed, Refusal> {
     struct Body<'a> {
         inputs: Items<Input<'a>>,
         outputs: Items<Output<'a, Amount>>,
+        sale: Option<Text<'a>>,
     }
 
-    let Body { inputs, outputs } = json(body)?;
+    let Body { inputs, outputs, sale } = json(body)?;
+    let sale = sale.map(|sale| hex(&sale.0, "sale")).transpose()?;
     let inputs = inputs.convert(Code::TooManyInputs, "inputs", Input::convert)?;
-    Ok(Operation::Swap(SwapRequest { inputs, outputs: outputs.outputs()? }).into())
+    Ok(Operation::Swap(SwapRequest { inputs, outputs: outputs.outputs()?, sale }).into())
 }
 
 /// Reads the body of `POST /v1/restore`, whose amounts are dummies.

@@ -123,8 +123,8 @@ fn request() -> impl Strategy<Value = (&'static str, String, Operation)> {
     ];
     let input = (id(), any::<u64>(), "(?s).{0,40}", backing, any::<Option<String>>())
         .prop_map(|(id, amount, secret, backing, witness)| Proof { id, amount, secret, backing, witness });
-    let swap = (vec(input, 0..4), outputs()).prop_map(|(inputs, outputs)| {
-        let request = SwapRequest { inputs, outputs };
+    let swap = (vec(input, 0..4), outputs(), any::<Option<[u8; 32]>>()).prop_map(|(inputs, outputs, sale)| {
+        let request = SwapRequest { inputs, outputs, sale: sale.map(Hex) };
         ("/v1/swap", format!("{:#}", json!(request)), Operation::Swap(request))
     });
     let ys = vec(any::<[u8; 33]>().prop_map(Hex), 0..4);

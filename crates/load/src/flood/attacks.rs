@@ -109,7 +109,7 @@ impl Attack {
             anyhow::Ok(("/v1/checkstate", vec![body(&json!({ "Ys": ys, "receipts": receipts }))]))
         };
         let replays = |coins, count| {
-            let SwapRequest { mut inputs, mut outputs } = issuer.commit(issuer.swap(coins)?)?;
+            let SwapRequest { mut inputs, mut outputs, .. } = issuer.commit(issuer.swap(coins)?)?;
             let spelling = |number| {
                 fastrand::shuffle(&mut inputs);
                 fastrand::shuffle(&mut outputs);

@@ -86,12 +86,12 @@ async fn subscribe(issuer: Arc<Issuer>, end: Instant) -> Timings {
 /// Subscribes to some coins, spends them one by one, and times each notice from when the spender had its answer.
 async fn hear_spends(issuer: &Issuer, end: Instant, timings: &mut Timings) -> Result<()> {
     let coins = (end - Instant::now()).div_duration_f64(PAUSE) as usize;
-    let SwapRequest { inputs, outputs } = issuer.swap(coins.clamp(1, ARRAY_ITEMS_MAX))?;
+    let SwapRequest { inputs, outputs, .. } = issuer.swap(coins.clamp(1, ARRAY_ITEMS_MAX))?;
     let ys = serials(inputs.iter().map(|coin| &coin.secret));
     let mut socket = timeout(PATIENCE, async { subscription::open(issuer.http1.open(None).await?).await }).await??;
     subscription::subscribe(&mut socket, "bystander", &ys).await?;
     for ((input, output), y) in inputs.into_iter().zip(outputs).zip(ys).take_while(|_| Instant::now() < end) {
-        issuer.commit(SwapRequest { inputs: vec![input], outputs: vec![output] })?;
+        issuer.commit(SwapRequest { inputs: vec![input], outputs: vec![output], sale: None })?;
         let answered = Instant::now();
         let notice = expect(&mut socket, "/params/payload/state", "SPENT").await?;
         ensure!(notice["params"]["payload"]["Y"] == y.to_string(), "the notice is of another coin");

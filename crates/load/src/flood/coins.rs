@@ -41,12 +41,12 @@ impl Issuer {
     /// An honest swap of treasury notes for this many blinded coins of 1.
     pub fn honest_swap(&self, coins: usize) -> Swap {
         let output = |_| Output::new(self.keyset.info.id, 1, secret(), random());
-        Swap { inputs: self.notes(coins), outputs: (0..coins).map(output).collect() }
+        Swap::new(self.notes(coins), (0..coins).map(output).collect())
     }
 
     /// A coin of 1 for each secret.
     pub fn coins(&self, secrets: Vec<String>) -> Result<Vec<Proof>> {
-        let request = SwapRequest { inputs: self.notes(secrets.len()), outputs: self.outputs(&secrets) };
+        let request = SwapRequest { inputs: self.notes(secrets.len()), outputs: self.outputs(&secrets), sale: None };
         let SwapResponse { signatures } = self.client.post("/v1/swap", &request).into_result()?;
         let id = self.keyset.info.id;
         let coin = |(secret, c)| Proof { id, amount: 1, secret, backing: Backing::Coin(c), witness: None };
@@ -55,14 +55,14 @@ impl Issuer {
 
     /// A good swap of this many coins, which has not been sent.
     pub fn swap(&self, coins: usize) -> Result<SwapRequest> {
-        Ok(SwapRequest { inputs: self.coins(secrets(coins))?, outputs: self.outputs(&secrets(coins)) })
+        Ok(SwapRequest { inputs: self.coins(secrets(coins))?, outputs: self.outputs(&secrets(coins)), sale: None })
     }
 
     /// A good swap of this many coins under one SIG_ALL witness, which is as long as a witness may be.
     pub fn sig_all_swap(&self, coins: usize) -> Result<SwapRequest> {
         let condition = Condition { sig_all: true, ..Condition::to_key(Hex(self.treasury.public())) };
         let locked = (0..coins).map(|_| condition.to_secret(&random())).collect::<Result<_, _>>()?;
-        let mut swap = SwapRequest { inputs: self.coins(locked)?, outputs: self.outputs(&secrets(coins)) };
+        let mut swap = SwapRequest { inputs: self.coins(locked)?, outputs: self.outputs(&secrets(coins)), sale: None };
         lock::sign(&mut swap.inputs, &swap.outputs, None, &[&self.treasury], None)?;
         swap.inputs[0].witness = swap.inputs[0].witness.take().map(|witness| format!("{witness:WITNESS_BYTES_MAX$}"));
         Ok(swap)
@@ -72,7 +72,11 @@ impl Issuer {
     pub fn forgery(&self) -> SwapRequest {
         let outputs = self.outputs(&secrets(1));
         let (id, backing) = (self.keyset.info.id, Backing::Coin(outputs[0].b));
-        SwapRequest { inputs: vec![Proof { id, amount: 1, secret: secret(), backing, witness: None }], outputs }
+        SwapRequest {
+            inputs: vec![Proof { id, amount: 1, secret: secret(), backing, witness: None }],
+            outputs,
+            sale: None,
+        }
     }
 
     /// Sends a swap, and gives it back once it has committed.

@@ -120,6 +120,8 @@ impl Spend {
         self.claim.writes.extend(self.names.iter().zip(&self.points).enumerate().map(write));
         witnesses::share(&mut self.claim.writes);
         self.claim.writes.extend(booked(deal.booked_output()));
+        // It comes last, so that a wallet hears of signed outputs first.
+        self.claim.writes.extend(deal.sale(setting.known));
         self.claim.spend = deal.id(self.points.iter().map(|y| Hex(y.point.to_bytes())));
     }
 
@@ -170,14 +172,14 @@ impl Spend {
 
         // From here on we rely on the inputs being absent, which means something only at a position.
         let view = setting.known.view;
-        let is_found = |answer: &Answer| matches!(answer, Answer::Found(_));
+        let epoch_found = |answer: &Answer| if let Answer::Found(record) = answer { Some(record.epoch) } else { None };
         if self.barred.is_none() {
             self.barred = if self.has_twin(twins) {
                 // After "already spent", a wallet would ask about its own coin, hear "unspent", and try again for ever.
                 let twin = Refusal::new(Code::ProofInvalid, "a locked input's secret is spent under another keyset");
                 Some((reading.found_by, Outcome::Refused(twin)))
-            } else if outputs.iter().any(is_found) {
-                Some((reading.found_by, Outcome::Refused(deal.output_taken())))
+            } else if let Some(epoch) = outputs.iter().find_map(epoch_found) {
+                Some((reading.found_by, Outcome::Refused(deal.output_taken(epoch))))
             } else {
                 self.epoch_objection(view).map(|outcome| (view.version, outcome))
             };

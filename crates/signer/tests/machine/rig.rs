@@ -216,7 +216,7 @@ impl Rig {
         let signature = self.treasury.sign(&note_digest(&id, 8, &Hex(wallet::hash_to_curve(b"a"))).0);
         let note = Proof { id, amount: 8, secret: "a".into(), backing: Backing::Note(Hex(signature)), witness: None };
         let output = BlindedMessage { id, amount: 8, b: Hex(wallet::blind(b"b", &[9; 32]).unwrap()) };
-        Operation::Swap(SwapRequest { inputs: vec![note], outputs: vec![output] })
+        Operation::Swap(SwapRequest { inputs: vec![note], outputs: vec![output], sale: None })
     }
 
     pub fn status(&self) -> Operation {

@@ -5,7 +5,7 @@ use tallow_cashu::treasury::{
     Cancellation, Deposit, DepositPage, MeltQuote, MintQuote, PayoutPage, QuoteState, SignedMark,
 };
 use tallow_cashu::{BlindSignature, BlindedMessage, Digest, Hex, KeysetId, Point, Proof, RestoreResponse};
-use tallow_cashu::{SpendId, Spent, StatusRequest, side_digest};
+use tallow_cashu::{SaleId, SpendId, Spent, StatusRequest, side_digest};
 use tallow_wallet::Refused;
 
 /// A serial or an output: a point within a keyset.
@@ -32,6 +32,7 @@ pub(super) struct Spend {
     pub form: Form,
     pub inputs: Vec<Input>,
     pub outputs: Vec<Output>,
+    pub sale: Option<SaleId>,
     pub standing: Standing,
     /// Whether it has had a final answer.
     pub settled: bool,
@@ -184,7 +185,7 @@ impl Spend {
         if repeats(inputs.iter().map(Input::name)) || repeats(outputs.iter().map(|output| output.message.b)) {
             standing = Standing::Fraud("it repeats an input or an output");
         }
-        Self { id, form, inputs, outputs, standing, settled: false, collected: false }
+        Self { id, form, inputs, outputs, sale: None, standing, settled: false, collected: false }
     }
 
     pub fn messages(&self) -> Vec<BlindedMessage> {

@@ -17,6 +17,8 @@ pub(super) enum Move {
     PayMany,
     /// Spends one coin in several ways at once.
     Race,
+    /// Collects a sale, new or earlier, with the coins of several payers at once.
+    Sell,
     /// Spends an input of an earlier spend again, perhaps beside a fresh coin.
     Overlap,
     /// Asks for an output of an earlier spend again, in its keyset or in another.
@@ -50,7 +52,7 @@ impl Move {
         let others = [PayMany, Race, Overlap, ReuseOutput, ReuseSecret, Lock, Retry, Spoil, Cheat, Status, Restore];
         let others = others
             .into_iter()
-            .chain([LockTwins, Watch, Deposit, Melt, ReadPayouts, ShowMark])
+            .chain([LockTwins, Sell, Watch, Deposit, Melt, ReadPayouts, ShowMark])
             .map(|each| (each, random.pick(&[0, 1, 2, 4])));
         [(Issue, 2), (PayOne, 10)].into_iter().chain(others).collect()
     }
@@ -111,7 +113,7 @@ impl Crowd {
     /// Keeps the coins of a refused spend, for another try.
     pub(super) fn take_back(&mut self, spend: usize) {
         let spend = &self.spends[spend];
-        if spend.standing == Standing::Honest && spend.inputs.len() > 1 {
+        if spend.standing == Standing::Honest && (spend.inputs.len() > 1 || spend.sale.is_some()) {
             self.returned.extend(spend.inputs.iter().cloned());
         }
     }
@@ -137,6 +139,17 @@ impl Crowd {
                 for _ in 0..world.random.u8(2..=3) {
                     let outputs = self.change(&inputs, keyset, world)?;
                     self.pay(world, Form::Swap, inputs.clone(), outputs);
+                }
+            }
+            Move::Sell => {
+                let earlier: Vec<_> = self.spends.iter().filter_map(|spend| spend.sale).collect();
+                let earlier = world.random.choice(earlier).filter(|_| world.random.percent(30));
+                let sale = earlier.or_else(|| Some(Hex(world.random.bytes())));
+                for _ in 0..world.random.u8(1..=3) {
+                    let inputs = vec![self.take_coin(world)?];
+                    let outputs = self.change(&inputs, keyset, world)?;
+                    let spend = self.unlock(world, Form::Swap, inputs, outputs);
+                    self.submit(world, Spend { sale, ..spend });
                 }
             }
             Move::ReuseOutput | Move::ReuseSecret | Move::Lock => {
@@ -272,8 +285,13 @@ impl Crowd {
         self.ask(world, Question::Restore(outputs), false);
     }
 
-    /// Unlocks the inputs as the payee or as the payer, and spends them.
-    pub(super) fn pay(&mut self, world: &mut World, form: Form, mut inputs: Vec<Input>, outputs: Vec<Output>) {
+    pub(super) fn pay(&mut self, world: &mut World, form: Form, inputs: Vec<Input>, outputs: Vec<Output>) {
+        let spend = self.unlock(world, form, inputs, outputs);
+        self.submit(world, spend);
+    }
+
+    /// A spend of the inputs, which are unlocked as the payee or as the payer.
+    fn unlock(&self, world: &mut World, form: Form, mut inputs: Vec<Input>, outputs: Vec<Output>) -> Spend {
         let mut standing = Standing::Honest;
         for input in &mut inputs {
             let Ok(Some(condition)) = Condition::parse(&input.proof.secret) else { continue };
@@ -281,7 +299,7 @@ impl Crowd {
             input.proof.witness = Some(witness(input, if refund.is_some() { &self.payer } else { &self.payee }));
             standing = refund.map_or(standing, Standing::Refund);
         }
-        self.submit(world, Spend::new(form, inputs, outputs, standing));
+        Spend::new(form, inputs, outputs, standing)
     }
 
     pub(super) fn submit(&mut self, world: &mut World, spend: Spend) {

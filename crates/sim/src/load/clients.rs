@@ -195,7 +195,7 @@ impl Payment {
         let y = serial(&input.secret);
         let blinded = side_digest(outputs.iter().map(|output| (id, output.amount, output.b)));
         let spend = SpendId::new(&side_digest([(id, OUTPUTS, y)]), &blinded);
-        let call = Call::post("/v1/swap", &SwapRequest { inputs: vec![input], outputs });
+        let call = Call::post("/v1/swap", &SwapRequest { inputs: vec![input], outputs, sale: None });
         Self { call, spend, y, due_at: world.now(), is_steady }
     }
 }

@@ -37,7 +37,7 @@ pub fn digest(outputs: &[BlindedMessage]) -> Digest {
 }
 
 impl Swaps {
-    pub fn record(&mut self, user: usize, losses: u32, SwapRequest { inputs, outputs }: &SwapRequest) {
+    pub fn record(&mut self, user: usize, losses: u32, SwapRequest { inputs, outputs, .. }: &SwapRequest) {
         let input_digest = side_digest(inputs.iter().map(|input| (input.id, input.amount, serial(&input.secret))));
         let output_digest = digest(outputs);
         let given: u128 = inputs.iter().map(|input| u128::from(input.amount)).sum();

@@ -55,7 +55,7 @@ impl Treasurer {
                     inputs.push(note(&key, id, 1, Hex(secret).to_string()));
                     outputs.push(Output::new(id, 1, Hex(secret).to_string(), r));
                 }
-                *self = Self::Issuing(keyset, Swap { inputs, outputs });
+                *self = Self::Issuing(keyset, Swap::new(inputs, outputs));
             }
             (Outcome::Cleared(Answer::Swap(reply)), Self::Issuing(keyset, swap)) => {
                 let coins = swap

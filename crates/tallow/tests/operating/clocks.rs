@@ -58,7 +58,7 @@ fn lock(bank: &Bank, seconds: u64) -> Coin {
     let keyset = client.active_keyset().into_result().unwrap();
     let condition = Condition { locktime: Some(unix_now() + seconds), ..Condition::to_key(payee) };
     let outputs = vec![Output::new(keyset.info.id, 1, condition.to_secret(&random()).unwrap(), random())];
-    let swap = Swap { inputs: bank.issue(1).iter().map(Coin::to_input).collect(), outputs };
+    let swap = Swap::new(bank.issue(1).iter().map(Coin::to_input).collect(), outputs);
     client.swap(&swap, &keyset).into_result().unwrap().remove(0)
 }
 

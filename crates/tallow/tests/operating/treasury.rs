@@ -47,7 +47,7 @@ fn mint(bank: &Bank, quote: &Value) {
 pub fn try_mint(bank: &Bank, quote: &Value) -> Result<(), u32> {
     let (client, amount) = (bank.client(), quote["amount"].as_u64().unwrap());
     let keyset = client.active_keyset().into_result().unwrap();
-    let swap = Swap { inputs: Vec::new(), outputs: Output::split(keyset.info.id, amount, random) };
+    let swap = Swap::new(Vec::new(), Output::split(keyset.info.id, amount, random));
     let request = json!({ "quote": quote["quote"], "outputs": swap.request().outputs });
     match client.with_patience(Duration::from_secs(20)).post::<SwapResponse>("/v1/mint/treasury", &request) {
         Outcome::Cleared(signed) => swap.finish(&keyset, &signed.signatures).map(drop).map_err(|why| panic!("{why}")),

@@ -87,6 +87,24 @@ fn a_sale_after_many_unpaid_invoices_needs_no_second_swap() {
     assert!(payer.ok(&["settle", &invoice]).ends_with("by the invoice's own spend"));
 }
 
+/// copy-6
+#[test]
+fn the_bank_refuses_a_second_token_whichever_copy_took_the_first() {
+    let town = Town::start(&[]);
+    let (shop, payers) = (town.user("shop"), ["ann", "bob"].map(|name| town.user(name)));
+    let invoice = shop.ok(&["invoice", "21"]);
+    let tokens = payers.each_ref().map(|payer| payer.ok(&["pay", &invoice]));
+    town.restore("shop", &["--gap=300"]);
+    assert_eq!(User::new(town.path("shop-restored")).once(&["receive", &tokens[0]]).status, 0);
+    let second = shop.once(&["receive", &tokens[1], "--invoice", &invoice]);
+    assert!(second.status == 3 && second.out.contains("another token has paid the invoice"), "{second:?}");
+    assert_eq!(shop.once(&["receive", &tokens[0], "--invoice", &invoice]).status, 5);
+    assert_eq!(shop.ok(&["balance"]), "121 sat");
+    assert!(payers[1].ok(&["settle", &invoice]).starts_with("back: 21"));
+    let audit = Command::new(PROGRAM).args(["audit", "--dir"]).arg(town.path("bank")).output().unwrap();
+    assert!(audit.status.success(), "{audit:?}");
+}
+
 /// wallet-known-4, at a bank that keeps no marks.
 #[test]
 fn a_sale_gives_0_once_and_only_when_the_words_restore_it() {

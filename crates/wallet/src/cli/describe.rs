@@ -72,7 +72,7 @@ pub fn received(
     };
     let repeat = match may_be_second {
         true => {
-            "already received: this token's coins are in the wallet, but another may have paid the invoice first. If so, refund this one."
+            "already received: the invoice is paid, but another token may have paid it first. If the balance has both, refund this one."
         }
         false => "already received: this token cleared before, and brings no new money",
     };

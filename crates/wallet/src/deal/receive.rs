@@ -3,11 +3,12 @@
 use super::{Closing, Means, Move, Question, Reply};
 use crate::counters::Purpose;
 use crate::purse::{Leaks, Purse, fewest_coins, value};
+use crate::swap::Source;
 use crate::{Error, Evidence, Id, Invoice, Lock, Output, Refused, Seed, SpentCoin, Swap, mark};
 use serde::{Deserialize, Serialize};
 use tallow_cashu::lock::{Condition, Signers, is_condition};
 use tallow_cashu::token::Coin;
-use tallow_cashu::{Code, Hex, Refusal};
+use tallow_cashu::{Code, Hex, Refusal, SaleId};
 
 /// By how much two gateways' readings of the bank's time may differ.
 const TIME_SLACK_SECONDS: u64 = 5;
@@ -39,6 +40,8 @@ pub struct Prospect {
     pub other: OtherPayment,
     /// A swap is in flight whose answer decides whether this sale can be made, or on which outputs.
     pub has_rival: bool,
+    /// The token is of a payment that the wallet has made, so taking it is no sale.
+    pub is_own_payment: bool,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -58,9 +61,13 @@ pub struct Receive {
     /// A recalled invoice's outputs have been looked for, which is slow.
     #[serde(skip)]
     pub is_searched: bool,
-    /// The token cleared before the wallet could know that another may have paid the invoice.
+    /// The token cleared before the wallet could know that another may have paid the invoice. Or only a restore says that
+    /// its outputs are signed, and not by which swap.
     #[serde(default)]
-    is_second: bool,
+    pub is_second: bool,
+    /// The invoice's outputs were known to be signed before its swap was first sent.
+    #[serde(default)]
+    pub is_forestalled: bool,
     /// The coins were frozen when the token came.
     #[serde(default)]
     pub came_frozen: bool,
@@ -187,7 +194,7 @@ impl Receive {
     }
 
     pub fn plan(&mut self, means: &mut Means) -> Result<Move, Error> {
-        let Prospect { other, has_rival } = means.prospect;
+        let Prospect { other, has_rival, .. } = means.prospect;
         if self.is_unreported {
             match other {
                 OtherPayment::None => {}
@@ -226,7 +233,23 @@ impl Receive {
             }
             None => self.new_outputs(means)?,
         };
-        Ok(Move::Ask(Question::Swap(self.swap(means.seed, means.purse, outputs)?)))
+        let is_signed = |output: &Output| matches!(output.source, Source::Counter(it) if !means.purse.keysets[&output.message.id].counters.is_unsigned(it));
+        // Earlier releases did not list every unsigned counter.
+        self.is_forestalled = self.is_left_to_bank() && !self.was_spent && outputs.iter().any(is_signed);
+        let swap = Swap { sale: self.sale(means)?, ..self.swap(means.seed, means.purse, outputs)? };
+        Ok(Move::Ask(Question::Swap(swap)))
+    }
+
+    /// The sale that the bank is to record, if it keeps such records. A wallet that has lost the invoice goes by the memo.
+    fn sale(&self, Means { seed, purse, prospect, .. }: &Means) -> Result<Option<SaleId>, Error> {
+        let is_sale = self.invoice.is_some() || !prospect.is_own_payment && !self.is_own_refund(seed, purse);
+        let is_kept = self.is_left_to_bank() || self.coins.iter().any(|coin| purse.keysets[&coin.id].info.marks);
+        self.named.filter(|_| is_sale && is_kept).map(|id| Ok(seed.sale_id(id, purse.net(&self.coins)?))).transpose()
+    }
+
+    /// Whether its invoice was written by a wallet, and for a bank, that record every sale.
+    pub fn is_left_to_bank(&self) -> bool {
+        self.invoice.as_ref().is_some_and(|(invoice, _)| invoice.mark_key().is_some())
     }
 
     /// Whether its coins are unspent, and have less than half their life left.
@@ -294,6 +317,9 @@ impl Receive {
     pub fn hear(&mut self, reply: Reply, purse: &mut Purse) {
         let invoice = self.invoice.as_ref().map(|(invoice, _)| invoice);
         match reply {
+            Reply::Refused { refusal, .. } if refusal.is(Code::SaleCollected) => {
+                self.hear(Reply::already_paid(), purse)
+            }
             // The lost copy may have written another invoice on these outputs, so the token cannot count for this one.
             Reply::Swapped(coins) if self.was_spent && invoice.is_some() => {
                 let refusal = Refusal::new(Code::AlreadySpent, RECEIVED_BY_A_COPY);
@@ -303,7 +329,7 @@ impl Receive {
             }
             Reply::Swapped(coins) => {
                 self.closing = Some(Closing::Cleared { amount: value(&coins) });
-                self.is_unreported = !self.was_spent;
+                self.is_unreported = !self.was_spent && !self.is_second;
                 purse.add(coins);
             }
             Reply::Refused { try_other_outputs: true, .. } if self.invoice_of_outputs().is_none() => {}

@@ -1,7 +1,8 @@
 //! Whether a token may pay its invoice.
 //!
-//! Every copy of the wallet collects on the invoice's own outputs for as long as the bank can sign them, so the bank
-//! decides. Only an invoice that has no such outputs is judged here, afresh before each step of its deal.
+//! The bank decides: each swap for an invoice names its sale, and only one is made. Releases up to 0.3.0 named none, so
+//! every copy of the wallet also collects on the invoice's own outputs for as long as the bank can sign them. Only an
+//! invoice of such a release that has no such outputs is judged here, afresh before each step of its deal.
 
 use super::Wallet;
 use super::receiving::names;
@@ -18,9 +19,11 @@ impl Wallet {
     /// What stands in the way of a deal, if it is a sale. The deal must be out of the state.
     pub(super) fn prospect(&mut self, id: Id, deal: &mut Deal) -> Result<Prospect, Error> {
         let Task::Receive(receive) = &mut deal.task else { return Ok(Prospect::default()) };
-        let Some(invoice) = receive.own_invoice() else { return Ok(Prospect::default()) };
+        let Some(invoice) = receive.own_invoice() else {
+            return Ok(Prospect { is_own_payment: self.payment_of(receive)?.is_some(), ..Prospect::default() });
+        };
         if self.payer_of(invoice)?.is_some_and(|payer| payer != id) {
-            return Ok(Prospect { other: OtherPayment::Certain, has_rival: false });
+            return Ok(Prospect { other: OtherPayment::Certain, ..Prospect::default() });
         }
         if receive.is_undecided() && !receive.look_first {
             self.choose_outputs(receive)?;
@@ -31,8 +34,9 @@ impl Wallet {
             false => receive.invoice_serial == RECALLED && own.iter().any(|output| has_in_flight(other, output)),
         };
         let has_rival = self.state.deals.values().any(is_rival);
-        let other = if receive.is_redirected { self.payment_to_a_copy(receive) } else { OtherPayment::None };
-        Ok(Prospect { other, has_rival })
+        let is_unguarded = receive.is_redirected && !receive.is_left_to_bank();
+        let other = if is_unguarded { self.payment_to_a_copy(receive) } else { OtherPayment::None };
+        Ok(Prospect { other, has_rival, is_own_payment: false })
     }
 
     /// Finds the outputs of a recalled invoice. Nothing has kept their counters for it, so it gives them up if some are signed.

@@ -1,6 +1,6 @@
 //! The simplest bank that keeps the promises: one table, no faults. The simulator runs wallets against the real one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tallow_cashu::token::Token;
 use tallow_cashu::{Backing, BlindSignature, BlindedMessage, Code, Dleq, Hex, KeysetId, Point, Receipt, Refusal};
 use tallow_cashu::{RestoreResponse, SpendId, Spent, SwapRequest, SwapResponse, fee, keyset_id, lock, side_digest};
@@ -18,7 +18,7 @@ pub struct Bank {
     pub frozen: Option<usize>,
     /// Whether a locked secret can be spent once in each keyset, as up to 0.3.0.
     pub allows_locked_twins: bool,
-    /// Releases up to 0.3.0 do not.
+    /// Whether it keeps marks and records sales. Releases up to 0.3.0 do not.
     pub keeps_marks: bool,
     /// The fees that it has been paid.
     pub fees: u128,
@@ -27,12 +27,13 @@ pub struct Bank {
     keysets: Vec<(Keyset, BTreeMap<u64, SigningKey>)>,
     spent: BTreeMap<(KeysetId, Point), Receipt>,
     signed: BTreeMap<Point, BlindedMessage>,
+    sales: BTreeSet<Hex<32>>,
 }
 
 impl Bank {
     pub fn new(fee_ppk: u64) -> Self {
         let receipts = schnorr::SecretKey::new(&[1; 32]).expect("a scalar");
-        let (spent, signed) = Default::default();
+        let (spent, signed, sales) = Default::default();
         let (keysets, allows_locked_twins) = (Vec::new(), false);
         let mut bank = Self {
             now: 1,
@@ -46,6 +47,7 @@ impl Bank {
             keysets,
             spent,
             signed,
+            sales,
         };
         bank.rotate();
         bank
@@ -151,7 +153,7 @@ impl Bank {
         })
     }
 
-    fn swap(&mut self, request @ SwapRequest { inputs, outputs }: &SwapRequest) -> Outcome<SwapResponse> {
+    fn swap(&mut self, request @ SwapRequest { inputs, outputs, sale }: &SwapRequest) -> Outcome<SwapResponse> {
         if inputs.iter().any(|input| self.index(input.id) < self.archived) {
             return Outcome::Unknown("too old to tell".into());
         }
@@ -181,13 +183,14 @@ impl Bank {
                 receipt.signature = Hex(self.receipts.sign(&receipt.digest().0));
                 self.spent.insert((input.id, y), receipt);
             }
+            self.sales.extend(sale.filter(|_| self.keeps_marks));
             self.fees += fee(inputs.iter().map(|_| self.fee_ppk));
             self.signed.extend(outputs.iter().map(|output| (output.b, *output)));
         }
         Outcome::Cleared(SwapResponse { signatures: outputs.iter().map(|output| self.sign(output)).collect() })
     }
 
-    fn objection(&self, SwapRequest { inputs, outputs }: &SwapRequest, ys: &[Point]) -> Option<Code> {
+    fn objection(&self, SwapRequest { inputs, outputs, sale }: &SwapRequest, ys: &[Point]) -> Option<Code> {
         let info = |id| &self.keysets[self.index(id)].0.info;
         let is_forged = |input: &tallow_cashu::Proof| {
             let Backing::Coin(c) = input.backing else { return true };
@@ -204,6 +207,7 @@ impl Bank {
             (inputs.iter().zip(ys).any(|(input, y)| self.spent.contains_key(&(input.id, *y))), Code::AlreadySpent),
             (!self.allows_locked_twins && inputs.iter().zip(ys).any(is_twin), Code::ProofInvalid),
             (outputs.iter().any(|output| self.signed.contains_key(&output.b)), Code::AlreadySigned),
+            (sale.is_some_and(|sale| self.sales.contains(&sale)), Code::SaleCollected),
             (inputs.iter().any(|input| info(input.id).final_expiry < Some(self.now)), Code::KeysetExpired),
             (outputs.iter().any(|output| !info(output.id).active), Code::KeysetInactive),
             (inputs.iter().any(|input| input.witness.as_ref().is_some_and(|text| text.len() > 1024)), Code::Malformed),

@@ -115,6 +115,7 @@ impl History {
             if wallet.awaits_second_swap(id).unwrap() {
                 return assert_eq!(self.origin, Origin::Unknown, "only a move to high counters takes a second swap");
             }
+            assert!(!received.may_be_second, "a sale is doubted in history {}", self.log.join("\n"));
             wallet.acknowledge(id).unwrap();
             self.offers[index].sales += usize::from(!received.is_repeat);
             self.log.push(format!("  status {}", if received.is_repeat { 5 } else { 0 }));
@@ -293,9 +294,13 @@ fn no_order_of_an_upgraded_shops_backups_sells_an_invoice_twice_or_loses_money()
     play(3000..3001, Origin::Unknown, &[Return::Backup, Return::BackupOverTheFolder]);
 }
 
+/// sale-1
 #[test]
-#[ignore = "known bug: sale-1"]
-#[should_panic(expected = "was sold twice")]
 fn no_order_of_snapshots_sells_an_invoice_twice() {
     play(0..200, Origin::Current, &[Return::Snapshot]);
+}
+
+#[test]
+fn no_mix_of_unnoticed_snapshots_backups_and_words_sells_an_invoice_twice_or_loses_money() {
+    play(4000..4020, Origin::Current, &[Return::Backup, Return::BackupOverTheFolder, Return::Snapshot, Return::Words]);
 }

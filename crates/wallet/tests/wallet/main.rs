@@ -112,6 +112,15 @@ impl User {
         self.restart(bank);
     }
 
+    /// An invoice as 0.3.0 wrote it, at a bank that has been upgraded since.
+    fn old_invoice(&mut self, bank: &mut Bank, amount: u64, lock_seconds: Option<u32>) -> Invoice {
+        self.without_marks(bank);
+        let invoice = self.wallet.invoice(amount, None, lock_seconds).unwrap();
+        bank.keeps_marks = true;
+        self.restart(bank);
+        invoice
+    }
+
     fn fund(&mut self, bank: &mut Bank, amount: u64) {
         let token = bank.issue(amount);
         assert!(matches!(self.receive(bank, &token).unwrap(), Closing::Cleared { .. }));

@@ -174,9 +174,8 @@ fn rolled_back_past_a_sale() -> (Bank, User, Invoice) {
     (bank, snapshot, invoice)
 }
 
+/// sale-1
 #[test]
-#[ignore = "known bug: sale-1"]
-#[should_panic(expected = "a snapshot took a second payment")]
 fn a_snapshot_takes_no_second_payment_on_other_outputs() {
     for is_rescanned in [true, false] {
         let (mut bank, mut snapshot, invoice) = rolled_back_past_a_sale();
@@ -185,8 +184,8 @@ fn a_snapshot_takes_no_second_payment_on_other_outputs() {
         }
         let second = bank.issue(21);
         let is_refused = is_refused(&sell(&mut snapshot, &mut bank, &second, &invoice), Code::AlreadySigned);
-        assert!(is_refused || !is_rescanned);
         assert!(is_refused, "a snapshot took a second payment");
+        assert_eq!(snapshot.available(), 21);
     }
 }
 

@@ -67,8 +67,10 @@ fn an_invoice_that_is_later_than_the_backup_can_be_paid_once() {
 /// shop-9
 #[test]
 fn a_restored_shop_takes_no_second_token_for_a_paid_invoice_and_takes_the_first_for_an_open_one() {
-    for is_rotated in [false, true] {
+    for (is_rotated, keeps_marks) in [(false, false), (false, true), (true, false), (true, true)] {
         let (mut bank, mut payer, mut lost) = world(0);
+        bank.keeps_marks = keeps_marks;
+        lost.restart(&mut bank);
         let [before, paid, after] = [(); 3].map(|()| lost.wallet.invoice(21, None, Some(600)).unwrap());
         let token = payer.pay(&mut bank, &paid).unwrap();
         if is_rotated {
@@ -83,8 +85,9 @@ fn a_restored_shop_takes_no_second_token_for_a_paid_invoice_and_takes_the_first_
             let id = shop.wallet.receive_for(&bank.issue(21), invoice.id()).unwrap();
             closed(shop.finish(&mut bank, id).unwrap()) == Closing::Cleared { amount: 21 }
         });
-        // After a rotation nothing tells which of the three was paid.
-        assert_eq!(is_taken, [false, !is_rotated, !is_rotated]);
+        // After a rotation, a bank of 0.3.0 cannot tell which of the three was paid.
+        let is_known = keeps_marks || !is_rotated;
+        assert_eq!(is_taken, [false, is_known, is_known]);
         let id = shop.wallet.receive_for(&token, paid.id()).unwrap();
         shop.work(&mut bank).unwrap();
         assert_eq!(shop.wallet.received_by_copy(id).unwrap().unwrap().1.invoice, Some(paid));

@@ -3,6 +3,7 @@
 use super::copies::noticed_copy;
 use super::expiry::beside_a_scan;
 use super::*;
+use tallow_wallet::Received;
 
 /// Changes the saved state to what an earlier release left.
 fn edit_state(bank: &mut Bank, user: &mut User, edit: impl FnOnce(&mut serde_json::Value)) {
@@ -128,7 +129,7 @@ fn a_token_does_not_expire_behind_the_rescan_of_an_upgraded_shop() {
 /// A shop that 0.3.0 restored, and a locked invoice in a gap that its scan crossed.
 fn restored_by_an_earlier_release() -> (Bank, User, Invoice) {
     let (mut bank, _, mut lost) = world(0);
-    let invoice = lost.wallet.invoice(21, None, Some(60)).unwrap();
+    let invoice = lost.old_invoice(&mut bank, 21, Some(60));
     lost.fund(&mut bank, 8);
     let mut shop = User::restore(&mut bank, 2, Origin::Current, 300);
     edit_state(&mut bank, &mut shop, |purse| {
@@ -137,9 +138,8 @@ fn restored_by_an_earlier_release() -> (Bank, User, Invoice) {
     (bank, shop, invoice)
 }
 
+/// stall-4
 #[test]
-#[ignore = "known bug: stall-4"]
-#[should_panic(expected = "a second restore took a second payment")]
 fn a_shop_that_an_earlier_release_restored_collects_on_an_invoices_own_outputs() {
     let (mut bank, mut shop, invoice) = restored_by_an_earlier_release();
     assert!(sells(&mut bank, &mut shop, &invoice));
@@ -147,14 +147,13 @@ fn a_shop_that_an_earlier_release_restored_collects_on_an_invoices_own_outputs()
     assert!(!sells(&mut bank, &mut shop, &invoice), "a second restore took a second payment");
 }
 
+/// branch-4
 #[test]
-#[ignore = "known bug: branch-4"]
-#[should_panic(expected = "a second restore took a second payment")]
 fn a_shop_that_an_earlier_release_moved_to_high_counters_collects_on_an_invoices_own_outputs() {
     let (mut bank, _, mut lost) = world(0);
     trade(&mut bank, &mut lost, 2);
     lost.send(&mut bank, 1);
-    let invoice = lost.wallet.invoice(21, None, Some(60)).unwrap();
+    let invoice = lost.old_invoice(&mut bank, 21, Some(60));
     let mut shop = User::restore(&mut bank, 2, Origin::Unknown, 300);
     edit_state(&mut bank, &mut shop, |purse| purse["keysets"][invoice.keyset.to_string()]["low_end"] = 0.into());
     assert!(sells(&mut bank, &mut shop, &invoice));
@@ -209,8 +208,8 @@ fn a_backup_of_a_shop_on_high_counters_takes_no_second_payment_at_a_bank_with_a_
     assert_eq!(is_taken, [true, false]);
 }
 
-/// Whether a copy gives 0 for a paid invoice's second token, if no swap of that arrives until its keyset is archived.
-fn sells_an_unswapped_token(copy: impl FnOnce(&mut Bank, SimDisk) -> User) -> bool {
+/// What a copy says of a paid invoice's second token, if no swap of that arrives until its keyset is archived.
+fn receive_an_unswapped_token(copy: impl FnOnce(&mut Bank, SimDisk) -> User) -> Option<Received> {
     let (mut bank, _, mut lost) = world(0);
     let second = bank.issue(21);
     bank.now = LIFE * 4 / 10;
@@ -225,20 +224,28 @@ fn sells_an_unswapped_token(copy: impl FnOnce(&mut Bank, SimDisk) -> User) -> bo
     shop.wallet.handle(look.ticket, bank.answer(&look.call), bank.now).unwrap();
     (bank.now, bank.archived) = (LIFE + 100, 1);
     shop.restart(&mut bank);
-    is_sold(&shop, id)
+    closed(shop.finish(&mut bank, id).unwrap());
+    assert_eq!(shop.available(), 21);
+    shop.wallet.received(id).unwrap()
 }
 
 /// branch-2
 #[test]
 fn a_restored_shop_does_not_take_another_tokens_signatures_for_a_sale() {
-    assert!(!sells_an_unswapped_token(|bank, _| User::restore(bank, 2, Origin::Current, 300)));
+    assert_eq!(receive_an_unswapped_token(|bank, _| User::restore(bank, 2, Origin::Current, 300)), None);
 }
 
+/// copy-10
 #[test]
-#[ignore = "known bug: copy-10"]
-#[should_panic(expected = "a token that was never swapped gave 0")]
 fn a_backup_does_not_take_another_tokens_signatures_for_a_sale() {
-    assert!(!sells_an_unswapped_token(noticed_copy), "a token that was never swapped gave 0");
+    assert_eq!(receive_an_unswapped_token(noticed_copy), None);
+}
+
+/// copy-10
+#[test]
+fn a_snapshot_does_not_take_another_tokens_signatures_for_a_sale() {
+    let snapshot = |bank: &mut Bank, disk| User::start(bank, disk, |disk| Wallet::open(disk.mount(), random()));
+    assert!(receive_an_unswapped_token(snapshot).is_some_and(|it| it.is_repeat && it.may_be_second));
 }
 
 /// Uses up about 200 counters in each round, and has the bank sign few.
@@ -276,9 +283,8 @@ fn a_backup_from_another_branch_hides_no_sale() {
     assert!(!sells(&mut bank, &mut shop, &invoice));
 }
 
+/// copy-6
 #[test]
-#[ignore = "known bug: copy-6"]
-#[should_panic(expected = "a backup took a second payment")]
 fn a_backup_takes_no_second_payment_after_a_restored_shop_took_the_first_without_its_invoice() {
     let (mut bank, mut payer, mut lost) = world(0);
     let invoice = lost.wallet.invoice(21, None, None).unwrap();
@@ -288,9 +294,8 @@ fn a_backup_takes_no_second_payment_after_a_restored_shop_took_the_first_without
     assert!(!a_backup_sells(&mut bank, lost.copy_of_disk(), &invoice), "a backup took a second payment");
 }
 
+/// copy-7
 #[test]
-#[ignore = "known bug: copy-7"]
-#[should_panic(expected = "a backup took a second payment")]
 fn a_backup_finds_the_sales_that_older_words_made_beside_their_first_scan() {
     let (mut bank, mut lost) = upgraded();
     crowd(&mut lost);
@@ -310,14 +315,12 @@ fn a_token_does_not_expire_behind_the_first_scan_of_older_words() {
     assert!(saved_behind_a_scan(&mut bank, &mut shop, &invoice) == 21, "a token expired behind a scan");
 }
 
+/// copy-9
 #[test]
-#[ignore = "known bug: copy-9"]
-#[should_panic(expected = "a backup took a second payment")]
 fn a_backup_takes_no_second_payment_for_random_outputs_that_a_restored_shop_could_not_use() {
     let (mut bank, _, mut lost) = world(0);
-    lost.without_marks(&mut bank);
     crowd(&mut lost);
-    let invoice = lost.wallet.invoice(21, None, Some(60)).unwrap();
+    let invoice = lost.old_invoice(&mut bank, 21, Some(60));
     let mut shop = User::restore(&mut bank, 2, Origin::Current, 300);
     assert!(sells(&mut bank, &mut shop, &invoice));
     assert!(!a_backup_sells(&mut bank, lost.copy_of_disk(), &invoice), "a backup took a second payment");
@@ -333,15 +336,78 @@ fn rotated<const N: usize>(amounts: [u64; N]) -> (Bank, User, [Invoice; N]) {
     (bank, shop, invoices)
 }
 
+/// sale-1
 #[test]
-#[ignore = "known bug: sale-1"]
-#[should_panic(expected = "a snapshot took a second payment")]
 fn a_snapshot_takes_no_second_payment_after_an_older_backup_took_the_first() {
     let (mut bank, mut lost, [first, second]) = rotated([9, 21]);
     let monday = lost.copy_of_disk();
     assert!(sells(&mut bank, &mut lost, &first));
     assert!(a_backup_sells(&mut bank, monday, &second));
     assert!(!sells(&mut bank, &mut lost, &second), "a snapshot took a second payment");
+}
+
+/// seed-6
+#[test]
+fn a_snapshot_that_scans_late_doubts_no_first_sale() {
+    let (mut bank, _, mut lost) = world(0);
+    let token = bank.issue(21);
+    bank.now = LIFE * 6 / 10;
+    bank.rotate();
+    lost.catch_up(&mut bank);
+    crowd(&mut lost);
+    let mut snapshot = lost.copy(&mut bank);
+    let invoice = snapshot.wallet.invoice(21, None, Some(60)).unwrap();
+    lost.fund(&mut bank, 21);
+    snapshot.wallet.rescan(300).unwrap();
+    sell_beside_a_scan(&mut bank, &mut snapshot, &[(invoice, token)]);
+}
+
+#[test]
+fn a_shop_that_has_lost_an_invoice_takes_one_token_for_it_and_a_cheaper_one_does_not_count() {
+    let (mut bank, _, mut lost) = world(0);
+    let invoice = lost.wallet.invoice(21, None, None).unwrap();
+    let [cheap, first, second] =
+        [1, 21, 21].map(|amount| Token { memo: Some(format!("invoice {}", invoice.id())), ..bank.issue(amount) });
+    let mut shop = User::restore(&mut bank, 2, Origin::Current, 300);
+    assert_eq!(shop.receive(&mut bank, &cheap).unwrap(), Closing::Cleared { amount: 1 });
+    assert_eq!(lost.receive(&mut bank, &first).unwrap(), Closing::Cleared { amount: 21 });
+    assert!(is_refused(&shop.receive(&mut bank, &second).unwrap(), Code::AlreadySigned));
+    // The refusal has spent nothing, and another wallet has other sales.
+    assert_eq!(User::create(&mut bank, 3).receive(&mut bank, &second).unwrap(), Closing::Cleared { amount: 21 });
+}
+
+#[test]
+fn a_payer_takes_back_each_token_that_it_has_made_for_one_invoice() {
+    for lock in [None, Some(60)] {
+        let (mut bank, mut lost, mut shop) = world(0);
+        let invoice = shop.wallet.invoice(21, None, lock).unwrap();
+        for _ in 0..2 {
+            let token = lost.pay(&mut bank, &invoice).unwrap();
+            bank.now += 61;
+            lost = if lock.is_some() { User::restore(&mut bank, 1, Origin::Current, 300) } else { lost };
+            assert_eq!(lost.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 21 });
+            lost = User::restore(&mut bank, 1, Origin::Current, 300);
+        }
+        assert_eq!(lost.available(), 1000);
+    }
+}
+
+#[test]
+#[ignore = "known bug: sale-6"]
+#[should_panic(expected = "a snapshot took a second payment")]
+fn a_snapshot_takes_no_second_payment_after_an_earlier_release_took_the_first() {
+    let (mut bank, _, mut lost) = world(0);
+    lost.without_marks(&mut bank);
+    let invoice = lost.wallet.invoice(21, None, None).unwrap();
+    bank.now += 1;
+    bank.rotate();
+    lost.catch_up(&mut bank);
+    let mut snapshot = lost.copy(&mut bank);
+    lost.wallet.invoice(15, None, None).unwrap();
+    assert!(sells(&mut bank, &mut lost, &invoice));
+    bank.keeps_marks = true;
+    snapshot.restart(&mut bank);
+    assert!(!sells(&mut bank, &mut snapshot, &invoice), "a snapshot took a second payment");
 }
 
 #[test]

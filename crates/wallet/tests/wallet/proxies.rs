@@ -8,7 +8,7 @@ fn swap() -> SwapRequest {
     let id = "00".repeat(33).replacen("00", "01", 1).parse().unwrap();
     let input = Proof { id, amount: 1, secret: "s".into(), backing: Backing::Coin(serial("C")), witness: None };
     let outputs = Output::split(id, 1, random);
-    SwapRequest { inputs: vec![input], ..tallow_wallet::Swap { inputs: Vec::new(), outputs }.request() }
+    SwapRequest { inputs: vec![input], ..tallow_wallet::Swap::new(Vec::new(), outputs).request() }
 }
 
 /// proxy-1

@@ -84,14 +84,6 @@ fn copies_that_run_side_by_side_repeat_no_invoice() {
             let token = payer.pay(&mut bank, &invoice).unwrap();
             assert!(invoices.iter().all(|earlier| earlier.id() != invoice.id()) && !tokens.contains(&token));
             assert!(matches!(payee.wallet.receive_for(&tokens[0], invoice.id()), Err(Error::OtherInvoice { .. })));
-            if keeps_marks && place == 2 {
-                // It meets its twin's sale of 21, and cannot tell that this was for another invoice.
-                let Closing::Refused { refusal, .. } = payee.receive(&mut bank, &token).unwrap() else { panic!() };
-                assert!(refusal.detail.contains("may have been paid"), "{refusal}");
-                bank.now += 10;
-                assert_eq!(payer.settle(&mut bank, invoice.id()).unwrap(), Closing::Back { amount: 21 });
-                continue;
-            }
             assert_eq!(sell(&mut payee, &mut bank, &token), Some(true));
             // With marks, an invoice after a restore names no outputs, and its lock shows who has the coins.
             let finding = Finding { by_invoice: !keeps_marks || place == 0, to_payee: 21, ..Finding::default() };

@@ -96,7 +96,7 @@ impl Rig {
 
     /// Swaps the coin `from` for the output `to`.
     fn swap(&self, from: &str, to: &str) -> SwapRequest {
-        SwapRequest { inputs: vec![self.coin(from, 8)], outputs: vec![self.output(to, 8)] }
+        SwapRequest { inputs: vec![self.coin(from, 8)], outputs: vec![self.output(to, 8)], sale: None }
     }
 
     fn start(&self, operation: Operation) -> (Task, Need) {

@@ -62,7 +62,7 @@ fn a_sig_all_witness_is_stored_once_and_given_for_every_coin() {
     let outputs = vec![rig.output("b", 8)];
     lock::sign(&mut inputs, &outputs, None, &[&rig.treasury], None).unwrap();
     let witness = inputs[0].witness.clone();
-    rig.run(Operation::Swap(SwapRequest { inputs, outputs }));
+    rig.run(Operation::Swap(SwapRequest { inputs, outputs, sale: None }));
     let stored = |record: &Record| record.witness.as_ref().map_or(0, |bytes| bytes.len());
     assert_eq!(rig.records.iter().map(stored).collect::<Vec<_>>(), [witness.as_ref().unwrap().len(), 21, 21, 21, 0]);
 

@@ -6,7 +6,8 @@ use tallow_cashu::note_digest;
 #[test]
 fn a_retry_gets_the_same_signatures_and_a_rival_is_refused() {
     let mut rig = Rig::new();
-    let mut swap = SwapRequest { inputs: vec![rig.coin("a", 4), rig.coin("b", 4)], outputs: vec![rig.output("c", 8)] };
+    let mut swap =
+        SwapRequest { inputs: vec![rig.coin("a", 4), rig.coin("b", 4)], outputs: vec![rig.output("c", 8)], sale: None };
     let first = rig.run(Swap(swap.clone()));
     assert!(matches!(&first, Outcome::Swapped(reply) if reply.signatures.len() == 1));
     swap.inputs.reverse();
@@ -53,7 +54,7 @@ fn a_forged_coin_is_refused_at_any_place_among_coins_and_notes() {
         Proof { backing: Backing::Note(Hex(rig.treasury.sign(&digest.0))), ..rig.coin(secret, 2) }
     };
     let inputs = vec![note("a"), rig.coin("b", 2), note("c"), rig.coin("d", 2)];
-    let swap = SwapRequest { inputs, outputs: vec![rig.output("e", 8)] };
+    let swap = SwapRequest { inputs, outputs: vec![rig.output("e", 8)], sale: None };
     for index in 0..4 {
         let mut forged = swap.clone();
         forged.inputs[index].backing = rig.coin("other", 2).backing;
@@ -97,6 +98,26 @@ fn a_lagging_store_cannot_turn_a_retry_into_a_refusal() {
         assert!(matches!(again, Need::Read(_, NOW)), "{again:?}");
         assert_eq!(rig.finish(&mut task, again), first);
     }
+}
+
+/// sale-1
+#[test]
+fn one_swap_collects_a_sale_and_only_its_retry_is_answered() {
+    let mut rig = Rig::new();
+    let sale = |rig: &Rig, from, to, id| Swap(SwapRequest { sale: Some(Hex([id; 32])), ..rig.swap(from, to) });
+    let mut forged = SwapRequest { sale: Some(Hex([1; 32])), ..rig.swap("a", "b") };
+    forged.inputs[0].backing = rig.coin("other", 8).backing;
+    assert_eq!(code(rig.run(Swap(forged))), Code::ProofInvalid);
+    let first = rig.run(sale(&rig, "a", "b", 1));
+    assert!(matches!(first, Outcome::Swapped(_)));
+    let refusals = [("a", "d"), ("c", "b"), ("c", "d")].map(|(from, to)| code(rig.run(sale(&rig, from, to, 1))));
+    assert_eq!(refusals, [Code::AlreadySpent, Code::AlreadySigned, Code::SaleCollected]);
+    assert!(matches!(rig.run(sale(&rig, "c", "d", 2)), Outcome::Swapped(_)));
+
+    // The sale's record is seen without the others.
+    let (mut task, read) = rig.start(sale(&rig, "a", "b", 1));
+    let again = rig.give(&mut task, rig.read(&read, &[0, 1]));
+    assert_eq!(rig.finish(&mut task, again), first);
 }
 
 #[test]
@@ -170,7 +191,7 @@ fn a_lock_that_never_opens_outweighs_one_that_opens_later() {
     let never = Condition::to_key(Hex(payee.public()));
     let later = never.clone().with_refund(fixture::START + 5, Hex(payer.public()));
     let inputs = [later, never].map(|condition| rig.coin(&condition.to_secret(&[7; 32]).unwrap(), 4));
-    let mut swap = SwapRequest { inputs: inputs.into(), outputs: vec![rig.output("b", 8)] };
+    let mut swap = SwapRequest { inputs: inputs.into(), outputs: vec![rig.output("b", 8)], sale: None };
     lock::sign(&mut swap.inputs, &swap.outputs, None, &[&payer], None).unwrap();
     assert_eq!(code(rig.run(Swap(swap.clone()))), Code::ProofInvalid);
     lock::sign(&mut swap.inputs, &swap.outputs, None, &[&payee], None).unwrap();
@@ -187,7 +208,7 @@ fn a_wrong_key_is_not_refused_if_a_late_copy_of_its_request_would_clear() {
             Condition { locktime: Some(fixture::START + seconds), ..Condition::to_key(Hex(payee.public())) };
         rig.coin(&condition.to_secret(&[7; 32]).unwrap(), 4)
     };
-    let mut swap = SwapRequest { inputs: vec![coin(601), coin(7)], outputs: vec![rig.output("b", 8)] };
+    let mut swap = SwapRequest { inputs: vec![coin(601), coin(7)], outputs: vec![rig.output("b", 8)], sale: None };
     let not_yet = Outcome::Unknown(Doubt::NotYet(fixture::START + 602));
     assert_eq!(rig.run(Swap(swap.clone())), not_yet, "the last lock to open gives the time");
     let digest = lock::secret_digest(&swap.inputs[0].secret);
@@ -197,7 +218,7 @@ fn a_wrong_key_is_not_refused_if_a_late_copy_of_its_request_would_clear() {
     assert_eq!(rig.run(Swap(swap.clone())), not_yet);
 
     // The keyset does not outlast the first lock, so the second shows what a late copy gets.
-    let mut late = SwapRequest { inputs: swap.inputs.split_off(1), outputs: vec![rig.output("b", 4)] };
+    let mut late = SwapRequest { inputs: swap.inputs.split_off(1), outputs: vec![rig.output("b", 4)], sale: None };
     late.inputs[0].witness = swap.inputs[0].witness.take();
     assert_eq!(rig.run(Swap(late.clone())), Outcome::Unknown(Doubt::NotYet(fixture::START + 8)));
     rig.pass(8, 3);
@@ -211,7 +232,7 @@ fn a_refund_is_dated_by_the_view_and_checked_again_after_log_time_goes_back() {
     let condition = Condition { locktime: Some(fixture::START + 2), ..Condition::to_key(Hex(payee.public())) };
     let inputs = vec![rig.coin(&condition.to_secret(&[7; 32]).unwrap(), 8)];
     rig.pass(3, 2);
-    let (mut task, need) = rig.start(Swap(SwapRequest { inputs, outputs: vec![rig.output("b", 8)] }));
+    let (mut task, need) = rig.start(Swap(SwapRequest { inputs, outputs: vec![rig.output("b", 8)], sale: None }));
     let Progress::Read(reading) = rig.read(&need, &[]) else { panic!() };
     let need = rig.give(&mut task, Progress::Read(Reading { absent_at: NOW + 9, ..reading }));
     assert!(matches!(need, Need::Claim(NOW, _)), "{need:?}");
@@ -237,7 +258,7 @@ fn coins_pay_the_fee_and_notes_do_not() {
     let digest = note_digest(&rig.keyset(1), 8, &Hex(wallet::hash_to_curve(b"a")));
     swap.inputs[0].backing = Backing::Note(Hex(rig.treasury.sign(&digest.0)));
     assert!(matches!(rig.run(Swap(swap)), Outcome::Swapped(_)));
-    let paying = SwapRequest { inputs: vec![rig.coin("c", 2)], outputs: vec![rig.output("d", 1)] };
+    let paying = SwapRequest { inputs: vec![rig.coin("c", 2)], outputs: vec![rig.output("d", 1)], sale: None };
     assert!(matches!(rig.run(Swap(paying)), Outcome::Swapped(_)));
 }
 
@@ -246,7 +267,7 @@ fn coins_pay_the_fee_and_notes_do_not() {
 fn a_coin_of_a_keyset_that_lost_history_opened_is_not_refused() {
     let (mut rig, mut lost) = (Rig::new(), Rig::new());
     lost.pass(10, 1);
-    let swap = SwapRequest { inputs: vec![lost.coin_of(3, "a", 4)], outputs: vec![rig.output("b", 4)] };
+    let swap = SwapRequest { inputs: vec![lost.coin_of(3, "a", 4)], outputs: vec![rig.output("b", 4)], sale: None };
     rig.view.generation.number = 1;
     assert_eq!(code(rig.run(Swap(swap.clone()))), Code::KeysetUnknown, "no history can have opened it yet");
     rig.clock += 10;

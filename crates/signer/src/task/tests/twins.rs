@@ -22,7 +22,7 @@ fn locked_twins(rig: &Rig) -> [Proof; 2] {
 
 fn spend(rig: &Rig, coins: &[&Proof]) -> Operation {
     let outputs = coins.iter().map(|coin| rig.output(&format!("for {}", coin.amount), coin.amount)).collect();
-    Swap(SwapRequest { inputs: coins.iter().copied().cloned().collect(), outputs })
+    Swap(SwapRequest { inputs: coins.iter().copied().cloned().collect(), outputs, sale: None })
 }
 
 /// wallet-13, wallet-14, wallet-5

@@ -8,7 +8,7 @@ use crate::crowd::Crowd;
 use crate::crowd::history::{Booking, Input, Name, Output, Spend};
 use std::collections::BTreeSet;
 use std::time::Duration;
-use tallow_cashu::{Code, Digest, KeysetId, Point};
+use tallow_cashu::{Code, Digest, KeysetId, Point, SaleId};
 use tallow_protocol::EpochState;
 use tallow_wallet::Refused;
 
@@ -17,6 +17,7 @@ pub(super) struct Lost {
     pub spends: BTreeSet<usize>,
     pub serials: BTreeSet<Point>,
     pub outputs: BTreeSet<Name>,
+    sales: BTreeSet<SaleId>,
     pub quotes: BTreeSet<Digest>,
     pub payments: BTreeSet<String>,
     /// The numbers that lost entries gave to payouts.
@@ -38,6 +39,7 @@ impl Lost {
             lost.spends.insert(index);
             lost.serials.extend(spend.inputs.iter().map(|input| input.y));
             lost.outputs.extend(spend.outputs.iter().map(Output::name));
+            lost.sales.extend(spend.sale);
             lost.quotes.extend(quote(spend));
             lost.payments.extend(spend.form.report().map(|report| report.payment.clone()));
         }
@@ -71,6 +73,7 @@ impl Lost {
     pub fn touches(&self, spend: &Spend) -> bool {
         spend.inputs.iter().any(|Input { y, .. }| self.serials.contains(y))
             || spend.outputs.iter().any(|output| self.outputs.contains(&output.name()))
+            || spend.sale.is_some_and(|sale| self.sales.contains(&sale))
             || quote(spend).is_some_and(|quote| self.quotes.contains(&quote))
             || spend.form.report().is_some_and(|report| self.payments.contains(&report.payment))
     }

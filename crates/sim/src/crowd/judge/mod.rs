@@ -17,7 +17,7 @@ use crate::{Breach, Committed, Violation, World};
 use lost::Lost;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tallow_cashu::{BlindSignature, BlindedMessage, Code, Digest, KeysetId, Point, Spent, StatusRequest, lock};
+use tallow_cashu::{BlindSignature, BlindedMessage, Code, Digest, KeysetId, Point, SaleId, Spent, StatusRequest, lock};
 use tallow_curve::{Signed, schnorr, wallet};
 use tallow_protocol::Position;
 use tallow_wallet::Refused;
@@ -36,6 +36,7 @@ struct Judge<'a> {
     serials: BTreeMap<Point, BTreeMap<KeysetId, usize>>,
     /// The committed spend of each output, and the amount that it paid for.
     outputs: BTreeMap<Name, (usize, u64)>,
+    sales: BTreeMap<SaleId, usize>,
     /// When a client first had word of each spend.
     seen_at: BTreeMap<usize, Duration>,
     signatures: BTreeMap<Name, BlindSignature>,
@@ -68,6 +69,7 @@ pub(super) fn judge(crowd: &Crowd, world: &World, complete: bool) -> Result<(), 
         committed,
         serials,
         outputs,
+        sales: BTreeMap::new(),
         seen_at,
         signatures,
         bookings,
@@ -144,6 +146,9 @@ impl Judge<'_> {
                 let twin = self.twins_of(input).find(|twin| !self.is_either_lost(*twin, index));
                 require!(twin.is_none(), DoubleSpend, "spends {twin:?} and {index} both opened the lock {}", input.y);
             }
+            let rival = spend.sale.and_then(|sale| self.sales.insert(sale, index));
+            let rival = rival.filter(|rival| !self.is_either_lost(*rival, index));
+            require!(rival.is_none(), DoubleSpend, "spends {rival:?} and {index} both collected one sale");
             for output in &spend.outputs {
                 let rival = self.outputs.insert(output.name(), (index, output.message.amount));
                 let rival = rival.filter(|(rival, _)| !self.is_either_lost(*rival, index));
@@ -302,7 +307,7 @@ impl Judge<'_> {
         if self.lost.explains(refused, &inputs, &outputs, exchange.answered_at)
             || self.lost.has_key_change && is_about_treasury_key
             // Its output was found on one side of a fork, and its input was absent on the other.
-            || refused.is(Code::AlreadySigned) && self.is_on_other_side(index, exchange)
+            || (refused.is(Code::AlreadySigned) || refused.is(Code::SaleCollected)) && self.is_on_other_side(index, exchange)
         {
             return Ok(None);
         }
@@ -314,6 +319,9 @@ impl Judge<'_> {
             !rivals.is_empty()
         } else if refused.is(Code::AlreadySigned) {
             rivals.extend(spend.outputs.iter().filter_map(|output| Some(&self.outputs.get(&output.name())?.0)));
+            !rivals.is_empty()
+        } else if refused.is(Code::SaleCollected) {
+            rivals.extend(spend.sale.and_then(|sale| self.sales.get(&sale)));
             !rivals.is_empty()
         } else if refused.is(Code::QuotePaid) || refused.is(Code::QuoteIssued) {
             rivals.extend(spend.form.booking().and_then(|booking| self.bookings.get(&booking)));
