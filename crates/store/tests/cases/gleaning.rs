@@ -2,8 +2,10 @@
 
 use crate::remnants::{files, finds_all};
 use crate::rig::Rig;
+use tallow_protocol::message::copy::Fetch;
 use tallow_protocol::message::read::{Answer, Lookup};
-use tallow_protocol::{Command, Entry, History, Lot, NodeId, Position, Slots, View};
+use tallow_protocol::{Command, Entry, History, Lot, Mark, NodeId, Position, Slots, View};
+use tallow_store::Backup;
 
 /// The bank commits nothing more, as under a fence.
 fn fence(rig: &mut Rig) {
@@ -221,4 +223,25 @@ fn what_it_has_gleaned_changes_no_answer_before_the_recovery() {
     assert_eq!(rig.read(10, rig.new_read(0, vec![spend])).answers, [Answer::Absent]);
     begin_generation(&mut rig);
     assert!(finds_all(&mut rig, 10, &[spend]));
+}
+
+/// heir-2
+#[test]
+fn a_backup_passes_over_damage_that_it_had_not_found() {
+    let (mut rig, ..) = damaged(|_, _, _, _| ());
+    rig.stop(11);
+    let (disk, bank) = (rig.disk(11).copy(), rig.log.ledger().view.charter.bank);
+    let read = || {
+        let mut backup = Backup::open(disk.mount(), bank).unwrap();
+        let (Mark { position, term, .. }, cursor) = (backup.holdings().written, tallow_runs::Cursor::START);
+        let (generation, cursor) = (term.generation, borsh::to_vec(&cursor).unwrap().into());
+        let fetch = Fetch { id: 0, slots: Slots::ALL, generation, position_min: position, cursor, takes_remains: true };
+        (0..10).find_map(|refusals| Some((refusals, backup.fetch(&fetch).chunk?.1.len()))).expect("it gives nothing")
+    };
+    let (refusals, whole) = read();
+    assert_eq!(refusals, 0);
+    let size = |name: &String| disk.mount().open(name).unwrap().size().unwrap();
+    disk.flip(&files(&rig, 11).into_iter().filter(|it| it.ends_with(".run")).max_by_key(size).unwrap(), 800);
+    let (refusals, rest) = read();
+    assert!(refusals > 0 && (whole / 2..whole).contains(&rest), "{rest} of {whole} after {refusals} refusals");
 }
