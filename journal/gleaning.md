@@ -25,7 +25,7 @@ A log's segment does not keep the hash of the entry before it. So this one strea
 
 The simulator's judge used to excuse any copy that an incomplete source had passed. That excuse is left only for sources that may not glean, and it checks their word for that against what they were fed. It now demands every record of every complete store
 and of every log in reach, and counts what was gleaned from those as standing, so that a later "absent" for one fails the run. It still demands nothing of a damaged donor.
-Nor of a sequencer that some history has revoked, since stores refuse its certificate. The judge first did, and a seed failed in which only such a log had some records. Those are lost, under the stated bound.
+Nor of a sequencer that some history has revoked, since stores may refuse its certificate. The judge first did, and a seed failed in which only such a log had some records. Those are lost, under the stated bound.
 
 About 2,900 seeds with a forced disaster were run on the commits from `d0c48d0f` on, and 300 of those on the last, far short of the 25,000 that were wanted. One failed, through the simulated
 operator's not confirming the time, and passes since that was mended.

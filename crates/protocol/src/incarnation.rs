@@ -8,6 +8,9 @@ use crate::NodeId;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 
+/// The count has room for a million of these.
+const LEAP: u32 = 1 << 12;
+
 /// Names one run of a sequencer's process.
 ///
 /// A restart that its marker vouches for stays below every start without one that came after the marker was written.
@@ -42,6 +45,12 @@ impl Incarnation {
     /// One that is above this one and all of its restarts.
     pub fn superseding(self, random: &mut fastrand::Rng) -> Self {
         Self { cold: self.cold.next(random), warm: Start::default() }
+    }
+
+    /// One that is also above those that a lost history took, unless that had thousands of starts without a marker.
+    pub fn leaping(self, random: &mut fastrand::Rng) -> Self {
+        let cold = Start { count: self.cold.count.saturating_add(LEAP), ..self.cold };
+        Self { cold, ..self }.superseding(random)
     }
 }
 

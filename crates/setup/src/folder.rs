@@ -227,22 +227,30 @@ impl BankFolder {
 
     /// The furthest commit that commands run from this folder have seen.
     pub fn last_seen(&self) -> Result<Option<LastSeen>, Error> {
-        Ok(crate::last_seen::read(&self.admin_path())?.map(|(seen, _)| seen))
+        Ok(crate::last_seen::read(&self.admin_path())?.map(|kept| kept.seen))
     }
 
     /// The view as of that commit, unless an earlier release kept it.
     pub fn last_view(&self) -> Result<Option<View>, Error> {
-        Ok(crate::last_seen::read(&self.admin_path())?.and_then(|(_, view)| view))
+        Ok(crate::last_seen::read(&self.admin_path())?.and_then(|kept| kept.view))
+    }
+
+    /// The nodes that an earlier such view listed, and the last does not.
+    pub fn former_members(&self) -> Result<Vec<Member>, Error> {
+        Ok(crate::last_seen::read(&self.admin_path())?.map(|kept| kept.former).unwrap_or_default())
     }
 
     /// Keeps a later one, unless another command has meanwhile kept one that it does not supersede.
     pub fn save_last_seen(&self, mark: &LastSeen, view: &View) -> Result<(), Error> {
         let admin = self.admin_path();
         let _turn = fs::File::open(&admin).and_then(|folder| folder.lock().map(|()| folder)).at(&admin)?;
-        if self.last_seen()?.is_some_and(|kept| !mark.supersedes(&kept)) {
-            return Ok(());
-        }
-        crate::last_seen::write(&admin, mark, view)
+        let mut former = match crate::last_seen::read(&admin)? {
+            Some(kept) if !mark.supersedes(&kept.seen) => return Ok(()),
+            Some(kept) => [kept.former, kept.view.map(|view| view.members).unwrap_or_default()].concat(),
+            None => Vec::new(),
+        };
+        former.retain(|node| node.role != Role::Gateway && view.member(node.id).is_none());
+        crate::last_seen::write(&admin, mark, view, &former)
     }
 
     /// The key that issues money.

@@ -43,11 +43,9 @@ impl<'a> Inventory<'a> {
         // The furthest comes last. If it were stopped once its lot is taken, that lot would be stale.
         let mut logs = Vec::from_iter(logs);
         logs.sort_by_key(|(.., end)| *end);
-        // A removed store takes part if it stays listed, and nobody here has seen its certificate revoked. A backup needs none.
+        // A removed node takes part if nobody here has seen its certificate revoked. A backup needs none.
         let is_kept = |node: NodeId| {
-            !self.known.is_removed(node, Some(members))
-                || self.known.backups.contains(&node)
-                || replicas.iter().any(|it| it.node == node) && !self.is_refused(node)
+            !self.known.is_removed(node, Some(members)) || self.known.backups.contains(&node) || !self.is_refused(node)
         };
         let donors: Vec<_> = stores.chain(logs).filter(|(node, ..)| is_kept(*node)).collect();
 

@@ -68,7 +68,8 @@ impl Known {
         self.add(members);
     }
 
-    fn add(&mut self, members: &[Member]) {
+    /// Has these asked, and waits for none of them.
+    pub fn add(&mut self, members: &[Member]) {
         for member in members.iter().filter(|member| member.role != Role::Gateway) {
             self.nodes.entry(member.id).or_insert_with(|| member.clone());
             self.nameless.retain(|node| node.name != member.name);

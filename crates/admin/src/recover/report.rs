@@ -120,6 +120,8 @@ pub struct RecoveryReport {
     pub missed: Vec<String>,
     /// The removed stores whose backups give records to the others.
     pub backups_used: Vec<String>,
+    /// The removed nodes that run, and whose history or records are taken.
+    pub removed_used: Vec<String>,
     /// The stores that must copy records from their peers.
     pub refilling: Vec<String>,
     /// After an unknown loss, the number after which payouts go on.
@@ -135,6 +137,26 @@ pub struct RecoveryReport {
 }
 
 impl RecoveryReport {
+    /// Adds what the same run gave up in an earlier generation, which has taken effect.
+    pub(super) fn absorb(&mut self, earlier: Self) {
+        fn add<T: PartialEq>(own: &mut Vec<T>, mut earlier: Vec<T>) {
+            earlier.retain(|it| !own.contains(it));
+            own.splice(..0, earlier);
+        }
+        if self.ending != Ending::Recovered {
+            *self = earlier;
+            return;
+        }
+        (self.loss, self.unrecorded) = (self.loss.max(earlier.loss), self.unrecorded.max(earlier.unrecorded));
+        self.may_be_whole &= earlier.may_be_whole;
+        self.last_payout = self.last_payout.max(earlier.last_payout);
+        add(&mut self.reasons, earlier.reasons);
+        add(&mut self.rivals, earlier.rivals);
+        add(&mut self.changes_kept, earlier.changes_kept);
+        add(&mut self.missed, earlier.missed);
+        add(&mut self.lost_payouts, earlier.lost_payouts);
+    }
+
     /// For a bank that is running under this leader.
     pub(super) fn healthy(leader: String, status: &Status) -> Self {
         Self {
@@ -156,6 +178,7 @@ impl RecoveryReport {
             unrecorded: 0,
             missed: Vec::new(),
             backups_used: Vec::new(),
+            removed_used: Vec::new(),
             refilling: Vec::new(),
             last_payout: None,
             lost_payouts: Vec::new(),
@@ -187,6 +210,7 @@ impl fmt::Display for RecoveryReport {
             unrecorded,
             missed,
             backups_used,
+            removed_used,
             refilling,
             last_payout,
             lost_payouts,
@@ -241,6 +265,13 @@ impl fmt::Display for RecoveryReport {
                     loss::describe_doubtful(*doubtful_payouts)
                 )?;
             }
+        }
+        if !removed_used.is_empty() && *ending != Ending::Recovered {
+            let names = removed_used.join(", ");
+            writeln!(
+                f,
+                "It takes what {names} hold, though they have been removed. First cut off any that was stolen."
+            )?;
         }
         if !backups_used.is_empty() {
             let names = backups_used.join(", ");

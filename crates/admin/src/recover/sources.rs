@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use tallow_protocol::message::recover::{LogHoldings, RecordHoldings};
 use tallow_protocol::{
-    EpochNumber, Loss, Mark, NodeId, Position, Remnant, SlotSet, Slots, Source, Summary, Totals, View,
+    EpochNumber, Loss, Mark, NodeId, Position, Remnant, Role, SlotSet, Slots, Source, Summary, Totals, View,
 };
 
 pub(super) type Books = BTreeMap<EpochNumber, Totals>;
@@ -84,12 +84,18 @@ impl<'a> Inventory<'a> {
         let is_missed = |id: NodeId| {
             let (slots, position) = match self.stores().find(|(node, _)| *node == id) {
                 Some((_, held)) => (held_in_part(held), held.summary.history.head().position),
+                // It joined in history that is lost, so nothing says what it held.
+                None if id > tip.ledger.view.registry.last_taken() => (Slots::ALL.into(), Position::MAX),
                 None => (tip.ledger.view.placement.owned_by(id), Position::MAX),
             };
             let is_unused = self.known.is_removed(id, None) && !used.contains(&id);
             is_unused && position > 0 && !slots.intersection(&short_of(position)).is_empty()
         };
-        self.known.nodes().filter(|node| is_missed(node.id)).map(|node| node.name.clone()).collect()
+        self.known
+            .nodes()
+            .filter(|node| node.role == Role::Store && is_missed(node.id))
+            .map(|node| node.name.clone())
+            .collect()
     }
 
     /// Whether a sequencer or store that answers has seen the node's removal, and so refuses its certificate.

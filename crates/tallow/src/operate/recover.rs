@@ -70,6 +70,7 @@ fn prepare(operator: &Operator, options: RecoverOptions, backups: &[PathBuf]) ->
     let settings = operator.folder.admin(&operator.plan)?;
     let mut recover = Recover::new(options, &settings.members);
     operator.folder.last_view()?.into_iter().for_each(|view| recover.remember_view(view));
+    recover.remember_former(operator.folder.former_members()?);
     let mut folders = BTreeMap::new();
     for folder in backups {
         let bank = settings.credentials.identity().bank;

@@ -130,6 +130,46 @@ fn a_replaced_store_that_is_the_source_gleans_the_logs() {
     assert_eq!(Vec::from_iter(lots.iter().map(|(source, lots)| (source.0, lots[0].donor.0))), [(10, 1), (13, 1)]);
 }
 
+/// crate-1
+#[test]
+fn the_log_of_a_replaced_sequencer_is_gleaned_unless_a_node_remembers_its_removal() {
+    let (mut bank, roster) = (Bank::new(20, 4), replaced(&[1, 2, 3]));
+    bank.follow(&roster);
+    (10..=15).for_each(|id| bank.store(id, 4));
+    bank.log(1, 10, 10).after_min = 6;
+    bank.answer(5, vec![summary(1, 20, 11).history.head()], Holdings::Nothing);
+    let plan = bank.plan_for(&roster).unwrap();
+    assert_eq!(Vec::from_iter(plan.lots.iter().map(|(source, lots)| (source.0, lots[0].donor.0))), [(10, 1), (13, 1)]);
+    assert!(plan.removed_used.contains(&NodeId(1)), "the operator is not told");
+    bank.store_of(30).summary.ledger.view.registry.access.revoked.insert(NodeId(1));
+    assert!(bank.plan_for(&roster).unwrap().lots.is_empty());
+}
+
+/// crate-3
+#[test]
+fn a_removed_store_that_only_the_folder_knows_of_is_asked_once_history_is_lost() {
+    let verdict = |runs: bool, is_remembered: bool| {
+        let (mut bank, roster) = (Bank::new(20, 10), replaced(&[1, 2, 3]));
+        let former = Member { id: NodeId(18), name: "former".into(), ..roster[9].clone() };
+        bank.follow(&roster);
+        bank.store_holding(18, summary(1, 20, 10), Slots::ALL.into());
+        bank.silence(if runs { &[] } else { &[18] });
+        bank.store_of(30).summary.ledger.view.registry.access.revoked.extend(is_remembered.then_some(former.id));
+        let mut recover = Recover::new(RecoverOptions { dry_run: true, ..RecoverOptions::default() }, &roster);
+        recover.remember_former(vec![former]);
+        let (mut admin, mut cx) = (Admin::new(recover, roster), Context::new(1));
+        while cx.halted.is_none() {
+            cx.now += Duration::from_millis(25);
+            bank.serve(&mut admin, &mut cx);
+        }
+        let report = admin.finish().unwrap();
+        (report.position, report.missed.contains(&"former".into()))
+    };
+    assert_eq!(verdict(true, false).0, 10);
+    assert_eq!(verdict(false, false), (0, true));
+    assert_eq!(verdict(true, true).0, 0, "a node whose removal is remembered has a say");
+}
+
 /// The bank whose newest backup is of a replaced store, but a sequencer's disk is from after the removal.
 fn with_a_removal_remembered() -> (Bank, Vec<Member>) {
     let (mut bank, roster) = with_the_newest_backup_replaced();

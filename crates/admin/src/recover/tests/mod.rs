@@ -2,6 +2,7 @@
 
 mod changes;
 mod choices;
+mod endings;
 mod gleaning;
 mod proof;
 mod sources;

@@ -1,0 +1,105 @@
+//! What a recovery does between its fence and its end.
+
+use super::*;
+use crate::recover::RecoveryReport;
+use std::collections::BTreeSet;
+use tallow_protocol::Incarnation;
+use tallow_protocol::message::operation::{Ping, Pong};
+use tallow_protocol::message::sequencer_admin::{OrderReply, Outcome, Replica, Standing, Status};
+use tallow_protocol::message::store_admin::{StoreQuery, StoreStatus};
+
+fn command() -> (Admin<Recover>, Context<NoJob>) {
+    let options = RecoverOptions { accepted_loss: Some(0), ..RecoverOptions::default() };
+    (Admin::new(recover(options), fixture::view(2).members), Context::new(1))
+}
+
+/// Recovers a bank whose logs are lost. So many seconds after a generation was ordered, `state` says whether that has a
+/// leader, and whether its stores serve. Returns the report, and how many generations were ordered.
+fn run(state: impl Fn(u64) -> (bool, bool)) -> (RecoveryReport, usize) {
+    let (mut bank, (mut admin, mut cx)) = (Bank::new(20, 10), command());
+    let (mut ordered, mut begun) = (BTreeSet::new(), None::<(Summary, Duration)>);
+    while cx.halted.is_none() {
+        cx.now += Duration::from_millis(50);
+        assert!(cx.now < Duration::from_secs(300), "it has ordered {} generations, and never ends", ordered.len());
+        admin.flush(&mut cx);
+        if let Some((summary, at)) = &begun
+            && let (true, do_stores_serve) = state((cx.now - *at).as_secs())
+        {
+            (1..=3).for_each(|id| bank.log_on(id, summary.clone()));
+            let (view, generation) = (&summary.ledger.view, summary.ledger.view.generation);
+            for id in 1..=3 {
+                let report = &mut bank.log_of(id).report;
+                (report.lineage, report.fence) = (summary.history.lineage(), generation);
+            }
+            (10..=15).for_each(|id| bank.store_on(id, summary.clone()));
+            for (to, message) in cx.messages.clone() {
+                let answer: Message = match message {
+                    Message::Order(Order { id, action: Action::Status }) => {
+                        let standing = if to.node.0 == 1 { Standing::Leader } else { Standing::Follower };
+                        let replicas = [1, 2, 3].map(|id| Replica { node: NodeId(id), voter: true, matched: None });
+                        let (ledger, leader) =
+                            (summary.ledger.clone(), crate::fixture::leader_status(NodeId(1), view.clone()));
+                        let status = Status { standing, replicas: replicas.into(), ledger, ..leader };
+                        OrderReply { id, outcome: Outcome::Status(status.into()) }.into()
+                    }
+                    Message::StoreQuery(StoreQuery { id }) if do_stores_serve => {
+                        let complete = Slots::ALL.into();
+                        StoreStatus { id, generation, position: 12, complete, ..StoreStatus::default() }.into()
+                    }
+                    Message::Ping(Ping { id, .. }) => {
+                        Pong { id, ready: true, seeds: vec![view.active_epoch().seed], ..Pong::default() }.into()
+                    }
+                    _ => continue,
+                };
+                admin.handle(Event::Message(to, answer), &mut cx);
+            }
+        }
+        if let Some(install) = bank.serve(&mut admin, &mut cx).filter(|it| ordered.insert(it.recovery.term.generation))
+        {
+            let mut summary = install.parent;
+            summary.ledger.apply_recovery(11, &install.recovery);
+            [Some(install.recovery.term), None].into_iter().for_each(|opens| summary.history.push(opens, [9; 16]));
+            begun = Some((summary, cx.now));
+        }
+    }
+    (admin.finish().unwrap(), ordered.len())
+}
+
+/// tape-3
+#[test]
+fn an_election_on_slow_disks_gets_the_time_that_it_needs() {
+    for (seconds, generations) in [(2, 1), (16, 2), (35, 3)] {
+        let (report, ordered) = run(|since| (since >= seconds, true));
+        assert_eq!((report.ending, ordered), (Ending::Recovered, generations));
+    }
+}
+
+/// crate-4
+#[test]
+fn a_run_states_its_loss_though_it_has_lost_sight_of_the_leader_since() {
+    let (plain, _) = run(|_| (true, true));
+    assert_eq!((plain.ending, plain.loss), (Ending::Recovered, Exposure::Unknown));
+    for gap in 3..=16 {
+        let (report, _) = run(|since| (!(12..12 + gap).contains(&since), since >= 12 + gap));
+        assert_eq!((report.ending, report.loss), (plain.ending, plain.loss), "after {gap} s");
+        assert!(plain.lost_payouts.iter().all(|lost| report.lost_payouts.contains(lost)), "{report:?}");
+    }
+}
+
+/// crate-2
+#[test]
+fn the_fence_passes_the_reboots_that_only_a_silent_zone_remembers() {
+    let (mut bank, (mut admin, mut cx)) = (Bank::new(20, 10), command());
+    bank.silence(&[1]);
+    let fence = (0..200).find_map(|_| {
+        cx.now += Duration::from_millis(50);
+        admin.flush(&mut cx);
+        let fence =
+            cx.messages.iter().find_map(|(_, it)| if let Message::Inspect(it) = it { it.fence.clone() } else { None });
+        bank.serve(&mut admin, &mut cx);
+        fence
+    });
+    let lost = (0..1000).fold(Incarnation::default(), |last, _| last.superseding(&mut cx.random));
+    let fence = fence.expect("it fences");
+    assert!((1..=3).all(|id| fence.incarnations.of(NodeId(id)) > lost));
+}
