@@ -6,7 +6,7 @@
 
 **Cause.** 0.3.0 did not list the gaps that its scan crossed as unsigned, so the invoice's counters pass for signed.
 
-**Fix.** The wallet still gives up those outputs, but the bank [records each sale](../recorded-sales.md) and refuses the second token. No further scan is needed. If 0.3.0 itself took the first token, that is [sale-6](sale-6-a-sale-from-before-the-upgrade.md).
+**Fix.** The bank [records each sale](../recorded-sales.md) and refuses the second token, whichever outputs the first bought. No further scan is needed. If 0.3.0 itself took the first token, that is [sale-6](sale-6-a-sale-from-before-the-upgrade.md).
 
 **What failed.** The first fix of [stall-2](stall-2-skipped-counters-pass-for-signed.md) mended it, made worse bugs, and was undone.
 

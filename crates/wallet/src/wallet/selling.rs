@@ -49,7 +49,7 @@ impl Wallet {
         else {
             return Ok(());
         };
-        let Some(Entry { counters, expired, .. }) = purse.keysets.get_mut(&invoice.keyset) else {
+        let Some(Entry { counters, expired, strays, .. }) = purse.keysets.get_mut(&invoice.keyset) else {
             // The invoice is later than the state, and its keyset is archived, if the list is right.
             *is_redirected |= !self.is_listing_old;
             return is_redirected.then_some(()).ok_or(Error::NotReady);
@@ -71,12 +71,15 @@ impl Wallet {
         }
         let Source::Counter(first) = outputs[0].source else { return Ok(()) };
         let own = first..first + outputs.len() as u64;
-        let is_taken = own.clone().any(|counter| !counters.is_unsigned(counter));
+        // A scan of 0.3.0 noted neither its gaps nor its rows, so only the bank can say whether that release was paid on these.
+        let found = counters.found_by_scans();
+        let is_unnoted = invoice.mark_key().is_none() && strays.is_empty() && found.contains(&(own.end - 1));
+        let is_taken = !is_unnoted && own.clone().any(|counter| !counters.is_unsigned(counter));
         *is_redirected |= is_taken || *expired;
         if !is_scanning {
             counters.keep_clear_of(own.end);
             // A copy could collect on other outputs only once these were taken, and scans have found nothing that late.
-            if is_taken && invoice.keyset == active && first >= counters.found_by_scans().end {
+            if is_taken && invoice.keyset == active && first >= found.end {
                 *invoice_serial = round;
             }
         }

@@ -161,6 +161,50 @@ fn a_shop_that_an_earlier_release_moved_to_high_counters_collects_on_an_invoices
     assert!(!sells(&mut bank, &mut shop, &invoice), "a second restore took a second payment");
 }
 
+/// purse-3
+#[test]
+fn a_shop_that_an_earlier_release_restored_takes_no_second_payment_for_a_sale_of_that_release() {
+    for is_rotated in [false, true] {
+        let (mut bank, _, mut lost) = world(0);
+        lost.without_marks(&mut bank);
+        let invoices = [(); 2].map(|()| lost.wallet.invoice(21, None, Some(60)).unwrap());
+        assert!(sells(&mut bank, &mut lost, &invoices[1]));
+        let mut shop = User::restore(&mut bank, 2, Origin::Current, 300);
+        bank.keeps_marks = true;
+        if is_rotated {
+            bank.now += 1;
+            bank.rotate();
+        }
+        edit_state(&mut bank, &mut shop, |purse| {
+            let entry = purse["keysets"][invoices[0].keyset.to_string()].as_object_mut().unwrap();
+            ["unsigned", "strays"].into_iter().for_each(|name| _ = entry.remove(name).unwrap());
+        });
+        assert_eq!(invoices.map(|invoice| sells(&mut bank, &mut shop, &invoice)), [true, false]);
+    }
+}
+
+/// purse-1
+#[test]
+fn a_backup_takes_no_second_payment_for_an_invoice_on_the_first_high_counters() {
+    let (mut bank, _, mut first) = world(0);
+    first.fund(&mut bank, 100);
+    first.send(&mut bank, 7);
+    let mut lost = User::restore(&mut bank, 2, Origin::Unknown, 300);
+    bank.now += 1;
+    bank.rotate();
+    lost.catch_up(&mut bank);
+    // The real bank lists the next keyset early, so a wallet moves to high counters there too.
+    let next = bank.issue(1).coins[0].id.to_string();
+    edit_state(&mut bank, &mut lost, |purse| {
+        ["counter", "signed_end"].into_iter().for_each(|name| purse["keysets"][&next][name] = (1 << 30).into());
+    });
+    let invoice = lost.wallet.invoice(21, None, Some(60)).unwrap();
+    lost.fund(&mut bank, 8);
+    let mut shop = User::restore(&mut bank, 2, Origin::Unknown, 300);
+    assert!(sells(&mut bank, &mut shop, &invoice));
+    assert!(!a_backup_sells(&mut bank, lost.copy_of_disk(), &invoice));
+}
+
 /// branch-5
 #[test]
 fn a_lost_swap_for_an_invoice_whose_counters_are_taken_ends_once_its_coins_are_archived() {
