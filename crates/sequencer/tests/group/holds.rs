@@ -4,7 +4,7 @@ use crate::rig::*;
 use std::time::Duration;
 use tallow_protocol::fixture::START;
 use tallow_protocol::message::claim::{Barrier, Verdict};
-use tallow_protocol::message::sequencer_admin::{Action, Outcome};
+use tallow_protocol::message::sequencer_admin::{Action, Outcome, Standing};
 use tallow_protocol::{Command, Message, format_time};
 
 fn used(seed: u64) -> Rig {
@@ -282,4 +282,29 @@ fn an_earlier_releases_marker_is_a_copy_if_its_file_is_younger_than_the_log() {
         rig.markers_created_at = tallow_protocol::fixture::START + rig.now.as_secs() + 2;
         assert!(is_held_after(&mut rig, 60));
     }
+}
+
+/// sim-8003281: only the one that had joined could have vouched, and it took no word, since it did not count as held.
+#[test]
+fn a_word_ends_the_hold_though_a_sequencer_had_joined_under_a_voucher_that_is_gone() {
+    let mut rig = used(30);
+    let [voucher, joiner, third] = rig.roles();
+    // Stores and signers that have seen nothing would not go on polling in this rig.
+    Vec::from_iter(rig.observers.keys().copied()).into_iter().for_each(|id| rig.show(id, voucher));
+    let backup = rig.node(voucher).disk.copy();
+    rig.kill(third);
+    rig.run(ms(75_000));
+    rig.cut_power(joiner);
+    rig.send_claim(voucher, rig.status(voucher).committed, deposit(1, 1));
+    rig.run(ms(3000));
+    rig.start(joiner);
+    let is_catching_up = |rig: &mut Rig| matches!(rig.status(joiner).standing, Standing::CatchingUp).then_some(());
+    rig.until(ms(10_000), is_catching_up).expect("it joins");
+
+    rig.cut_power(voucher);
+    rig.node(voucher).disk = backup;
+    [voucher, third].into_iter().for_each(|id| rig.start(id));
+    assert_eq!(rig.until(ms(10_000), |rig| rig.find_leader()), None, "nothing vouches for the bank");
+    rig.confirm_disks();
+    rig.commit(2..3);
 }
