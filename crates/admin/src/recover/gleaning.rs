@@ -8,7 +8,7 @@ use super::histories::Candidate;
 use super::plan::Inventory;
 use super::sources::{Replica, Shares};
 use std::collections::BTreeMap;
-use tallow_protocol::message::recover::RecordHoldings;
+use tallow_protocol::message::recover::{LogHoldings, RecordHoldings};
 use tallow_protocol::{History, Loss, Lot, Mark, NodeId, SlotSet, Slots, Summary, View};
 
 impl<'a> Inventory<'a> {
@@ -34,7 +34,15 @@ impl<'a> Inventory<'a> {
         let logs = self.logs().filter_map(|(node, log)| {
             // A commit reaches a log's disk only with the next write, so the tail may hold confirmed spends.
             let ends = [log.report.history.head(), log.report.committed?];
-            let end = ends.into_iter().find(|end| tip.history.descends_from(end, losses))?;
+            // But nobody has compared its hashes, so it may be the other version of a term that was written twice.
+            let is_spare = |own: &LogHoldings| {
+                let gives = own.report.committed.is_some() && !self.known.is_removed(tip.node, Some(members));
+                gives && own.after_min <= ends[1].position
+            };
+            let is_foreign = |own: &LogHoldings| log.is_forked && !own.is_forked;
+            let skips_tail =
+                ends[0] != tip.history.head() && tip.log.is_some_and(|own| is_foreign(own) || is_spare(own));
+            let end = ends.into_iter().skip(skips_tail.into()).find(|end| tip.history.descends_from(end, losses))?;
             let position = log.after_min;
             let after =
                 Mark { term: log.report.history.term_at(position).unwrap_or_default(), position, hash: [0; 16] };

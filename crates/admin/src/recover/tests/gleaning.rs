@@ -156,3 +156,16 @@ fn a_source_whose_lot_ends_past_the_history_drops_it_and_gleans_again() {
     bank.store_of(10).gleaned.clear();
     assert_eq!(bank.lots(), [(10, 1, Some(6), 9), (10, 2, Some(6), 9)]);
 }
+
+/// sim-8001985: the store took records of a version of the term that was given up.
+#[test]
+fn a_tail_that_may_be_of_a_term_that_was_written_twice_is_not_taken() {
+    // The chosen log has all that follows the other's last commit, or else the other knows that it has forked.
+    for (after_min, is_forked, through) in [(8, false, 8), (10, true, 8), (10, false, 9)] {
+        let mut bank = Bank::new(20, 4);
+        bank.log(1, 11, 12).after_min = after_min;
+        let other = bank.log(2, 8, 9);
+        (other.after_min, other.is_forked) = (6, is_forked);
+        assert_eq!(bank.lots()[..2], [(10, 2, Some(6), through), (10, 1, Some(after_min), 12)]);
+    }
+}
