@@ -7,7 +7,7 @@ use crate::world::{Cut, Death};
 use crate::{Breach, Dice, World};
 use std::time::Duration;
 use tallow_admin::{Ending, Error, Exposure, RecoverOptions, RecoveryReport};
-use tallow_protocol::{Mark, NodeId};
+use tallow_protocol::{Mark, NodeId, Role};
 
 /// What the operator accepts when the loss is unknown. It is more than all the money of a run.
 const UNKNOWN_LOSS: u128 = 1 << 20;
@@ -57,6 +57,8 @@ struct Command {
     has_met_no_proof: bool,
     /// Whether some sequencer's disk had been harmed, at some time since it began.
     has_met_harm: bool,
+    /// Whether a log has held a loss that another command wrote, at some time since it began.
+    has_met_loss: bool,
     interruption: Option<Interruption>,
 }
 
@@ -140,6 +142,9 @@ impl Rescuer {
         for mut command in std::mem::take(&mut self.commands) {
             command.has_met_no_proof |= world.lacks_proof();
             command.has_met_harm |= world.observer.harmed_logs() > 0;
+            let sequencers = world.ids(|member| member.role == Role::Sequencer);
+            command.has_met_loss |=
+                sequencers.iter().any(|id| world.observer.holds_loss_of_another(*id, command.admin));
             if command.options.disks_are_current && !command.options.dry_run {
                 world.observer.take_word(command.admin);
             }
@@ -178,6 +183,7 @@ impl Rescuer {
                 outsiders: world.outsiders(),
                 has_met_no_proof: world.lacks_proof(),
                 has_met_harm: world.observer.harmed_logs() > 0,
+                has_met_loss: false,
                 interruption,
             });
         }
@@ -204,7 +210,7 @@ impl Rescuer {
         let is_true = |reason: &String| command.has_met_harm || !reason.starts_with("two logs are lost");
         let is_fair = command.has_met_no_proof
             && report.reasons.iter().all(is_true)
-            && report.may_be_whole
+            && (report.may_be_whole || command.has_met_loss && shows_no_loss(&report.reasons))
             && report.silent.is_empty();
         if command.is_all_in_reach && report.loss != Exposure::Nothing && !is_fair {
             world.fail(Breach::FalseReport.because(format!("nothing is lost, but recover says {report:?}")));
@@ -257,6 +263,14 @@ impl Rescuer {
     }
 }
 
+/// Whether these reasons say only that nothing rules a loss out. A command that finds an interrupted one's loss must
+/// have that accepted again, and cannot know that it was no more than such a doubt.
+fn shows_no_loss(reasons: &[String]) -> bool {
+    let doubts =
+        ["two logs are lost or old", "too few sequencers are known to have run", "remembers an earlier recovery"];
+    !reasons.is_empty() && reasons.iter().all(|reason| doubts.iter().any(|doubt| reason.contains(doubt)))
+}
+
 /// The command cannot reach the leader, so it may take a bank that is clearing payments for one that has stopped.
 fn hide_leader_from(admin: NodeId, world: &mut World) {
     let (to, until) = (Vec::from_iter(world.observer.leader()), world.now() + Duration::from_secs(4));
@@ -283,5 +297,20 @@ impl Command {
             }
             waiting => waiting,
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// sim-8003227
+    #[test]
+    fn an_interrupted_commands_loss_excuses_doubts_but_no_claim_that_something_is_missing() {
+        let undone = "only sequencer-2 remembers an earlier recovery, after which payments may have cleared";
+        let outage = "too few sequencers are known to have run since the newest entry";
+        let unheld = "position 53 was committed, and no node holds it any more";
+        let judge = |reasons: &[&str]| shows_no_loss(&Vec::from_iter(reasons.iter().map(|it| it.to_string())));
+        assert_eq!([judge(&[undone, outage]), judge(&[undone, unheld]), judge(&[])], [true, false, false]);
     }
 }
