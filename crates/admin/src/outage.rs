@@ -21,6 +21,12 @@ pub(crate) fn is_calling_roll(bank: &Survey) -> bool {
     })
 }
 
+/// Whether every sequencer answers, and none knows of anything that would keep them from electing a leader.
+pub(crate) fn is_electing(bank: &Survey) -> bool {
+    let mut sequencers = bank.members().iter().filter(|member| member.role == Role::Sequencer);
+    sequencers.all(|member| bank.sequencer(member.id).is_some_and(|status| status.stoppage.is_none()))
+}
+
 /// Tells a bank that is held that its disks are current. It begins no recovery, whatever else is wrong.
 #[derive(Debug)]
 pub struct ConfirmDisks;

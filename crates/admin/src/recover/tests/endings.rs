@@ -103,3 +103,28 @@ fn the_fence_passes_the_reboots_that_only_a_silent_zone_remembers() {
     let fence = fence.expect("it fences");
     assert!((1..=3).all(|id| fence.incarnations.of(NodeId(id)) > lost));
 }
+
+/// slow-resume-1
+#[test]
+fn a_slow_election_after_the_operators_word_begins_no_generation() {
+    let mut bank = Bank::new(20, 10);
+    (1..=3).for_each(|id| _ = bank.log(id, 10, 10));
+    let options = RecoverOptions { disks_are_current: true, ..RecoverOptions::default() };
+    let (mut admin, mut cx) = (Admin::new(recover(options), fixture::view(2).members), Context::new(1));
+    let mut has_word = false;
+    while cx.now < Duration::from_secs(100) {
+        cx.now += Duration::from_millis(50);
+        admin.flush(&mut cx);
+        for (to, message) in cx.messages.clone() {
+            let Message::Order(Order { id, action }) = message else { continue };
+            has_word |= matches!(action, Action::ConfirmDisks(_));
+            let standing = if has_word { Standing::CatchingUp } else { Standing::Rejoining(Vec::new()) };
+            let (held, usual) =
+                ((!has_word).then(Incarnation::default), crate::fixture::leader_status(to.node, fixture::view(2)));
+            let outcome = Outcome::Status(Status { standing, held, leader: None, ..usual }.into());
+            admin.handle(Event::Message(to, OrderReply { id, outcome }.into()), &mut cx);
+        }
+        assert!(bank.serve(&mut admin, &mut cx).is_none(), "it has begun a generation");
+    }
+    assert!(has_word && cx.halted.is_none());
+}
