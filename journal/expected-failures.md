@@ -26,5 +26,6 @@ An expected failure that does not happen fails CI, so each must show its bug eve
 - **A race became a fixed order.** A kill between saving and exiting is made by a preloaded library.
 - **No test names a seed.** About 6% of the starved trials miss a bound, and by little, so a sure search would take 150 trials of 15 s. Small cases
   show their known causes in a second.
+- **Under load, steps are counted and not timed.** A thread's real lines get the benchmark's backlog, and the test prices what goes first at the measured cost. That shows the wait, though not the lost rate.
 
-Three faults under load need real sockets or a real scheduler, and two failures of the market need a rare seed. They have no test, and the README says so.
+The README says which bugs have no test, and why.

@@ -36,9 +36,10 @@ parts clear up to 6 points less of their best, and the lowest in `0..56` is now 
 | The first two | 4 of 16 |
 | And the leader may be six times as slow to answer as a follower, not twice | 0 of 32 |
 | Instead, the limit adds four times what the follower's median is above its least | 4 of 48 |
-| **Instead, it adds what the seventh eighth is above the least** | None of those four |
+| **Instead, it adds what the seventh eighth is above the least** | None of those four, and 1 of 100 new seeds |
 
 The third row would have left a leader in place that is 60 ms late, between zones that are 20 ms apart. The first cause alone lifted two failing seeds only from 74 and 87% to 79 and 91.
+All of `tallow-sim 0..420 --load` then passed, where seven or eight used to miss. We did not trace the one miss, which cleared 87%.
 
 **Cost.** For about half a second after a leader has stalled for 80 ms, and for as long as it stays behind, a store takes 500 ms and not 75 to leave a source that has frozen. Signers read from other replicas meanwhile. Noisy
 followers are slower to depose a slow leader. None of this was timed on real processes.
@@ -51,4 +52,4 @@ The slower recovery took over 4 s, 1 s and over 4 s. After both changes, [links 
 sequencers, stores and the log's disks the benchmark gave no verdict: on that machine the unstarved bank was too slow for it.
 
 **Test of what is open.** `starved_sequencers_clear_nine_tenths_of_their_best`, in `crates/sim/tests/starved.rs`, is marked as expected to fail. The usual trial now misses too seldom for it, so it runs one with the same bounds whose
-sequencers are four times as slow again. That missed in 12 seeds of 18 before these changes, and in 3 of 6 with the fourth row. The simulator's stores' disks are never the limit.
+sequencers are four times as slow again. That missed in 12 seeds of 18 before these changes, and in 8 of 18 after. The simulator's stores' disks are never the limit.
