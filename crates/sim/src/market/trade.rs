@@ -229,6 +229,7 @@ fn ending(is_payers: bool, closing: &Closing) -> String {
         Closing::Cleared { .. } => format!("{who} says cleared"),
         Closing::Refused { refusal, .. } => format!("{who} says refused with {}", refusal.code),
         Closing::NotPaid { .. } => format!("{who} says not paid"),
+        Closing::Untraced => format!("{who} says untraced"),
         Closing::Back { .. } => format!("{who} says back"),
         Closing::Taken { .. } => format!("{who} says taken"),
     }

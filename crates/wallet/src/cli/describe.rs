@@ -10,7 +10,7 @@ use tallow_cashu::Code;
 pub const KEYSET_REPLACED: &str = "The bank has replaced the invoice's keyset, after which its payee collects by a spend \
     that the invoice does not name. Ask the payee before you pay again.";
 
-/// One line that starts with `cleared`, `refused`, `not paid`, `back` or `taken`.
+/// One line that starts with `cleared`, `refused`, `not paid`, `untraced`, `back` or `taken`.
 pub fn closing(closing: &Closing, unit: &str) -> String {
     match closing {
         Closing::Cleared { amount } => format!("cleared: {amount} {unit}"),
@@ -27,6 +27,9 @@ pub fn closing(closing: &Closing, unit: &str) -> String {
             format!("refused for good: {refusal}{why}")
         }
         Closing::NotPaid { reason } => format!("not paid: {reason}"),
+        Closing::Untraced => {
+            "untraced: this folder is an old copy, and the lost wallet may have paid. Ask the payee, and for a new invoice if it has not".into()
+        }
         Closing::Back { amount } => format!("back: {amount} {unit} is in the wallet, and the token is void"),
         Closing::Taken { evidence, back: 0 } => format!("taken: {}", finding(evidence.finding())),
         Closing::Taken { evidence, back } => {

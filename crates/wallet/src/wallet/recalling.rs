@@ -5,7 +5,7 @@
 
 use super::Wallet;
 use super::receiving::{WRONG_AMOUNT, Written};
-use crate::deal::{Deal, RECALLED, Receive, Task};
+use crate::deal::{Deal, Payment, RECALLED, Receive, Task};
 use crate::invoice::id_of;
 use crate::purse::Entry;
 use crate::{Closing, Error, Evidence, Id, Invoice, files};
@@ -63,15 +63,52 @@ impl Wallet {
 
     fn take_in_payment(&mut self, id: Id, mut deal: Deal) -> Result<(), Error> {
         if let Task::Pay(payment) = &mut deal.task
-            && let Some(coin) = payment.handed().and_then(<[_]>::first)
+            && payment.handed().is_some()
             && !self.state.unsettled.contains_key(&id)
         {
-            // The state may be older than the token's keyset, which the bank may no longer list.
+            self.make_room_for(payment)?;
+            self.state.unsettled.insert(id, payment.amount);
+            self.lay_to_rest(id, &deal)?;
+        }
+        Ok(())
+    }
+
+    /// The state may be older than a payment's serial, and than its token's keyset, which the bank may no longer list.
+    fn make_room_for(&mut self, payment: &mut Payment) -> Result<(), Error> {
+        if let Some(coin) = payment.handed().and_then(<[_]>::first) {
             let info = self.keyset(coin.id)?.info.clone();
             self.state.purse.keysets.entry(coin.id).or_insert_with(|| Entry::new(info));
-            self.state.unsettled.insert(id, payment.amount);
-            payment.serial = payment.serial.min(self.state.serial);
-            self.lay_to_rest(id, &deal)?;
+        }
+        payment.serial = payment.serial.min(self.state.serial);
+        Ok(())
+    }
+
+    /// What became of a payment that was unfinished in a backup, if the folder that this was copied over has a file for it.
+    pub(super) fn later_file(&self, id: Id, deal: &Deal) -> Result<Option<Deal>, Error> {
+        if !matches!(&deal.task, Task::Pay(it) if !it.is_unsettled() && it.serial < self.state.copied_at) {
+            return Ok(None);
+        }
+        let is_later =
+            |it: &Deal| matches!(it.task, Task::Pay(_)) && !it.closing.as_ref().is_some_and(Closing::is_false_start);
+        match self.at_rest(id) {
+            Err(Error::File(..)) => Ok(None),
+            read => Ok(read?.filter(is_later)),
+        }
+    }
+
+    /// Puts that file in the place of a deal which is about to move, and so has no swap in doubt.
+    pub(super) fn yield_to_later_file(&mut self, id: Id, deal: &mut Deal) -> Result<(), Error> {
+        if let Task::Pay(own) = &deal.task
+            && own.is_sifted()
+            && let Some(mut later) = self.later_file(id, deal)?
+            && let Task::Pay(payment) = &mut later.task
+        {
+            self.make_room_for(payment)?;
+            if own.is_called_off() {
+                payment.settle();
+            }
+            self.state.purse.add(own.inputs.clone());
+            *deal = later;
         }
         Ok(())
     }

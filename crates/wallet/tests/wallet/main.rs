@@ -20,6 +20,7 @@ mod rotation;
 mod selection;
 mod stuck;
 mod twins;
+mod unfinished;
 
 use bank::{Bank, LIFE};
 use tallow_cashu::token::Token;

@@ -1,0 +1,114 @@
+//! A backup that holds an unfinished payment, which the lost wallet went on with.
+
+use super::copies::noticed_copy;
+use super::overlaid::overlay;
+use super::*;
+
+struct History {
+    bank: Bank,
+    lost: User,
+    shop: User,
+    invoice: Invoice,
+    backup: SimDisk,
+}
+
+/// The backup is made during the payment's first request, or during a swap that a rotation then refuses.
+fn histories() -> impl Iterator<Item = History> {
+    let cases = [None, Some(60)].into_iter().flat_map(|lock| [(lock, false), (lock, true)]);
+    cases.map(|(lock, has_swap)| {
+        let (mut bank, mut lost, mut shop) = world(0);
+        let invoice = shop.wallet.invoice(21, None, lock).unwrap();
+        lost.wallet.pay(&invoice).unwrap();
+        if has_swap {
+            lost.next_swap(&mut bank);
+            bank.now += 1;
+            bank.rotate();
+            shop.restart(&mut bank);
+        }
+        History { backup: lost.copy_of_disk(), bank, lost, shop, invoice }
+    })
+}
+
+/// purse-4
+#[test]
+fn a_backup_over_the_folder_keeps_the_token_that_was_made_later() {
+    for History { mut bank, mut lost, invoice, backup, .. } in histories() {
+        let token = lost.pay(&mut bank, &invoice).unwrap();
+        let mut payer = overlay(&mut bank, &backup, &lost);
+        assert!(payer.pay(&mut bank, &invoice).unwrap() == token, "a second token was made");
+        assert_eq!((payer.available(), payer.wallet.balance().unsettled.len()), (979, 1));
+        bank.now += 61;
+        assert_eq!(payer.settle(&mut bank, invoice.id()).unwrap(), Closing::Back { amount: 21 });
+        assert_eq!(payer.available(), 1000);
+    }
+}
+
+/// Settles the payment before the copy has asked the bank anything.
+fn settle_at_once(bank: &mut Bank, disk: SimDisk, id: Id) -> (Closing, u128) {
+    let mut wallet = Wallet::open(disk.mount(), random()).unwrap();
+    wallet.rescan_copy(300).unwrap();
+    let mut payer = User { disk, wallet, skew: 0 };
+    (payer.settle(bank, id).unwrap(), payer.available())
+}
+
+/// purse-4
+#[test]
+fn a_backup_over_the_folder_knows_that_the_payee_has_collected() {
+    for is_settled in [false, true] {
+        for History { mut bank, mut lost, mut shop, invoice, backup } in histories() {
+            let token = lost.pay(&mut bank, &invoice).unwrap();
+            shop.receive(&mut bank, &token).unwrap();
+            if is_settled {
+                lost.settle(&mut bank, invoice.id()).unwrap();
+            }
+            let disk = lost.copy_of_disk();
+            copy_files(&backup, &disk);
+            let (closing, available) = settle_at_once(&mut bank, disk, invoice.id());
+            assert_eq!((evidence(closing).finding().to_payee, available), (21, 979));
+        }
+    }
+}
+
+/// purse-4
+#[test]
+fn a_backup_in_the_folders_place_neither_pays_again_nor_says_that_it_has_not_paid() {
+    for is_settled_first in [false, true] {
+        for History { mut bank, mut lost, mut shop, invoice, backup } in histories() {
+            let token = lost.pay(&mut bank, &invoice).unwrap();
+            shop.receive(&mut bank, &token).unwrap();
+            if is_settled_first {
+                assert_eq!(settle_at_once(&mut bank, backup, invoice.id()), (Closing::Untraced, 979));
+            } else {
+                let mut payer = noticed_copy(&mut bank, backup);
+                let id = payer.wallet.pay(&invoice).unwrap();
+                assert_eq!(payer.finish(&mut bank, id).unwrap(), Standing::Closed(Closing::Untraced));
+                assert_eq!(payer.available(), 979);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_folder_that_is_only_moved_finishes_its_payment() {
+    for History { mut bank, mut shop, invoice, backup, .. } in histories() {
+        let mut payer = noticed_copy(&mut bank, backup);
+        let token = payer.pay(&mut bank, &invoice).unwrap();
+        assert_eq!(shop.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 21 });
+        assert_eq!(payer.available(), 979);
+    }
+}
+
+#[test]
+#[ignore = "known bug: purse-4"]
+#[should_panic(expected = "a snapshot made a second token")]
+fn a_snapshot_that_is_not_rescanned_makes_no_second_token() {
+    let History { mut bank, mut lost, mut shop, invoice, backup } = histories().next().unwrap();
+    let token = lost.pay(&mut bank, &invoice).unwrap();
+    shop.receive(&mut bank, &token).unwrap();
+    let mut payer = User::start(&mut bank, backup, |disk| Wallet::open(disk.mount(), random()));
+    let standing = payer.finish(&mut bank, invoice.id()).unwrap();
+    assert!(
+        !matches!(standing, Standing::Handed(other) if other.coins != token.coins),
+        "a snapshot made a second token"
+    );
+}
