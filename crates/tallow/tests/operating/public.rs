@@ -184,6 +184,11 @@ fn nginx_uses_a_gateway_as_soon_as_it_is_back_and_logs_no_client() {
     assert!(!log.contains("client:") && !log.contains("/v1/"), "{log}");
 }
 
+fn holds_a_request(gateway: &tallow::ClusterNode) -> bool {
+    let page = page(gateway, "/metrics").unwrap_or_default();
+    page.lines().any(|line| line.starts_with("tallow_gateway_held") && !line.ends_with(" 0"))
+}
+
 /// leads-11.
 #[test]
 #[ignore = "needs nginx and HAProxy"]
@@ -192,10 +197,7 @@ fn each_proxy_passes_on_that_a_client_has_gone() {
     for (program, file) in [("nginx", "deploy/nginx.conf"), ("haproxy", "deploy/haproxy.cfg")] {
         let proxy = Proxy::start(&rig, program, read(file));
         rig.signal("store", Signal::STOP);
-        let is_held = || {
-            let pages: String = rig.pick("gateway").iter().filter_map(|node| page(node, "/metrics")).collect();
-            pages.lines().any(|line| line.starts_with("tallow_gateway_held") && !line.ends_with(" 0"))
-        };
+        let is_held = || rig.pick("gateway").iter().any(holds_a_request);
         let body = json!({ "Ys": [serial("a")] }).to_string();
         let connection = proxy.begin_query(&rig, &format!("content-length: {}\r\n\r\n{body}", body.len()));
         until("the request", is_held);
@@ -203,6 +205,33 @@ fn each_proxy_passes_on_that_a_client_has_gone() {
         // The gateway gives up by itself after 55 s.
         assert!(within(Duration::from_secs(30), || !is_held()), "{program} kept the request");
         rig.signal("store", Signal::CONT);
+    }
+}
+
+/// purse-2.
+#[test]
+#[ignore = "needs HAProxy"]
+fn haproxy_passes_on_a_request_that_a_gateway_drops_though_its_body_came_late() {
+    for count in [1, 800] {
+        let mut rig = Rig::new(&[]);
+        let proxy = Proxy::start(&rig, "haproxy", read("deploy/haproxy.cfg"));
+        // With no store the request is held, and one gateway has it.
+        rig.signal("store", Signal::STOP);
+        let body = json!({ "Ys": Vec::from_iter((0..count).map(|it| serial(&format!("{it}")))) }).to_string();
+        let mut connection = proxy.begin_query(&rig, &format!("content-length: {}\r\n\r\n", body.len()));
+        std::thread::sleep(Duration::from_millis(200));
+        connection.write_all(body.as_bytes()).and_then(|()| connection.flush()).unwrap();
+        let mut holder = None;
+        until("the request", || {
+            holder = rig.pick("gateway").into_iter().find(holds_a_request);
+            holder.is_some()
+        });
+        rig.end(&holder.unwrap().name, Signal::KILL);
+        rig.signal("store", Signal::CONT);
+        let mut status = [0; 12];
+        connection.read_exact(&mut status).unwrap();
+        // A 503 is a gateway's, on a slow machine. The proxy's own answer to a dropped request is 502.
+        assert!([b"HTTP/1.1 200", b"HTTP/1.1 503"].contains(&&status), "{}", String::from_utf8_lossy(&status));
     }
 }
 
