@@ -128,7 +128,7 @@ impl Input<'_> {
             amount: self.amount.value()?,
             secret: self.secret.at_most(SECRET_BYTES_MAX, "secret")?,
             backing,
-            witness: self.witness.as_ref().map(|witness| witness.at_most(WITNESS_BYTES_MAX, "witness")).transpose()?,
+            witness: self.witness.as_ref().map(|witness| witness.cut_past(WITNESS_BYTES_MAX)),
         })
     }
 }
@@ -160,6 +160,11 @@ impl Items<Output<'_, Amount>> {
 struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
 impl Text<'_> {
+    /// Keeps only as much of a long one as shows the signer that it is too long.
+    fn cut_past(&self, bytes_max: usize) -> String {
+        self.0[..self.0.ceil_char_boundary(bytes_max + 1)].to_owned()
+    }
+
     fn at_most(&self, bytes_max: usize, name: &str) -> Result<String, Refusal> {
         at_most(&self.0, bytes_max, name).map(|()| self.0.as_ref().to_owned())
     }

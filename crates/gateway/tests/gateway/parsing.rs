@@ -62,7 +62,6 @@ fn each_kind_of_bad_input_gets_its_code_and_reaches_no_signer() {
         (edited(r#""secret":"7""#, r#""secret":"7","secret":"8""#), 10000),
         (edited(r#""secret":"7""#, r#""secret":"\ud800""#), 10000),
         (edited(r#""secret":"7""#, &format!(r#""secret":"{long}""#)), 10000),
-        (edited(r#""secret":"7""#, &format!(r#""secret":"7","witness":"{long}""#)), 10000),
         (edited(r#""secret":"7""#, &format!(r#""secret":"7","note":"{}""#, Hex([1; 64]))), 10000),
         (edited(r#""C""#, r#""D""#), 10000),
         (edited(&c, &format!("0x{}", &c[2..])), 10000),
@@ -94,6 +93,15 @@ fn each_kind_of_bad_input_gets_its_code_and_reaches_no_signer() {
         let response = rig.post(path, &request);
         assert_eq!((response.status, &body(&response)["code"]), (400, &json!(code)), "{request:.300}");
         assert!(response.body.len() < 400 && rig.signers[0].started.is_empty());
+    }
+}
+
+/// tape-1
+#[test]
+fn a_witness_that_is_too_long_goes_to_a_signer_since_its_swap_may_be_a_retry() {
+    for witness in ["x".repeat(1025), "€".repeat(100_000)] {
+        let request = swap(7, 1, point(0)).replace(r#""7""#, &format!(r#""7","witness":"{witness}""#));
+        assert_eq!(Rig::new().post("/v1/swap", request).status, 200);
     }
 }
 

@@ -8,6 +8,7 @@ use crate::keyring::KeyName;
 use crate::work::{Check, Checked, Decoded, Raw};
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use tallow_cashu::limits::WITNESS_BYTES_MAX;
 use tallow_cashu::{Backing, Code, Hex, Refusal, SpendId, lock, note_digest};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
@@ -239,6 +240,10 @@ impl Spend {
     fn verify(&mut self, deal: Deal, setting: &Setting) -> Result<Need, Stop> {
         if !self.are_coins_genuine {
             return Err(Stop::Unsure(Outcome::Refused(deal.forged())));
+        }
+        // A retry may have any witness, so this waits for the read.
+        if deal.inputs().iter().flat_map(|input| &input.witness).any(|text| text.len() > WITNESS_BYTES_MAX) {
+            return Err(stays_locked(lock::Error::UnreadableWitness));
         }
         let notes = deal.inputs().iter().zip(&self.points).filter_map(|(input, y)| {
             let Backing::Note(signature) = input.backing else { return None };

@@ -5,9 +5,9 @@ use super::{Known, Stop, within_limit};
 use crate::compact::Few;
 use crate::keyring::KeyName;
 use smallvec::SmallVec;
-use tallow_cashu::limits::{SECRET_BYTES_MAX, WITNESS_BYTES_MAX};
+use tallow_cashu::limits::SECRET_BYTES_MAX;
 use tallow_cashu::treasury::DESTINATION_BYTES_MAX;
-use tallow_cashu::{Backing, Code, Denomination, KeysetId, Proof, Refusal, fee};
+use tallow_cashu::{Backing, Code, Denomination, KeysetId, Refusal, fee};
 
 /// Checks sizes, repeats, amounts and keysets, and names the key of each input and then of each output.
 pub(super) fn key_names(deal: Deal, known: &Known) -> Result<Few<KeyName>, Stop> {
@@ -53,12 +53,8 @@ fn within_limits(deal: Deal) -> Result<(), Refusal> {
     if deal.inputs().is_empty() && deal.booked_input().is_none() {
         return Err(Refusal::new(Code::Unbalanced, "there are no inputs"));
     }
-    let too_long = |input: &Proof| {
-        input.secret.len() > SECRET_BYTES_MAX
-            || input.witness.as_ref().is_some_and(|text| text.len() > WITNESS_BYTES_MAX)
-    };
-    if deal.inputs().iter().any(too_long) {
-        return Err(Refusal::new(Code::Malformed, "a secret or a witness is too long"));
+    if deal.inputs().iter().any(|input| input.secret.len() > SECRET_BYTES_MAX) {
+        return Err(Refusal::new(Code::Malformed, "a secret is too long"));
     }
     Ok(())
 }

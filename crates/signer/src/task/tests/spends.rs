@@ -46,6 +46,19 @@ fn bad_input_is_refused_and_writes_nothing() {
     assert_eq!(rig.records, []);
 }
 
+/// tape-1
+#[test]
+fn a_witness_that_is_too_long_refuses_only_its_own_bytes_and_no_retry() {
+    let mut rig = Rig::new();
+    let swap = rig.swap("a", "b");
+    let mut long = swap.clone();
+    long.inputs[0].witness = Some("x".repeat(1025));
+    assert_eq!((code(rig.run(Swap(long.clone()))), rig.records.len()), (Code::ProofInvalid, 0));
+    let signed = rig.run(Swap(swap));
+    assert!(matches!(signed, Outcome::Swapped(_)));
+    assert_eq!(rig.run(Swap(long)), signed);
+}
+
 #[test]
 fn a_forged_coin_is_refused_at_any_place_among_coins_and_notes() {
     let mut rig = Rig::new();
