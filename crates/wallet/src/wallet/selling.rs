@@ -27,6 +27,10 @@ impl Wallet {
         }
         if receive.is_undecided() && !receive.look_first {
             self.choose_outputs(receive)?;
+            // A past payee may know its outputs, and its coins might not outlast the scan that tells.
+            let means = self.means();
+            receive.is_redirected |=
+                means.is_checking_leaks && receive.is_left_to_bank() && receive.is_stale(means.purse, means.time);
         }
         let own = receive.invoice.as_ref().map_or(&[][..], |(_, outputs)| outputs);
         let is_rival = |other: &Deal| match receive.is_redirected {

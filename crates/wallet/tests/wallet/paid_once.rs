@@ -349,12 +349,49 @@ fn a_backup_finds_the_sales_that_older_words_made_beside_their_first_scan() {
     assert!(!a_backup_sells(&mut bank, lost.copy_of_disk(), &sales[0].0), "a backup took a second payment");
 }
 
+/// copy-8
 #[test]
-#[ignore = "known bug: copy-8"]
-#[should_panic(expected = "a token expired behind a scan")]
 fn a_token_does_not_expire_behind_the_first_scan_of_older_words() {
     let (mut bank, mut lost) = upgraded();
     let invoice = lost.wallet.invoice(21, None, Some(60)).unwrap();
+    let mut shop = restoring(&bank, Origin::Unknown);
+    assert!(saved_behind_a_scan(&mut bank, &mut shop, &invoice) == 21, "a token expired behind a scan");
+}
+
+/// copy-8
+#[test]
+fn a_stale_token_beside_the_first_scan_pays_its_invoice_once_and_not_on_its_outputs() {
+    let (mut bank, mut lost) = upgraded();
+    let token = bank.issue(21);
+    bank.now = LIFE * 6 / 10;
+    bank.rotate();
+    lost.catch_up(&mut bank);
+    // Its keyset is still the active one, so the bank could sign its outputs.
+    let invoice = lost.wallet.invoice(21, None, Some(60)).unwrap();
+    let mut shop = restoring(&bank, Origin::Unknown);
+    expiry::work_beside_a_scan(&mut bank, &mut shop);
+    assert!(matches!(shop.wallet.refresh(), Err(Error::NotReady)));
+    shop.wallet.recall(&invoice).unwrap();
+    let sale = shop.wallet.receive_for(&token, invoice.id()).unwrap();
+    expiry::work_beside_a_scan(&mut bank, &mut shop);
+    assert!(shop.wallet.scan_gap().is_some() && shop.available() == 21);
+    let id = lost.wallet.receive_for(&bank.issue(21), invoice.id()).unwrap();
+    let Call::Swap(swap) = lost.next_swap(&mut bank).call else { unreachable!() };
+    let restore = Call::Restore(tallow_cashu::RestoreRequest { outputs: swap.outputs });
+    let Outcome::Cleared(Answer::Restore(signed)) = bank.answer(&restore) else { panic!("no answer") };
+    assert!(signed.signatures.is_empty(), "a past payee could take the coins");
+    assert!(is_refused(&closed(lost.finish(&mut bank, id).unwrap()), Code::AlreadySigned));
+    shop.work(&mut bank).unwrap();
+    assert!(is_sold(&shop, sale));
+    assert_eq!(User::restore(&mut bank, 2, Origin::Unknown, 300).available(), 21);
+}
+
+#[test]
+#[ignore = "known bug: copy-8"]
+#[should_panic(expected = "a token expired behind a scan")]
+fn a_token_for_an_earlier_releases_invoice_does_not_expire_behind_the_first_scan() {
+    let (mut bank, mut lost) = upgraded();
+    let invoice = lost.old_invoice(&mut bank, 21, Some(60));
     let mut shop = restoring(&bank, Origin::Unknown);
     assert!(saved_behind_a_scan(&mut bank, &mut shop, &invoice) == 21, "a token expired behind a scan");
 }
