@@ -19,6 +19,7 @@ const DAMAGE: [Errno; 1] = [Errno::IO];
 pub struct OsDisk {
     path: PathBuf,
     folder: Arc<fs::File>,
+    may_write: bool,
 }
 
 impl OsDisk {
@@ -29,12 +30,17 @@ impl OsDisk {
         let path = std::path::absolute(path.into())?;
         let folder = create_durably(&path).and_then(|()| fs::File::open(&path)).map_err(naming(&path))?;
         match folder.try_lock() {
-            Ok(()) => Ok(Self { path, folder: Arc::new(folder) }),
+            Ok(()) => Ok(Self { path, folder: Arc::new(folder), may_write: true }),
             Err(TryLockError::WouldBlock) => {
                 Err(io::Error::new(ErrorKind::ResourceBusy, format!("{} is in use by another process", path.display())))
             }
             Err(TryLockError::Error(error)) => Err(naming(&path)(error)),
         }
+    }
+
+    /// Opens its files for reading only, as a read-only mount demands.
+    pub fn read_only(self) -> Self {
+        Self { may_write: false, ..self }
     }
 
     fn path_of(&self, name: &str) -> io::Result<PathBuf> {
@@ -47,7 +53,13 @@ impl OsDisk {
     fn open_with(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>> {
         let path = self.path_of(name)?;
         let mut options = fs::File::options();
-        let file = options.read(true).write(true).create_new(create).mode(0o600).open(&path).map_err(naming(&path))?;
+        let file = options
+            .read(true)
+            .write(self.may_write)
+            .create_new(create)
+            .mode(0o600)
+            .open(&path)
+            .map_err(naming(&path))?;
         cache::stop_readahead(&file);
         Ok(Arc::new(OsFile { file, path, _lock: self.folder.clone() }))
     }

@@ -90,19 +90,19 @@ pub struct Source {
 }
 
 impl Source {
-    /// What a store keeps if it now stands at `head`. A store whose disk has gone back since keeps nothing.
+    /// What a store keeps if it now stands at `head`, among the `sources` with which a `generation` began.
     ///
-    /// It may have got more of the old log before it heard of the recovery that `history` ends with. But only the disk
-    /// that the recovery saw has its `fence`. Any other may hold spends that its peers never get.
+    /// Only the disk that the recovery has `sealed` counts. Another at the same entry lacks what that one gleaned, and
+    /// one further on may hold spends that its peers never get. The sealed one may have got more of the `history` since.
     pub fn find<'a>(
-        sources: &'a [Self],
+        (sources, generation): (&'a [Self], Generation),
         store: NodeId,
         head: &Mark,
-        fence: Generation,
+        sealed: Generation,
         history: &History,
     ) -> Option<&'a Self> {
-        let may_be_ahead = fence >= history.head().generation() && history.covers(head);
-        let has_reached = |source: &Self| *head == source.head || *head > source.head && may_be_ahead;
+        let is_on = |source: &Self| *head == source.head || *head > source.head && history.covers(head);
+        let has_reached = |source: &Self| sealed == generation && is_on(source);
         sources.iter().find(|source| source.store == store && has_reached(source))
     }
 }
@@ -216,7 +216,7 @@ mod tests {
         }
     }
 
-    /// fork-3
+    /// fork-3, bolt-1
     #[test]
     fn a_later_disk_of_a_source_that_the_recovery_never_saw_keeps_nothing() {
         let (mut history, generation) = (History::default(), Generation { number: 1, nonce: 0 });
@@ -227,9 +227,11 @@ mod tests {
             });
         let sources =
             [Source { store: NodeId(10), head: named, slots: SlotSet::default(), orphans: SlotSet::default() }];
-        let keeps = |head, fence| Source::find(&sources, NodeId(10), head, fence, &history).is_some();
-        assert!(keeps(&named, Generation::default()) && keeps(&later, generation));
-        assert!(!keeps(&later, Generation::default()));
+        let keeps = |head, sealed| Source::find((&sources, generation), NodeId(10), head, sealed, &history).is_some();
+        assert!(keeps(&named, generation) && keeps(&later, generation));
+        for other in [Generation::default(), Generation { number: 2, nonce: 0 }] {
+            assert!(!keeps(&named, other) && !keeps(&later, other));
+        }
     }
 
     /// treasury-known-core-9

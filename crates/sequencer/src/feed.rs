@@ -52,7 +52,7 @@ struct Stream {
     sent: Mark,
     /// The furthest commit that the store had met when it opened the stream.
     seen: Mark,
-    fence: Generation,
+    sealed: Generation,
     /// Whether our log holds both of those. Until it does, the stream is sent nothing.
     is_admitted: bool,
     /// The last entry that it may be sent in this turn.
@@ -83,7 +83,7 @@ impl Feed {
     }
 
     pub fn handle_follow(&mut self, store: Peer, follow: Follow, now: Duration) {
-        let Follow { stream: number, attempt, slots, after, seen, fence, wants_books, .. } = follow;
+        let Follow { stream: number, attempt, slots, after, seen, sealed, wants_books, .. } = follow;
         let index = self.streams.iter().position(|stream| (stream.store.node, stream.number) == (store.node, number));
         if let Some(stream) = index.map(|index| &mut self.streams[index]).filter(|stream| stream.attempt == attempt) {
             while let Some((_, weight)) = stream.unacknowledged.pop_front_if(|(through, _)| *through <= after.position)
@@ -104,7 +104,7 @@ impl Feed {
                 owes_answer: true,
                 sent: after,
                 seen,
-                fence,
+                sealed,
                 is_admitted: false,
                 end: 0,
                 is_chained: number == GLEANING_STREAM,
@@ -300,7 +300,8 @@ impl Stream {
         if let Some(Restart { summary, sources }) = state.restart.as_deref()
             && let head = summary.history.head()
             && (self.sent.generation() < head.generation() && after_min <= head.position)
-            && let source @ Some(_) = Source::find(sources, self.store.node, &self.sent, self.fence, &summary.history)
+            && let source @ Some(_) =
+                Source::find((sources, head.generation()), self.store.node, &self.sent, self.sealed, &summary.history)
         {
             self.close(after_min, summary.clone(), source, group, cx);
         } else if !self.is_admitted || !state.history.descends_from(&self.sent, &state.ledger.losses) {

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use tallow_disk::{Disk, File, Sidestep};
 use tallow_protocol::message::copy::{Fetch, FetchReply};
 use tallow_protocol::message::recover::RecordHoldings;
-use tallow_protocol::{Fingerprint, Generation, NodeId};
-use tallow_runs::{Damage, Engine};
+use tallow_protocol::{Fingerprint, Generation, NodeId, Slots};
+use tallow_runs::{Chunk, Cursor, Damage, Engine};
 
 /// It answers no look-up, so it needs no room for filters.
 const MEMORY_BYTES: u64 = 64 << 20;
@@ -26,14 +26,30 @@ pub struct Backup {
 }
 
 impl Backup {
-    /// Opens the folder of any store of this bank.
+    /// Opens the folder of any store of this bank, and reads all of it, so that its holdings show any damage.
     pub fn open(disk: Arc<dyn Disk>, bank: Fingerprint) -> Result<Self, OpenError> {
         let disk = Sidestep::over(Arc::new(Unchanged(disk))).map_err(tallow_runs::Error::from)?;
         let engine = Engine::open(disk, tallow_runs::Config { memory_bytes: MEMORY_BYTES, ..Default::default() })?;
         let note = Note::read(engine.note().ok_or_else(|| tallow_runs::Error::from(no_checkpoint()))?)?;
         note.check_owner(note.store, bank)?;
         let replica = Replica::new(engine, note);
-        Ok(Self { remains: replica.freeze_remains(&[]), replica, unreadable: Vec::new() })
+        let mut backup = Self { remains: replica.freeze_remains(&[]), replica, unreadable: Vec::new() };
+        let mut next = Some(Cursor::START);
+        while let Some(cursor) = next {
+            next = backup.export(Slots::ALL, cursor).map_or(next, |chunk| chunk.next());
+        }
+        Ok(backup)
+    }
+
+    fn export(&mut self, slots: Slots, cursor: Cursor) -> Option<Chunk> {
+        let chunk = self.remains.snapshot.export(slots, cursor, CHUNK_BYTES);
+        if let Err(damage) = chunk {
+            self.unreadable.push(damage);
+            self.replica.engine.report_damage(damage);
+            self.replica.notice_damage();
+            self.remains = self.replica.freeze_remains(&self.unreadable);
+        }
+        chunk.ok()
     }
 
     /// The store that wrote it.
@@ -49,15 +65,7 @@ impl Backup {
     /// A chunk of all that can be read. One that meets new damage is refused, and passes over it when it is asked for again.
     pub fn fetch(&mut self, Fetch { id, slots, cursor, .. }: &Fetch) -> FetchReply {
         let cursor = borsh::from_slice(cursor).ok().filter(|_| slots.count() > 0);
-        let chunk = match cursor.map(|cursor| self.remains.snapshot.export(*slots, cursor, CHUNK_BYTES)) {
-            Some(Ok(chunk)) => Some((self.remains.head, encode(&chunk))),
-            Some(Err(damage)) => {
-                self.unreadable.push(damage);
-                self.remains = self.replica.freeze_remains(&self.unreadable);
-                None
-            }
-            None => None,
-        };
+        let chunk = cursor.and_then(|cursor| self.export(*slots, cursor)).map(|it| (self.remains.head, encode(&it)));
         FetchReply { id: *id, chunk }
     }
 }

@@ -3,9 +3,9 @@
 use crate::Config;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_protocol::message::feed::Progress;
-use tallow_protocol::{Fingerprint, History, Ledger, Lot, Mark, NodeId, Position, Remnant, SlotSet, v1};
+use tallow_protocol::{Fingerprint, Generation, History, Ledger, Lot, Mark, NodeId, Position, Remnant, SlotSet, v1};
 
-const VERSION: u16 = 3;
+const VERSION: u16 = 4;
 
 /// Why a store cannot start. Damage is no such reason: the store repairs that by itself.
 #[derive(Debug, thiserror::Error)]
@@ -44,6 +44,8 @@ pub(crate) struct Note {
     pub(crate) gleaned: Vec<Lot>,
     /// No entry after this one wrote a record. A fork that parted later has all of the store's records.
     pub(crate) written: Mark,
+    /// The last generation for which a recovery has made this disk a source. Format version 3 ended before it.
+    pub(crate) sealed: Generation,
 }
 
 impl Note {
@@ -60,7 +62,17 @@ impl Note {
 
     fn from_v2((store, history, ledger, has_books, held): (NodeId, History, Ledger, bool, SlotSet)) -> Self {
         let written = history.head();
-        Self { store, history, ledger, has_books, held, withdrawn: Vec::new(), gleaned: Vec::new(), written }
+        Self {
+            store,
+            history,
+            ledger,
+            has_books,
+            held,
+            withdrawn: Vec::new(),
+            gleaned: Vec::new(),
+            written,
+            sealed: Generation::default(),
+        }
     }
 
     pub(crate) fn progress(&self) -> Progress {
@@ -83,6 +95,7 @@ impl Note {
         let note = match u16::from_le_bytes(*version) {
             1 => borsh::from_slice(body).map(Self::from_v1).ok(),
             2 => borsh::from_slice(body).map(Self::from_v2).ok(),
+            3 => borsh::from_slice(&[body, &crate::copy::encode(&Generation::default())].concat()).ok(),
             VERSION => borsh::from_slice(body).ok(),
             _ => None,
         };
@@ -116,8 +129,10 @@ mod tests {
     }
 
     #[test]
-    fn a_note_of_version_2_is_read() {
+    fn notes_of_versions_2_and_3_are_read() {
         let note = Note::genesis(&config(10));
+        let new = note.encode();
+        assert_eq!(Note::read(&[&[3, 0], &new[2..new.len() - 8]].concat()).unwrap(), note);
         let bytes = borsh::to_vec(&(2u16, note.store, &note.history, &note.ledger, true, &note.held)).unwrap();
         assert_eq!(Note::decode(&bytes, &config(10)).unwrap(), note);
     }

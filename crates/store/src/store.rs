@@ -149,10 +149,13 @@ impl Store {
                 cx.reply(from, ViewQuery { id: 0, edition: directory.view().edition(), seen: seen.seen() });
             }
             Message::Fetch(fetch) => self.server.handle(from, &fetch, self.config.chunk_bytes, replica, cx),
-            Message::Glean(Glean { generation, lots, stale, parties, backups })
+            Message::Glean(Glean { generation, lots, stale, parties, backups, seals })
                 if generation > replica.generation() =>
             {
                 directory.meet(parties, cx);
+                if seals {
+                    replica.seal(generation);
+                }
                 // An order from a recovery that has been overtaken must not undo its successor's work.
                 if generation >= seen.current.fence && replica.drop_stale(&stale) {
                     // A haul leaves out what the store had when it began.

@@ -118,8 +118,10 @@ pub struct RecoveryReport {
     pub unrecorded: u128,
     /// Removed stores that did not answer or could not be used, and whose backups may hold those spends.
     pub missed: Vec<String>,
-    /// The removed stores whose backups give records to the others.
+    /// The removed stores whose backups are whole, and give records to the others.
     pub backups_used: Vec<String>,
+    /// The removed stores whose backups are damaged or incomplete.
+    pub backups_damaged: Vec<String>,
     /// The removed nodes that run, and whose history or records are taken.
     pub removed_used: Vec<String>,
     /// The stores that must copy records from their peers.
@@ -178,6 +180,7 @@ impl RecoveryReport {
             unrecorded: 0,
             missed: Vec::new(),
             backups_used: Vec::new(),
+            backups_damaged: Vec::new(),
             removed_used: Vec::new(),
             refilling: Vec::new(),
             last_payout: None,
@@ -210,6 +213,7 @@ impl fmt::Display for RecoveryReport {
             unrecorded,
             missed,
             backups_used,
+            backups_damaged,
             removed_used,
             refilling,
             last_payout,
@@ -278,6 +282,13 @@ impl fmt::Display for RecoveryReport {
             writeln!(
                 f,
                 "The records in the backups of {names} are kept, so the real loss may be far smaller, or none."
+            )?;
+        }
+        if !backups_damaged.is_empty() {
+            let names = backups_damaged.join(", ");
+            writeln!(
+                f,
+                "The backups of {names} are damaged or incomplete, and give only what can be read. Copy them again, or add another zone's."
             )?;
         }
         if !missed.is_empty() {

@@ -261,9 +261,15 @@ pub(super) fn reaches_every_slot(log: &LogHoldings, view: &View, replicas: &[Rep
             true => replica.slots.clone(),
             // It has left this history, so it will set its records aside and read the log from its start.
             false if log.after_min == 0 && replica.has_left => view.placement.owned_by(replica.node),
-            false => Source::find(&log.sources, replica.node, &replica.head(), log.report.fence, &log.report.history)
-                .map(|source| source.slots.intersection(&replica.slots).union(&source.orphans))
-                .unwrap_or_default(),
+            false => Source::find(
+                (&log.sources, log.sources_of),
+                replica.node,
+                &replica.head(),
+                replica.held.sealed,
+                &log.report.history,
+            )
+            .map(|source| source.slots.intersection(&replica.slots).union(&source.orphans))
+            .unwrap_or_default(),
         };
     replicas.iter().fold(SlotSet::default(), |slots, replica| slots.union(&reached(replica))).covers(Slots::ALL)
         && fullest.iter().all(|(replica, slots)| !replica.is_reprieved || slots.without(&reached(replica)).is_empty())

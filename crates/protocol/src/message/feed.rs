@@ -41,8 +41,8 @@ pub struct Follow {
     pub after: Mark,
     /// The furthest commit that the store has ever met. A sequencer sends nothing until its log holds both marks.
     pub seen: Mark,
-    /// The highest generation that a recovery has set out to begin, as far as the store's disk knows.
-    pub fence: Generation,
+    /// The last generation for which a recovery has made this very disk a [source](crate::Source).
+    pub sealed: Generation,
     /// Whether the store has only the view and needs the rest of the ledger, as one of format version 1 does.
     pub wants_books: bool,
 }

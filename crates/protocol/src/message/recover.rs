@@ -47,6 +47,8 @@ pub struct Glean {
     pub parties: Vec<Member>,
     /// The donors that are only backups. The sender reads those, and answers a [`FetchBackup`].
     pub backups: Vec<NodeId>,
+    /// Whether the store has all that it is to take, and must save that this disk is a [`Source`] of the generation.
+    pub seals: bool,
 }
 
 /// Asks the command that sent a [`Glean`] for one chunk of a backup.
@@ -110,6 +112,8 @@ pub struct LogHoldings {
     pub rivals: Vec<(NodeId, LastSeen)>,
     /// Stores that it takes straight to the entry after `after_min`, which began a generation.
     pub sources: Vec<Source>,
+    /// That generation.
+    pub sources_of: Generation,
 }
 
 /// A store's records.
@@ -137,4 +141,6 @@ pub struct RecordHoldings {
     pub records: u64,
     /// The highest generation that a recovery has set out to begin. A sequencer on a new disk has forgotten it.
     pub fence: Generation,
+    /// The last generation for which a recovery has made this very disk a source.
+    pub sealed: Generation,
 }

@@ -32,7 +32,7 @@ impl Store {
             follow: Follow {
                 bank: view.charter.bank,
                 stream: 0,
-                fence: Default::default(),
+                sealed: Default::default(),
                 attempt: 0,
                 slots: view.placement.owned_by(id),
                 after: Mark::default(),

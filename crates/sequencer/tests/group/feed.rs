@@ -158,7 +158,14 @@ fn a_fenced_sequencer_lets_in_the_stores_that_glean() {
         rig.post(
             CLIENT,
             1,
-            Glean { generation, lots: Vec::new(), stale: Vec::new(), parties: vec![new.clone()], backups: Vec::new() },
+            Glean {
+                generation,
+                lots: Vec::new(),
+                stale: Vec::new(),
+                parties: vec![new.clone()],
+                backups: Vec::new(),
+                seals: false,
+            },
         );
         rig.run(ms(100));
         rig.node(1).admits(20)

@@ -234,9 +234,9 @@ impl Feed {
         if now >= stream.follow_at || stream.unacknowledged >= ACKNOWLEDGE_BYTES {
             (stream.follow_at, stream.unacknowledged) = (now + HEARTBEAT, 0);
             let (bank, slots) = (replica.view().charter.bank, stream.slots.clone());
-            let (attempt, after, seen, fence) = (stream.attempt, replica.head(), seen.mark(), seen.current.fence);
+            let (attempt, after, seen, sealed) = (stream.attempt, replica.head(), seen.mark(), replica.sealed());
             let wants_books = !replica.has_books();
-            cx.send(stream.source, Follow { bank, stream: 0, attempt, slots, after, seen, fence, wants_books });
+            cx.send(stream.source, Follow { bank, stream: 0, attempt, slots, after, seen, sealed, wants_books });
         }
         let alert = self.sources.is_challenged() || now > stream.heard_at + HEARTBEAT;
         stream.follow_at.min(now + if alert { HEARTBEAT / 4 } else { HEARTBEAT })

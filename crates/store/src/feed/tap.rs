@@ -62,8 +62,8 @@ impl Tap {
         if cx.now >= self.follow_at || self.items.is_empty() && self.unacknowledged >= ACKNOWLEDGE_BYTES {
             (self.follow_at, self.unacknowledged) = (cx.now + KEEP_ALIVE, 0);
             let (stream, attempt, slots) = (self.stream, self.attempt, self.slots.clone());
-            let (after, seen, fence) = (self.taken, self.end, Default::default());
-            cx.send(self.source, Follow { bank, stream, attempt, slots, after, seen, fence, wants_books: false });
+            let (after, seen, sealed) = (self.taken, self.end, Default::default());
+            cx.send(self.source, Follow { bank, stream, attempt, slots, after, seen, sealed, wants_books: false });
         }
     }
 }

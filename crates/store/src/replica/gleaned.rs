@@ -1,7 +1,7 @@
 //! What it has [gleaned](crate::copy::Gleaner) from others, and what it gives them.
 
 use super::{FEED_SHELVES, Frozen, Replica};
-use tallow_protocol::{History, Lot, SlotSet, Slots};
+use tallow_protocol::{Generation, History, Lot, SlotSet, Slots};
 use tallow_runs::{Damage, Import};
 
 impl Replica {
@@ -28,6 +28,18 @@ impl Replica {
         self.note.gleaned.push(lot);
         self.retain();
         self.save_soon();
+    }
+
+    pub(crate) fn sealed(&self) -> Generation {
+        self.note.sealed
+    }
+
+    /// Saves, in one checkpoint with all that it has gleaned, that this disk is a source of that generation.
+    pub(crate) fn seal(&mut self, generation: Generation) {
+        if generation > self.note.sealed {
+            self.note.sealed = generation;
+            self.save_soon();
+        }
     }
 
     /// Tells the engine which slots to keep. Only the recovery may be giving it those that it has gleaned.

@@ -144,6 +144,7 @@ impl Replica {
             gleaned_bytes,
             records,
             fence,
+            sealed: self.note.sealed,
         }
     }
 

@@ -225,9 +225,9 @@ fn what_it_has_gleaned_changes_no_answer_before_the_recovery() {
     assert!(finds_all(&mut rig, 10, &[spend]));
 }
 
-/// heir-2
+/// heir-2, bolt-2
 #[test]
-fn a_backup_passes_over_damage_that_it_had_not_found() {
+fn a_backup_shows_its_damage_and_gives_the_rest() {
     let (mut rig, ..) = damaged(|_, _, _, _| ());
     rig.stop(11);
     let (disk, bank) = (rig.disk(11).copy(), rig.log.ledger().view.charter.bank);
@@ -236,12 +236,12 @@ fn a_backup_passes_over_damage_that_it_had_not_found() {
         let (Mark { position, term, .. }, cursor) = (backup.holdings().written, tallow_runs::Cursor::START);
         let (generation, cursor) = (term.generation, borsh::to_vec(&cursor).unwrap().into());
         let fetch = Fetch { id: 0, slots: Slots::ALL, generation, position_min: position, cursor, takes_remains: true };
-        (0..10).find_map(|refusals| Some((refusals, backup.fetch(&fetch).chunk?.1.len()))).expect("it gives nothing")
+        (!backup.holdings().remnants.is_empty(), backup.fetch(&fetch).chunk.expect("it gives nothing").1.len())
     };
-    let (refusals, whole) = read();
-    assert_eq!(refusals, 0);
+    let (is_damaged, whole) = read();
+    assert!(!is_damaged);
     let size = |name: &String| disk.mount().open(name).unwrap().size().unwrap();
     disk.flip(&files(&rig, 11).into_iter().filter(|it| it.ends_with(".run")).max_by_key(size).unwrap(), 800);
-    let (refusals, rest) = read();
-    assert!(refusals > 0 && (whole / 2..whole).contains(&rest), "{rest} of {whole} after {refusals} refusals");
+    let (is_damaged, rest) = read();
+    assert!(is_damaged && (whole / 2..whole).contains(&rest), "{rest} of {whole}");
 }

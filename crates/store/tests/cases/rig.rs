@@ -285,7 +285,7 @@ impl Rig {
         self.send(
             OPERATOR,
             NodeId(store),
-            Glean { generation, lots, stale, parties: Vec::new(), backups: Vec::new() }.into(),
+            Glean { generation, lots, stale, parties: Vec::new(), backups: Vec::new(), seals: false }.into(),
         );
     }
 

@@ -101,5 +101,5 @@ fn prepare(operator: &Operator, options: RecoverOptions, backups: &[PathBuf]) ->
 
 fn open_backup(folder: &Path, bank: Fingerprint) -> Result<tallow_store::Backup> {
     ensure!(folder.is_dir(), "there is no such folder");
-    Ok(tallow_store::Backup::open(Arc::new(OsDisk::new(folder)?), bank)?)
+    Ok(tallow_store::Backup::open(Arc::new(OsDisk::new(folder)?.read_only()), bank)?)
 }

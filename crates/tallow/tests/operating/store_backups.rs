@@ -80,6 +80,28 @@ fn a_replaced_stores_backup_is_enough_once_every_disk_is_lost() {
     rig.run(&["audit"]);
 }
 
+/// bolt-1
+#[test]
+fn an_empty_disk_does_not_pass_for_the_source_that_gleaned() {
+    let (rig, paid, backup) = with_new_stores();
+    let mut rig = lose_and_recover(rig, "all", &backup);
+    // One of them was the source.
+    for store in ["a2-store", "b2-store", "c2-store"] {
+        rig.erase(store);
+        rig.start(store);
+        rig.await_health();
+        paid.still_stands(&rig.gateways());
+    }
+    // With no peer to copy from, the bank stops.
+    rig.erase("store");
+    rig.start("store");
+    until("a loss to be stated", || {
+        let output = tallow(rig.dir(), &["recover"]);
+        assert!(!output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+        String::from_utf8_lossy(&output.stdout).contains("--accept-loss")
+    });
+}
+
 #[test]
 fn a_folder_that_is_no_backup_of_a_removed_store_is_refused() {
     let mut rig = Rig::new(&[]);

@@ -200,6 +200,12 @@ fn the_backup_of_a_replaced_store_is_used_though_a_log_remembers_its_removal() {
     assert!(matches!(&plan.base, Base::Stores(sources) if sources.iter().all(|it| it.store != NodeId(10))));
     assert!(plan.lots.values().flatten().any(|lot| lot.donor == NodeId(10)) && plan.missed.is_empty());
 
+    // bolt-2
+    bank.remnant(10, 8, false);
+    let plan = bank.inventory(&known).plan().unwrap();
+    assert!(plan.lots.values().flatten().any(|lot| lot.donor == NodeId(10)));
+    assert!(plan.backups_damaged == [NodeId(10)] && plan.backups_used.is_empty() && !plan.is_accepted(Some(0)));
+
     bank.store_on(10, summary(2, 20, 10));
     let plan = bank.inventory(&known).plan().unwrap();
     assert!(plan.backups_used.is_empty() && plan.missed.len() == 1, "the records of another history are taken");

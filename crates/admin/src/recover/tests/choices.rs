@@ -219,7 +219,10 @@ fn the_loss_that_an_interrupted_run_wrote_down_costs_no_store_that_has_turned_up
         let log = bank.log(id, 10, 10);
         install(log, Some(None));
         (log.after_min, log.sources, log.ledger.losses[0].intact) = (10, sources.clone(), 4);
+        log.sources_of = FIRST;
     }
+    assert_ne!(bank.verdict().2, [0; 0], "disks that no recovery has sealed pass for its sources");
+    sources.iter().for_each(|source| bank.store_of(source.store.0).sealed = FIRST);
     assert_eq!(bank.verdict(), (11, Exposure::Unknown, vec![]));
     bank.store(15, 10);
     assert_eq!(bank.verdict(), (11, Exposure::Unknown, vec![10, 11, 12, 15]));

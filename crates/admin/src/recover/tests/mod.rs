@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_protocol::fixture::{self, claim, write};
 use tallow_protocol::message::peer::{LogId, Report};
-use tallow_protocol::message::recover::{Holdings, Inspect, Inspected, LogHoldings, RecordHoldings};
+use tallow_protocol::message::recover::{Glean, Holdings, Inspect, Inspected, LogHoldings, RecordHoldings};
 use tallow_protocol::message::sequencer_admin::{Action, Install, Order};
 use tallow_protocol::message::view::Seen;
 use tallow_protocol::{Command, Context, Event, Machine, Message, NoJob, SlotSet, Slots};
@@ -111,6 +111,7 @@ impl Bank {
             is_forked: false,
             rivals: Vec::new(),
             sources: Vec::new(),
+            sources_of: Generation::default(),
         };
         self.answer(id, vec![known.history.head()], Holdings::Log(Box::new(log)));
         let Holdings::Log(log) = &mut self.answers.get_mut(&NodeId(id)).unwrap().holdings else { unreachable!() };
@@ -140,6 +141,7 @@ impl Bank {
             gleaned_bytes: 0,
             records: 0,
             fence: Generation::default(),
+            sealed: Generation::default(),
         };
         self.answer(id, marks, Holdings::Records(Box::new(held)));
     }
@@ -195,6 +197,10 @@ impl Bank {
                     log.report.fence = log.report.fence.max(fence.generation);
                 }
                 admin.handle(Event::Message(to, Inspected { id, ..answer.clone() }.into()), cx);
+                None
+            }
+            Message::Glean(Glean { generation, seals: true, .. }) => {
+                self.store_of(to.node.0).sealed = generation;
                 None
             }
             Message::Order(Order { action: Action::Recover(install), .. }) => Some(install),
