@@ -29,7 +29,7 @@ Testers and reviewers (models) listed these and had no time for them. "By readin
 | Only the stores go back, to backups of stores that the surviving log has since removed | It is heir-2, and fixed. |
 | An old log file that stays unreadable blocks a store's filling | Not a store's: it turns to another log or a peer. It blocked a follower's, which is salvage-5, and fixed. |
 | `apply` unlists all old stores while one copy is left | It is heir-7, and fixed. |
-| The judge excuses a recovery for any unasked store of another generation | True. It now excuses only a store of the generation that the order begins, or of one planned later. |
+| The judge excuses a recovery for any unasked store of another generation | True. It now excuses none when an order is first given. A first try went by the age of the store's generation, and blamed a repeated order for a new store of a rival. |
 | The judge takes a sequencer's word for which hashes it has in memory, with no floor | True. No floor holds always, since a log may begin a new file after one entry. `a_busy_log_has_the_hashes_of_its_last_eight_entries_in_memory` holds a busy log to the old one. |
 | A gateway's test of shed replays was deleted with an assertion that still held | True. It is back, as `a_payment_is_served_at_once_on_a_connection_whose_replays_were_shed`. |
 | `tallow chaos` may find a loss on a slow machine, where it expects only a doubt | True by reading, in three ways. It gave the last commit 500 ms, and now waits until the leader has stepped down. It begins again if an election came between. And it takes no verdict for which a running node was too slow. |

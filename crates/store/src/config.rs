@@ -1,5 +1,6 @@
 //! What a store is told when it starts.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tallow_protocol::{Member, NodeId, View};
 
@@ -12,6 +13,8 @@ pub struct Config {
     pub genesis: View,
     /// Members that joined later. A store needs them if none of the sequencers on its disk is left.
     pub contacts: Vec<Member>,
+    /// The nodes that its driver refuses from the start, which its checkpoint may be too old to know.
+    pub revoked: BTreeSet<NodeId>,
     /// The storage engine's tunables, and its memory budget.
     pub engine: tallow_runs::Config,
     /// How long progress may go unsaved. It bounds the replay after a crash, and the log that must be kept for it.
@@ -43,6 +46,7 @@ impl Config {
             id,
             genesis,
             contacts: Vec::new(),
+            revoked: BTreeSet::new(),
             engine: tallow_runs::Config::default(),
             checkpoint_interval: Duration::from_secs(10),
             scrub_interval: Duration::from_secs(1),

@@ -4,6 +4,7 @@
 //! it finds other nodes through the newest view that it has heard of, and uses that view for nothing else.
 
 use crate::{Config, Context};
+use std::collections::BTreeSet;
 use tallow_protocol::{Member, NodeId, Role, View};
 
 pub(crate) struct Directory {
@@ -11,6 +12,8 @@ pub(crate) struct Directory {
     view: View,
     /// From the configuration. They are kept until a leader has shown that `view` is current.
     contacts: Vec<Member>,
+    /// Those that its driver refuses, as any view or the configuration has told it to.
+    pub(crate) revoked: BTreeSet<NodeId>,
 }
 
 impl Directory {
@@ -19,7 +22,8 @@ impl Directory {
     }
 
     pub(crate) fn new(config: &Config, view: &View, cx: &mut Context) -> Self {
-        let directory = Self { id: config.id, view: view.clone(), contacts: config.contacts.clone() };
+        let (contacts, revoked) = (config.contacts.clone(), config.revoked.clone());
+        let mut directory = Self { id: config.id, view: view.clone(), contacts, revoked };
         directory.publish(cx);
         directory
     }
@@ -69,7 +73,8 @@ impl Directory {
         self.view.members.iter().chain(self.contacts.iter().filter(|contact| self.view.member(contact.id).is_none()))
     }
 
-    fn publish(&self, cx: &mut Context) {
+    fn publish(&mut self, cx: &mut Context) {
+        self.revoked.extend(&self.view.registry.access.revoked);
         cx.members = Some(self.members().cloned().collect());
         cx.access = Some(self.view.registry.access.clone());
     }

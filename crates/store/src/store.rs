@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallow_disk::{Disk, Sidestep};
 use tallow_protocol::message::feed::{GLEANING_STREAM, Item, Progress, Trimmed};
-use tallow_protocol::message::recover::{Glean, Holdings, Inspect, Inspected};
+use tallow_protocol::message::recover::{Glean, Holdings, Inspect, Inspected, RecordHoldings};
 use tallow_protocol::message::store_admin::StoreStatus;
 use tallow_protocol::message::view::ViewQuery;
 use tallow_protocol::{
@@ -184,14 +184,9 @@ impl Store {
             }
         }
         let is_synced = self.replica.is_saved() && self.seen.is_synced() && self.feed.is_drained();
-        Inspected {
-            id,
-            seen: self.seen.seen(),
-            is_synced,
-            holdings: Holdings::Records(Box::new(
-                self.replica.holdings(self.seen.current.fence, (self.reread.furthest(), self.gleaner.bytes())),
-            )),
-        }
+        let held = self.replica.holdings(self.seen.current.fence, (self.reread.furthest(), self.gleaner.bytes()));
+        let held = RecordHoldings { refused: self.directory.revoked.clone(), ..held };
+        Inspected { id, seen: self.seen.seen(), is_synced, holdings: Holdings::Records(Box::new(held)) }
     }
 
     fn handle_done(&mut self, outcome: Outcome, cx: &mut Context) -> Result<(), tallow_runs::Error> {

@@ -71,6 +71,10 @@ impl<'a> Inventory<'a> {
             let is_full = source.books == Some(&tip.ledger.totals);
             let position = if source.descends { source.position } else { source.held.written.position };
             for &(donor, ref slots, after, head) in donors.iter().filter(|(donor, ..)| *donor != source.node) {
+                // It can remember a removal that its records are too old to show.
+                if after.is_some() && source.held.refused.contains(&donor) {
+                    continue;
+                }
                 let is_further = !is_full && head.position > position;
                 let useful = if is_further { share.clone() } else { share.intersection(orphans) };
                 for &slots in useful.intersection(slots).stretches() {

@@ -8,7 +8,7 @@ use crate::{
     SlotSet, Source, Summary, Totals, View,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tallow_cashu::Point;
 
 /// Asks a node what it holds. It is safe to send again.
@@ -143,4 +143,6 @@ pub struct RecordHoldings {
     pub fence: Generation,
     /// The last generation for which a recovery has made this very disk a source.
     pub sealed: Generation,
+    /// The nodes whose certificates it refuses.
+    pub refused: BTreeSet<NodeId>,
 }

@@ -10,7 +10,7 @@ use crate::report::require;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_protocol::message::recover::{Holdings, Inspected};
-use tallow_protocol::{Claim, Generation, Loss, Lot, Mark, NodeId, Position, SlotSet, Slots, Source};
+use tallow_protocol::{Claim, Loss, Lot, Mark, NodeId, Position, SlotSet, Slots, Source};
 
 /// One run of `tallow recover`, and what it could reach.
 #[derive(Default)]
@@ -70,12 +70,12 @@ impl Inquiry {
     pub(super) fn check_unasked(
         &self,
         applied: &BTreeMap<NodeId, Mark>,
-        (parent, begun): (Mark, Generation),
+        (parent, is_repeat): (Mark, bool),
         tree: &Tree,
     ) -> Result<(), Violation> {
         for (node, &head) in applied.iter().filter(|(it, _)| !self.asked.contains(it) && !self.absent.contains(it)) {
-            // An order is repeated until it is done, and by then a store may have joined its generation or a later one.
-            let is_ahead = tree.era(head.generation()) < tree.era(begun) && is_past(head, parent, tree);
+            // An order is repeated until it is done, and by then a store may have joined another generation.
+            let is_ahead = (!is_repeat || head.generation() == parent.generation()) && is_past(head, parent, tree);
             require!(!is_ahead, Forgotten, "a recovery started at {parent:?}, and never asked node {node} at {head:?}");
         }
         Ok(())

@@ -89,6 +89,7 @@ impl World {
         }
         let mut config = tallow_store::Config::tiny(id, self.genesis.clone());
         config.contacts.clone_from(&self.nodes[&id].contacts);
+        config.revoked.clone_from(&self.nodes[&id].access.revoked);
         config.checkpoint_interval = self.random.millis(100, if self.setup.cramped { 1000 } else { 10_000 });
         config.engine.memtable_bytes = self.random.pick(&[512, 2048, 2048, 16 << 10]);
         config.engine.page_bytes = self.random.pick(&[64, 256, 4096]);

@@ -145,6 +145,7 @@ impl Replica {
             records,
             fence,
             sealed: self.note.sealed,
+            refused: self.view().registry.access.revoked.clone(),
         }
     }
 

@@ -141,6 +141,12 @@ fn the_log_of_a_replaced_sequencer_is_gleaned_unless_a_node_remembers_its_remova
     let plan = bank.plan_for(&roster).unwrap();
     assert_eq!(Vec::from_iter(plan.lots.iter().map(|(source, lots)| (source.0, lots[0].donor.0))), [(10, 1), (13, 1)]);
     assert!(plan.removed_used.contains(&NodeId(1)), "the operator is not told");
+    bank.store_of(10).refused.insert(NodeId(1));
+    assert_eq!(
+        Vec::from_iter(bank.plan_for(&roster).unwrap().lots.into_keys()),
+        [NodeId(13)],
+        "a lot that never comes"
+    );
     bank.store_of(30).summary.ledger.view.registry.access.revoked.insert(NodeId(1));
     assert!(bank.plan_for(&roster).unwrap().lots.is_empty());
 }

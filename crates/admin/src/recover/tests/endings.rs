@@ -31,7 +31,11 @@ fn run(state: impl Fn(u64) -> (bool, bool)) -> (RecoveryReport, usize) {
                 let report = &mut bank.log_of(id).report;
                 (report.lineage, report.fence) = (summary.history.lineage(), generation);
             }
-            (10..=15).for_each(|id| bank.store_on(id, summary.clone()));
+            for id in 10..=15 {
+                let sealed = bank.store_of(id).sealed;
+                bank.store_on(id, summary.clone());
+                bank.store_of(id).sealed = sealed;
+            }
             for (to, message) in cx.messages.clone() {
                 let answer: Message = match message {
                     Message::Order(Order { id, action: Action::Status }) => {

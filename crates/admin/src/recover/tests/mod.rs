@@ -142,6 +142,7 @@ impl Bank {
             records: 0,
             fence: Generation::default(),
             sealed: Generation::default(),
+            refused: Default::default(),
         };
         self.answer(id, marks, Holdings::Records(Box::new(held)));
     }
