@@ -133,6 +133,9 @@ impl BankFolder {
         vault.certify(&admin, Identity::admin(bank))?;
         bundle::write_genesis(&admin, &vault.genesis)?;
         vault.roster.write(&admin)?;
+        if !crate::last_seen::exists(&admin) {
+            crate::last_seen::copy(&self.path.join(VAULT), &admin)?;
+        }
         if treasury.exists() {
             bundle::write_genesis(&treasury, &vault.genesis)?;
         }
@@ -251,6 +254,12 @@ impl BankFolder {
         };
         former.retain(|node| node.role != Role::Gateway && view.member(node.id).is_none());
         crate::last_seen::write(&admin, mark, view, &former)
+    }
+
+    /// Keeps the last mark and view in the vault too, from where a lost `admin/` gets them back. A seed is of no use without
+    /// the epochs that it signs for.
+    pub fn keep_last_seen_in_vault(&self) -> Result<(), Error> {
+        crate::last_seen::copy(&self.admin_path(), &self.path.join(VAULT))
     }
 
     /// The key that issues money.

@@ -53,7 +53,10 @@ fn seed(operator: Operator) -> Result<()> {
     let seed = vault.add_seed()?;
     vault::publish(&operator, &vault)?;
     print("Back up vault/ now. Then copy machines/ to the machines; each signer takes up the new seed by itself.")?;
-    Operator { patience: COPY_PATIENCE, ..operator }.run(Change::Reseed(seed))?;
+    let operator = Operator { patience: COPY_PATIENCE, ..operator };
+    operator.run(Change::Reseed(seed))?;
+    operator.folder.keep_last_seen_in_vault()?;
+    print("Back up vault/ again, since it now has the new seed's keysets too.")?;
     print("New coins are signed under the new seed. Old ones can still be spent, unless you `tallow freeze` them.")
 }
 

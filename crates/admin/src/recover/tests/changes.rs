@@ -217,6 +217,25 @@ fn the_backup_of_a_replaced_store_is_used_though_a_log_remembers_its_removal() {
     assert!(plan.backups_used.is_empty() && plan.missed.len() == 1, "the records of another history are taken");
 }
 
+#[test]
+#[ignore = "known bug: bolt-3"]
+#[should_panic(expected = "the only copy of the records is not used")]
+fn a_backup_that_one_recovery_has_used_serves_the_next() {
+    let (mut bank, roster) = with_a_removal_remembered();
+    let log = bank.log_of(1);
+    install(log, Some(None));
+    log.ledger.losses[0].intact = 0;
+    let head = open_term(log);
+    (log.after_min, log.report.committed) = (12, Some(head));
+    bank.answers.get_mut(&NodeId(1)).unwrap().seen.marks = vec![head];
+    (11..=12).for_each(|id| bank.store(id, 0));
+    let mut known = bank.known(&roster);
+    known.backups.insert(NodeId(10));
+    let plan = bank.inventory(&known).plan().unwrap();
+    assert!(plan.origin == NodeId(1) && matches!(plan.base, Base::Stores(_)));
+    assert!(plan.backups_used == [NodeId(10)], "the only copy of the records is not used");
+}
+
 /// vault-4
 #[test]
 fn an_amount_of_nothing_does_not_do_without_removed_stores_whose_worth_no_books_show() {
