@@ -8,5 +8,6 @@
 - **Fix.** Another log gives its tail only if that can add anything to the chosen log, and it does not know that it has forked. The judge is unchanged.
 - **Wrong guess.** That gleaning had been left out, as it is when a mark shows a term that was written twice. No mark did.
 - **What is left.** A forked tail that no leader has met is still taken if the chosen copy is a store, or a log that is trimmed past the fork. No hash in reach shows it.
+  Taking no such tail is no fix: it is nearly always genuine, and may hold the only copy of a confirmed spend. This part is **open**, and has been shown only on the unit rig.
 - **Cost.** None. Less is copied.
-- **Test.** `a_tail_that_may_be_of_a_term_that_was_written_twice_is_not_taken`.
+- **Test.** `a_tail_that_may_be_of_a_term_that_was_written_twice_is_not_taken`. `a_forked_tail_is_not_taken_though_no_hash_in_reach_shows_the_fork` shows both cases that are left, and is expected to fail.

@@ -169,3 +169,25 @@ fn a_tail_that_may_be_of_a_term_that_was_written_twice_is_not_taken() {
         assert_eq!(bank.lots()[..2], [(10, 2, Some(6), through), (10, 1, Some(after_min), 12)]);
     }
 }
+
+/// Log 2 ends on a spend that a clone of the leader wrote at position 9. The chosen copy has another there, and goes on to 12.
+#[test]
+#[ignore = "known bug: sim-8001985"]
+#[should_panic(expected = "a store takes a spend of another history")]
+fn a_forked_tail_is_not_taken_though_no_hash_in_reach_shows_the_fork() {
+    let takes_tail = |is_chosen_a_store: bool| {
+        let mut bank = Bank::new(20, 4);
+        match is_chosen_a_store {
+            true => bank.store(10, 12),
+            false => bank.log(1, 11, 12).after_min = 10,
+        }
+        let other = bank.log(2, 8, 8);
+        other.report.history.push(None, [99; 16]);
+        other.ledger.apply_claim(&claim([write(Kind::Note, 1, 9, 8), write(Kind::Output, 1, 99, 8)]));
+        (other.report.last.position, other.after_min) = (9, 2);
+        assert_eq!(bank.verdict().0, 12);
+        let through = bank.lots().into_iter().filter(|lot| lot.1 == 2).map(|lot| lot.3).max();
+        through.expect("what that log has committed is taken") > 8
+    };
+    assert_eq!([true, false].map(takes_tail), [false; 2], "a store takes a spend of another history");
+}
