@@ -22,7 +22,7 @@ witness is wrong it can be sent again for nothing.
 refused, and made four more bugs: [latch-1](latch-1-the-wallet-appends-its-signature.md), latch-2, [hasp-1 and hasp-2](hasp-1-the-order-of-signatures-again.md).
 
 **Fix.** There is no limit, and no rule on order. A lock's verdict depends on its own bytes alone. What protects others was there already: the gateway weighs such a request by its pairs and gives it a
-slow lane, and the signer checks its locks in turns at low priority.
+slow lane, which [had to be its own](bolt-5-the-largest-locks-shut-the-large-lane.md), and the signer checks its locks in turns at low priority.
 
 **What we guessed wrongly.** We twice kept the limit because the worst request would cost seven times as much. But checks in key order cannot be batched, and these can. It had never been timed.
 

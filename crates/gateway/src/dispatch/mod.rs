@@ -484,7 +484,8 @@ impl Dispatcher {
     fn demote(&mut self, id: RequestId, screen: &Screen, now: Duration) -> bool {
         let flight = self.flights.get_mut(&id).expect("only flights are queued");
         let Origin { caller, spend } = flight.origin;
-        let is_suspect = screen.is_suspect(caller, spend) && is_spend(&flight.operation);
+        let is_suspect =
+            screen.is_suspect(caller, spend) && Lane::of(&flight.operation, flight.size.work, true) == Lane::Suspect;
         let moves = is_suspect && flight.lane != Lane::Suspect && self.queues[Lane::Suspect as usize].has_memory();
         if moves {
             self.queues[flight.lane as usize].bytes -= flight.size.bytes;

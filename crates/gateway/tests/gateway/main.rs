@@ -6,6 +6,7 @@ mod borrowed_keysets;
 mod failover;
 mod final_answers;
 mod honest_suspects;
+mod large_locks;
 mod long_fields;
 mod outages;
 mod parsing;
