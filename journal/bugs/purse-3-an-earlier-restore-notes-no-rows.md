@@ -9,4 +9,6 @@
 **Fix.** If a folder has no rows, an invoice of 0.3.0 whose counters its scan covered keeps its outputs, so the bank decides. Refusing it outright would turn away open invoices in that scan's gaps, as in [stall-4](stall-4-an-earlier-restore-lists-no-gaps.md).
 A sale that 0.3.0 made on other outputs, or a folder that has found rows since, is left to [sale-6](sale-6-a-sale-from-before-the-upgrade.md).
 
+**Cost.** An open invoice whose counters the wallet itself has used since [is refused](stub-3-an-open-invoice-on-used-counters.md).
+
 **Test.** `a_shop_that_an_earlier_release_restored_takes_no_second_payment_for_a_sale_of_that_release`.

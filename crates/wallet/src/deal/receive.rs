@@ -242,7 +242,10 @@ impl Receive {
 
     /// The sale that the bank is to record, if it keeps such records. A wallet that has lost the invoice goes by the memo.
     fn sale(&self, Means { seed, purse, prospect, .. }: &Means) -> Result<Option<SaleId>, Error> {
-        let is_sale = self.invoice.is_some() || !prospect.is_own_payment && !self.is_own_refund(seed, purse);
+        // A restored payer has no record of its payment, but holds the coins of a plain token that is uncollected.
+        let is_held = || self.coins.iter().all(|coin| purse.coins.iter().any(|own| own.secret == coin.secret));
+        let is_sale =
+            self.invoice.is_some() || !prospect.is_own_payment && !self.is_own_refund(seed, purse) && !is_held();
         let is_kept = self.is_left_to_bank() || self.coins.iter().any(|coin| purse.keysets[&coin.id].info.marks);
         self.named.filter(|_| is_sale && is_kept).map(|id| Ok(seed.sale_id(id, purse.net(&self.coins)?))).transpose()
     }

@@ -183,6 +183,25 @@ fn a_shop_that_an_earlier_release_restored_takes_no_second_payment_for_a_sale_of
     }
 }
 
+#[test]
+#[ignore = "known bug: stub-3"]
+#[should_panic(expected = "the first token for an open invoice is refused")]
+fn a_shop_that_an_earlier_release_restored_collects_an_invoice_whose_counters_it_has_used() {
+    let (mut bank, _, mut lost) = world(0);
+    lost.without_marks(&mut bank);
+    // As after that release's first restore, this one knows nothing of the invoice's counters.
+    let mut unaware = lost.copy(&mut bank);
+    let invoice = lost.wallet.invoice(21, None, Some(60)).unwrap();
+    unaware.fund(&mut bank, 63);
+    let mut shop = User::restore(&mut bank, 2, Origin::Current, 300);
+    bank.keeps_marks = true;
+    edit_state(&mut bank, &mut shop, |purse| {
+        let entry = purse["keysets"][invoice.keyset.to_string()].as_object_mut().unwrap();
+        ["unsigned", "strays"].into_iter().for_each(|name| _ = entry.remove(name).unwrap());
+    });
+    assert!(sells(&mut bank, &mut shop, &invoice), "the first token for an open invoice is refused");
+}
+
 /// purse-1
 #[test]
 fn a_backup_takes_no_second_payment_for_an_invoice_on_the_first_high_counters() {
@@ -290,6 +309,36 @@ fn a_backup_does_not_take_another_tokens_signatures_for_a_sale() {
 fn a_snapshot_does_not_take_another_tokens_signatures_for_a_sale() {
     let snapshot = |bank: &mut Bank, disk| User::start(bank, disk, |disk| Wallet::open(disk.mount(), random()));
     assert!(receive_an_unswapped_token(snapshot).is_some_and(|it| it.is_repeat && it.may_be_second));
+}
+
+/// Its lost self bought the same outputs with money that was for no invoice.
+#[test]
+#[ignore = "known bug: stub-1"]
+#[should_panic(expected = "an invoice that nobody has paid is called paid")]
+fn a_snapshot_does_not_take_other_moneys_signatures_for_a_sale() {
+    let (mut bank, _, mut lost) = world(0);
+    let (invoice, token) = (lost.wallet.invoice(21, None, None).unwrap(), bank.issue(21));
+    bank.now = LIFE * 4 / 10;
+    bank.rotate();
+    lost.catch_up(&mut bank);
+    let mut shop = lost.copy(&mut bank);
+    lost.fund(&mut bank, 21);
+    let id = shop.wallet.receive_for(&token, invoice.id()).unwrap();
+    let active = bank.issue(1).coins[0].id;
+    // No swap for the active keyset reaches the bank. One on the invoice's own outputs is refused.
+    while let Some(request) = shop
+        .wallet
+        .requests()
+        .unwrap()
+        .into_iter()
+        .find(|request| !matches!(&request.call, Call::Swap(swap) if swap.outputs[0].id == active))
+    {
+        shop.wallet.handle(request.ticket, bank.answer(&request.call), bank.now).unwrap();
+    }
+    (bank.now, bank.archived) = (LIFE + 100, 1);
+    shop.restart(&mut bank);
+    closed(shop.finish(&mut bank, id).unwrap());
+    assert_eq!(shop.wallet.received(id).unwrap(), None, "an invoice that nobody has paid is called paid");
 }
 
 /// Uses up about 200 counters in each round, and has the bank sign few.
@@ -471,6 +520,20 @@ fn a_payer_takes_back_each_token_that_it_has_made_for_one_invoice() {
         }
         assert_eq!(lost.available(), 1000);
     }
+}
+
+/// stub-2
+#[test]
+fn a_restored_payer_takes_back_each_plain_token_and_the_invoice_stays_open() {
+    let (mut bank, mut payer, mut shop) = world(0);
+    let invoice = shop.wallet.invoice(21, None, None).unwrap();
+    for _ in 0..2 {
+        let token = payer.pay(&mut bank, &invoice).unwrap();
+        payer = User::restore(&mut bank, 1, Origin::Current, 300);
+        assert_eq!(payer.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 21 });
+    }
+    assert_eq!(payer.available(), 1000);
+    assert!(sells(&mut bank, &mut shop, &invoice));
 }
 
 #[test]
