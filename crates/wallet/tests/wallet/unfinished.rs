@@ -112,3 +112,61 @@ fn a_snapshot_that_is_not_rescanned_makes_no_second_token() {
         "a snapshot made a second token"
     );
 }
+
+/// The backup is made after a payment has failed, because a restored wallet's coins were spent. The wallet then gets more.
+fn after_a_false_start() -> History {
+    let (mut bank, mut first, mut shop) = world(0);
+    let (_, gift) = first.send(&mut bank, 600);
+    let mut lost = User::restore(&mut bank, 1, Origin::Current, 300);
+    shop.receive(&mut bank, &gift).unwrap();
+    let invoice = shop.wallet.invoice(800, None, Some(60)).unwrap();
+    let id = lost.wallet.pay(&invoice).unwrap();
+    assert!(closed(lost.finish(&mut bank, id).unwrap()).is_false_start());
+    let backup = lost.copy_of_disk();
+    lost.fund(&mut bank, 600);
+    History { backup, bank, lost, shop, invoice }
+}
+
+/// stub-4
+#[test]
+fn a_backup_with_a_false_start_keeps_the_token_that_was_made_later() {
+    let History { mut bank, mut lost, invoice, backup, .. } = after_a_false_start();
+    lost.pay(&mut bank, &invoice).unwrap();
+    let mut payer = overlay(&mut bank, &backup, &lost);
+    bank.now += 61;
+    assert_eq!(payer.settle(&mut bank, invoice.id()).unwrap(), Closing::Back { amount: 800 });
+    assert_eq!(payer.available(), 1000);
+}
+
+#[test]
+#[ignore = "known bug: stub-4"]
+#[should_panic(expected = "a collected payment is called not paid")]
+fn a_backup_in_the_folders_place_does_not_believe_its_false_start() {
+    let History { mut bank, mut lost, mut shop, invoice, backup } = after_a_false_start();
+    let token = lost.pay(&mut bank, &invoice).unwrap();
+    shop.receive(&mut bank, &token).unwrap();
+    let (closing, _) = settle_at_once(&mut bank, backup, invoice.id());
+    assert!(!matches!(closing, Closing::NotPaid { .. }), "a collected payment is called not paid");
+}
+
+#[test]
+#[ignore = "known bug: stub-5"]
+#[should_panic(expected = "a collected payment is called not paid")]
+fn a_backup_whose_inputs_were_frozen_does_not_say_that_it_has_not_paid() {
+    let (mut bank, mut lost, mut shop) = world(0);
+    bank.now += 1;
+    bank.rotate();
+    shop.restart(&mut bank);
+    lost.restart(&mut bank);
+    let invoice = shop.wallet.invoice(21, None, None).unwrap();
+    lost.wallet.pay(&invoice).unwrap();
+    let backup = lost.copy_of_disk();
+    bank.frozen = Some(0);
+    lost.restart(&mut bank);
+    let money = bank.issue(1000);
+    lost.receive(&mut bank, &money).unwrap();
+    let token = lost.pay(&mut bank, &invoice).unwrap();
+    assert_eq!(shop.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 21 });
+    let (closing, _) = settle_at_once(&mut bank, backup, invoice.id());
+    assert!(!matches!(closing, Closing::NotPaid { .. }), "a collected payment is called not paid");
+}

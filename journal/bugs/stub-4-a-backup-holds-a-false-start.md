@@ -1,0 +1,16 @@
+# stub-4: a backup that holds a failed payment lost the later token (partly open)
+
+**Found by** a tester of the wallet's fixes (a model), on real processes.
+
+**How it showed.** `pay` failed after it had asked the bank, and the folder was backed up. With more money `pay` made a locked token. The backup was copied over the folder. `settle` then said
+"not paid", `pay` made a second token, and the first token's coins were gone from the wallet.
+
+**Cause.** A false start was filed under the name that the later token's file takes, so the copy overwrote that.
+
+**Fix.** A false start has a file of its own, which counts only if the other is missing. A backup that an earlier release made still has it under the old name, and still overwrites.
+
+**What stays open.** A backup that takes the folder's place has no later file, and believes its false start. No fix was tried. To call that "untraced" would cost a new invoice after every move of a folder.
+
+**Cost.** One more kind of file in a wallet's folder, and one more look for a deal that has none.
+
+**Tests.** `a_backup_with_a_false_start_keeps_the_token_that_was_made_later`, which failed first. `a_backup_in_the_folders_place_does_not_believe_its_false_start` is expected to fail.
