@@ -108,6 +108,40 @@ fn the_fence_passes_the_reboots_that_only_a_silent_zone_remembers() {
     assert!((1..=3).all(|id| fence.incarnations.of(NodeId(id)) > lost));
 }
 
+/// sim-1497: the power fails again after the first election, while the command waits for the stores.
+#[test]
+fn a_bank_that_is_held_again_is_not_taken_for_a_slow_election() {
+    let mut bank = Bank::new(20, 10);
+    (1..=3).for_each(|id| _ = bank.log(id, 10, 10));
+    let options = RecoverOptions { disks_are_current: true, ..RecoverOptions::default() };
+    let (mut admin, mut cx) = (Admin::new(recover(options), fixture::view(2).members), Context::new(1));
+    let (mut leads_until, mut has_second_word) = (None, false);
+    while cx.now < Duration::from_secs(30) && !has_second_word {
+        cx.now += Duration::from_millis(50);
+        admin.flush(&mut cx);
+        for (to, message) in cx.messages.clone() {
+            let Message::Order(Order { id, action }) = message else { continue };
+            if matches!(action, Action::ConfirmDisks(_)) {
+                has_second_word |= cx.now > *leads_until.get_or_insert(cx.now + Duration::from_secs(1));
+            }
+            let (usual, held) =
+                (crate::fixture::leader_status(NodeId(1), fixture::view(2)), Some(Incarnation::default()));
+            let status = match leads_until.is_some_and(|until| cx.now <= until) {
+                true if to.node == NodeId(1) => {
+                    let replicas = [1, 2, 3].map(|id| Replica { node: NodeId(id), voter: true, matched: None });
+                    Status { replicas: replicas.into(), ..usual }
+                }
+                true => Status { standing: Standing::Follower, ..usual },
+                false => Status { standing: Standing::Rejoining(Vec::new()), held, leader: None, ..usual },
+            };
+            admin
+                .handle(Event::Message(to, OrderReply { id, outcome: Outcome::Status(status.into()) }.into()), &mut cx);
+        }
+        assert!(bank.serve(&mut admin, &mut cx).is_none(), "it has begun a generation");
+    }
+    assert!(leads_until.is_some() && has_second_word, "it still waits for a leader");
+}
+
 /// slow-resume-1
 #[test]
 fn a_slow_election_after_the_operators_word_begins_no_generation() {
