@@ -47,10 +47,10 @@ pub enum Trial {
     /// Syncs take 100 ms on two sequencers.
     SlowSyncs,
     /// As `StarvedSequencers`, but four times as slow. It misses its bounds (load-2), so only its marked test runs it.
-    #[value(name = "deep")]
+    #[value(skip)]
     CrawlingSequencers,
     /// The leader's zone fails while the sequencers have little time to spare. The same holds for it (load-6).
-    #[value(name = "peak")]
+    #[value(skip)]
     FailedZoneNearPeak,
 }
 
