@@ -21,11 +21,15 @@ impl<'a> Inventory<'a> {
     }
 
     /// For each source that has work to do, the lots that it has yet to take. One that has [`stale`] lots drops those first.
+    ///
+    /// If a term was written twice, no outline shows who is on which side. Then only the chosen log gives, and only to a
+    /// source whose last entry is that log's last commit, hash and all.
     pub fn lots(
         &self,
         (tip, losses, members): (Candidate<'a>, &[Loss], &View),
         replicas: &[Replica],
         (sources, orphans): (&Shares, &SlotSet),
+        is_forked: bool,
     ) -> BTreeMap<NodeId, Vec<Lot>> {
         let backups = self.stores().filter(|(node, _)| self.known.backups.contains(node));
         let backups = Vec::from_iter(backups.map(|(node, held)| self.replica(node, held, tip, losses, false)));
@@ -55,12 +59,21 @@ impl<'a> Inventory<'a> {
         let is_kept = |node: NodeId| {
             !self.known.is_removed(node, Some(members)) || self.known.backups.contains(&node) || !self.is_refused(node)
         };
-        let donors: Vec<_> = stores.chain(logs).filter(|(node, ..)| is_kept(*node)).collect();
+        let is_sure = |donor: NodeId| !is_forked || donor == tip.node;
+        let donors: Vec<_> = stores.chain(logs).filter(|(node, ..)| is_kept(*node) && is_sure(*node)).collect();
 
         let mut lots = BTreeMap::<NodeId, Vec<Lot>>::new();
         let is_unmixed = |Replica { descends, held, .. }: &Replica| {
-            (*descends || self.has_only_idled(held, tip, losses))
-                && held.remnants.iter().all(|remnant| !remnant.is_foreign)
+            let head = held.summary.history.head();
+            let is_on_history = match is_forked {
+                true => {
+                    tip.log.is_some_and(|log| log.report.committed == Some(head))
+                        && tip.history.descends_from(&head, losses)
+                        && held.gleaned.iter().all(|lot| is_sure(lot.donor))
+                }
+                false => *descends || self.has_only_idled(held, tip, losses),
+            };
+            is_on_history && held.remnants.iter().all(|remnant| !remnant.is_foreign)
         };
         for (source, share) in sources.iter().filter(|(source, _)| is_kept(source.node) && is_unmixed(source)) {
             if !stale(source.held, tip.history).is_empty() {

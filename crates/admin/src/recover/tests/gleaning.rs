@@ -157,6 +157,25 @@ fn a_source_whose_lot_ends_past_the_history_drops_it_and_gleans_again() {
     assert_eq!(bank.lots(), [(10, 1, Some(6), 9), (10, 2, Some(6), 9)]);
 }
 
+/// sim-1060: the stores of one range stand at the chosen log's last commit, and those of the other on another version of it.
+#[test]
+fn after_a_term_was_written_twice_a_source_on_the_chosen_side_takes_the_chosen_logs_tail() {
+    let mut bank = Bank::new(20, 10);
+    let mut other = summary(1, 20, 9);
+    other.history.push(None, [99; 16]);
+    bank.answer(4, vec![other.history.head().forked()], Holdings::Nothing);
+    (10..=12).for_each(|id| bank.store_on(id, other.clone()));
+    bank.log(1, 10, 12).after_min = 6;
+    bank.log(2, 10, 11).after_min = 2;
+    assert_eq!(bank.lots(), [(13, 1, Some(6), 12)]);
+
+    let lot = bank.plan().unwrap().lots[&NodeId(13)][0].clone();
+    bank.store_of(13).gleaned = vec![lot.clone()];
+    assert!(bank.plan().unwrap().lots.is_empty());
+    bank.store_of(13).gleaned = vec![Lot { donor: NodeId(2), ..lot }];
+    assert!(bank.plan().unwrap().lots.is_empty(), "it may hold records of the other version");
+}
+
 /// sim-8001985: the store took records of a version of the term that was given up.
 #[test]
 fn a_tail_that_may_be_of_a_term_that_was_written_twice_is_not_taken() {
