@@ -133,9 +133,7 @@ impl BankFolder {
         vault.certify(&admin, Identity::admin(bank))?;
         bundle::write_genesis(&admin, &vault.genesis)?;
         vault.roster.write(&admin)?;
-        if !crate::last_seen::exists(&admin) {
-            crate::last_seen::copy(&self.path.join(VAULT), &admin)?;
-        }
+        crate::last_seen::copy(&self.path.join(VAULT), &admin)?;
         if treasury.exists() {
             bundle::write_genesis(&treasury, &vault.genesis)?;
         }
