@@ -106,6 +106,38 @@ fn a_replaced_store_whose_backup_is_the_newest_is_the_source() {
     assert!(plan.unrecorded.is_empty() && view_after(&plan).placement.owned_by(NodeId(10)).is_empty());
 }
 
+#[test]
+#[ignore = "known bug: seal-2"]
+#[should_panic(expected = "the new stores are to copy from a store that they refuse")]
+fn no_store_is_to_copy_from_a_removed_one_that_it_refuses() {
+    let (mut bank, roster) = (Bank::new(20, 10), replaced(&[1, 2, 3]));
+    bank.follow(&roster);
+    (10..=15).for_each(|id| bank.store(id, 10));
+    let is_copied_from = |bank: &Bank| {
+        let Ok(plan) = bank.plan_for(&roster) else { return false };
+        let owns_nothing = |store| view_after(&plan).placement.owned_by(store).is_empty();
+        matches!(&plan.base, Base::Stores(sources) if sources.iter().any(|it| owns_nothing(it.store)))
+    };
+    assert!(is_copied_from(&bank));
+    (30..=35).for_each(|id| bank.store_of(id).refused.extend((10..=15).map(NodeId)));
+    assert!(!is_copied_from(&bank), "the new stores are to copy from a store that they refuse");
+}
+
+#[test]
+#[ignore = "known bug: crate-1"]
+#[should_panic(expected = "the only copy of the last spends is not used")]
+fn the_spends_that_only_a_removed_sequencer_holds_are_kept_though_its_removal_is_remembered() {
+    let (mut bank, roster) = (Bank::new(20, 4), replaced(&[1, 2, 3]));
+    bank.follow(&roster);
+    (10..=15).for_each(|id| bank.store(id, 4));
+    bank.log(1, 10, 10).after_min = 6;
+    bank.answer(5, vec![summary(1, 20, 11).history.head()], Holdings::Nothing);
+    let gives = |bank: &Bank| bank.plan_for(&roster).unwrap().lots.values().flatten().any(|it| it.donor == NodeId(1));
+    assert!(gives(&bank));
+    bank.store_of(30).summary.ledger.view.registry.access.revoked.insert(NodeId(1));
+    assert!(gives(&bank), "the only copy of the last spends is not used");
+}
+
 /// heir-3
 #[test]
 fn replaced_stores_whose_backups_are_damaged_pool_what_they_have() {
@@ -218,7 +250,7 @@ fn the_backup_of_a_replaced_store_is_used_though_a_log_remembers_its_removal() {
 }
 
 #[test]
-#[ignore = "known bug: bolt-3"]
+#[ignore = "known bug: bolt-3, seal-3"]
 #[should_panic(expected = "the only copy of the records is not used")]
 fn a_backup_that_one_recovery_has_used_serves_the_next() {
     let (mut bank, roster) = with_a_removal_remembered();
