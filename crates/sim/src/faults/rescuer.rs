@@ -57,7 +57,7 @@ struct Command {
     has_met_no_proof: bool,
     /// Whether some sequencer's disk had been harmed, at some time since it began.
     has_met_harm: bool,
-    /// Whether a log has held a loss that another command wrote, at some time since it began.
+    /// Whether a log has held a loss that another command wrote and did not get committed, at some time since it began.
     has_met_loss: bool,
     interruption: Option<Interruption>,
 }
