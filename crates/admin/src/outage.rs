@@ -21,12 +21,13 @@ pub(crate) fn is_calling_roll(bank: &Survey) -> bool {
     })
 }
 
-/// Whether every sequencer answers, and none knows of anything that would keep them from electing a leader.
+/// Whether most sequencers answer, and none of those knows of anything that would keep them from electing a leader.
 /// One that is held names no stoppage, but waits for the operator.
 pub(crate) fn is_electing(bank: &Survey) -> bool {
-    let mut sequencers = bank.members().iter().filter(|member| member.role == Role::Sequencer);
-    held(bank).is_empty()
-        && sequencers.all(|member| bank.sequencer(member.id).is_some_and(|status| status.stoppage.is_none()))
+    let sequencers = || bank.members().iter().filter(|member| member.role == Role::Sequencer);
+    let answers = || sequencers().filter_map(|member| bank.sequencer(member.id));
+    let is_majority = 2 * answers().count() > sequencers().count();
+    is_majority && held(bank).is_empty() && answers().all(|status| status.stoppage.is_none())
 }
 
 /// Tells a bank that is held that its disks are current. It begins no recovery, whatever else is wrong.

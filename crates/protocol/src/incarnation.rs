@@ -4,12 +4,14 @@
 //! is still running. So each start of a sequencer takes a higher incarnation, every message between sequencers
 //! carries the highest known of each, and nobody who has heard of one takes anything more from a lower one.
 
-use crate::NodeId;
+use crate::{Generation, NodeId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 
-/// The count has room for a million of these.
+/// How many starts of a lost history a recovery passes at least.
 const LEAP: u32 = 1 << 12;
+/// How far apart the generations' leaps begin. The count has room for a quarter of a million of these.
+const STRIDE: u32 = 4 * LEAP;
 
 /// Names one run of a sequencer's process.
 ///
@@ -48,8 +50,11 @@ impl Incarnation {
     }
 
     /// One that is also above those that a lost history took, unless that had thousands of starts without a marker.
-    pub fn leaping(self, random: &mut fastrand::Rng) -> Self {
-        let cold = Start { count: self.cold.count.saturating_add(LEAP), ..self.cold };
+    ///
+    /// That history's own recoveries have leapt too, so each `generation` leaps from above all earlier ones.
+    pub fn leaping(self, generation: Generation, random: &mut fastrand::Rng) -> Self {
+        let from = self.cold.count.max(generation.number.saturating_mul(STRIDE));
+        let cold = Start { count: from.saturating_add(LEAP), ..self.cold };
         Self { cold, ..self }.superseding(random)
     }
 }

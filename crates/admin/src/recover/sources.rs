@@ -84,8 +84,6 @@ impl<'a> Inventory<'a> {
         let is_missed = |id: NodeId| {
             let (slots, position) = match self.stores().find(|(node, _)| *node == id) {
                 Some((_, held)) => (held_in_part(held), held.summary.history.head().position),
-                // It joined in history that is lost, so nothing says what it held.
-                None if id > tip.ledger.view.registry.last_taken() => (Slots::ALL.into(), Position::MAX),
                 None => (tip.ledger.view.placement.owned_by(id), Position::MAX),
             };
             let is_unused = self.known.is_removed(id, None) && !used.contains(&id);
@@ -96,6 +94,15 @@ impl<'a> Inventory<'a> {
             .filter(|node| node.role == Role::Store && is_missed(node.id))
             .map(|node| node.name.clone())
             .collect()
+    }
+
+    /// The names of the silent stores that joined and were removed after the tip. Nothing says what they held, and no
+    /// books count it.
+    pub fn missed_since(&self, tip: Candidate<'a>) -> impl Iterator<Item = String> {
+        let last_taken = tip.ledger.view.registry.last_taken();
+        let later = self.known.nodes().filter(move |node| node.role == Role::Store && node.id > last_taken);
+        let missed = later.filter(|node| self.known.is_removed(node.id, None) && !self.answers.contains_key(&node.id));
+        missed.map(|node| node.name.clone())
     }
 
     /// Whether a sequencer or store that answers has seen the node's removal, and so refuses its certificate.

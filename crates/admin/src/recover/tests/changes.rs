@@ -1,6 +1,7 @@
 //! The operator's changes that a lost history held.
 
 use super::*;
+use crate::recover::RecoveryReport;
 use tallow_cashu::Hex;
 use tallow_protocol::{EpochState, Role, View};
 
@@ -183,29 +184,64 @@ fn the_log_of_a_replaced_sequencer_is_gleaned_unless_a_node_remembers_its_remova
     assert!(bank.plan_for(&roster).unwrap().lots.is_empty());
 }
 
+/// The report of a dry run by an operator whose folder has seen store 18, "former", join and leave.
+fn report_with_a_former_store(mut bank: Bank, roster: Vec<Member>) -> Result<RecoveryReport, crate::Error> {
+    let mut recover = Recover::new(RecoverOptions { dry_run: true, ..RecoverOptions::default() }, &roster);
+    recover.remember_former(vec![Member { id: NodeId(18), name: "former".into(), ..roster[9].clone() }]);
+    let (mut admin, mut cx) = (Admin::new(recover, roster), Context::new(1));
+    while cx.halted.is_none() {
+        cx.now += Duration::from_millis(25);
+        bank.serve(&mut admin, &mut cx);
+    }
+    admin.finish()
+}
+
 /// crate-3
 #[test]
 fn a_removed_store_that_only_the_folder_knows_of_is_asked_once_history_is_lost() {
     let verdict = |runs: bool, is_remembered: bool| {
         let (mut bank, roster) = (Bank::new(20, 10), replaced(&[1, 2, 3]));
-        let former = Member { id: NodeId(18), name: "former".into(), ..roster[9].clone() };
         bank.follow(&roster);
         bank.store_holding(18, summary(1, 20, 10), Slots::ALL.into());
         bank.silence(if runs { &[] } else { &[18] });
-        bank.store_of(30).summary.ledger.view.registry.access.revoked.extend(is_remembered.then_some(former.id));
-        let mut recover = Recover::new(RecoverOptions { dry_run: true, ..RecoverOptions::default() }, &roster);
-        recover.remember_former(vec![former]);
-        let (mut admin, mut cx) = (Admin::new(recover, roster), Context::new(1));
-        while cx.halted.is_none() {
-            cx.now += Duration::from_millis(25);
-            bank.serve(&mut admin, &mut cx);
-        }
-        let report = admin.finish().unwrap();
+        bank.store_of(30).summary.ledger.view.registry.access.revoked.extend(is_remembered.then_some(NodeId(18)));
+        let report = report_with_a_former_store(bank, roster).unwrap();
         (report.position, report.missed.contains(&"former".into()))
     };
     assert_eq!(verdict(true, false).0, 10);
     assert_eq!(verdict(false, false), (0, true));
     assert_eq!(verdict(true, true).0, 0, "a node whose removal is remembered has a say");
+}
+
+/// hinge-3
+#[test]
+fn a_removed_store_that_only_the_folder_knows_of_is_asked_for_slots_that_no_other_holds() {
+    let verdict = |is_remembered: bool| {
+        let (mut bank, roster) = (Bank::new(20, 10), replaced(&[1, 2, 3]));
+        bank.follow(&roster);
+        bank.silence(&[23, 26, 32, 35]);
+        [30, 31, 33, 34].into_iter().for_each(|id| bank.store_holding(id, summary(1, 20, 0), SlotSet::default()));
+        let mut held = summary(1, 20, 10);
+        held.ledger.view.members.push(Member { id: NodeId(18), name: "former".into(), ..roster[9].clone() });
+        bank.store_holding(18, held, Slots::ALL.into());
+        bank.store_of(30).summary.ledger.view.registry.access.revoked.extend(is_remembered.then_some(NodeId(18)));
+        report_with_a_former_store(bank, roster).map(|report| report.position)
+    };
+    assert_eq!(verdict(false).unwrap(), 10);
+    assert!(matches!(verdict(true), Err(crate::Error::Refused(_))), "a node whose removal is remembered has a say");
+}
+
+/// hinge-2
+#[test]
+fn a_store_that_came_and_went_in_lost_history_is_missed_though_the_backups_agree() {
+    for has_logs in [true, false] {
+        let (mut bank, mut roster) = (Bank::new(20, 10), fixture::view(2).members);
+        (1..=3).filter(|_| has_logs).for_each(|id| _ = bank.log(id, 10, 10));
+        bank.answer(5, vec![summary(1, 20, 15).history.head()], Holdings::Nothing);
+        roster[9].id = NodeId(30);
+        bank.follow(&roster);
+        assert_eq!(report_with_a_former_store(bank, roster).unwrap().missed, ["former"]);
+    }
 }
 
 /// The bank whose newest backup is of a replaced store, but a sequencer's disk is from after the removal.

@@ -5,6 +5,7 @@ use crate::recover::RecoveryReport;
 use std::collections::BTreeSet;
 use tallow_protocol::Incarnation;
 use tallow_protocol::message::operation::{Ping, Pong};
+use tallow_protocol::message::recover::Fence;
 use tallow_protocol::message::sequencer_admin::{OrderReply, Outcome, Replica, Standing, Status};
 use tallow_protocol::message::store_admin::{StoreQuery, StoreStatus};
 
@@ -90,11 +91,14 @@ fn a_run_states_its_loss_though_it_has_lost_sight_of_the_leader_since() {
     }
 }
 
-/// crate-2
-#[test]
-fn the_fence_passes_the_reboots_that_only_a_silent_zone_remembers() {
-    let (mut bank, (mut admin, mut cx)) = (Bank::new(20, 10), command());
+/// The fence of a recovery while the first sequencer is silent, by an operator whose folder has seen this generation.
+fn fence_after(generation: Generation) -> Fence {
+    let (mut bank, mut cx) = (Bank::new(20, 10), Context::new(1));
     bank.silence(&[1]);
+    let mut recover = recover(RecoverOptions { accepted_loss: Some(0), ..RecoverOptions::default() });
+    let mark = Mark { term: Term { generation, ..Term::default() }, position: 30, ..Mark::default() };
+    recover.remember(LastSeen { mark, lineage: Lineage::new(generation, []) });
+    let mut admin = Admin::new(recover, fixture::view(2).members);
     let fence = (0..200).find_map(|_| {
         cx.now += Duration::from_millis(50);
         admin.flush(&mut cx);
@@ -103,9 +107,32 @@ fn the_fence_passes_the_reboots_that_only_a_silent_zone_remembers() {
         bank.serve(&mut admin, &mut cx);
         fence
     });
-    let lost = (0..1000).fold(Incarnation::default(), |last, _| last.superseding(&mut cx.random));
-    let fence = fence.expect("it fences");
-    assert!((1..=3).all(|id| fence.incarnations.of(NodeId(id)) > lost));
+    fence.expect("it fences")
+}
+
+fn after_many_reboots(incarnation: Incarnation) -> Incarnation {
+    let mut cx = Context::<NoJob>::new(2);
+    (0..1000).fold(incarnation, |last, _| last.superseding(&mut cx.random))
+}
+
+/// crate-2
+#[test]
+fn the_fence_passes_the_reboots_that_only_a_silent_zone_remembers() {
+    let fence = fence_after(Generation::default());
+    assert!((1..=3).all(|id| fence.incarnations.of(NodeId(id)) > after_many_reboots(Incarnation::default())));
+}
+
+/// hinge-1
+#[test]
+fn the_fence_passes_those_of_the_recoveries_that_the_disks_have_forgotten() {
+    let mut lost = fence_after(Generation::default());
+    for _ in 0..3 {
+        let fence = fence_after(lost.generation);
+        for node in [1, 2, 3].map(NodeId) {
+            assert!(fence.incarnations.of(node) > after_many_reboots(lost.incarnations.of(node)));
+        }
+        lost = fence;
+    }
 }
 
 /// sim-1497: the power fails again after the first election, while the command waits for the stores.
@@ -145,15 +172,28 @@ fn a_bank_that_is_held_again_is_not_taken_for_a_slow_election() {
 /// slow-resume-1
 #[test]
 fn a_slow_election_after_the_operators_word_begins_no_generation() {
+    resume_slowly(&[]);
+}
+
+/// hinge-4
+#[test]
+fn a_slow_election_after_the_operators_word_is_waited_out_while_a_zone_is_down() {
+    resume_slowly(&[3, 6, 12, 15]);
+}
+
+/// Gives a held bank the word while these nodes are down, and checks that the command still waits for a leader 100 s later.
+fn resume_slowly(down: &[u32]) {
     let mut bank = Bank::new(20, 10);
     (1..=3).for_each(|id| _ = bank.log(id, 10, 10));
+    bank.silence(down);
+    (1..=2).for_each(|id| bank.log_of(id).report.voters.retain(|voter| !down.contains(&voter.0)));
     let options = RecoverOptions { disks_are_current: true, ..RecoverOptions::default() };
     let (mut admin, mut cx) = (Admin::new(recover(options), fixture::view(2).members), Context::new(1));
     let mut has_word = false;
     while cx.now < Duration::from_secs(100) {
         cx.now += Duration::from_millis(50);
         admin.flush(&mut cx);
-        for (to, message) in cx.messages.clone() {
+        for (to, message) in cx.messages.clone().into_iter().filter(|(to, _)| !down.contains(&to.node.0)) {
             let Message::Order(Order { id, action }) = message else { continue };
             has_word |= matches!(action, Action::ConfirmDisks(_));
             let standing = if has_word { Standing::CatchingUp } else { Standing::Rejoining(Vec::new()) };
@@ -164,5 +204,6 @@ fn a_slow_election_after_the_operators_word_begins_no_generation() {
         }
         assert!(bank.serve(&mut admin, &mut cx).is_none(), "it has begun a generation");
     }
-    assert!(has_word && cx.halted.is_none());
+    assert!(has_word);
+    assert!(cx.halted.is_none(), "it has not waited for the election");
 }
