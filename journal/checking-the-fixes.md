@@ -119,3 +119,41 @@ The testers read the tests that these fixes changed. These are weaker than befor
 | `long_heads_that_never_end_give_way` | It can pass without an eviction. |
 
 Seeds that nobody had run: 5,100 with a forced disaster on `d9e5069e` found sim-7002688 and sim-7004631, and 5,400 on `77a663b7` found nothing. Of 1,500 market seeds on `77a663b7`, one failed: 7201002.
+
+## The fourth round of fixes
+
+Three testers (models) of commit `845bcd64` found purse-1 to 4, crate-1 to 5 and tape-1 to 3. One checked 18 records: 523,000 requests, 1,815 faults and 37 accepted losses, with upgrades, rotations and power cuts.
+Outside stated losses no coin was honoured twice, no retry differed and no refusal was contradicted. Its checker caught 43 of 43 doctored records. Its rules on time failed in several runs while the machine's load was 200 to 1,000,
+and it did not prove each of those to be starvation.
+
+| Fixes | Finds | Made by those fixes |
+|---|---|---|
+| Signatures in any order, markers in containers, `--store-backup` | bolt-1 to 5 | bolt-2 to 5. The fix of vouch-5 was undone. |
+| [Recorded sales](recorded-sales.md), a payer's backups, HAProxy | stub-1 to 5 | stub-2 and 3 |
+| Replaced machines, slow elections, a returning zone, starved sequencers | hinge-1 to 4 | None, but each is a fix that stopped short |
+| The sealed source, keysets in the vault, the lane for locks | seal-1 to 3 | The same |
+
+bolt-1 was the worst: one empty disk let spent coins clear again with `status` green. It came with [gleaning](gleaning.md), two rounds earlier, and no seed had shown it.
+The bank's record of sales ended eight bugs that three rounds of rules in the wallet had only moved about. 3,023 sales with 7,376 rivals, under 35 kills and pauses, sold nothing twice.
+
+The fix of slow-resume-1 passed 1,680 fresh seeds, and then stuck in three of CI's 2,000 (sim-1497). The two marked trials under load also joined CI's turns by mistake, and used up its allowance of misses.
+In that run, on `fe711d05`, one ordinary trial missed too: starved signers with a zone down still had a p99 of 679 ms from 2 s after the overload. It was not traced, so `--slow-max 4` stays.
+
+The testers read the tests that these fixes changed. These are weaker than before:
+
+| Test | How |
+|---|---|
+| Chaos's `is_only_in_doubt` | It asks again after a verdict that omits a running node, which could hide an omission that comes and goes. |
+| The bound on a lock's work | 98 checks for 14, on purpose. |
+| heir-2's | It gives the backup with `--store-backup`. |
+| copy-4's and sale-5's | It runs only at a bank without marks. |
+| The market's judge | It accepts "untraced" from any payer that has forgotten something, so it would miss a needless one. |
+| The judge, on an interrupted recovery's loss | It also excused a wrong `may_be_whole` after a finished recovery. Since narrowed. |
+| The judge, on a repeated order | It also excuses an unasked store of an older generation than the parent's, and the order to a second voter counts as a repeat. It is stricter on first orders. |
+| A backup with damage | It no longer covers damage that is first met while the records are read. |
+| load-2's marked test | Its sequencers are four times as slow, since the usual trial now passes. |
+
+The judge still demands nothing of a revoked sequencer's log, so it cannot guard crate-1.
+Of 4,800 fresh seeds with a forced disaster on `845bcd64`, three failed: sim-8001985, sim-8003227 and sim-8003281.
+
+**Not tried by a tester:** the fixes of hinge-1 to 4, seal-1, stub-2, stub-4, sim-1060 and sim-1497.
