@@ -6,4 +6,4 @@
 - **Fix.** A source whose last entry is the chosen log's last commit, hash and all, takes from that log, unless it has taken from another node. The judge is unchanged.
 - **What is left.** A source that is further behind still takes nothing, as [the manual](../../docs/recovery.md) says. The judge would object to that too.
 - **Cost.** None on a payment's path.
-- **Test.** `after_a_term_was_written_twice_a_source_on_the_chosen_side_takes_the_chosen_logs_tail`.
+- **Test.** `after_a_term_was_written_twice_a_source_on_the_chosen_side_takes_the_chosen_logs_tail`. Expected to fail: `after_a_term_was_written_twice_a_source_that_lags_takes_the_chosen_logs_spends`.

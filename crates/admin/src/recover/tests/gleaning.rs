@@ -176,6 +176,21 @@ fn after_a_term_was_written_twice_a_source_on_the_chosen_side_takes_the_chosen_l
     assert!(bank.plan().unwrap().lots.is_empty(), "it may hold records of the other version");
 }
 
+/// As above, but the source on the chosen side stands one entry before the log's last commit.
+#[test]
+#[ignore = "known bug: sim-1060"]
+#[should_panic(expected = "the source takes nothing")]
+fn after_a_term_was_written_twice_a_source_that_lags_takes_the_chosen_logs_spends() {
+    let mut bank = Bank::new(20, 10);
+    let mut other = summary(1, 20, 9);
+    other.history.push(None, [99; 16]);
+    bank.answer(4, vec![other.history.head().forked()], Holdings::Nothing);
+    (10..=12).for_each(|id| bank.store_on(id, other.clone()));
+    bank.log(1, 11, 12).after_min = 6;
+    bank.log(2, 10, 11).after_min = 2;
+    assert!(bank.lots().iter().any(|&(source, donor, ..)| (source, donor) == (13, 1)), "the source takes nothing");
+}
+
 /// sim-8001985: the store took records of a version of the term that was given up.
 #[test]
 fn a_tail_that_may_be_of_a_term_that_was_written_twice_is_not_taken() {
