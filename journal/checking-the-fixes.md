@@ -147,8 +147,8 @@ The testers read the tests that these fixes changed. These are weaker than befor
 | The bound on a lock's work | 98 checks for 14, on purpose. |
 | heir-2's | It gives the backup with `--store-backup`. |
 | copy-4's and sale-5's | It runs only at a bank without marks. |
-| The market's judge | It accepts "untraced" from any payer that has forgotten something, so it would miss a needless one. |
-| The judge, on an interrupted recovery's loss | It also excused a wrong `may_be_whole` after a finished recovery. Since narrowed. |
+| The market's judge | It accepts "untraced" from any payer, so it would miss a needless one. |
+| The judge, on an interrupted recovery's loss | It also excused a wrong `may_be_whole` after a finished recovery. Since narrowed, though a later reader doubted that the narrowing adds a check. |
 | The judge, on a repeated order | It also excuses an unasked store of an older generation than the parent's, and the order to a second voter counts as a repeat. It is stricter on first orders. |
 | A backup with damage | It no longer covers damage that is first met while the records are read. |
 | load-2's marked test | Its sequencers are four times as slow, since the usual trial now passes. |
@@ -156,4 +156,5 @@ The testers read the tests that these fixes changed. These are weaker than befor
 The judge still demands nothing of a revoked sequencer's log, so it cannot guard crate-1.
 Of 4,800 fresh seeds with a forced disaster on `845bcd64`, three failed: sim-8001985, sim-8003227 and sim-8003281.
 
-**Not tried by a tester:** the fixes of hinge-1 to 4, seal-1, stub-2, stub-4, sim-1060 and sim-1497.
+A last tester of that round, on `905bfb04`, found reel-1 and 2. It checked 8 records with 234,354 requests and 1,430 faults, in which every checked promise held, and its checker caught 47 of 47 doctored ones.
+It only read the fixes of `2a4d55e1`, `87af9f4d`, `bc5f5319`, `87852a5a` and `a86d56dc`.
