@@ -105,7 +105,7 @@ impl Sequencer {
             Stoppage::Silent(nodes) => {
                 format!("its disk may be old, so it is waiting to hear from {}", self.names(nodes))
             }
-            Stoppage::Forked(leader) => format!("its log has forked from that of {}", self.names(&[leader])),
+            Stoppage::Forked(peer) => format!("its log has forked from that of {}", self.names(&[peer])),
         })
     }
 

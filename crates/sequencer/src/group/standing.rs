@@ -38,7 +38,7 @@ pub(crate) enum Stoppage<'a> {
     Damaged(&'a [NodeId]),
     /// It cannot rejoin until it hears from these nodes.
     Silent(&'a [NodeId]),
-    /// Its log has forked from this leader's.
+    /// Its log has forked from this peer's.
     Forked(NodeId),
 }
 
@@ -112,6 +112,7 @@ impl Group {
             (Standing::Waiting(Obstacle::Damaged(nodes)), _) => Some(Stoppage::Damaged(nodes)),
             (_, Some(mark)) => Some(Stoppage::HistoryLost(mark)),
             (Standing::Waiting(Obstacle::Silent(nodes)), None) => Some(Stoppage::Silent(nodes)),
+            (Standing::Follower | Standing::Learner, None) => self.holder_of_rival().map(Stoppage::Forked),
             _ => self.forked_from.map(Stoppage::Forked),
         }
     }

@@ -127,3 +127,35 @@ fn a_late_answer_from_a_life_that_a_restore_undid_is_ignored() {
     assert!(!late_answer_is_believed(0));
     assert!(!late_answer_is_believed(2), "an answer from before the restore is believed");
 }
+
+/// sim-9101988: each log was in reach, so no commit counted as lost, and nobody said why there was no leader.
+#[test]
+fn a_fork_is_named_though_a_log_in_reach_holds_each_side() {
+    let image = |rig: &mut Rig, id| {
+        rig.kill(id);
+        (rig.node(id).disk.copy(), rig.node(id).memory.copy())
+    };
+    let resume = |rig: &mut Rig, id, image| {
+        (rig.node(id).disk, rig.node(id).memory) = image;
+        rig.start(id);
+    };
+    let mut rig = Rig::new(4);
+    rig.commit(0..1);
+    rig.settle();
+    let shared = VOTERS.map(|id| (id, image(&mut rig, id)));
+    VOTERS.into_iter().for_each(|id| rig.start(id));
+    rig.commit(1..2);
+    rig.settle();
+    let [first, ..] = VOTERS.map(|id| image(&mut rig, id));
+    restore_observers(&mut rig);
+    shared.into_iter().for_each(|(id, image)| resume(&mut rig, id, image));
+    rig.commit(2..20);
+    rig.settle();
+    VOTERS.into_iter().for_each(|id| rig.kill(id));
+    resume(&mut rig, 1, first);
+    [2, 3].into_iter().for_each(|id| rig.start(id));
+
+    assert!(!commits(&mut rig, 1), "a bank whose logs have forked went on");
+    let stoppages = VOTERS.map(|id| rig.status(id).stoppage);
+    assert!(stoppages.iter().flatten().any(|it| it.contains("forked")), "no fork is named: {stoppages:?}");
+}
