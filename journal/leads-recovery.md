@@ -33,4 +33,5 @@ Testers and reviewers (models) listed these and had no time for them. "By readin
 | The judge takes a sequencer's word for which hashes it has in memory, with no floor | True. No floor holds always, since a log may begin a new file after one entry. `a_busy_log_has_the_hashes_of_its_last_eight_entries_in_memory` holds a busy log to the old one. |
 | A gateway's test of shed replays was deleted with an assertion that still held | True. It is back, as `a_payment_is_served_at_once_on_a_connection_whose_replays_were_shed`. |
 | `tallow chaos` may find a loss on a slow machine, where it expects only a doubt | True by reading, in three ways. It gave the last commit 500 ms, and now waits until the leader has stepped down. It begins again if an election came between. And it takes no verdict for which a running node was too slow. |
-| An older log that was stopped cleanly lost its last spend in gleaning, once; a recovery does not keep machines that 0.1.0 added, yet removes their predecessors' signers and gateways; `recover` names sequencers as holders of a rival that only `admin/` knows | Not looked into. |
+| A recovery does not keep machines that 0.1.0 added; a retry gets 11003 after a loss in some ranges | They are keep-2 and keep-4. |
+| An older log that was stopped cleanly lost its last spend in gleaning, once; `recover` names sequencers as holders of a rival that only `admin/` knows | Not looked into. |
