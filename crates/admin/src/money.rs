@@ -3,7 +3,7 @@
 use crate::{LostPayouts, loss};
 use serde::Serialize;
 use std::fmt;
-use tallow_protocol::{Epoch, EpochNumber, EpochState, Ledger, Timestamp, Totals};
+use tallow_protocol::{Epoch, EpochNumber, EpochState, Ledger, PayoutSums, Timestamp, Totals};
 
 /// Where the money that the treasury put in is now.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -37,21 +37,21 @@ pub struct Money {
 }
 
 impl Money {
-    pub(crate) fn new(ledger: &Ledger) -> Self {
+    pub(crate) fn new(ledger: &Ledger, payouts: PayoutSums) -> Self {
         Self {
             unit: ledger.view.charter.unit.clone(),
             outstanding: EpochStatus::all(ledger).map(|epoch| epoch.outstanding).sum(),
             expired: EpochStatus::all(ledger).map(|epoch| epoch.expired).sum(),
             deposits_owed: ledger.deposits_owed(),
             deposits_cancelled: ledger.deposits_cancelled(),
-            payouts_owed: ledger.payouts.owed_value(),
-            paid_out: ledger.payouts.total_value().saturating_sub(ledger.payouts.owed_value()),
+            payouts_owed: payouts.owed,
+            paid_out: ledger.payouts.total_value().saturating_sub(payouts.owed),
             fees: ledger.fees,
             loss_accepted: ledger.losses_accepted(),
             overdrawn: ledger.overdraft(),
             has_unknown_loss: ledger.losses.iter().any(|loss| loss.bound.is_none()),
             lost_payouts: LostPayouts::list(ledger.losses.iter().map(|loss| &loss.feed_gap)),
-            doubtful_payouts: ledger.doubtful_payouts().count(),
+            doubtful_payouts: payouts.doubtful,
         }
     }
 }

@@ -93,7 +93,28 @@ impl PayoutCursor {
     pub const END: Self = Self::Owed(u64::MAX);
 }
 
+/// What reports show of the payouts that the books list.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PayoutSums {
+    /// The value of those that await acknowledgement.
+    pub owed: u128,
+    /// How many are [doubtful](FeedGap::doubtful).
+    pub doubtful: usize,
+}
+
 impl Ledger {
+    /// The sums of the payouts that it lists.
+    pub fn payout_sums(&self) -> PayoutSums {
+        PayoutSums { owed: self.payouts.owed_value(), doubtful: self.doubtful_payouts().count() }
+    }
+
+    /// The books for a report. The lists of payouts are left empty, since they can take megabytes.
+    pub fn without_payout_lists(mut self) -> Self {
+        self.payouts.kept.clear();
+        self.losses.iter_mut().for_each(|loss| loss.feed_gap.doubtful.clear());
+        self
+    }
+
     /// The [doubtful](FeedGap::doubtful) payouts of every loss.
     pub fn doubtful_payouts(&self) -> impl Iterator<Item = &(u64, MeltQuote)> {
         self.losses.iter().flat_map(|loss| &loss.feed_gap.doubtful)

@@ -86,7 +86,8 @@ impl Sequencer {
             log_bytes: group.log().bytes(),
             replicas: membership::replicas(&state.membership).into_iter().map(replica).collect(),
             stores: self.trimmer.stores(now),
-            ledger: state.ledger.clone(),
+            ledger: state.ledger.clone().without_payout_lists(),
+            payouts: state.ledger.payout_sums(),
             has_refused_overdraft: matches!(self.vitals.books.objection(&state.ledger), Some(Objection::Overdraft(_))),
             alarms: self.alarms().into_iter().filter_map(|(_, text)| text).collect(),
         }

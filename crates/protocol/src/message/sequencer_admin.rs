@@ -1,7 +1,9 @@
 //! Between an operator and a sequencer. Every order is safe to send again, and each copy gets its own answer.
 
 use super::peer::LogId;
-use crate::{Command, Incarnation, LastSeen, Ledger, Lineage, NodeId, Position, Recovery, Summary, Timestamp};
+use crate::{
+    Command, Incarnation, LastSeen, Ledger, Lineage, NodeId, PayoutSums, Position, Recovery, Summary, Timestamp,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Something that an operator wants of one sequencer.
@@ -126,8 +128,10 @@ pub struct Status {
     pub replicas: Vec<Replica>,
     /// The stores that have reported since it started.
     pub stores: Vec<StoreProgress>,
-    /// The books as of `committed`.
+    /// The books as of `committed`, [without their lists of payouts](Ledger::without_payout_lists).
     pub ledger: Ledger,
+    /// The sums of those lists.
+    pub payouts: PayoutSums,
     /// Whether its alarm is raised for a spend that would have overdrawn the books.
     pub has_refused_overdraft: bool,
     /// What an operator should look into.
