@@ -2,7 +2,7 @@
 
 use crate::error::{At, Error};
 use crate::{
-    Bundle, NodeSettings, Plan, PlannedNode, Roster, SignerKeys, Vault, bundle, evidence, files, keys, permit,
+    Bundle, Kept, NodeSettings, Plan, PlannedNode, Roster, SignerKeys, Vault, bundle, evidence, files, keys, permit,
 };
 use std::collections::BTreeMap;
 use std::fs;
@@ -258,6 +258,11 @@ impl BankFolder {
     /// the epochs that it signs for.
     pub fn keep_last_seen_in_vault(&self) -> Result<(), Error> {
         crate::last_seen::copy(&self.admin_path(), &self.path.join(VAULT))
+    }
+
+    /// What the vault keeps, if that is further than what `admin/` does.
+    pub fn further_in_vault(&self) -> Result<Option<Kept>, Error> {
+        crate::last_seen::read_further(&self.path.join(VAULT), &self.admin_path())
     }
 
     /// The key that issues money.

@@ -31,6 +31,7 @@ pub use error::Error;
 pub use files::{read_secret, write_atomically};
 pub use folder::{BankFolder, admin_settings};
 pub use keys::SignerKeys;
+pub use last_seen::Kept;
 pub use plan::{Mistake, Plan, PlannedNode};
 pub use roster::Roster;
 pub use treasury::TreasuryRotation;

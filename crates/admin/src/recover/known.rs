@@ -85,6 +85,11 @@ impl Known {
         &self.roster
     }
 
+    /// The names of these nodes, each once.
+    pub fn names(&self, nodes: &[NodeId]) -> Vec<String> {
+        self.nodes().filter(|node| nodes.contains(&node.id)).map(|node| node.name.clone()).collect()
+    }
+
     pub fn zone_of(&self, node: NodeId) -> Option<&str> {
         self.nodes.get(&node).map(|member| member.zone.as_str())
     }

@@ -72,8 +72,8 @@ impl<'a> Inventory<'a> {
         self.expects_replay && replica.descends && is_wanted && self.logs().any(feeds)
     }
 
-    /// The names of the removed stores that may have records which the `sources` lack, and that are not `used`.
-    pub fn missed(&self, tip: Candidate<'a>, used: &[NodeId], sources: &Shares, orphans: &SlotSet) -> Vec<String> {
+    /// The removed stores that may have records which the `sources` lack, and that are not `used`.
+    pub fn missed(&self, tip: Candidate<'a>, used: &[NodeId], sources: &Shares, orphans: &SlotSet) -> Vec<NodeId> {
         let short_of = |position: Position| {
             let is_short = |it: &Replica| it.books != Some(&tip.ledger.totals) && it.position < position;
             sources
@@ -89,20 +89,33 @@ impl<'a> Inventory<'a> {
             let is_unused = self.known.is_removed(id, None) && !used.contains(&id);
             is_unused && position > 0 && !slots.intersection(&short_of(position)).is_empty()
         };
-        self.known
-            .nodes()
-            .filter(|node| node.role == Role::Store && is_missed(node.id))
-            .map(|node| node.name.clone())
-            .collect()
+        self.known.nodes().filter(|node| node.role == Role::Store && is_missed(node.id)).map(|node| node.id).collect()
     }
 
-    /// The names of the silent stores that joined and were removed after the tip. Nothing says what they held, and no
+    /// The stores that were removed after the tip, and are silent or empty. Nothing says how far they had got, and no
     /// books count it.
-    pub fn missed_since(&self, tip: Candidate<'a>) -> impl Iterator<Item = String> {
-        let last_taken = tip.ledger.view.registry.last_taken();
-        let later = self.known.nodes().filter(move |node| node.role == Role::Store && node.id > last_taken);
-        let missed = later.filter(|node| self.known.is_removed(node.id, None) && !self.answers.contains_key(&node.id));
-        missed.map(|node| node.name.clone())
+    pub fn missed_since(&self, tip: Candidate<'a>) -> impl Iterator<Item = NodeId> {
+        let view = &tip.ledger.view;
+        let outlived = move |id: NodeId| view.member(id).is_some() || id > view.registry.last_taken();
+        let shows =
+            |id: NodeId| self.stores().any(|(node, held)| node == id && held.summary.history.head().position > 0);
+        let stores = self.known.nodes().filter(|node| node.role == Role::Store).map(|node| node.id);
+        stores.filter(move |id| outlived(*id) && self.known.is_removed(*id, None) && !shows(*id))
+    }
+
+    /// The removed ones among these `holders` whose records would reach no owner, since each that answers refuses them.
+    pub fn shunned(&self, holders: &Shares, view: &View) -> Vec<NodeId> {
+        let passed_on = |(holder, slots): &(&Replica, SlotSet)| {
+            let owned = |refuses: bool| {
+                let stores = self.stores().filter(|(node, _)| !self.known.backups.contains(node));
+                let stores = stores
+                    .filter(|(node, held)| refuses == (*node != holder.node && held.refused.contains(&holder.node)));
+                stores.fold(SlotSet::default(), |all, (node, _)| all.union(&view.placement.owned_by(node)))
+            };
+            slots.without(&owned(true).without(&owned(false)))
+        };
+        let reached = holders.iter().fold(SlotSet::default(), |all, holder| all.union(&passed_on(holder)));
+        holders.iter().filter(|(_, slots)| !slots.without(&reached).is_empty()).map(|(it, _)| it.node).collect()
     }
 
     /// Whether a sequencer or store that answers has seen the node's removal, and so refuses its certificate.

@@ -11,7 +11,7 @@ use tallow_admin::{Applicant, Backup, Ending, RaiseLoss, Recover, RecoverOptions
 use tallow_disk::OsDisk;
 use tallow_protocol::{Fingerprint, Role};
 use tallow_runtime::{block_on, identify};
-use tallow_setup::PlannedNode;
+use tallow_setup::{Kept, PlannedNode};
 use tokio::task::JoinSet;
 
 #[derive(Debug, clap::Args)]
@@ -71,6 +71,16 @@ fn prepare(operator: &Operator, options: RecoverOptions, backups: &[PathBuf]) ->
     let mut recover = Recover::new(options, &settings.members);
     operator.folder.last_view()?.into_iter().for_each(|view| recover.remember_view(view));
     recover.remember_former(operator.folder.former_members()?);
+    // The vault may be another user's. Its view takes the place of the older one.
+    match operator.folder.further_in_vault() {
+        Ok(None) => {}
+        Ok(Some(Kept { seen, view, former })) => {
+            recover.remember(seen);
+            recover.remember_former(former);
+            view.into_iter().for_each(|view| recover.remember_view(view));
+        }
+        Err(error) => eprintln!("warning: the keysets that the vault lists are left out: {error}"),
+    }
     let mut folders = BTreeMap::new();
     for folder in backups {
         let bank = settings.credentials.identity().bank;

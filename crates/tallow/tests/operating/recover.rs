@@ -62,6 +62,26 @@ fn a_spend_that_only_the_treasurys_mark_remembers_is_not_called_safe() {
     });
 }
 
+/// reel-2
+#[test]
+fn the_keysets_that_only_the_vault_remembers_are_kept() {
+    let mut rig = Rig::new(&[]);
+    let (old, mark) = (rig.issue(1), rig.dir().join("admin/seen.json"));
+    let (backup, kept) = (rig.back_up("all"), fs::read(&mark).unwrap());
+    rig.await_health();
+    rig.run(&["rotate", "seed"]);
+    let coins = rig.issue(1);
+    assert_ne!(coins[0].id, old[0].id);
+    rig.put_back(&backup, "all");
+    fs::write(&mark, &kept).unwrap();
+    rig.start("all");
+    until("a dry run", || tallow(rig.dir(), &["recover", "--dry-run", "--accept-loss=1"]).status.success());
+    assert!(fs::read(&mark).unwrap() == kept, "a dry run changed the folder");
+    until("a recovery", || tallow(rig.dir(), &["recover", "--accept-loss=1"]).status.success());
+    rig.await_health();
+    Paid::new(&rig.client(), coins);
+}
+
 /// rescue-2
 #[test]
 fn a_refusal_says_which_nodes_only_the_plan_names() {

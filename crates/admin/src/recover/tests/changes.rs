@@ -107,9 +107,8 @@ fn a_replaced_store_whose_backup_is_the_newest_is_the_source() {
     assert!(plan.unrecorded.is_empty() && view_after(&plan).placement.owned_by(NodeId(10)).is_empty());
 }
 
+/// seal-2
 #[test]
-#[ignore = "known bug: seal-2"]
-#[should_panic(expected = "the new stores are to copy from a store that they refuse")]
 fn no_store_is_to_copy_from_a_removed_one_that_it_refuses() {
     let (mut bank, roster) = (Bank::new(20, 10), replaced(&[1, 2, 3]));
     bank.follow(&roster);
@@ -122,6 +121,27 @@ fn no_store_is_to_copy_from_a_removed_one_that_it_refuses() {
     assert!(is_copied_from(&bank));
     (30..=35).for_each(|id| bank.store_of(id).refused.extend((10..=15).map(NodeId)));
     assert!(!is_copied_from(&bank), "the new stores are to copy from a store that they refuse");
+
+    // One owner of each range is enough, since the others copy from it.
+    bank.store_of(30).refused.clear();
+    assert!(matches!(bank.plan_for(&roster), Err(Blocker::Shunned(_))));
+    bank.store_of(33).refused.clear();
+    assert!(is_copied_from(&bank));
+}
+
+/// seal-2
+#[test]
+fn a_log_does_not_go_on_from_a_removed_store_that_the_new_ones_refuse() {
+    let mut bank = Bank::new(20, 10);
+    let roster = [&fixture::view(2).members[..9], &replaced(&[1, 2, 3])[9..]].concat();
+    bank.follow(&roster);
+    (10..=15).for_each(|id| bank.store(id, 10));
+    (1..=3).for_each(|id| bank.log(id, 10, 10).after_min = 6);
+    assert!(matches!(bank.plan_for(&roster).unwrap().base, Base::Log(_)));
+    (30..=35).for_each(|id| bank.store_of(id).refused.extend((10..=15).map(NodeId)));
+    assert!(matches!(bank.plan_for(&roster), Err(Blocker::Shunned(_))));
+    (1..=3).for_each(|id| bank.log_of(id).after_min = 0);
+    assert!(bank.plan_for(&roster).is_ok(), "the new stores can read the log from its start");
 }
 
 #[test]
@@ -240,7 +260,26 @@ fn a_store_that_came_and_went_in_lost_history_is_missed_though_the_backups_agree
         bank.answer(5, vec![summary(1, 20, 15).history.head()], Holdings::Nothing);
         roster[9].id = NodeId(30);
         bank.follow(&roster);
-        assert_eq!(report_with_a_former_store(bank, roster).unwrap().missed, ["former"]);
+        assert_eq!(report_with_a_former_store(bank, roster).unwrap().missed, ["store-10", "former"]);
+    }
+}
+
+/// reel-1
+#[test]
+fn a_store_that_left_in_lost_history_is_missed_though_the_backups_agree() {
+    for has_logs in [true, false] {
+        let (mut bank, mut roster) = (Bank::new(20, 10), fixture::view(2).members);
+        (1..=3).filter(|_| has_logs).for_each(|id| _ = bank.log(id, 10, 10));
+        bank.answer(5, vec![summary(1, 20, 15).history.head()], Holdings::Nothing);
+        let name = std::mem::replace(&mut roster[9].name, "new".into());
+        roster[9].id = NodeId(30);
+        bank.follow(&roster);
+        let verdict = |bank: &Bank| bank.plan_for(&roster).map(|plan| (plan.is_accepted(Some(0)), plan.missed));
+        assert_eq!(verdict(&bank), Ok((false, vec![name.clone()])));
+        bank.store(10, 0);
+        assert_eq!(verdict(&bank), Ok((false, vec![name])), "an empty disk stands for the store's backup");
+        bank.store(10, 10);
+        assert_eq!(verdict(&bank), Ok((true, Vec::new())));
     }
 }
 
@@ -321,9 +360,13 @@ fn doing_without_the_backups_of_removed_stores_takes_the_value_of_their_records(
     roster.extend(fixture::view(2).member(NodeId(15)).cloned());
     bank.follow(&roster);
     let plan = bank.plan_for(&roster).unwrap();
-    assert_eq!(plan.missed, [10, 11, 12].map(|id| fixture::view(2).member(NodeId(id)).unwrap().name.clone()));
+    let names = [10, 11, 12, 13, 14].map(|id| fixture::view(2).member(NodeId(id)).unwrap().name.clone());
+    assert_eq!(plan.missed, names);
     assert_eq!([0, 79, 80].map(|amount| plan.is_accepted(Some(amount))), [false, false, true]);
     bank.store(10, 10);
+    let plan = bank.plan_for(&roster).unwrap();
+    assert_eq!([0, 1].map(|amount| plan.is_accepted(Some(amount))), [false, true], "the others may have got further");
+    (11..=14).for_each(|id| bank.store(id, 10));
     assert!(bank.plan_for(&roster).unwrap().is_accepted(Some(0)));
 }
 
