@@ -9,7 +9,7 @@ use super::plan::Inventory;
 use super::sources::{Replica, Shares};
 use std::collections::BTreeMap;
 use tallow_protocol::message::recover::{LogHoldings, RecordHoldings};
-use tallow_protocol::{History, Loss, Lot, Mark, NodeId, SlotSet, Slots, Summary, View};
+use tallow_protocol::{History, Loss, Lot, Mark, NodeId, Position, SlotSet, Slots, Summary, View};
 
 impl<'a> Inventory<'a> {
     /// Whether every record that a store has, or may yet be fed, is of this history, though its last entries may not be.
@@ -99,6 +99,29 @@ impl<'a> Inventory<'a> {
             }
         }
         lots
+    }
+
+    /// The furthest position of a backup up to which the sources have every record, with all that they have taken of the
+    /// backups. No spend of such a backup is given up, so a later recovery can use it again.
+    pub fn made_whole_through(&self, tip: Candidate<'a>, sources: &Shares, orphans: &SlotSet) -> Option<Position> {
+        let backups = || self.stores().filter(|(node, _)| self.known.backups.contains(node));
+        let whole_through = |position: Position, (source, share): &(&Replica, SlotSet)| {
+            let taken = backups().flat_map(|(donor, held)| {
+                let head = held.summary.history.head();
+                let is_of_it = move |lot: &&Lot| (lot.donor, lot.head) == (donor, head) && head.position >= position;
+                source.held.gleaned.iter().filter(is_of_it).map(|lot| held.complete.intersection(&lot.slots.into()))
+            });
+            let taken = taken.fold(SlotSet::default(), |all, slots| all.union(&slots));
+            let taken = taken.without(&foreign_slots(source.held, tip.history)).intersection(share);
+            let has_own = source.position >= position || source.books == Some(&tip.ledger.totals);
+            if has_own { taken.union(&share.without(orphans)) } else { taken }
+        };
+        let is_whole = |position: &Position| {
+            let whole = sources.iter().filter(|(it, _)| it.descends).map(|it| whole_through(*position, it));
+            whole.fold(SlotSet::default(), |all, slots| all.union(&slots)).covers(Slots::ALL)
+        };
+        let heads = backups().map(|(_, held)| held.summary.history.head()).filter(|head| tip.history.covers(head));
+        heads.map(|head| head.position).filter(is_whole).max()
     }
 }
 

@@ -159,9 +159,9 @@ impl Replica {
         self.note.withdrawn.iter().cloned().chain(damaged).collect()
     }
 
-    /// Whether a recovery has ever left some slots with records that may lack anything.
+    /// Whether a recovery has ever left some slots without records that the books count.
     pub(crate) fn has_lost_slots(&self) -> bool {
-        self.note.ledger.losses.iter().any(|loss| loss.intact == 0 && !loss.unrecorded.is_empty())
+        self.note.ledger.losses.iter().any(|loss| !loss.unrecorded.is_empty())
     }
 
     pub(crate) fn view(&self) -> &View {

@@ -183,6 +183,38 @@ fn a_refilling_source_keeps_its_own_records_and_none_of_a_stale_lot() {
     assert_eq!(rig.look_up(10, tail), Answer::Absent, "a spend that the history lacks is in use");
 }
 
+#[test]
+#[ignore = "known bug: seal-3"]
+#[should_panic(expected = "the only copy of a spend is not given")]
+fn a_store_that_has_skipped_past_a_loss_gives_the_records_that_it_had() {
+    let gives = |has_loss: bool| {
+        let mut rig = Rig::new(1, 1);
+        rig.run(500);
+        rig.paying = false;
+        rig.run(100);
+        rig.stop(10);
+        let spend = rig.pay();
+        rig.run(100);
+        rig.stop(11);
+        rig.pay();
+        if has_loss {
+            rig.log.append(Entry::Command(Command::RaiseLoss(1)));
+        }
+        rig.run(1000);
+        rig.log.trim_all();
+        (10..=11).for_each(|store| rig.start(store));
+        rig.run_until("both skip", |rig| (10..=11).all(|store| rig.metric(store, "store_rebuilds") > 0.0));
+        rig.crash(12);
+        fence(&mut rig);
+        let lots = [lot(&mut rig, 11, None)];
+        rig.glean(10, &lots);
+        begin_generation(&mut rig);
+        finds_all(&mut rig, 10, &[spend])
+    };
+    assert!(gives(false));
+    assert!(gives(true), "the only copy of a spend is not given");
+}
+
 /// vault-5
 #[test]
 fn a_new_store_keeps_what_it_gleans_of_slots_that_only_the_recovery_gives_it() {

@@ -80,6 +80,17 @@ fn a_replaced_stores_backup_is_enough_once_every_disk_is_lost() {
     rig.run(&["audit"]);
 }
 
+/// bolt-3
+#[test]
+fn a_backup_that_one_recovery_has_used_serves_the_next() {
+    let (mut rig, paid, backup) = with_new_stores();
+    for lost in ["all", "store", "store"] {
+        rig = lose_and_recover(rig, lost, &backup);
+        paid.still_stands(&rig.gateways());
+    }
+    rig.run(&["audit"]);
+}
+
 /// bolt-1
 #[test]
 fn an_empty_disk_does_not_pass_for_the_source_that_gleaned() {

@@ -324,14 +324,38 @@ fn the_backup_of_a_replaced_store_is_used_though_a_log_remembers_its_removal() {
     assert!(plan.backups_used.is_empty() && plan.missed.len() == 1, "the records of another history are taken");
 }
 
+/// The position up to which a loss calls every range intact, once empty stores have taken what they can of these backups.
+fn intact_after_taking(backups: &[(u32, Position)], damaged: Option<u32>) -> Position {
+    let (mut bank, roster) = (Bank::new(20, 10), replaced(&[1, 2, 3]));
+    bank.follow(&roster);
+    backups.iter().for_each(|&(id, position)| bank.store(id, position));
+    damaged.into_iter().for_each(|id| _ = bank.remnant(id, 8, false));
+    let mut known = bank.known(&roster);
+    known.backups.extend(backups.iter().map(|(id, _)| NodeId(*id)));
+    let plan = bank.inventory(&known).plan().unwrap();
+    assert!(plan.intact == 0 && !plan.lots.is_empty(), "nothing is taken yet");
+    plan.lots.into_iter().for_each(|(source, lots)| bank.store_of(source.0).gleaned = lots);
+    bank.inventory(&known).plan().unwrap().intact
+}
+
+/// bolt-3
 #[test]
-#[ignore = "known bug: bolt-3, seal-3"]
+fn a_loss_gives_up_nothing_of_backups_that_make_every_range_whole() {
+    assert_eq!(intact_after_taking(&[(10, 10), (11, 7), (13, 10)], None), 10);
+    assert_eq!(intact_after_taking(&[(10, 10), (13, 8)], None), 8);
+    assert_eq!(intact_after_taking(&[(10, 10)], None), 0);
+    assert_eq!(intact_after_taking(&[(10, 10), (13, 10)], Some(13)), 0);
+    assert_eq!(intact_after_taking(&[(10, 10), (13, 10), (14, 7)], Some(13)), 7);
+}
+
+#[test]
+#[ignore = "known bug: bolt-3"]
 #[should_panic(expected = "the only copy of the records is not used")]
-fn a_backup_that_one_recovery_has_used_serves_the_next() {
+fn the_newer_of_two_ranges_backups_serves_the_next_recovery() {
     let (mut bank, roster) = with_a_removal_remembered();
     let log = bank.log_of(1);
     install(log, Some(None));
-    log.ledger.losses[0].intact = 0;
+    log.ledger.losses[0].intact = intact_after_taking(&[(10, 10), (13, 8)], None);
     let head = open_term(log);
     (log.after_min, log.report.committed) = (12, Some(head));
     bank.answers.get_mut(&NodeId(1)).unwrap().seen.marks = vec![head];
