@@ -23,7 +23,7 @@ impl<'a> Inventory<'a> {
     /// For each source that has work to do, the lots that it has yet to take. One that has [`stale`] lots drops those first.
     ///
     /// If a term was written twice, no outline shows who is on which side. Then only the chosen log gives, and only to a
-    /// source whose last entry is that log's last commit, hash and all.
+    /// source whose last entry is in another term, or is that log's last commit, hash and all.
     pub fn lots(
         &self,
         (tip, losses, members): (Candidate<'a>, &[Loss], &View),
@@ -67,7 +67,8 @@ impl<'a> Inventory<'a> {
             let head = held.summary.history.head();
             let is_on_history = match is_forked {
                 true => {
-                    tip.log.is_some_and(|log| log.report.committed == Some(head))
+                    let is_in_doubt = self.marks().iter().any(|mark| mark.forked().term == head.term);
+                    tip.log.is_some_and(|log| !is_in_doubt || log.report.committed == Some(head))
                         && tip.history.descends_from(&head, losses)
                         && held.gleaned.iter().all(|lot| is_sure(lot.donor))
                 }

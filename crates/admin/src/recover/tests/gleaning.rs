@@ -176,7 +176,25 @@ fn after_a_term_was_written_twice_a_source_on_the_chosen_side_takes_the_chosen_l
     assert!(bank.plan().unwrap().lots.is_empty(), "it may hold records of the other version");
 }
 
-/// As above, but the source on the chosen side stands one entry before the log's last commit.
+/// sim-1060: the second term was written twice. The stores of one range stand in the first, and those of the other in that one.
+#[test]
+fn a_source_that_stopped_before_the_term_that_was_written_twice_takes_the_chosen_logs_spends() {
+    let (mut bank, mut chosen) = (Bank::new(20, 4), summary(1, 20, 8));
+    chosen.history.push(Some(Term { number: 2, nonce: 7, ..Term::default() }), [9; 16]);
+    let mut other = chosen.clone();
+    other.history.push(None, [99; 16]);
+    for at in 10..=11 {
+        chosen.history.push(None, [at as u8; 16]);
+        chosen.ledger.apply_claim(&claim([write(Kind::Note, 1, at, 8), write(Kind::Output, 1, at, 8)]));
+    }
+    bank.answer(4, vec![other.history.head().forked()], Holdings::Nothing);
+    (10..=12).for_each(|id| bank.store_on(id, other.clone()));
+    bank.log_on(1, chosen);
+    bank.log_of(1).after_min = 6;
+    assert_eq!(bank.lots(), [(13, 1, Some(6), 11)]);
+}
+
+/// The source is on the chosen side of the term that was written twice, and stands one entry before the log's last commit.
 #[test]
 #[ignore = "known bug: sim-1060"]
 #[should_panic(expected = "the source takes nothing")]
