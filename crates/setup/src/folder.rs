@@ -260,6 +260,11 @@ impl BankFolder {
         crate::last_seen::copy(&self.admin_path(), &self.path.join(VAULT))
     }
 
+    /// The highest id that `admin/` has heard of, whether or not that node is still a member.
+    pub fn last_id(&self) -> Result<NodeId, Error> {
+        Ok(Roster::read(&self.admin_path())?.last_id())
+    }
+
     /// What the vault keeps, if that is further than what `admin/` does.
     pub fn further_in_vault(&self) -> Result<Option<Kept>, Error> {
         crate::last_seen::read_further(&self.path.join(VAULT), &self.admin_path())

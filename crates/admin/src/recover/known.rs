@@ -15,6 +15,8 @@ pub(super) struct Known {
     listed: BTreeSet<NodeId>,
     /// The operator's own list, which does not go back with the nodes' disks.
     roster: Vec<Member>,
+    /// The highest id that the roster has ever had.
+    pub last_id: Option<NodeId>,
     revoked: BTreeSet<NodeId>,
     /// The nodes of the operator's plan that cannot be asked, since nothing has told their ids.
     nameless: Vec<Applicant>,
@@ -35,7 +37,8 @@ pub(super) struct Silent {
 
 impl Known {
     pub fn new(roster: &[Member]) -> Self {
-        let mut known = Self { roster: roster.into(), ..Self::default() };
+        let last_id = roster.iter().map(|node| node.id).max();
+        let mut known = Self { roster: roster.into(), last_id, ..Self::default() };
         known.list(roster);
         known
     }
@@ -97,7 +100,7 @@ impl Known {
     /// Whether the node has been removed, perhaps in history that `view` lacks.
     pub fn is_removed(&self, node: NodeId, view: Option<&View>) -> bool {
         // Ids only rise, so a roster that is merely old lacks only higher ones.
-        let is_struck_off = self.roster.iter().all(|it| it.id != node) && self.roster.iter().any(|it| it.id > node);
+        let is_struck_off = self.roster.iter().all(|it| it.id != node) && Some(node) <= self.last_id;
         is_struck_off || self.revoked.contains(&node) && !lists(view, node)
     }
 
@@ -125,6 +128,11 @@ impl Known {
 /// Those of this role that a recovery may have to wait for.
 pub(super) fn awaited(silent: &[Silent], role: Role) -> impl Iterator<Item = &Silent> {
     silent.iter().filter(move |node| node.role == role && !node.is_removed)
+}
+
+/// The id above which a node is taken to have joined after this view. Release 0.1.0 recorded only its members'.
+pub(super) fn last_id_in(view: &View) -> Option<NodeId> {
+    view.registry.last_id.or(view.members.iter().map(|member| member.id).max())
 }
 
 fn lists(view: Option<&View>, node: NodeId) -> bool {

@@ -5,6 +5,7 @@
 //! the slots of which it has more. They are then *orphans*, and may lack anything.
 
 use super::histories::Candidate;
+use super::known::last_id_in;
 use super::plan::Inventory;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -83,7 +84,9 @@ impl<'a> Inventory<'a> {
         };
         let is_missed = |id: NodeId| {
             let (slots, position) = match self.stores().find(|(node, _)| *node == id) {
-                Some((_, held)) => (held_in_part(held), held.summary.history.head().position),
+                Some((_, held)) => {
+                    (held_in_part(held).union(&self.gaps_of_backup(id, held)), held.summary.history.head().position)
+                }
                 None => (tip.ledger.view.placement.owned_by(id), Position::MAX),
             };
             let is_unused = self.known.is_removed(id, None) && !used.contains(&id);
@@ -92,11 +95,18 @@ impl<'a> Inventory<'a> {
         self.known.nodes().filter(|node| node.role == Role::Store && is_missed(node.id)).map(|node| node.id).collect()
     }
 
+    /// The slots that a backup's store was to hold, and of which it lacks anything. It may have been filling them.
+    pub fn gaps_of_backup(&self, store: NodeId, held: &RecordHoldings) -> SlotSet {
+        let followed =
+            self.known.backups.contains(&store).then(|| held.summary.ledger.view.placement.followed_by(store));
+        followed.unwrap_or_default().without(&held.complete)
+    }
+
     /// The stores that were removed after the tip, and are silent or empty. Nothing says how far they had got, and no
     /// books count it.
     pub fn missed_since(&self, tip: Candidate<'a>) -> impl Iterator<Item = NodeId> {
         let view = &tip.ledger.view;
-        let outlived = move |id: NodeId| view.member(id).is_some() || id > view.registry.last_taken();
+        let outlived = move |id: NodeId| view.member(id).is_some() || Some(id) > last_id_in(view);
         let shows =
             |id: NodeId| self.stores().any(|(node, held)| node == id && held.summary.history.head().position > 0);
         let stores = self.known.nodes().filter(|node| node.role == Role::Store).map(|node| node.id);

@@ -69,6 +69,7 @@ pub fn run(options: Options) -> Result<ExitCode> {
 fn prepare(operator: &Operator, options: RecoverOptions, backups: &[PathBuf]) -> Result<Recover> {
     let settings = operator.folder.admin(&operator.plan)?;
     let mut recover = Recover::new(options, &settings.members);
+    recover.remember_last_id(operator.folder.last_id()?);
     operator.folder.last_view()?.into_iter().for_each(|view| recover.remember_view(view));
     recover.remember_former(operator.folder.former_members()?);
     // The vault may be another user's. Its view takes the place of the older one.

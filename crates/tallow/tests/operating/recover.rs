@@ -82,6 +82,31 @@ fn the_keysets_that_only_the_vault_remembers_are_kept() {
     Paid::new(&rig.client(), coins);
 }
 
+/// keep-1
+#[test]
+fn the_newest_node_stays_removed_though_only_the_vaults_roster_shows_it() {
+    let bank = Bank::start(&["--no-restart"]);
+    bank.edit_plan(|plan| plan + &machine("a9", "a", &["signer"]));
+    bank.apply();
+    let mut rig = Rig::take_over(bank);
+    rig.await_health();
+    let backup = rig.back_up("all");
+    rig.await_health();
+    rig.edit_plan(|plan| without_machine(&plan, "a9"));
+    rig.run(&["apply"]);
+    rig.put_back(&backup, "all");
+    fs::remove_dir_all(rig.dir().join("admin")).unwrap();
+    rig.run(&["bundles"]);
+    rig.start("sequencer store a-signer b-signer c-signer");
+    let mut said = String::new();
+    until("a verdict", || {
+        let output = tallow(rig.dir(), &["recover", "--dry-run", "--accept-loss=0"]);
+        said = String::from_utf8_lossy(&output.stdout).into_owned();
+        output.status.success()
+    });
+    assert!(said.contains("a9-signer is removed"), "{said}");
+}
+
 /// rescue-2
 #[test]
 fn a_refusal_says_which_nodes_only_the_plan_names() {

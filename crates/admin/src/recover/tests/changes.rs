@@ -324,6 +324,30 @@ fn the_backup_of_a_replaced_store_is_used_though_a_log_remembers_its_removal() {
     assert!(plan.backups_used.is_empty() && plan.missed.len() == 1, "the records of another history are taken");
 }
 
+/// keep-3
+#[test]
+fn the_backup_of_a_store_that_was_still_filling_is_not_called_whole() {
+    let (mut bank, roster) = with_a_removal_remembered();
+    bank.store_of(10).complete = SlotSet::default();
+    let mut known = bank.known(&roster);
+    known.backups.insert(NodeId(10));
+    let plan = bank.inventory(&known).plan().unwrap();
+    assert!(plan.backups_damaged == [NodeId(10)] && plan.backups_used.is_empty() && plan.missed == ["store-10"]);
+}
+
+/// keep-2
+#[test]
+fn machines_that_release_0_1_added_are_kept() {
+    let (mut bank, roster, mut old) = (Bank::new(20, 10), replaced(&[1, 2]), summary(1, 20, 10));
+    bank.follow(&roster);
+    old.ledger.view.registry = Default::default();
+    [12, 15].into_iter().for_each(|id| bank.store_on(id, old.clone()));
+    let plan = bank.plan_for(&roster).unwrap();
+    assert_eq!(plan.voters, [21, 22, 3].map(NodeId));
+    let view = view_after(&plan);
+    assert!(view.members.len() == roster.len() && roster.iter().all(|node| view.members.contains(node)));
+}
+
 /// The position up to which a loss calls every range intact, once empty stores have taken what they can of these backups.
 fn intact_after_taking(backups: &[(u32, Position)], damaged: Option<u32>) -> Position {
     let (mut bank, roster) = (Bank::new(20, 10), replaced(&[1, 2, 3]));
