@@ -8,4 +8,5 @@
 - **Left.** `intact` is one position for all ranges. A backup that is damaged, or further than the best of another range, is still past it. That part is **open**, and
   `the_newer_of_two_ranges_backups_serves_the_next_recovery` is expected to fail. A position for each range would change the stored form of `Loss`, which earlier releases wrote. The fix that [seal-3](seal-3-running-stores-on-used-backups-give-nothing.md) needs would cover it too.
 - **Cost.** Stores took an `intact` of 0 as the sign to keep their `aside-*` files. They now keep them after any loss that leaves records short of the books.
+- **A wrong test.** At first the test on real processes passed without the fix, since it began with a retry, which writes a lost record again. Every test of a backup now begins with a rival spend.
 - **Tests.** `a_backup_that_one_recovery_has_used_serves_the_next`, on real processes, and `a_loss_gives_up_nothing_of_backups_that_make_every_range_whole`.

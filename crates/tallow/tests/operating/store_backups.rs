@@ -1,6 +1,6 @@
 //! `tallow recover` with the backup of a store that has been replaced.
 
-use crate::bank::{Bank, Paid, copy_folder, fail, tallow, until};
+use crate::bank::{Bank, PATIENCE, Paid, copy_folder, fail, tallow, until, verdict};
 use crate::changes::machine;
 use crate::rig::Rig;
 use rustix::process::Signal;
@@ -46,7 +46,7 @@ fn contents(folder: &Path) -> BTreeMap<OsString, Vec<u8>> {
     files.map(|file| (file.file_name(), fs::read(file.path()).unwrap())).collect()
 }
 
-fn lose_and_recover(mut rig: Rig, lost: &str, backup: &TempDir) -> Rig {
+fn lose_and_recover(mut rig: Rig, lost: &str, backup: &TempDir, paid: &Paid) -> Rig {
     let folder = backup.path().join("a-store");
     fs::write(folder.join("ffffffffffff.run"), "a run that no manifest lists").unwrap();
     let before = contents(&folder);
@@ -54,6 +54,8 @@ fn lose_and_recover(mut rig: Rig, lost: &str, backup: &TempDir) -> Rig {
     rig.start(lost);
     recover(&rig, &[&format!("--store-backup={}", folder.display())]);
     assert!(contents(&folder) == before, "the backup was changed");
+    // This comes before any retry, which would write a lost record again.
+    assert_eq!(verdict(&rig.client(), &paid.spent, PATIENCE), Some(400), "a spend of the backup is lost");
     rig
 }
 
@@ -65,7 +67,7 @@ fn a_replaced_stores_backup_is_used_though_every_log_remembers_its_removal() {
     rig.erase("sequencer");
     rig.start("sequencer");
     recover(&rig, &[]);
-    let rig = lose_and_recover(rig, "store", &backup);
+    let rig = lose_and_recover(rig, "store", &backup, &paid);
     paid.still_stands(&rig.gateways());
     rig.run(&["audit"]);
 }
@@ -74,7 +76,7 @@ fn a_replaced_stores_backup_is_used_though_every_log_remembers_its_removal() {
 #[test]
 fn a_replaced_stores_backup_is_enough_once_every_disk_is_lost() {
     let (rig, paid, backup) = with_new_stores();
-    let rig = lose_and_recover(rig, "all", &backup);
+    let rig = lose_and_recover(rig, "all", &backup, &paid);
     paid.still_stands(&rig.gateways());
     Paid::new(&rig.client(), paid.coins);
     rig.run(&["audit"]);
@@ -85,7 +87,7 @@ fn a_replaced_stores_backup_is_enough_once_every_disk_is_lost() {
 fn a_backup_that_one_recovery_has_used_serves_the_next() {
     let (mut rig, paid, backup) = with_new_stores();
     for lost in ["all", "store", "store"] {
-        rig = lose_and_recover(rig, lost, &backup);
+        rig = lose_and_recover(rig, lost, &backup, &paid);
         paid.still_stands(&rig.gateways());
     }
     rig.run(&["audit"]);
@@ -95,7 +97,7 @@ fn a_backup_that_one_recovery_has_used_serves_the_next() {
 #[test]
 fn an_empty_disk_does_not_pass_for_the_source_that_gleaned() {
     let (rig, paid, backup) = with_new_stores();
-    let mut rig = lose_and_recover(rig, "all", &backup);
+    let mut rig = lose_and_recover(rig, "all", &backup, &paid);
     // One of them was the source.
     for store in ["a2-store", "b2-store", "c2-store"] {
         rig.erase(store);
