@@ -10,6 +10,6 @@
 
 **Cost.** A shop whose true sale had no answer until 30 days after the token's expiry gets 5 in place of 0. A [sale's record](../recorded-sales.md) with a spend id would tell exactly, at 53 bytes for ever in place of 21.
 
-**What is left.** That 5 can be for [an invoice that nobody paid](stub-1-a-snapshot-calls-an-unpaid-invoice-paid.md).
+**Since.** That 5 could be for [an invoice that nobody paid](stub-1-a-snapshot-calls-an-unpaid-invoice-paid.md), so it is now "untraced".
 
 **Test.** `a_backup_does_not_take_another_tokens_signatures_for_a_sale`, `a_snapshot_does_not_take_another_tokens_signatures_for_a_sale`.

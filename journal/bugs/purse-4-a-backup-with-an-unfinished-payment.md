@@ -14,10 +14,13 @@
 
 **Weighed.** A plain token could be found again among the scanned counters, by its inputs' `spent_by`. A locked one could not, so the new answer would still be needed.
 
-**What stays open.** A snapshot that is not rescanned looks the same as a wallet that began the payment after a rollback, or after a restore whose coins a payee has since collected. Those must choose other coins.
-By reading, a backup also pays again if the lost wallet chose other inputs and left the first ones unspent, which takes a change of fee.
+**Second fix.** A snapshot that is not rescanned looks the same as a wallet that began the payment after a rollback, which must choose other coins. So the bank now [records each payment](../recorded-payments.md), and
+refuses a second token. A payment that is called off is "untraced" if the wallet has scanned since it began, which spent inputs make it do.
+
+**What stays open.** A snapshot that sees no sign of its lost self still says "not paid": of a false start, or of a payment whose inputs the lost wallet left unspent. Only using up the payment's name would
+tell, and that takes a swap, a fee, and a coin that is not frozen, which such a wallet may lack.
 
 **Cost.** A payment can be called untraced though the lost wallet never made it: if that spent the inputs otherwise, or they were stale or not yet chosen. It then needs a new invoice. `Closing` has a new variant.
 
 **Tests.** `crates/wallet/tests/wallet/unfinished.rs`, of which three failed first. Two in `restoring.rs` had expected the balance after the second payment, and now expect it not to be made.
-Expected to fail: `a_snapshot_that_is_not_rescanned_makes_no_second_token`.
+Expected to fail: `a_snapshot_that_sees_no_sign_of_its_lost_self_does_not_say_that_it_has_not_paid`.

@@ -1,4 +1,4 @@
-# stub-4: a backup that holds a failed payment lost the later token (partly open)
+# stub-4: a backup that holds a failed payment lost the later token
 
 **Found by** a tester of the wallet's fixes (a model), on real processes.
 
@@ -9,8 +9,8 @@
 
 **Fix.** A false start has a file of its own, which counts only if the other is missing. A backup that an earlier release made still has it under the old name, and still overwrites.
 
-**What stays open.** A backup that takes the folder's place has no later file, and believes its false start. No fix was tried. To call that "untraced" would cost a new invoice after every move of a folder.
+A backup that takes the folder's place has no later file. There `settle` says "untraced" of a false start that is older than the copy, and `pay` leaves it to the bank, which [records each payment](../recorded-payments.md).
 
-**Cost.** One more kind of file in a wallet's folder, and one more look for a deal that has none.
+**Cost.** One more kind of file in a wallet's folder, and one more look for a deal that has none. A failed payment that is settled after a move or a scan needs a new invoice.
 
-**Tests.** `a_backup_with_a_false_start_keeps_the_token_that_was_made_later`, which failed first. `a_backup_in_the_folders_place_does_not_believe_its_false_start` is expected to fail.
+**Tests.** `a_backup_with_a_false_start_keeps_the_token_that_was_made_later`, `a_backup_in_the_folders_place_does_not_believe_its_false_start`, `a_backup_with_a_false_start_pays_only_if_the_lost_wallet_has_not`.

@@ -58,6 +58,11 @@ impl Seed {
         Hex(self.derive(&[b"Tallow_Sale_v1", &invoice.0, &amount.to_be_bytes()]))
     }
 
+    /// What the bank knows the making of one payment's token by. It takes that for a sale's name, and lets one swap have it.
+    pub(crate) fn payment_name(&self, payment: Id, amount: u64) -> SaleId {
+        Hex(self.derive(&[b"Tallow_Payment_v1", &payment.0, &amount.to_be_bytes()]))
+    }
+
     /// What an invoice has in place of a digest if it names no outputs. Only its payee can tell, and is spared a search.
     pub(crate) fn digest_of_no_outputs(&self, nonce: Id) -> Digest {
         Hex(self.derive(&[b"Tallow_NoOutputs_v1", &nonce.0]))

@@ -119,7 +119,7 @@ pub struct Swap {
     pub inputs: Vec<Proof>,
     /// What is asked for, all of one keyset.
     pub outputs: Vec<Output>,
-    /// The sale that it collects, which the bank lets only one swap do.
+    /// The sale that it collects, or the payment whose token it makes, which the bank lets only one swap do.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sale: Option<SaleId>,
 }

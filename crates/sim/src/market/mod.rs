@@ -269,7 +269,7 @@ impl Market {
                 user
             }
             Later::CopyFolder(user) => {
-                self.users[user].copy_folder();
+                self.copy_folder(user);
                 user
             }
             Later::Loss(user, backup) => {

@@ -5,13 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_cashu::token::{Coin, Token};
 use tallow_cashu::{BlindedMessage, Digest, KeysetId, SpendId, SwapRequest, side_digest};
-use tallow_wallet::serial;
+use tallow_wallet::{Id, serial};
 
 /// A swap that some wallet sent.
 pub struct Sent {
     pub user: usize,
     /// How many wallets the user had lost by then.
     pub losses: u32,
+    /// The deal that first sent it.
+    pub deal: Option<Id>,
     pub outputs: Digest,
     /// What the inputs are worth beyond the outputs.
     pub fee: u128,
@@ -37,7 +39,8 @@ pub fn digest(outputs: &[BlindedMessage]) -> Digest {
 }
 
 impl Swaps {
-    pub fn record(&mut self, user: usize, losses: u32, SwapRequest { inputs, outputs, .. }: &SwapRequest) {
+    pub fn record(&mut self, user: usize, losses: u32, deal: Option<Id>, swap: &SwapRequest) {
+        let SwapRequest { inputs, outputs, .. } = swap;
         let input_digest = side_digest(inputs.iter().map(|input| (input.id, input.amount, serial(&input.secret))));
         let output_digest = digest(outputs);
         let given: u128 = inputs.iter().map(|input| u128::from(input.amount)).sum();
@@ -45,6 +48,7 @@ impl Swaps {
         self.sent.entry(SpendId::new(&input_digest, &output_digest)).or_insert_with(|| Sent {
             user,
             losses,
+            deal,
             outputs: output_digest,
             fee: given.saturating_sub(asked),
             inputs: inputs.iter().map(|input| (input.id, input.secret.clone())).collect(),

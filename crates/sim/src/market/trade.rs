@@ -2,6 +2,7 @@
 
 use super::errand::{Errand, Job, Progress};
 use super::plan::{Kind, Report};
+use super::spends::Sent;
 use super::{Later, Market, WEATHER};
 use crate::report::require;
 use crate::{Breach, Dice, Violation, World};
@@ -30,6 +31,9 @@ impl Market {
         use {Progress::*, Standing::*};
         if let Reached(id, Closed(Closing::Refused { .. })) = &progress {
             self.check_received_by_copy(user, *id, &job, world)?;
+        }
+        if let (Job::Pay(index) | Job::Settle(index), Reached(id, Closed(Closing::Untraced))) = (&job, &progress) {
+            self.check_untraced(*index, *id, world)?;
         }
         match (&job, progress) {
             (Job::Fund(_) | Job::Rescan, Reached(_, Closed(Closing::Cleared { .. }))) => {}
@@ -80,6 +84,16 @@ impl Market {
             (_, Rejected(error)) => require!(false, Burned, "user {user}: {job:?} was rejected: {error}"),
             (_, Waiting | Done) => unreachable!("such an errand has a deal, and waits for it"),
         }
+        Ok(())
+    }
+
+    /// A payer may say "untraced" only if a wallet that it has lost made a token, or if it was told to doubt the payment.
+    fn check_untraced(&self, index: usize, id: Id, world: &World) -> Result<(), Violation> {
+        let (payment, spends) = (&self.payments[index], self.swaps.committed(world));
+        let losses = self.users[payment.payer].losses.len() as u32;
+        let is_lost_token = |sent: &Sent| sent.user == payment.payer && sent.deal == Some(id) && sent.losses < losses;
+        let has_cause = payment.is_rescanned || spends.all.iter().any(|(sent, _)| is_lost_token(sent));
+        require!(has_cause, WrongAnswer, "payment {index} is called untraced without cause");
         Ok(())
     }
 
@@ -229,7 +243,7 @@ fn ending(is_payers: bool, closing: &Closing) -> String {
         Closing::Cleared { .. } => format!("{who} says cleared"),
         Closing::Refused { refusal, .. } => format!("{who} says refused with {}", refusal.code),
         Closing::NotPaid { .. } => format!("{who} says not paid"),
-        Closing::Untraced => format!("{who} says untraced"),
+        Closing::Untraced | Closing::Unproven => format!("{who} says untraced"),
         Closing::Back { .. } => format!("{who} says back"),
         Closing::Taken { .. } => format!("{who} says taken"),
     }

@@ -28,7 +28,10 @@ pub fn closing(closing: &Closing, unit: &str) -> String {
         }
         Closing::NotPaid { reason } => format!("not paid: {reason}"),
         Closing::Untraced => {
-            "untraced: this folder is an old copy, and the lost wallet may have paid. Ask the payee, and for a new invoice if it has not".into()
+            "untraced: another copy of this wallet may have paid. Ask the payee, and for a new invoice if it has not".into()
+        }
+        Closing::Unproven => {
+            "untraced: the token's keyset is archived, so the bank cannot say who got it. If this wallet did, the money is in its balance. Ask the other party".into()
         }
         Closing::Back { amount } => format!("back: {amount} {unit} is in the wallet, and the token is void"),
         Closing::Taken { evidence, back: 0 } => format!("taken: {}", finding(evidence.finding())),

@@ -61,8 +61,7 @@ pub struct Receive {
     /// A recalled invoice's outputs have been looked for, which is slow.
     #[serde(skip)]
     pub is_searched: bool,
-    /// The token cleared before the wallet could know that another may have paid the invoice. Or only a restore says that
-    /// its outputs are signed, and not by which swap.
+    /// The token cleared before the wallet could know that another may have paid the invoice.
     #[serde(default)]
     pub is_second: bool,
     /// The invoice's outputs were known to be signed before its swap was first sent.

@@ -63,9 +63,20 @@ impl Wallet {
         evidence.finding().to_other > 0 && keyset.is_some_and(|entry| !entry.info.active || entry.retired)
     }
 
+    fn is_shared_false_start(&self, deal: &Deal) -> bool {
+        matches!(&deal.task, Task::Pay(payment) if payment.serial < self.state.shared_below)
+            && deal.closing.as_ref().is_some_and(Closing::is_false_start)
+    }
+
     pub(super) fn begin_settling(&mut self, id: Id) -> Result<(), Error> {
         if !self.state.deals.contains_key(&id) {
             match self.at_rest(id)? {
+                // A lost wallet may have tried it again.
+                Some(mut deal) if self.is_shared_false_start(&deal) => {
+                    (deal.closing, self.unsaved) = (Some(Closing::Untraced), true);
+                    self.state.deals.insert(id, deal);
+                    return Ok(());
+                }
                 Some(Deal { task: Task::Pay(_), closing: Some(_), .. }) => return Ok(()),
                 Some(deal @ Deal { task: Task::Pay(_), .. }) => _ = self.state.deals.insert(id, deal),
                 _ => {}

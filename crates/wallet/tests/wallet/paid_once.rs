@@ -3,7 +3,6 @@
 use super::copies::noticed_copy;
 use super::expiry::beside_a_scan;
 use super::*;
-use tallow_wallet::Received;
 
 /// Changes the saved state to what an earlier release left.
 fn edit_state(bank: &mut Bank, user: &mut User, edit: impl FnOnce(&mut serde_json::Value)) {
@@ -272,7 +271,7 @@ fn a_backup_of_a_shop_on_high_counters_takes_no_second_payment_at_a_bank_with_a_
 }
 
 /// What a copy says of a paid invoice's second token, if no swap of that arrives until its keyset is archived.
-fn receive_an_unswapped_token(copy: impl FnOnce(&mut Bank, SimDisk) -> User) -> Option<Received> {
+fn receive_an_unswapped_token(copy: impl FnOnce(&mut Bank, SimDisk) -> User) -> Closing {
     let (mut bank, _, mut lost) = world(0);
     let second = bank.issue(21);
     bank.now = LIFE * 4 / 10;
@@ -287,58 +286,99 @@ fn receive_an_unswapped_token(copy: impl FnOnce(&mut Bank, SimDisk) -> User) -> 
     shop.wallet.handle(look.ticket, bank.answer(&look.call), bank.now).unwrap();
     (bank.now, bank.archived) = (LIFE + 100, 1);
     shop.restart(&mut bank);
-    closed(shop.finish(&mut bank, id).unwrap());
-    assert_eq!(shop.available(), 21);
-    shop.wallet.received(id).unwrap()
+    let closing = closed(shop.finish(&mut bank, id).unwrap());
+    assert_eq!((shop.available(), shop.wallet.received(id).unwrap()), (21, None));
+    closing
 }
 
 /// branch-2
 #[test]
 fn a_restored_shop_does_not_take_another_tokens_signatures_for_a_sale() {
-    assert_eq!(receive_an_unswapped_token(|bank, _| User::restore(bank, 2, Origin::Current, 300)), None);
+    let closing = receive_an_unswapped_token(|bank, _| User::restore(bank, 2, Origin::Current, 300));
+    assert!(matches!(closing, Closing::Refused { .. }));
 }
 
 /// copy-10
 #[test]
 fn a_backup_does_not_take_another_tokens_signatures_for_a_sale() {
-    assert_eq!(receive_an_unswapped_token(noticed_copy), None);
+    assert!(matches!(receive_an_unswapped_token(noticed_copy), Closing::Refused { .. }));
 }
 
 /// copy-10
 #[test]
 fn a_snapshot_does_not_take_another_tokens_signatures_for_a_sale() {
     let snapshot = |bank: &mut Bank, disk| User::start(bank, disk, |disk| Wallet::open(disk.mount(), random()));
-    assert!(receive_an_unswapped_token(snapshot).is_some_and(|it| it.is_repeat && it.may_be_second));
+    assert_eq!(receive_an_unswapped_token(snapshot), Closing::Unproven);
 }
 
-/// Its lost self bought the same outputs with money that was for no invoice.
+/// stub-1: its lost self bought the same outputs with money that was for no invoice.
 #[test]
-#[ignore = "known bug: stub-1"]
-#[should_panic(expected = "an invoice that nobody has paid is called paid")]
 fn a_snapshot_does_not_take_other_moneys_signatures_for_a_sale() {
-    let (mut bank, _, mut lost) = world(0);
-    let (invoice, token) = (lost.wallet.invoice(21, None, None).unwrap(), bank.issue(21));
+    for is_for_invoice in [true, false] {
+        let (mut bank, _, mut lost) = world(0);
+        let (invoice, token) = (lost.wallet.invoice(21, None, None).unwrap(), bank.issue(21));
+        bank.now = LIFE * 4 / 10;
+        bank.rotate();
+        lost.catch_up(&mut bank);
+        let mut shop = lost.copy(&mut bank);
+        lost.fund(&mut bank, 21);
+        let id = match is_for_invoice {
+            true => shop.wallet.receive_for(&token, invoice.id()).unwrap(),
+            false => shop.wallet.receive(&token).unwrap(),
+        };
+        let active = bank.issue(1).coins[0].id;
+        // No swap for the active keyset reaches the bank. One on the invoice's own outputs is refused.
+        while let Some(request) = shop
+            .wallet
+            .requests()
+            .unwrap()
+            .into_iter()
+            .find(|request| !matches!(&request.call, Call::Swap(swap) if swap.outputs[0].id == active))
+        {
+            shop.wallet.handle(request.ticket, bank.answer(&request.call), bank.now).unwrap();
+        }
+        (bank.now, bank.archived) = (LIFE + 100, 1);
+        shop.restart(&mut bank);
+        assert_eq!(closed(shop.finish(&mut bank, id).unwrap()), Closing::Unproven);
+        assert_eq!((shop.wallet.received(id).unwrap(), shop.available()), (None, 21));
+        assert!(sells(&mut bank, &mut shop, &invoice));
+    }
+}
+
+/// stub-1
+#[test]
+fn a_sale_whose_reply_is_lost_until_its_coins_are_archived_keeps_its_money_and_is_made_once() {
+    let (mut bank, _, mut shop) = world(0);
+    let (invoice, token) = (shop.wallet.invoice(21, None, None).unwrap(), bank.issue(21));
+    bank.now = LIFE * 4 / 10;
+    bank.rotate();
+    let id = shop.wallet.receive_for(&token, invoice.id()).unwrap();
+    let refused = shop.next_swap(&mut bank);
+    shop.wallet.handle(refused.ticket, bank.answer(&refused.call), bank.now).unwrap();
+    let swap = shop.next_swap(&mut bank);
+    assert!(matches!(bank.answer(&swap.call), Outcome::Cleared(_)));
+    (bank.now, bank.archived) = (LIFE + 100, 1);
+    shop.restart(&mut bank);
+    assert_eq!((closed(shop.finish(&mut bank, id).unwrap()), shop.available()), (Closing::Unproven, 21));
+    assert!(!sells(&mut bank, &mut shop, &invoice));
+}
+
+/// stub-1
+#[test]
+fn a_snapshot_does_not_take_other_moneys_signatures_for_a_token_that_came_back() {
+    let (mut bank, mut lost, mut shop, id, token) = paid(None);
     bank.now = LIFE * 4 / 10;
     bank.rotate();
     lost.catch_up(&mut bank);
-    let mut shop = lost.copy(&mut bank);
+    let mut payer = lost.copy(&mut bank);
     lost.fund(&mut bank, 21);
-    let id = shop.wallet.receive_for(&token, invoice.id()).unwrap();
-    let active = bank.issue(1).coins[0].id;
-    // No swap for the active keyset reaches the bank. One on the invoice's own outputs is refused.
-    while let Some(request) = shop
-        .wallet
-        .requests()
-        .unwrap()
-        .into_iter()
-        .find(|request| !matches!(&request.call, Call::Swap(swap) if swap.outputs[0].id == active))
-    {
-        shop.wallet.handle(request.ticket, bank.answer(&request.call), bank.now).unwrap();
-    }
+    payer.wallet.settle(id).unwrap();
+    payer.next_swap(&mut bank);
+    assert_eq!(shop.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 21 });
     (bank.now, bank.archived) = (LIFE + 100, 1);
-    shop.restart(&mut bank);
-    closed(shop.finish(&mut bank, id).unwrap());
-    assert_eq!(shop.wallet.received(id).unwrap(), None, "an invoice that nobody has paid is called paid");
+    payer.restart(&mut bank);
+    assert_eq!(closed(payer.finish(&mut bank, id).unwrap()), Closing::Unproven);
+    assert!(payer.wallet.balance().unsettled.is_empty());
 }
 
 /// Uses up about 200 counters in each round, and has the bank sign few.
@@ -506,13 +546,22 @@ fn a_shop_that_has_lost_an_invoice_takes_one_token_for_it_and_a_cheaper_one_does
     assert_eq!(User::create(&mut bank, 3).receive(&mut bank, &second).unwrap(), Closing::Cleared { amount: 21 });
 }
 
+/// Makes a token as 0.3.0 did, which named no payment and so could make several for one invoice.
+fn pay_unnamed(bank: &mut Bank, payer: &mut User, invoice: &Invoice) -> Token {
+    payer.without_marks(bank);
+    let token = payer.pay(bank, invoice).unwrap();
+    bank.keeps_marks = true;
+    payer.restart(bank);
+    token
+}
+
 #[test]
 fn a_payer_takes_back_each_token_that_it_has_made_for_one_invoice() {
     for lock in [None, Some(60)] {
         let (mut bank, mut lost, mut shop) = world(0);
         let invoice = shop.wallet.invoice(21, None, lock).unwrap();
         for _ in 0..2 {
-            let token = lost.pay(&mut bank, &invoice).unwrap();
+            let token = pay_unnamed(&mut bank, &mut lost, &invoice);
             bank.now += 61;
             lost = if lock.is_some() { User::restore(&mut bank, 1, Origin::Current, 300) } else { lost };
             assert_eq!(lost.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 21 });
@@ -528,7 +577,7 @@ fn a_restored_payer_takes_back_each_plain_token_and_the_invoice_stays_open() {
     let (mut bank, mut payer, mut shop) = world(0);
     let invoice = shop.wallet.invoice(21, None, None).unwrap();
     for _ in 0..2 {
-        let token = payer.pay(&mut bank, &invoice).unwrap();
+        let token = pay_unnamed(&mut bank, &mut payer, &invoice);
         payer = User::restore(&mut bank, 1, Origin::Current, 300);
         assert_eq!(payer.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 21 });
     }

@@ -98,19 +98,49 @@ fn a_folder_that_is_only_moved_finishes_its_payment() {
     }
 }
 
+fn snapshot(bank: &mut Bank, disk: SimDisk) -> User {
+    User::start(bank, disk, |disk| Wallet::open(disk.mount(), random()))
+}
+
+fn assert_is_untraced(bank: &mut Bank, payer: &mut User, invoice: &Invoice, available: u128) {
+    let id = payer.wallet.pay(invoice).unwrap();
+    assert_eq!(payer.finish(bank, id).unwrap(), Standing::Closed(Closing::Untraced));
+    assert_eq!((payer.available(), payer.wallet.balance().unsettled.len()), (available, 0));
+}
+
+/// purse-4
 #[test]
-#[ignore = "known bug: purse-4"]
-#[should_panic(expected = "a snapshot made a second token")]
 fn a_snapshot_that_is_not_rescanned_makes_no_second_token() {
-    let History { mut bank, mut lost, mut shop, invoice, backup } = histories().next().unwrap();
-    let token = lost.pay(&mut bank, &invoice).unwrap();
-    shop.receive(&mut bank, &token).unwrap();
-    let mut payer = User::start(&mut bank, backup, |disk| Wallet::open(disk.mount(), random()));
-    let standing = payer.finish(&mut bank, invoice.id()).unwrap();
-    assert!(
-        !matches!(standing, Standing::Handed(other) if other.coins != token.coins),
-        "a snapshot made a second token"
-    );
+    for History { mut bank, mut lost, mut shop, invoice, backup } in histories() {
+        let token = lost.pay(&mut bank, &invoice).unwrap();
+        shop.receive(&mut bank, &token).unwrap();
+        let mut payer = snapshot(&mut bank, backup);
+        assert_is_untraced(&mut bank, &mut payer, &invoice, 979);
+    }
+}
+
+/// purse-4
+#[test]
+fn a_snapshot_that_finds_its_inputs_spent_does_not_say_that_it_has_not_paid() {
+    for History { mut bank, mut lost, mut shop, invoice, backup } in histories() {
+        let token = lost.pay(&mut bank, &invoice).unwrap();
+        shop.receive(&mut bank, &token).unwrap();
+        let mut payer = User { wallet: Wallet::open(backup.mount(), random()).unwrap(), disk: backup, skew: 0 };
+        assert_eq!((payer.settle(&mut bank, invoice.id()).unwrap(), payer.available()), (Closing::Untraced, 979));
+    }
+}
+
+#[test]
+fn a_wallet_that_never_heard_of_a_payment_makes_no_second_token() {
+    for lock in [None, Some(60)] {
+        let (mut bank, mut lost, mut shop) = world(0);
+        let (invoice, disk) = (shop.wallet.invoice(21, None, lock).unwrap(), lost.copy_of_disk());
+        let token = lost.pay(&mut bank, &invoice).unwrap();
+        shop.receive(&mut bank, &token).unwrap();
+        for mut payer in [snapshot(&mut bank, disk), User::restore(&mut bank, 1, Origin::Current, 300)] {
+            assert_is_untraced(&mut bank, &mut payer, &invoice, 979);
+        }
+    }
 }
 
 /// The backup is made after a payment has failed, because a restored wallet's coins were spent. The wallet then gets more.
@@ -138,21 +168,36 @@ fn a_backup_with_a_false_start_keeps_the_token_that_was_made_later() {
     assert_eq!(payer.available(), 1000);
 }
 
-#[test]
-#[ignore = "known bug: stub-4"]
-#[should_panic(expected = "a collected payment is called not paid")]
-fn a_backup_in_the_folders_place_does_not_believe_its_false_start() {
-    let History { mut bank, mut lost, mut shop, invoice, backup } = after_a_false_start();
-    let token = lost.pay(&mut bank, &invoice).unwrap();
-    shop.receive(&mut bank, &token).unwrap();
-    let (closing, _) = settle_at_once(&mut bank, backup, invoice.id());
-    assert!(!matches!(closing, Closing::NotPaid { .. }), "a collected payment is called not paid");
+/// The lost wallet has tried that payment again, and its payee has collected.
+fn after_a_second_try() -> History {
+    let mut history = after_a_false_start();
+    let token = history.lost.pay(&mut history.bank, &history.invoice).unwrap();
+    history.shop.receive(&mut history.bank, &token).unwrap();
+    history
 }
 
+/// stub-4
 #[test]
-#[ignore = "known bug: stub-5"]
-#[should_panic(expected = "a collected payment is called not paid")]
-fn a_backup_whose_inputs_were_frozen_does_not_say_that_it_has_not_paid() {
+fn a_backup_in_the_folders_place_does_not_believe_its_false_start() {
+    let History { mut bank, invoice, backup, .. } = after_a_second_try();
+    assert_eq!(settle_at_once(&mut bank, backup, invoice.id()).0, Closing::Untraced);
+}
+
+/// stub-4
+#[test]
+fn a_backup_with_a_false_start_pays_only_if_the_lost_wallet_has_not() {
+    let History { mut bank, invoice, backup, .. } = after_a_second_try();
+    let mut payer = noticed_copy(&mut bank, backup);
+    payer.fund(&mut bank, 800);
+    assert_is_untraced(&mut bank, &mut payer, &invoice, 1000);
+
+    let History { mut bank, mut shop, invoice, backup, .. } = after_a_false_start();
+    let token = noticed_copy(&mut bank, backup).pay(&mut bank, &invoice).unwrap();
+    assert_eq!(shop.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 800 });
+}
+
+/// The backup is made during a payment whose inputs are then frozen, so that the token is made of other money.
+fn after_a_freeze() -> History {
     let (mut bank, mut lost, mut shop) = world(0);
     bank.now += 1;
     bank.rotate();
@@ -163,10 +208,39 @@ fn a_backup_whose_inputs_were_frozen_does_not_say_that_it_has_not_paid() {
     let backup = lost.copy_of_disk();
     bank.frozen = Some(0);
     lost.restart(&mut bank);
-    let money = bank.issue(1000);
-    lost.receive(&mut bank, &money).unwrap();
+    lost.fund(&mut bank, 1000);
     let token = lost.pay(&mut bank, &invoice).unwrap();
     assert_eq!(shop.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 21 });
-    let (closing, _) = settle_at_once(&mut bank, backup, invoice.id());
+    History { backup, bank, lost, shop, invoice }
+}
+
+/// stub-5
+#[test]
+fn a_backup_whose_inputs_were_frozen_does_not_say_that_it_has_not_paid() {
+    for frozen in [Some(0), None] {
+        let History { mut bank, invoice, backup, .. } = after_a_freeze();
+        bank.frozen = frozen;
+        assert_eq!(settle_at_once(&mut bank, backup, invoice.id()).0, Closing::Untraced);
+    }
+}
+
+/// stub-5
+#[test]
+fn no_copy_makes_a_second_token_of_inputs_that_have_thawed() {
+    for open in [noticed_copy, snapshot] {
+        let History { mut bank, invoice, backup, .. } = after_a_freeze();
+        bank.frozen = None;
+        let mut payer = open(&mut bank, backup);
+        assert_is_untraced(&mut bank, &mut payer, &invoice, 1979);
+    }
+}
+
+#[test]
+#[ignore = "known bug: purse-4"]
+#[should_panic(expected = "a collected payment is called not paid")]
+fn a_snapshot_that_sees_no_sign_of_its_lost_self_does_not_say_that_it_has_not_paid() {
+    let History { mut bank, invoice, backup, .. } = after_a_freeze();
+    let mut payer = User { wallet: Wallet::open(backup.mount(), random()).unwrap(), disk: backup, skew: 0 };
+    let closing = payer.settle(&mut bank, invoice.id()).unwrap();
     assert!(!matches!(closing, Closing::NotPaid { .. }), "a collected payment is called not paid");
 }
