@@ -208,31 +208,48 @@ fn each_proxy_passes_on_that_a_client_has_gone() {
     }
 }
 
+/// Whether another gateway answers a query about so many coins, whose body comes late, when the one that has it is killed.
+fn haproxy_passes_on_a_dropped_query(count: usize) -> bool {
+    let mut rig = Rig::new(&[]);
+    let proxy = Proxy::start(&rig, "haproxy", read("deploy/haproxy.cfg"));
+    // With no store the request is held, and one gateway has it.
+    rig.signal("store", Signal::STOP);
+    let body = json!({ "Ys": Vec::from_iter((0..count).map(|it| serial(&format!("{it}")))) }).to_string();
+    let mut connection = proxy.begin_query(&rig, &format!("content-length: {}\r\n\r\n", body.len()));
+    std::thread::sleep(Duration::from_millis(200));
+    connection.write_all(body.as_bytes()).and_then(|()| connection.flush()).unwrap();
+    let mut holder = None;
+    until("the request", || {
+        holder = rig.pick("gateway").into_iter().find(holds_a_request);
+        holder.is_some()
+    });
+    rig.end(&holder.unwrap().name, Signal::KILL);
+    rig.signal("store", Signal::CONT);
+    let mut status = [0; 12];
+    connection.read_exact(&mut status).unwrap();
+    match &status {
+        // A 503 is a gateway's, on a slow machine. The proxy's own answer to a dropped request is 502.
+        b"HTTP/1.1 200" | b"HTTP/1.1 503" => true,
+        b"HTTP/1.1 502" => false,
+        other => panic!("{}", String::from_utf8_lossy(other)),
+    }
+}
+
 /// purse-2.
 #[test]
 #[ignore = "needs HAProxy"]
 fn haproxy_passes_on_a_request_that_a_gateway_drops_though_its_body_came_late() {
     for count in [1, 800] {
-        let mut rig = Rig::new(&[]);
-        let proxy = Proxy::start(&rig, "haproxy", read("deploy/haproxy.cfg"));
-        // With no store the request is held, and one gateway has it.
-        rig.signal("store", Signal::STOP);
-        let body = json!({ "Ys": Vec::from_iter((0..count).map(|it| serial(&format!("{it}")))) }).to_string();
-        let mut connection = proxy.begin_query(&rig, &format!("content-length: {}\r\n\r\n", body.len()));
-        std::thread::sleep(Duration::from_millis(200));
-        connection.write_all(body.as_bytes()).and_then(|()| connection.flush()).unwrap();
-        let mut holder = None;
-        until("the request", || {
-            holder = rig.pick("gateway").into_iter().find(holds_a_request);
-            holder.is_some()
-        });
-        rig.end(&holder.unwrap().name, Signal::KILL);
-        rig.signal("store", Signal::CONT);
-        let mut status = [0; 12];
-        connection.read_exact(&mut status).unwrap();
-        // A 503 is a gateway's, on a slow machine. The proxy's own answer to a dropped request is 502.
-        assert!([b"HTTP/1.1 200", b"HTTP/1.1 503"].contains(&&status), "{}", String::from_utf8_lossy(&status));
+        assert!(haproxy_passes_on_a_dropped_query(count), "a query about {count} coins got a 502");
     }
+}
+
+/// It needs HAProxy.
+#[test]
+#[ignore = "known bug: purse-2"]
+#[should_panic(expected = "a large request got a 502")]
+fn haproxy_passes_on_a_large_request_that_a_gateway_drops() {
+    assert!(haproxy_passes_on_a_dropped_query(1000), "a large request got a 502");
 }
 
 /// leads-12.
