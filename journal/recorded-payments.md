@@ -12,7 +12,7 @@ The bank has no look-up of a name, so "not paid" cannot be checked. A wallet no 
 
 ## What stays
 
-A rescanned payment whose inputs are spent still ends as "untraced" without asking. A lost wallet of 0.3.0 named nothing, and a copy that has too little money left cannot ask.
+The guess from the inputs is kept only for a payment that began under a wallet or a bank of 0.3.0 or earlier, which named nothing. Our first version kept it for all, and so kept [coin-1](bugs/coin-1-a-needless-untraced.md).
 
 ## What lost
 
@@ -29,5 +29,5 @@ A restored wallet cannot pay an invoice again, even if its first token was never
 
 ## The market's judge
 
-It took "untraced" from the payer of any payment of which either party had lost a wallet. Now a lost wallet of that payer's must have a committed swap for that payment, or the payer must have rescanned
-a folder that held it without a token. It does not check that the inputs were spent in the second case. It never accepts `Unproven`.
+It took "untraced" from the payer of any payment of which either party had lost a wallet. Now a lost wallet of that payer's must have a committed swap for that payment.
+Its users call no payment off, and none of their swaps stays unanswered until it is archived, so only the wallet's own tests cover those two causes.

@@ -8,14 +8,6 @@ use std::time::Duration;
 use tallow_wallet::Wallet;
 
 impl Market {
-    pub(super) fn copy_folder(&mut self, user: usize) {
-        if self.users[user].copy_folder() {
-            for payment in self.payments.iter_mut().filter(|payment| payment.payer == user) {
-                payment.is_half_copied = payment.is_being_made_by(user);
-            }
-        }
-    }
-
     /// Lets the user's next loss happen, once the moment allows it.
     pub(super) fn maybe_lose(&mut self, user: usize, world: &mut World) -> Result<(), Violation> {
         let Some(&backup) = self.users[user].losses_due.front() else { return Ok(()) };
@@ -34,7 +26,6 @@ impl Market {
         for (index, payment) in self.payments.iter_mut().enumerate() {
             let has_begun = payment.invoice.is_some() || payment.begun_at.is_some();
             payment.is_forgotten |= has_begun && [payment.payer, payment.payee].contains(&user);
-            payment.is_rescanned |= payment.payer == user && backup == Backup::Copy && payment.is_half_copied;
             // No scan finds locked coins, so the manual tells the user to take them back with their token.
             let is_out = payment.payer == user && payment.is_abandoned && payment.token.is_some();
             if is_out && matches!(payment.kind, Kind::Locked(_)) {

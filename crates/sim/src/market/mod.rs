@@ -269,7 +269,7 @@ impl Market {
                 user
             }
             Later::CopyFolder(user) => {
-                self.copy_folder(user);
+                self.users[user].copy_folder();
                 user
             }
             Later::Loss(user, backup) => {

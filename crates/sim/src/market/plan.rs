@@ -29,10 +29,6 @@ pub struct Payment {
     pub token: Option<(Token, Id)>,
     /// Whether either party's wallet has been lost since the payment began. Such a wallet may say less than it once knew.
     pub is_forgotten: bool,
-    /// Whether its token was being made when the payer's folder was last copied.
-    pub is_half_copied: bool,
-    /// Whether the payer has rescanned a folder that held it with no token yet.
-    pub is_rescanned: bool,
     pub reports: Vec<Report>,
     /// Whether the payee has been told that it cleared, and whether the payee's wallet has then saved that.
     pub is_shipped: bool,
@@ -95,10 +91,6 @@ impl Payment {
         self.reports.iter().find(|report| report.is_payers == is_payers)
     }
 
-    pub fn is_being_made_by(&self, user: usize) -> bool {
-        self.payer == user && self.begun_at.is_some() && self.token.is_none()
-    }
-
     /// Whether its payer still waits to hear how it ends.
     pub fn is_open(&self) -> bool {
         let is_over = self.kind == Kind::Replayed || self.is_abandoned && self.token.is_some();
@@ -131,8 +123,6 @@ pub fn draw_payments(look_after_coins: impl Fn(usize) -> bool, world: &mut World
             begun_at: None,
             token: None,
             is_forgotten: false,
-            is_half_copied: false,
-            is_rescanned: false,
             reports: Vec::new(),
             is_shipped: false,
             is_acknowledged: false,

@@ -87,12 +87,12 @@ impl Market {
         Ok(())
     }
 
-    /// A payer may say "untraced" only if a wallet that it has lost made a token, or if it was told to doubt the payment.
+    /// A payer may say "untraced" only if a wallet that it has lost made a token for that payment.
     fn check_untraced(&self, index: usize, id: Id, world: &World) -> Result<(), Violation> {
         let (payment, spends) = (&self.payments[index], self.swaps.committed(world));
         let losses = self.users[payment.payer].losses.len() as u32;
         let is_lost_token = |sent: &Sent| sent.user == payment.payer && sent.deal == Some(id) && sent.losses < losses;
-        let has_cause = payment.is_rescanned || spends.all.iter().any(|(sent, _)| is_lost_token(sent));
+        let has_cause = spends.all.iter().any(|(sent, _)| is_lost_token(sent));
         require!(has_cause, WrongAnswer, "payment {index} is called untraced without cause");
         Ok(())
     }

@@ -137,10 +137,8 @@ impl User {
         self.is_refresh_due = true;
     }
 
-    /// Returns whether the wallet was alive, so that a copy was made.
-    pub fn copy_folder(&mut self) -> bool {
+    pub fn copy_folder(&mut self) {
         self.copy = self.wallet.as_ref().map(|_| self.disk.copy()).or(self.copy.take());
-        self.wallet.is_some()
     }
 
     /// Drops a loss that would follow one with an old copy. That copy may make a token that the person never sees, and

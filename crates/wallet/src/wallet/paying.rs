@@ -32,17 +32,18 @@ impl Wallet {
         if !self.state.purse.keysets.contains_key(&invoice.keyset) {
             return Err(self.unlisted(Error::Invoice("it is for another bank, or very old")));
         }
-        self.start_payment(invoice.id(), Payment::new(invoice.amount, Some(invoice.clone())), time)
+        self.start_payment(invoice.id(), invoice.amount, Some(invoice.clone()), time)
     }
 
     /// Starts to make a token that anybody can receive, for a payee who wrote no invoice.
     pub fn send(&mut self, amount: u64) -> Result<Id, Error> {
         let (time, id) = (self.check_ready()?, self.fresh_id());
-        self.start_payment(id, Payment::new(amount, None), time)
+        self.start_payment(id, amount, None, time)
     }
 
-    fn start_payment(&mut self, id: Id, mut payment: Payment, time: u64) -> Result<Id, Error> {
-        check_amount(payment.amount)?;
+    fn start_payment(&mut self, id: Id, amount: u64, invoice: Option<Invoice>, time: u64) -> Result<Id, Error> {
+        check_amount(amount)?;
+        let mut payment = Payment::new(amount, invoice, self.state.purse.active()?.info.marks);
         payment.serial = self.state.next_serial();
         payment.check_lock(&self.state.purse, time)?;
         payment.reserve(&mut self.state.purse)?;

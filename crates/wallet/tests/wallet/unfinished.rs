@@ -98,6 +98,39 @@ fn a_folder_that_is_only_moved_finishes_its_payment() {
     }
 }
 
+/// coin-1
+#[test]
+fn a_folder_that_is_only_moved_finishes_a_payment_whose_inputs_have_gone_stale() {
+    let History { mut bank, mut shop, invoice, backup, .. } = histories().next().unwrap();
+    bank.now = LIFE * 6 / 10;
+    bank.rotate();
+    shop.restart(&mut bank);
+    let mut payer = User { wallet: Wallet::open(backup.mount(), random()).unwrap(), disk: backup, skew: 0 };
+    payer.wallet.rescan_copy(300).unwrap();
+    let is_about_bank = |request: &Request| request.ticket.deal.is_none();
+    while let Some(request) = payer.wallet.requests().unwrap().into_iter().find(is_about_bank) {
+        payer.wallet.handle(request.ticket, bank.answer(&request.call), bank.now).unwrap();
+    }
+    assert!(matches!(payer.wallet.refresh(), Err(Error::NotReady)));
+    let token = payer.pay(&mut bank, &invoice).unwrap();
+    assert_eq!(shop.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 21 });
+    assert_eq!(payer.available(), 979);
+}
+
+#[test]
+fn a_backup_makes_no_second_token_for_a_payment_that_had_no_name() {
+    let (mut bank, mut lost, mut shop) = world(0);
+    let invoice = shop.wallet.invoice(21, None, None).unwrap();
+    lost.without_marks(&mut bank);
+    lost.wallet.pay(&invoice).unwrap();
+    let backup = lost.copy_of_disk();
+    let token = lost.pay(&mut bank, &invoice).unwrap();
+    bank.keeps_marks = true;
+    shop.receive(&mut bank, &token).unwrap();
+    let mut payer = noticed_copy(&mut bank, backup);
+    assert_is_untraced(&mut bank, &mut payer, &invoice, 979);
+}
+
 fn snapshot(bank: &mut Bank, disk: SimDisk) -> User {
     User::start(bank, disk, |disk| Wallet::open(disk.mount(), random()))
 }
