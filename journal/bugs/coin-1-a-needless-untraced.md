@@ -1,6 +1,6 @@
 # coin-1: a rescan called a payment "untraced" that no other wallet had touched
 
-**Found by** a tester of the wallet (a model), on real processes, and by market seed 9000123. No release had it.
+**Found by** a tester of the wallet (a model), on real processes. Market seed 9000123 got a needless "untraced" from the same rule. No release had it.
 
 **How it showed.** `pay` gave 4, and its inputs passed half their life. After `rescan`, or a move of the folder, `pay` gave 3 for good. No money was lost, but the invoice was.
 

@@ -147,15 +147,52 @@ fn a_payment_that_meets_a_freeze_gives_4_and_then_its_token() {
     ann.lose("/v1/checkstate", 0..usize::MAX);
     assert_eq!(ann.status(&["pay", &invoice]), 4);
     ann.set(|_| None);
-    let client = Client::new(std::slice::from_ref(&town.url), None).unwrap();
-    for (order, status) in [("freeze", 4), ("unfreeze", 0)] {
-        let done = Command::new(PROGRAM).args([order, "1", "--dir"]).arg(town.path("bank")).output().unwrap();
-        assert!(done.status.success(), "{done:?}");
-        while client.active_keyset().into_result().unwrap().info.frozen != (order == "freeze") {
-            std::thread::sleep(Duration::from_millis(50));
-        }
+    for (is_frozen, status) in [(true, 4), (false, 0)] {
+        set_frozen(&town, is_frozen);
         assert_eq!(ann.user.once(&["pay", &invoice]).status, status);
     }
+}
+
+/// Freezes or thaws the first keyset, and waits until the gateway says so.
+fn set_frozen(town: &Town, is_frozen: bool) {
+    let order = if is_frozen { "freeze" } else { "unfreeze" };
+    let done = Command::new(PROGRAM).args([order, "1", "--dir"]).arg(town.path("bank")).output().unwrap();
+    assert!(done.status.success(), "{done:?}");
+    let client = Client::new(std::slice::from_ref(&town.url), None).unwrap();
+    while client.active_keyset().into_result().unwrap().info.frozen != is_frozen {
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// coin-2
+#[test]
+fn a_scan_states_no_sum_while_a_freeze_holds_up_a_refresh() {
+    let town = Town::start(&[]);
+    let ann = Customer::new(&town, "ann");
+    ann.crowd(&town);
+    ann.lose("/v1/swap", 0..usize::MAX);
+    while !ann.user.once(&["balance", "--patience=1s"]).out.contains("in swaps") {}
+    set_frozen(&town, true);
+    ann.set(|_| None);
+    assert_eq!(ann.user.once(&["rescan", "--patience=5s"]).status, 4);
+    set_frozen(&town, false);
+    assert_eq!(ann.user.run(&["rescan"]), format!("cleared: {} sat", 5 * ((1u64 << 52) - 1)));
+}
+
+/// coin-2
+#[test]
+fn a_scans_sum_has_the_frozen_coins_of_an_unfinished_payment() {
+    let town = Town::start(&[]);
+    let (ann, invoice) = (Customer::new(&town, "ann"), town.user("shop").ok(&["invoice", "21"]));
+    ann.user.ok(&["receive", &town.issue(128)]);
+    let was_sent = Arc::new(Mutex::new(false));
+    let note = Arc::clone(&was_sent);
+    ann.set(move |path| (path == "/v1/swap").then(|| *note.lock().unwrap() = true).map(|()| (503, Vec::new())));
+    while !*was_sent.lock().unwrap() {
+        assert_eq!(ann.status(&["pay", &invoice]), 4);
+    }
+    set_frozen(&town, true);
+    assert_eq!(ann.user.run(&["rescan"]), "cleared: 128 sat");
 }
 
 /// wallet-8
