@@ -1,4 +1,4 @@
-# ledger-1: a cancellation that has no note is undone by its report after a loss (open)
+# ledger-1: a cancellation that has no note is undone by its report after a loss
 
 **Found by** a tester of the treasury's fixes (a model).
 
@@ -8,23 +8,25 @@ wallets minted: 2,048 for a payment of 1,024. The manual said that the commands 
 **Cause.** It is the rest of [treasury-13](treasury-13-a-cancelled-deposit-comes-back.md). The command knows a cancellation only by its note in
 `treasury/cancelled/`. There is none for one made by 0.3.0, over HTTP, or from another copy of the folder.
 
-**What was done.** The manual and `recover` now give one order for everyone: cancellations first, with `again`. That removes a false assurance, and is no fix.
+The kind is wider than the report. A deposit that is in the backup, and whose cancellation is not, could be minted from the first moment after the recovery, in either order.
 
-**What remains.** Whoever sends such a report first is exposed, such as an HTTP core system that keeps the order of 0.3.0's manual. The bank has lost all that could tell
-that report from a good one. It could hold mints after a loss until the core system says that its pass is over, but an unchanged core system never would.
+**Fix.** A recovery that accepts a loss holds all mints, in the ledger, until an operator runs `tallow resume-mints`. The leader enforces it in `Ledger::check`, which every claim passes.
+Reports, cancellations and retries of mints go on. So a core system needs no change, and its order no longer matters. The command names the generation of the hold, so a late copy ends no later one.
 
-**Why no fix exists.** Take two lost histories that follow one backup. In the first the core system reported a deposit, and in the second it then cancelled it, from a place that left no note.
-After the restore the disks are the same in both, and so is the treasury's folder, but for a mark, which names an entry and not what it did. The core system sends the same report, and the customer the same mint.
-In the first history that mint must clear, with no further call: it is what the released manual promises, and that core system has nothing more to send. So it clears in the second.
+The hold is a bit of the recovery's entry, and does not follow from its loss. Otherwise a log of 0.3.0 would hold mints when it is replayed, and its snapshot would not.
 
-A wait of fixed length only moves the race, since nothing bounds how long a pass takes. Only the core system can tell the two apart, which is what `again` is for.
+**Cost.** After every accepted loss, mints get a 503 until that command, even in a bank that never cancels. That breaks 0.3.0's procedure, where they cleared at once. `recover`, `status` and `audit` name the command, and the
+first mint that waits raises the alarm `mints`. A claim costs one more test of an option. The log has a new command, and the ledger and the recovery a new bit each.
 
-**A second reading** (by a model) looked for anything that survives the restore and differs between the two histories.
+**Why it takes a new step.** Take two lost histories that follow one backup. In the first the core system reported a deposit, and in the second it then cancelled it, from a place that left no note.
+After the restore the disks are the same in both, and so are the report and the mint that come next. A bank that clears that mint unasked in the first history clears it in the second.
 
-- *The mark* could carry the sum of cancellations, and the bank hold mints until that sum is back. But marks of 0.3.0 carry none, a core system need not take any, and a cancellation may follow its last. It would narrow the case, and stop all mints for a core system that sends nothing again.
-- *The order of the pass* shows nothing, since the report is the same bytes in both.
-- *The customer's quote* is not stored, and a mint carries nothing from the lost history.
+**What failed.** The manual and `recover` first gave only a safer order, cancellations first, and the argument above was taken to show that no fix exists. It shows only that none keeps 0.3.0's procedure. Also weighed:
 
-So the proof stands. The cancellation that comes too late gets 20002, so the core system does learn which deposit was minted.
+- *A wait of fixed length* only moves the race, since nothing bounds how long a pass takes.
+- *The mark* could carry the sum of cancellations. But marks of 0.3.0 carry none, a core system need not take any, and a cancellation may follow its last.
+- *A call of the core system* could end the hold, but every core system would have to learn it. An operator is present at each accepted loss anyway.
 
-**Test.** `a_cancelled_deposit_stays_so_if_its_report_is_sent_again_first`, an expected failure, sends the report both by command and over HTTP.
+**Limits.** An operator who resumes mints before the pass is over is exposed as before. A loss that no recovery noticed holds nothing.
+
+**Tests.** `a_cancelled_deposit_stays_so_if_its_report_is_sent_again_first`, which was an expected failure, and `only_mints_are_held_and_until_the_latest_loss_is_answered`.

@@ -34,6 +34,8 @@ pub struct Money {
     pub lost_payouts: Vec<LostPayouts>,
     /// How many payouts were owed at such a loss, so that the core system may have passed over them.
     pub doubtful_payouts: usize,
+    /// Whether mints wait for an operator, as they do after an accepted loss.
+    pub mints_held: bool,
 }
 
 impl Money {
@@ -52,6 +54,7 @@ impl Money {
             has_unknown_loss: ledger.losses.iter().any(|loss| loss.bound.is_none()),
             lost_payouts: LostPayouts::list(ledger.losses.iter().map(|loss| &loss.feed_gap)),
             doubtful_payouts: payouts.doubtful,
+            mints_held: ledger.mints_held_since.is_some(),
         }
     }
 }
@@ -75,6 +78,12 @@ impl fmt::Display for Money {
             write!(f, "\nThe bank may have had a loss of unknown size, for which {accepted} {unit} was accepted. ")?;
             f.write_str(&loss::describe_uncovered(&self.lost_payouts))?;
             f.write_str(&loss::describe_doubtful(self.doubtful_payouts))?;
+        }
+        if self.mints_held {
+            f.write_str(
+                "\nNo deposit can be minted, since the loss may have taken its cancellation. Run `tallow resume-mints` \
+                 once your core system has sent its recent cancellations again.",
+            )?;
         }
         Ok(())
     }

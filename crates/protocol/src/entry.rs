@@ -1,6 +1,8 @@
 //! What the log holds.
 
-use crate::{Authorities, Claim, Enrolment, EpochNumber, Fingerprint, Member, Placement, Timekeeping, Timestamp};
+use crate::{
+    Authorities, Claim, Enrolment, EpochNumber, Fingerprint, Generation, Member, Placement, Timekeeping, Timestamp,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_cashu::Point;
 
@@ -50,4 +52,6 @@ pub enum Command {
     RaiseLoss(u128),
     /// Notes that the leader has refused a spend of more than this keyset issued. The view stays as it is.
     Overdrawn(EpochNumber),
+    /// Ends the hold on mints, if the recovery that began this generation was the last to make one. The view stays as it is.
+    ResumeMints(Generation),
 }

@@ -1,8 +1,8 @@
 //! The books: how much each keyset has issued and taken back.
 
 use crate::{
-    BOOKS, CANCELLED, Claim, Command, DEPOSIT_FEED, Entry, Epoch, EpochNumber, EpochState, FeedGap, Kind, Loss, Mark,
-    PayoutStep, Payouts, Position, Recovery, SALES, Timekeeping, Turnover, View, Write,
+    BOOKS, CANCELLED, Claim, Command, DEPOSIT_FEED, Entry, Epoch, EpochNumber, EpochState, FeedGap, Generation, Kind,
+    Loss, Mark, PayoutStep, Payouts, Position, Recovery, SALES, Timekeeping, Turnover, View, Write,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
@@ -83,6 +83,9 @@ pub enum Objection {
     /// The signer is faulty.
     #[error("it writes to the deposit feed, but is not its next item")]
     Misnumbered,
+    /// An operator has accepted a loss, and has not yet said that the core system has repeated its cancellations.
+    #[error("mints wait for `tallow resume-mints`")]
+    MintsHeld,
 }
 
 /// Everything that the log determines, apart from the records.
@@ -104,18 +107,32 @@ pub struct Ledger {
     pub losses: Vec<Loss>,
     /// The keysets of which an overdraft has been refused since operators last allowed more.
     pub refused_overdrafts: BTreeSet<EpochNumber>,
+    /// Present while no deposit may be minted, since the loss that began this generation may have taken its cancellation.
+    pub mints_held_since: Option<Generation>,
 }
 
-/// A bit of the stored fees that releases up to 0.3.0 never set, so their ledgers are read as they are.
+/// Bits of the stored fees that releases up to 0.3.0 never set, so their ledgers are read as they are.
 const REFUSALS_FOLLOW: u128 = 1 << 127;
+const HOLD_FOLLOWS: u128 = 1 << 126;
 
 impl BorshSerialize for Ledger {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { view, totals, fees, payouts, deposit_gaps, timekeeping, losses, refused_overdrafts } = self;
+        let Self {
+            view,
+            totals,
+            fees,
+            payouts,
+            deposit_gaps,
+            timekeeping,
+            losses,
+            refused_overdrafts,
+            mints_held_since,
+        } = self;
         let refusals = Some(refused_overdrafts).filter(|it| !it.is_empty());
-        let fees = fees | refusals.map_or(0, |_| REFUSALS_FOLLOW);
+        let fees = fees | refusals.map_or(0, |_| REFUSALS_FOLLOW) | mints_held_since.map_or(0, |_| HOLD_FOLLOWS);
         (view, totals, fees, payouts, deposit_gaps, timekeeping, losses).serialize(writer)?;
-        refusals.iter().try_for_each(|refusals| refusals.serialize(writer))
+        refusals.iter().try_for_each(|refusals| refusals.serialize(writer))?;
+        mints_held_since.iter().try_for_each(|generation| generation.serialize(writer))
     }
 }
 
@@ -125,8 +142,20 @@ impl BorshDeserialize for Ledger {
             BorshDeserialize::deserialize_reader(reader)?;
         let refused_overdrafts =
             if fees & REFUSALS_FOLLOW == 0 { BTreeSet::new() } else { BTreeSet::deserialize_reader(reader)? };
-        let fees = fees & !REFUSALS_FOLLOW;
-        Ok(Self { view, totals, fees, payouts, deposit_gaps, timekeeping, losses, refused_overdrafts })
+        let mints_held_since =
+            (fees & HOLD_FOLLOWS != 0).then(|| Generation::deserialize_reader(reader)).transpose()?;
+        let fees = fees & !(REFUSALS_FOLLOW | HOLD_FOLLOWS);
+        Ok(Self {
+            view,
+            totals,
+            fees,
+            payouts,
+            deposit_gaps,
+            timekeeping,
+            losses,
+            refused_overdrafts,
+            mints_held_since,
+        })
     }
 }
 
@@ -142,6 +171,7 @@ impl Ledger {
             timekeeping: Timekeeping::default(),
             losses: Vec::new(),
             refused_overdrafts: BTreeSet::new(),
+            mints_held_since: None,
         }
     }
 
@@ -204,6 +234,9 @@ impl Ledger {
             return Err(Objection::RepeatedKey);
         }
         surplus(claim).ok_or(Objection::CreatesValue)?;
+        if self.mints_held_since.is_some() && is_mint(claim) {
+            return Err(Objection::MintsHeld);
+        }
         // A deposit that is recorded as cancelled spends only what it brings itself.
         let brought = |epoch| if epoch == BOOKS && claim.payout.is_none() { booked(claim) } else { 0 };
         let excess =
@@ -264,6 +297,9 @@ impl Ledger {
             self.losses.push(loss.clone());
             self.forget_refusals(loss.accepted);
         }
+        if recovery.holds_mints {
+            self.mints_held_since = Some(recovery.term.generation);
+        }
     }
 
     /// The value of all inputs that were ever spent.
@@ -278,6 +314,7 @@ impl Ledger {
             Command::Timekeeping(timekeeping) => self.timekeeping.clone_from(timekeeping),
             Command::RaiseLoss(sum) => self.raise_loss(sum.saturating_sub(self.losses_accepted())),
             Command::Overdrawn(epoch) => _ = self.refused_overdrafts.insert(*epoch),
+            Command::ResumeMints(generation) => _ = self.mints_held_since.take_if(|since| since == generation),
             _ => {}
         }
     }
@@ -319,6 +356,12 @@ impl Ledger {
 fn booked(claim: &Claim) -> u128 {
     let outputs = claim.writes.iter().filter(|write| (write.epoch, write.kind) == (BOOKS, Kind::Output));
     outputs.map(|write| u128::from(write.denomination.amount())).sum()
+}
+
+/// Only a mint and a cancellation spend from the books.
+fn is_mint(claim: &Claim) -> bool {
+    claim.writes.iter().any(|write| (write.epoch, write.kind) == (BOOKS, Kind::Coin))
+        && claim.writes.iter().all(|write| write.epoch != CANCELLED)
 }
 
 fn repeats_key(writes: &[Write]) -> bool {
@@ -400,8 +443,14 @@ mod tests {
         let (unrecorded, uncounted_through) = (BTreeMap::new(), None);
         let feed_gap = FeedGap { after: Some(0), last: 7, last_deposit: 9, ..FeedGap::default() };
         let loss = Loss { generation, accepted: 6, bound: None, intact: 0, unrecorded, uncounted_through, feed_gap };
-        let recovery =
-            Recovery { term: Default::default(), voters: Vec::new(), sources: None, loss: Some(loss), amendment: None };
+        let recovery = Recovery {
+            term: Default::default(),
+            voters: Vec::new(),
+            sources: None,
+            loss: Some(loss),
+            amendment: None,
+            holds_mints: false,
+        };
         ledger.apply_recovery(2, &recovery);
         let over = claim([write(Coin, 1, 3, 8), write(Coin, 1, 4, 4)]);
         assert_eq!(ledger.check(&over), Ok(()));
@@ -416,6 +465,30 @@ mod tests {
             assert_eq!([4, 8].map(more), [Ok(()), Err(Objection::Overdraft(2))]);
             assert_eq!((ledger.losses.len(), ledger.losses_accepted()), (1, 8));
         }
+    }
+
+    /// ledger-1
+    #[test]
+    fn only_mints_are_held_and_until_the_latest_loss_is_answered() {
+        let mut ledger = funded();
+        let deposit = claim([write(Note, BOOKS, 3, 8), write(Output, BOOKS, 3, 8)]);
+        ledger.apply_claim(&deposit);
+        let [mint, cancellation, swap] = [(BOOKS, 1), (BOOKS, CANCELLED), (1, 1)]
+            .map(|(from, into)| claim([write(Coin, from, 4, 8), write(Output, into, 5, 8)]));
+        let [first, second, _] = [(1, true), (2, true), (3, false)].map(|(number, holds_mints)| {
+            let term = crate::Term { generation: Generation { number, nonce: 0 }, ..Default::default() };
+            let recovery =
+                Recovery { term, voters: Vec::new(), sources: None, loss: None, amendment: None, holds_mints };
+            ledger.apply_recovery(number.into(), &recovery);
+            term.generation
+        });
+        ledger.apply_command(4, &Command::ResumeMints(first));
+        ledger.apply_command(5, &Command::Overdrawn(1));
+        assert_eq!(borsh::from_slice::<Ledger>(&borsh::to_vec(&ledger).unwrap()).unwrap(), ledger);
+        assert_eq!(ledger.check(&mint), Err(Objection::MintsHeld));
+        assert_eq!([&deposit, &cancellation, &swap].map(|it| ledger.check(it)), [Ok(()); 3]);
+        ledger.apply_command(6, &Command::ResumeMints(second));
+        assert_eq!(ledger.check(&mint), Ok(()));
     }
 
     #[test]

@@ -22,6 +22,8 @@ pub struct Recovery {
     pub loss: Option<Loss>,
     /// Present if the operator had made changes in the history that is lost.
     pub amendment: Option<Amendment>,
+    /// Whether [mints wait](crate::Ledger::mints_held_since). It is set with every loss, except by releases up to 0.3.0.
+    pub holds_mints: bool,
 }
 
 /// The parts of the view that an operator changes, as a recovery leaves them.
@@ -40,11 +42,13 @@ pub struct Amendment {
 /// The bits of the byte that says what follows the sources. Release 0.3.0 had the first alone.
 const LOSS_FOLLOWS: u8 = 1;
 const AMENDMENT_FOLLOWS: u8 = 2;
+const HOLDS_MINTS: u8 = 4;
 
 impl BorshSerialize for Recovery {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { term, voters, sources, loss, amendment } = self;
+        let Self { term, voters, sources, loss, amendment, holds_mints } = self;
         let follows = loss.as_ref().map_or(0, |_| LOSS_FOLLOWS) | amendment.as_ref().map_or(0, |_| AMENDMENT_FOLLOWS);
+        let follows = if *holds_mints { follows | HOLDS_MINTS } else { follows };
         (term, voters, sources, follows).serialize(writer)?;
         loss.iter().try_for_each(|loss| loss.serialize(writer))?;
         amendment.iter().try_for_each(|amendment| amendment.serialize(writer))
@@ -54,13 +58,13 @@ impl BorshSerialize for Recovery {
 impl BorshDeserialize for Recovery {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (term, voters, sources, follows): (_, _, _, u8) = BorshDeserialize::deserialize_reader(reader)?;
-        if follows > LOSS_FOLLOWS | AMENDMENT_FOLLOWS {
+        if follows > LOSS_FOLLOWS | AMENDMENT_FOLLOWS | HOLDS_MINTS {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "a recovery has a part of an unknown kind"));
         }
         let loss = (follows & LOSS_FOLLOWS != 0).then(|| Loss::deserialize_reader(reader)).transpose()?;
         let amendment =
             (follows & AMENDMENT_FOLLOWS != 0).then(|| Amendment::deserialize_reader(reader)).transpose()?;
-        Ok(Self { term, voters, sources, loss, amendment })
+        Ok(Self { term, voters, sources, loss, amendment, holds_mints: follows & HOLDS_MINTS != 0 })
     }
 }
 
@@ -205,13 +209,19 @@ mod tests {
 
     #[test]
     fn a_recovery_of_release_0_3_keeps_its_encoding() {
-        let old =
-            Recovery { term: Term::default(), voters: vec![NodeId(1)], sources: None, loss: None, amendment: None };
+        let old = Recovery {
+            term: Term::default(),
+            voters: vec![NodeId(1)],
+            sources: None,
+            loss: None,
+            amendment: None,
+            holds_mints: false,
+        };
         let bytes = borsh::to_vec(&(old.term, &old.voters, &old.sources, &old.loss)).unwrap();
         assert_eq!(borsh::to_vec(&old).unwrap(), bytes);
         let View { treasury_keys, epochs, members, placement, .. } = crate::fixture::view(1);
         let new = Recovery { amendment: Some(Amendment { treasury_keys, epochs, members, placement }), ..old.clone() };
-        for recovery in [old, new] {
+        for recovery in [Recovery { holds_mints: true, ..new.clone() }, old, new] {
             assert_eq!(borsh::from_slice::<Recovery>(&borsh::to_vec(&recovery).unwrap()).unwrap(), recovery);
         }
     }

@@ -134,7 +134,11 @@ impl View {
     /// Applies the command that the log holds at `position`.
     pub fn apply(&mut self, position: Position, command: &Command) {
         match command {
-            Command::Audit | Command::Timekeeping(_) | Command::RaiseLoss(_) | Command::Overdrawn(_) => return,
+            Command::Audit
+            | Command::Timekeeping(_)
+            | Command::RaiseLoss(_)
+            | Command::Overdrawn(_)
+            | Command::ResumeMints(_) => return,
             Command::Rewind(time) => self.time = self.time.min(*time),
             Command::Time(time) => {
                 self.time = self.time.max(*time);

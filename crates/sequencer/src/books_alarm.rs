@@ -21,8 +21,8 @@ impl BooksAlarm {
     /// Takes in an objection, and says whether it is news.
     pub fn note(&mut self, objection: Objection, view: &View, now: Duration) -> bool {
         match objection {
-            // Any customer can bring this about, and it has an alarm of its own.
-            Objection::PayoutsOwed => false,
+            // Any customer can bring these about, and the ledger shows them.
+            Objection::PayoutsOwed | Objection::MintsHeld => false,
             Objection::Overdraft(epoch) if view.epoch(epoch).is_some() => self.reported.insert(epoch),
             _ => self.latest.replace((objection, now)).is_none_or(|(last, _)| last != objection),
         }

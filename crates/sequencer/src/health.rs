@@ -6,7 +6,7 @@ use crate::leader::time;
 use crate::{Context, Sequencer};
 use std::time::Duration;
 use tallow_protocol::message::sequencer_admin::{self, Replica, Status};
-use tallow_protocol::{LastSeen, Ledger, Metrics, NodeId, Objection, Payouts};
+use tallow_protocol::{Generation, LastSeen, Ledger, Metrics, NodeId, Objection, Payouts};
 
 const WATCH_PERIOD: Duration = Duration::from_secs(1);
 
@@ -21,6 +21,8 @@ pub(crate) struct Vitals {
     /// A node that has another bank's secret or data, and about when it was last heard.
     stranger: Option<(NodeId, Duration)>,
     books: BooksAlarm,
+    /// The hold under which it last turned a mint away.
+    mint_held_since: Option<Generation>,
     is_disk_stuck: bool,
     watch_at: Duration,
 }
@@ -34,6 +36,9 @@ impl Vitals {
     pub fn watch(&mut self, group: &Group, objections: impl Iterator<Item = (NodeId, Objection)>, cx: &Context) {
         self.books.allow(group.state().ledger.losses_accepted());
         for (signer, objection) in objections {
+            if objection == Objection::MintsHeld {
+                self.mint_held_since = group.state().ledger.mints_held_since;
+            }
             if self.books.note(objection, group.state().view(), cx.now) {
                 tracing::error!(%signer, %objection, "the books do not allow a claim");
             }
@@ -124,7 +129,7 @@ impl Sequencer {
     }
 
     /// Every alarm by name, with what to tell an operator if it is raised.
-    fn alarms(&self) -> [(&'static str, Option<String>); 14] {
+    fn alarms(&self) -> [(&'static str, Option<String>); 15] {
         let (group, log, vitals) = (&self.group, self.group.log(), &self.vitals);
         let is_superseded = group.standing() == Standing::Waiting(&Obstacle::Superseded);
         let copy = is_superseded.then(|| "another process has started as this node; stop one of them".into());
@@ -139,6 +144,12 @@ impl Sequencer {
         let objection = vitals.books.objection(&group.state().ledger);
         let is_backed_up = group.state().ledger.payouts.owed_count() >= Payouts::OWED_MAX;
         let payouts = is_backed_up.then(|| "melts must wait until the core system acknowledges some payouts".into());
+        let is_mint_waiting =
+            group.state().ledger.mints_held_since.is_some_and(|it| Some(it) == vitals.mint_held_since);
+        let mints = is_mint_waiting.then(|| {
+            "a mint was turned away; run `tallow resume-mints` once the core system has repeated its cancellations"
+                .into()
+        });
         // Without a leader, or while it catches up, its log time is old whatever the clocks say.
         let is_current = group.has_leader() && matches!(group.standing(), Standing::Leader | Standing::Follower);
         [
@@ -152,6 +163,7 @@ impl Sequencer {
             ("disk", self.disk_trouble()),
             ("books", objection.map(|objection| format!("a claim was turned away because {objection}"))),
             ("payouts", payouts),
+            ("mints", mints),
             ("stranger", vitals.stranger.map(|(node, _)| format!("node {node} has another bank's secret or data"))),
             ("clock", vitals.time.clock.clone()),
             ("log_time", vitals.time.log_time.clone().filter(|_| is_current)),

@@ -73,7 +73,8 @@ fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), 
         | Command::Freeze { .. }
         | Command::TreasuryKeys(_)
         | Command::Audit
-        | Command::RaiseLoss(_) => Ok(()),
+        | Command::RaiseLoss(_)
+        | Command::ResumeMints(_) => Ok(()),
     }
 }
 

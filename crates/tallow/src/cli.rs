@@ -107,6 +107,8 @@ enum Command {
     ConfirmTime(operate::time::Options),
     /// Bring a stopped bank back from what its running nodes hold
     Recover(operate::recover::Options),
+    /// After an accepted loss, let deposits be minted again, once the core system has repeated its cancellations
+    ResumeMints(Folder),
 }
 
 #[derive(Debug, Args)]
@@ -169,6 +171,7 @@ impl Cli {
             Command::ConfirmTime(options) => operate::time::confirm(options)?,
             Command::Unfreeze(Epoch { bank, epoch }) => keys::freeze(bank.open()?, epoch, false)?,
             Command::Recover(options) => return operate::recover::run(options),
+            Command::ResumeMints(bank) => operate::resume_mints(bank.open()?)?,
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -6,7 +6,8 @@ use std::fmt;
 use tallow_protocol::message::sequencer_admin::Status;
 
 const SEND_AGAIN: &str = "Have your core system send again each recent cancellation that got a 200, with `treasury cancel --again` \
-                          or `\"again\": true`, and only then each recent deposit that got one.";
+                          or `\"again\": true`, and only then each recent deposit that got one. \
+                          No deposit can be minted until you then run `tallow resume-mints`.";
 
 /// What may have been lost: spends that were answered and are not on record, so that their coins can be spent again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]

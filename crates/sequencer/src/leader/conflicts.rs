@@ -23,6 +23,8 @@ impl Subject {
             Command::Overdrawn(_) => None,
             // It names the sum to reach, so a second copy changes nothing.
             Command::RaiseLoss(_) => None,
+            // It names the hold to end, so a late copy ends no other.
+            Command::ResumeMints(_) => None,
             Command::Freeze { .. } => Some(Self::Freezes),
             Command::TreasuryKeys(_) => Some(Self::TreasuryKeys),
             _ => Some(Self::Configuration),

@@ -7,6 +7,7 @@
 mod clocks;
 mod custody;
 mod disaster;
+mod mints;
 mod new_bank;
 mod operator;
 mod rescuer;
@@ -33,6 +34,7 @@ pub(crate) struct Nemesis {
     custody: custody::Custody,
     pub rescuer: Rescuer,
     timeteller: clocks::Timeteller,
+    mint_resumer: mints::MintResumer,
     /// Whether the run's disaster is still to come, or under way.
     pub is_disaster_due: bool,
     disaster: Option<Course>,
@@ -90,6 +92,7 @@ impl Nemesis {
             custody: Default::default(),
             rescuer: Rescuer::new(world),
             timeteller: Default::default(),
+            mint_resumer: Default::default(),
             is_disaster_due: world.setup.disaster.is_some(),
             disaster: None,
             outcast: None,
@@ -117,6 +120,7 @@ impl Nemesis {
         self.operator.poll(world);
         self.custody.poll(world);
         self.timeteller.poll(world);
+        self.mint_resumer.poll(world);
         self.rescuer.poll(matches!(self.next, Next::Never), self.outcast.as_deref(), world);
         while let Some(due) = self.later.first_entry().filter(|due| due.key().0 <= now) {
             let later = due.remove();

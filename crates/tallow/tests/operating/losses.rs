@@ -88,6 +88,7 @@ fn deposits_are_mended(lost_stores: &str) -> usize {
 
     let kept = feed(&bank);
     (0..2).for_each(|_| report_all());
+    bank.run(&["resume-mints"]);
     let listed = feed(&bank);
     assert!(listed.starts_with(&kept));
     let mut requests: Vec<_> = listed.iter().map(|item| (item["amount"].as_u64(), &item["request"])).collect();

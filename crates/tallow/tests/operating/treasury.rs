@@ -45,15 +45,20 @@ fn mint(bank: &Bank, quote: &Value) {
 
 /// Mints to new outputs, and gives the code of a refusal.
 pub fn try_mint(bank: &Bank, quote: &Value) -> Result<(), u32> {
+    match send_mint(bank, quote, Duration::from_secs(20)) {
+        Outcome::Cleared(()) => Ok(()),
+        Outcome::Refused(refused) => Err(refused.code),
+        Outcome::Unknown(why) => panic!("{why}"),
+    }
+}
+
+pub fn send_mint(bank: &Bank, quote: &Value, patience: Duration) -> Outcome<()> {
     let (client, amount) = (bank.client(), quote["amount"].as_u64().unwrap());
     let keyset = client.active_keyset().into_result().unwrap();
     let swap = Swap::new(Vec::new(), Output::split(keyset.info.id, amount, random));
     let request = json!({ "quote": quote["quote"], "outputs": swap.request().outputs });
-    match client.with_patience(Duration::from_secs(20)).post::<SwapResponse>("/v1/mint/treasury", &request) {
-        Outcome::Cleared(signed) => swap.finish(&keyset, &signed.signatures).map(drop).map_err(|why| panic!("{why}")),
-        Outcome::Refused(refused) => Err(refused.code),
-        Outcome::Unknown(why) => panic!("{why}"),
-    }
+    let signed = client.with_patience(patience).post::<SwapResponse>("/v1/mint/treasury", &request);
+    signed.map(|signed| _ = swap.finish(&keyset, &signed.signatures).unwrap())
 }
 
 /// The exit status of a cancellation.

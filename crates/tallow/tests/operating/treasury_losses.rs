@@ -3,7 +3,7 @@
 use crate::bank::{Bank, PATIENCE, TALLOW, exchange, fail, tallow, until};
 use crate::front::put_around;
 use crate::rig::{Backup, Rig};
-use crate::treasury::{money, quote, report, text, try_mint};
+use crate::treasury::{money, quote, report, send_mint, text, try_mint};
 use crate::treasury_commands::{melt, try_melt};
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -124,24 +124,45 @@ fn a_cancelled_deposit_stays_so_while_the_reports_are_sent_again() {
     assert_eq!(listed(&rig, "deposits", 0).len(), 2);
 }
 
+/// ledger-1
 #[test]
-#[ignore = "known bug: ledger-1"]
-#[should_panic(expected = "a cancelled deposit was minted")]
 fn a_cancelled_deposit_stays_so_if_its_report_is_sent_again_first() {
     let mut rig = Rig::new(&[]);
-    let ([by_command, by_http], backup) = ([1024, 512].map(|amount| quote(&rig, amount)), rig.back_up("all"));
-    let report_both = |bank: &Bank| {
+    let [by_command, by_http, backed_up, good] = [1024, 512, 256, 128].map(|amount| quote(&rig, amount));
+    // Its record outlasts the loss, so it needs no report to come back.
+    deposit(&rig, &backed_up, "c");
+    let (cancelled, backup) = ([&by_command, &by_http, &backed_up], rig.back_up("all"));
+    let report_all = |bank: &Bank| {
         assert_eq!(report(bank.dir(), text(&by_command["request"]), "a"), 0);
         deposit(bank, &by_http, "b");
+        deposit(bank, &good, "d");
     };
-    report_both(&rig);
     // Like the command of 0.3.0, this leaves no note in `treasury/`.
-    [&by_command, &by_http].into_iter().for_each(|quote| cancel(&rig, quote).into_result().unwrap());
+    let cancel_all = |bank: &Bank| cancelled.iter().for_each(|quote| cancel(bank, quote).into_result().unwrap());
+    report_all(&rig);
+    cancel_all(&rig);
     restore(&mut rig, &backup);
     accept(&rig, &["--accept-loss=0", "--last-payout=0"]);
-    report_both(&rig);
-    let minted = [&by_command, &by_http].map(|quote| try_mint(&rig, quote).is_ok());
-    assert_eq!(minted, [false; 2], "a cancelled deposit was minted");
+    report_all(&rig);
+    // The hold must outlast the nodes that made it.
+    rig.end("all", Signal::TERM);
+    rig.start("all");
+    rig.await_health();
+    for quote in cancelled {
+        until("the books to turn the mint away", || match send_mint(&rig, quote, Duration::ZERO) {
+            Outcome::Unknown(why) => why.contains("books"),
+            answer => panic!("a cancelled deposit was minted: {answer:?}"),
+        });
+    }
+    assert_eq!(rig.status()["mints_held"], true);
+    until("the alarm", || rig.status().to_string().contains("a mint was turned away"));
+    cancel_all(&rig);
+    (0..2).for_each(|_| _ = rig.run(&["resume-mints"]));
+    assert_eq!(cancelled.map(|quote| try_mint(&rig, quote)), [Err(20002); 3]);
+    assert_eq!(try_mint(&rig, &good), Ok(()));
+    rig.await_health();
+    let books = money(&rig);
+    assert_eq!([&books["outstanding"], &books["deposits_owed"], &books["deposits_cancelled"]], [128, 0, 1792]);
 }
 
 /// ledger-3

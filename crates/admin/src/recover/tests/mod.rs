@@ -53,7 +53,7 @@ fn install(log: &mut LogHoldings, loss: Option<Option<u128>>) {
     let Mark { term, position, .. } = open_term(log);
     log.ledger.apply_recovery(
         position,
-        &Recovery { term, voters: log.report.voters.clone(), sources: None, loss, amendment: None },
+        &Recovery { term, voters: log.report.voters.clone(), sources: None, loss, amendment: None, holds_mints: false },
     );
     log.report.committed = None;
 }

@@ -97,7 +97,12 @@ pub fn is_held(status: &Output) -> bool {
 pub fn run_recover(stage: &Stage, flags: &[&str]) -> Result<()> {
     stage.bank.command(&[&["recover"], flags].concat())?;
     ensure!(stage.recorder.can_pay(), "`tallow recover` has succeeded, but no payment clears");
-    Ok(())
+    if flags.iter().any(|flag| flag.starts_with("--accept-loss")) { resume_mints(stage) } else { Ok(()) }
+}
+
+/// Ends the hold that an accepted loss puts on mints.
+pub fn resume_mints(stage: &Stage) -> Result<()> {
+    stage.bank.command(&["resume-mints"]).map(drop)
 }
 
 /// Runs `tallow recover` without `--accept-loss`, and with too small an amount. It must refuse both.
@@ -203,6 +208,7 @@ pub fn recover_within(stage: &mut Stage, since: Time, bound: Option<u64>) -> Res
     std::thread::sleep(Duration::from_millis(fastrand::u64(..30).pow(2)));
     drop(first);
     stage.bank.command(&arguments)?;
+    resume_mints(stage)?;
     let stated = if let Finding::AtMost(amount) = finding { Some(amount) } else { bound };
     stage.record_loss(Loss { since, stated })?;
     Ok(finding)

@@ -62,6 +62,7 @@ pub fn raced(stage: &mut Stage) -> Result<()> {
         let said = outputs.each_ref().map(text).join("\n");
         ensure!(outputs.iter().any(|it| it.status.success()), "both runs of `tallow recover` failed:\n{said}");
         ensure!(!said.contains("--accept-loss"), "the loss is accepted, but one run asks for more:\n{said}");
+        operator::resume_mints(stage)?;
         stage.heal(Service::Some)?;
     }
     Ok(())
@@ -251,6 +252,7 @@ pub fn through_epochs(stage: &mut Stage) -> Result<()> {
     stage.phase("  recover", Service::None);
     let [loss, payout] = operator::accept_doubt(stage);
     stage.bank.command(&["recover", &loss, &payout])?;
+    operator::resume_mints(stage)?;
     stage.phase("another whole life", Service::Some);
     sleep(KEYSET_LIFE);
     stage.heal(Service::Some)

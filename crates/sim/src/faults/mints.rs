@@ -1,0 +1,25 @@
+//! The operator who runs `tallow resume-mints` after each accepted loss, whatever other work is under way.
+
+use crate::{Dice, World};
+use std::time::Duration;
+use tallow_admin::ResumeMints;
+use tallow_protocol::NodeId;
+
+#[derive(Default)]
+pub(super) struct MintResumer {
+    command: Option<NodeId>,
+    rests_until: Duration,
+}
+
+impl MintResumer {
+    pub fn poll(&mut self, world: &mut World) {
+        if let Some(conclusion) = self.command.and_then(|admin| world.conclusions.remove(&admin)) {
+            world.coverage.add("operator: resumed mints", conclusion.is_ok().into());
+            (self.command, self.rests_until) = (None, world.now() + world.random.millis(100, 1000));
+        }
+        let is_due = self.command.is_none() && world.now() >= self.rests_until;
+        if is_due && world.log().ledger().mints_held_since.is_some() {
+            self.command = Some(world.administer(ResumeMints::default()));
+        }
+    }
+}
