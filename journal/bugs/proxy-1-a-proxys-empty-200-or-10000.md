@@ -31,5 +31,8 @@ codes, such as 11001, is a gateway that lies, and is believed.
 The bank cannot end that, since it never sees the call that a proxy answers. It could sign every 200, but 0.3.0's `openapi.yaml` allows that reply no field, and a caller that would check a signature can as
 well send a `challenge`.
 
+Breaking those callers would not end it either. A core system that takes any 200 for success does the same thing whether the bank or a proxy sent it, whatever the bank puts in its own. If the bank refused
+reports without a `challenge`, every such system would stop, and one that added the field and checked nothing would be as exposed as before. So the bank has no fix, and the default stays.
+
 **Tests.** The three in `crates/tallow/tests/operating/proxies.rs`, each seen to fail first, and `only_a_swap_with_a_flaw_is_refused_as_malformed`.
 Expected to fail: `a_report_without_a_challenge_gets_an_answer_that_a_proxy_cannot_give`.

@@ -22,4 +22,8 @@ count records. The recovery would cut the books down to the records that are lef
 It is no small change, and was not built. A recovery knows only a bound on what is missing, and would need an exact recount of every range. A report that finds its note and lacks its output would be a claim that creates value,
 which the leader must refuse. And a deposit that is minted before its report comes again would overdraw the reduced books. So it would weaken the guards against making money in order to mend a figure.
 
+**Since [ledger-1](ledger-1-a-cancellation-without-a-note.md)** the bank does learn when the pass is over, from `tallow resume-mints`, and no deposit is minted before that. That removes the last objection, and gives a time for a recount.
+The recount itself is still missing. It would read every item of the feed and its records through a signer, and would miss the deposits of 0.1.0, which are in no feed. Its write-off would lower what the leader lets be minted, so an error would
+hold up honest mints, where today a figure is too high. It was not built.
+
 **Test.** `reports_and_cancellations_that_are_sent_again_are_counted_once`, which is expected to fail.
