@@ -48,6 +48,8 @@ pub struct Window {
     used: u32,
     latency_sum: Duration,
     latency_count: u32,
+    /// The sum and the number of the delays that have been [sampled](Self::sample) in this round trip.
+    samples: (Duration, u32),
     /// What is added to [`LATENCY_MAX`] for a peer that is slower than that even with the smallest window.
     latency_extra: Duration,
     futile_rounds: u32,
@@ -69,6 +71,7 @@ impl Window {
             used: 0,
             latency_sum: Duration::ZERO,
             latency_count: 0,
+            samples: (Duration::ZERO, 0),
             latency_extra: Duration::ZERO,
             futile_rounds: 0,
             steered_at: Duration::ZERO,
@@ -123,6 +126,15 @@ impl Window {
         self.size = self.size.max(size.min(self.limits.max).into());
     }
 
+    /// Takes in one of the queueing delays that the peer reports at regular times, and steers by the round trip's mean.
+    ///
+    /// A slow peer's queue fills and empties with each batch, and is shortest just after it has answered. By the last
+    /// sample alone, a sender whose answers come at that moment would grow, and push all others down to their smallest.
+    pub fn sample(&mut self, delay: Duration, now: Duration) {
+        self.samples = (self.samples.0 + delay, self.samples.1 + 1);
+        self.steer(self.samples.0 / self.samples.1, now);
+    }
+
     /// Acts on the queueing delay that the peer has just reported, at most once in a round trip.
     pub fn steer(&mut self, delay: Duration, now: Duration) {
         let elapsed = now - self.steered_at;
@@ -134,6 +146,7 @@ impl Window {
             None => return,
         };
         (self.latency_sum, self.latency_count, self.steered_at) = (Duration::ZERO, 0, now);
+        self.samples = (Duration::ZERO, 0);
         let used = f64::from(std::mem::replace(&mut self.used, self.outstanding));
         let headroom = self.latency_allowed(latency).div_duration_f64(latency);
         let [min, start, max] = [self.limits.min, self.limits.start, self.limits.max].map(f64::from);
@@ -220,6 +233,27 @@ mod tests {
             let (used, slowest) = link.run(2000, speed, 5, true);
             assert!(used > 0.98 && slowest <= 30, "{used} of {speed} used, with waits of {slowest} ms");
         }
+    }
+
+    /// load-7. The peer's queue grows for 100 ms and is then served at once. Each sender's work ends at its own point of that.
+    #[test]
+    fn senders_that_share_a_peer_get_the_same_window_whenever_their_answers_come() {
+        let sizes = [0, 25, 50, 75].map(|phase| {
+            let (mut window, mut sent_at) = (Window::new(&LIMITS), Duration::ZERO);
+            window.take(window.size());
+            for millis in (25..5000).step_by(25) {
+                let now = Duration::from_millis(millis);
+                if millis % 100 == phase {
+                    window.release(window.outstanding());
+                    window.record(sent_at, now);
+                    sent_at = now;
+                }
+                window.sample(Duration::from_millis(millis % 100), now);
+                window.take(window.size().saturating_sub(window.outstanding()));
+            }
+            window.size()
+        });
+        assert_eq!(sizes, [LIMITS.min; 4]);
     }
 
     #[test]
