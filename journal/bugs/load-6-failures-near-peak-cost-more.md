@@ -23,6 +23,20 @@ We have not run `bench/faults.py` since, for want of a machine that clears 50,00
 kept within 500 ms before and afterwards. At 950 it cost about 0.3 s. With signers as the limit it cost 0.35 s at most, even at nearly all that two of them can clear.
 
 In the one trace that we read, which was at 950, the election took about a tenth of a second and the backlog most of a second to drain. Meanwhile the deaf zone's stores kept probing the new leader, and the others moved between sources.
-No fix was tried: the nearer a bank is to its limit, the longer any backlog lasts.
+The nearer a bank is to its limit, the longer any backlog lasts.
+
+**One cause is mended.** A signer looked for another leader only once a verdict was late, which is twice the longest recent commit, or at its calm poll every 250 ms. Near peak commits take 100 to 200 ms, so the
+calm poll came first. In one trace the election ended 140 ms after the fault, and the two signers sent their first claims about 80 and 280 ms after that. A signer now polls once work has waited 100 ms, however slow commits have been.
+
+| Seeds `0..48` of that trial | Before | After |
+|---|--:|--:|
+| Misses | 13 | 6 |
+| Waits over 500 ms, counting those where the load was too much to judge | 18 | 9 |
+| The longest wait, ms | 907 | 992 |
+
+It costs a poll of each sequencer four times a commit, while commits take over 100 ms. It was not timed on real processes. Its test is `a_new_leader_is_found_at_once_though_commits_were_slow`.
+
+**What is left.** In the one trace that we read afterwards, both signers had found the new leader within about 50 ms. It then committed only every 100 to 150 ms, and went on sending to the paused sequencer. We did not
+measure what that cost it. A bank that waits 300 ms without a fault has little room for an election and for a second judging of every claim in flight.
 
 `near_peak_the_loss_of_the_leaders_zone_costs_half_a_second_at_most`, in `crates/sim/tests/starved.rs`, tries up to 80 seeds, and is expected to fail.

@@ -2,7 +2,7 @@
 
 use tallow_sim::{Breach, Trial, Violation};
 
-/// The first miss of a bound in so many seeds that a bug which shows in one of five cannot hide.
+/// The first miss of a bound in so many seeds that a bug which shows in one of eight cannot hide.
 fn first_miss(trial: Trial) -> Option<(u64, Violation)> {
     let (seed, violation) = (0..80).find_map(|seed| Some((seed, trial.run(seed).violation?)))?;
     assert!(matches!(violation.breach, Breach::Slow | Breach::Collapsed), "seed {seed}: {violation:?}");

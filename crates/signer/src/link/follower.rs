@@ -13,6 +13,9 @@ use tallow_protocol::{Mark, NodeId, Position, Role, Timestamp, View, Waits};
 const POLL_CALM: Duration = Duration::from_millis(250);
 /// While the leader is missing or late. The longer that lasts the less often it polls, since the leader may be busy.
 const POLL_WAITING: Range<Duration> = Duration::from_millis(10)..Duration::from_millis(40);
+/// Work that has waited this long brings polls even if commits have been as slow. An election takes about that, and a
+/// leader that falls silent tells nobody of its successor.
+const ELECTION_TIME: Duration = Duration::from_millis(100);
 /// After a sign that the view or the leader has changed.
 const POLL_PROMPTED: Duration = Duration::from_millis(2);
 /// A leader is out of reach once its answer to a poll is late, within these bounds. The signer is then not ready, which
@@ -233,7 +236,7 @@ impl Follower {
             match waiting_since {
                 _ if follower.prompted => polled_at + POLL_PROMPTED,
                 _ if follower.leader.is_none() => soon,
-                Some(since) => calm.min(follower.late_at(since).max(soon)),
+                Some(since) => calm.min(follower.late_at(since).min(since + ELECTION_TIME).max(soon)),
                 None => calm,
             }
         };

@@ -1,10 +1,11 @@
 //! A signer without a leader.
 
-use crate::rig::Rig;
+use crate::rig::{LEADER, Rig};
 use tallow_cashu::StatusRequest;
+use tallow_protocol::message::claim::{BarrierReply, Verdict, VerdictRun, Verdicts};
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
 use tallow_protocol::message::view::ViewReply;
-use tallow_protocol::{Command, fixture};
+use tallow_protocol::{Command, Message, fixture};
 
 /// api-3, record-3: a gateway cannot tell such work from work that is slow.
 #[test]
@@ -24,6 +25,40 @@ fn work_that_needs_a_leader_waits_through_a_failover_and_is_given_back_in_an_out
     rig.run(300);
     let request = rig.ask(rig.status());
     assert_eq!(rig.outcome(request), Some(Outcome::Status(vec![None])));
+}
+
+/// Starts a payment, and returns the tag of its claim.
+fn claim(rig: &mut Rig) -> u64 {
+    rig.sent.clear();
+    let swap = rig.swap();
+    rig.ask(swap);
+    rig.sent.iter().find_map(|it| if let Message::Claims(it) = it { Some(it.first_tag) } else { None }).unwrap()
+}
+
+/// load-6: a commit takes 200 ms, the leader falls silent, and another is elected 120 ms later.
+#[test]
+fn a_new_leader_is_found_at_once_though_commits_were_slow() {
+    let mut rig = Rig::new();
+    rig.answers_barriers = false;
+    let runs = vec![VerdictRun::new(claim(&mut rig), 1, Verdict::Committed)];
+    rig.run(180);
+    let (stamp, time, version) = (rig.log.stamp(), rig.log.view.time, rig.log.view.version);
+    rig.tell(LEADER, Verdicts { stamp: Some(stamp), runs });
+    let barrier = rig.sent.iter().rev().find_map(|it| if let Message::Barrier(it) = it { Some(it.id) } else { None });
+    rig.tell(LEADER, BarrierReply { id: barrier.unwrap(), stamp, time, version });
+    rig.run(10);
+
+    rig.reach_leader(false);
+    claim(&mut rig);
+    rig.run(100);
+    rig.log.elect(101);
+    rig.stores_at = rig.log.head;
+    rig.sent.clear();
+    rig.run(60);
+    let poll = rig.sent.iter().find_map(|it| if let Message::ViewQuery(it) = it { Some(it.id) } else { None });
+    rig.tell(2, rig.log.view_reply(poll.expect("it has not looked for another leader")));
+    rig.run(10);
+    assert!(rig.sent.iter().any(|it| matches!(it, Message::Claims(_))), "the new leader has no claim");
 }
 
 /// A signer that has started again, and can reach only a follower that lacks the last entry that it saw.
