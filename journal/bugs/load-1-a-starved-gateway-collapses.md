@@ -61,3 +61,5 @@ Not tried: lowering a connection's limit on streams while the thread is behind, 
 
 `a_starved_thread_holds_a_light_clients_payment_for_two_seconds_at_most`, in `crates/http/src/tasks.rs`, is expected to fail. It gives a thread's real lines that backlog, counts the requests that go before one payment, and prices
 them at the measured rate. The front line is in order of arrival, so all 4,000 do. The lost rate needs real sockets, and only the benchmark shows it.
+
+We weighed one request for each connection in turn, and did not build it. It would pass that test, but the benchmark's steady load fills a connection as the burst does, so it would wait as long. It would also bring back the second cause.

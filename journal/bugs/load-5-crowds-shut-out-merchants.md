@@ -46,3 +46,6 @@ With all these changes, `bench/crowd.py` met its targets in three runs of three,
 
 **Test.** `a_flood_of_connections_holds_a_newcomer_from_its_address_for_a_second_at_most`, in `crates/http/src/tasks.rs`, is expected to fail. It puts 9,000 connections at a thread's real door, counts those that go before a newcomer,
 and prices them at the measured 230 µs. A newcomer from another network is its control. Only the benchmarks show the large swaps and the evicted merchants.
+
+**No order at the door can mend that.** Taking the newest and the oldest in turn would pass the test, whose newcomer comes last, and hold one that came in the middle for twice as long. Nothing tells the 9,000 apart before
+they are read, so whichever is served last waits 2 s, and may be the honest one. Only a cheaper first step or a refusal can help. We built neither.
