@@ -2,7 +2,7 @@
 
 use crate::rig::{Rig, body, keyset, payment, point};
 use serde_json::json;
-use tallow_cashu::{Code, Refusal};
+use tallow_cashu::{Code, Hex, Refusal};
 use tallow_protocol::fixture::START;
 use tallow_protocol::message::operation::{Doubt, Outcome, Replies};
 use tallow_protocol::{Command, Event, NodeId, Peer};
@@ -104,4 +104,28 @@ fn requests_are_dated_by_their_signers_latest_pong() {
     assert_eq!(rig.post("/v1/swap", payment(1)).status, 200);
     let date = rig.signers[0].sent_after;
     assert!(date.boot == 7 && date.time == rig.view.time && rig.now() - date.steady_millis < 300, "{date:?}");
+}
+
+/// A signer catches up with a new seed before it refuses, and its last pong is still fresh.
+#[test]
+#[ignore = "known bug: ledge-1"]
+#[should_panic(expected = "the list still calls the refused keyset active")]
+fn a_list_that_is_fetched_after_a_refusal_does_not_call_the_dead_keyset_active() {
+    let mut rig = Rig::new();
+    let active = |rig: &mut Rig| {
+        let list = body(&rig.get("/v1/keysets", false));
+        let active = list["keysets"].as_array().unwrap().iter().find(|it| it["active"] == true).unwrap();
+        (list["current"] != false).then(|| active["id"].clone())
+    };
+    let before = active(&mut rig).unwrap();
+    for signer in &mut rig.signers {
+        signer.stale_view = Some(rig.view.clone());
+        signer.always = Some(Outcome::Refused(Refusal::new(Code::KeysetInactive, "retired")));
+    }
+    rig.view.apply(5, &Command::Reseed(Hex([7; 16])));
+    assert_eq!(body(&rig.post("/v1/swap", payment(1)))["code"], 12002);
+    let after = active(&mut rig);
+    rig.run(1000);
+    assert_ne!(active(&mut rig).unwrap(), before);
+    assert!(after != Some(before), "the list still calls the refused keyset active");
 }
