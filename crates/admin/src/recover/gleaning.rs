@@ -36,17 +36,21 @@ impl<'a> Inventory<'a> {
         let stores = replicas.iter().chain(&backups).filter(|replica| replica.descends && replica.head().position > 0);
         let stores = stores.map(|it| (it.node, it.slots.union(&it.followed()), None, it.head()));
         let logs = self.logs().filter_map(|(node, log)| {
+            let (head, committed) = (log.report.history.head(), log.report.committed);
+            // One that has met a later generation names no commit until it gets there, and still has its entries.
+            if committed.is_none() && head.generation() >= log.report.lineage.generation {
+                return None;
+            }
             // A commit reaches a log's disk only with the next write, so the tail may hold confirmed spends.
-            let ends = [log.report.history.head(), log.report.committed?];
             // But nobody has compared its hashes, so it may be the other version of a term that was written twice.
             let is_spare = |own: &LogHoldings| {
                 let gives = own.report.committed.is_some() && !self.known.is_removed(tip.node, Some(members));
-                gives && own.after_min <= ends[1].position
+                gives && own.after_min <= committed.map_or(log.after_min, |it| it.position)
             };
             let is_foreign = |own: &LogHoldings| log.is_forked && !own.is_forked;
-            let skips_tail =
-                ends[0] != tip.history.head() && tip.log.is_some_and(|own| is_foreign(own) || is_spare(own));
-            let end = ends.into_iter().skip(skips_tail.into()).find(|end| tip.history.descends_from(end, losses))?;
+            let skips_tail = head != tip.history.head() && tip.log.is_some_and(|own| is_foreign(own) || is_spare(own));
+            let mut ends = [head].into_iter().chain(committed).skip(skips_tail.into());
+            let end = ends.find(|end| tip.history.descends_from(end, losses))?;
             let position = log.after_min;
             let after =
                 Mark { term: log.report.history.term_at(position).unwrap_or_default(), position, hash: [0; 16] };

@@ -139,6 +139,23 @@ fn of_equal_logs_one_that_has_been_replaced_is_not_the_one_to_go_on_from() {
     }
 }
 
+/// keep-5
+#[test]
+fn an_older_log_that_has_met_a_later_generation_gives_its_spends() {
+    let mut bank = Bank::new(20, 0);
+    let later = bank.log(2, 12, 12);
+    install(later, None);
+    let head = open_term(later);
+    (later.after_min, later.report.committed) = (13, Some(head));
+    bank.answer(4, vec![head], Holdings::Nothing);
+    let older = &mut bank.log(1, 9, 10).report;
+    (older.lineage, older.committed) = (Lineage::new(FIRST, []), None);
+    assert!(bank.lots().contains(&(10, 1, Some(0), 10)) && bank.lots().contains(&(13, 1, Some(0), 10)));
+
+    bank.log_of(1).report.history = summary(2, 20, 10).history;
+    assert!(bank.lots().iter().all(|lot| lot.1 != 1), "the spends of another history are taken");
+}
+
 /// proof-1
 #[test]
 fn a_source_whose_lot_ends_past_the_history_drops_it_and_gleans_again() {
