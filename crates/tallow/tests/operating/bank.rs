@@ -215,13 +215,15 @@ impl Paid {
         Self { spent, reply: answer(client, &request), request, coins }
     }
 
-    /// Checks at each gateway that a retry gets the same bytes, and a rival spend a refusal.
+    /// Checks at each gateway that a rival spend gets a refusal, and a retry the same bytes.
+    ///
+    /// The rival goes first, since a retry would write a lost record again.
     pub fn still_stands(&self, gateways: &[String]) {
         for gateway in gateways.chunks(1) {
             let client = Client::new(gateway, None).unwrap().with_patience(PATIENCE);
-            assert_eq!(answer(&client, &self.request), self.reply);
             let rival = exchange(&client, &self.spent);
             assert!(matches!(&rival, Outcome::Refused(refused) if refused.is(Code::AlreadySpent)), "{rival:?}");
+            assert_eq!(answer(&client, &self.request), self.reply);
         }
     }
 }
