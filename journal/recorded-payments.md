@@ -8,7 +8,7 @@ none ([stub-4](bugs/stub-4-a-backup-holds-a-false-start.md)), and a snapshot doe
 The swap that makes a token carries a name, as a [sale](recorded-sales.md) does, from the seed, the payment's id and its amount. The bank did not change. It lets one swap have that name, so a seed makes one token for
 a payment. A wallet that is refused keeps its inputs, scans, and says "untraced".
 
-The bank has no look-up of a name, so "not paid" cannot be checked. A wallet no longer says it when it settles a payment that is older than its last scan.
+The bank has no look-up of a name, so "not paid" cannot be checked. A wallet that was ever restored or has scanned no longer says it when it settles an invoice. We first doubted only payments older than the scan, which missed [note-1](bugs/note-1-a-retry-forgets-the-doubt.md).
 
 ## What stays
 

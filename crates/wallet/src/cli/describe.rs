@@ -10,6 +10,10 @@ use tallow_cashu::Code;
 pub const KEYSET_REPLACED: &str = "The bank has replaced the invoice's keyset, after which its payee collects by a spend \
     that the invoice does not name. Ask the payee before you pay again.";
 
+/// A remark on a payment that failed before the bank could say whether a lost wallet had made it.
+pub const MAY_HAVE_PAID: &str =
+    "Another copy of this wallet may have paid this invoice. Ask the payee before you pay it in another way.";
+
 /// One line that starts with `cleared`, `refused`, `not paid`, `untraced`, `back` or `taken`.
 pub fn closing(closing: &Closing, unit: &str) -> String {
     match closing {

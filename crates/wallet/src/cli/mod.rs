@@ -78,7 +78,14 @@ fn carry_out(args: &Args) -> Result<ExitCode> {
             let invoice = read_invoice(invoice)?;
             ensure!(at_most.is_none_or(|most| invoice.amount <= most), "the invoice is for {}", invoice.amount);
             eprintln!("{}", describe::invoice(&invoice));
-            session()?.pay(|wallet| wallet.pay(&invoice))
+            let mut session = session()?;
+            session.pay(|wallet| wallet.pay(&invoice)).inspect_err(|error| {
+                if matches!(error.downcast_ref(), Some(crate::Error::Funds { .. }))
+                    && session.wallet().may_lack_history()
+                {
+                    eprintln!("{}", describe::MAY_HAVE_PAID);
+                }
+            })
         }
         Command::Send { amount } => session()?.pay(|wallet| wallet.send(*amount)),
         Command::Receive { token, invoice, evidence } => {

@@ -53,7 +53,7 @@ impl Wallet {
     /// The unsettled payment whose own token a deal receives, which is how other wallets take one back.
     pub(super) fn payment_of(&self, receive: &Receive) -> Result<Option<Id>, Error> {
         let net = self.state.purse.net(&receive.coins)?;
-        let has_token = |deal: &Deal| matches!(&deal.task, Task::Pay(it) if it.coins().iter().all(|coin| receive.coins.iter().any(|other| other.secret == coin.secret)));
+        let has_token = |deal: &Deal| matches!(&deal.task, Task::Pay(it) if it.coins().iter().all(|coin| receive.coins.iter().any(|other| (other.id, &other.secret) == (coin.id, &coin.secret))));
         let alike =
             self.state.unsettled.iter().filter(|(_, amount)| **amount == net && receive.own_invoice().is_none());
         for (&id, _) in alike {

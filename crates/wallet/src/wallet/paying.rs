@@ -64,19 +64,32 @@ impl Wallet {
         evidence.finding().to_other > 0 && keyset.is_some_and(|entry| !entry.info.active || entry.retired)
     }
 
-    fn is_shared_false_start(&self, deal: &Deal) -> bool {
-        matches!(&deal.task, Task::Pay(payment) if payment.serial < self.state.shared_below)
-            && deal.closing.as_ref().is_some_and(Closing::is_false_start)
+    /// Whether it was restored, or has had cause to think itself a copy. A lost wallet may then have paid any invoice,
+    /// since none shows its age.
+    pub fn may_lack_history(&self) -> bool {
+        self.state.is_restored || self.state.shared_below > 0
+    }
+
+    /// Whether a deal is a payment that a lost copy of the wallet may have made.
+    pub(super) fn may_be_paid(&self, deal: &Deal) -> bool {
+        let Task::Pay(payment) = &deal.task else { return false };
+        if payment.invoice.is_some() { self.may_lack_history() } else { payment.serial < self.state.shared_below }
+    }
+
+    /// Ends a payment that is at rest.
+    pub(super) fn close_payment(&mut self, id: Id, closing: Closing) -> Result<(), Error> {
+        let mut deal = self.at_rest(id)?.ok_or(Error::NoSuchPayment(id))?;
+        (deal.closing, self.unsaved) = (Some(closing), true);
+        self.state.deals.insert(id, deal);
+        Ok(())
     }
 
     pub(super) fn begin_settling(&mut self, id: Id) -> Result<(), Error> {
         if !self.state.deals.contains_key(&id) {
             match self.at_rest(id)? {
                 // A lost wallet may have tried it again.
-                Some(mut deal) if self.is_shared_false_start(&deal) => {
-                    (deal.closing, self.unsaved) = (Some(Closing::Untraced), true);
-                    self.state.deals.insert(id, deal);
-                    return Ok(());
+                Some(deal) if deal.closing.as_ref().is_some_and(Closing::is_false_start) && self.may_be_paid(&deal) => {
+                    return self.close_payment(id, Closing::Untraced);
                 }
                 Some(Deal { task: Task::Pay(_), closing: Some(_), .. }) => return Ok(()),
                 Some(deal @ Deal { task: Task::Pay(_), .. }) => _ = self.state.deals.insert(id, deal),

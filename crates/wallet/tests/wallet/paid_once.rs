@@ -348,7 +348,19 @@ fn a_snapshot_does_not_take_other_moneys_signatures_for_a_sale() {
 /// stub-1
 #[test]
 fn a_sale_whose_reply_is_lost_until_its_coins_are_archived_keeps_its_money_and_is_made_once() {
+    lose_a_sales_reply_until_its_coins_are_archived(true);
+}
+
+/// note-2
+#[test]
+fn an_unproven_sale_whose_swap_had_no_name_is_made_once() {
+    lose_a_sales_reply_until_its_coins_are_archived(false);
+}
+
+fn lose_a_sales_reply_until_its_coins_are_archived(is_named: bool) {
     let (mut bank, _, mut shop) = world(0);
+    bank.keeps_marks = is_named;
+    shop.restart(&mut bank);
     let (invoice, token) = (shop.wallet.invoice(21, None, None).unwrap(), bank.issue(21));
     bank.now = LIFE * 4 / 10;
     bank.rotate();
@@ -357,7 +369,7 @@ fn a_sale_whose_reply_is_lost_until_its_coins_are_archived_keeps_its_money_and_i
     shop.wallet.handle(refused.ticket, bank.answer(&refused.call), bank.now).unwrap();
     let swap = shop.next_swap(&mut bank);
     assert!(matches!(bank.answer(&swap.call), Outcome::Cleared(_)));
-    (bank.now, bank.archived) = (LIFE + 100, 1);
+    (bank.now, bank.archived, bank.keeps_marks) = (LIFE + 100, 1, true);
     shop.restart(&mut bank);
     assert_eq!((closed(shop.finish(&mut bank, id).unwrap()), shop.available()), (Closing::Unproven, 21));
     assert!(!sells(&mut bank, &mut shop, &invoice));
@@ -379,6 +391,39 @@ fn a_snapshot_does_not_take_other_moneys_signatures_for_a_token_that_came_back()
     payer.restart(&mut bank);
     assert_eq!(closed(payer.finish(&mut bank, id).unwrap()), Closing::Unproven);
     assert!(payer.wallet.balance().unsettled.is_empty());
+}
+
+/// note-3
+#[test]
+fn a_token_that_its_payer_has_received_is_not_called_taken_once_it_is_archived() {
+    for (is_answered, closing) in [(true, Closing::Back { amount: 21 }), (false, Closing::Unproven)] {
+        let (mut bank, mut payer, _, id, token) = paid(None);
+        bank.now = LIFE * 4 / 10;
+        bank.rotate();
+        payer.restart(&mut bank);
+        payer.wallet.receive(&token).unwrap();
+        let swap = payer.next_swap(&mut bank);
+        let answer = bank.answer(&swap.call);
+        if is_answered {
+            payer.wallet.handle(swap.ticket, answer, bank.now).unwrap();
+        }
+        (bank.now, bank.archived) = (LIFE + 100, 1);
+        payer.restart(&mut bank);
+        assert_eq!((payer.settle(&mut bank, id).unwrap(), payer.available()), (closing, 21));
+        assert!(payer.wallet.balance().unsettled.is_empty());
+    }
+}
+
+#[test]
+fn twins_of_a_tokens_coins_are_not_taken_for_its_return() {
+    let (mut bank, mut payer, mut shop, id, token) = paid(None);
+    bank.now += 1;
+    bank.rotate();
+    payer.restart(&mut bank);
+    let twins = bank.issue_with(&Vec::from_iter(token.coins.iter().map(|coin| (coin.amount, coin.secret.as_str()))));
+    assert_eq!(payer.receive(&mut bank, &twins).unwrap(), Closing::Cleared { amount: 21 });
+    assert_eq!(shop.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 21 });
+    assert_eq!(evidence(payer.settle(&mut bank, id).unwrap()).finding().to_payee, 21);
 }
 
 /// Uses up about 200 counters in each round, and has the bank sign few.

@@ -229,6 +229,35 @@ fn a_backup_with_a_false_start_pays_only_if_the_lost_wallet_has_not() {
     assert_eq!(shop.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 800 });
 }
 
+/// note-1
+#[test]
+fn a_wallet_that_lacks_history_does_not_say_that_its_own_try_was_the_only_one() {
+    let History { mut bank, invoice, backup, .. } = after_a_second_try();
+    let mut backup = noticed_copy(&mut bank, backup);
+    backup.fund(&mut bank, 800);
+    for mut payer in [backup, User::restore(&mut bank, 1, Origin::Current, 300)] {
+        let id = payer.wallet.pay(&invoice).unwrap();
+        assert_eq!(payer.settle(&mut bank, id).unwrap(), Closing::Untraced);
+        let id = payer.wallet.send(5).unwrap();
+        assert!(matches!(payer.settle(&mut bank, id).unwrap(), Closing::NotPaid { .. }));
+        assert_eq!(payer.available(), 1000);
+    }
+}
+
+#[test]
+#[ignore = "known bug: short-2"]
+#[should_panic(expected = "the words lack the coins of a token that nobody has")]
+fn the_words_restore_a_locked_payment_whose_token_was_never_shown() {
+    let (mut bank, mut lost, mut shop) = world(0);
+    let invoice = shop.wallet.invoice(600, None, Some(60)).unwrap();
+    lost.wallet.pay(&invoice).unwrap();
+    let swap = lost.next_swap(&mut bank);
+    assert!(matches!(bank.answer(&swap.call), Outcome::Cleared(_)));
+    bank.now += 61;
+    let payer = User::restore(&mut bank, 1, Origin::Current, 300);
+    assert_eq!(payer.available(), 1000, "the words lack the coins of a token that nobody has");
+}
+
 /// The backup is made during a payment whose inputs are then frozen, so that the token is made of other money.
 fn after_a_freeze() -> History {
     let (mut bank, mut lost, mut shop) = world(0);
