@@ -260,14 +260,20 @@ impl BankFolder {
         crate::last_seen::copy(&self.admin_path(), &self.path.join(VAULT))
     }
 
-    /// The highest id that `admin/` has heard of, whether or not that node is still a member.
-    pub fn last_id(&self) -> Result<NodeId, Error> {
-        Ok(Roster::read(&self.admin_path())?.last_id())
+    /// The roster in `admin/`.
+    pub fn roster(&self) -> Result<Roster, Error> {
+        Roster::read(&self.admin_path())
     }
 
-    /// What the vault keeps, if that is further than what `admin/` does.
-    pub fn further_in_vault(&self) -> Result<Option<Kept>, Error> {
-        crate::last_seen::read_further(&self.path.join(VAULT), &self.admin_path())
+    /// What the vault keeps, if that is further than what `admin/` does, with the later of their rosters.
+    ///
+    /// The vault's view is as of the last new seed, and only the roster shows who has been removed since.
+    pub fn further_in_vault(&self) -> Result<Option<(Kept, Roster)>, Error> {
+        let vault = self.path.join(VAULT);
+        let Some(kept) = crate::last_seen::read_further(&vault, &self.admin_path())? else { return Ok(None) };
+        let mut roster = Roster::read(&vault)?;
+        roster.merge(self.roster()?);
+        Ok(Some((kept, roster)))
     }
 
     /// The key that issues money.

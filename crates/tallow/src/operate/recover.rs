@@ -68,19 +68,24 @@ pub fn run(options: Options) -> Result<ExitCode> {
 /// Tells the procedure all that the folder knows beyond `admin/`, which may be older than `bank.toml`.
 fn prepare(operator: &Operator, options: RecoverOptions, backups: &[PathBuf]) -> Result<Recover> {
     let settings = operator.folder.admin(&operator.plan)?;
-    let mut recover = Recover::new(options, &settings.members);
-    recover.remember_last_id(operator.folder.last_id()?);
+    // The vault may be another user's.
+    let in_vault = operator.folder.further_in_vault().unwrap_or_else(|error| {
+        eprintln!("warning: the keysets that the vault lists are left out: {error}");
+        None
+    });
+    let (further, roster) = match in_vault {
+        Some((kept, roster)) => (Some(kept), roster),
+        None => (None, operator.folder.roster()?),
+    };
+    let mut recover = Recover::new(options, roster.members());
+    recover.remember_last_id(roster.last_id());
     operator.folder.last_view()?.into_iter().for_each(|view| recover.remember_view(view));
     recover.remember_former(operator.folder.former_members()?);
-    // The vault may be another user's. Its view takes the place of the older one.
-    match operator.folder.further_in_vault() {
-        Ok(None) => {}
-        Ok(Some(Kept { seen, view, former })) => {
-            recover.remember(seen);
-            recover.remember_former(former);
-            view.into_iter().for_each(|view| recover.remember_view(view));
-        }
-        Err(error) => eprintln!("warning: the keysets that the vault lists are left out: {error}"),
+    if let Some(Kept { seen, view, former }) = further {
+        recover.remember(seen);
+        recover.remember_former(former);
+        // It takes the place of the older view.
+        view.into_iter().for_each(|view| recover.remember_view(view));
     }
     let mut folders = BTreeMap::new();
     for folder in backups {
@@ -99,7 +104,7 @@ fn prepare(operator: &Operator, options: RecoverOptions, backups: &[PathBuf]) ->
         Err(error) => eprintln!("warning: the treasury's mark is left out: {error:#}"),
     }
     let planned = operator.plan.nodes.iter().filter(|node| node.role != Role::Gateway);
-    let unlisted = planned.filter(|node| settings.members.iter().all(|member| member.name != node.name));
+    let unlisted = planned.filter(|node| roster.named(&node.name).is_none());
     let unlisted: Vec<Applicant> = unlisted.map(PlannedNode::applicant).collect();
     let ask = move |node: Applicant| {
         let id = identify(settings.credentials.clone(), node.role, node.address.clone());
