@@ -10,3 +10,4 @@
 - **Cost.** Stores took an `intact` of 0 as the sign to keep their `aside-*` files. They now keep them after any loss that leaves records short of the books.
 - **A wrong test.** At first the test on real processes passed without the fix, since it began with a retry, which writes a lost record again. Every test of a backup now begins with a rival spend.
 - **Tests.** `a_backup_that_one_recovery_has_used_serves_the_next`, on real processes, and `a_loss_gives_up_nothing_of_backups_that_make_every_range_whole`.
+  `files_that_were_set_aside_outlast_the_rebuild_if_a_recovery_left_any_shortfall` covers the stores' files.

@@ -87,6 +87,11 @@ impl Log {
         position
     }
 
+    /// Puts a loss in the latest books. Only a store that skips to them hears of it.
+    pub fn record_loss(&mut self, loss: tallow_protocol::Loss) {
+        self.ledgers.last_mut().expect("it has the first books").losses.push(loss);
+    }
+
     fn committed(&self, id: NodeId) -> Position {
         self.sequencers[&id].stuck_at.unwrap_or(self.end())
     }

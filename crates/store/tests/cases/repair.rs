@@ -4,7 +4,7 @@ use crate::log::Garble;
 use crate::rig::Rig;
 use tallow_admin::{Audit, Verdict};
 use tallow_protocol::message::read::Answer;
-use tallow_protocol::{Halt, Machine, NodeId};
+use tallow_protocol::{Halt, Loss, Machine, NodeId};
 
 #[test]
 fn a_power_loss_at_any_write_loses_nothing_reported_durable() {
@@ -226,6 +226,34 @@ fn files_whose_manifest_is_lost_are_kept_until_the_store_is_rebuilt() {
     rig.run(2000);
     assert!(!names(&rig).iter().any(|name| name.contains("aside")));
     rig.assert_audit_passes();
+}
+
+/// bolt-3
+#[test]
+fn files_that_were_set_aside_outlast_the_rebuild_if_a_recovery_left_any_shortfall() {
+    let keeps_them = |is_short: bool| {
+        let mut rig = Rig::new(6, 1);
+        rig.run(3000);
+        rig.stop(10);
+        rig.run(100);
+        rig.log.record_loss(Loss {
+            generation: Default::default(),
+            accepted: 0,
+            bound: None,
+            intact: rig.log.end(),
+            unrecorded: if is_short { rig.log.ledger().totals.clone() } else { Default::default() },
+            uncounted_through: None,
+            feed_gap: Default::default(),
+        });
+        rig.run(100);
+        rig.log.trim_all();
+        rig.disk(10).mount().replace("manifest", &[0; 1000]).unwrap();
+        rig.start(10);
+        rig.run_until_whole(10);
+        rig.run(2000);
+        rig.disk(10).copy().mount().list().unwrap().iter().any(|name| name.contains("aside"))
+    };
+    assert_eq!([false, true].map(keeps_them), [false, true]);
 }
 
 #[test]
