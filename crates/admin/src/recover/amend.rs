@@ -4,7 +4,7 @@
 //! say. Nor could a bank whose listed nodes are gone elect a leader to hear of the new ones.
 
 use super::histories::Candidate;
-use super::known::last_id_in;
+use super::known::may_join_after;
 use super::plan::Inventory;
 use super::sources::Replica;
 use std::cmp::Reverse;
@@ -65,9 +65,7 @@ impl<'a> Inventory<'a> {
     pub fn newcomers(&self, view: &View, later: &View) -> Vec<Member> {
         let mut new: Vec<Member> = self.known.roster().iter().chain(&later.members).cloned().collect();
         new.retain(|node| {
-            let is_enrolled = view.registry.enrolled.iter().any(|it| it.is_same_node(node));
-            let is_free = is_enrolled || Some(node.id) > last_id_in(view);
-            is_free && view.member(node.id).is_none() && !self.known.is_removed(node.id, Some(later))
+            may_join_after(view, node) && view.member(node.id).is_none() && !self.known.is_removed(node.id, Some(later))
         });
         new.sort_by_key(|node| node.id);
         new.dedup_by_key(|node| node.id);

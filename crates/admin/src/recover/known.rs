@@ -131,8 +131,13 @@ pub(super) fn awaited(silent: &[Silent], role: Role) -> impl Iterator<Item = &Si
 }
 
 /// The id above which a node is taken to have joined after this view. Release 0.1.0 recorded only its members'.
-pub(super) fn last_id_in(view: &View) -> Option<NodeId> {
+fn last_id_in(view: &View) -> Option<NodeId> {
     view.registry.last_id.or(view.members.iter().map(|member| member.id).max())
+}
+
+/// Whether the node can have become a member after this view.
+pub(super) fn may_join_after(view: &View, node: &Member) -> bool {
+    view.registry.enrolled.iter().any(|it| it.is_same_node(node)) || Some(node.id) > last_id_in(view)
 }
 
 fn lists(view: Option<&View>, node: NodeId) -> bool {

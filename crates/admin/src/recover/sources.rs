@@ -5,13 +5,13 @@
 //! the slots of which it has more. They are then *orphans*, and may lack anything.
 
 use super::histories::Candidate;
-use super::known::last_id_in;
+use super::known::may_join_after;
 use super::plan::Inventory;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use tallow_protocol::message::recover::{LogHoldings, RecordHoldings};
 use tallow_protocol::{
-    EpochNumber, Loss, Mark, NodeId, Position, Remnant, Role, SlotSet, Slots, Source, Summary, Totals, View,
+    EpochNumber, Loss, Mark, Member, NodeId, Position, Remnant, Role, SlotSet, Slots, Source, Summary, Totals, View,
 };
 
 pub(super) type Books = BTreeMap<EpochNumber, Totals>;
@@ -106,11 +106,11 @@ impl<'a> Inventory<'a> {
     /// books count it.
     pub fn missed_since(&self, tip: Candidate<'a>) -> impl Iterator<Item = NodeId> {
         let view = &tip.ledger.view;
-        let outlived = move |id: NodeId| view.member(id).is_some() || Some(id) > last_id_in(view);
+        let outlived = move |node: &Member| view.member(node.id).is_some() || may_join_after(view, node);
         let shows =
             |id: NodeId| self.stores().any(|(node, held)| node == id && held.summary.history.head().position > 0);
-        let stores = self.known.nodes().filter(|node| node.role == Role::Store).map(|node| node.id);
-        stores.filter(move |id| outlived(*id) && self.known.is_removed(*id, None) && !shows(*id))
+        let stores = self.known.nodes().filter(move |node| node.role == Role::Store && outlived(node));
+        stores.map(|node| node.id).filter(move |id| self.known.is_removed(*id, None) && !shows(*id))
     }
 
     /// The removed ones among these `holders` whose records would reach no owner, since each that answers refuses them.

@@ -82,6 +82,74 @@ fn the_keysets_that_only_the_vault_remembers_are_kept() {
     Paid::new(&rig.client(), coins);
 }
 
+/// sift-2
+#[test]
+fn a_node_that_was_removed_after_the_vaults_view_is_not_added_again() {
+    let (bank, old) = (Bank::start(&["--no-restart"]), TempDir::new().unwrap());
+    let admin = bank.dir().join("admin");
+    copy_folder(&admin, &old.path().join("admin"));
+    bank.edit_plan(|plan| plan + &machine("a9", "a", &["signer"]));
+    bank.apply();
+    let mut rig = Rig::take_over(bank);
+    rig.run(&["rotate", "seed"]);
+    rig.edit_plan(|plan| without_machine(&plan, "a9"));
+    rig.run(&["apply"]);
+    rig.erase("all");
+    fs::remove_dir_all(&admin).unwrap();
+    copy_folder(&old.path().join("admin"), &admin);
+    rig.start("sequencer store a-signer b-signer c-signer");
+    let said = verdict(&rig);
+    assert!(said.contains("the seed is rotated") && !said.contains("a9-signer is added"), "{said}");
+}
+
+/// What a dry run that accepts an unknown loss says, once enough nodes answer.
+fn verdict(rig: &Rig) -> String {
+    let mut said = String::new();
+    until("a verdict", || {
+        let output = tallow(rig.dir(), &["recover", "--dry-run", "--accept-loss=0"]);
+        said = String::from_utf8_lossy(&output.stdout).into_owned();
+        output.status.success()
+    });
+    said
+}
+
+#[test]
+#[ignore = "known bug: sift-3"]
+#[should_panic(expected = "the source is a store that every sequencer refuses")]
+fn a_removed_store_that_every_sequencer_refuses_is_no_source() {
+    let (bank, old) = (Bank::start(&["--no-restart"]), TempDir::new().unwrap());
+    bank.edit_plan(|plan| plan + &machine("a9", "a", &["store"]));
+    bank.apply();
+    let mut rig = Rig::take_over(bank);
+    rig.issue(255);
+    rig.run(&["audit"]);
+    let (backup, bundle) = (rig.back_up("a9"), rig.dir().join("machines/a9"));
+    rig.await_health();
+    copy_folder(&bundle, &old.path().join("a9"));
+    rig.edit_plan(|plan| without_machine(&plan, "a9"));
+    rig.run(&["apply"]);
+    rig.power_off("all");
+    let paths = Vec::from_iter(rig.pick("sequencer").iter().map(|node| node.data_dir.join("access")));
+    // A sequencer may have been the last to hear of the removal, so each gets the longest list.
+    let access = paths.iter().map(|path| fs::read(path).unwrap()).max_by_key(Vec::len).unwrap();
+    rig.erase("all");
+    for path in paths {
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, &access).unwrap();
+    }
+    copy_folder(&old.path().join("a9"), &bundle);
+    rig.replace_data(&backup, "a9");
+    rig.start("all");
+    let mut is_refused = false;
+    until("a verdict on that store", || {
+        let output = tallow(rig.dir(), &["recover", "--dry-run", "--accept-loss=1000", "--json"]);
+        is_refused = String::from_utf8_lossy(&output.stderr).contains("--store-backup");
+        let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+        is_refused || report["removed_used"][0] == "a9-store"
+    });
+    assert!(is_refused, "the source is a store that every sequencer refuses");
+}
+
 /// keep-1
 #[test]
 fn the_newest_node_stays_removed_though_only_the_vaults_roster_shows_it() {
@@ -98,12 +166,7 @@ fn the_newest_node_stays_removed_though_only_the_vaults_roster_shows_it() {
     fs::remove_dir_all(rig.dir().join("admin")).unwrap();
     rig.run(&["bundles"]);
     rig.start("sequencer store a-signer b-signer c-signer");
-    let mut said = String::new();
-    until("a verdict", || {
-        let output = tallow(rig.dir(), &["recover", "--dry-run", "--accept-loss=0"]);
-        said = String::from_utf8_lossy(&output.stdout).into_owned();
-        output.status.success()
-    });
+    let said = verdict(&rig);
     assert!(said.contains("a9-signer is removed"), "{said}");
 }
 

@@ -283,6 +283,62 @@ fn a_store_that_left_in_lost_history_is_missed_though_the_backups_agree() {
     }
 }
 
+/// sift-1
+#[test]
+fn a_store_that_was_only_enrolled_in_the_chosen_copy_is_missed_once_it_has_left() {
+    let (mut bank, mut roster, mut copy) = (Bank::new(20, 10), fixture::view(2).members, summary(1, 20, 10));
+    let enrolled = Member { id: NodeId(30), name: "enrolled".into(), ..roster[9].clone() };
+    let registry = &mut copy.ledger.view.registry;
+    (registry.enrolled, registry.last_id) = (vec![enrolled.clone()], Some(enrolled.id));
+    (10..=15).for_each(|id| bank.store_on(id, copy.clone()));
+    bank.answer(5, vec![summary(1, 20, 15).history.head()], Holdings::Nothing);
+    roster.push(Member { id: NodeId(31), name: "heir".into(), ..enrolled.clone() });
+    bank.store(31, 0);
+    assert_eq!(bank.plan_for(&roster).unwrap().missed, ["enrolled"]);
+    roster.push(enrolled);
+    assert!(bank.plan_for(&roster).unwrap().missed.is_empty(), "it has not been removed");
+}
+
+/// sift-4
+#[test]
+fn a_backup_does_not_serve_for_a_store_that_is_still_listed() {
+    let mut bank = Bank::new(20, 10);
+    (1..=3).for_each(|id| bank.log(id, 10, 10).after_min = 6);
+    bank.silence(&[11, 12]);
+    let (log, mut known) = (bank.log_of(1).clone(), bank.known(&[]));
+    assert!(crate::recover::is_clearing(&log, &bank.inventory(&known)));
+    known.backups.insert(NodeId(10));
+    assert!(!crate::recover::is_clearing(&log, &bank.inventory(&known)));
+}
+
+/// sift-4
+#[test]
+fn ranges_whose_owners_are_removed_and_gone_get_new_ones_though_the_logs_are_whole() {
+    let (mut bank, mut listed) = (Bank::new(20, 10), summary(1, 20, 10));
+    let roster = [&fixture::view(2).members[..9], &replaced(&[1, 2, 3])[9..]].concat();
+    listed.ledger.view.members.extend_from_slice(&roster[9..]);
+    bank.follow(&roster);
+    for id in 1..=3 {
+        let log = bank.log(id, 10, 10);
+        (log.ledger, log.after_min) = (listed.ledger.clone(), 6);
+    }
+    bank.prove();
+    (30..=35).for_each(|id| bank.store_on(id, listed.clone()));
+    let plan = bank.plan_for(&roster).unwrap();
+    assert_eq!((plan.exposure(), plan.missed.len()), (Exposure::AtMost(80), 6));
+
+    let mut known = bank.known(&roster);
+    for id in 10..=15 {
+        bank.store_on(id, listed.clone());
+        known.backups.insert(NodeId(id));
+    }
+    let plan = bank.inventory(&known).plan().unwrap();
+    let Base::Stores(sources) = &plan.base else { panic!("no log can bring them") };
+    assert!(sources.iter().fold(SlotSet::default(), |all, it| all.union(&it.slots)).covers(Slots::ALL));
+    assert!(sources.iter().all(|it| plan.lots.contains_key(&it.store)) && plan.missed.is_empty());
+    assert!(view_after(&plan).members.iter().all(|node| roster.contains(node)));
+}
+
 /// The bank whose newest backup is of a replaced store, but a sequencer's disk is from after the removal.
 fn with_a_removal_remembered() -> (Bank, Vec<Member>) {
     let (mut bank, roster) = with_the_newest_backup_replaced();
@@ -346,6 +402,22 @@ fn machines_that_release_0_1_added_are_kept() {
     assert_eq!(plan.voters, [21, 22, 3].map(NodeId));
     let view = view_after(&plan);
     assert!(view.members.len() == roster.len() && roster.iter().all(|node| view.members.contains(node)));
+}
+
+#[test]
+#[ignore = "known bug: sift-5"]
+#[should_panic(expected = "the new store is left out")]
+fn a_machine_that_release_0_1_added_is_kept_though_none_was_removed() {
+    let is_kept = |registry| {
+        let (mut bank, mut roster, mut old) = (Bank::new(20, 10), fixture::view(2).members, summary(1, 20, 10));
+        roster.push(Member { id: NodeId(30), name: "new".into(), ..roster[9].clone() });
+        bank.follow(&roster);
+        old.ledger.view.registry = registry;
+        (10..=15).for_each(|id| bank.store_on(id, old.clone()));
+        view_after(&bank.plan_for(&roster).unwrap()).member(NodeId(30)).is_some()
+    };
+    assert!(is_kept(fixture::view(2).registry));
+    assert!(is_kept(Default::default()), "the new store is left out");
 }
 
 /// The position up to which a loss calls every range intact, once empty stores have taken what they can of these backups.
