@@ -252,6 +252,23 @@ fn haproxy_passes_on_a_large_request_that_a_gateway_drops() {
     assert!(haproxy_passes_on_a_dropped_query(1000), "a large request got a 502");
 }
 
+/// short-1.
+#[test]
+#[ignore = "needs HAProxy"]
+fn haproxy_finds_the_last_gateway_before_its_checks_give_up_the_other_two() {
+    let mut rig = Rig::new(&[]);
+    let proxy = Proxy::start(&rig, "haproxy", read("deploy/haproxy.cfg").replace(" fall 2 ", " fall 1000 "));
+    ["a-gateway", "b-gateway"].into_iter().for_each(|name| rig.end(name, Signal::KILL));
+    // The proxy's own answers are not JSON.
+    let is_served = || proxy.client.attempt("/v1/info", None, PATIENCE).is_ok_and(|(_, body)| body.starts_with(b"{"));
+    // Only requests that overlap can take each other's turn at the last gateway.
+    let failures: usize = std::thread::scope(|scope| {
+        let clients = [(); 48].map(|()| scope.spawn(|| (0..100).filter(|_| !is_served()).count()));
+        clients.into_iter().map(|client| client.join().unwrap()).sum()
+    });
+    assert_eq!(failures, 0, "requests failed though a gateway was well");
+}
+
 /// leads-12.
 #[test]
 #[ignore = "needs nginx"]
