@@ -141,7 +141,11 @@ impl Account {
         };
         // A connection may carry many clients' streams, so those go before it does.
         let has_streams = self.requests > 0 && self.request_bytes == 0 && self.kind != Kind::WebSocket;
-        let own_bytes = if has_streams { self.unsent_bytes } else { bytes };
+        let own_bytes = match self.kind {
+            _ if !has_streams => bytes,
+            Kind::Proxy => 0,
+            _ => self.unsent_bytes,
+        };
         // Honest clients hold much only briefly, and one that pays often will be back before one that has paid once.
         let credit = (rules.credits.balance(self.caller) / CREDIT_UNIT).max(1);
         let weight = own_bytes as u64 * (1 + age.as_millis() as u64) / credit;
@@ -194,6 +198,18 @@ mod tests {
             account.holding((), 0, false, &Judging { now: account.since, grace: GRACE, credits: &Credits::default() }).0
         });
         assert_eq!(uses, [Use::Kept, Use::Active]);
+    }
+
+    /// evict-1. A proxy that reads many replies at once has their ends charged to its connection for a moment.
+    #[test]
+    fn a_proxys_streams_go_before_its_connection_whatever_is_unsent() {
+        let weights = [Kind::Client, Kind::Proxy].map(|kind| {
+            let mut account = Account::new(Caller::default(), kind, 48 << 10, Instant::now());
+            (account.requests, account.unsent_bytes) = (14, 500_000);
+            let rules = Judging { now: account.since, grace: GRACE, credits: &Credits::default() };
+            account.holding((), account.bytes(0), false, &rules).1.weight
+        });
+        assert!(weights[0] > 0 && weights[1] == 0, "{weights:?}");
     }
 
     /// load-5.
