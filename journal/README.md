@@ -117,6 +117,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [What a recovery's source takes from other nodes](gleaning.md)
 - [An invoice is paid once, whichever copy is asked](paid-once.md)
 - [The bank records each sale](recorded-sales.md)
+- [The bank records each payment](recorded-payments.md)
 - [What proves that nothing is lost](what-proves-nothing-lost.md)
 - [The finders' scripts, run again](the-finders-scripts.md)
 - What became of the leads about [sequencers](leads-sequencers.md), [vouching](leads-vouching.md), [recovery](leads-recovery.md), [the treasury](leads-treasury.md), [wallets](leads-wallet.md) and [overload](leads-overload.md)

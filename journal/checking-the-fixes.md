@@ -28,7 +28,8 @@ own range. Without cryptography, which did not change, a wallet-shaped payment t
 work there. The worst p99 at 6,000 a second was 12.9 ms against 12.4. That was measured before the hold, which adds one test of a flag to a sequencer's turn.
 The second was of `eeaf74cd`: 59,694, 57,267 and 59,793 a second against 49,823, 59,568 and 59,712, with one p99 of 112 ms. Its CPU totals were again within 1%. The gateway's share was 54, 52 and 51 µs against 51, 50 and 49, so it may do 4% more.
 The third was of `32f94a8c`, on a noisier host: 42,244, 48,627 and 44,634 a second against 38,550, 47,369 and 49,847, with the gateway's share 5% higher in the median.
-[The manual](../docs/performance.md#against-release-030) has the fourth, of `e359dfa1`. A wallet-shaped payment took 2% more CPU in the median, and the gateway's share of a plain one 3% more. The lane for large locks came after it.
+The fourth was of `e359dfa1`: 54,818, 64,731 and 54,684 a second against 43,708, 52,424 and 57,080. A wallet-shaped payment took 2% more CPU in the median, and the gateway's share of a plain one 3% more.
+[The manual](../docs/performance.md#against-release-030) has the fifth, of `d159566e`, with the lane for large locks, the hold on mints and the new windows. Its medians are within 2% of 0.3.0's, but for a lower p99.
 Locked payments, marked sales and failovers at peak were not timed.
 
 ## Verdicts on changed tests
