@@ -1,7 +1,7 @@
 //! `tallow recover` with the backup of a store that has been replaced.
 
 use crate::bank::{Bank, PATIENCE, Paid, copy_folder, fail, tallow, until, verdict};
-use crate::changes::machine;
+use crate::changes::{machine, without_machine};
 use crate::rig::Rig;
 use rustix::process::Signal;
 use std::collections::BTreeMap;
@@ -131,4 +131,28 @@ fn a_folder_that_is_no_backup_of_a_removed_store_is_refused() {
     ] {
         fail(rig.dir(), &["recover", "--accept-loss=0", &flag(&folder)], cause);
     }
+}
+
+#[test]
+#[ignore = "known bug: strand-1"]
+#[should_panic(expected = "the backup of a store that is gone is refused")]
+fn the_backup_of_a_dead_store_that_the_plan_has_dropped_is_taken_though_it_is_still_listed() {
+    let (bank, backup) = (Bank::start(&["--no-restart"]), TempDir::new().unwrap());
+    bank.edit_plan(|plan| plan + &machine("a9", "a", &["store"]));
+    bank.apply();
+    let mut rig = Rig::take_over(bank);
+    rig.run(&["audit"]);
+    rig.end("a9", Signal::TERM);
+    let folder = backup.path().join("a9-store");
+    copy_folder(&rig.node("a9-store").data_dir, &folder);
+    rig.edit_plan(|plan| without_machine(&plan, "a9"));
+    rig.erase("all");
+    rig.start("sequencer signer a-store b-store c-store");
+    let (flag, mut is_refused) = (format!("--store-backup={}", folder.display()), false);
+    until("a verdict on that backup", || {
+        let output = tallow(rig.dir(), &["recover", "--dry-run", "--accept-loss=100000", &flag]);
+        is_refused = String::from_utf8_lossy(&output.stderr).contains("a9-store has not been removed");
+        is_refused || output.status.success()
+    });
+    assert!(!is_refused, "the backup of a store that is gone is refused");
 }
