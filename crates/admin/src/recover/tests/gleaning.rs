@@ -156,6 +156,28 @@ fn an_older_log_that_has_met_a_later_generation_gives_its_spends() {
     assert!(bank.lots().iter().all(|lot| lot.1 != 1), "the spends of another history are taken");
 }
 
+#[test]
+#[ignore = "known bug: strand-2"]
+#[should_panic(expected = "the whole log is dropped for its last entry")]
+fn an_older_log_gives_its_spends_though_its_last_entry_never_committed() {
+    let gives = |has_tail: bool| {
+        let mut bank = Bank::new(20, 0);
+        let later = bank.log(2, 12, 12);
+        install(later, None);
+        let head = open_term(later);
+        (later.after_min, later.report.committed) = (13, Some(head));
+        bank.answer(4, vec![head], Holdings::Nothing);
+        let older = bank.log(1, 9, 10);
+        if has_tail {
+            open_term(older);
+        }
+        (older.report.lineage, older.report.committed) = (Lineage::new(FIRST, []), None);
+        bank.lots().contains(&(10, 1, Some(0), 10))
+    };
+    assert!(gives(false));
+    assert!(gives(true), "the whole log is dropped for its last entry");
+}
+
 /// proof-1
 #[test]
 fn a_source_whose_lot_ends_past_the_history_drops_it_and_gleans_again() {
