@@ -27,6 +27,6 @@ After the restore the disks are the same in both, and so are the report and the 
 - *The mark* could carry the sum of cancellations. But marks of 0.3.0 carry none, a core system need not take any, and a cancellation may follow its last.
 - *A call of the core system* could end the hold, but every core system would have to learn it. An operator is present at each accepted loss anyway.
 
-**Limits.** An operator who resumes mints before the pass is over is exposed as before. A loss that no recovery noticed holds nothing.
+**Limits.** An operator who resumes mints before the pass is over is exposed as before. A loss that no recovery noticed holds nothing, nor does one that 0.3.0 accepted: see [gate-2](gate-2-two-losses-hold-no-mint.md). So the manual still puts cancellations first.
 
 **Tests.** `a_cancelled_deposit_stays_so_if_its_report_is_sent_again_first`, which was an expected failure, and `only_mints_are_held_and_until_the_latest_loss_is_answered`.

@@ -9,6 +9,8 @@ const SEND_AGAIN: &str = "Have your core system send again each recent cancellat
                           or `\"again\": true`, and only then each recent deposit that got one. \
                           No deposit can be minted until you then run `tallow resume-mints`.";
 
+const STILL_HELD: &str = "A loss has been accepted before, and mints are held.";
+
 /// What may have been lost: spends that were answered and are not on record, so that their coins can be spent again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -133,6 +135,8 @@ pub struct RecoveryReport {
     pub lost_payouts: Vec<LostPayouts>,
     /// How many payouts the core system must check after it.
     pub doubtful_payouts: usize,
+    /// Whether mints wait for `tallow resume-mints`: in the leader's ledger, or else in the history to keep.
+    pub mints_held: bool,
     /// What came of `--accept-loss` on a bank that was running.
     pub accepted: Option<Raised>,
     /// The bank's unit.
@@ -187,6 +191,7 @@ impl RecoveryReport {
             last_payout: None,
             lost_payouts: Vec::new(),
             doubtful_payouts: 0,
+            mints_held: status.ledger.mints_held_since.is_some(),
             accepted: None,
             unit: status.ledger.view.charter.unit.clone(),
         }
@@ -220,12 +225,14 @@ impl fmt::Display for RecoveryReport {
             last_payout,
             lost_payouts,
             doubtful_payouts,
+            mints_held,
             accepted,
             unit,
         } = self;
         if *ending == Ending::Healthy {
             write!(f, "The bank is running, at position {position}. There is nothing to recover.")?;
-            return accepted.iter().try_for_each(|raised| write!(f, "\n{raised}"));
+            accepted.iter().try_for_each(|raised| write!(f, "\n{raised}"))?;
+            return if *mints_held { write!(f, "\n{STILL_HELD} {SEND_AGAIN}") } else { Ok(()) };
         }
         let which = if rivals.is_empty() { "furthest history" } else { "history to keep" };
         writeln!(f, "The {which} is on {origin}, at position {position}. Its newest entry is of {written_at}.")?;
@@ -247,6 +254,7 @@ impl fmt::Display for RecoveryReport {
             )?;
         }
         match loss {
+            Exposure::Nothing if *mints_held => writeln!(f, "{STILL_HELD} This recovery adds nothing to that loss.")?,
             Exposure::Nothing => writeln!(f, "Nothing is lost.")?,
             Exposure::AtMost(bound) => {
                 writeln!(
@@ -341,6 +349,7 @@ impl fmt::Display for RecoveryReport {
             ),
             (Ending::Recovered, _, Some(last)) => write!(f, "Payments clear again. Payouts go on after number {last}. Changes that were made from another folder may be lost too, so run any recent `freeze`, `rotate` or `apply` again. {SEND_AGAIN}"),
             (Ending::Recovered, Exposure::AtMost(_), _) => write!(f, "Payments clear again. {SEND_AGAIN}"),
+            (Ending::Recovered | Ending::Resumed, ..) if *mints_held => write!(f, "Payments clear again. {SEND_AGAIN}"),
             (Ending::Recovered | Ending::Resumed, ..) => f.write_str("Payments clear again."),
             _ => f.write_str("Nothing was changed. Run it again without `--dry-run`."),
         }

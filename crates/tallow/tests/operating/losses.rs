@@ -130,7 +130,7 @@ fn has_disk(node: &ClusterNode) -> bool {
 }
 
 /// Whether the books keep these coins from being spent.
-fn is_overdraft(bank: &Bank, coins: &[Coin]) -> bool {
+pub fn is_overdraft(bank: &Bank, coins: &[Coin]) -> bool {
     let (client, amount) = (bank.client(), coins.iter().map(|coin| coin.amount).sum());
     let swap = Swap::exchange(coins, client.active_keyset().into_result().unwrap().info.id, amount, random);
     let (request, mut answer) = (serde_json::to_vec(&swap.request()).unwrap(), None);

@@ -1,7 +1,8 @@
 //! A core system that follows the manual through a restore and an accepted loss.
 
-use crate::bank::{Bank, PATIENCE, TALLOW, exchange, fail, tallow, until};
+use crate::bank::{Bank, PATIENCE, TALLOW, copy_folder, exchange, fail, tallow, until};
 use crate::front::put_around;
+use crate::losses::is_overdraft;
 use crate::rig::{Backup, Rig};
 use crate::treasury::{money, quote, report, send_mint, text, try_mint};
 use crate::treasury_commands::{melt, try_melt};
@@ -66,15 +67,27 @@ fn recover_unnoticed(rig: &mut Rig) {
     rig.start("all");
     until("the wrong answer to be taken", || tallow(rig.dir(), &["recover", "--disks-are-current"]).status.success());
     rig.await_health();
+    recover_without_loss(rig, 1.0);
+}
+
+/// Takes a healthy bank to this generation or a later one, and returns what `recover` says.
+fn recover_without_loss(rig: &mut Rig, generation: f64) -> String {
     // Logs that are current lose nothing, and only a bank without a leader is recovered.
     rig.cut("sequencer", "sequencer");
     until("the leader to step down", || rig.status()["leader"].is_null());
-    let dir = rig.dir();
+    let (dir, mut said) = (rig.dir(), Vec::new());
     std::thread::scope(|scope| {
-        scope.spawn(|| until("a recovery", || tallow(dir, &["recover"]).status.success()));
-        until("a new generation", || rig.metric("a-sequencer", "tallow_sequencer_generation") >= Some(1.0));
+        scope.spawn(|| {
+            until("a recovery", || {
+                let output = tallow(dir, &["recover"]);
+                said = output.stdout;
+                output.status.success()
+            });
+        });
+        until("a new generation", || rig.metric("a-sequencer", "tallow_sequencer_generation") >= Some(generation));
         rig.network.heal();
     });
+    String::from_utf8(said).unwrap()
 }
 
 /// Every node goes back, and the operator takes it for a power cut.
@@ -163,6 +176,57 @@ fn a_cancelled_deposit_stays_so_if_its_report_is_sent_again_first() {
     rig.await_health();
     let books = money(&rig);
     assert_eq!([&books["outstanding"], &books["deposits_owed"], &books["deposits_cancelled"]], [128, 0, 1792]);
+}
+
+/// gate-3
+#[test]
+fn every_run_of_recover_names_a_hold_on_mints() {
+    let mut rig = Rig::new(&[]);
+    let backup = rig.back_up("all");
+    rig.issue(64);
+    restore(&mut rig, &backup);
+    accept(&rig, &["--accept-loss=0", "--last-payout=0"]);
+    rig.await_health();
+    let names_hold = |said: String| {
+        assert!(said.contains("resume-mints") && !said.contains("Nothing is lost"), "the hold is not named: {said}");
+    };
+    names_hold(rig.run(&["recover"]));
+    names_hold(rig.run(&["recover", "--dry-run"]));
+    // Like the second of two runs at once, this one begins a generation that gives up nothing.
+    let mut generation = None;
+    until("the generation", || {
+        generation = rig.metric("a-sequencer", "tallow_sequencer_generation");
+        generation >= Some(1.0)
+    });
+    names_hold(recover_without_loss(&mut rig, generation.unwrap() + 1.0));
+    rig.run(&["resume-mints"]);
+    assert!(!rig.run(&["recover"]).contains("resume-mints"));
+}
+
+#[test]
+#[ignore = "known bug: gate-2"]
+#[should_panic(expected = "a cancelled deposit was minted")]
+fn a_loss_that_is_accepted_on_the_running_bank_holds_mints() {
+    let mut bank = Bank::start(&[]);
+    let (cancelled, backup) = (quote(&bank, 1024), TempDir::new().unwrap());
+    bank.stop();
+    copy_folder(bank.dir(), backup.path());
+    bank.restart(&[]);
+    let coins = bank.issue(100);
+    deposit(&bank, &cancelled, "a");
+    cancel(&bank, &cancelled).into_result().unwrap();
+    drop(bank);
+
+    let bank = Bank::start_in(backup, &[]);
+    assert!(is_overdraft(&bank, &coins));
+    until("the alarm", || bank.status()["alarms"].to_string().contains("than was issued"));
+    assert!(bank.run(&["recover", "--accept-loss=100"]).contains("is raised from 0 to 100"));
+    deposit(&bank, &cancelled, "a");
+    until("an answer to the mint", || match send_mint(&bank, &cancelled, Duration::ZERO) {
+        Outcome::Unknown(why) => why.contains("books"),
+        Outcome::Cleared(_) => panic!("a cancelled deposit was minted"),
+        answer => panic!("the mint was refused: {answer:?}"),
+    });
 }
 
 /// ledger-3
