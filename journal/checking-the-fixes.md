@@ -159,3 +159,31 @@ Of 4,800 fresh seeds with a forced disaster on `845bcd64`, three failed: sim-800
 
 A last tester of that round, on `905bfb04`, found reel-1 and 2. It checked 8 records with 234,354 requests and 1,430 faults, in which every checked promise held, and its checker caught 47 of 47 doctored ones.
 It only read the fixes of `2a4d55e1`, `87af9f4d`, `bc5f5319`, `87852a5a` and `a86d56dc`.
+
+## The fifth round of fixes
+
+Three testers (models) of commit `6a2b88d0` found ledge-1, coin-1 and 2, and keep-1 to 5. A fourth traced their loose ends to short-1 and 2, and a fifth, who [ran the scripts again](the-finders-scripts.md), found again-1.
+One checked 19 records: 688,000 requests and 2,450 faults, with no lost spend, double spend or false refusal. In two of them `status` said "no working gateway" while links were reset many times a second, which was exempted and not traced.
+Five of those finds were symptoms that earlier testers had seen and not traced.
+
+| Fixes | Finds | Made by those fixes |
+|---|---|---|
+| Missed stores, the vault's view, backups that serve twice | sift-1 to 5 | sift-2. Three others are fixes that stopped short. |
+| [Recorded payments](recorded-payments.md) | note-1 to 3 | note-2, and half of note-1 |
+| The hold on mints, windows, the poll for a leader | gate-1 to 4 | gate-1 and 4. The fix stopped short of gate-2. |
+| The fixes of sift's and note's finds, and of keep-5 | strand-1 to 3 | strand-3. The others are fixes that stopped short. |
+
+The worst news was about a test. `Paid::still_stands`, which over 30 checks on real processes share, sent the retry before the rival spend. After an accepted loss the retry would write a lost record again, so the check
+could not see that loss. The rival now goes first, and every test still passes.
+
+The testers read the tests that these fixes changed. These are weaker than before:
+
+| Test | How |
+|---|---|
+| The judge, on a held mint | It excused one in any recovered generation. Since narrowed to one that begins with mints held, but it would miss a hold that outlasts `resume-mints`, or a missing one. |
+| Two take-backs in `paid_once.rs` | They make only tokens without a name, since a second named one is impossible. |
+| bolt-3's marked test | It covers only what is left of that bug. |
+
+The market's judge now wants a cause for each "untraced", though nobody has seen it catch a planted fault. The simulator never checks which stores `recover` names as missed.
+
+**Only read, or not tried, by a tester:** the fixes of sim-9101988, sim-1060 and short-1, and the new windows beside a crowd. The benchmarks of load-1 to 6 were not run again, nor the [broken rules](../crates/sim/mutants/README.md).
