@@ -86,6 +86,13 @@ mod tests {
         false
     }
 
+    #[test]
+    #[ignore = "known bug: close-1"]
+    #[should_panic(expected = "it ends a hold that it did not see at first")]
+    fn it_ends_no_hold_that_is_made_while_it_hears_nobody_for_a_few_seconds() {
+        assert!(!ends_hold(3, |_| None), "it ends a hold that it did not see at first");
+    }
+
     /// gate-1
     #[test]
     fn it_ends_no_hold_that_is_made_while_it_waits() {
