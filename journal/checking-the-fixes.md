@@ -172,6 +172,10 @@ Five of those finds were symptoms that earlier testers had seen and not traced.
 | [Recorded payments](recorded-payments.md) | note-1 to 3 | note-2, and half of note-1 |
 | The hold on mints, windows, the poll for a leader | gate-1 to 4 | gate-1 and 4. The fix stopped short of gate-2. |
 | The fixes of sift's and note's finds, and of keep-5 | strand-1 to 3 | strand-3. The others are fixes that stopped short. |
+| The fixes of gate's finds, and of evict-1 | close-1, and the rest of evict-1 | Neither. Both are fixes that stopped short. |
+
+That last tester also checked the release's code, at `dda0e3b3`: 14 records, with 249,000 requests, 1,241 faults and at least 13 accepted losses. No rule broke, and the checker caught 55 of 55 doctored records.
+A fifteenth was cut short. It used an earlier tester's checker, which leaves out unlinkability, wrong clocks, bounds in time, overload, bad bits in a log, memory images and rival histories.
 
 The worst news was about a test. `Paid::still_stands`, which over 30 checks on real processes share, sent the retry before the rival spend. After an accepted loss the retry would write a lost record again, so the check
 could not see that loss. The rival now goes first, and every test still passes.

@@ -212,6 +212,27 @@ mod tests {
         assert!(weights[0] > 0 && weights[1] == 0, "{weights:?}");
     }
 
+    #[test]
+    #[ignore = "known bug: evict-1"]
+    #[should_panic(expected = "the proxy's connection is ended")]
+    fn a_proxys_streams_go_before_its_connection_though_they_are_of_many_networks() {
+        let (credits, since) = (Credits::default(), Instant::now());
+        let rules = Judging { now: since + 2 * GRACE, grace: GRACE, credits: &credits };
+        let holding = |network, kind, bytes| {
+            let mut account = Account::new(Caller { network, connection: 0 }, kind, bytes, since);
+            account.requests = 1;
+            account.request_bytes = usize::from(kind == Kind::Stream);
+            account.holding(kind, bytes, false, &rules)
+        };
+        let ends_connection = |networks: u64| {
+            let streams = (0..14).map(|n| holding(n % networks, Kind::Stream, 100_000));
+            let all = streams.chain([holding(0, Kind::Proxy, 900_000)]).collect();
+            crate::eviction::choose(all, 2 << 20).contains(&Kind::Proxy)
+        };
+        assert!(!ends_connection(1));
+        assert!(!ends_connection(14), "the proxy's connection is ended");
+    }
+
     /// load-5.
     #[test]
     fn a_long_head_waits_behind_those_without_credit_unless_it_is_a_proxys() {
