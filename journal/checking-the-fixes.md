@@ -188,6 +188,9 @@ The testers read the tests that these fixes changed. These are weaker than befor
 | Two take-backs in `paid_once.rs` | They make only tokens without a name, since a second named one is impossible. |
 | bolt-3's marked test | It covers only what is left of that bug. |
 
+On `6a2b88d0`, one of 3,800 new seeds with a forced disaster failed (sim-9101988), and one of 660 of the market (coin-1). [The manual](../docs/testing.md#results) has the later searches, which fell short of the
+20,000 plain, 5,000 market and 25,000 forced seeds that we had aimed for.
+
 The market's judge now wants a cause for each "untraced", though nobody has seen it catch a planted fault. The simulator never checks which stores `recover` names as missed.
 
 **Only read, or not tried, by a tester:** the fixes of sim-9101988, sim-1060 and short-1, and the new windows beside a crowd. The benchmarks of load-1 to 6 were not run again, nor the [broken rules](../crates/sim/mutants/README.md).

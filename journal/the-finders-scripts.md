@@ -1,5 +1,20 @@
 # The finders' scripts, run again
 
+## On the release's code
+
+All the scripts and copies below that were still at hand, and those of the last finds, were run once more on commit `dda0e3b3`: 224 in all. Only the verdicts that had changed were looked into.
+
+| Verdict | Runs | Why |
+|---|--:|---|
+| Does not show | 172 | |
+| Shows a known issue | 18 | |
+| Shows what we hold to be right | 3 | keep-4 and strand-3 have their verdicts in their files. seal-2's script takes the new refusal for the bug, and the advice in that refusal keeps all 20 spends. |
+| Set-up fails, as it did on `6a2b88d0` | 26 | Their copies are counted above. |
+| Set-up fails on a held mint | 4 | fork-8, treasury-5 and its copy, and a mode of treasury-1. With `resume-mints` after each recovery, fork-8 and the two copies do not show. |
+| Set-up fails on a second payment | 1 | stub-2's restored payer pays one invoice again, which the bank now refuses. |
+
+## On commit `6a2b88d0`
+
 Each bug came with a script that shows it on real processes. A tester (a model) ran 168 of them twice on commit `6a2b88d0`: the 137 that showed the bugs of 0.3.0, and 31 from the
 latest testers of the fixes. A script whose set-up fails proves nothing, so it adapted a copy of each such script until that reached its point. 121 more were [last run earlier](#scripts-that-were-not-run-again).
 
@@ -16,7 +31,7 @@ The end of each script's output in the first run was read. Only fork-known-8's c
 
 ## Scripts that showed
 
-| Bug | What it saw | In the README |
+| Bug | What it saw | In the README, then |
 |---|---|---|
 | treasury-5 | In both runs the fifth `recover` exited with 1, and the next called three sequencers silent. A copy that repeats the command gets through all nine losses, past the old limit of 16 MiB. See below. | No |
 | reel-1 | `recover` does not name a removed founder's store as missed, and takes `--accept-loss 0`. All 20 spends clear again. | No |
