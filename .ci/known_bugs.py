@@ -39,9 +39,13 @@ def read_marks() -> Iterator[Mark]:
             yield Mark(tuple(mark["ids"].split(", ")), mark["test"], file.relative_to(ROOT))
 
 
+def package_of(mark: Mark) -> Path:
+    return next(folder for folder in (ROOT / mark.file).parents if (folder / "Cargo.toml").exists())
+
+
 def build(marks: list[Mark], whole: bool) -> Iterator[tuple[str, Path]]:
     """The test programs that may hold these marks, each with the folder that it runs in."""
-    folders = sorted({ROOT.joinpath(*mark.file.parts[:2]) for mark in marks})
+    folders = sorted({package_of(mark) for mark in marks})
     # The whole workspace is what `cargo test --workspace` has built already.
     for scope in ["--workspace"] if whole else [f"--manifest-path={folder}/Cargo.toml" for folder in folders]:
         command = ["cargo", "test", scope, "--no-run", "--message-format=json-render-diagnostics"]

@@ -1,7 +1,7 @@
 # Reviewing the batch signer
 
-The engine holds the bank's keys and is the only `unsafe` code that we ship. So all of `crates/engine`, and the bank's side of
-`crates/curve`, was read line by line apart from its writing, and then tested. A model made this review, as a model wrote the code.
+The engine holds the bank's keys and is the only `unsafe` code that we ship. So all of `crates/core/engine`, and the bank's side of
+`crates/core/curve`, was read line by line apart from its writing, and then tested. A model made this review, as a model wrote the code.
 It is not an outside audit.
 
 It found no way to leak a key, release a wrong signature, pass a forged coin or refuse an honest one. Nor can a client cause a

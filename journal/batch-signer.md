@@ -40,7 +40,7 @@ function and inlining left as a hint, to be slower. In the disassembly both poin
 is left of `unsafe` is the entry from a value that proves the features, two casts and an empty `asm!`.
 
 **The engine knows nothing of signatures.** `crates/ifma` multiplies and adds lists of points. The hashes, the response
-and the rule for release are written once in `crates/curve`. Tests inject faults by wrapping the arithmetic, so the
+and the rule for release are written once in `crates/core/curve`. Tests inject faults by wrapping the arithmetic, so the
 signing path has no test-only branch.
 
 **Recoding needs no arithmetic modulo the order.** The digits are never zero, so both halves of a split scalar must be

@@ -193,4 +193,4 @@ On `6a2b88d0`, one of 3,800 new seeds with a forced disaster failed (sim-9101988
 
 The market's judge now wants a cause for each "untraced", though nobody has seen it catch a planted fault. The simulator never checks which stores `recover` names as missed.
 
-**Only read, or not tried, by a tester:** the fixes of sim-9101988, sim-1060 and short-1, and the new windows beside a crowd. The benchmarks of load-1 to 6 were not run again, nor the [broken rules](../crates/sim/mutants/README.md).
+**Only read, or not tried, by a tester:** the fixes of sim-9101988, sim-1060 and short-1, and the new windows beside a crowd. The benchmarks of load-1 to 6 were not run again, nor the [broken rules](../crates/checks/sim/mutants/README.md).

@@ -87,5 +87,5 @@ their fee, and counts on change for the rest. Its inputs stay unspent then, thou
 ## What checks it
 
 The simulator and `tallow chaos` both report payments for several requests in a race, and follow the feed through faults. Each of four
-broken rules was caught within 35 seeds ([the table](../crates/sim/mutants/README.md)). A bank written by 0.1.0, whose sequencers have checkpoints
+broken rules was caught within 35 seeds ([the table](../crates/checks/sim/mutants/README.md)). A bank written by 0.1.0, whose sequencers have checkpoints
 at different positions, is kept as a fixture.

@@ -13,7 +13,7 @@ coin locked to a key (NUT-10, 11 and 14). Three of the bank's rules bear on how 
 
 Version 0.18.3 reads the system clock. It also accepts, with no witness, a P2PK secret that lacks a nonce or has a
 number in a tag: what fails to parse is a bearer coin. And it rejects a valid signature that comes with a junk one. So
-the check is our own, in `crates/cashu/src/lock`.
+the check is our own, in `crates/core/cashu/src/lock`.
 
 ## Time is not an input to the check
 

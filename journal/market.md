@@ -41,7 +41,7 @@ We ran 160 seeds against the old logic with every check made to report and carry
 | Small coins stop a payment at a fee of 2,000 ppk | 8 |
 | A restore stops at abandoned invoices | 4 |
 
-Each is now a mutant in `crates/sim/mutants/market.toml`, as are the rules that make an old copy safe. The counts are one draw.
+Each is now a mutant in `crates/checks/sim/mutants/market.toml`, as are the rules that make an old copy safe. The counts are one draw.
 
 | Rule | Seeds needed | Failed check |
 |---|--:|---|

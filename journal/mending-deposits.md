@@ -116,7 +116,7 @@ The disasters that we had seldom tore a deposit: one broken rule took 247 seeds,
 
 A test of the signer loses every subset of a deposit's slots in turn. The simulator's core system and that of `tallow chaos` race
 cancellations against mints, and send every report again after a loss. The simulator had allowed a deposit's records to be written twice,
-and no longer does. [The table of broken rules](../crates/sim/mutants/README.md) has one for each rule above.
+and no longer does. [The table of broken rules](../crates/checks/sim/mutants/README.md) has one for each rule above.
 
 ## A barrier that came too early
 

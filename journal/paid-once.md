@@ -25,7 +25,7 @@ We wanted the bank to decide every sale, by something in the swap that depends o
 
 ## Random histories
 
-`crates/wallet/tests/wallet/histories.rs` was written before the fix. A history has 40 steps: invoices, crowds of unpaid ones, fresh and stale tokens from several payers, five kinds of line, take-backs, other trade, rotations, and returns to
+`crates/clients/wallet/tests/wallet/histories.rs` was written before the fix. A history has 40 steps: invoices, crowds of unpaid ones, fresh and stale tokens from several payers, five kinds of line, take-backs, other trade, rotations, and returns to
 any earlier backup, in the folder's place or over it, to a snapshot with `rescan`, or to the words. No invoice may give 0 twice, the folder and the words must hold exactly what was taken, and a shop that was never copied must sell each paid invoice.
 
 On the old code it failed at its 9th history of backups, with [copy-5](bugs/copy-5-an-older-backup-makes-a-sale-new.md), which no tester had found, and at its 18th with words. The new code passed 3,000, and CI plays 60. They had no fees, no freezes, no expiry and no snapshot without `rescan`.

@@ -41,7 +41,7 @@ We removed twelve of these rules from the code, one at a time, and ran the scrip
 checked against the log while payments go on. Eight removals were caught. One turned out to change nothing. The other three
 were real holes in the tests: using a copy too early, keeping a half-done copy across a second skip, and serving from a
 cached snapshot taken before the server itself was complete. Random look-ups under random timing, which we had trusted to
-find anything, met none of them. Each now has a case in `crates/store/tests/cases/copying.rs`.
+find anything, met none of them. Each now has a case in `crates/roles/store/tests/cases/copying.rs`.
 
 ## On real processes
 

@@ -61,7 +61,7 @@ damage it counts as the marker would. For a damaged one it only waives the missi
 
 ## Evidence
 
-Each rule has a scripted case in `crates/sequencer/tests/group/rejoin.rs`. A random test adds kills, power cuts, pauses,
+Each rule has a scripted case in `crates/roles/sequencer/tests/group/rejoin.rs`. A random test adds kills, power cuts, pauses,
 one-way cuts, failing writes, late duplicates and rollbacks of one disk around the replacement of a voter; 3,000 seeds
 passed on its first long run.
 

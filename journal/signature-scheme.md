@@ -57,5 +57,5 @@ with a client that does not share our mistakes. Its scheme also has what the des
 
 The obvious library is the `cashu` crate. It multiplies by the key with `mul_tweak`, which took 3.7 µs for the key 3 and
 21 µs for a random key. It also compares a coin with the right answer byte by byte, and the right answer is itself a
-valid coin. Bank keys therefore go through `crates/curve`, which uses the `secp256k1` crate's ECDH and key generation,
+valid coin. Bank keys therefore go through `crates/core/curve`, which uses the `secp256k1` crate's ECDH and key generation,
 both constant-time.

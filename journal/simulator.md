@@ -66,7 +66,7 @@ much of it deriving each epoch's keys at each start of a signer, is the largest 
 
 ## Breaking rules on purpose
 
-A simulator that finds almost nothing may just be blind, so we broke 49 rules, one at a time. `crates/sim/mutants/README.md` has the
+A simulator that finds almost nothing may just be blind, so we broke 49 rules, one at a time. `crates/checks/sim/mutants/README.md` has the
 table. Three were missed at first, and each miss made the simulator better.
 
 | Rule | At first | What was missing | Then |

@@ -2,7 +2,7 @@
 
 Testers (models) broke `tallow recover` in eight ways that each lost confirmed spends. The command took its world from the disks that it
 was there to distrust: its members from one restored log, its history from a count of marks, and its sources from a flag. Each of those is
-now one rule, in one file of `crates/admin/src/recover/`.
+now one rule, in one file of `crates/roles/admin/src/recover/`.
 
 ## Everyone is asked (`known.rs`)
 

@@ -17,4 +17,4 @@ calls are never shared, and each subscribed coin has a query of its own. `/v1/ke
 
 **Cost.** A refused spend that others joined runs once more, however many they are. A payment that succeeds pays nothing.
 
-**Test.** `a_retry_is_not_given_the_verdict_on_a_request_that_was_under_way_before_it`, in `crates/gateway/tests/gateway/final_answers.rs`.
+**Test.** `a_retry_is_not_given_the_verdict_on_a_request_that_was_under_way_before_it`, in `crates/roles/gateway/tests/gateway/final_answers.rs`.

@@ -16,4 +16,4 @@ the limit with a 431 that we cannot change, which the API's description now list
 
 **Cost.** hyper takes its room for headers from the heap once their limit is set, which is two allocations for each request.
 
-**Tests.** `crates/http/tests/serve/bad_requests.rs`.
+**Tests.** `crates/server/http/tests/serve/bad_requests.rs`.

@@ -24,4 +24,4 @@ for the 55 s that each is held. So can over sixteen networks with busy connectio
 
 **Cost.** When a thread is full, one address with over 1,300 busy connections can lose some between requests, where newcomers used to wait.
 
-**Tests.** `one_address_that_fills_the_server_keeps_no_other_out`, in `crates/http/tests/serve/full_thread.rs`, and two in `eviction.rs`.
+**Tests.** `one_address_that_fills_the_server_keeps_no_other_out`, in `crates/server/http/tests/serve/full_thread.rs`, and two in `eviction.rs`.

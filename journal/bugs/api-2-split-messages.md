@@ -14,4 +14,4 @@ The same report saw idle HTTP/1.1 connections charged for buffers that had been 
 
 **Cost.** None that we know of.
 
-**Tests.** `a_message_that_comes_in_pieces_is_charged_for_its_length` and those beside it, in `crates/http/tests/serve/full_thread.rs`.
+**Tests.** `a_message_that_comes_in_pieces_is_charged_for_its_length` and those beside it, in `crates/server/http/tests/serve/full_thread.rs`.

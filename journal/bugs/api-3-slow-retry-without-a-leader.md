@@ -22,4 +22,4 @@ windows now learn nothing from those answers.
 **Cost.** Signers check the backlog of an outage at a window for each round trip, once in 2, 4, 6... s, where it was a window a tick. While a range has no store, a
 retry can wait 2 s for room, and one that needs over 2 s is still not answered. A payment sets one more flag at its signer.
 
-**Tests.** `crates/gateway/tests/gateway/outages.rs` and `crates/signer/tests/machine/outages.rs`.
+**Tests.** `crates/roles/gateway/tests/gateway/outages.rs` and `crates/roles/signer/tests/machine/outages.rs`.

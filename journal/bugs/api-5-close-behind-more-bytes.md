@@ -14,4 +14,4 @@ It stops at 128 KiB. Some limit is needed, since TCP delivers a close only after
 
 **Cost.** A client that pipelines can have 128 KiB more held for it, and is charged for that.
 
-**Test.** `a_request_is_withdrawn_when_its_client_goes_whatever_followed_it`, in `crates/http/tests/serve/bad_requests.rs`.
+**Test.** `a_request_is_withdrawn_when_its_client_goes_whatever_followed_it`, in `crates/server/http/tests/serve/bad_requests.rs`.

@@ -11,4 +11,4 @@ grounds for closing are the version and `Connection`, which were already covered
 
 **Cost.** A chunked request keeps hyper's buffers while it waits.
 
-**Test.** `nothing_that_a_request_with_two_lengths_hides_is_run`, in `crates/http/tests/serve/bad_requests.rs`.
+**Test.** `nothing_that_a_request_with_two_lengths_hides_is_run`, in `crates/server/http/tests/serve/bad_requests.rs`.

@@ -21,4 +21,4 @@ catalogue now says whether 0.1.0 created the bank. In such a bank, and until the
 **Cost.** An overlong field now gets its 400 before the signature is checked, where an unsigned call got 403. Asking for the state of a melt quote
 that no bank could have issued gets 10000, where it got `UNPAID`. Swaps are not touched.
 
-**Tests.** `crates/gateway/tests/gateway/long_fields.rs`.
+**Tests.** `crates/roles/gateway/tests/gateway/long_fields.rs`.

@@ -15,4 +15,4 @@ We did not make pings wait for the leader. They judge a signer's health, and mus
 
 **Cost.** A request for an unknown keyset takes a place in the restore lane and a round trip to the leader, and can be shed.
 
-**Test.** `a_keyset_that_our_signers_have_yet_to_hear_of_is_not_refused`, in `crates/gateway/tests/gateway/final_answers.rs`.
+**Test.** `a_keyset_that_our_signers_have_yet_to_hear_of_is_not_refused`, in `crates/roles/gateway/tests/gateway/final_answers.rs`.

@@ -11,7 +11,7 @@ refused where 682 cleared.
 
 **Cost.** A locked coin's witness is parsed once more. Before the locktime, an unreadable witness gets a 503 like any other wrong one.
 
-**Test.** `a_witness_that_cannot_be_read_is_only_a_wrong_one`, in `crates/cashu/tests/lock.rs`.
+**Test.** `a_witness_that_cannot_be_read_is_only_a_wrong_one`, in `crates/core/cashu/tests/lock.rs`.
 
 ## The limit
 

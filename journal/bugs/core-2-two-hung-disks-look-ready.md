@@ -6,4 +6,4 @@
 
 **Fix and cost.** Those of [log-3](log-3-hung-disk-keeps-its-vote.md). For the first 10 s the gateways are still ready.
 
-**Test.** `a_leader_whose_followers_disks_hang_steps_down_and_they_say_why`, in `crates/sequencer/tests/group/hung_disks.rs`.
+**Test.** `a_leader_whose_followers_disks_hang_steps_down_and_they_say_why`, in `crates/roles/sequencer/tests/group/hung_disks.rs`.

@@ -6,4 +6,4 @@
 
 **Fix and cost.** Those of [log-3](log-3-hung-disk-keeps-its-vote.md). The follower may need a snapshot when its disk returns.
 
-**Test.** `a_follower_whose_disk_hangs_holds_back_no_trimming_and_returns_with_its_disk`, in `crates/sequencer/tests/group/hung_disks.rs`.
+**Test.** `a_follower_whose_disk_hangs_holds_back_no_trimming_and_returns_with_its_disk`, in `crates/roles/sequencer/tests/group/hung_disks.rs`.

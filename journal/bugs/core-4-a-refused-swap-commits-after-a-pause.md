@@ -20,4 +20,4 @@ A request that is still wanted is then sent again with a new date.
 
 **Cost.** 24 bytes in each message of requests, and one comparison for each claim. A gateway that wakes from a long pause loses about 100 ms on its first requests.
 
-**Test.** `a_request_that_lay_in_a_socket_is_as_old_as_its_sending`, in `crates/signer/tests/machine/gateways.rs`.
+**Test.** `a_request_that_lay_in_a_socket_is_as_old_as_its_sending`, in `crates/roles/signer/tests/machine/gateways.rs`.

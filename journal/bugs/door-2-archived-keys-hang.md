@@ -11,4 +11,4 @@ if none came. We had seen the gap, and had written it down as a cost.
 
 **Cost.** The answer about an archived keyset needs a store.
 
-**Test.** `a_keyset_that_is_unknown_or_archived_is_refused_promptly_though_its_signer_dies_after_saying_so`, in `crates/gateway/tests/gateway/final_answers.rs`.
+**Test.** `a_keyset_that_is_unknown_or_archived_is_refused_promptly_though_its_signer_dies_after_saying_so`, in `crates/roles/gateway/tests/gateway/final_answers.rs`.

@@ -38,5 +38,5 @@ most single flips there still pass. The sum found each of the 160 single flips o
 **Cost.** Two hashes of 20 bytes for each record, one of them off the store's own thread. About 100 tests of a filter for each block that the scrub reads, and for the one look-up in
 1,100 that a filter passes wrongly. It was not timed.
 
-**Tests.** `crates/runs/src/engine/bad_memory.rs`, and `a_record_that_changed_on_one_store_under_a_good_checksum_frees_no_coin` on real processes.
+**Tests.** `crates/storage/runs/src/engine/bad_memory.rs`, and `a_record_that_changed_on_one_store_under_a_good_checksum_frees_no_coin` on real processes.
 `a_filter_that_has_just_lost_a_bit_frees_no_coin` is expected to fail.

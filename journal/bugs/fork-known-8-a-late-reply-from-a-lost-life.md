@@ -14,6 +14,6 @@ No order of incarnations can mend it. The restored disk does not know how many l
 could, but a clock that was once ahead would then shut its sequencer out for good. And the reply is true: that commit was made and is lost, so stopping is
 what any other witness would bring about. To ignore it would hide a double spend.
 
-**Test.** `a_late_answer_from_a_life_that_a_restore_undid_is_ignored`, in `crates/sequencer/tests/group/old_disks.rs`, is marked as expected to fail.
+**Test.** `a_late_answer_from_a_life_that_a_restore_undid_is_ignored`, in `crates/roles/sequencer/tests/group/old_disks.rs`, is marked as expected to fail.
 It takes both lives from scripted sequencers, and applies the signer's rule to them. Its first draft showed nothing, because replies that were still
 on the wire told the restored nodes of the lost life.

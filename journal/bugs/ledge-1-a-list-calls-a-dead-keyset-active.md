@@ -13,4 +13,4 @@
 - *`rotate seed` waits 350 ms before it exits.* Wallets do not wait for that command.
 - *A signer holds a 12002 until the change is 350 ms old.* Every list that is fetched afterwards would then be new or marked. This looks right, but it adds a timer to the path of refusals.
 
-**Test.** `a_list_that_is_fetched_after_a_refusal_does_not_call_the_dead_keyset_active`, in `crates/gateway/tests/gateway/final_answers.rs`, is expected to fail.
+**Test.** `a_list_that_is_fetched_after_a_refusal_does_not_call_the_dead_keyset_active`, in `crates/roles/gateway/tests/gateway/final_answers.rs`, is expected to fail.

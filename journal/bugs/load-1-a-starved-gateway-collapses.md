@@ -56,10 +56,10 @@ Not tried: lowering a connection's limit on streams while the thread is behind, 
 
 **Cost.** A thread that is 250 ms behind lets in about 200 connections a second at most. A gateway that often runs late bounds a leader's queue less tightly.
 
-**Tests.** `a_gateway_that_seldom_runs_turns_nothing_away_from_idle_signers`, in `crates/gateway/tests/gateway/slow_gateway.rs`, shed 10,948 of 20,000 before.
-`a_thread_that_is_behind_finishes_what_it_has_read_and_lets_few_in`, in `crates/http/src/lines.rs`, pins the other two rules.
+**Tests.** `a_gateway_that_seldom_runs_turns_nothing_away_from_idle_signers`, in `crates/roles/gateway/tests/gateway/slow_gateway.rs`, shed 10,948 of 20,000 before.
+`a_thread_that_is_behind_finishes_what_it_has_read_and_lets_few_in`, in `crates/server/http/src/lines.rs`, pins the other two rules.
 
-`a_starved_thread_holds_a_light_clients_payment_for_two_seconds_at_most`, in `crates/http/src/tasks.rs`, is expected to fail. It gives a thread's real lines that backlog, counts the requests that go before one payment, and prices
+`a_starved_thread_holds_a_light_clients_payment_for_two_seconds_at_most`, in `crates/server/http/src/tasks.rs`, is expected to fail. It gives a thread's real lines that backlog, counts the requests that go before one payment, and prices
 them at the measured rate. The front line is in order of arrival, so all 4,000 do. The lost rate needs real sockets, and only the benchmark shows it.
 
 We weighed one request for each connection in turn, and did not build it. It would pass that test, but the benchmark's steady load fills a connection as the burst does, so it would wait as long. It would also bring back the second cause.

@@ -10,7 +10,7 @@
 
 We did not simply refuse the excuse to such a lane. One client's flood would then have every honest payer shed during a failover.
 
-**Test.** `a_starved_leaders_pause_does_not_excuse_an_overloads_backlog`, in `crates/gateway/tests/gateway/admission.rs`.
+**Test.** `a_starved_leaders_pause_does_not_excuse_an_overloads_backlog`, in `crates/roles/gateway/tests/gateway/admission.rs`.
 
 **The second was our own rule** that work never goes to a farther signer which a nearer gateway needs. We counted the bytes on each link in a trial that cleared 75%. With a zone down, two
 links between gateways and signers were full, and the other two were nearly idle. The load that measures the best seldom leaves a queue standing, so it used all four. The rule is deleted, with its field in pings and pongs.
@@ -51,5 +51,5 @@ followers are slower to depose a slow leader. None of this was timed on real pro
 The slower recovery took over 4 s, 1 s and over 4 s. After both changes, [links met every target in two runs of three](load-3-connections-outgrow-the-room.md). For
 sequencers, stores and the log's disks the benchmark gave no verdict: on that machine the unstarved bank was too slow for it.
 
-**Test of what is open.** `starved_sequencers_clear_nine_tenths_of_their_best`, in `crates/sim/tests/starved.rs`, is marked as expected to fail. The usual trial now misses too seldom for it, so it runs one with the same bounds whose
+**Test of what is open.** `starved_sequencers_clear_nine_tenths_of_their_best`, in `crates/checks/sim/tests/starved.rs`, is marked as expected to fail. The usual trial now misses too seldom for it, so it runs one with the same bounds whose
 sequencers are four times as slow again. That missed in 12 seeds of 18 before these changes, and in 8 of 18 after. The simulator's stores' disks are never the limit.

@@ -15,7 +15,7 @@ twelfth of the room in the best that we found. That is 25 ms of work, which one 
 **Cost.** A 503 for overload can now come up to two seconds after its request, which was parsed for nothing. A question about an unknown keyset can be
 displaced too, and its reader needed a 503 of its own, or it would have waited for 55 s.
 
-**Test.** `connections_that_flood_in_turn_share_one_room`, in `crates/gateway/tests/gateway/admission.rs`. The longest wait was 4.4 s. It had required a 200
+**Test.** `connections_that_flood_in_turn_share_one_room`, in `crates/roles/gateway/tests/gateway/admission.rs`. The longest wait was 4.4 s. It had required a 200
 for all that was admitted. It now holds the displaced to the same bound, and checks that no signer saw them. A reader (a model) pointed out that it would
 pass if nearly all were displaced, so it has a floor on what is served, and `a_light_client_is_never_displaced` shows who loses.
 

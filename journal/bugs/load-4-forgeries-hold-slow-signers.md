@@ -63,5 +63,5 @@ something else again: the same rule there would hold honest pollers to a small s
 We weighed that share and did not build it. It would pass the test below, but by the table a share alone leaves forgeries at 4.6 s or more. It helps only together with a rest for the flood's line, and only a quiet machine can
 tune the two. It would also hold the tills behind a flood's address to the flood's share, which is queue-1 again for them.
 
-**Test.** `forgeries_keep_to_their_share_while_payments_wait_at_a_signer`, in `crates/gateway/tests/gateway/suspects.rs`, is expected to fail. It shows the signers' half of the cause. The delay itself depends on the
+**Test.** `forgeries_keep_to_their_share_while_payments_wait_at_a_signer`, in `crates/roles/gateway/tests/gateway/suspects.rs`, is expected to fail. It shows the signers' half of the cause. The delay itself depends on the
 kernel's scheduler, which the simulator does not model.

@@ -25,7 +25,7 @@ memory: 5 to 12 requests failed in each run, which we take for evictions.
 
 **Cost.** One more line. A client that does send such a head waits behind those without credit.
 
-**Tests.** `long_heads_that_never_end_give_way`, in `crates/http/tests/serve/full_thread.rs`, and one in `account.rs`.
+**Tests.** `long_heads_that_never_end_give_way`, in `crates/server/http/tests/serve/full_thread.rs`, and one in `account.rs`.
 
 ## Idle merchants
 
@@ -34,7 +34,7 @@ connection, however often it had paid. So did any pool of more than about 80.
 
 **Fix.** An idle connection that has paid more than once goes after all that have not. A network that holds a sixteenth of the memory in such connections gets no such favour, since a payment to oneself is free.
 
-**Test.** `a_crowds_idle_connections_go_before_a_regulars`, in `crates/http/src/eviction.rs`.
+**Test.** `a_crowds_idle_connections_go_before_a_regulars`, in `crates/server/http/src/eviction.rs`.
 
 With all these changes, `bench/crowd.py` met its targets in three runs of three, with one thread and phones that vanish: 105 to 106% were paid, and merchants' p99 was 43 to 48 ms. Open files were not short there.
 
@@ -44,7 +44,7 @@ With all these changes, `bench/crowd.py` met its targets in three runs of three,
 - A flood whose connections begin as an honest one does still holds new connections from its own address, for as long as the thread takes to read it. Beside `unfinished-messages` they waited up to 0.5 s and large swaps 1.4 s. Beside
   `pipelining` large swaps took 5 to 6 s, in five runs of six of the old and new builds, with other floods on the same machine. Alone they took 75 ms and 2.1 s. A large swap cannot be told from junk of its length before it has been read, so no order helps it. Other networks have turns of their own.
 
-**Test.** `a_flood_of_connections_holds_a_newcomer_from_its_address_for_a_second_at_most`, in `crates/http/src/tasks.rs`, is expected to fail. It puts 9,000 connections at a thread's real door, counts those that go before a newcomer,
+**Test.** `a_flood_of_connections_holds_a_newcomer_from_its_address_for_a_second_at_most`, in `crates/server/http/src/tasks.rs`, is expected to fail. It puts 9,000 connections at a thread's real door, counts those that go before a newcomer,
 and prices them at the measured 230 µs. A newcomer from another network is its control. Only the benchmarks show the large swaps and the evicted merchants.
 
 **No order at the door can mend that.** Taking the newest and the oldest in turn would pass the test, whose newcomer comes last, and hold one that came in the middle for twice as long. Nothing tells the 9,000 apart before

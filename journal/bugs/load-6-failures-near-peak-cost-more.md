@@ -16,7 +16,7 @@ three times the load, where an earlier day gave 97 to 99. A noisy round trip is 
 
 **Cost.** None is known. But signers that are themselves near their limit get no help.
 
-**Test.** `slow_syncs_near_peak_leave_p99_under_a_quarter_of_a_second`, in `crates/gateway/tests/gateway/slow_commits.rs`. On that scripted gateway p99 in the third second fell from 377 ms to 191, with commits of 190.
+**Test.** `slow_syncs_near_peak_leave_p99_under_a_quarter_of_a_second`, in `crates/roles/gateway/tests/gateway/slow_commits.rs`. On that scripted gateway p99 in the third second fell from 377 ms to 191, with commits of 190.
 We have not run `bench/faults.py` since, for want of a machine that clears 50,000 a second.
 
 **The failovers are open.** The simulator shows them with sequencers that can clear about 1,400 payments a second. At 1,000 to 1,100, a paused or deaf leading zone held a payment for 0.6 to 0.7 s in 3 seeds of 12, though the bank
@@ -39,4 +39,4 @@ It costs a poll of each sequencer four times a commit, while commits take over 1
 **What is left.** In the one trace that we read afterwards, both signers had found the new leader within about 50 ms. It then committed only every 100 to 150 ms, and went on sending to the paused sequencer. We did not
 measure what that cost it. A bank that waits 300 ms without a fault has little room for an election and for a second judging of every claim in flight.
 
-`near_peak_the_loss_of_the_leaders_zone_costs_half_a_second_at_most`, in `crates/sim/tests/starved.rs`, tries up to 80 seeds, and is expected to fail.
+`near_peak_the_loss_of_the_leaders_zone_costs_half_a_second_at_most`, in `crates/checks/sim/tests/starved.rs`, tries up to 80 seeds, and is expected to fail.

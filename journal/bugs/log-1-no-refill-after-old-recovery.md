@@ -18,5 +18,5 @@ empty one. The other bounded list, the 128 generations of a lineage, costs one m
 
 **Cost.** None.
 
-**Tests.** `crates/sequencer/tests/group/old_age.rs`, for an empty disk and for one from before the recovery. The first draft passed without the
+**Tests.** `crates/roles/sequencer/tests/group/old_age.rs`, for an empty disk and for one from before the recovery. The first draft passed without the
 fix. Its stores reported their progress under generation 0, so no log was ever trimmed, and no snapshot was sent.

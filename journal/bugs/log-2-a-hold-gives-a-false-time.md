@@ -13,5 +13,5 @@ of the earlier outage that log time still owed, which the ledger records. If the
 
 **Cost.** None. In JSON, `time` is still log time, and `written_at` is new.
 
-**Test.** `a_hold_after_two_power_cuts_gives_the_time_of_the_second`, in `crates/sequencer/tests/group/holds.rs`, cuts the power before and during the
+**Test.** `a_hold_after_two_power_cuts_gives_the_time_of_the_second`, in `crates/roles/sequencer/tests/group/holds.rs`, cuts the power before and during the
 catch-up.

@@ -12,4 +12,4 @@ To stop the process would have been as short, but a disk that comes back would t
 
 **Cost.** The minute before a demotion begins 10 s after the disk hangs. Disks whose every sync takes over 10 s no longer keep a leader.
 
-**Test.** `a_voter_whose_disk_hangs_is_done_without_like_a_dead_one`, in `crates/sequencer/tests/group/stoppages.rs`.
+**Test.** `a_voter_whose_disk_hangs_is_done_without_like_a_dead_one`, in `crates/roles/sequencer/tests/group/stoppages.rs`.

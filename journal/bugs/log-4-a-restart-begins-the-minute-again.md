@@ -13,4 +13,4 @@ be a stored format for a hint, and demoting a voter is safe at any time.
 
 **Cost.** Four bytes in a hello while all is well. If both restart at once, the minute still begins again.
 
-**Test.** `a_lost_zones_minute_is_not_started_again_by_restarts`, in `crates/sequencer/tests/group/stoppages.rs`.
+**Test.** `a_lost_zones_minute_is_not_started_again_by_restarts`, in `crates/roles/sequencer/tests/group/stoppages.rs`.

@@ -16,4 +16,4 @@ be, or at the head of the spare, counts as entries lost without bound, unless th
 
 **Cost.** One more sync at each start. Two sequencers that both reboot with such a sector stop the bank for `recover`, even if nothing was there.
 
-**Tests.** `crates/sequencer/tests/group/bad_sectors.rs`. `SimDisk` can now spoil a sector or an inode.
+**Tests.** `crates/roles/sequencer/tests/group/bad_sectors.rs`. `SimDisk` can now spoil a sector or an inode.

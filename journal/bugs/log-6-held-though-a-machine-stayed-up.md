@@ -14,5 +14,5 @@ an hour behind, so a renewal now also keeps the anchor of a machine that it does
 
 **Cost.** Such a sequencer knows nothing of what followed its stop. If the other two were restored, only the stores and signers can object.
 
-**Test.** `a_machine_that_stayed_up_spares_the_hold_even_if_its_sequencer_stopped_first`, in `crates/sequencer/tests/group/holds.rs`. It checks the hold
+**Test.** `a_machine_that_stayed_up_spares_the_hold_even_if_its_sequencer_stopped_first`, in `crates/roles/sequencer/tests/group/holds.rs`. It checks the hold
 and log time.

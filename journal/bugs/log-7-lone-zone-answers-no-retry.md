@@ -37,9 +37,9 @@ A leader could hold its verdict until two zones knew of the commit, for a second
 
 **Cost.** While it borrows, each of a signer's polls is answered with a whole view.
 
-**Tests.** `a_signer_that_starts_beside_a_lagging_sequencer_answers_what_needs_no_leader` and the one after it, in `crates/signer/tests/machine/outages.rs`.
+**Tests.** `a_signer_that_starts_beside_a_lagging_sequencer_answers_what_needs_no_leader` and the one after it, in `crates/roles/signer/tests/machine/outages.rs`.
 `crates/tallow/tests/operating/lone_zone.rs` has the signer, the store and the keysets on real processes. Also `borrowed_keysets_are_listed_as_not_current_and_give_way_to_any_others`
 and `a_lone_sequencer_feeds_its_tail_as_far_as_the_store_has_seen_it_committed`.
 
-`crates/sequencer/tests/group/feed.rs` plays both histories. `a_lone_zone_gets_the_record_of_every_confirmed_spend_that_it_has_synced` is the first, and is expected to fail. The test before it shows that the
+`crates/roles/sequencer/tests/group/feed.rs` plays both histories. `a_lone_zone_gets_the_record_of_every_confirmed_spend_that_it_has_synced` is the first, and is expected to fail. The test before it shows that the
 follower's messages are equal in the two, and that the lost claim is withheld.

@@ -8,4 +8,4 @@
 
 **Cost.** None on fast disks. A candidate with a fast disk still gives a voter only 3 s, so it can upset the elections of two peers whose syncs both take longer than that.
 
-**Test.** `disks_that_are_fast_enough_to_commit_are_fast_enough_to_elect`, in `crates/sequencer/tests/group/stoppages.rs`.
+**Test.** `disks_that_are_fast_enough_to_commit_are_fast_enough_to_elect`, in `crates/roles/sequencer/tests/group/stoppages.rs`.

@@ -13,5 +13,5 @@ leader would have committed entries of its own, and forked from the third. As it
 
 **Cost.** After a power cut while a zone has lost its vote, the other two wait for that zone or for an operator.
 
-**Test.** `two_old_disks_wait_for_the_third_even_if_it_had_no_vote_in_their_time`, in `crates/sequencer/tests/group/old_disks.rs`, and
+**Test.** `two_old_disks_wait_for_the_third_even_if_it_had_no_vote_in_their_time`, in `crates/roles/sequencer/tests/group/old_disks.rs`, and
 `a_sequencer_that_knows_more_ends_a_hold_and_repairs_the_others`, in `holds.rs` beside it.

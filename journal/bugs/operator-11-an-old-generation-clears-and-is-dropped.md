@@ -21,4 +21,4 @@ or restored. Distrusting only a sequencer that was restarted would pass the scri
 
 **Cost.** None in a bank that has lost nothing.
 
-**Test.** `what_a_zone_that_missed_a_recovery_commits_with_an_old_disk_is_not_dropped`, in `crates/sequencer/tests/group/old_disks.rs`.
+**Test.** `what_a_zone_that_missed_a_recovery_commits_with_an_old_disk_is_not_dropped`, in `crates/roles/sequencer/tests/group/old_disks.rs`.

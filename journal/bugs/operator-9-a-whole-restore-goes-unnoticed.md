@@ -15,4 +15,4 @@ and the audit passed.
 wrong answer, still pass.
 
 **Test.** `a_bank_that_is_restored_whole_from_fresh_backups_honours_no_coin_twice`, in `crates/tallow/tests/operating/rollbacks.rs`, on real processes.
-`any_loss_of_every_marker_holds_the_bank`, in `crates/sequencer/tests/group/holds.rs`, adds containers and clocks that went back.
+`any_loss_of_every_marker_holds_the_bank`, in `crates/roles/sequencer/tests/group/holds.rs`, adds containers and clocks that went back.

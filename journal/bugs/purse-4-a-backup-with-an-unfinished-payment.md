@@ -22,5 +22,5 @@ tell, and that takes a swap, a fee, and a coin that is not frozen, which such a 
 
 **Cost.** A payment that 0.3.0 or earlier began can be called untraced though the lost wallet never made it: if that spent the inputs otherwise, or they were stale or not yet chosen. It then needs a new invoice. `Closing` has a new variant.
 
-**Tests.** `crates/wallet/tests/wallet/unfinished.rs`, of which three failed first. Two in `restoring.rs` had expected the balance after the second payment, and now expect it not to be made.
+**Tests.** `crates/clients/wallet/tests/wallet/unfinished.rs`, of which three failed first. Two in `restoring.rs` had expected the balance after the second payment, and now expect it not to be made.
 Expected to fail: `a_snapshot_that_sees_no_sign_of_its_lost_self_does_not_say_that_it_has_not_paid`.

@@ -17,4 +17,4 @@ alone. The line stays for long heads. In the tester's script the slowest till th
 
 **Cost.** load-4 is open again in full: on two slow cores a flood of forgeries holds payments for 5 s.
 
-**Tests.** `crates/gateway/tests/gateway/honest_suspects.rs` has both cases. The first passed on the faulty build until its payments came in bursts, and then failed.
+**Tests.** `crates/roles/gateway/tests/gateway/honest_suspects.rs` has both cases. The first passed on the faulty build until its payments came in bursts, and then failed.

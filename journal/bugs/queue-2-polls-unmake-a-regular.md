@@ -11,4 +11,4 @@ polled 30 times lost their connections. So did all that had paid twice and been 
 
 **Cost.** A client that has paid twice stays a regular whatever it does next. That matters only while it is idle, and a network that hoards such connections still loses them first.
 
-**Test.** `a_client_that_has_paid_twice_stays_a_regular_through_polls_and_refusals`, in `crates/gateway/tests/gateway/regulars.rs`.
+**Test.** `a_client_that_has_paid_twice_stays_a_regular_through_polls_and_refusals`, in `crates/roles/gateway/tests/gateway/regulars.rs`.

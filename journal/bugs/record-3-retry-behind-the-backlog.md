@@ -12,4 +12,4 @@ goes ahead of what has rested. The order alone would not have been enough: at a 
 
 **Cost.** That of api-3.
 
-**Test.** `a_retry_does_not_wait_behind_payments_that_cannot_clear`, in `crates/gateway/tests/gateway/outages.rs`.
+**Test.** `a_retry_does_not_wait_behind_payments_that_cannot_clear`, in `crates/roles/gateway/tests/gateway/outages.rs`.

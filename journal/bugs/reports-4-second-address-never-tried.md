@@ -12,4 +12,4 @@ all the addresses would have needed more code, and would still stick at a first 
 
 **Cost.** None with one address. With a silent one in front, each new connection takes 200 ms longer.
 
-**Test.** `a_hosts_second_address_is_tried_when_the_first_is_silent`, in `crates/runtime/src/transport/dial.rs`.
+**Test.** `a_hosts_second_address_is_tried_when_the_first_is_silent`, in `crates/server/runtime/src/transport/dial.rs`.

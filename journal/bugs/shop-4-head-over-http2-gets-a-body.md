@@ -8,4 +8,4 @@
 
 **Fix.** The server leaves it out over HTTP/2. That costs nothing.
 
-**Test.** `a_response_to_head_has_no_body`, in `crates/http/tests/serve/main.rs`.
+**Test.** `a_response_to_head_has_no_body`, in `crates/server/http/tests/serve/main.rs`.

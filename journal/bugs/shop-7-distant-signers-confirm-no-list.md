@@ -11,4 +11,4 @@ had begun one could not pay. No release has it.
 
 **Cost.** In the first half second after all signers fall silent, a page is held until they are judged down.
 
-**Test.** `distant_signers_confirm_the_keysets_and_the_time_and_silent_ones_are_not_waited_for`, in `crates/gateway/tests/gateway/slow_gateway.rs`.
+**Test.** `distant_signers_confirm_the_keysets_and_the_time_and_silent_ones_are_not_waited_for`, in `crates/roles/gateway/tests/gateway/slow_gateway.rs`.

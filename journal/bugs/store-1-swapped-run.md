@@ -32,4 +32,4 @@ Merges replace old runs with new ones, and the daily comparison of digests is be
 **Cost.** After each start, the first read of an old run whose filter is not in memory reads that filter, about 4% of the run. For old tombstones it
 reads the whole run. An old run with both a bad filter and a bad block is now copied whole. Payments on a new bank pay one comparison a block.
 
-**Tests.** `crates/runs/src/engine/foreign_files.rs`, and `no_two_stores_or_lives_number_their_runs_alike` in the store's cases.
+**Tests.** `crates/storage/runs/src/engine/foreign_files.rs`, and `no_two_stores_or_lives_number_their_runs_alike` in the store's cases.

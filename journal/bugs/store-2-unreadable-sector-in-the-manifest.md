@@ -12,4 +12,4 @@ see [disks-1](disks-1-a-damaged-inode-keeps-a-node-down.md).
 
 **Cost.** None.
 
-**Tests.** `crates/store/tests/cases/bad_sectors.rs`.
+**Tests.** `crates/roles/store/tests/cases/bad_sectors.rs`.

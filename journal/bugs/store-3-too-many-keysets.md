@@ -21,4 +21,4 @@ refuse a new bank with over 20,000 live keysets, unless it is for trials. Archiv
 
 **Cost.** None for short messages. A node with a valid certificate, other than a gateway, can make a peer buffer more than before.
 
-**Test.** `a_message_of_any_size_gets_through_between_the_inner_nodes_and_so_does_the_next`, in `crates/runtime/tests/transport.rs`, and `crates/tallow/tests/operating/many_keysets.rs`.
+**Test.** `a_message_of_any_size_gets_through_between_the_inner_nodes_and_so_does_the_next`, in `crates/server/runtime/tests/transport.rs`, and `crates/tallow/tests/operating/many_keysets.rs`.

@@ -12,4 +12,4 @@ The joins alone passed the scripted case, and failed on real processes: the piec
 
 **Cost.** A restart during the copy of a small store loses more of it. Shelves under 64 MiB may be rewritten a few times during a copy.
 
-**Test.** `a_store_that_has_copied_a_small_bank_has_about_as_many_files_as_its_source`, in `crates/store/tests/cases/thrift.rs`, and `runs_that_lie_side_by_side_are_joined`, in the engine's.
+**Test.** `a_store_that_has_copied_a_small_bank_has_about_as_many_files_as_its_source`, in `crates/roles/store/tests/cases/thrift.rs`, and `runs_that_lie_side_by_side_are_joined`, in the engine's.

@@ -8,4 +8,4 @@
 
 **Cost.** While the new store is down, the old one keeps the range, and goes on following the log for it.
 
-**Test.** `an_old_store_keeps_a_moved_range_until_it_sees_the_new_store_hold_it`, in `crates/store/tests/cases/thrift.rs`.
+**Test.** `an_old_store_keeps_a_moved_range_until_it_sees_the_new_store_hold_it`, in `crates/roles/store/tests/cases/thrift.rs`.

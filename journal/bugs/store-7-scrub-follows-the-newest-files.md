@@ -8,4 +8,4 @@
 
 **Cost.** Up to 8 MiB a second is now read from a store of small files too, as the manual always said. A tiny store is read whole every second.
 
-**Test.** `the_scrub_reaches_old_runs_however_many_keysets_are_in_use`, in `crates/runs/tests/engine/scrubbing.rs`.
+**Test.** `the_scrub_reaches_old_runs_however_many_keysets_are_in_use`, in `crates/storage/runs/tests/engine/scrubbing.rs`.

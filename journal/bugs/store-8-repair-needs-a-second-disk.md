@@ -12,5 +12,5 @@ spoils two runs and finds one, filled the disk again. It now leaves out just the
 
 **Cost.** A repair reads the local runs of its slots once. The peer still sends all of their records, and the store does not answer for them meanwhile.
 
-**Test.** `one_bad_block_is_mended_on_a_disk_that_is_four_fifths_full`, in `crates/store/tests/cases/thrift.rs`. Its four rounds used to share one bank, whose first epoch
+**Test.** `one_bad_block_is_mended_on_a_disk_that_is_four_fifths_full`, in `crates/roles/store/tests/cases/thrift.rs`. Its four rounds used to share one bank, whose first epoch
 closed in the second round. That merge rewrites the shelf with or without damage, so each round now has a bank of its own.

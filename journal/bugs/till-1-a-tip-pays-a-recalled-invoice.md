@@ -14,4 +14,4 @@ The check is not in `start_receiving`. There it would also make a plain `receive
 
 **Cost.** One more look for the deal's file in each `receive --invoice`.
 
-**Test.** `a_token_that_came_before_its_invoice_was_recalled_pays_it_only_with_its_amount_and_once`, in `crates/wallet/tests/wallet/copies.rs`.
+**Test.** `a_token_that_came_before_its_invoice_was_recalled_pays_it_only_with_its_amount_and_once`, in `crates/clients/wallet/tests/wallet/copies.rs`.

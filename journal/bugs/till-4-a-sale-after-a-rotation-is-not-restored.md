@@ -13,4 +13,4 @@ token, but not by the words alone.
 
 **Cost.** [wallet-known-15](wallet-known-15-payee-or-thief.md) was open again, and so was clients-4 for invoices without a lock, until [marks](../marks.md).
 
-**Test.** `the_words_restore_a_sale_whose_reply_was_lost_after_a_rotation`, in `crates/wallet/tests/wallet/rotation.rs`. The market's fires again strike during such sales.
+**Test.** `the_words_restore_a_sale_whose_reply_was_lost_after_a_rotation`, in `crates/clients/wallet/tests/wallet/rotation.rs`. The market's fires again strike during such sales.

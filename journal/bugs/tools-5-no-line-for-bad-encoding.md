@@ -6,4 +6,4 @@
 
 **Fix.** The first bad byte is a mistake like any other, with its line and the advice to save the file as UTF-8. It costs nothing.
 
-**Test.** `a_byte_that_is_not_utf_8_is_named_by_its_line`, in `crates/setup/tests/plan.rs`.
+**Test.** `a_byte_that_is_not_utf_8_is_named_by_its_line`, in `crates/server/setup/tests/plan.rs`.

@@ -36,5 +36,5 @@ Random outputs, and the first fix, remain for a stale token that pays no invoice
 **Cost.** That of marks. A payer of 0.3.0 is told that such a sale "went to a spend that no invoice names". A fresh token is not secured against its payer until a scan ends; the shop has not shipped by then.
 The bank no longer refuses a second token for such an invoice, so the wallet does: see [clients-4](clients-4-a-restored-shop-and-its-invoices.md).
 
-**Test.** `the_words_restore_a_sale_from_its_first_swap`, `the_words_restore_the_last_of_many_sales_that_are_in_flight_together` and others in `crates/wallet/tests/wallet/marks.rs`;
+**Test.** `the_words_restore_a_sale_from_its_first_swap`, `the_words_restore_the_last_of_many_sales_that_are_in_flight_together` and others in `crates/clients/wallet/tests/wallet/marks.rs`;
 `a_sale_after_many_unpaid_invoices_needs_no_second_swap`; `a_sale_waits_for_its_second_swap_only_while_that_can_be_made`.

@@ -1,0 +1,259 @@
+//! The entry with which `tallow recover` begins a generation, and the loss that an operator may accept with it.
+
+use crate::{Epoch, Member, Placement, View};
+use crate::{
+    EpochNumber, FeedGap, Generation, History, Mark, NodeId, Position, SlotSet, Slots, Term, Timestamp, Totals,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::BTreeMap;
+use std::io;
+use tallow_cashu::Point;
+
+/// The first entry of a generation. It follows the furthest copy of the log that could be found.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Recovery {
+    /// The term that it opens, and is the only entry of.
+    pub term: Term,
+    /// The voters from here on.
+    pub voters: Vec<NodeId>,
+    /// Present if no log could bring every range this far: the stores from which the others must copy.
+    pub sources: Option<Vec<Source>>,
+    /// What may have been lost, unless nothing was.
+    pub loss: Option<Loss>,
+    /// Present if the operator had made changes in the history that is lost.
+    pub amendment: Option<Amendment>,
+    /// Whether [mints wait](crate::Ledger::mints_held_since). It is set with every loss, except by releases up to 0.3.0.
+    pub holds_mints: bool,
+}
+
+/// The parts of the view that an operator changes, as a recovery leaves them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Amendment {
+    /// The keys that may sign treasury notes.
+    pub treasury_keys: Vec<Point>,
+    /// Every epoch. None is left out, or goes back to an earlier stage.
+    pub epochs: Vec<Epoch>,
+    /// Every node. One that is left out is revoked.
+    pub members: Vec<Member>,
+    /// Which stores hold which keys.
+    pub placement: Placement,
+}
+
+/// The bits of the byte that says what follows the sources. Release 0.3.0 had the first alone.
+const LOSS_FOLLOWS: u8 = 1;
+const AMENDMENT_FOLLOWS: u8 = 2;
+const HOLDS_MINTS: u8 = 4;
+
+impl BorshSerialize for Recovery {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { term, voters, sources, loss, amendment, holds_mints } = self;
+        let follows = loss.as_ref().map_or(0, |_| LOSS_FOLLOWS) | amendment.as_ref().map_or(0, |_| AMENDMENT_FOLLOWS);
+        let follows = if *holds_mints { follows | HOLDS_MINTS } else { follows };
+        (term, voters, sources, follows).serialize(writer)?;
+        loss.iter().try_for_each(|loss| loss.serialize(writer))?;
+        amendment.iter().try_for_each(|amendment| amendment.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Recovery {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (term, voters, sources, follows): (_, _, _, u8) = BorshDeserialize::deserialize_reader(reader)?;
+        if follows > LOSS_FOLLOWS | AMENDMENT_FOLLOWS | HOLDS_MINTS {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a recovery has a part of an unknown kind"));
+        }
+        let loss = (follows & LOSS_FOLLOWS != 0).then(|| Loss::deserialize_reader(reader)).transpose()?;
+        let amendment =
+            (follows & AMENDMENT_FOLLOWS != 0).then(|| Amendment::deserialize_reader(reader)).transpose()?;
+        Ok(Self { term, voters, sources, loss, amendment, holds_mints: follows & HOLDS_MINTS != 0 })
+    }
+}
+
+impl View {
+    /// The view with the changes of a recovery, if it has any.
+    pub fn amended(&self, amendment: Option<&Amendment>) -> Self {
+        let Some(Amendment { treasury_keys, epochs, members, placement }) = amendment.cloned() else {
+            return self.clone();
+        };
+        let mut registry = self.registry.clone();
+        registry.change_members(&self.members, &members);
+        Self { treasury_keys, epochs, members, placement, registry, ..self.clone() }
+    }
+}
+
+/// A store that holds the fullest copy of some slots. It goes straight to the new generation, and stays complete.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Source {
+    /// The store.
+    pub store: NodeId,
+    /// How far it had durably got.
+    pub head: Mark,
+    /// The slots.
+    pub slots: SlotSet,
+    /// Those of them that no store held completely. Whatever this one has of them counts as complete from here on.
+    pub orphans: SlotSet,
+}
+
+impl Source {
+    /// What a store keeps if it now stands at `head`, among the `sources` with which a `generation` began.
+    ///
+    /// Only the disk that the recovery has `sealed` counts. Another at the same entry lacks what that one backfilled, and
+    /// one further on may hold spends that its peers never get. The sealed one may have got more of the `history` since.
+    pub fn find<'a>(
+        (sources, generation): (&'a [Self], Generation),
+        store: NodeId,
+        head: &Mark,
+        sealed: Generation,
+        history: &History,
+    ) -> Option<&'a Self> {
+        let is_on = |source: &Self| *head == source.head || *head > source.head && history.covers(head);
+        let has_reached = |source: &Self| sealed == generation && is_on(source);
+        sources.iter().find(|source| source.store == store && has_reached(source))
+    }
+}
+
+/// Slots that a store does not hold completely, and of which it has kept what it had.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Remnant {
+    /// The slots.
+    pub slots: SlotSet,
+    /// They are about as full as those of a complete replica whose books count this much less as spent.
+    pub lacks: u128,
+    /// Whether some of their records are of a history that the store has left.
+    pub is_foreign: bool,
+}
+
+/// What one node has left of some slots. A source takes it before the recovery begins, and adds it to its own.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Lot {
+    /// The store or sequencer that has it.
+    pub donor: NodeId,
+    /// The slots.
+    pub slots: Slots,
+    /// For a sequencer, the last entry that its log lacks. The hash is not known.
+    pub after: Option<Mark>,
+    /// The last entry of which it has records.
+    pub head: Mark,
+}
+
+impl Lot {
+    /// Whether these lots amount to all of it.
+    pub fn is_among(&self, lots: &[Self]) -> bool {
+        let same = lots.iter().filter(|lot| (lot.donor, lot.after, lot.head) == (self.donor, self.after, self.head));
+        same.map(|lot| lot.slots).collect::<SlotSet>().covers(self.slots)
+    }
+}
+
+/// Spends that may have been answered and are not on record, so that their coins can be spent again.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Loss {
+    /// The generation that began with it.
+    pub generation: Generation,
+    /// The value by which the keysets together may be overdrawn. It covers nothing that the books have forgotten.
+    pub accepted: u128,
+    /// The most that the coins of those spends were worth, if that is known.
+    pub bound: Option<u128>,
+    /// Every range has all records up to this position. A store that got further may hold some that the rest lack.
+    pub intact: Position,
+    /// The most by which the records can fall short of the books.
+    pub unrecorded: BTreeMap<EpochNumber, Totals>,
+    /// Present if the books were taken from another position than the records: the last epoch whose records can
+    /// therefore exceed them.
+    pub uncounted_through: Option<EpochNumber>,
+    /// The numbers that are passed over, because the core system may have seen them.
+    pub feed_gap: FeedGap,
+}
+
+impl Loss {
+    /// How far a feed's numbers jumped after an unknown loss in format version 2. They still jump about as far at least, if
+    /// the clock is no help.
+    pub const NUMBERS_SKIPPED: u64 = 1_000_000_000;
+    /// No feed grows this fast. Every jump ends at a multiple of it.
+    pub const NUMBERS_PER_SECOND: u64 = 1_000_000;
+
+    /// The number after which a feed goes on after an unknown loss, if the books have reached `last` at log time `then`.
+    ///
+    /// The history that is lost may have had such a jump of its own, as when one backup is restored twice. Nothing of it
+    /// is left to count from, so the numbers follow the operator's clock. Even a wrong one moves on between two
+    /// recoveries, so if its reading will not do as a number, it still sets the length of the jump.
+    pub fn jump(last: u64, then: Timestamp, now: Timestamp) -> u64 {
+        // Readers hold numbers in doubles, so either jump must leave room below 2^53.
+        let by_clock = now.saturating_mul(Self::NUMBERS_PER_SECOND);
+        if now >= then / 2 && (last + 1..1 << 52).contains(&by_clock) {
+            return by_clock;
+        }
+        let least = (last + Self::NUMBERS_SKIPPED / 2).next_multiple_of(Self::NUMBERS_SKIPPED);
+        least + now.wrapping_sub(then) % (1 << 24) * Self::NUMBERS_PER_SECOND
+    }
+}
+
+impl History {
+    /// Whether a store that stands at `head` holds only records that the other replicas hold or will get.
+    ///
+    /// `losses` are those in this log's ledger.
+    pub fn descends_from(&self, head: &Mark, losses: &[Loss]) -> bool {
+        let strands = |loss: &Loss| loss.generation > head.generation() && head.position > loss.intact;
+        self.covers(head) && !losses.iter().any(strands)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::START;
+
+    #[test]
+    fn a_second_restore_of_one_backup_passes_the_numbers_that_followed_the_first() {
+        let first = Loss::jump(7, START, START + 60);
+        assert!(Loss::jump(7, START, START + 61) >= first + Loss::NUMBERS_PER_SECOND);
+    }
+
+    #[test]
+    fn a_recovery_of_release_0_3_keeps_its_encoding() {
+        let old = Recovery {
+            term: Term::default(),
+            voters: vec![NodeId(1)],
+            sources: None,
+            loss: None,
+            amendment: None,
+            holds_mints: false,
+        };
+        let bytes = borsh::to_vec(&(old.term, &old.voters, &old.sources, &old.loss)).unwrap();
+        assert_eq!(borsh::to_vec(&old).unwrap(), bytes);
+        let View { treasury_keys, epochs, members, placement, .. } = crate::fixture::view(1);
+        let new = Recovery { amendment: Some(Amendment { treasury_keys, epochs, members, placement }), ..old.clone() };
+        for recovery in [Recovery { holds_mints: true, ..new.clone() }, old, new] {
+            assert_eq!(borsh::from_slice::<Recovery>(&borsh::to_vec(&recovery).unwrap()).unwrap(), recovery);
+        }
+    }
+
+    /// fork-3, bolt-1
+    #[test]
+    fn a_later_disk_of_a_source_that_the_recovery_never_saw_keeps_nothing() {
+        let (mut history, generation) = (History::default(), Generation { number: 1, nonce: 0 });
+        let [named, later, _] =
+            [Some(Term::default()), None, Some(Term { generation, ..Term::default() })].map(|opens| {
+                history.push(opens, [1; 16]);
+                history.head()
+            });
+        let sources =
+            [Source { store: NodeId(10), head: named, slots: SlotSet::default(), orphans: SlotSet::default() }];
+        let keeps = |head, sealed| Source::find((&sources, generation), NodeId(10), head, sealed, &history).is_some();
+        assert!(keeps(&named, generation) && keeps(&later, generation));
+        for other in [Generation::default(), Generation { number: 2, nonce: 0 }] {
+            assert!(!keeps(&named, other) && !keeps(&later, other));
+        }
+    }
+
+    /// treasury-known-core-9
+    #[test]
+    fn two_restores_under_a_wrong_clock_share_no_number() {
+        let ahead = Loss::jump(7, START, START + 5000);
+        for last in [7, ahead + 1] {
+            for now in [0, START - 3600, START + 10, 1 << 40, u64::MAX - 1] {
+                let [first, second] = [now, now + 1].map(|now| Loss::jump(last, START, now));
+                assert!(first > last + 500_000_000 && second < 1 << 52, "{last} at {now}");
+                assert!(second >= first + Loss::NUMBERS_PER_SECOND, "{last} at {now}");
+            }
+        }
+    }
+}

@@ -1,0 +1,599 @@
+//! The operator's changes that a lost history held.
+
+use super::*;
+use crate::recover::RecoveryReport;
+use tallow_cashu::Hex;
+use tallow_protocol::{EpochState, Role, View};
+
+/// The founders' view with every node of these zones replaced by one whose id is 20 higher.
+fn replaced(zones: &[u32]) -> Vec<Member> {
+    let mut members = fixture::view(2).members;
+    for member in members.iter_mut().filter(|it| zones.contains(&((it.id.0 - 1) % 3 + 1))) {
+        (member.id, member.name) = (NodeId(member.id.0 + 20), format!("new-{}", member.name));
+    }
+    members
+}
+
+impl Bank {
+    /// Switches off the nodes that the roster lacks, and starts its new ones on empty disks.
+    fn follow(&mut self, roster: &[Member]) {
+        self.answers.retain(|node, _| roster.iter().any(|member| member.id == *node));
+        for Member { id: NodeId(id), role, .. } in roster.iter().filter(|member| member.id.0 > 20) {
+            match role {
+                Role::Sequencer => self.log(*id, 0, 0).report.lost = Some(LogId::MAX),
+                Role::Store => self.store(*id, 0),
+                Role::Signer => self.answer(*id, Vec::new(), Holdings::Nothing),
+                Role::Gateway | Role::Admin => {}
+            }
+        }
+    }
+}
+
+fn view_after(plan: &Plan) -> View {
+    plan.parent.ledger.view.amended(plan.amendment.as_ref())
+}
+
+/// leads-5, tools-8
+#[test]
+fn a_copy_from_before_the_machines_were_replaced_goes_on_with_the_new_ones() {
+    for (zones, voters, position) in [(&[1, 3][..], [21, 2, 23], 10), (&[1, 2, 3], [21, 22, 23], 0)] {
+        let (mut bank, roster) = (Bank::new(20, 10), replaced(zones));
+        bank.follow(&roster);
+        let plan = bank.plan_for(&roster).unwrap();
+        assert_eq!((&plan.voters[..], plan.parent.history.head().position), (&voters.map(NodeId)[..], position));
+        let view = view_after(&plan);
+        assert!(view.members.len() == roster.len() && roster.iter().all(|node| view.members.contains(node)));
+        assert!(view.placement.ranges.iter().flat_map(|range| range.stores()).all(|id| view.member(id).is_some()));
+        assert!(view.registry.access.revoked.contains(&NodeId(1)) && plan.exposure() == Exposure::Unknown);
+    }
+}
+
+/// leads-13
+#[test]
+fn a_move_that_was_finished_in_lost_history_gives_the_ranges_to_the_stores_that_hold_them() {
+    let (mut bank, roster, mut moving) = (Bank::new(20, 10), replaced(&[1, 2, 3]), summary(1, 20, 10));
+    let view = &mut moving.ledger.view;
+    view.apply(9, &Command::Members([&view.members[..], &roster].concat()));
+    view.placement
+        .ranges
+        .iter_mut()
+        .for_each(|it| it.incoming = it.replicas.iter().map(|id| NodeId(id.0 + 20)).collect());
+    let finished: Vec<_> = view.placement.ranges.iter().map(|range| (range.incoming.clone(), Vec::new())).collect();
+    bank.follow(&roster);
+    (30..=35).for_each(|id| bank.store_on(id, moving.clone()));
+    let ranges = view_after(&bank.plan_for(&roster).unwrap()).placement.ranges;
+    assert!(ranges.into_iter().map(|range| (range.replicas, range.incoming)).eq(finished));
+}
+
+#[test]
+fn a_removed_store_stays_listed_while_it_alone_has_records() {
+    let (mut bank, roster) = (Bank::new(20, 10), replaced(&[1]));
+    bank.follow(&roster);
+    bank.store(13, 10);
+    [14, 15].into_iter().for_each(|id| bank.store(id, 0));
+    bank.answer(5, vec![summary(1, 20, 11).history.head()], Holdings::Nothing);
+    let view = view_after(&bank.plan_for(&roster).unwrap());
+    assert_eq!([10, 13].map(|id| view.member(NodeId(id)).is_some()), [false, true]);
+}
+
+/// vault-6
+#[test]
+fn a_removed_store_is_only_copied_from_if_its_zone_has_another() {
+    let (mut bank, roster) = (Bank::new(20, 10), replaced(&[1, 2, 3]));
+    bank.follow(&roster);
+    (10..=15).for_each(|id| bank.store(id, 10));
+    bank.silence(&[32, 35]);
+    let plan = bank.plan_for(&roster).unwrap();
+    let owns = |id: &u32| !view_after(&plan).placement.owned_by(NodeId(*id)).is_empty();
+    assert_eq!(Vec::from_iter((10..=35).filter(owns)), [12, 15, 30, 31, 33, 34]);
+    assert!(matches!(&plan.base, Base::Stores(sources) if sources.len() == 6) && plan.unrecorded.is_empty());
+}
+
+/// Store 10 has been replaced, and its backup is at position 10. Those of the other stores are at 4, and the logs are lost.
+fn with_the_newest_backup_replaced() -> (Bank, Vec<Member>) {
+    let (mut bank, mut roster) = (Bank::new(20, 4), fixture::view(2).members);
+    roster.iter_mut().filter(|it| it.id.0 == 10).for_each(|it| (it.id, it.name) = (NodeId(30), "new".into()));
+    bank.follow(&roster);
+    [10, 13].into_iter().for_each(|id| bank.store(id, 10));
+    (bank, roster)
+}
+
+/// heir-1
+#[test]
+fn a_replaced_store_whose_backup_is_the_newest_is_the_source() {
+    let (bank, roster) = with_the_newest_backup_replaced();
+    let plan = bank.plan_for(&roster).unwrap();
+    assert!(matches!(&plan.base, Base::Stores(sources) if sources.iter().any(|it| it.store == NodeId(10))));
+    assert!(plan.unrecorded.is_empty() && view_after(&plan).placement.owned_by(NodeId(10)).is_empty());
+}
+
+/// seal-2
+#[test]
+fn no_store_is_to_copy_from_a_removed_one_that_it_refuses() {
+    let (mut bank, roster) = (Bank::new(20, 10), replaced(&[1, 2, 3]));
+    bank.follow(&roster);
+    (10..=15).for_each(|id| bank.store(id, 10));
+    let is_copied_from = |bank: &Bank| {
+        let Ok(plan) = bank.plan_for(&roster) else { return false };
+        let owns_nothing = |store| view_after(&plan).placement.owned_by(store).is_empty();
+        matches!(&plan.base, Base::Stores(sources) if sources.iter().any(|it| owns_nothing(it.store)))
+    };
+    assert!(is_copied_from(&bank));
+    (30..=35).for_each(|id| bank.store_of(id).refused.extend((10..=15).map(NodeId)));
+    assert!(!is_copied_from(&bank), "the new stores are to copy from a store that they refuse");
+
+    // One owner of each range is enough, since the others copy from it.
+    bank.store_of(30).refused.clear();
+    assert!(matches!(bank.plan_for(&roster), Err(Blocker::Shunned(_))));
+    bank.store_of(33).refused.clear();
+    assert!(is_copied_from(&bank));
+}
+
+/// seal-2
+#[test]
+fn a_log_does_not_go_on_from_a_removed_store_that_the_new_ones_refuse() {
+    let mut bank = Bank::new(20, 10);
+    let roster = [&fixture::view(2).members[..9], &replaced(&[1, 2, 3])[9..]].concat();
+    bank.follow(&roster);
+    (10..=15).for_each(|id| bank.store(id, 10));
+    (1..=3).for_each(|id| bank.log(id, 10, 10).after_min = 6);
+    assert!(matches!(bank.plan_for(&roster).unwrap().base, Base::Log(_)));
+    (30..=35).for_each(|id| bank.store_of(id).refused.extend((10..=15).map(NodeId)));
+    assert!(matches!(bank.plan_for(&roster), Err(Blocker::Shunned(_))));
+    (1..=3).for_each(|id| bank.log_of(id).after_min = 0);
+    assert!(bank.plan_for(&roster).is_ok(), "the new stores can read the log from its start");
+}
+
+#[test]
+#[ignore = "known bug: crate-1"]
+#[should_panic(expected = "the only copy of the last spends is not used")]
+fn the_spends_that_only_a_removed_sequencer_holds_are_kept_though_its_removal_is_remembered() {
+    let (mut bank, roster) = (Bank::new(20, 4), replaced(&[1, 2, 3]));
+    bank.follow(&roster);
+    (10..=15).for_each(|id| bank.store(id, 4));
+    bank.log(1, 10, 10).after_min = 6;
+    bank.answer(5, vec![summary(1, 20, 11).history.head()], Holdings::Nothing);
+    let gives = |bank: &Bank| bank.plan_for(&roster).unwrap().lots.values().flatten().any(|it| it.donor == NodeId(1));
+    assert!(gives(&bank));
+    bank.store_of(30).summary.ledger.view.registry.access.revoked.insert(NodeId(1));
+    assert!(gives(&bank), "the only copy of the last spends is not used");
+}
+
+/// heir-3
+#[test]
+fn replaced_stores_whose_backups_are_damaged_pool_what_they_have() {
+    let (mut bank, roster) = (Bank::new(20, 10), replaced(&[1, 2, 3]));
+    bank.follow(&roster);
+    (10..=12).for_each(|id| bank.store(id, 10));
+    (13..=15).for_each(|id| _ = bank.remnant(id, id.into(), false));
+    let lots = bank.plan_for(&roster).unwrap().lots;
+    assert_eq!(Vec::from_iter(lots[&NodeId(13)].iter().map(|lot| lot.donor.0)), [14, 15]);
+}
+
+/// heir-5
+#[test]
+fn a_replaced_store_that_is_the_source_backfills_the_logs() {
+    let (mut bank, roster) = (Bank::new(20, 4), replaced(&[1, 2, 3]));
+    let roster = [&fixture::view(2).members[..9], &roster[9..]].concat();
+    bank.follow(&roster);
+    (10..=15).for_each(|id| bank.store(id, 4));
+    bank.log(1, 10, 10).after_min = 6;
+    bank.answer(5, vec![summary(1, 20, 11).history.head()], Holdings::Nothing);
+    let lots = bank.plan_for(&roster).unwrap().lots;
+    assert_eq!(Vec::from_iter(lots.iter().map(|(source, lots)| (source.0, lots[0].donor.0))), [(10, 1), (13, 1)]);
+}
+
+/// crate-1
+#[test]
+fn the_log_of_a_replaced_sequencer_is_backfilled_unless_a_node_remembers_its_removal() {
+    let (mut bank, roster) = (Bank::new(20, 4), replaced(&[1, 2, 3]));
+    bank.follow(&roster);
+    (10..=15).for_each(|id| bank.store(id, 4));
+    bank.log(1, 10, 10).after_min = 6;
+    bank.answer(5, vec![summary(1, 20, 11).history.head()], Holdings::Nothing);
+    let plan = bank.plan_for(&roster).unwrap();
+    assert_eq!(Vec::from_iter(plan.lots.iter().map(|(source, lots)| (source.0, lots[0].donor.0))), [(10, 1), (13, 1)]);
+    assert!(plan.removed_used.contains(&NodeId(1)), "the operator is not told");
+    bank.store_of(10).refused.insert(NodeId(1));
+    assert_eq!(
+        Vec::from_iter(bank.plan_for(&roster).unwrap().lots.into_keys()),
+        [NodeId(13)],
+        "a lot that never comes"
+    );
+    bank.store_of(30).summary.ledger.view.registry.access.revoked.insert(NodeId(1));
+    assert!(bank.plan_for(&roster).unwrap().lots.is_empty());
+}
+
+/// The report of a dry run by an operator whose folder has seen store 18, "former", join and leave.
+fn report_with_a_former_store(mut bank: Bank, roster: Vec<Member>) -> Result<RecoveryReport, crate::Error> {
+    let mut recover = Recover::new(RecoverOptions { dry_run: true, ..RecoverOptions::default() }, &roster);
+    recover.remember_former(vec![Member { id: NodeId(18), name: "former".into(), ..roster[9].clone() }]);
+    let (mut admin, mut cx) = (Admin::new(recover, roster), Context::new(1));
+    while cx.halted.is_none() {
+        cx.now += Duration::from_millis(25);
+        bank.serve(&mut admin, &mut cx);
+    }
+    admin.finish()
+}
+
+/// crate-3
+#[test]
+fn a_removed_store_that_only_the_folder_knows_of_is_asked_once_history_is_lost() {
+    let verdict = |runs: bool, is_remembered: bool| {
+        let (mut bank, roster) = (Bank::new(20, 10), replaced(&[1, 2, 3]));
+        bank.follow(&roster);
+        bank.store_holding(18, summary(1, 20, 10), Slots::ALL.into());
+        bank.silence(if runs { &[] } else { &[18] });
+        bank.store_of(30).summary.ledger.view.registry.access.revoked.extend(is_remembered.then_some(NodeId(18)));
+        let report = report_with_a_former_store(bank, roster).unwrap();
+        (report.position, report.missed.contains(&"former".into()))
+    };
+    assert_eq!(verdict(true, false).0, 10);
+    assert_eq!(verdict(false, false), (0, true));
+    assert_eq!(verdict(true, true).0, 0, "a node whose removal is remembered has a say");
+}
+
+/// hinge-3
+#[test]
+fn a_removed_store_that_only_the_folder_knows_of_is_asked_for_slots_that_no_other_holds() {
+    let verdict = |is_remembered: bool| {
+        let (mut bank, roster) = (Bank::new(20, 10), replaced(&[1, 2, 3]));
+        bank.follow(&roster);
+        bank.silence(&[23, 26, 32, 35]);
+        [30, 31, 33, 34].into_iter().for_each(|id| bank.store_holding(id, summary(1, 20, 0), SlotSet::default()));
+        let mut held = summary(1, 20, 10);
+        held.ledger.view.members.push(Member { id: NodeId(18), name: "former".into(), ..roster[9].clone() });
+        bank.store_holding(18, held, Slots::ALL.into());
+        bank.store_of(30).summary.ledger.view.registry.access.revoked.extend(is_remembered.then_some(NodeId(18)));
+        report_with_a_former_store(bank, roster).map(|report| report.position)
+    };
+    assert_eq!(verdict(false).unwrap(), 10);
+    assert!(matches!(verdict(true), Err(crate::Error::Refused(_))), "a node whose removal is remembered has a say");
+}
+
+/// hinge-2
+#[test]
+fn a_store_that_came_and_went_in_lost_history_is_missed_though_the_backups_agree() {
+    for has_logs in [true, false] {
+        let (mut bank, mut roster) = (Bank::new(20, 10), fixture::view(2).members);
+        (1..=3).filter(|_| has_logs).for_each(|id| _ = bank.log(id, 10, 10));
+        bank.answer(5, vec![summary(1, 20, 15).history.head()], Holdings::Nothing);
+        roster[9].id = NodeId(30);
+        bank.follow(&roster);
+        assert_eq!(report_with_a_former_store(bank, roster).unwrap().missed, ["store-10", "former"]);
+    }
+}
+
+/// reel-1
+#[test]
+fn a_store_that_left_in_lost_history_is_missed_though_the_backups_agree() {
+    for has_logs in [true, false] {
+        let (mut bank, mut roster) = (Bank::new(20, 10), fixture::view(2).members);
+        (1..=3).filter(|_| has_logs).for_each(|id| _ = bank.log(id, 10, 10));
+        bank.answer(5, vec![summary(1, 20, 15).history.head()], Holdings::Nothing);
+        let name = std::mem::replace(&mut roster[9].name, "new".into());
+        roster[9].id = NodeId(30);
+        bank.follow(&roster);
+        let verdict = |bank: &Bank| bank.plan_for(&roster).map(|plan| (plan.is_accepted(Some(0)), plan.missed));
+        assert_eq!(verdict(&bank), Ok((false, vec![name.clone()])));
+        bank.store(10, 0);
+        assert_eq!(verdict(&bank), Ok((false, vec![name])), "an empty disk stands for the store's backup");
+        bank.store(10, 10);
+        assert_eq!(verdict(&bank), Ok((true, Vec::new())));
+    }
+}
+
+/// sift-1
+#[test]
+fn a_store_that_was_only_enrolled_in_the_chosen_copy_is_missed_once_it_has_left() {
+    let (mut bank, mut roster, mut copy) = (Bank::new(20, 10), fixture::view(2).members, summary(1, 20, 10));
+    let enrolled = Member { id: NodeId(30), name: "enrolled".into(), ..roster[9].clone() };
+    let registry = &mut copy.ledger.view.registry;
+    (registry.enrolled, registry.last_id) = (vec![enrolled.clone()], Some(enrolled.id));
+    (10..=15).for_each(|id| bank.store_on(id, copy.clone()));
+    bank.answer(5, vec![summary(1, 20, 15).history.head()], Holdings::Nothing);
+    roster.push(Member { id: NodeId(31), name: "heir".into(), ..enrolled.clone() });
+    bank.store(31, 0);
+    assert_eq!(bank.plan_for(&roster).unwrap().missed, ["enrolled"]);
+    roster.push(enrolled);
+    assert!(bank.plan_for(&roster).unwrap().missed.is_empty(), "it has not been removed");
+}
+
+/// sift-4
+#[test]
+fn a_backup_does_not_serve_for_a_store_that_is_still_listed() {
+    let mut bank = Bank::new(20, 10);
+    (1..=3).for_each(|id| bank.log(id, 10, 10).after_min = 6);
+    bank.silence(&[11, 12]);
+    let (log, mut known) = (bank.log_of(1).clone(), bank.known(&[]));
+    assert!(crate::recover::is_clearing(&log, &bank.inventory(&known)));
+    known.backups.insert(NodeId(10));
+    assert!(!crate::recover::is_clearing(&log, &bank.inventory(&known)));
+}
+
+/// sift-4
+#[test]
+fn ranges_whose_owners_are_removed_and_gone_get_new_ones_though_the_logs_are_whole() {
+    let (mut bank, mut listed) = (Bank::new(20, 10), summary(1, 20, 10));
+    let roster = [&fixture::view(2).members[..9], &replaced(&[1, 2, 3])[9..]].concat();
+    listed.ledger.view.members.extend_from_slice(&roster[9..]);
+    bank.follow(&roster);
+    for id in 1..=3 {
+        let log = bank.log(id, 10, 10);
+        (log.ledger, log.after_min) = (listed.ledger.clone(), 6);
+    }
+    bank.prove();
+    (30..=35).for_each(|id| bank.store_on(id, listed.clone()));
+    let plan = bank.plan_for(&roster).unwrap();
+    assert_eq!((plan.exposure(), plan.missed.len()), (Exposure::AtMost(80), 6));
+
+    let mut known = bank.known(&roster);
+    for id in 10..=15 {
+        bank.store_on(id, listed.clone());
+        known.backups.insert(NodeId(id));
+    }
+    let plan = bank.inventory(&known).plan().unwrap();
+    let Base::Stores(sources) = &plan.base else { panic!("no log can bring them") };
+    assert!(sources.iter().fold(SlotSet::default(), |all, it| all.union(&it.slots)).covers(Slots::ALL));
+    assert!(sources.iter().all(|it| plan.lots.contains_key(&it.store)) && plan.missed.is_empty());
+    assert!(view_after(&plan).members.iter().all(|node| roster.contains(node)));
+}
+
+/// The bank whose newest backup is of a replaced store, but a sequencer's disk is from after the removal.
+fn with_a_removal_remembered() -> (Bank, Vec<Member>) {
+    let (mut bank, roster) = with_the_newest_backup_replaced();
+    let log = bank.log(1, 12, 12);
+    log.after_min = 11;
+    log.ledger.view.apply(11, &Command::Members(roster.clone()));
+    let owners = log.ledger.view.placement.ranges.iter_mut().flat_map(|range| &mut range.replicas);
+    owners.filter(|id| id.0 == 10).for_each(|id| *id = NodeId(30));
+    (bank, roster)
+}
+
+/// heir-2
+#[test]
+fn a_replaced_store_that_cannot_be_used_is_named_and_its_value_asked_for() {
+    let (bank, roster) = with_a_removal_remembered();
+    let plan = bank.plan_for(&roster).unwrap();
+    assert!(plan.missed.len() == 1 && !plan.is_accepted(Some(0)));
+    assert!(plan.lots.values().flatten().all(|lot| lot.donor != NodeId(10)), "a revoked machine adds records unasked");
+}
+
+/// heir-2
+#[test]
+fn the_backup_of_a_replaced_store_is_used_though_a_log_remembers_its_removal() {
+    let (mut bank, roster) = with_a_removal_remembered();
+    let mut known = bank.known(&roster);
+    known.backups.insert(NodeId(10));
+    let plan = bank.inventory(&known).plan().unwrap();
+    assert!(matches!(&plan.base, Base::Stores(sources) if sources.iter().all(|it| it.store != NodeId(10))));
+    assert!(plan.lots.values().flatten().any(|lot| lot.donor == NodeId(10)) && plan.missed.is_empty());
+
+    // bolt-2
+    bank.remnant(10, 8, false);
+    let plan = bank.inventory(&known).plan().unwrap();
+    assert!(plan.lots.values().flatten().any(|lot| lot.donor == NodeId(10)));
+    assert!(plan.backups_damaged == [NodeId(10)] && plan.backups_used.is_empty() && !plan.is_accepted(Some(0)));
+
+    bank.store_on(10, summary(2, 20, 10));
+    let plan = bank.inventory(&known).plan().unwrap();
+    assert!(plan.backups_used.is_empty() && plan.missed.len() == 1, "the records of another history are taken");
+}
+
+/// keep-3
+#[test]
+fn the_backup_of_a_store_that_was_still_filling_is_not_called_whole() {
+    let (mut bank, roster) = with_a_removal_remembered();
+    bank.store_of(10).complete = SlotSet::default();
+    let mut known = bank.known(&roster);
+    known.backups.insert(NodeId(10));
+    let plan = bank.inventory(&known).plan().unwrap();
+    assert!(plan.backups_damaged == [NodeId(10)] && plan.backups_used.is_empty() && plan.missed == ["store-10"]);
+}
+
+/// keep-2
+#[test]
+fn machines_that_release_0_1_added_are_kept() {
+    let (mut bank, roster, mut old) = (Bank::new(20, 10), replaced(&[1, 2]), summary(1, 20, 10));
+    bank.follow(&roster);
+    old.ledger.view.registry = Default::default();
+    [12, 15].into_iter().for_each(|id| bank.store_on(id, old.clone()));
+    let plan = bank.plan_for(&roster).unwrap();
+    assert_eq!(plan.voters, [21, 22, 3].map(NodeId));
+    let view = view_after(&plan);
+    assert!(view.members.len() == roster.len() && roster.iter().all(|node| view.members.contains(node)));
+}
+
+#[test]
+#[ignore = "known bug: sift-5"]
+#[should_panic(expected = "the new store is left out")]
+fn a_machine_that_release_0_1_added_is_kept_though_none_was_removed() {
+    let is_kept = |registry| {
+        let (mut bank, mut roster, mut old) = (Bank::new(20, 10), fixture::view(2).members, summary(1, 20, 10));
+        roster.push(Member { id: NodeId(30), name: "new".into(), ..roster[9].clone() });
+        bank.follow(&roster);
+        old.ledger.view.registry = registry;
+        (10..=15).for_each(|id| bank.store_on(id, old.clone()));
+        view_after(&bank.plan_for(&roster).unwrap()).member(NodeId(30)).is_some()
+    };
+    assert!(is_kept(fixture::view(2).registry));
+    assert!(is_kept(Default::default()), "the new store is left out");
+}
+
+/// The position up to which a loss calls every range intact, once empty stores have taken what they can of these backups.
+fn intact_after_taking(backups: &[(u32, Position)], damaged: Option<u32>) -> Position {
+    let (mut bank, roster) = (Bank::new(20, 10), replaced(&[1, 2, 3]));
+    bank.follow(&roster);
+    backups.iter().for_each(|&(id, position)| bank.store(id, position));
+    damaged.into_iter().for_each(|id| _ = bank.remnant(id, 8, false));
+    let mut known = bank.known(&roster);
+    known.backups.extend(backups.iter().map(|(id, _)| NodeId(*id)));
+    let plan = bank.inventory(&known).plan().unwrap();
+    assert!(plan.intact == 0 && !plan.lots.is_empty(), "nothing is taken yet");
+    plan.lots.into_iter().for_each(|(source, lots)| bank.store_of(source.0).backfilled = lots);
+    bank.inventory(&known).plan().unwrap().intact
+}
+
+/// bolt-3
+#[test]
+fn a_loss_gives_up_nothing_of_backups_that_make_every_range_whole() {
+    assert_eq!(intact_after_taking(&[(10, 10), (11, 7), (13, 10)], None), 10);
+    assert_eq!(intact_after_taking(&[(10, 10), (13, 8)], None), 8);
+    assert_eq!(intact_after_taking(&[(10, 10)], None), 0);
+    assert_eq!(intact_after_taking(&[(10, 10), (13, 10)], Some(13)), 0);
+    assert_eq!(intact_after_taking(&[(10, 10), (13, 10), (14, 7)], Some(13)), 7);
+}
+
+#[test]
+#[ignore = "known bug: bolt-3"]
+#[should_panic(expected = "the only copy of the records is not used")]
+fn the_newer_of_two_ranges_backups_serves_the_next_recovery() {
+    let (mut bank, roster) = with_a_removal_remembered();
+    let log = bank.log_of(1);
+    install(log, Some(None));
+    log.ledger.losses[0].intact = intact_after_taking(&[(10, 10), (13, 8)], None);
+    let head = open_term(log);
+    (log.after_min, log.report.committed) = (12, Some(head));
+    bank.answers.get_mut(&NodeId(1)).unwrap().seen.marks = vec![head];
+    (11..=12).for_each(|id| bank.store(id, 0));
+    let mut known = bank.known(&roster);
+    known.backups.insert(NodeId(10));
+    let plan = bank.inventory(&known).plan().unwrap();
+    assert!(plan.origin == NodeId(1) && matches!(plan.base, Base::Stores(_)));
+    assert!(plan.backups_used == [NodeId(10)], "the only copy of the records is not used");
+}
+
+/// vault-4
+#[test]
+fn an_amount_of_nothing_does_not_do_without_removed_stores_whose_worth_no_books_show() {
+    let (mut bank, roster) = (Bank::new(20, 10), replaced(&[1, 2, 3]));
+    bank.follow(&roster);
+    let plan = bank.plan_for(&roster).unwrap();
+    assert!(plan.missed.len() == 6 && plan.unrecorded.is_empty());
+    assert_eq!([0, 1].map(|amount| plan.is_accepted(Some(amount))), [false, true]);
+}
+
+/// vault-4
+#[test]
+fn doing_without_the_backups_of_removed_stores_takes_the_value_of_their_records() {
+    let (mut bank, mut roster) = (Bank::new(20, 10), replaced(&[1, 2, 3]));
+    roster.extend(fixture::view(2).member(NodeId(15)).cloned());
+    bank.follow(&roster);
+    let plan = bank.plan_for(&roster).unwrap();
+    let names = [10, 11, 12, 13, 14].map(|id| fixture::view(2).member(NodeId(id)).unwrap().name.clone());
+    assert_eq!(plan.missed, names);
+    assert_eq!([0, 79, 80].map(|amount| plan.is_accepted(Some(amount))), [false, false, true]);
+    bank.store(10, 10);
+    let plan = bank.plan_for(&roster).unwrap();
+    assert_eq!([0, 1].map(|amount| plan.is_accepted(Some(amount))), [false, true], "the others may have got further");
+    (11..=14).for_each(|id| bank.store(id, 10));
+    assert!(bank.plan_for(&roster).unwrap().is_accepted(Some(0)));
+}
+
+/// operator-12, operator-3
+#[test]
+fn a_freeze_a_seed_a_key_and_a_removal_that_only_the_folder_remembers_are_kept() {
+    let (bank, mut later) = (Bank::new(20, 10), fixture::view(2));
+    let members = later.members.iter().filter(|member| member.id != NodeId(4)).cloned().collect();
+    let freeze = Command::Freeze { epoch: 1, frozen: true };
+    let commands =
+        [freeze, Command::Members(members), Command::Reseed(Hex([7; 16])), Command::TreasuryKeys(Vec::new())];
+    (11..).zip(&commands).for_each(|(position, command)| later.apply(position, command));
+    let own_marks = &[LastSeen { mark: summary(1, 20, 14).history.head(), ..LastSeen::default() }];
+    let mut known = bank.known(&fixture::view(2).members);
+    known.learn_view(&later);
+    let view = view_after(&Inventory { own_marks, own_view: Some(&later), ..bank.inventory(&known) }.plan().unwrap());
+    assert_eq!(View { version: later.version, ..view }, later);
+    assert!(later.epochs[0].frozen && later.epochs[0].state == EpochState::Retired);
+}
+
+/// desk-1
+#[test]
+fn a_freeze_a_seed_and_a_key_that_only_a_running_signer_knows_of_are_kept() {
+    let (mut bank, mut later) = (Bank::new(20, 10), fixture::view(2));
+    let commands =
+        [Command::Freeze { epoch: 1, frozen: true }, Command::Reseed(Hex([7; 16])), Command::TreasuryKeys(Vec::new())];
+    (11..).zip(&commands).for_each(|(position, command)| later.apply(position, command));
+    bank.answer(
+        4,
+        vec![summary(1, 20, 13).history.head()],
+        Holdings::View { view: Box::new(later.clone()), former_keys: vec![fixture::view(2).treasury_keys] },
+    );
+    assert_eq!(View { version: later.version, ..view_after(&bank.plan().unwrap()) }, later);
+}
+
+/// backfill-1
+#[test]
+fn a_fork_that_never_saw_the_new_key_does_not_bring_back_the_old() {
+    let (mut bank, mut own, mut fork) = (Bank::new(20, 10), summary(1, 20, 10), summary(2, 5, 30));
+    own.ledger.view.apply(10, &Command::TreasuryKeys(Vec::new()));
+    fork.ledger.view.apply(30, &Command::Freeze { epoch: 1, frozen: false });
+    (10..15).for_each(|id| bank.store_on(id, own.clone()));
+    bank.answer(
+        4,
+        vec![fork.history.head().next(Some(Term { number: 9, ..Term::default() }), [9; 16])],
+        Holdings::View { view: Box::new(fork.ledger.view.clone()), former_keys: Vec::new() },
+    );
+    bank.store_on(15, fork);
+    assert_eq!(view_after(&bank.plan().unwrap()).treasury_keys, []);
+}
+
+/// roll-3: a signer that has restarted has seen only the bank's first key replaced. Its own may be the successor of the
+/// backups' key, or if it is on a fork, the one before.
+#[test]
+fn no_key_comes_back_that_a_restarted_signer_may_have_seen_replaced() {
+    let [first, second, third] = [fixture::view(2).treasury_keys, vec![Hex([2; 33])], vec![Hex([3; 33])]];
+    let keys_after = |signers_keys: &Vec<_>, former_keys| {
+        let (mut bank, mut own) = (Bank::new(20, 10), summary(1, 20, 10));
+        own.ledger.view.apply(10, &Command::TreasuryKeys(second.clone()));
+        (10..=15).for_each(|id| bank.store_on(id, own.clone()));
+        let mut view = Box::new(own.ledger.view);
+        view.apply(11, &Command::TreasuryKeys(signers_keys.clone()));
+        let holdings = Holdings::View { view, former_keys };
+        bank.answer(4, vec![summary(1, 20, 11).history.head()], holdings);
+        view_after(&bank.plan().unwrap()).treasury_keys
+    };
+    assert_eq!(
+        keys_after(&third, vec![first.clone(), second.clone()]),
+        third,
+        "a signer that saw both rotations counts"
+    );
+    assert_eq!(keys_after(&third, vec![first.clone()]), [], "a key that may have been replaced is back");
+    assert_eq!(keys_after(&second, vec![first.clone()]), second, "they agree");
+    assert_eq!(keys_after(&first, Vec::new()), second, "the first key is older than any other");
+}
+
+#[test]
+fn a_fork_with_a_higher_version_hides_no_freeze_that_another_signer_knows_of() {
+    let mut bank = Bank::new(20, 10);
+    for (id, version, epoch) in [(4, 11, 1), (5, 30, 2)] {
+        let mut view = Box::new(fixture::view(2));
+        view.apply(version, &Command::Freeze { epoch, frozen: true });
+        let mark = summary(1, 20, 10).history.head().next(Some(Term { number: id, ..Term::default() }), [9; 16]);
+        bank.answer(id as u32, vec![mark], Holdings::View { view, former_keys: Vec::new() });
+    }
+    assert!(view_after(&bank.plan().unwrap()).epochs.iter().all(|epoch| epoch.frozen));
+}
+
+/// vouch-1
+#[test]
+fn an_epoch_that_was_opened_and_frozen_after_the_backup_stays_frozen() {
+    let (bank, mut later) = (Bank::new(20, 10), fixture::view(2));
+    later.apply(11, &Command::Time(later.active_epoch().ends_at));
+    later.apply(12, &Command::Freeze { epoch: 3, frozen: true });
+    let own_marks = &[LastSeen { mark: summary(1, 20, 12).history.head(), ..LastSeen::default() }];
+    let plan = Inventory { own_marks, own_view: Some(&later), ..bank.inventory(&bank.known(&[])) }.plan().unwrap();
+    let mut view = view_after(&plan);
+    view.apply(12, &Command::Time(later.time));
+    assert_eq!(view.epochs, later.epochs);
+}
+
+/// tally-2
+#[test]
+fn epochs_that_opened_or_expired_after_the_backup_do_not_wait_for_log_time() {
+    let (bank, mut later) = (Bank::new(20, 10), fixture::view(2));
+    later.apply(11, &Command::Time(later.active_epoch().expires_at));
+    let own_marks = &[LastSeen { mark: summary(1, 20, 12).history.head(), ..LastSeen::default() }];
+    let plan = Inventory { own_marks, own_view: Some(&later), ..bank.inventory(&bank.known(&[])) }.plan().unwrap();
+    assert_eq!(view_after(&plan).epochs, later.epochs);
+}

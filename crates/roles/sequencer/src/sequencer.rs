@@ -1,0 +1,373 @@
+//! The machine: sorts events to the parts, and runs them in order at the end of each turn.
+
+use crate::feed::Feed;
+use crate::group::Group;
+use crate::introductions::Introductions;
+use crate::job::{Done, Finished, Job, Work};
+use crate::leader::{Leader, Outbox, Table, time};
+use crate::trim::Trimmer;
+use crate::{Config, Context, Error, log, orders, voters};
+use std::sync::Arc;
+use std::time::Duration;
+use tallow_disk::Disk;
+use tallow_protocol::message::claim::{Barrier, Claims};
+use tallow_protocol::message::payouts::{PayoutsQuery, PayoutsReply};
+use tallow_protocol::message::peer::LogEntry;
+use tallow_protocol::message::recover::{Backfill, Inspect};
+use tallow_protocol::message::sequencer_admin::{Action, Order, OrderReply, Outcome};
+use tallow_protocol::message::view::{ViewQuery, ViewReply};
+use tallow_protocol::{
+    Edition, Event, Fingerprint, Halt, Machine, Mark, Member, Message, Metrics, NodeId, Peer, Position, Role,
+};
+
+/// How long a stopping leader waits for its heir.
+const STOP_WAIT: Duration = Duration::from_secs(1);
+/// A leader hands over when its followers have synced what it is still writing this long after.
+const WRITE_WAIT: Duration = Duration::from_secs(1);
+
+/// One voter of the bank's log.
+pub struct Sequencer {
+    pub(crate) config: Config,
+    pub(crate) group: Group,
+    pub(crate) leader: Option<Leader>,
+    /// For the next term that it leads.
+    table: Option<Table>,
+    pub(crate) outbox: Outbox,
+    pub(crate) feed: Feed,
+    pub(crate) trimmer: Trimmer,
+    /// Every node knows the sequencers with which the bank was created, so those have none.
+    introductions: Option<Introductions>,
+    /// The stores that a recovery has named. They are let in while it is fenced, since its log may be too old to list them.
+    backfillers: Vec<Member>,
+    pub(crate) vitals: crate::health::Vitals,
+    /// What has arrived in this turn and needs Raft's state to hold still.
+    claims: Vec<(Peer, Claims)>,
+    barriers: Vec<(Peer, Barrier)>,
+    orders: Vec<(Peer, Order)>,
+    inspections: Vec<(Peer, Inspect)>,
+    /// Each with its id, the view that its sender has, and whether our log holds all that its sender has seen.
+    view_queries: Vec<(Peer, u64, Edition, bool)>,
+    /// The editions of the view and of the directory that the driver last got its addresses from.
+    announced: Option<(Edition, Edition)>,
+    stop_at: Option<Duration>,
+}
+
+impl Sequencer {
+    /// Reads the log back, and begins to rejoin. It blocks while it reads and syncs one log file.
+    ///
+    /// `disk` may be empty, old or damaged: the peers then repair it. Only one process may use it at a time.
+    ///
+    /// `memory` must outlive the process but not the machine, and must be in no backup or image: a folder in
+    /// tmpfs. It lets a restarted process rejoin while another voter is down. Without it, each start is like one after
+    /// a reboot.
+    pub fn open(
+        config: Config,
+        disk: Arc<dyn Disk>,
+        memory: impl Into<Option<Arc<dyn Disk>>>,
+        cx: &mut Context,
+    ) -> Result<Self, Error> {
+        let recovered = log::recover(&config, disk, memory.into().as_deref(), cx.uptime.boot, &mut cx.random)?;
+        tracing::info!(last = recovered.log.last().position, marker = ?recovered.trust, "opened the log");
+        let mut sequencer = Self {
+            group: Group::new(&config, recovered, cx),
+            backfillers: Vec::new(),
+            introductions: config.genesis.member(config.id).is_none().then(Introductions::default),
+            config,
+            leader: None,
+            table: None,
+            outbox: Outbox::default(),
+            feed: Feed::default(),
+            trimmer: Trimmer::default(),
+            vitals: Default::default(),
+            claims: Vec::new(),
+            barriers: Vec::new(),
+            orders: Vec::new(),
+            inspections: Vec::new(),
+            view_queries: Vec::new(),
+            announced: None,
+            stop_at: None,
+        };
+        sequencer.announce_members(cx);
+        cx.spawn(Job(Work::Table(sequencer.config.recent_bytes)));
+        Ok(sequencer)
+    }
+
+    /// The last position that it knows to be committed, and the entries after that. A recovery can commit them though no
+    /// message ever held them, so a checker of messages must be shown them.
+    pub fn uncommitted(&self) -> (Position, Vec<LogEntry>) {
+        let position = self.group.state().position();
+        (position, self.group.log().entries_after(position).cloned().collect())
+    }
+
+    /// The first position whose hash it has in memory. It serves on while it reads an earlier one, which a checker must allow.
+    pub fn first_hash(&self) -> Position {
+        self.group.log().first_hash()
+    }
+
+    fn handle_message(&mut self, from: Peer, message: Message, cx: &mut Context) {
+        match message {
+            Message::Raft(raft) => self.group.handle_raft(from, raft, cx),
+            Message::Hello(hello) => self.group.handle_hello(from, *hello, cx),
+            Message::Claims(claims) if self.is_ours(claims.bank, from.node) => {
+                if self.is_on_our_log(&claims.marks) {
+                    self.claims.push((from, claims));
+                } else {
+                    self.outbox.turn_away(from, &claims);
+                }
+            }
+            Message::Unfollow(unfollow) => self.feed.handle_unfollow(from, unfollow),
+            Message::Follow(follow) if self.is_ours(follow.bank, from.node) => {
+                self.group.note_mark(&follow.seen);
+                if self.group.is_fenced() || self.group.may_serve(follow.seen.generation(), cx.now) {
+                    self.feed.handle_follow(from, follow, cx.now);
+                }
+            }
+            Message::Barrier(barrier) if self.is_on_our_log(&barrier.marks) && self.accounts_for(&barrier.shown) => {
+                self.barriers.push((from, barrier));
+            }
+            Message::Progress(progress) => self.trimmer.handle_progress(from.node, progress, cx.now),
+            Message::ViewQuery(ViewQuery { id, edition, seen }) => {
+                self.introductions.iter_mut().for_each(|introductions| introductions.hear(from.node));
+                let holds = self.group.handle_seen(from.node, &seen, cx);
+                if self.group.may_serve(seen.lineage.generation, cx.now) {
+                    self.view_queries.push((from, id, edition, holds));
+                }
+            }
+            Message::Testimony(seen) => _ = self.group.handle_seen(from.node, &seen, cx),
+            Message::Backfill(Backfill { parties, .. }) => {
+                let stores = parties.into_iter().filter(|party| party.role == Role::Store).collect();
+                if std::mem::replace(&mut self.backfillers, stores) != self.backfillers {
+                    self.announced = None;
+                }
+            }
+            Message::Inspect(inspect) => self.inspections.push((from, inspect)),
+            Message::PayoutsQuery(PayoutsQuery { id, after }) if self.group.leads() => {
+                let state = self.group.state();
+                let (page, deposits) = (state.ledger.payout_page(after), (&state.ledger).into());
+                cx.reply(from, PayoutsReply { id, stamp: self.group.stamp(), page, deposits });
+            }
+            Message::Order(order) => self.orders.push((from, order)),
+            _ => {}
+        }
+    }
+
+    /// Whether a signer has seen only entries of our log, in our generation. Positions mean nothing otherwise.
+    fn is_on_our_log(&mut self, marks: &[Mark]) -> bool {
+        marks.iter().fold(true, |is_on, mark| self.group.note_mark(mark) & !self.group.has_overruled(mark) & is_on)
+    }
+
+    /// Whether each of the treasury's marks of earlier generations is in our log, or was given up with an accepted loss.
+    fn accounts_for(&mut self, shown: &[Mark]) -> bool {
+        shown.iter().fold(true, |is_met, mark| self.group.note_earlier_mark(mark) & is_met)
+    }
+
+    fn is_ours(&mut self, bank: Fingerprint, from: NodeId) -> bool {
+        let is_ours = bank == self.config.genesis.charter.bank;
+        if !is_ours && self.vitals.note_stranger(from) {
+            tracing::error!(%from, "ignoring a node that has another bank's secret or data");
+        }
+        is_ours
+    }
+
+    fn turn(&mut self, cx: &mut Context) -> Result<Duration, Error> {
+        let generation = self.group.generation();
+        self.group.tick(cx)?;
+        if self.group.generation() != generation {
+            self.feed.close_all();
+            self.trimmer.reset();
+        }
+        for (from, inspect) in std::mem::take(&mut self.inspections) {
+            cx.reply(from, self.group.inspect(inspect)?);
+        }
+        self.follow_leadership(cx);
+        if let Some(leader) = &mut self.leader {
+            self.vitals.barriers += leader.answer(&self.group, &mut self.outbox, cx);
+            if self.stop_at.is_some() || self.group.outrun_for(cx.now) > WRITE_WAIT {
+                self.group.hand_over();
+            }
+        }
+        for (from, Order { id, action }) in std::mem::take(&mut self.orders) {
+            if let Some(outcome) = self.obey(from, id, action, cx) {
+                cx.reply(from, OrderReply { id, outcome });
+            }
+        }
+        self.lead(cx);
+        self.announce_members(cx);
+        self.group.flush(cx)?;
+
+        // Stores come before signers, so that a signer's next read finds its own spend.
+        let has_more = self.feed.push(&self.group, cx)?;
+        self.feed.forks.drain(..).for_each(|mark| _ = self.group.note_mark(&mark.forked()));
+        self.outbox.send(self.group.is_serving().then(|| self.group.stamp()), cx);
+        self.answer_view_queries(cx);
+        self.introductions.iter_mut().for_each(|introductions| introductions.flush(self.group.directory(), cx));
+        self.group.start_loads(cx);
+        self.trimmer.run(&self.config, &mut self.group, cx);
+        self.vitals.watch(&self.group, self.outbox.objections.drain(..), cx);
+        self.stop_if_done(cx);
+        Ok(if has_more { cx.now } else { self.group.deadline(cx.now) })
+    }
+
+    fn follow_leadership(&mut self, cx: &mut Context) {
+        let group = &self.group;
+        if let Some(leader) = self.leader.take_if(|leader| !group.leads() || leader.term != group.term()) {
+            tracing::info!(term = leader.term, "no longer leading");
+            leader.resign(&mut self.outbox, cx);
+            cx.spawn(Job(Work::Table(self.config.recent_bytes)));
+        }
+        if self.leader.is_none() && group.leads() {
+            tracing::info!(term = group.term(), position = group.state().position(), "leading");
+            let table = self.table.take().unwrap_or_else(|| Table::new(self.config.recent_bytes));
+            self.leader = Some(Leader::new(&self.config, table, group, cx));
+            self.vitals.terms_led += 1;
+            // The last report may rest on an empty or old log.
+            self.vitals.time = time::Report::new(group, cx);
+        }
+    }
+
+    fn lead(&mut self, cx: &mut Context) {
+        let (claims, barriers) = (self.claims.drain(..), self.barriers.drain(..));
+        match self.leader.as_mut().filter(|_| self.group.may_append()) {
+            Some(leader) => {
+                leader.tick(&mut self.group, cx);
+                leader.start_barriers(barriers, &mut self.group);
+                leader.claim(claims, &mut self.group, &mut self.outbox, cx.now);
+                voters::settle(&self.config, leader.view(), &mut self.group, cx);
+            }
+            None => {
+                claims.for_each(|(from, claims)| self.outbox.turn_away(from, &claims));
+            }
+        }
+    }
+
+    /// Returns the outcome, unless it comes later.
+    fn obey(&mut self, from: Peer, id: u64, action: Action, cx: &Context) -> Option<Outcome> {
+        let committed = self.group.state().position();
+        Some(match (action, self.leader.as_mut().filter(|_| self.group.may_append())) {
+            (Action::Status, _) => Outcome::Status(Box::new(self.status(cx.now))),
+            (Action::Audit(position), _) => match self.group.state().audits.iter().find(|(at, _)| *at == position) {
+                Some((_, ledger)) => Outcome::Audit(Box::new(ledger.clone())),
+                None if position > committed => Outcome::Pending(format!("it is only at position {committed}")),
+                None => Outcome::Refused(format!("position {position} is not a recent audit")),
+            },
+            (Action::Recover(install), _) => self.group.install(install),
+            (Action::ConfirmDisks(incarnation), _) => {
+                self.group.confirm_disks(incarnation);
+                Outcome::Done
+            }
+            (Action::HandOver, _) if !self.group.is_elected() => Outcome::Done,
+            (Action::HandOver, _) if self.group.hand_over() => Outcome::Pending("handing over".into()),
+            (Action::HandOver, _) => Outcome::Pending("no other voter is in contact".into()),
+            (_, None) => Outcome::NotLeader,
+            (Action::ReplaceVoter { old, new }, Some(leader)) => {
+                voters::replace_voter(old, new, leader, &mut self.group, cx)
+            }
+            (Action::ConfirmTime(time), Some(leader)) => {
+                return orders::confirm_time(time, (from, id), leader, &mut self.group, cx);
+            }
+            (Action::Propose { version, command }, Some(leader)) => {
+                return orders::propose(command, version, (from, id), leader, &mut self.group, cx);
+            }
+        })
+    }
+
+    fn answer_view_queries(&mut self, cx: &mut Context) {
+        let (term, leads, state) = (self.group.term(), self.group.may_append(), self.group.state());
+        let (stamp, time, version) = (self.group.stamp(), state.view().time, state.view().version);
+        let present = (leads && !self.view_queries.is_empty()).then(|| time::present(&self.group, cx)).flatten();
+        let is_crowded = self.leader.as_ref().is_some_and(Leader::is_crowded);
+        for (from, id, edition, holds) in self.view_queries.drain(..) {
+            let (is_reliable, incarnations) = (holds && self.group.is_serving(), self.group.incarnations().clone());
+            // A store only finds nodes by it, and a newer sequencer may be calling the roll that our log does not list.
+            let directory = self.group.directory();
+            let is_store = directory.member(from.node).is_some_and(|member| member.role == Role::Store);
+            let newest =
+                if is_store && directory.edition() > state.view().edition() { directory } else { state.view() };
+            let view = (newest.edition() > edition).then(|| Box::new(newest.clone()));
+            cx.reply(
+                from,
+                ViewReply {
+                    id,
+                    term,
+                    leads,
+                    is_crowded,
+                    stamp,
+                    incarnations,
+                    lineage: self.group.lineage().clone(),
+                    is_reliable,
+                    time,
+                    present,
+                    version,
+                    view,
+                },
+            );
+        }
+    }
+
+    /// Gives the driver the members of our view, and those of a newer one if a peer has that.
+    fn announce_members(&mut self, cx: &mut Context) {
+        if !self.group.is_fenced() && !std::mem::take(&mut self.backfillers).is_empty() {
+            self.announced = None;
+        }
+        let (view, directory) = (self.group.state().view(), self.group.directory());
+        if self.announced.replace((view.edition(), directory.edition())) != Some((view.edition(), directory.edition()))
+        {
+            let newer = if directory.edition() > view.edition() { &directory.members[..] } else { &[] };
+            let ours = view.members.iter().filter(|member| newer.iter().all(|other| other.id != member.id));
+            let listed = ours.chain(newer);
+            let unlisted = self.backfillers.iter().filter(|store| listed.clone().all(|other| other.id != store.id));
+            cx.members = Some(listed.clone().chain(unlisted).cloned().collect());
+            let registry = &if newer.is_empty() { view } else { directory }.registry;
+            (cx.access, cx.first_newcomer) = (Some(registry.access.clone()), Some(registry.first_newcomer()));
+        }
+    }
+
+    /// A leader stays until it hears from its heir, which may need its vote.
+    fn stop_if_done(&mut self, cx: &mut Context) {
+        let Some(stop_at) = self.stop_at else { return };
+        let is_relieved = !self.group.is_elected() && self.group.has_leader();
+        if is_relieved || cx.now >= stop_at {
+            cx.halt(Halt::Finished);
+        }
+    }
+}
+
+impl Machine for Sequencer {
+    type Job = Job;
+
+    fn handle(&mut self, event: Event<Done>, cx: &mut Context) {
+        match event {
+            Event::Message(from, message) => self.handle_message(from, message, cx),
+            Event::Unreachable(peer) => self.group.handle_unreachable(peer.node, cx),
+            Event::Done(Done(Finished::Write(Ok(tail)))) => {
+                self.vitals.syncs += 1;
+                self.vitals.sync_time += self.group.write_age(cx.now);
+                self.group.handle_written(tail);
+            }
+            // After a failed sync nobody can say what the disk holds, so there is no second try.
+            Event::Done(Done(Finished::Write(Err(error)))) => cx.halt(Halt::Failed(error.to_string())),
+            Event::Done(Done(Finished::Load(loaded))) => self.group.handle_loaded(loaded, cx),
+            Event::Done(Done(Finished::Tidy(tidied))) => self.group.files().1.handle_tidied(tidied, cx),
+            Event::Done(Done(Finished::Table(table))) => self.table = Some(table),
+            Event::Stop => {
+                let wait = if self.group.hand_over() { STOP_WAIT } else { Duration::ZERO };
+                self.stop_at.get_or_insert(cx.now + wait);
+            }
+        }
+    }
+
+    fn flush(&mut self, cx: &mut Context) -> Duration {
+        self.turn(cx).unwrap_or_else(|error| {
+            cx.halt(Halt::Failed(error.to_string()));
+            cx.now
+        })
+    }
+
+    fn is_ready(&self) -> bool {
+        self.group.is_ready() && self.stop_at.is_none()
+    }
+
+    fn report(&self, metrics: &mut Metrics) {
+        self.add_metrics(metrics);
+    }
+}

@@ -1,0 +1,152 @@
+//! What a store saves with each checkpoint, so that its files say what they are.
+
+use crate::Config;
+use borsh::{BorshDeserialize, BorshSerialize};
+use tallow_protocol::message::feed::Progress;
+use tallow_protocol::{Fingerprint, Generation, History, Ledger, Lot, Mark, NodeId, Position, Remnant, SlotSet, v1};
+
+const VERSION: u16 = 4;
+
+/// Why a store cannot start. Damage is no such reason: the store repairs that by itself.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// The disk failed, or the files are of an unknown version.
+    #[error(transparent)]
+    Engine(#[from] tallow_runs::Error),
+    /// Another release wrote the checkpoint.
+    #[error("the store's checkpoint is in no format that this release reads (1 to {VERSION})")]
+    Format,
+    /// The folder is another node's.
+    #[error("the data folder belongs to store {store} of bank {bank}")]
+    Foreign {
+        /// The store that wrote it.
+        store: NodeId,
+        /// That store's bank.
+        bank: Fingerprint,
+    },
+}
+
+/// All of a store's state but its records.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Note {
+    pub(crate) store: NodeId,
+    /// It ends at the last entry applied.
+    pub(crate) history: History,
+    /// As of that entry, so that a recovery can start a log from the stores alone.
+    pub(crate) ledger: Ledger,
+    /// Whether the ledger has more than the view. In format version 1 it had not, so a sequencer must send the rest.
+    pub(crate) has_books: bool,
+    /// The slots of which every record up to that entry was stored. Some may have been damaged since.
+    pub(crate) held: SlotSet,
+    /// The slots whose records are out of use until a copy replaces them. Format version 2 did not say.
+    pub(crate) withdrawn: Vec<Remnant>,
+    /// What it has taken from other nodes for a recovery. Those records are withdrawn too.
+    pub(crate) backfilled: Vec<Lot>,
+    /// No entry after this one wrote a record. A fork that parted later has all of the store's records.
+    pub(crate) written: Mark,
+    /// The last generation for which a recovery has made this disk a source. Format version 3 ended before it.
+    pub(crate) sealed: Generation,
+}
+
+impl Note {
+    /// An empty disk. At position zero there are no records, so it holds them all.
+    pub(crate) fn genesis(config: &Config) -> Self {
+        let held = config.genesis.placement.followed_by(config.id);
+        let ledger = Ledger::new(config.genesis.clone());
+        Self::from_v2((config.id, History::default(), ledger, true, held))
+    }
+
+    fn from_v1((store, position, view, held): (NodeId, Position, v1::View, SlotSet)) -> Self {
+        Self::from_v2((store, History::before_chain(position), Ledger::new(view.into()), false, held))
+    }
+
+    fn from_v2((store, history, ledger, has_books, held): (NodeId, History, Ledger, bool, SlotSet)) -> Self {
+        let written = history.head();
+        Self {
+            store,
+            history,
+            ledger,
+            has_books,
+            held,
+            withdrawn: Vec::new(),
+            backfilled: Vec::new(),
+            written,
+            sealed: Generation::default(),
+        }
+    }
+
+    pub(crate) fn progress(&self) -> Progress {
+        let head = self.history.head();
+        Progress { generation: head.generation(), durable: head.position, complete: self.held.clone() }
+    }
+
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        borsh::to_vec(&(VERSION, self)).expect("a note fits in memory")
+    }
+
+    pub(crate) fn decode(bytes: &[u8], config: &Config) -> Result<Self, OpenError> {
+        let note = Self::read(bytes)?;
+        note.check_owner(config.id, config.genesis.charter.bank).map(|()| note)
+    }
+
+    /// Any store's note.
+    pub(crate) fn read(bytes: &[u8]) -> Result<Self, OpenError> {
+        let (version, body) = bytes.split_first_chunk().ok_or(OpenError::Format)?;
+        let note = match u16::from_le_bytes(*version) {
+            1 => borsh::from_slice(body).map(Self::from_v1).ok(),
+            2 => borsh::from_slice(body).map(Self::from_v2).ok(),
+            3 => borsh::from_slice(&[body, &crate::copy::encode(&Generation::default())].concat()).ok(),
+            VERSION => borsh::from_slice(body).ok(),
+            _ => None,
+        };
+        note.ok_or(OpenError::Format)
+    }
+
+    pub(crate) fn check_owner(&self, own_id: NodeId, own_bank: Fingerprint) -> Result<(), OpenError> {
+        let (store, bank) = (self.store, self.ledger.view.charter.bank);
+        if (store, bank) == (own_id, own_bank) { Ok(()) } else { Err(OpenError::Foreign { store, bank }) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+    use tallow_protocol::fixture;
+
+    fn config(id: u32) -> Config {
+        Config::tiny(NodeId(id), fixture::view(1))
+    }
+
+    #[test]
+    fn only_its_own_note_in_a_known_format_is_accepted() {
+        let note = Note::genesis(&config(10));
+        let mut bytes = note.encode();
+        assert_eq!(Note::decode(&bytes, &config(10)).unwrap(), note);
+        assert!(matches!(Note::decode(&bytes, &config(11)), Err(OpenError::Foreign { store: NodeId(10), .. })));
+        bytes[0] += 1;
+        assert!(matches!(Note::decode(&bytes, &config(10)), Err(OpenError::Format)));
+    }
+
+    #[test]
+    fn notes_of_versions_2_and_3_are_read() {
+        let note = Note::genesis(&config(10));
+        let new = note.encode();
+        assert_eq!(Note::read(&[&[3, 0], &new[2..new.len() - 8]].concat()).unwrap(), note);
+        let bytes = borsh::to_vec(&(2u16, note.store, &note.history, &note.ledger, true, &note.held)).unwrap();
+        assert_eq!(Note::decode(&bytes, &config(10)).unwrap(), note);
+    }
+
+    proptest! {
+        #[test]
+        fn a_cut_note_is_refused_whatever_else_is_wrong(cut: prop::sample::Index, at: prop::sample::Index, byte: u8) {
+            let mut bytes = Note::genesis(&config(10)).encode();
+            let length = bytes.len();
+            prop_assert!(Note::decode(&bytes[..cut.index(length)], &config(10)).is_err());
+            bytes[at.index(length)] = byte;
+            if let Ok(note) = Note::decode(&bytes, &config(10)) {
+                prop_assert_eq!(note.store, NodeId(10));
+            }
+        }
+    }
+}

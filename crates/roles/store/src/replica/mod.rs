@@ -1,0 +1,406 @@
+//! The records, the position that they are at, and which slots are complete. The crate's invariants live here.
+
+mod backfilled;
+
+use crate::Config;
+use crate::note::{Note, OpenError};
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+use tallow_disk::Disk;
+use tallow_protocol::message::feed::{Item, Progress};
+use tallow_protocol::message::read::Read;
+use tallow_protocol::message::recover::RecordHoldings;
+use tallow_protocol::{ChainHash, Generation, History, Ledger, Mark, NodeId, Position, SlotSet, Slots, Summary, View};
+use tallow_protocol::{DEPOSIT_FEED, Remnant, Shelf, Table};
+use tallow_runs::{Engine, Import, Search, Snapshot};
+
+/// How many entries' hashes are remembered, for checking copies. It is some tens of seconds of a busy log.
+pub(crate) const HASHES_MAX: usize = 1 << 16;
+
+/// The deposit feed's items and outputs. A deposit's output says that its item is in the feed, so it must not outlast that.
+const FEED_SHELVES: [Shelf; 2] =
+    [Shelf { epoch: DEPOSIT_FEED, table: Table::Serials }, Shelf { epoch: DEPOSIT_FEED, table: Table::Outputs }];
+
+/// The records as they were at one entry.
+#[derive(Clone)]
+pub(crate) struct Frozen {
+    pub(crate) head: Mark,
+    pub(crate) complete: SlotSet,
+    pub(crate) snapshot: Snapshot,
+}
+
+pub(crate) struct Replica {
+    pub(crate) engine: Engine,
+    note: Note,
+    /// The hashes of the latest entries, ending with the head's.
+    hashes: VecDeque<ChainHash>,
+    /// What the placement gives it, and what is `leaving`.
+    followed: SlotSet,
+    /// What has moved away. It is kept up to date until a new owner is seen to hold it, because a store that replays
+    /// an old move may have the last copy.
+    leaving: SlotSet,
+    damaged: SlotSet,
+    /// What the next checkpoint will empty.
+    discarding: SlotSet,
+    /// What is held, and neither damaged nor being emptied.
+    complete: SlotSet,
+    /// What is complete and owned.
+    answerable: SlotSet,
+    /// What the placement gives it and is not complete.
+    gaps: SlotSet,
+    is_whole: bool,
+    /// What a restart would find.
+    durable: Progress,
+    /// Checkpoints under way, oldest first, with the engine's number for each.
+    saving: VecDeque<(u64, Progress)>,
+    /// When the oldest unsaved change must be saved.
+    save_at: Option<Duration>,
+    /// The entry at which the latest checkpoint was begun.
+    saved_head: Mark,
+}
+
+impl Replica {
+    pub(crate) fn open(config: &Config, disk: &Arc<dyn Disk>) -> Result<Self, OpenError> {
+        let engine = match Engine::open(disk.clone(), config.engine) {
+            Err(tallow_runs::Error::DamagedManifest) => {
+                tracing::error!("the manifest is damaged; setting the files aside until the store is rebuilt");
+                tallow_runs::set_aside(&**disk).map_err(tallow_runs::Error::from)?;
+                Engine::open(disk.clone(), config.engine)?
+            }
+            opened => opened?,
+        };
+        let note = engine.note().map_or_else(|| Ok(Note::genesis(config)), |bytes| Note::decode(bytes, config))?;
+        Ok(Self::new(engine, note))
+    }
+
+    pub(crate) fn new(engine: Engine, note: Note) -> Self {
+        let mut replica = Self {
+            engine,
+            durable: note.progress(),
+            saved_head: note.history.head(),
+            hashes: [note.history.head().hash].into(),
+            note,
+            followed: SlotSet::default(),
+            leaving: SlotSet::default(),
+            damaged: SlotSet::default(),
+            discarding: SlotSet::default(),
+            complete: SlotSet::default(),
+            answerable: SlotSet::default(),
+            gaps: SlotSet::default(),
+            is_whole: false,
+            saving: VecDeque::new(),
+            save_at: None,
+        };
+        replica.follow_view();
+        replica.notice_damage();
+        replica
+    }
+
+    pub(crate) fn id(&self) -> NodeId {
+        self.note.store
+    }
+
+    pub(crate) fn position(&self) -> Position {
+        self.head().position
+    }
+
+    /// The last entry applied.
+    pub(crate) fn head(&self) -> Mark {
+        self.note.history.head()
+    }
+
+    /// Whether this is one of the latest entries that it has applied.
+    pub(crate) fn has_just_applied(&self, mark: &Mark) -> bool {
+        let age = self.position().checked_sub(mark.position);
+        age.and_then(|age| self.hashes.iter().nth_back(age as usize)) == Some(&mark.hash)
+    }
+
+    pub(crate) fn history(&self) -> &History {
+        &self.note.history
+    }
+
+    pub(crate) fn generation(&self) -> Generation {
+        self.head().generation()
+    }
+
+    pub(crate) fn has_books(&self) -> bool {
+        self.note.has_books
+    }
+
+    pub(crate) fn holdings(&self, fence: Generation, (reread, backfilled_bytes): (u64, u64)) -> RecordHoldings {
+        let summary = Summary { history: self.note.history.clone(), ledger: self.note.ledger.clone() };
+        let (complete, records) = (self.complete.clone(), self.engine.usage().records);
+        RecordHoldings {
+            summary,
+            written: self.note.written,
+            has_books: self.has_books(),
+            complete,
+            remnants: self.remnants(),
+            withdrawn: self.withdrawn_slots(),
+            reread,
+            backfilled: self.note.backfilled.clone(),
+            backfilled_bytes,
+            records,
+            fence,
+            sealed: self.note.sealed,
+            refused: self.view().registry.access.revoked.clone(),
+        }
+    }
+
+    /// What it has kept of the slots that are withdrawn or damaged.
+    fn remnants(&self) -> Vec<Remnant> {
+        let (damaged, spent) = (self.damaged.intersection(&self.note.held), self.note.ledger.spent() as f64);
+        let damaged = damaged.stretches().iter().map(|&slots| {
+            let lacks = (spent * self.engine.damaged_share(slots)).ceil() as u128;
+            Remnant { slots: slots.into(), lacks, is_foreign: false }
+        });
+        self.note.withdrawn.iter().cloned().chain(damaged).collect()
+    }
+
+    /// Whether a recovery has ever left some slots without records that the books count.
+    pub(crate) fn has_lost_slots(&self) -> bool {
+        self.note.ledger.losses.iter().any(|loss| !loss.unrecorded.is_empty())
+    }
+
+    pub(crate) fn view(&self) -> &View {
+        &self.note.ledger.view
+    }
+
+    /// The slots whose records it takes from the log.
+    pub(crate) fn followed(&self) -> &SlotSet {
+        &self.followed
+    }
+
+    pub(crate) fn leaving(&self) -> &SlotSet {
+        &self.leaving
+    }
+
+    pub(crate) fn complete(&self) -> &SlotSet {
+        &self.complete
+    }
+
+    pub(crate) fn damaged(&self) -> &SlotSet {
+        &self.damaged
+    }
+
+    /// The slots that must be copied from a peer.
+    pub(crate) fn gaps(&self) -> &SlotSet {
+        &self.gaps
+    }
+
+    /// The gaps for which a copy may begin now.
+    pub(crate) fn fillable(&self) -> SlotSet {
+        self.gaps.without(&self.engine.discarding())
+    }
+
+    /// Whether it answers for all that it owns.
+    pub(crate) fn is_whole(&self) -> bool {
+        self.is_whole
+    }
+
+    pub(crate) fn search(&mut self, read: &Read, range: Range<usize>) -> Search {
+        self.engine.search(read, range, &self.answerable)
+    }
+
+    pub(crate) fn freeze(&self) -> Frozen {
+        Frozen { head: self.head(), complete: self.complete.clone(), snapshot: self.engine.snapshot() }
+    }
+
+    /// Applies all that the next entry holds for the followed slots.
+    pub(crate) fn apply(&mut self, hash: ChainHash, item: &Item) {
+        self.note.history.push(item.opens(), hash);
+        if self.hashes.len() == HASHES_MAX {
+            self.hashes.pop_front();
+        }
+        self.hashes.push_back(self.head().hash);
+        let position = self.position();
+        match item {
+            Item::Claims(records, turnover) => {
+                records.iter().for_each(|record| self.engine.insert(record));
+                self.note.ledger.apply_turnover(turnover);
+                self.note.written = self.head();
+            }
+            Item::Command(command) => {
+                self.note.ledger.apply_command(position, command);
+                if self.view().version == position {
+                    self.follow_view();
+                }
+            }
+            Item::Recovery(recovery) => {
+                self.note.ledger.apply_recovery(position, recovery);
+                self.settle_backfilled(None);
+                self.follow_view();
+                self.save_soon();
+            }
+            Item::Opening(_) | Item::Nothing => {}
+        }
+    }
+
+    /// Takes the ledger as of its last entry from a sequencer.
+    pub(crate) fn adopt_books(&mut self, ledger: Ledger) {
+        (self.note.ledger, self.note.has_books) = (ledger, true);
+        self.save_soon();
+    }
+
+    /// Whether a recovery has left it behind with records that the bank has given up.
+    pub(crate) fn has_strayed_from(&self, Summary { history, ledger }: &Summary) -> bool {
+        self.generation() < history.head().generation() && !history.descends_from(&self.head(), &ledger.losses)
+    }
+
+    /// Passes entries that can no longer be had. Only the slots in `keep` stay complete, and `orphans` become so.
+    ///
+    /// Its last entry cannot be compared with the log, and may be on the other side of a term that was written twice. So
+    /// the records outside `keep` go out of use. They stay on the disk until a copy replaces them, since the peers
+    /// may yet be lost and the slots become orphans.
+    pub(crate) fn skip_to(&mut self, summary: Summary, keep: &SlotSet, orphans: &SlotSet) {
+        assert!(summary.history.head() > self.head(), "a store never goes back within a generation");
+        self.note.withdrawn = self.remnants_at(&summary);
+        SlotSet::from(Slots::ALL).without(keep).stretches().iter().for_each(|slots| self.engine.withdraw(*slots));
+        if keep.is_empty() {
+            // Another history may have archived epochs that are still live.
+            self.engine.forget_stages();
+        }
+        for &slots in orphans.stretches() {
+            // This comes first, since the outputs that it has backfilled have their items with them.
+            let [items, outputs] = FEED_SHELVES;
+            self.engine.spread_damage(items, outputs, slots);
+            if self.engine.reinstate(slots) {
+                self.engine.spread_damage(items, outputs, slots);
+            }
+            // No peer can repair an orphan, so it does without the parts that cannot be read, and keeps the rest.
+            let import = self.engine.begin_import(slots).without_chunks();
+            self.engine.adopt(import);
+        }
+        self.forget_backfilled(orphans);
+        self.note.held = self.note.held.intersection(keep).union(orphans);
+        self.settle_backfilled(Some(&summary.history));
+        self.damaged = self.engine.damaged().into_iter().collect();
+        (self.note.written, self.note.history) = (summary.history.head(), summary.history);
+        self.hashes = [self.head().hash].into();
+        self.adopt_books(summary.ledger);
+        self.follow_view();
+    }
+
+    /// How much each of its slots would lack after a skip.
+    fn remnants_at(&self, Summary { history, ledger }: &Summary) -> Vec<Remnant> {
+        let (spent, mut remnants) = (self.note.ledger.spent(), self.remnants());
+        let unfilled = remnants.iter().fold(self.gaps.clone(), |open, remnant| open.without(&remnant.slots));
+        let rest = [(self.complete.clone(), 0), (unfilled, spent)];
+        remnants.extend(rest.map(|(slots, lacks)| Remnant { slots, lacks, is_foreign: false }));
+        for remnant in &mut remnants {
+            remnant.lacks += ledger.spent().saturating_sub(spent);
+            remnant.is_foreign |= self.generation() < history.head().generation() && !history.covers(&self.head());
+        }
+        remnants
+    }
+
+    /// Completes some slots with a copy that was read between the import's start and the present position.
+    pub(crate) fn adopt(&mut self, slots: Slots, import: Import) {
+        assert!(self.followed.covers(slots), "a copy is abandoned when its slots move away");
+        self.engine.adopt(import);
+        let slots = SlotSet::from(slots);
+        self.note.held = self.note.held.union(&slots);
+        self.forget_backfilled(&slots);
+        // Earlier checkpoints may list these slots, yet hold the damage that this copy repairs.
+        for progress in self.saving.iter_mut().map(|(_, progress)| progress).chain([&mut self.durable]) {
+            progress.complete = progress.complete.without(&slots);
+        }
+        self.damaged = self.engine.damaged().into_iter().collect();
+        self.derive();
+        self.save_soon();
+    }
+
+    /// Stops answering for slots that differ from their replicas, until they have been copied again.
+    pub(crate) fn distrust(&mut self, slots: Slots) {
+        self.note.held = self.note.held.without(&slots.into());
+        self.derive();
+        self.save_soon();
+    }
+
+    /// Drops slots that are leaving.
+    pub(crate) fn release(&mut self, slots: &SlotSet) {
+        self.note.held = self.note.held.without(slots);
+        self.follow_view();
+        self.save_soon();
+    }
+
+    /// Takes in the checksum failures that the engine has met.
+    pub(crate) fn notice_damage(&mut self) {
+        let damaged: SlotSet = self.engine.damaged().into_iter().collect();
+        if damaged != self.damaged || self.engine.discarding() != self.discarding {
+            let slots = damaged.without(&self.damaged);
+            if !slots.is_empty() {
+                tracing::error!(%slots, "a checksum failed; these slots will be copied from a peer");
+            }
+            self.damaged = damaged;
+            self.derive();
+        }
+    }
+
+    fn follow_view(&mut self) {
+        let given = self.note.ledger.view.placement.followed_by(self.id());
+        let before = std::mem::replace(&mut self.followed, given.union(&self.note.held));
+        self.leaving = self.note.held.without(&given);
+        self.engine.set_epochs(&self.note.ledger.view.epochs);
+        // Until the next generation begins, it may yet be given slots that it has backfilled and never followed.
+        let has_begun = self.note.backfilled.iter().all(|lot| lot.head.generation() < self.generation());
+        self.forget_backfilled(&if has_begun { Slots::ALL.into() } else { before }.without(&self.followed));
+        self.retain();
+        self.derive();
+    }
+
+    fn derive(&mut self) {
+        self.discarding = self.engine.discarding();
+        self.complete = self.note.held.without(&self.damaged).without(&self.discarding);
+        self.gaps = self.followed.without(&self.leaving).without(&self.complete);
+        let owned = self.note.ledger.view.placement.owned_by(self.id());
+        self.answerable = self.complete.intersection(&owned);
+        self.is_whole = self.answerable == owned;
+        let unheld = self.followed.without(&self.note.held);
+        self.note.withdrawn.iter_mut().for_each(|remnant| remnant.slots = remnant.slots.intersection(&unheld));
+        self.note.withdrawn.retain(|remnant| !remnant.slots.is_empty());
+    }
+
+    /// Makes a checkpoint due at once.
+    pub(crate) fn save_soon(&mut self) {
+        self.save_at = Some(Duration::ZERO);
+    }
+
+    /// Starts a checkpoint if one is due, and takes note of those that have finished.
+    pub(crate) fn save(&mut self, now: Duration, interval: Duration) {
+        let saved = self.engine.durable();
+        while let Some((_, progress)) = self.saving.pop_front_if(|(number, _)| *number <= saved) {
+            self.durable = progress;
+        }
+        if self.head() != self.saved_head {
+            self.save_at.get_or_insert(now + interval);
+        }
+        let is_due = self.saving.is_empty() && self.save_at.is_some_and(|at| now >= at);
+        if (is_due || self.engine.wants_checkpoint()) && !self.engine.is_backlogged() {
+            self.saving.push_back((self.engine.checkpoint(self.note.encode()), self.note.progress()));
+            (self.save_at, self.saved_head) = (None, self.head());
+        }
+    }
+
+    /// Whether a power loss would cost it nothing.
+    pub(crate) fn is_saved(&self) -> bool {
+        self.saving.is_empty() && self.save_at.is_none() && self.head() == self.saved_head
+    }
+
+    /// Whether it would start from this entry or a later one after a power loss.
+    pub(crate) fn has_saved(&self, mark: Mark) -> bool {
+        (self.durable.generation, self.durable.durable) >= (mark.generation(), mark.position)
+    }
+
+    /// The position that would survive a power loss.
+    pub(crate) fn durable(&self) -> Position {
+        self.durable.durable
+    }
+
+    /// All that would survive a power loss.
+    pub(crate) fn progress(&self) -> Progress {
+        Progress { complete: self.durable.complete.intersection(&self.complete), ..self.durable }
+    }
+}

@@ -1,0 +1,410 @@
+//! The store as a machine: routes events to its parts, and orders their work within a turn.
+
+use crate::copy::{Backfiller, Fetcher, Peers, Server};
+use crate::directory::Directory;
+use crate::feed::Feed;
+use crate::feed::reread::{self, Reread};
+use crate::job::{Outcome, Work};
+use crate::reads::Reads;
+use crate::recount::{Finding, Recounts};
+use crate::replica::Replica;
+use crate::seen::SeenFile;
+use crate::{Config, Context, Done, Job, OpenError};
+use std::sync::Arc;
+use std::time::Duration;
+use tallow_disk::{Disk, Sidestep};
+use tallow_protocol::message::feed::{BACKFILLING_STREAM, Item, Progress, Trimmed};
+use tallow_protocol::message::recover::{Backfill, Holdings, Inspect, Inspected, RecordHoldings};
+use tallow_protocol::message::store_admin::StoreStatus;
+use tallow_protocol::message::view::ViewQuery;
+use tallow_protocol::{
+    ChainHash, Command, Event, Halt, Machine, Mark, Message, Metrics, Peer, Position, SlotSet, Slots,
+};
+
+/// How often sequencers are told what is durable.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+
+/// One store.
+pub struct Store {
+    config: Config,
+    replica: Replica,
+    seen: SeenFile,
+    directory: Directory,
+    feed: Feed,
+    reread: Reread,
+    reads: Reads,
+    peers: Peers,
+    fetcher: Fetcher,
+    backfiller: Backfiller,
+    server: Server,
+    recounts: Recounts,
+    /// The disk, until any files that were set aside on it have been deleted.
+    unswept: Option<Arc<dyn Disk>>,
+    /// What the sequencers were last told, and when to tell them again.
+    reported: (Position, Duration),
+    scrub_at: Duration,
+    ready: bool,
+    /// Once it is asked to stop, the entry to save first, which spares the next start a replay.
+    stop_at: Option<Mark>,
+    /// Where it stood on a branch that a recovery gave up, until it has been refilled.
+    strayed_at: Option<Position>,
+    applied: u64,
+    skips: u64,
+}
+
+impl Store {
+    /// Starts from whatever the disk holds. An empty disk is position zero, and an old one an earlier position.
+    pub fn open(mut config: Config, disk: Arc<dyn Disk>, cx: &mut Context) -> Result<Self, OpenError> {
+        config.engine.number_jump = cx.random.u32(..);
+        let disk = Sidestep::over(disk).map_err(tallow_runs::Error::from)?;
+        let replica = Replica::open(&config, &disk)?;
+        tracing::info!(position = replica.position(), complete = %replica.complete(), "opened the store");
+        Ok(Self {
+            seen: SeenFile::open(&*disk, config.genesis.charter.bank, config.id, replica.history())
+                .map_err(tallow_runs::Error::from)?,
+            directory: Directory::new(&config, replica.view(), cx),
+            scrub_at: cx.now + config.scrub_interval,
+            config,
+            replica,
+            feed: Feed::default(),
+            reread: Reread::default(),
+            reads: Reads::default(),
+            peers: Peers::default(),
+            fetcher: Fetcher::default(),
+            backfiller: Backfiller::default(),
+            server: Server::default(),
+            recounts: Recounts::default(),
+            unswept: Some(disk),
+            reported: (0, Duration::ZERO),
+            ready: false,
+            stop_at: None,
+            strayed_at: None,
+            applied: 0,
+            skips: 0,
+        })
+    }
+
+    /// The committed position that it has applied.
+    pub fn position(&self) -> Position {
+        self.replica.position()
+    }
+
+    /// What it tells an operator.
+    pub fn status(&self) -> StoreStatus {
+        let Progress { durable, complete, .. } = self.replica.progress();
+        let usage = self.replica.engine.usage();
+        let alarm = |slots: &SlotSet, what| (!slots.is_empty()).then(|| format!("the slots {slots} {what}"));
+        let alarms = [
+            alarm(self.replica.damaged(), "failed a checksum and are not repaired yet"),
+            alarm(self.recounts.differing(), "differed between replicas when last compared"),
+            self.seen.is_hung.then(|| "its disk does not answer, so it saves neither records nor marks".into()),
+            self.strayed_at.map(|at| {
+                format!("it had reached position {at} of a history that a recovery gave up, and is being refilled")
+            }),
+        ];
+        StoreStatus {
+            id: 0,
+            generation: self.replica.generation(),
+            position: self.position(),
+            durable,
+            complete,
+            copied_bytes: self.fetcher.bytes(),
+            disk_bytes: usage.disk(),
+            alarms: alarms.into_iter().flatten().collect(),
+        }
+    }
+
+    fn handle_message(&mut self, from: Peer, message: Message, cx: &mut Context) {
+        let Self { replica, feed, directory, seen, .. } = self;
+        match message {
+            Message::Read(read) => self.reads.handle(from, read, replica, cx),
+            Message::Span(span) if seen.current.incarnations.admit(from.node, span.stamp.incarnation) => {
+                match span.stream {
+                    reread::STREAM => self.reread.handle_span(from.node, span, cx),
+                    BACKFILLING_STREAM => self.backfiller.handle_span(from.node, span, cx),
+                    _ => feed.handle_span(from.node, span, seen, cx),
+                }
+            }
+            Message::Trimmed(trimmed) if seen.current.incarnations.admit(from.node, trimmed.incarnation) => {
+                directory.learn(&trimmed.summary.ledger.view, cx);
+                self.reread.handle_trimmed(&trimmed, cx.now);
+                feed.handle_trimmed(from.node, trimmed, cx.now);
+            }
+            Message::ViewReply(reply) if !reply.lineage.is_rival_of(&seen.current.lineage) => {
+                seen.current.lineage.merge(&reply.lineage);
+                // A sequencer that has started may be calling the roll.
+                if seen.current.incarnations.merge(&reply.incarnations) {
+                    feed.prompt();
+                }
+                if !seen.current.incarnations.admit(from.node, reply.stamp.incarnation) {
+                    return;
+                }
+                reply.view.iter().for_each(|view| directory.learn(view, cx));
+                if reply.leads && reply.version == directory.view().version {
+                    directory.confirm(cx);
+                }
+                feed.handle_view(from.node, &reply, replica.position(), cx.now);
+            }
+            Message::Introduction(_) => {
+                cx.reply(from, ViewQuery { id: 0, edition: directory.view().edition(), seen: seen.seen() });
+            }
+            Message::Fetch(fetch) => self.server.handle(from, &fetch, self.config.chunk_bytes, replica, cx),
+            Message::Backfill(Backfill { generation, lots, stale, parties, backups, seals })
+                if generation > replica.generation() =>
+            {
+                directory.meet(parties, cx);
+                if seals {
+                    replica.seal(generation);
+                }
+                // An order from a recovery that has been overtaken must not undo its successor's work.
+                if generation >= seen.current.fence && replica.drop_stale(&stale) {
+                    // A haul leaves out what the store had when it began.
+                    self.backfiller.want(Vec::new(), cx);
+                }
+                self.backfiller.want(lots, cx);
+                self.backfiller.couriers = backups.into_iter().map(|donor| (donor, from)).collect();
+            }
+            Message::FetchReply(reply) if self.backfiller.owns(reply.id) => self.backfiller.handle_chunk(reply, cx),
+            Message::FetchReply(reply) => self.fetcher.handle(from.node, reply, &mut self.peers, cx),
+            Message::StoreQuery(query) => cx.reply(from, StoreStatus { id: query.id, ..self.status() }),
+            Message::Inspect(inspect) => cx.reply(from, self.inspect(inspect)),
+            Message::StoreStatus(status) => self.peers.handle(from.node, status, cx.now),
+            Message::Recount(recount) => self.recounts.handle_query(from, recount, replica, cx),
+            Message::RecountReply(reply) => self.recounts.handle_reply(from.node, reply, cx.now),
+            _ => {}
+        }
+    }
+
+    fn inspect(&mut self, Inspect { id, fence, .. }: Inspect) -> Inspected {
+        if let Some(fence) = fence {
+            self.seen.current.incarnations.merge(&fence.incarnations);
+            self.seen.current.fence = self.seen.current.fence.max(fence.generation);
+            if !self.replica.has_saved(self.replica.head()) {
+                self.replica.save_soon();
+            }
+        }
+        let is_synced = self.replica.is_saved() && self.seen.is_synced() && self.feed.is_drained();
+        let held = self.replica.holdings(self.seen.current.fence, (self.reread.furthest(), self.backfiller.bytes()));
+        let held = RecordHoldings { refused: self.directory.revoked.clone(), ..held };
+        Inspected { id, seen: self.seen.seen(), is_synced, holdings: Holdings::Records(Box::new(held)) }
+    }
+
+    fn handle_done(&mut self, outcome: Outcome, cx: &mut Context) -> Result<(), tallow_runs::Error> {
+        let replica = &mut self.replica;
+        match outcome {
+            Outcome::Engine(done) => replica.engine.finish(done)?,
+            Outcome::Searched(pieces) => self.reads.finish_pieces(pieces, replica, cx),
+            Outcome::Cold(batch) => self.reads.finish_batch(batch, replica, cx),
+            Outcome::Exported { to, id, chunk } => self.server.finish(to, id, chunk, replica, cx),
+            Outcome::Imported { id, import, result } if self.backfiller.owns(id) => {
+                result.map(|()| self.backfiller.finish(id, import, cx))?
+            }
+            Outcome::Imported { id, import, result } => self.fetcher.finish(id, import, result, &mut self.peers, cx)?,
+            Outcome::Counted { position, slots, result } => self.recounts.finish(position, slots, result, replica),
+            Outcome::Seen(result) => result.map(|()| self.seen.finish())?,
+            Outcome::Deleted(result) => result?,
+        }
+        replica.notice_damage();
+        Ok(())
+    }
+
+    fn apply_log(&mut self, cx: &mut Context) {
+        while !self.replica.engine.is_backlogged() {
+            let Some((hash, item)) = self.feed.next(&mut self.replica, cx.now) else { break };
+            self.apply(hash, &item, cx);
+        }
+    }
+
+    fn apply(&mut self, hash: ChainHash, item: &Item, cx: &mut Context) {
+        let seconds = self.config.compare_seconds;
+        let period = |replica: &Replica| replica.view().time.checked_div(seconds);
+        let period_before = period(&self.replica);
+        self.replica.apply(hash, item);
+        match item {
+            Item::Claims(records, _) => {
+                self.applied += records.count() as u64;
+                self.replica.save(cx.now, self.config.checkpoint_interval);
+            }
+            Item::Command(command) => {
+                self.directory.learn(self.replica.view(), cx);
+                self.keep_copies_within(&self.replica.followed().clone(), cx);
+                if *command == Command::Audit {
+                    self.recounts.mark_audit(&self.replica, cx.now);
+                } else if period(&self.replica) != period_before {
+                    self.recounts.mark_comparison(&self.replica);
+                }
+            }
+            Item::Recovery(_) => self.drop_copies(cx),
+            Item::Opening(_) | Item::Nothing => {}
+        }
+    }
+
+    fn keep_copies_within(&mut self, slots: &SlotSet, cx: &mut Context) {
+        self.fetcher.keep_within(slots, cx);
+        self.reread.keep_within(slots);
+    }
+
+    /// Abandons the copies under way, in both directions, which no longer fit the entries that follow.
+    fn drop_copies(&mut self, cx: &mut Context) {
+        self.keep_copies_within(&SlotSet::default(), cx);
+        self.backfiller.want(Vec::new(), cx);
+        self.server.forget_snapshot();
+        self.directory.learn(self.replica.view(), cx);
+    }
+
+    /// Skips ahead if the log no longer leads on from the store. Returns the slots that it would need copies of.
+    ///
+    /// Skipping gives up the slots' completeness. So the store skips only once it has seen that peers or the log can make up for
+    /// them, or a recovery has named it as a source. Until then its old copy may be the best that there is.
+    fn skip_if_stranded(&mut self, cx: &mut Context) -> SlotSet {
+        let Some(trimmed) = self.feed.stranded(&self.replica, cx.now) else { return SlotSet::default() };
+        let (Trimmed { summary, keep, orphans, .. }, to) = (trimmed, trimmed.summary.history.head());
+        let needed = self.replica.complete().clone();
+        let is_same_generation = to.generation() == self.replica.generation();
+        let held = self.peers.held_at(to.generation(), if is_same_generation { trimmed.after_min } else { 0 });
+        let has_records = !is_same_generation || self.position() > 0;
+        if has_records && keep.is_empty() && !trimmed.is_whole && !needed.without(&held).is_empty() {
+            return needed;
+        }
+        let from = self.position();
+        if self.replica.has_strayed_from(summary) && !needed.without(keep).is_empty() {
+            tracing::error!(from, "a recovery gave up the history that this store is on; refilling from peers");
+            self.strayed_at = Some(from);
+        } else {
+            tracing::warn!(from, to = to.position, %keep, "the log does not reach back; copying the rest from peers");
+        }
+        self.replica.skip_to((**summary).clone(), keep, orphans);
+        self.seen.raise_to_end_of(self.replica.history());
+        self.drop_copies(cx);
+        if !is_same_generation {
+            self.recounts.forget();
+        }
+        self.feed.restart();
+        self.skips += 1;
+        SlotSet::default()
+    }
+
+    /// Drops the slots that have moved away and that a new owner holds.
+    fn release_moved(&mut self, cx: &mut Context) {
+        if self.replica.leaving().is_empty() {
+            return;
+        }
+        let held = self.replica.leaving().intersection(&self.peers.held_by_heirs(&self.directory));
+        if !held.is_empty() {
+            self.replica.release(&held);
+            self.keep_copies_within(&self.replica.followed().clone(), cx);
+        }
+    }
+
+    /// Has slots copied again that differ from their replicas, and stops answering for them or serving them.
+    fn distrust(&mut self, slots: Slots, finding: Finding, cx: &mut Context) {
+        self.replica.distrust(slots);
+        self.server.forget_snapshot();
+        if finding == Finding::Outvoted {
+            self.replica.engine.discard(slots);
+            self.keep_copies_within(&self.replica.followed().without(&slots.into()), cx);
+        }
+    }
+
+    fn tend_disk(&mut self, cx: &mut Context) {
+        self.replica.save(cx.now, self.config.checkpoint_interval);
+        if cx.now >= self.reported.1 || self.replica.durable() != self.reported.0 {
+            let progress = self.replica.progress();
+            self.reported = (progress.durable, cx.now + PROGRESS_INTERVAL);
+            self.directory.sequencers().for_each(|sequencer| cx.send(sequencer, progress.clone()));
+            let rebuilt = self.ready && progress.durable > 0 && progress.complete == *self.replica.followed();
+            // An accepted loss makes slots complete without replacing their records.
+            let rebuilt = rebuilt && !self.replica.has_lost_slots();
+            self.unswept.take_if(|_| rebuilt).into_iter().for_each(|disk| cx.spawn(Work::DiscardAside(disk).into()));
+        }
+        if cx.now >= self.scrub_at {
+            self.scrub_at = cx.now + self.config.scrub_interval;
+            self.replica.engine.scrub();
+        }
+        while let Some(task) = self.replica.engine.next_task() {
+            cx.spawn(Work::Engine(task).into());
+        }
+    }
+}
+
+impl Machine for Store {
+    type Job = Job;
+
+    fn handle(&mut self, event: Event<Done>, cx: &mut Context) {
+        match event {
+            Event::Message(from, message) => self.handle_message(from, message, cx),
+            Event::Unreachable(peer) => self.feed.handle_unreachable(peer.node, cx.now),
+            Event::Done(Done(outcome)) => {
+                if let Err(error) = self.handle_done(outcome, cx) {
+                    cx.halt(Halt::Failed(format!("the store cannot write to its disk: {error}")));
+                }
+            }
+            Event::Stop => {
+                self.stop_at.get_or_insert(self.replica.head());
+                self.replica.save_soon();
+            }
+        }
+    }
+
+    fn flush(&mut self, cx: &mut Context) -> Duration {
+        if cx.halted.is_some() {
+            return Duration::MAX;
+        }
+        self.apply_log(cx);
+        let reads_at = self.reads.flush(&self.config, self.applied, &mut self.replica, cx);
+        self.replica.notice_damage();
+        if self.reads.take_timed_out() {
+            self.feed.worry(cx.now);
+        }
+
+        self.release_moved(cx);
+        let wanted = self.skip_if_stranded(cx).union(self.replica.gaps()).union(self.replica.leaving());
+        self.peers.poll(self.config.id, &wanted, &self.directory, cx);
+        self.fetcher.flush(&self.config, &mut self.replica, &mut self.peers, &self.directory, cx);
+        let offered = self.peers.held_at(self.replica.generation(), 0);
+        self.reread.flush(&offered, &mut self.replica, &self.directory, cx);
+        self.backfiller.flush(&self.config, &mut self.replica, cx);
+        self.server.flush(cx.now);
+        for (slots, finding) in self.recounts.flush(self.config.chunk_bytes, cx) {
+            self.distrust(slots, finding, cx);
+        }
+        self.tend_disk(cx);
+
+        self.ready = self.feed.is_current(cx.now) && self.replica.is_whole() && self.stop_at.is_none();
+        if self.stop_at.is_some_and(|mark| self.replica.has_saved(mark)) {
+            cx.halt(Halt::Finished);
+        }
+        self.strayed_at.take_if(|_| self.replica.gaps().is_empty());
+        let seen_at = self.seen.flush(self.directory.view(), cx);
+        reads_at.min(seen_at).min(self.feed.flush(&self.replica, &self.seen, &self.directory, cx))
+    }
+
+    fn is_ready(&self) -> bool {
+        self.ready
+    }
+
+    fn report(&self, metrics: &mut Metrics) {
+        let replica = &self.replica;
+        let durable = replica.durable();
+        metrics.gauge("store_position", "The log position that the store has applied.", self.position() as f64);
+        metrics.gauge("store_durable_position", "The position that would survive a power loss.", durable as f64);
+        metrics.counter("store_records_applied", "Records taken from the log.", self.applied);
+        metrics.counter("store_rebuilds", "Times that the log no longer reached back to the store.", self.skips);
+        for (state, slots) in [
+            ("complete", replica.complete()),
+            ("missing", replica.gaps()),
+            ("damaged", replica.damaged()),
+            ("differing", self.recounts.differing()),
+        ] {
+            metrics
+                .gauge("store_slots", "Slots of the key space, of 65,536.", slots.count().into())
+                .label("state", state);
+        }
+        self.feed.report(self.position(), metrics);
+        self.reads.report(metrics);
+        self.fetcher.report(metrics);
+        self.server.report(metrics);
+        self.recounts.report(metrics);
+        replica.engine.report(metrics);
+    }
+}

@@ -1,0 +1,279 @@
+//! A source takes what other nodes have left. The rig stands in for `recover`, whose choices have their own tests.
+
+use crate::remnants::{files, finds_all};
+use crate::rig::Rig;
+use tallow_protocol::message::copy::Fetch;
+use tallow_protocol::message::read::{Answer, Lookup};
+use tallow_protocol::{Command, Entry, History, Lot, Mark, NodeId, Position, Slots, View};
+use tallow_store::Backup;
+
+/// The bank commits nothing more, as under a fence.
+fn fence(rig: &mut Rig) {
+    let end = rig.log.end();
+    rig.log.sequencers.values_mut().for_each(|sequencer| sequencer.stuck_at = Some(end));
+    rig.run(1000);
+}
+
+/// Has store 10 start again, and hear that it is the source of a new generation.
+fn begin_generation(rig: &mut Rig) {
+    rig.crash(10);
+    rig.skip_seconds(1);
+    rig.log.sequencers.values_mut().for_each(|sequencer| sequencer.stuck_at = None);
+    rig.log.trim_all();
+    (rig.log.orphaned, rig.excused) = (Some(NodeId(10)), Some(NodeId(10)));
+    rig.start(10);
+    rig.run_until_whole(10);
+    rig.run(100);
+}
+
+fn lot(rig: &mut Rig, donor: u32, after: Option<Position>) -> Lot {
+    let head = History::before_chain(rig.log.sequencer(1).stuck_at.expect("it is fenced")).head();
+    Lot { donor: NodeId(donor), slots: Slots::ALL, after: after.map(|at| History::before_chain(at).head()), head }
+}
+
+/// A fenced bank with early spends and late ones, and a log that has only the late. `harm` is given a store, its runs
+/// of the early spends and its others, while it is stopped.
+fn damaged(harm: impl Fn(&Rig, u32, &[String], &[String])) -> (Rig, Vec<Lookup>, Position) {
+    let mut rig = Rig::new(1, 1);
+    rig.paying = false;
+    let mut spends = rig.pay_together(100);
+    rig.run(2000);
+    rig.log.trim_all();
+    let (before, trimmed) = ([10, 11, 12].map(|store| files(&rig, store)), rig.log.end());
+    spends.extend(rig.pay_together(3));
+    fence(&mut rig);
+    for (store, before) in (10..).zip(before) {
+        rig.stop(store);
+        let runs = files(&rig, store).into_iter().filter(|name| name.ends_with(".run"));
+        let (old, new): (Vec<_>, Vec<_>) = runs.partition(|name| before.contains(name));
+        assert!(!old.is_empty() && !new.is_empty());
+        harm(&rig, store, &old, &new);
+    }
+    (10..=12).for_each(|store| rig.start(store));
+    (rig, spends, trimmed)
+}
+
+fn remove(rig: &Rig, store: u32, names: &[String]) {
+    names.iter().for_each(|name| rig.disk(store).mount().remove(name).expect("it is there"));
+}
+
+/// salvage-1
+#[test]
+fn a_source_that_lacks_a_run_gets_it_from_a_peer_that_lacks_another() {
+    let (mut rig, spends, _) = damaged(|rig, store, old, new| remove(rig, store, if store == 10 { new } else { old }));
+    let lots = [lot(&mut rig, 11, None)];
+    rig.backfill(10, &lots);
+    begin_generation(&mut rig);
+    assert!(finds_all(&mut rig, 10, &spends));
+    (11..=12).for_each(|store| _ = rig.run_until_whole(store));
+    rig.assert_audit_passes();
+}
+
+#[test]
+fn a_donor_passes_over_damage_that_it_had_not_found_and_one_that_is_silent_holds_up_no_other() {
+    let (mut rig, spends, trimmed) = damaged(|rig, store, old, new| match store {
+        11 => old.iter().for_each(|name| rig.disk(11).flip(name, 800)),
+        _ => remove(rig, store, new),
+    });
+    rig.cut_off.extend([1, 12].map(NodeId));
+    rig.deafen(10, &[11]);
+    let lots = [lot(&mut rig, 1, Some(trimmed)), lot(&mut rig, 11, None)];
+    rig.ask_to_backfill(10, &lots);
+    rig.run(100);
+    rig.deafen(10, &[]);
+    rig.await_backfilled(10, &lots[1..]);
+    rig.crash(11);
+    rig.cut_off.remove(&NodeId(1));
+    begin_generation(&mut rig);
+    assert!(finds_all(&mut rig, 10, &spends));
+}
+
+/// salvage-1
+#[test]
+fn a_source_gets_what_no_store_has_from_a_trimmed_log() {
+    let (mut rig, spends, trimmed) = damaged(|rig, store, _, new| remove(rig, store, new));
+    let lots = [lot(&mut rig, 1, Some(trimmed))];
+    rig.backfill(10, &lots);
+    begin_generation(&mut rig);
+    assert!(finds_all(&mut rig, 10, &spends));
+}
+
+#[test]
+fn a_source_or_a_donor_that_crashes_at_any_point_of_a_haul_costs_no_record() {
+    for victim in [10, 11] {
+        let has_cut_short = |millis: &u64| {
+            let (mut rig, spends, trimmed) = damaged(|rig, store, old, new| {
+                remove(rig, store, &[new, if store == 11 { &[] } else { old }].concat())
+            });
+            rig.cut_off.insert(NodeId(12));
+            let lots = [lot(&mut rig, 11, None), lot(&mut rig, 1, Some(trimmed))];
+            rig.ask_to_backfill(10, &lots);
+            rig.run(*millis);
+            let is_unfinished = rig.inspect(10).backfilled.len() < lots.len();
+            rig.crash(victim);
+            rig.start(victim);
+            rig.backfill(10, &lots);
+            begin_generation(&mut rig);
+            assert!(finds_all(&mut rig, 10, &spends), "store {victim} crashed after {millis} ms");
+            is_unfinished
+        };
+        assert!((0..).map(|step| step * step * 5).take_while(has_cut_short).count() > 2);
+    }
+}
+
+/// proof-1
+#[test]
+fn a_source_that_drops_a_stale_lot_keeps_none_of_its_records_and_takes_the_rest_again() {
+    let mut rig = Rig::new(1, 1);
+    rig.run(500);
+    rig.paying = false;
+    rig.run(100);
+    rig.stop(10);
+    rig.pay();
+    rig.log.trim_all();
+    let (trimmed, kept, end) = (rig.log.end(), rig.pay(), rig.log.end());
+    let tail = rig.pay();
+    (11..=12).for_each(|store| rig.crash(store));
+    fence(&mut rig);
+    rig.start(10);
+    let long = lot(&mut rig, 1, Some(trimmed));
+    let short = Lot { donor: NodeId(2), head: History::before_chain(end).head(), ..long.clone() };
+    rig.backfill(10, &[short.clone(), long.clone()]);
+    // The second order is a late copy of the first.
+    for _ in 0..2 {
+        rig.ask_to_backfill_again(10, std::slice::from_ref(&short), std::slice::from_ref(&long));
+        rig.await_backfilled(10, std::slice::from_ref(&short));
+    }
+    begin_generation(&mut rig);
+    assert!(finds_all(&mut rig, 10, &[kept]));
+    assert_eq!(rig.look_up(10, tail), Answer::Absent);
+}
+
+#[test]
+#[ignore = "known bug: proof-1"]
+#[should_panic(expected = "a spend that the history lacks is in use")]
+fn a_refilling_source_keeps_its_own_records_and_none_of_a_stale_lot() {
+    let mut rig = Rig::new(4, 1);
+    rig.run(500);
+    rig.paying = false;
+    let own = rig.pay();
+    rig.run(100);
+    rig.stop(10);
+    rig.pay();
+    rig.run(100);
+    rig.log.trim_all();
+    rig.start(10);
+    rig.run_until("it skips", |rig| rig.metric(10, "store_rebuilds") > 0.0);
+    (11..=12).for_each(|store| rig.crash(store));
+    rig.run(1000);
+    rig.stop(10);
+    let (trimmed, tail) = (rig.log.end(), rig.pay());
+    fence(&mut rig);
+    let stale = [lot(&mut rig, 1, Some(trimmed))];
+    // No sequencer knows that the tail is committed, so the store gets it only as a lot.
+    rig.log.sequencers.values_mut().for_each(|sequencer| sequencer.stuck_at = Some(trimmed));
+    rig.start(10);
+    rig.backfill(10, &stale);
+    let held = rig.inspect(10);
+    assert!(held.withdrawn.covers(Slots::ALL) && held.summary.history.head().position <= trimmed);
+    rig.ask_to_backfill_again(10, &[], &stale);
+    rig.run(1000);
+    begin_generation(&mut rig);
+    assert!(finds_all(&mut rig, 10, &[own]));
+    assert_eq!(rig.look_up(10, tail), Answer::Absent, "a spend that the history lacks is in use");
+}
+
+#[test]
+#[ignore = "known bug: seal-3"]
+#[should_panic(expected = "the only copy of a spend is not given")]
+fn a_store_that_has_skipped_past_a_loss_gives_the_records_that_it_had() {
+    let gives = |has_loss: bool| {
+        let mut rig = Rig::new(1, 1);
+        rig.run(500);
+        rig.paying = false;
+        rig.run(100);
+        rig.stop(10);
+        let spend = rig.pay();
+        rig.run(100);
+        rig.stop(11);
+        rig.pay();
+        if has_loss {
+            rig.log.append(Entry::Command(Command::RaiseLoss(1)));
+        }
+        rig.run(1000);
+        rig.log.trim_all();
+        (10..=11).for_each(|store| rig.start(store));
+        rig.run_until("both skip", |rig| (10..=11).all(|store| rig.metric(store, "store_rebuilds") > 0.0));
+        rig.crash(12);
+        fence(&mut rig);
+        let lots = [lot(&mut rig, 11, None)];
+        rig.backfill(10, &lots);
+        begin_generation(&mut rig);
+        finds_all(&mut rig, 10, &[spend])
+    };
+    assert!(gives(false));
+    assert!(gives(true), "the only copy of a spend is not given");
+}
+
+/// vault-5
+#[test]
+fn a_new_store_keeps_what_it_backfills_of_slots_that_only_the_recovery_gives_it() {
+    let (mut rig, spends, _) = damaged(|_, _, _, _| ());
+    let new = rig.start_new(20, 0);
+    rig.run(1000);
+    let lots = [lot(&mut rig, 11, None)];
+    rig.backfill(20, &lots);
+    (10..=12).chain([20]).for_each(|store| rig.crash(store));
+    let View { mut members, mut placement, .. } = rig.log.ledger().view.clone();
+    members.push(new);
+    placement.ranges.iter_mut().for_each(|range| range.replicas[0] = NodeId(20));
+    rig.log.append(Entry::Command(Command::Members(members)));
+    rig.log.append(Entry::Command(Command::Place(placement)));
+    rig.log.sequencers.values_mut().for_each(|sequencer| sequencer.stuck_at = None);
+    rig.log.trim_all();
+    rig.log.orphaned = Some(NodeId(20));
+    rig.start(20);
+    rig.run(1000);
+    assert!(finds_all(&mut rig, 20, &spends));
+}
+
+#[test]
+fn what_it_has_backfilled_changes_no_answer_before_the_recovery() {
+    let mut rig = Rig::new(1, 1);
+    rig.run(500);
+    rig.paying = false;
+    rig.run(100);
+    rig.stop(10);
+    rig.pay();
+    rig.log.trim_all();
+    let (trimmed, spend) = (rig.log.end(), rig.pay());
+    (11..=12).for_each(|store| rig.crash(store));
+    fence(&mut rig);
+    rig.start(10);
+    let lots = [lot(&mut rig, 1, Some(trimmed))];
+    rig.backfill(10, &lots);
+    assert_eq!(rig.read(10, rig.new_read(0, vec![spend])).answers, [Answer::Absent]);
+    begin_generation(&mut rig);
+    assert!(finds_all(&mut rig, 10, &[spend]));
+}
+
+/// heir-2, bolt-2
+#[test]
+fn a_backup_shows_its_damage_and_gives_the_rest() {
+    let (mut rig, ..) = damaged(|_, _, _, _| ());
+    rig.stop(11);
+    let (disk, bank) = (rig.disk(11).copy(), rig.log.ledger().view.charter.bank);
+    let read = || {
+        let mut backup = Backup::open(disk.mount(), bank).unwrap();
+        let (Mark { position, term, .. }, cursor) = (backup.holdings().written, tallow_runs::Cursor::START);
+        let (generation, cursor) = (term.generation, borsh::to_vec(&cursor).unwrap().into());
+        let fetch = Fetch { id: 0, slots: Slots::ALL, generation, position_min: position, cursor, takes_remains: true };
+        (!backup.holdings().remnants.is_empty(), backup.fetch(&fetch).chunk.expect("it gives nothing").1.len())
+    };
+    let (is_damaged, whole) = read();
+    assert!(!is_damaged);
+    let size = |name: &String| disk.mount().open(name).unwrap().size().unwrap();
+    disk.flip(&files(&rig, 11).into_iter().filter(|it| it.ends_with(".run")).max_by_key(size).unwrap(), 800);
+    let (is_damaged, rest) = read();
+    assert!(is_damaged && (whole / 2..whole).contains(&rest), "{rest} of {whole}");
+}

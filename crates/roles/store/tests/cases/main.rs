@@ -1,0 +1,17 @@
+//! Scripted cases: real stores and operator procedures, on simulated disks, against a log that the test controls.
+//!
+//! Payments and random look-ups run throughout, and the rig checks every answer against the log.
+
+mod backfilling;
+mod bad_sectors;
+mod copying;
+mod following;
+mod foreign_files;
+mod log;
+mod overload;
+mod procedures;
+mod reading;
+mod remnants;
+mod repair;
+mod rig;
+mod thrift;
