@@ -21,8 +21,8 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[3]
 SCRATCH = ROOT / "target" / "mutants"
-# Each file of rules, and the simulator's options for hunting them.
-TABLES = {"rules.toml": [], "market.toml": ["--market"], "load.toml": []}
+# The simulator's options for hunting the rules of a file, if it needs any.
+OPTIONS = {"market.toml": ["--market"]}
 FAILURE = re.compile(r"^seed (\d+) failed at \S+: (\w+):", re.MULTILINE)
 
 
@@ -156,9 +156,9 @@ def main() -> int:
     options = parser.parse_args()
 
     rules = {
-        name: Rule(name, flags, **fields)
-        for table, flags in TABLES.items()
-        for name, fields in tomllib.loads((HERE / table).read_text()).items()
+        name: Rule(name, OPTIONS.get(table.name, []), **fields)
+        for table in sorted(HERE.glob("*.toml"))
+        for name, fields in tomllib.loads(table.read_text()).items()
     }
     if unknown := set(options.names) - set(rules):
         parser.error(f"no such rule: {', '.join(sorted(unknown))}")
