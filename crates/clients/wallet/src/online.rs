@@ -3,17 +3,13 @@
 use crate::patience::Patience;
 use crate::wallet::Chore;
 use crate::{Answer, Call, Client, Closing, Error, Id, Outcome, Request, Standing, Wallet, backoff, seeded, serial};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 use tallow_cashu::{Code, StatusRequest};
+use tallow_client::unix_now;
 
 /// How long a scan has the line to itself. Most end within that, and then no swap needs a second one. Other work also
 /// goes in such turns, between which the wallet learns of freezes and of archived keysets.
 const TURN: Duration = Duration::from_secs(3);
-
-/// Unix time in seconds.
-pub fn unix_now() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
-}
 
 /// What a wait is for.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -1,11 +1,11 @@
 //! A command's one deadline: how long it goes on asking, and how long each attempt may take.
 
-use crate::client::attempt_limit;
 use crate::{Call, Id, Request, backoff, seeded};
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::mem::{Discriminant, discriminant};
 use std::time::{Duration, Instant};
+use tallow_client::attempt_limit;
 
 /// Every attempt gets this long, however little patience is left.
 const ATTEMPT_MIN: Duration = Duration::from_secs(2);

@@ -2,13 +2,13 @@
 
 use crate::counters::{Counters, HIGH_START};
 use crate::strays::Strays;
-use crate::swap::Source;
 use crate::{Error, KeysetInfo, Output, Refused, Swap};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tallow_cashu::limits::ARRAY_ITEMS_MAX;
 use tallow_cashu::token::Coin;
 use tallow_cashu::{Code, Denomination, KeysetId, fee, lock};
+use tallow_client::Source;
 
 /// A purse with more coins than this exchanges them for fewer, so that any payment fits in one request. No refresh has
 /// more, so that it crosses a line of 32 kbit/s within the time that the bank allows a body.

@@ -1,11 +1,11 @@
 //! Everything secret that a wallet derives from its seed.
 
-use crate::swap::Source;
 use crate::{Id, Output};
 use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 use tallow_cashu::{BlindedMessage, Digest, Hex, KeysetId, SaleId};
+use tallow_client::Source;
 use tallow_curve::Backend;
 use tallow_curve::schnorr::SecretKey;
 

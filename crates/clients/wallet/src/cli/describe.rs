@@ -1,10 +1,10 @@
 //! The words in which `tallow wallet` reports to people.
 
 use crate::deal::MAY_BE_PAID;
-use crate::text::quoted;
 use crate::{Closing, Finding, Id, Invoice, Received, ShortLock};
 use std::time::{Duration, UNIX_EPOCH};
 use tallow_cashu::Code;
+use tallow_client::quoted;
 
 /// A remark on a payment whose spend could not be the invoice's own.
 pub const KEYSET_REPLACED: &str = "The bank has replaced the invoice's keyset, after which its payee collects by a spend \

@@ -4,10 +4,10 @@ use super::Prospect;
 use crate::counters::Purpose;
 use crate::purse::{Purse, fewest_coins};
 use crate::seed::Random;
-use crate::swap::Source;
 use crate::{Error, Output, Seed};
 use tallow_cashu::Hex;
 use tallow_cashu::lock::Condition;
+use tallow_client::Source;
 
 pub struct Means<'a> {
     pub purse: &'a mut Purse,

@@ -24,10 +24,10 @@ pub use scan::{Cause, Scan};
 
 use crate::counters::Purpose;
 use crate::purse::{Purse, value};
-use crate::swap::Source;
 use crate::{Error, Evidence, Id, Refused, Swap};
 use serde::{Deserialize, Serialize};
 use tallow_cashu::token::{Coin, Token};
+use tallow_client::Source;
 
 /// Where a deal stands.
 #[derive(Clone, Debug, PartialEq, Eq)]

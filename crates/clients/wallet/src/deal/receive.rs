@@ -3,12 +3,12 @@
 use super::{Closing, Means, Move, Question, Reply};
 use crate::counters::Purpose;
 use crate::purse::{Leaks, Purse, fewest_coins, value};
-use crate::swap::Source;
 use crate::{Error, Evidence, Id, Invoice, Lock, Output, Refused, Seed, SpentCoin, Swap, mark};
 use serde::{Deserialize, Serialize};
 use tallow_cashu::lock::{Condition, Signers, is_condition};
 use tallow_cashu::token::Coin;
 use tallow_cashu::{Code, Hex, Refusal, SaleId};
+use tallow_client::Source;
 
 /// By how much two gateways' readings of the bank's time may differ.
 const TIME_SLACK_SECONDS: u64 = 5;

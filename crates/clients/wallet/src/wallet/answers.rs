@@ -4,10 +4,10 @@ use super::Wallet;
 use super::state::State;
 use crate::deal::{Cause, Deal, Means, Question, Reply, Task};
 use crate::purse::{Entry, Purse, value};
-use crate::swap::Source;
 use crate::{Answer, Call, Closing, Error, Failure, Id, Outcome, Request, Ticket};
 use std::collections::BTreeSet;
 use tallow_cashu::Code;
+use tallow_client::Source;
 
 impl Wallet {
     /// Every question that it needs answered. The caller chooses when to repeat them: see [`backoff`](crate::backoff).

@@ -3,12 +3,12 @@
 //! A swap is kept until its outcome is final. So the door lets in only coins whose swap the bank can answer.
 
 use super::Wallet;
-use crate::call::to_json;
 use crate::deal::{Deal, Receive, Task};
 use crate::{Error, Id, LOCK_SECONDS_MAX, Swap};
 use tallow_cashu::limits::{ARRAY_ITEMS_MAX, BODY_BYTES_MAX, SECRET_BYTES_MAX, WITNESS_BYTES_MAX};
 use tallow_cashu::lock::{LOCKTIME_MARGIN, is_condition};
 use tallow_cashu::token::{Coin, CoinDleq};
+use tallow_client::to_json;
 
 /// More than the outputs for any amount take in a request.
 const OUTPUTS_BYTES_MAX: usize = 16 << 10;

@@ -16,7 +16,6 @@ use crate::deal::{Cause, Deal, Means, Prospect, Task};
 use crate::invoice::id_of;
 use crate::purse::{Entry, Leaks};
 use crate::seed::Random;
-use crate::swap::Source;
 use crate::{Error, GAP, Id, Keyset, KeysetInfo, Origin, Seed, Standing, files};
 pub(crate) use chores::Chore;
 use serde::{Deserialize, Serialize};
@@ -26,6 +25,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tallow_cashu::token::{Coin, Token};
 use tallow_cashu::{KeysetId, Point};
+use tallow_client::Source;
 use tallow_disk::Disk;
 
 /// A token's memo is this and an id, if it pays an invoice.

@@ -8,9 +8,9 @@ use super::Wallet;
 use super::receiving::names;
 use crate::deal::{Deal, OtherPayment, Prospect, RECALLED, Receive, Task};
 use crate::purse::{Entry, fewest_coins};
-use crate::swap::Source;
 use crate::{Error, Id, Invoice, Output, Seed};
 use std::ops::Range;
+use tallow_client::Source;
 
 /// So many counters are searched at a time for an invoice's outputs.
 const SEARCHED_TOGETHER: usize = 2000;

@@ -1,29 +1,12 @@
 //! What a wallet asks of the bank, and what it takes for an answer. The driver carries them, by HTTP or otherwise.
 
-use crate::{Id, Keyset, KeysetInfo, Outcome, States};
+use crate::{Keyset, KeysetInfo, Outcome, States};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tallow_cashu::limits::{BODY_BYTES_MAX, SECRET_BYTES_MAX, WITNESS_BYTES_MAX};
 use tallow_cashu::{Backing, Proof};
 use tallow_cashu::{KeysetId, Point, RestoreRequest, RestoreResponse, Spent, StatusRequest, SwapRequest, SwapResponse};
-
-/// A question for the bank. Sending it any number of times, or never, is safe.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Request {
-    /// Hand this back with the answer.
-    pub ticket: Ticket,
-    /// What to ask.
-    pub call: Call,
-}
-
-/// Ties an answer to its question, so that a late or repeated one is ignored.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Ticket {
-    /// The deal that asks, or `None` for a question about keysets or the time.
-    pub deal: Option<Id>,
-    pub(crate) round: u64,
-}
 
 /// An operation of the bank's public API.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,7 +55,7 @@ pub enum Answer {
 
 impl Answer {
     /// Whether it can only be from a bank that gives its time.
-    pub(crate) fn shows_a_clock(&self) -> bool {
+    pub fn shows_a_clock(&self) -> bool {
         match self {
             Self::Time(Some(_)) | Self::LaggingTime { .. } | Self::OldTime(_) => true,
             Self::Keysets(list) | Self::OldKeysets(list) => list.iter().any(|info| info.marks),
@@ -81,7 +64,7 @@ impl Answer {
     }
 
     /// Whether its gateway says that it may be cut off from the rest of the bank.
-    pub(crate) fn is_old(&self) -> bool {
+    pub fn is_old(&self) -> bool {
         matches!(self, Self::OldTime(_) | Self::OldKeysets(_))
     }
 }
@@ -145,6 +128,7 @@ struct Page<T> {
     current: Option<bool>,
 }
 
+/// The body of a request.
 pub fn to_json(request: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(request).expect("requests have only string keys")
 }

@@ -39,15 +39,18 @@ pub enum BadReply {
 pub struct Output {
     /// What the bank sees.
     pub message: BlindedMessage,
-    pub(crate) secret: String,
-    pub(crate) r: Hex<32>,
+    /// The secret of the coin that it will be.
+    pub secret: String,
+    /// The blinding factor.
+    pub r: Hex<32>,
+    /// Where those two came from.
     #[serde(default)]
-    pub(crate) source: Source,
+    pub source: Source,
 }
 
 /// Where an output's secrets came from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Source {
+pub enum Source {
     /// The caller gave them, or version 0.1.0 derived them from a counter that it did not record.
     #[default]
     Unrecorded,
@@ -74,7 +77,8 @@ impl Output {
         Self { message: BlindedMessage { id, amount, b }, secret, r: Hex(r), source: Source::Unrecorded }
     }
 
-    pub(crate) fn with_source(self, source: Source) -> Self {
+    /// Records where its secrets came from.
+    pub fn with_source(self, source: Source) -> Self {
         Self { source, ..self }
     }
 
@@ -91,7 +95,7 @@ impl Output {
     }
 
     /// The digest that they would have with these amounts.
-    pub(crate) fn digest_as(outputs: &[Self], amounts: &[u64]) -> Digest {
+    pub fn digest_as(outputs: &[Self], amounts: &[u64]) -> Digest {
         side_digest(outputs.iter().zip(amounts).map(|(Self { message, .. }, &amount)| (message.id, amount, message.b)))
     }
 
@@ -170,7 +174,7 @@ impl Swap {
     }
 
     /// The first second of the bank's time at which its witnesses open all its locks.
-    pub(crate) fn opens_at(&self) -> Result<u64, lock::Error> {
+    pub fn opens_at(&self) -> Result<u64, lock::Error> {
         match lock::check(&lock::Spend { inputs: &self.inputs, outputs: &self.request().outputs, quote: None }, 0) {
             lock::Verdict::Unlocked => Ok(0),
             lock::Verdict::NotYet { from } => Ok(from),

@@ -1,0 +1,26 @@
+//! A client of the bank's public API.
+//!
+//! A [`Swap`] is built once and sent until its [`Outcome`] is final. A [`Call`] says what to send and how to read the reply, and
+//! does no IO. A [`Client`] carries calls over HTTP, and [`CoreSystem`] makes the treasury's calls through one.
+
+mod call;
+mod client;
+mod core_system;
+mod hedge;
+mod keyset;
+mod outcome;
+mod status;
+mod swap;
+mod system;
+mod text;
+pub mod tls;
+
+pub use call::{Answer, Call, to_json};
+pub use client::{Client, ClientError, attempt_limit};
+pub use core_system::CoreSystem;
+pub use keyset::{Keyset, KeysetInfo};
+pub use outcome::{Failure, Outcome, Refused, backoff};
+pub use status::States;
+pub use swap::{BadReply, Output, Source, Swap, note, serial};
+pub use system::{random, seeded, unix_now};
+pub use text::{quoted, read_text};
