@@ -21,6 +21,7 @@
 
 mod crowd;
 mod dice;
+mod distances;
 mod faults;
 mod load;
 mod market;
@@ -32,6 +33,7 @@ mod world;
 
 pub use crowd::Crowd;
 pub use dice::Dice;
+pub use distances::Distances;
 pub use faults::Disaster;
 pub use load::Trial;
 pub use market::Market;

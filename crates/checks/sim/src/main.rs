@@ -24,8 +24,11 @@ struct Options {
     /// Gives every seed this disaster, in place of the one that it would draw.
     #[arg(long, conflicts_with = "market")]
     disaster: Option<Disaster>,
+    /// Puts every seed's zones up to 100 ms apart or slows its disks, and adds cuts between roles and syncs of up to 1 s.
+    #[arg(long, conflicts_with = "market")]
+    spread: bool,
     /// Times the bank under load, in these trials by turns [default: all]. Prints what each seed measured.
-    #[arg(long, value_name = "TRIAL", num_args = 0.., value_delimiter = ',', conflicts_with_all = ["market", "disaster"])]
+    #[arg(long, value_name = "TRIAL", num_args = 0.., value_delimiter = ',', conflicts_with_all = ["market", "disaster", "spread"])]
     load: Option<Vec<Trial>>,
     /// Still exits with 0 if so many trials only miss a bound on time. A collapse or a wrong answer never passes.
     #[arg(long, value_name = "COUNT", default_value_t = 0, requires = "load")]
@@ -122,7 +125,7 @@ fn search(options: &Options) -> io::Result<ExitCode> {
         if options.market {
             return run_with(Market::setup(seed), Market::new);
         }
-        let setup = Setup::new(seed);
+        let setup = if options.spread { Setup::new(seed).spread() } else { Setup::new(seed) };
         run_with(Setup { disaster: options.disaster.or(setup.disaster), ..setup }, Crowd::new)
     };
     std::thread::scope(|scope| {

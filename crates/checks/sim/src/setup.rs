@@ -3,7 +3,8 @@
 //! Each seed draws its own sizes, speeds and mix of faults ("swarm testing"). A fault that is always on hides the
 //! bugs that need a quiet stretch, and buffers of production size never fill in a run this short.
 
-use crate::{Dice, Disaster};
+use crate::distances::zone_index;
+use crate::{Dice, Disaster, Distances};
 use fastrand::Rng;
 use std::time::Duration;
 use tallow_cashu::Hex;
@@ -30,6 +31,12 @@ pub struct Setup {
     pub stores_per_zone: u16,
     /// The links between nodes while faults are on.
     pub inside: Weather,
+    /// How far apart the zones are. Clients are near every gateway.
+    pub distances: Distances,
+    /// What is added to every sync in each zone, for the whole run.
+    pub sync_delays: [Duration; 3],
+    /// Whether the faults include cuts between two roles, and syncs of up to a second.
+    pub has_partial_faults: bool,
     /// The links between clients and gateways while faults are on.
     pub outside: Weather,
     /// How often a node is told that a connection has broken.
@@ -132,7 +139,19 @@ impl Setup {
             genesis_error: if random.percent(5) { random.pick(&[8 * 3600, 20, -5]) } else { 0 },
             disaster: random.choice(Disaster::drawn()).copied().filter(|_| random.percent(DISASTER_PERCENT)),
             slowness: random.pick(&[1, 1, 4, 16]),
+            distances: Distances::default(),
+            sync_delays: Default::default(),
+            has_partial_faults: false,
         }
+    }
+
+    /// The same bank with zones that are far apart, slow disks or both, and with faults that part two roles.
+    pub fn spread(self) -> Self {
+        let random = &mut Rng::with_seed(!self.seed);
+        let (is_far, is_slow) = random.pick(&[(true, false), (true, false), (true, true), (false, true)]);
+        let distances = if is_far { Distances::draw(random) } else { Distances::default() };
+        let sync_delays = [(); 3].map(|()| random.millis(1, 100) * u32::from(is_slow && random.percent(70)));
+        Self { distances, sync_delays, has_partial_faults: true, ..self }
     }
 
     /// The bank as it is created: three zones, each with every role.
@@ -144,6 +163,10 @@ impl Setup {
         let time = time.saturating_add_signed(self.genesis_error);
         let treasury = Hex(self.treasury_key(0).public());
         View::genesis(charter, seed_fingerprint(&self.coin_seed(0)), treasury, members, placement, time)
+    }
+
+    pub(crate) fn sync_delay(&self, zone: &str) -> Duration {
+        self.sync_delays[zone_index(zone)]
     }
 
     /// How far log time may be ahead of the truth. Once most wall clocks can be wrong only the anchors limit it, and an

@@ -97,7 +97,7 @@ impl Nemesis {
             disaster: None,
             outcast: None,
             strikes: 0,
-            mix: Fault::mix(world.setup.has_time_server, &mut world.random),
+            mix: Fault::mix(&world.setup, &mut world.random),
             targets: [(Role::Sequencer, 5), (Role::Store, 4), (Role::Signer, 2), (Role::Gateway, 1)]
                 .map(|(role, weight)| (role, weight * world.random.pick(&[1, 1, 6]))),
             last_victim: None,
@@ -272,7 +272,9 @@ impl Nemesis {
 /// Puts a node's disk space, speed and clocks right.
 fn mend(id: NodeId, world: &mut World) {
     let (now, error_millis) = (world.now(), world.healthy_clock_error());
+    let sync_delay = world.setup.sync_delay(&world.nodes[&id].member.zone);
     let node = world.node(id);
+    node.speed.sync_delay = sync_delay;
     node.disk.set_capacity(None);
     node.is_full = false;
     if !node.disk.has_failed() {

@@ -2,7 +2,7 @@
 
 use super::{Damage, Later, Nemesis, any_zone};
 use crate::world::{Cut, Death, Input, SLUGGISH_WELL_MAX};
-use crate::{Dice, Weather, World};
+use crate::{Dice, Setup, Weather, World};
 use fastrand::Rng;
 use std::time::Duration;
 use tallow_protocol::{NodeId, Role};
@@ -28,9 +28,13 @@ pub(super) enum Fault {
     CutZone,
     /// Splits the nodes at random.
     Split,
+    /// Cuts one node, or every node of its role, off from all those of some role, as a wrong firewall rule would.
+    CutRoles,
     BreakConnections,
     Storm,
     SlowJobs,
+    /// Syncs take up to a second at one node, or at most of those with its role.
+    SlowSyncs,
     /// For a long while every store takes milliseconds over the smallest job, so large reads take seconds.
     SlowStores,
     /// Writes fail, and the process sees the errors.
@@ -60,7 +64,7 @@ pub(super) enum Fault {
 
 impl Fault {
     /// How often each fault strikes in one run. About half are left out.
-    pub fn mix(has_time_server: bool, random: &mut Rng) -> Vec<(Self, u32)> {
+    pub fn mix(setup: &Setup, random: &mut Rng) -> Vec<(Self, u32)> {
         use Fault::*;
         let deaths = [PowerLoss, Stop, ZonePowerLoss, Blackout, CrashAtWrite];
         let links = [Pause, Isolate, Depose, CutZone, Split, BreakConnections, Storm, SlowJobs, SlowStores];
@@ -69,8 +73,11 @@ impl Fault {
         let mut mix: Vec<_> = faults.map(|fault| (fault, random.pick(&[0, 0, 0, 1, 2, 6]))).collect();
         mix.extend([(Kill, random.pick(&[1, 4])), (Operate, random.pick(&[0, 4, 12]))]);
         mix.extend([(Custody, random.pick(&[0, 0, 0, 4, 24])), (NewBankAgain, random.pick(&[0, 0, 1]))]);
-        mix.extend(has_time_server.then_some((TimeServer, 8)));
+        mix.extend(setup.has_time_server.then_some((TimeServer, 8)));
         mix.push((Recover, random.pick(&[0, 0, 0, 2])));
+        if setup.has_partial_faults {
+            mix.extend([CutRoles, SlowSyncs].map(|fault| (fault, random.pick(&[0, 2, 6]))));
+        }
         mix
     }
 }
@@ -132,6 +139,23 @@ impl Nemesis {
                 side.retain(|_| fault == CutZone || world.random.bool());
                 let rest = world.ids(|member| !side.contains(&member.id));
                 partition(side, rest, until, world);
+            }
+            CutRoles => {
+                let (own, other) = (world.nodes[&id].member.role, world.random.pick(&self.targets).0);
+                let is_alone = own == other || world.random.bool();
+                let side = if is_alone { vec![id] } else { world.ids(|member| member.role == own) };
+                let rest = world.ids(|member| member.role == other && member.id != id);
+                partition(side, rest, until, world);
+            }
+            SlowSyncs => {
+                let (role, delay) = (world.nodes[&id].member.role, world.random.millis(100, 1000));
+                let share = world.random.pick(&[0, 70, 100]);
+                for node in world.ids(|member| member.role == role) {
+                    if node == id || world.random.percent(share) {
+                        world.node(node).speed.sync_delay = delay;
+                        self.plan(until + (until - now), Later::Mend(node));
+                    }
+                }
             }
             BreakConnections => {
                 let hints = world.random.bool();

@@ -5,6 +5,7 @@
 
 mod clients;
 mod failure;
+mod lead;
 mod overload;
 mod slow;
 
@@ -46,6 +47,12 @@ pub enum Trial {
     ThrottledNode,
     /// Syncs take 100 ms on two sequencers.
     SlowSyncs,
+    /// With zones up to 100 ms apart, the leader or its zone is killed, paused or cut off.
+    #[value(skip)]
+    LostLead,
+    /// At the same distances, the leader is cut off from signers, stores or sequencers alone.
+    #[value(skip)]
+    PartedLeader,
     /// As `StarvedSequencers`, but four times as slow. It misses its bounds (load-2), so only its marked test runs it.
     #[value(skip)]
     CrawlingSequencers,
@@ -79,6 +86,8 @@ impl Trial {
             }
             FailedLeader | FailedFollower | FailedSigner | FailedStore | FailedZone => failure::play(self, bench),
             FailedZoneNearPeak => failure::near_peak(bench),
+            LostLead => lead::lose(bench),
+            PartedLeader => lead::part(bench),
             CatchUp => failure::catch_up(bench),
             DistantLeader | ThrottledNode => slow::slow_node(self, bench),
             SlowSyncs => slow::slow_syncs(bench),

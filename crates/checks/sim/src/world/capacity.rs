@@ -103,8 +103,13 @@ impl World {
     }
 
     /// What is added to a job for the bytes that it has written, and the syncs that it has made.
-    pub(super) fn write_time(&self, id: NodeId, bytes: u64, syncs: u64) -> Duration {
-        let speed = self.nodes[&id].speed;
-        DISK_BYTE_TIME * speed.disk * bytes as u32 + speed.sync_delay * syncs as u32
+    pub(super) fn write_time(&mut self, id: NodeId, bytes: u64, syncs: u64) -> Duration {
+        let (now, speed) = (self.now, self.nodes[&id].speed);
+        let time = DISK_BYTE_TIME * speed.disk * bytes as u32 + speed.sync_delay * syncs as u32;
+        if speed.sync_delay > self.setup.sync_delay(&self.nodes[&id].member.zone) {
+            let node = self.node(id);
+            node.slow_job_until = node.slow_job_until.max(now + time);
+        }
+        time
     }
 }

@@ -21,6 +21,7 @@ impl World {
     }
 
     pub(super) fn add_machine(&mut self, id: NodeId, member: Member, contacts: Vec<Member>) {
+        let sync_delay = self.setup.sync_delay(&member.zone);
         let node = Node {
             member,
             disk: self.empty_disk(),
@@ -32,7 +33,7 @@ impl World {
             running: None,
             down_until: Duration::ZERO,
             retired: false,
-            speed: Speed::slower_by(self.setup.slowness),
+            speed: Speed { sync_delay, ..Speed::slower_by(self.setup.slowness) },
             sluggish: Duration::ZERO,
             slow_job_until: Duration::ZERO,
             doom: None,

@@ -96,7 +96,7 @@ impl World {
             coverage: Coverage::default(),
             setbacks: 0,
             nodes: BTreeMap::new(),
-            network: Network::new(setup.inside),
+            network: Network::new(setup.inside, setup.distances),
             observer: Observer::new(genesis.clone(), &setup),
             seeds: 2,
             treasury: 0,

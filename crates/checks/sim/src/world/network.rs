@@ -7,7 +7,7 @@
 use super::process::Input;
 use super::{Action, World};
 use crate::observer::Witness;
-use crate::{Breach, Dice, Weather};
+use crate::{Breach, Dice, Distances, Weather};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_protocol::message::peer::Step;
@@ -19,6 +19,7 @@ pub(crate) struct Network {
     pub weather: Weather,
     /// If set, it takes the place of `weather` on the links between sequencers.
     pub weather_between_sequencers: Option<Weather>,
+    pub distances: Distances,
     pub cuts: Vec<Cut>,
     /// Nodes that can reach only each other.
     pub isolated: BTreeSet<NodeId>,
@@ -55,10 +56,11 @@ pub(crate) struct Packet {
 }
 
 impl Network {
-    pub fn new(weather: Weather) -> Self {
+    pub fn new(weather: Weather, distances: Distances) -> Self {
         Self {
             weather,
             weather_between_sequencers: None,
+            distances,
             cuts: Vec::new(),
             isolated: BTreeSet::new(),
             news_held_until: None,
@@ -125,8 +127,9 @@ impl World {
         let held_until = self.network.news_held_until.filter(|_| are_sequencers == [true, false]);
         let weather = self.network.weather_between_sequencers.filter(|_| are_sequencers == [true, true]);
         let source = self.observer.memories.witness(from);
+        let distance = self.distance(from, to);
         for (delay, straggles) in weather.unwrap_or(self.network.weather).fate(&mut self.random) {
-            let mut at = leaves_at.max(held_until.unwrap_or_default()) + delay;
+            let mut at = leaves_at.max(held_until.unwrap_or_default()) + distance + delay;
             if !straggles && held_until.is_none() {
                 let last = self.network.last_arrival.entry(pair).or_default();
                 at = at.max(*last);
@@ -135,6 +138,12 @@ impl World {
             let packet = Packet { from: Peer { node: name, link }, source, to, bytes: bytes.clone() };
             self.schedule(at, Action::Deliver(packet));
         }
+    }
+
+    /// What distance adds to a message between two nodes. A member that was never started is nowhere.
+    fn distance(&self, from: NodeId, to: NodeId) -> Duration {
+        let ends = self.nodes.get(&from).zip(self.nodes.get(&to));
+        ends.map_or(Duration::ZERO, |(from, to)| self.network.distances.one_way(&from.member.zone, &to.member.zone))
     }
 
     /// The machine that gets the message and the link on which it sees it, if there is a connection for it.
@@ -193,7 +202,7 @@ impl World {
 
     fn hint(&mut self, to: NodeId, about: Peer) {
         if self.random.percent(self.setup.hint_percent) {
-            let at = self.now + self.random.millis(1, 50);
+            let at = self.now + self.distance(about.node, to) + self.random.millis(1, 50);
             self.schedule(at, Action::Give(to, Input::Unreachable(about)));
         }
     }

@@ -266,6 +266,7 @@ impl World {
         let is_ill = node.is_full
             || node.disk.has_failed()
             || node.sluggish > SLUGGISH_WELL_MAX
+            || node.speed.sync_delay > self.setup.sync_delay(&node.member.zone)
             || self.now < node.slow_job_until
             || node.clock.rate_percent() < 100;
         node.running.as_ref().is_some_and(|running| running.paused.is_none()) && !is_ill

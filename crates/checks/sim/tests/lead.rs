@@ -1,0 +1,21 @@
+//! At any distance, the loss of the leader holds no payment for more than 150 ms and six round trips.
+
+use tallow_sim::{Trial, Violation};
+
+fn misses(trial: Trial) -> Vec<(u64, Violation)> {
+    (0..12).filter_map(|seed| Some((seed, trial.run(seed).violation?))).collect()
+}
+
+#[test]
+#[ignore = "known bug: region-1"]
+#[should_panic(expected = "the loss of the leader held a payment")]
+fn a_lost_leader_is_replaced_in_time_at_any_distance() {
+    assert_eq!(misses(Trial::LostLead), [], "the loss of the leader held a payment");
+}
+
+#[test]
+#[ignore = "known bug: reach-1"]
+#[should_panic(expected = "a cut between the leader and one role held a payment")]
+fn payments_clear_while_the_leader_is_cut_off_from_one_role() {
+    assert_eq!(misses(Trial::PartedLeader), [], "a cut between the leader and one role held a payment");
+}
