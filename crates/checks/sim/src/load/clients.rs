@@ -47,6 +47,8 @@ pub(super) struct Clients {
     cleared: Vec<(Duration, SpendId)>,
     /// When each steady payment that has cleared fell due, and how long it took.
     waits: Vec<(Duration, Duration)>,
+    /// How many 503s steady payments have had.
+    pub refusals: u64,
 }
 
 struct Payment {
@@ -65,7 +67,7 @@ struct Keysets {
 impl Clients {
     pub fn new(world: &mut World) -> Self {
         let (load, keyset, open, spent, polls, cleared, waits) = Default::default();
-        Self { load, gateways: world.gateways(), keyset, open, spent, polls, cleared, waits }
+        Self { load, gateways: world.gateways(), keyset, open, spent, polls, cleared, waits, refusals: 0 }
     }
 
     pub fn start(&mut self, world: &mut World) {
@@ -119,6 +121,7 @@ impl Clients {
     fn receive(&mut self, id: CallId, response: Option<Response>, world: &mut World) -> Result<(), Violation> {
         let status = response.as_ref().map_or(503, |response| response.status);
         require!([200, 503].contains(&status), WrongAnswer, "an honest request got {response:?}");
+        let is_refusal = response.as_ref().is_some_and(|response| response.status == 503);
         let body = response.filter(|_| status == 200).map(|response| response.body);
         match (self.open.remove(&id), self.polls.remove(&id), body) {
             (Some((_, payment)), _, Some(body)) => {
@@ -129,6 +132,7 @@ impl Clients {
                 self.waits.extend(payment.is_steady.then(|| (payment.due_at, world.now() - payment.due_at)));
             }
             (Some(open), _, None) if open.1.is_steady => {
+                self.refusals += u64::from(is_refusal);
                 world.wake_after(RETRY_AFTER, id.0);
                 self.open.insert(id, open);
             }

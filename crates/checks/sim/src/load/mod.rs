@@ -5,6 +5,7 @@
 
 mod clients;
 mod failure;
+mod latency;
 mod lead;
 mod overload;
 mod slow;
@@ -47,6 +48,12 @@ pub enum Trial {
     ThrottledNode,
     /// Syncs take 100 ms on two sequencers.
     SlowSyncs,
+    /// Syncs take up to a second, on two sequencers, on all three or on every node.
+    #[value(skip)]
+    LongSyncs,
+    /// A full load comes at once to one idle gateway, whose signers may all be far away.
+    #[value(skip)]
+    ColdGateway,
     /// With zones up to 100 ms apart, the leader or its zone is killed, paused or cut off.
     #[value(skip)]
     LostLead,
@@ -91,6 +98,8 @@ impl Trial {
             CatchUp => failure::catch_up(bench),
             DistantLeader | ThrottledNode => slow::slow_node(self, bench),
             SlowSyncs => slow::slow_syncs(bench),
+            LongSyncs => latency::long_syncs(bench),
+            ColdGateway => latency::cold_gateway(bench),
         }
     }
 }
