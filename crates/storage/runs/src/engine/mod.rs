@@ -58,6 +58,8 @@ pub struct Engine {
     /// Damage to cut out once this checkpoint, which saves its replacement, is flushed.
     repairs: Vec<(u64, Damage)>,
     removals: Vec<removal::Removal>,
+    /// The first checkpoint after records were last reinstated. No manifest is saved until it is flushed.
+    reinstated_in: u64,
     /// Each import under way holds a clone.
     importing: Arc<()>,
     upkeep: upkeep::Upkeep,
@@ -118,9 +120,9 @@ impl Engine {
         &self.current.held
     }
 
-    /// Whether the memtable is full.
+    /// Whether the memtable is full, or nothing more can be saved without a new checkpoint.
     pub fn wants_checkpoint(&self) -> bool {
-        self.memtable.bytes() >= self.config.memtable_bytes
+        self.memtable.bytes() >= self.config.memtable_bytes || self.last_checkpoint() < self.reinstated_in
     }
 
     /// Whether the owner must stop inserting and making checkpoints until more tasks have finished.

@@ -42,7 +42,10 @@ impl Engine {
     }
 
     /// Puts the withdrawn records of some slots back in use, at once. Returns whether the file of any is missing.
+    ///
+    /// That is saved with the next checkpoint, since the owner's earlier notes call them withdrawn.
     pub fn reinstate(&mut self, slots: Slots) -> bool {
+        self.reinstated_in = self.last_checkpoint() + 1;
         let spare = |removal: Removal| -> Vec<_> {
             match removal.kind {
                 Kind::Withdraw => removal.slots.minus(slots).map(|slots| Removal { slots, ..removal }).collect(),

@@ -181,7 +181,8 @@ impl Engine {
     }
 
     fn next_save(&mut self) -> Option<Work> {
-        if self.upkeep.saving.is_some() || !std::mem::take(&mut self.upkeep.is_unsaved) {
+        let is_ahead_of_note = self.flushed_number < self.reinstated_in;
+        if self.upkeep.saving.is_some() || is_ahead_of_note || !std::mem::take(&mut self.upkeep.is_unsaved) {
             return None;
         }
         self.upkeep.litter.filters.extend(self.shelves.take_idle_filters());

@@ -211,6 +211,31 @@ fn withdrawn_records_are_unseen_and_all_come_back_whenever_they_are_reinstated()
     }
 }
 
+/// sim-10108208
+#[test]
+fn reinstated_records_reach_the_disk_only_with_the_next_checkpoint() {
+    let mut restarts = [0, 0];
+    for seed in 0..600 {
+        let mut rig = busy(seed % 100);
+        rig.settle();
+        rig.engine.withdraw(LOW);
+        rig.save();
+        rig.engine.checkpoint(b"withdrawn".to_vec());
+        (0..seed % 7).for_each(|_| _ = rig.step().unwrap());
+        rig.engine.reinstate(LOW);
+        rig.engine.checkpoint(b"in use".to_vec());
+        (0..seed % 23).for_each(|_| _ = rig.step().unwrap());
+        rig.disk.crash();
+        rig.reopen().unwrap();
+        let is_in_use = rig.engine.note() == Some(b"in use");
+        assert_eq!(rig.engine.snapshot().tally(LOW).unwrap().records > 0, is_in_use, "seed {seed}");
+        restarts[usize::from(is_in_use)] += 1;
+        rig.engine.reinstate(LOW);
+        rig.check(Slots::ALL);
+    }
+    assert!(restarts.iter().all(|count| *count > 50), "{restarts:?}");
+}
+
 #[test]
 fn an_import_replaces_withdrawn_records_and_frees_their_files() {
     let (mut rig, source) = (busy(100), busy(20));
