@@ -18,6 +18,8 @@ pub(super) struct Known {
     /// The highest id that the roster has ever had.
     pub last_id: Option<NodeId>,
     revoked: BTreeSet<NodeId>,
+    /// Those that some store refuses. Its file `access` can be newer than every view.
+    refused: BTreeSet<NodeId>,
     /// The nodes of the operator's plan that cannot be asked, since nothing has told their ids.
     nameless: Vec<Applicant>,
     /// The stores whose answers come from [backups](super::backups).
@@ -54,7 +56,10 @@ impl Known {
     pub fn learn(&mut self, answer: &Inspected) {
         match &answer.holdings {
             Holdings::Log(log) => self.learn_view(&log.ledger.view),
-            Holdings::Records(held) => self.learn_view(&held.summary.ledger.view),
+            Holdings::Records(held) => {
+                self.refused.extend(&held.refused);
+                self.learn_view(&held.summary.ledger.view);
+            }
             Holdings::View { view, .. } => self.learn_view(view),
             Holdings::Nothing => {}
         }
@@ -101,7 +106,10 @@ impl Known {
     pub fn is_removed(&self, node: NodeId, view: Option<&View>) -> bool {
         // Ids only rise, so a roster that is merely old lacks only higher ones.
         let is_struck_off = self.roster.iter().all(|it| it.id != node) && Some(node) <= self.last_id;
-        is_struck_off || self.revoked.contains(&node) && !lists(view, node)
+        // A store that only some refuse may still serve the others, but a voter must reach them all.
+        let is_sequencer = self.nodes.get(&node).is_some_and(|it| it.role == Role::Sequencer);
+        let is_shut_out = is_sequencer && self.refused.contains(&node) && !self.revoked.contains(&node);
+        is_struck_off || is_shut_out || self.revoked.contains(&node) && !lists(view, node)
     }
 
     /// Whether the operator still counts on this sequencer.

@@ -204,6 +204,24 @@ fn the_log_of_a_replaced_sequencer_is_backfilled_unless_a_node_remembers_its_rem
     assert!(bank.plan_for(&roster).unwrap().lots.is_empty());
 }
 
+/// sim-10110901
+#[test]
+fn a_sequencer_whose_removal_only_an_access_file_remembers_is_named_and_gets_no_vote() {
+    let mut bank = Bank::new(20, 4);
+    let heir = Member { id: NodeId(20), name: "heir".into(), ..fixture::view(2).members[0].clone() };
+    let roster = [&fixture::view(2).members[..], std::slice::from_ref(&heir)].concat();
+    bank.follow(&roster);
+    (10..=15).for_each(|id| bank.store(id, 4));
+    let log = bank.log(1, 10, 10);
+    log.after_min = 6;
+    log.ledger.view.members.push(heir);
+    bank.answer(5, vec![summary(1, 20, 11).history.head()], Holdings::Nothing);
+    bank.store_of(10).refused.insert(NodeId(1));
+    let plan = bank.plan_for(&roster).unwrap();
+    assert_eq!((plan.origin, plan.removed_used.contains(&NodeId(1))), (NodeId(1), true));
+    assert_eq!(plan.voters, [20, 2, 3].map(NodeId));
+}
+
 /// The report of a dry run by an operator whose folder has seen store 18, "former", join and leave.
 fn report_with_a_former_store(mut bank: Bank, roster: Vec<Member>) -> Result<RecoveryReport, crate::Error> {
     let mut recover = Recover::new(RecoverOptions { dry_run: true, ..RecoverOptions::default() }, &roster);
