@@ -104,6 +104,7 @@ paths:
                 inputs: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/Input" } }
                 outputs: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/Output" } }
                 sale: { $ref: "#/components/schemas/Hex32", description: Only one swap with this value is ever made. Others get 90002. }
+                sale_expiry: { $ref: "#/components/schemas/SaleExpiry" }
       responses:
         "200": { $ref: "#/components/responses/Signed" }
         "400": { $ref: "#/components/responses/Refused" }
@@ -172,6 +173,41 @@ paths:
                 properties:
                   outputs: { type: array, items: { $ref: "#/components/schemas/Output" } }
                   signatures: { type: array, items: { $ref: "#/components/schemas/BlindSignature" } }
+        "400": { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unknown" }
+
+  /v1/sales:
+    post:
+      operationId: sales
+      summary: Say which names of sales a swap has used.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [sales]
+              properties:
+                sales:
+                  type: array
+                  maxItems: 1000
+                  items:
+                    type: object
+                    required: [sale]
+                    properties:
+                      sale: { $ref: "#/components/schemas/Hex32" }
+                      sale_expiry: { $ref: "#/components/schemas/SaleExpiry" }
+      responses:
+        "200":
+          description: A state for each name, in order. TOO_OLD means that its expiry has passed and the bank has no record.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [states]
+                additionalProperties: false
+                properties:
+                  states: { type: array, items: { enum: [USED, UNUSED, TOO_OLD] } }
         "400": { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Unknown" }
 
@@ -588,6 +624,10 @@ components:
               opens_at: { type: integer, description: "With `locktime`, the Unix time at which every lock is open." }
 
   schemas:
+    SaleExpiry:
+      type: integer
+      minimum: 0
+      description: The last second, by /v1/time, in which a new swap may use the sale's name. Later it gets 90003.
     Point: { type: string, pattern: "^0[23][0-9a-fA-F]{64}$", description: A compressed point of secp256k1. }
     KeysetId: { type: string, pattern: "^01[0-9a-fA-F]{64}$", description: A whole version 2 id. }
     Hex32: { type: string, pattern: "^[0-9a-f]{64}$" }

@@ -1,4 +1,4 @@
-# twin-1: a cheap twin kills a locked coin (partly open)
+# twin-1: a cheap twin kills a locked coin
 
 **Found by** reading the fix of [wallet-13](wallet-13-a-witness-opens-a-twin.md) (a model).
 
@@ -18,7 +18,15 @@ wallet-14 are of exactly the token's coins, and nothing can tell them from true 
 A payee can still kill one coin of a token with its own key. The payer's take-back then gets 10001, and swaps the coins one at a time, so that the
 rest come back (`the_rest_of_a_token_comes_back_if_its_payee_has_killed_one_coin`).
 
-**No fix exists for the lasting key,** or for any stock wallet's. Take a token of 1 that is locked to it. In one world that is an honest payment, and in another a dear coin with the same secret is on its way. The
+**A lock can name its coin.** We had held that nothing could protect the lasting key, and the argument below assumed that a lock cannot say what it is
+worth. It can. The nonce of a lock that our wallet makes now ends in a fixed sign, the keyset and the amount, and the bank refuses the coin under any
+other. A tag was the first thought, but the inputs of a `SIG_ALL` spend must agree in their tags. Naming only the amount would make a twin pay in full;
+naming the keyset too means that the bank need not search the others, which was three or four reads of the disk for each locked coin in an old bank.
+Payees need no change. No coin that exists is stranded: a random nonce has the sign once in 2^64.
+
+That costs one more parse of each locked secret, which was not timed. The nonce keeps 128 random bits, and tells the bank which program made the lock.
+
+**No fix exists for a lock that a stock payer makes to a lasting key.** Take a token of 1 that is locked to it. In one world that is an honest payment, and in another a dear coin with the same secret is on its way. The
 token is the same in both, and so is all that the bank knows, since it signed both coins blind. So a wallet that takes the honest token spends the twin. Under one keyset the two have one serial, and the bank must then
 refuse the dear coin. A stronger signature, as with `SIG_ALL`, changes none of that. Only a serial that covers the amount would, and every Cashu wallet asks for a coin by its secret alone. The way out is to know the
 amount beforehand, which is what an invoice is: the manual has that recipe.
@@ -26,6 +34,6 @@ amount beforehand, which is what an invoice is: the manual has that recipe.
 **Cost.** Evidence of a locked payment at a bank with a fee grows by about 5 kB. [purse-4](purse-4-old-evidence-blames-a-thief.md) has what becomes of older
 files. A wallet of 0.3.0 that is given the words cannot open new locks.
 
-**Test.** `a_payee_that_has_forgotten_an_invoice_signs_only_for_its_amount`, `a_refund_key_signs_only_for_the_amount_of_its_payment`,
+**Test.** At the bank, `a_twin_cannot_use_up_a_lock_that_names_its_coin` and the simulator's mutant `LockNamesItsCoin`. In the wallet, `a_payee_that_has_forgotten_an_invoice_signs_only_for_its_amount`, `a_refund_key_signs_only_for_the_amount_of_its_payment`,
 `a_signature_is_no_evidence_for_coins_that_are_worth_more_than_the_invoice`. Expected to fail:
 `a_cheap_twin_does_not_kill_a_coin_that_is_locked_to_the_lasting_key`.

@@ -85,6 +85,17 @@ fn the_bank_does_what_its_description_says() {
     let restored = api.post("/v1/restore", json!({ "outputs": issue.request().outputs }));
     assert_eq!(restored["signatures"], json!(signed.signatures));
 
+    let sales = json!([{ "sale": Hex([1; 32]), "sale_expiry": unix_now() + 3600 }, { "sale": Hex([2; 32]) }, { "sale": Hex([3; 32]), "sale_expiry": 1 }]);
+    let named = |sale: &Value| {
+        let mut swap = json!(Swap::issue(&treasury, id, 8, random).request());
+        swap.as_object_mut().unwrap().extend(sale.as_object().unwrap().clone());
+        Some(swap)
+    };
+    api.call("/v1/swap", "", named(&sales[0]), 200);
+    assert_eq!(api.call("/v1/swap", "", named(&json!({ "sale": Hex([1; 32]) })), 400)["code"], 90002);
+    assert_eq!(api.call("/v1/swap", "", named(&sales[2]), 400)["code"], 90003);
+    assert_eq!(api.post("/v1/sales", json!({ "sales": sales }))["states"], json!(["USED", "UNUSED", "TOO_OLD"]));
+
     let quote = api.post("/v1/melt/quote/treasury", json!({ "unit": "sat", "request": "payout1-8-an account" }));
     let inputs = Swap::exchange(&coins, id, 8, random).request().inputs;
     api.post("/v1/melt/treasury", json!({ "quote": quote["quote"], "inputs": inputs }));

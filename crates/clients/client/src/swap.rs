@@ -185,7 +185,7 @@ impl Swap {
     /// What to send.
     pub fn request(&self) -> SwapRequest {
         let outputs = self.outputs.iter().map(|output| output.message).collect();
-        SwapRequest { inputs: self.inputs.clone(), outputs, sale: self.sale }
+        SwapRequest { inputs: self.inputs.clone(), outputs, sale: self.sale.map(tallow_cashu::Sale::lasting) }
     }
 
     /// The name under which the bank records it.

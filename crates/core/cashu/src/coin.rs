@@ -1,6 +1,6 @@
 //! Coins, blinded outputs, and the requests that exchange them (NUT-00, 03, 09 and 12).
 
-use crate::{Hex, KeysetId, Point, Signature};
+use crate::{Hex, KeysetId, Point, Sale, Signature};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -82,12 +82,9 @@ pub struct SwapRequest {
     /// What is asked for in return.
     pub outputs: Vec<BlindedMessage>,
     /// Names the sale that it collects. Of all swaps with one such name, the bank makes only the first.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub sale: Option<SaleId>,
+    #[serde(flatten)]
+    pub sale: Option<Sale>,
 }
-
-/// Whoever knows it can use it up, so a payee derives it from a secret and tells only the bank.
-pub type SaleId = Hex<32>;
 
 /// The answer to a swap.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -51,6 +51,8 @@ pub enum Code {
     PaymentReused = 90001,
     /// Another spend has collected the swap's sale. This code is Tallow's own.
     SaleCollected = 90002,
+    /// The swap's sale is past its expiry. This code is Tallow's own.
+    SaleExpired = 90003,
 }
 
 impl Code {

@@ -10,15 +10,17 @@ mod hex;
 mod keyset;
 pub mod limits;
 pub mod lock;
+mod sale;
 mod spend;
 mod status;
 pub mod token;
 pub mod treasury;
 
 pub use coin::{Backing, BlindSignature, BlindedMessage, Dleq, Proof};
-pub use coin::{RestoreRequest, RestoreResponse, SaleId, SwapRequest, SwapResponse};
+pub use coin::{RestoreRequest, RestoreResponse, SwapRequest, SwapResponse};
 pub use error::{Code, Reason, Refusal, Unanswered};
 pub use hex::{Digest, Hex, Point, Signature};
 pub use keyset::{DENOMINATIONS, Denomination, KeysetId, keyset_id};
+pub use sale::{Sale, SaleId, SaleState, SalesRequest, SalesResponse};
 pub use spend::{SpendId, fee, note_digest, side_digest};
 pub use status::{Receipt, Spent, StatusRequest};

@@ -8,9 +8,6 @@ pub type EpochNumber = u32;
 /// Where deposits and payouts are filed. It has no keys and never expires, but its records and totals are like any
 /// epoch's: a deposit is issued into it and spent from it by minting, and a payout is issued into it for good.
 pub const BOOKS: EpochNumber = 0;
-/// Where each sale that has been collected is filed, as an output of 1. It has no keys and never expires. Its totals count
-/// sales, and are not money.
-pub const SALES: EpochNumber = EpochNumber::MAX - 2;
 /// Seconds since 1970.
 pub type Timestamp = u64;
 

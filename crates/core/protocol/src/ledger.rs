@@ -2,7 +2,7 @@
 
 use crate::{
     BOOKS, CANCELLED, Claim, Command, DEPOSIT_FEED, Entry, Epoch, EpochNumber, EpochState, FeedGap, Generation, Kind,
-    Loss, Mark, PayoutStep, Payouts, Position, Recovery, SALES, Timekeeping, Turnover, View, Write,
+    Loss, Mark, PayoutStep, Payouts, Position, Recovery, Timekeeping, Turnover, View, Write, is_sales,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
@@ -217,8 +217,8 @@ impl Ledger {
             }
             let latest = if write.kind == Kind::Output { EpochState::Issuing } else { EpochState::Retired };
             let allows = |epoch: &Epoch| epoch.state <= latest && !epoch.frozen;
-            let is_booked =
-                write.epoch == BOOKS || matches!((write.epoch, write.kind), (CANCELLED | SALES, Kind::Output));
+            let is_booked = write.epoch == BOOKS
+                || write.kind == Kind::Output && (write.epoch == CANCELLED || is_sales(write.epoch));
             if !is_booked && !self.view.epoch(write.epoch).is_some_and(allows) {
                 return Err(Objection::Epoch(write.epoch));
             }
@@ -380,7 +380,7 @@ fn repeats_key(writes: &[Write]) -> bool {
 fn surplus(claim: &Claim) -> Option<u128> {
     let signed =
         |write: &Write| i128::from(write.denomination.amount()) * if write.kind == Kind::Output { -1 } else { 1 };
-    claim.writes.iter().filter(|write| write.epoch != SALES).map(signed).sum::<i128>().try_into().ok()
+    claim.writes.iter().filter(|write| !is_sales(write.epoch)).map(signed).sum::<i128>().try_into().ok()
 }
 
 #[cfg(test)]
@@ -510,7 +510,11 @@ mod tests {
 
     #[test]
     fn a_sale_costs_nothing_and_is_worth_nothing() {
-        let sale = claim([write(Coin, 1, 3, 8), write(Output, 1, 4, 8), write(Output, SALES, 5, 1)]);
+        crate::sale_epochs(START).into_iter().for_each(is_free_and_worthless);
+    }
+
+    fn is_free_and_worthless(sales: EpochNumber) {
+        let sale = claim([write(Coin, 1, 3, 8), write(Output, 1, 4, 8), write(Output, sales, 5, 1)]);
         let (mut ledger, mut by_turnover, mut turnover) = (funded(), funded(), Turnover::default());
         assert_eq!(ledger.check(&sale), Ok(()));
         ledger.apply_claim(&sale);
@@ -518,8 +522,8 @@ mod tests {
         by_turnover.apply_turnover(&turnover);
         assert_eq!((&by_turnover, ledger.fees, ledger.spent()), (&ledger, 0, 16));
         for kind in [Coin, Note] {
-            let spending = claim([write(kind, SALES, 6, 1), write(Output, 1, 7, 1)]);
-            assert_eq!(ledger.check(&spending), Err(Objection::Epoch(SALES)));
+            let spending = claim([write(kind, sales, 6, 1), write(Output, 1, 7, 1)]);
+            assert_eq!(ledger.check(&spending), Err(Objection::Epoch(sales)));
         }
     }
 

@@ -29,6 +29,7 @@ pub(crate) fn outcome(operation: &Operation, outcome: Outcome, spelling: Option<
             json(&response, response.signatures.len())
         }
         (Outcome::Restored(response), Operation::Restore(_)) => json(&response, 2 * response.signatures.len()),
+        (Outcome::Sales(response), Operation::Sales(_)) => json(&response, 1),
         (Outcome::Status(found), Operation::Status(request)) if found.len() == request.ys.len() => match spelling {
             Some(ys) => states(ys, &found),
             None => states::<Point>(&request.ys, &found),

@@ -22,6 +22,7 @@ pub(crate) fn route(method: &str, path: &str) -> Result<Route, Response> {
         "/v1/swap" => ("POST", Route::Call(parse::swap)),
         "/v1/checkstate" => ("POST", Route::Call(parse::status)),
         "/v1/restore" => ("POST", Route::Call(parse::restore)),
+        "/v1/sales" => ("POST", Route::Call(parse::sales)),
         "/v1/info" => ("GET", Route::Page(Page::Info)),
         "/v1/time" => ("GET", Route::Page(Page::Time)),
         "/v1/keys" => ("GET", Route::Page(Page::ActiveKeys)),

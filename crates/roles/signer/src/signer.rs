@@ -386,7 +386,7 @@ impl Signer {
             Need::Claim(..) if self.follower.view.time > running.sent_after.time + CLAIM_AGE_MAX => {
                 self.finish(id, Outcome::Unknown(Doubt::Unavailable), cx);
             }
-            Need::Claim(absent_at, claim) => self.claims.push(id, absent_at, claim, cx.now),
+            Need::Claim(absent_at, claim) => self.claims.push(id, absent_at, claim, running.task.deadline(), cx.now),
             Need::Feeds(after, position_min) => self.payouts.push(id, after, position_min),
             Need::Show(seen) => {
                 let has_room = self.follower.marks.show(&seen, self.barriers.next_id());
@@ -415,7 +415,7 @@ impl Signer {
     fn reply(&mut self, gateway: Peer, request: RequestId, items: usize, outcome: Outcome, cx: &mut Context) {
         let name = match outcome {
             Outcome::Swapped(_) => "swapped",
-            Outcome::Status(_) => "status",
+            Outcome::Status(_) | Outcome::Sales(_) => "status",
             Outcome::Restored(_) => "restored",
             Outcome::Treasury(_) => "treasury",
             Outcome::Refused(_) => "refused",

@@ -5,7 +5,7 @@ use tallow_cashu::treasury::{
     Cancellation, Deposit, DepositPage, MeltQuote, MintQuote, PayoutPage, QuoteState, SignedMark,
 };
 use tallow_cashu::{BlindSignature, BlindedMessage, Digest, Hex, KeysetId, Point, Proof, RestoreResponse};
-use tallow_cashu::{SaleId, SpendId, Spent, StatusRequest, side_digest};
+use tallow_cashu::{Sale, SaleState, SpendId, Spent, StatusRequest, lock, side_digest};
 use tallow_wallet::Refused;
 
 /// A serial or an output: a point within a keyset.
@@ -32,7 +32,7 @@ pub(super) struct Spend {
     pub form: Form,
     pub inputs: Vec<Input>,
     pub outputs: Vec<Output>,
-    pub sale: Option<SaleId>,
+    pub sale: Option<Sale>,
     pub standing: Standing,
     /// Whether it has had a final answer.
     pub settled: bool,
@@ -86,6 +86,7 @@ pub(super) enum Question {
     },
     Status(StatusRequest),
     Restore(Vec<BlindedMessage>),
+    Sales(Vec<Sale>),
     /// The state of the quote that this spend is about.
     Quote(usize),
     /// The core system's calls, with the treasury key that signed them.
@@ -125,6 +126,7 @@ pub(super) enum Answer {
     Mark(SignedMark),
     States(Vec<Option<Spent>>),
     Restored(RestoreResponse),
+    Sales(Vec<SaleState>),
     Refused(Refused),
     TooOld,
 }
@@ -184,6 +186,10 @@ impl Spend {
         };
         if repeats(inputs.iter().map(Input::name)) || repeats(outputs.iter().map(|output| output.message.b)) {
             standing = Standing::Fraud("it repeats an input or an output");
+        }
+        if inputs.iter().any(|Input { proof, .. }| lock::check_binding(&proof.secret, &proof.id, proof.amount).is_err())
+        {
+            standing = Standing::Fraud("a lock names another coin");
         }
         Self { id, form, inputs, outputs, sale: None, standing, settled: false, collected: false }
     }

@@ -5,7 +5,7 @@ use super::{Crowd, POLL};
 use crate::{Dice, Phase, World};
 use fastrand::Rng;
 use tallow_cashu::lock::{self, Condition, Witness};
-use tallow_cashu::{Backing, Denomination, Hex, KeysetId, StatusRequest, fee};
+use tallow_cashu::{Backing, Denomination, Hex, KeysetId, Sale, StatusRequest, fee};
 use tallow_curve::schnorr::SecretKey;
 use tallow_wallet::{note, serial};
 
@@ -144,8 +144,12 @@ impl Crowd {
             Move::Sell => {
                 let earlier: Vec<_> = self.spends.iter().filter_map(|spend| spend.sale).collect();
                 let earlier = world.random.choice(earlier).filter(|_| world.random.percent(30));
-                let sale = earlier.or_else(|| Some(Hex(world.random.bytes())));
+                let name = earlier.map_or_else(|| Hex(world.random.bytes()), |sale| sale.name);
                 for _ in 0..world.random.u8(1..=3) {
+                    // Log time is a little behind the clock, so this second may be the last.
+                    let now = world.wall_clock().as_secs();
+                    let expiry = world.random.pick(&[None, None, Some(now - 1), Some(now), Some(now + (150 << 16))]);
+                    let sale = Some(Sale { name, expiry });
                     let inputs = vec![self.take_coin(world)?];
                     let outputs = self.change(&inputs, keyset, world)?;
                     let spend = self.unlock(world, Form::Swap, inputs, outputs);
@@ -161,16 +165,18 @@ impl Crowd {
                 outputs[0] = match chosen {
                     Move::ReuseOutput => Output::new(id, amount, old.secret, old.r),
                     Move::ReuseSecret => Output::new(id, amount, old.secret, world.random.bytes()),
-                    _ => Output::new(keyset, amount, self.locked_secret(world), world.random.bytes()),
+                    _ => Output::new(keyset, amount, self.locked_secret(world, &keyset, amount), world.random.bytes()),
                 };
                 self.pay(world, Form::Swap, inputs, outputs);
             }
             Move::LockTwins => {
-                let (secret, newest) = (self.locked_secret(world), self.keysets.known.last()?.info.id);
+                let (mut secret, newest) = (None, self.keysets.known.last()?.info.id);
                 for id in [keyset, newest] {
                     let inputs = vec![self.take_coin(world)?];
                     let mut outputs = self.change(&inputs, keyset, world)?;
-                    outputs[0] = Output::new(id, outputs[0].message.amount, secret.clone(), world.random.bytes());
+                    let amount = outputs[0].message.amount;
+                    let secret = secret.get_or_insert_with(|| self.locked_secret(world, &id, amount));
+                    outputs[0] = Output::new(id, amount, secret.clone(), world.random.bytes());
                     self.pay(world, Form::Swap, inputs, outputs);
                 }
             }
@@ -270,6 +276,10 @@ impl Crowd {
         if self.spends[spend].form != Form::Swap && (inputs.is_empty() || world.random.bool()) {
             return self.ask(world, Question::Quote(spend), false);
         }
+        if let Some(sale) = self.spends[spend].sale.filter(|_| world.random.bool()) {
+            let others = self.spends.iter().rev().filter_map(|spend| spend.sale).take(world.random.usize(..3));
+            return self.ask(world, Question::Sales(others.chain([sale]).collect()), false);
+        }
         if let Some(other) = self.choose_spend(world).filter(|_| world.random.bool()) {
             inputs.extend(self.spends[other].inputs.iter().map(Input::name));
         }
@@ -359,10 +369,13 @@ impl Crowd {
         world.random.choice(oldest..self.spends.len())
     }
 
-    fn locked_secret(&self, world: &mut World) -> String {
+    /// Half of them name their coin, as those of our wallet do.
+    fn locked_secret(&self, world: &mut World, keyset: &KeysetId, amount: u64) -> String {
         let locktime = world.wall_clock().as_secs() + world.random.u64(..3);
         let condition = Condition::to_key(Hex(self.payee.public())).with_refund(locktime, Hex(self.payer.public()));
-        condition.to_secret(&world.random.bytes()).expect("the condition is well formed")
+        let nonce = world.random.bytes();
+        let nonce = if world.random.bool() { lock::bind_nonce(nonce, keyset, amount) } else { nonce };
+        condition.to_secret(&nonce).expect("the condition is well formed")
     }
 }
 

@@ -8,6 +8,7 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tallow_cashu::treasury::{MeltRequest, MintRequest, QuoteState};
 use tallow_cashu::{Backing, BlindedMessage, Code, Proof, RestoreRequest, Spent, SwapRequest, SwapResponse, lock};
+use tallow_cashu::{SalesRequest, SalesResponse};
 use tallow_gateway::Response;
 use tallow_protocol::message::operation::Doubt;
 use tallow_wallet::Outcome;
@@ -18,6 +19,7 @@ pub(super) fn call(question: &mut Question, spends: &[Spend], world: &mut World)
         Question::Spend { spend, spoiled, outputs } => spend_call(&spends[*spend], *spoiled, outputs, world),
         Question::Status(request) => Call::post("/v1/checkstate", request),
         Question::Restore(outputs) => Call::post("/v1/restore", &RestoreRequest { outputs: outputs.clone() }),
+        Question::Sales(sales) => Call::post("/v1/sales", &SalesRequest { sales: sales.clone() }),
         Question::Quote(spend) => treasury::quote_call(&spends[*spend].form),
         Question::Deposits { after, key } => treasury::deposits_call(*after, key, world),
         Question::Payouts { after, key } => treasury::payouts_call("/v1/treasury/payouts", *after, key, world),
@@ -83,6 +85,7 @@ pub(super) fn answer(question: &Question, response: &Response) -> Result<Option<
         Question::Status(_) => Outcome::from_http(status, body).map(|States { states }| {
             Answer::States(states.into_iter().map(|it| (it.state != "UNSPENT").then_some(it.spent)).collect())
         }),
+        Question::Sales(_) => Outcome::from_http(status, body).map(|it: SalesResponse| Answer::Sales(it.states)),
         Question::Quote(_) => Outcome::from_http(status, body).map(|Quote { state }| Answer::Quote(state)),
         Question::Deposits { .. } => Outcome::from_http(status, body).map(Answer::Deposits),
         Question::Payouts { .. } => Outcome::from_http(status, body).map(Answer::Payouts),

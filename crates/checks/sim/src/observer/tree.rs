@@ -99,6 +99,18 @@ impl Tree {
         all.any(|it| matches!(it.entry, Some(Entry::Command(Command::TreasuryKeys(_)))) && !self.log().holds(it.mark))
     }
 
+    /// Whether log time came back to this second or before, by a rewind or because the bank went on without a later step.
+    pub fn has_gone_back_to(&self, second: u64) -> bool {
+        let (branches, log) = (&self.branches, self.log());
+        branches.iter().flat_map(|branch| branch.entries(0, branch.position())).any(|logged| match logged.entry {
+            Some(Entry::Command(Command::Rewind(time))) => time <= second,
+            Some(Entry::Command(Command::Time(time))) if time > second => {
+                !log.holds(logged.mark) || branches.iter().any(|it| !it.holds(logged.mark) && it.grew_at() >= logged.at)
+            }
+            _ => false,
+        })
+    }
+
     /// The payout numbers that other branches gave out since they parted from the current one.
     pub fn lost_payouts(&self) -> BTreeSet<u64> {
         let mut numbers = BTreeSet::new();

@@ -183,7 +183,7 @@ impl Bank {
                 receipt.signature = Hex(self.receipts.sign(&receipt.digest().0));
                 self.spent.insert((input.id, y), receipt);
             }
-            self.sales.extend(sale.filter(|_| self.keeps_marks));
+            self.sales.extend(sale.filter(|_| self.keeps_marks).map(|sale| sale.name));
             self.fees += fee(inputs.iter().map(|_| self.fee_ppk));
             self.signed.extend(outputs.iter().map(|output| (output.b, *output)));
         }
@@ -207,7 +207,7 @@ impl Bank {
             (inputs.iter().zip(ys).any(|(input, y)| self.spent.contains_key(&(input.id, *y))), Code::AlreadySpent),
             (!self.allows_locked_twins && inputs.iter().zip(ys).any(is_twin), Code::ProofInvalid),
             (outputs.iter().any(|output| self.signed.contains_key(&output.b)), Code::AlreadySigned),
-            (sale.is_some_and(|sale| self.sales.contains(&sale)), Code::SaleCollected),
+            (sale.is_some_and(|sale| self.sales.contains(&sale.name)), Code::SaleCollected),
             (inputs.iter().any(|input| info(input.id).final_expiry < Some(self.now)), Code::KeysetExpired),
             (outputs.iter().any(|output| !info(output.id).active), Code::KeysetInactive),
             (inputs.iter().any(|input| input.witness.as_ref().is_some_and(|text| text.len() > 1024)), Code::Malformed),

@@ -18,14 +18,16 @@
 //! assert_eq!(evidence.path(), Some(Path::Refund));
 //! ```
 
+mod binding;
 mod condition;
 mod object;
 mod secret;
 mod spend;
 mod witness;
 
+pub use binding::bind_nonce;
 pub use condition::{Condition, Evidence, Path, Signers, Verifier};
-pub use secret::{is_condition, secret_digest};
+pub use secret::{check_binding, is_bound, is_condition, secret_digest};
 pub use spend::{Attempt, LOCKTIME_MARGIN, Spend, Verdict, attempts, check, sign, witness_to_record};
 pub use witness::Witness;
 
@@ -41,6 +43,9 @@ pub enum Error {
     /// The coin can never be spent.
     #[error("a spending condition may have at most {SECRET_BYTES_MAX} bytes")]
     SecretTooLong,
+    /// The coin can never be spent.
+    #[error("the coin's lock was made for another keyset or amount")]
+    Twin,
     /// Another witness might do.
     #[error("a witness must be a JSON object of at most {WITNESS_BYTES_MAX} bytes, with `signatures` or a `preimage`")]
     UnreadableWitness,

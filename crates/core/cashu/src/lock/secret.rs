@@ -5,9 +5,9 @@ use sha2::{Digest as _, Sha256};
 
 use super::Error::{self, Malformed};
 use super::object::Object;
-use super::{Condition, Signers};
+use super::{Condition, Signers, binding};
 use crate::limits::SECRET_BYTES_MAX;
-use crate::{Digest, Hex, Point};
+use crate::{Digest, Hex, KeysetId, Point};
 
 /// A later locktime is "not a valid time", and so permanent. JavaScript wallets draw the line here too.
 const LOCKTIME_MAX: u64 = (1 << 53) - 1;
@@ -41,6 +41,17 @@ fn unescape(text: &str) -> String {
     plain
 }
 
+/// Whether the secret is a lock that [names](super::bind_nonce) a keyset and an amount, and so can have no twin.
+pub fn is_bound(secret: &str) -> bool {
+    matches!(Terms::parse(secret), Ok(Some(terms)) if binding::bound(&terms.nonce).is_some())
+}
+
+/// Fails if the secret is a lock that [names](super::bind_nonce) another keyset or amount, or cannot be read. The bank
+/// would refuse such a coin.
+pub fn check_binding(secret: &str, keyset: &KeysetId, amount: u64) -> Result<(), Error> {
+    Terms::of_coin(secret, keyset, amount).map(drop)
+}
+
 /// What the keys of a coin sign, unless it is SIG_ALL.
 pub fn secret_digest(secret: &str) -> Digest {
     Hex(Sha256::digest(secret).into())
@@ -54,9 +65,9 @@ struct Body {
     tags: Option<Vec<Vec<String>>>,
 }
 
-/// A NUT-10 secret without its nonce. The inputs of a SIG_ALL spend must agree in this.
-#[derive(PartialEq)]
+/// A NUT-10 secret.
 pub(super) struct Terms {
+    nonce: String,
     kind: String,
     data: String,
     tags: Vec<Vec<String>>,
@@ -71,13 +82,25 @@ impl Terms {
         if secret.len() > SECRET_BYTES_MAX {
             return Err(Error::SecretTooLong);
         }
-        let (kind, Object(Body { data, tags, .. })) = serde_json::from_str(secret)
+        let (kind, Object(Body { nonce, data, tags })) = serde_json::from_str(secret)
             .map_err(|_| Malformed("it is not [kind, {nonce, data, tags}] with strings throughout"))?;
         let tags = tags.unwrap_or_default();
         if tags.iter().any(|tag| tag.is_empty() || tag.iter().any(String::is_empty)) {
             return Err(Malformed("a tag, or a string in one, is empty"));
         }
-        Ok(Some(Self { kind, data, tags }))
+        Ok(Some(Self { nonce, kind, data, tags }))
+    }
+
+    /// Like [`Terms::parse`], for a coin of this keyset and amount.
+    pub(super) fn of_coin(secret: &str, keyset: &KeysetId, amount: u64) -> Result<Option<Self>, Error> {
+        let terms = Self::parse(secret)?;
+        let is_twin = terms.as_ref().is_some_and(|terms| binding::names_another(&terms.nonce, keyset, amount));
+        if is_twin { Err(Error::Twin) } else { Ok(terms) }
+    }
+
+    /// Whether they differ only in their nonces, as the inputs of a SIG_ALL spend must.
+    pub(super) fn agree(&self, other: &Self) -> bool {
+        (&self.kind, &self.data, &self.tags) == (&other.kind, &other.data, &other.tags)
     }
 
     /// What the terms mean. This does no curve arithmetic, so the keys are yet to be checked against the curve.
@@ -156,7 +179,8 @@ impl Condition {
         Ok(Some(condition))
     }
 
-    /// A secret with this condition. The nonce must be unique and unguessable, as a plain secret is.
+    /// A secret with this condition. The nonce must be unique and unguessable, as a plain secret is. Pass it
+    /// through [`bind_nonce`](super::bind_nonce), or a cheap twin can use the coin up.
     ///
     /// The result is parsed back before it is returned, since a mistake here would burn a coin.
     pub fn to_secret(&self, nonce: &[u8; 32]) -> Result<String, Error> {

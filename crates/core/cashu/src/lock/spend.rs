@@ -115,14 +115,15 @@ pub fn attempts(spend: &Spend) -> Result<Vec<Attempt>, Error> {
 }
 
 fn locks(inputs: &[Proof]) -> Result<Vec<Lock>, Error> {
+    let terms_of = |proof: &Proof| Terms::of_coin(&proof.secret, &proof.id, proof.amount);
     let mut locks = Vec::new();
     for (input, proof) in inputs.iter().enumerate() {
-        let Some(terms) = Terms::parse(&proof.secret)? else { continue };
+        let Some(terms) = terms_of(proof)? else { continue };
         let lock = Lock { input, condition: terms.condition()? };
         if lock.condition.sig_all {
             // An earlier input with these terms would have ended the loop, so if all agree this is the first.
             for other in inputs {
-                if Terms::parse(&other.secret)?.as_ref() != Some(&terms) {
+                if !terms_of(other)?.is_some_and(|other| other.agree(&terms)) {
                     return Err(Error::MixedSigAll);
                 }
             }

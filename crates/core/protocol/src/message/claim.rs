@@ -24,6 +24,7 @@ pub struct Claims {
 pub struct ClaimList {
     count: u32,
     bytes: Vec<u8>,
+    deadlines: Vec<(u32, Timestamp)>,
 }
 
 impl ClaimList {
@@ -31,6 +32,19 @@ impl ClaimList {
     pub fn push(&mut self, read_at: Position, claim: &Claim) {
         (read_at, claim).serialize(&mut self.bytes).expect("a request makes a claim that can be encoded");
         self.count += 1;
+    }
+
+    /// Like [`ClaimList::push`], for a claim that must not be appended once log time is past `deadline`.
+    pub fn push_until(&mut self, read_at: Position, claim: &Claim, deadline: Option<Timestamp>) {
+        self.deadlines.extend(deadline.map(|deadline| (self.count, deadline)));
+        self.push(read_at, claim);
+    }
+
+    /// The last second of log time in which the claim with this index may be appended, if there is one.
+    #[inline]
+    pub fn deadline(&self, index: u64) -> Option<Timestamp> {
+        let found = self.deadlines.binary_search_by_key(&index, |&(index, _)| index.into());
+        found.ok().map(|at| self.deadlines[at].1)
     }
 
     /// How many claims it holds.
@@ -46,11 +60,11 @@ impl ClaimList {
 
 impl BorshDeserialize for ClaimList {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (count, bytes) = <(u32, Vec<u8>)>::deserialize_reader(reader)?;
+        let (count, bytes, deadlines) = <(u32, Vec<u8>, _)>::deserialize_reader(reader)?;
         if count as usize > bytes.len() / size_of::<(Position, SpendId)>() {
             return Err(io::Error::other("a list has too few bytes for its claims"));
         }
-        Ok(Self { count, bytes })
+        Ok(Self { count, bytes, deadlines })
     }
 }
 
@@ -88,7 +102,7 @@ impl VerdictRun {
 pub enum Verdict {
     /// That very entry has committed.
     Committed,
-    /// A key or an epoch may have changed since the read. The position may be uncommitted, and may be lost.
+    /// A key or an epoch may have changed since the read, or the deadline has passed. The position may be uncommitted, and may be lost.
     ReadAgain(Position),
     /// This sequencer does not lead, or no longer does. The claim may still commit.
     NotLeader,

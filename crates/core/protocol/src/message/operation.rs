@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_cashu::{KeysetId, Point, Reason, Refusal, RestoreRequest, RestoreResponse, Spent, StatusRequest};
-use tallow_cashu::{SwapRequest, SwapResponse, Unanswered, treasury};
+use tallow_cashu::{SalesRequest, SalesResponse, SwapRequest, SwapResponse, Unanswered, treasury};
 
 /// Chosen by the gateway. Ids start at a random number, so that a reply to an earlier life matches nothing.
 pub type RequestId = u64;
@@ -50,6 +50,8 @@ pub enum Operation {
     Status(StatusRequest),
     /// Sign again the outputs that were paid for.
     Restore(RestoreRequest),
+    /// Say which names of sales are used.
+    Sales(SalesRequest),
     /// Move money in or out.
     Treasury(Box<treasury::Call>),
 }
@@ -78,6 +80,8 @@ pub enum Outcome {
     Status(Vec<Option<Spent>>),
     /// The outputs that were paid for.
     Restored(RestoreResponse),
+    /// Which names are used.
+    Sales(SalesResponse),
     /// The answer to a treasury call other than a mint.
     Treasury(Box<treasury::Answer>),
     /// It will never succeed.

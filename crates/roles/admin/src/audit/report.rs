@@ -3,10 +3,10 @@
 use super::Attempt;
 use crate::{EpochStatus, Money, Survey, table};
 use serde::Serialize;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use tallow_protocol::message::store_admin::{RangeCount, RecountState};
-use tallow_protocol::{BOOKS, CANCELLED, DEPOSIT_FEED, SALES};
+use tallow_protocol::{BOOKS, CANCELLED, DEPOSIT_FEED, is_sales};
 use tallow_protocol::{EpochNumber, EpochState, Ledger, Position, Range, Totals};
 
 /// What an audit shows.
@@ -127,14 +127,17 @@ impl AuditReport {
 
     fn compare_books(&mut self, ledger: &Ledger, mut recounted: Option<BTreeMap<EpochNumber, Totals>>) {
         let mut all = Totals::default();
-        for number in [BOOKS, CANCELLED, DEPOSIT_FEED, SALES]
+        let used = ledger.totals.keys().chain(recounted.iter().flat_map(BTreeMap::keys));
+        let sales: BTreeSet<_> = used.copied().filter(|&epoch| is_sales(epoch)).collect();
+        for number in [BOOKS, CANCELLED, DEPOSIT_FEED]
             .into_iter()
+            .chain(sales)
             .chain(ledger.view.epochs.iter().map(|epoch| epoch.number))
         {
             let (epoch, books) = (ledger.view.epoch(number), ledger.totals.get(&number).copied().unwrap_or_default());
             let recount = recounted.as_mut().filter(|_| epoch.is_none_or(|epoch| epoch.state != EpochState::Archived));
             let recount = recount.map(|sums| sums.remove(&number).unwrap_or_default());
-            if number != SALES {
+            if !is_sales(number) {
                 all += books;
             }
             if let Some(recount) = recount.filter(|recount| !is_explained(number, *recount, ledger)) {
@@ -166,7 +169,8 @@ fn is_explained(epoch: EpochNumber, recount: Totals, ledger: &Ledger) -> bool {
     let mut recount_max = recount;
     ledger.losses.iter().filter_map(|loss| loss.unrecorded.get(&epoch)).for_each(|lost| recount_max += *lost);
     let may_exceed = ledger.losses.iter().any(|loss| {
-        loss.uncounted_through.is_some_and(|last| epoch <= last || [CANCELLED, DEPOSIT_FEED, SALES].contains(&epoch))
+        loss.uncounted_through
+            .is_some_and(|last| epoch <= last || [CANCELLED, DEPOSIT_FEED].contains(&epoch) || is_sales(epoch))
     });
     books.since(&recount_max) == Totals::default() && (may_exceed || recount.since(&books) == Totals::default())
 }

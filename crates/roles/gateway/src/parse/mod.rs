@@ -12,7 +12,7 @@ use std::fmt;
 use std::marker::PhantomData;
 use tallow_cashu::limits::{ARRAY_ITEMS_MAX, SECRET_BYTES_MAX, WITNESS_BYTES_MAX};
 use tallow_cashu::{Backing, BlindedMessage, Code, Hex, KeysetId, Proof, Refusal};
-use tallow_cashu::{RestoreRequest, StatusRequest, SwapRequest};
+use tallow_cashu::{RestoreRequest, Sale, SalesRequest, StatusRequest, SwapRequest};
 use tallow_protocol::message::operation::Operation;
 
 /// The JSON library quotes the input in its errors, and the input may be megabytes long.
@@ -39,10 +39,15 @@ pub(crate) fn swap(body: &[u8]) -> Result<Parsed, Refusal> {
         inputs: Items<Input<'a>>,
         outputs: Items<Output<'a, Amount>>,
         sale: Option<Text<'a>>,
+        sale_expiry: Option<u64>,
     }
 
-    let Body { inputs, outputs, sale } = json(body)?;
-    let sale = sale.map(|sale| hex(&sale.0, "sale")).transpose()?;
+    let Body { inputs, outputs, sale, sale_expiry } = json(body)?;
+    let sale = match (sale, sale_expiry) {
+        (Some(sale), sale_expiry) => Some(Name { sale, sale_expiry }.convert()?),
+        (None, Some(_)) => return Err(malformed("sale_expiry needs a sale")),
+        (None, None) => None,
+    };
     let inputs = inputs.convert(Code::TooManyInputs, "inputs", Input::convert)?;
     Ok(Operation::Swap(SwapRequest { inputs, outputs: outputs.outputs()?, sale }).into())
 }
@@ -80,6 +85,18 @@ pub(crate) fn status(body: &[u8]) -> Result<Parsed, Refusal> {
         receipts: receipts.unwrap_or(false),
     };
     Ok(Parsed { operation: Operation::Status(request), spelling })
+}
+
+/// Reads the body of `POST /v1/sales`.
+pub(crate) fn sales(body: &[u8]) -> Result<Parsed, Refusal> {
+    #[derive(serde::Deserialize)]
+    #[serde(bound = "'de: 'a", expecting = "an object with sales")]
+    struct Body<'a> {
+        sales: Items<Name<'a>>,
+    }
+
+    let Body { sales } = json(body)?;
+    Ok(Operation::Sales(SalesRequest { sales: sales.convert(Code::TooManyInputs, "sales", Name::convert)? }).into())
 }
 
 /// Reads a keyset id. One that is not even well formed is certainly not the bank's.
@@ -151,6 +168,19 @@ impl<A> Output<'_, A> {
 impl Items<Output<'_, Amount>> {
     fn outputs(&self) -> Result<Vec<BlindedMessage>, Refusal> {
         self.convert(Code::TooManyOutputs, "outputs", |output| output.convert(output.amount.value()?))
+    }
+}
+
+#[derive(serde::Deserialize)]
+#[serde(bound = "'de: 'a", expecting = "an object with a sale")]
+struct Name<'a> {
+    sale: Text<'a>,
+    sale_expiry: Option<u64>,
+}
+
+impl Name<'_> {
+    fn convert(&self) -> Result<Sale, Refusal> {
+        Ok(Sale { name: hex(&self.sale.0, "sale")?, expiry: self.sale_expiry })
     }
 }
 

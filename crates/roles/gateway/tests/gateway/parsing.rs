@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use tallow_cashu::limits::BODY_BYTES_MAX;
 use tallow_cashu::treasury::{Call, MeltQuoteRequest};
 use tallow_cashu::{Backing, BlindedMessage, Hex, KeysetId, Proof, RestoreRequest, StatusRequest, SwapRequest};
+use tallow_cashu::{Sale, SalesRequest};
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
 
 fn mint_quote(amount: Value, pubkey: Value) -> (&'static str, String) {
@@ -131,8 +132,13 @@ fn request() -> impl Strategy<Value = (&'static str, String, Operation)> {
     ];
     let input = (id(), any::<u64>(), "(?s).{0,40}", backing, any::<Option<String>>())
         .prop_map(|(id, amount, secret, backing, witness)| Proof { id, amount, secret, backing, witness });
-    let swap = (vec(input, 0..4), outputs(), any::<Option<[u8; 32]>>()).prop_map(|(inputs, outputs, sale)| {
-        let request = SwapRequest { inputs, outputs, sale: sale.map(Hex) };
+    let sale = || any::<([u8; 32], Option<u64>)>().prop_map(|(name, expiry)| Sale { name: Hex(name), expiry });
+    let sales = vec(sale(), 0..4).prop_map(|sales| {
+        let request = SalesRequest { sales };
+        ("/v1/sales", json!(request).to_string(), Operation::Sales(request))
+    });
+    let swap = (vec(input, 0..4), outputs(), proptest::option::of(sale())).prop_map(|(inputs, outputs, sale)| {
+        let request = SwapRequest { inputs, outputs, sale };
         ("/v1/swap", format!("{:#}", json!(request)), Operation::Swap(request))
     });
     let ys = vec(any::<[u8; 33]>().prop_map(Hex), 0..4);
@@ -145,7 +151,7 @@ fn request() -> impl Strategy<Value = (&'static str, String, Operation)> {
         outputs.iter_mut().for_each(|output| output.amount = 0);
         ("/v1/restore", text, Operation::Restore(RestoreRequest { outputs }))
     });
-    prop_oneof![swap, status, restore]
+    prop_oneof![swap, status, restore, sales]
 }
 
 proptest! {

@@ -390,6 +390,7 @@ fn items(operation: &Operation) -> usize {
         Operation::Swap(swap) => swap.inputs.len() + swap.outputs.len() + checks(&swap.inputs),
         Operation::Status(status) => status.ys.len().div_ceil(4),
         Operation::Restore(restore) => restore.outputs.len(),
+        Operation::Sales(request) => request.sales.len().div_ceil(4),
         Operation::Treasury(_) => 1,
     }
 }
@@ -419,6 +420,9 @@ fn outcome(operation: &Operation, spent: &BTreeSet<Point>) -> Outcome {
         Operation::Restore(restore) => {
             Outcome::Restored(RestoreResponse { outputs: restore.outputs.clone(), signatures: sign(&restore.outputs) })
         }
+        Operation::Sales(request) => Outcome::Sales(tallow_cashu::SalesResponse {
+            states: vec![tallow_cashu::SaleState::TooOld; request.sales.len()],
+        }),
         Operation::Treasury(_) => Outcome::Treasury(Box::new(tallow_cashu::treasury::Answer::Recorded {})),
     }
 }

@@ -145,6 +145,10 @@ impl Leader {
                     let completed = self.complete(claim).map(|claim| (encode(&claim), claim));
                     let (bytes, claim) = completed.as_ref().map_or((bytes, claim), |(bytes, claim)| (bytes, claim));
                     let verdict = self.judge(read_at, claim, bytes.len(), last, committed);
+                    // A copy of a late claim's request may have been refused, and a refusal is final.
+                    let is_late = claims.deadline(tag.wrapping_sub(first_tag)).is_some_and(|it| self.view().time > it);
+                    let verdict =
+                        if is_late && verdict != Verdict::NotLeader { Verdict::ReadAgain(last) } else { verdict };
                     let run = VerdictRun::new(tag, 1, verdict);
                     tag = tag.wrapping_add(1);
                     if let Verdict::Alarm(Objection::Overdraft(epoch)) = verdict {

@@ -37,6 +37,21 @@ fn of_two_rivals_in_one_batch_the_second_reads_again() {
 }
 
 #[test]
+fn a_claim_past_its_deadline_is_sent_back_and_its_neighbours_are_not() {
+    let mut rig = Rig::new(2);
+    let leader = rig.leader();
+    let status = rig.status(leader);
+    let (read_at, now) = (status.committed, status.ledger.view.time);
+    let mut claims = tallow_protocol::message::claim::ClaimList::default();
+    for (n, deadline) in [None, Some(now - 1), Some(now + 60), None].into_iter().enumerate() {
+        claims.push_until(read_at, &deposit(1, n as u64), deadline);
+    }
+    let first = rig.send_claims(leader, claims);
+    let is_committed = |n| rig.verdict(first + n, ms(100)).unwrap() == Verdict::Committed;
+    assert_eq!([0, 1, 2, 3].map(is_committed), [true, false, true, true]);
+}
+
+#[test]
 fn a_new_leader_sends_back_what_was_read_before_its_term() {
     let mut rig = Rig::new(3);
     let old = rig.leader();

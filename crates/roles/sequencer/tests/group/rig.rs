@@ -426,9 +426,14 @@ impl Rig {
 
     /// Sends a claim, and returns its tag.
     pub fn send_claim(&mut self, to: u32, read_at: Position, claim: Claim) -> u64 {
-        let (bank, first_tag) = (self.genesis.charter.bank, self.next_id());
         let mut claims = ClaimList::default();
         claims.push(read_at, &claim);
+        self.send_claims(to, claims)
+    }
+
+    /// Sends claims, and returns the tag of the first.
+    pub fn send_claims(&mut self, to: u32, claims: ClaimList) -> u64 {
+        let (bank, first_tag) = (self.genesis.charter.bank, self.next_id());
         self.post(CLIENT, to, Claims { bank, marks: Vec::new(), first_tag, claims });
         first_tag
     }

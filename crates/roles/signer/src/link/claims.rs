@@ -14,7 +14,7 @@ use crate::{Context, TaskId};
 use std::collections::VecDeque;
 use std::time::Duration;
 use tallow_protocol::message::claim::{self, Verdict, Verdicts};
-use tallow_protocol::{Claim, Hop, NodeId, Position};
+use tallow_protocol::{Claim, Hop, NodeId, Position, Timestamp};
 
 /// With the longest witnesses, this keeps a message to a few megabytes.
 const MESSAGE_WRITES_MAX: usize = 2048;
@@ -41,6 +41,7 @@ struct Unsent {
     since: Duration,
     absent_at: Position,
     claim: Claim,
+    deadline: Option<Timestamp>,
 }
 
 impl Claims {
@@ -48,8 +49,15 @@ impl Claims {
         Self { unsent: VecDeque::new(), sent: VecDeque::new(), first_tag: super::first_id(random), sent_to: None }
     }
 
-    pub fn push(&mut self, task: TaskId, absent_at: Position, claim: Claim, now: Duration) {
-        self.unsent.push_back(Unsent { task, since: now, absent_at, claim });
+    pub fn push(
+        &mut self,
+        task: TaskId,
+        absent_at: Position,
+        claim: Claim,
+        deadline: Option<Timestamp>,
+        now: Duration,
+    ) {
+        self.unsent.push_back(Unsent { task, since: now, absent_at, claim, deadline });
     }
 
     pub fn waiting_since(&self) -> Option<Duration> {
@@ -140,7 +148,7 @@ impl Claims {
             while let Some(unsent) = self.unsent.pop_front_if(|_| writes < MESSAGE_WRITES_MAX) {
                 if is_alive(unsent.task) {
                     writes += unsent.claim.writes.len();
-                    claims.push(unsent.absent_at, &unsent.claim);
+                    claims.push_until(unsent.absent_at, &unsent.claim, unsent.deadline);
                     self.sent.push_back(Sent { at: cx.now, barrier: barriers.next_id(), task: Some(unsent.task) });
                 }
             }

@@ -12,10 +12,10 @@ use super::Known;
 use crate::work::Check;
 use tallow_cashu::treasury::{Answer, Call, DepositRequest, MeltQuoteResponse, MeltRequest, MintRequest, QuoteState};
 use tallow_cashu::{BlindSignature, BlindedMessage, Code, Denomination, Digest, Proof, Refusal, SpendId};
-use tallow_cashu::{SwapRequest, SwapResponse, lock, side_digest};
+use tallow_cashu::{Sale, SwapRequest, SwapResponse, lock, side_digest};
 use tallow_protocol::message::operation::{Operation, Outcome};
 use tallow_protocol::message::read::{Lookup, Scope};
-use tallow_protocol::{BOOKS, CANCELLED, EpochNumber, Kind, PayoutStep, SALES, View, Write};
+use tallow_protocol::{BOOKS, CANCELLED, EpochNumber, Kind, PayoutStep, View, Write, is_sales};
 
 #[derive(Clone, Copy)]
 pub(crate) enum Deal<'a> {
@@ -71,7 +71,7 @@ impl<'a> Deal<'a> {
                 Call::Melt(melt) => Some(Self::Melt(melt)),
                 _ => None,
             },
-            Operation::Status(_) | Operation::Restore(_) => None,
+            Operation::Status(_) | Operation::Restore(_) | Operation::Sales(_) => None,
         }
     }
 
@@ -105,11 +105,10 @@ impl<'a> Deal<'a> {
         Some(Booking { subject: melt.quote.digest(), kind: Kind::Output, amount: melt.quote.amount })
     }
 
-    /// The record of the sale that it collects.
-    pub(super) fn sale(self, known: &Known) -> Option<Write> {
-        let Self::Swap(SwapRequest { sale: Some(sale), .. }) = self else { return None };
-        let (key, denomination) = (known.secrets.sale_key(sale), Denomination::of(1)?);
-        Some(Write { epoch: SALES, key, kind: Kind::Output, denomination, witness: None })
+    /// The sale that it collects.
+    pub(super) fn sale(self) -> Option<&'a Sale> {
+        let Self::Swap(swap) = self else { return None };
+        swap.sale.as_ref()
     }
 
     /// The deposit that must be in the books already. A coin's signature shows that it was paid for; for a mint, this does.
@@ -173,7 +172,7 @@ impl<'a> Deal<'a> {
     /// For a record that it would write as an output, and that was found in this epoch.
     pub(super) fn output_taken(self, epoch: EpochNumber) -> Refusal {
         match self {
-            _ if epoch == SALES => Refusal::new(Code::SaleCollected, "another spend has collected this sale"),
+            _ if is_sales(epoch) => Refusal::new(Code::SaleCollected, "another spend has collected this sale"),
             // Wallets look for this very text, and then skip ahead in their derivation counters.
             Self::Swap(_) | Self::Mint(_) => Refusal::new(Code::AlreadySigned, "outputs have already been signed"),
             Self::Melt(_) => Refusal::new(Code::QuotePaid, "the quote is already paid"),

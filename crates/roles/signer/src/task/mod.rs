@@ -9,6 +9,7 @@ mod deposit;
 mod deposit_feed;
 mod mark;
 mod restore;
+mod sales;
 mod spend;
 mod status;
 mod survey;
@@ -141,6 +142,7 @@ enum State {
     Spend(spend::Spend),
     Status(status::Status),
     Restore(restore::Restore),
+    Sales(sales::Sales),
     Deposit(deposit::Deposit),
     Cancel(cancel::Cancel),
     Mark(mark::MarkExchange),
@@ -190,6 +192,11 @@ impl Task {
         if let State::Spend(spend) = &self.state { spend.input_count() } else { 0 }
     }
 
+    /// The last second of log time in which its claim may be appended, if there is one.
+    pub fn deadline(&self) -> Option<Timestamp> {
+        Deal::of(&self.operation)?.sale()?.expiry
+    }
+
     /// Takes the answer to the last need, and gives the next.
     pub fn advance(&mut self, progress: Progress, known: &Known) -> Need {
         let setting = Setting { operation: &self.operation, known, refreshed: self.refreshed };
@@ -218,6 +225,7 @@ impl Task {
             (State::Restore(restore), Operation::Restore(request), progress) => {
                 restore.advance(progress, request, &setting)
             }
+            (State::Sales(sales), Operation::Sales(request), progress) => sales.advance(progress, request),
             (_, _, progress) => unexpected(&progress),
         };
         self.settle(step)
@@ -260,6 +268,10 @@ impl Task {
             }
             Operation::Status(request) => {
                 status::Status::start(request, known).map(|(status, need)| (State::Status(status), need))?
+            }
+            Operation::Sales(_) if self.refreshed.is_none() => (State::Refreshing, Need::Refresh),
+            Operation::Sales(request) => {
+                sales::Sales::start(request, &setting).map(|(sales, need)| (State::Sales(sales), need))?
             }
             Operation::Restore(request) => {
                 restore::Restore::start(request, known).map(|(restore, need)| (State::Restore(restore), need))?
@@ -307,6 +319,7 @@ pub(crate) fn size(operation: &Operation) -> usize {
         }
         Operation::Status(status) => status.ys.len(),
         Operation::Restore(restore) => restore.outputs.len(),
+        Operation::Sales(request) => request.sales.len(),
     }
 }
 

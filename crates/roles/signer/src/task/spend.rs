@@ -2,7 +2,9 @@
 
 use super::deal::{self, Deal};
 use super::traces::Traces;
-use super::{Claimed, Need, Progress, Reading, Setting, Stop, blind_signature, on_curve, terms, unexpected, witnesses};
+use super::{
+    Claimed, Need, Progress, Reading, Setting, Stop, blind_signature, on_curve, sales, terms, unexpected, witnesses,
+};
 use crate::compact::Few;
 use crate::keyring::KeyName;
 use crate::work::{Check, Checked, Decoded, Raw};
@@ -26,6 +28,10 @@ pub(super) struct Spend {
     verified: Verified,
     /// The indexes of the inputs that are locked. They are noted while the secrets are still in the cache.
     locked: Vec<usize>,
+    /// Those of them that do not name their keyset, and so may have a twin under another.
+    unbound: Vec<usize>,
+    /// Where else its sale may be filed.
+    other_expiries: Vec<Lookup>,
     /// Whether the bank signed every coin. It counts only after the read, since a retry need not bring the signatures.
     are_coins_genuine: bool,
     /// Whether a lock was checked after its locktime.
@@ -43,13 +49,17 @@ enum Verified {
 
 impl Spend {
     pub fn start(deal: Deal, setting: &Setting) -> Result<(Self, Need), Stop> {
+        let (names, inputs) = (terms::key_names(deal, setting.known)?, deal.inputs());
+        let locked: Vec<_> = (0..inputs.len()).filter(|&it| lock::is_condition(&inputs[it].secret)).collect();
         let spend = Self {
-            names: terms::key_names(deal, setting.known)?,
+            names,
             points: Few::new(),
             claim: Claim { spend: SpendId(Hex([0; 32])), writes: Default::default(), payout: deal.payout() },
             absent_at: 0,
             verified: Verified::Nothing,
-            locked: (0..deal.inputs().len()).filter(|&it| lock::is_condition(&deal.inputs()[it].secret)).collect(),
+            unbound: locked.iter().copied().filter(|&it| !lock::is_bound(&inputs[it].secret)).collect(),
+            locked,
+            other_expiries: Vec::new(),
             are_coins_genuine: false,
             relies_on_time: false,
             barred: None,
@@ -122,7 +132,12 @@ impl Spend {
         witnesses::share(&mut self.claim.writes);
         self.claim.writes.extend(booked(deal.booked_output()));
         // It comes last, so that a wallet hears of signed outputs first.
-        self.claim.writes.extend(deal.sale(setting.known));
+        if let Some(sale) = deal.sale() {
+            let write = sales::write(sale, setting.known);
+            self.other_expiries =
+                sales::lookups(sale, setting.known).filter(|it| *it != deal::lookup(&write)).collect();
+            self.claim.writes.push(write);
+        }
         self.claim.spend = deal.id(self.points.iter().map(|y| Hex(y.point.to_bytes())));
     }
 
@@ -135,37 +150,38 @@ impl Spend {
         self.claim.writes.partition_point(|write| write.kind != Kind::Output)
     }
 
-    /// Looks up every key that it will write, then each locked secret under every keyset, and then its prerequisite.
+    /// Looks up every key that it will write, then its sale under other expiries, then each secret that may have a twin
+    /// under every keyset, and then its prerequisite.
     fn read(&self, position_min: Position, deal: Deal, setting: &Setting) -> Need {
-        let twins = self.locked.iter().map(|&index| Lookup { key: self.points[index].key, scope: Scope::AllSerials });
+        let twins = self.unbound.iter().map(|&index| Lookup { key: self.points[index].key, scope: Scope::AllSerials });
         let prerequisite = deal.prerequisite().into_iter().flat_map(|request| Traces::lookups(&request, setting.known));
-        Need::Read(self.claim.writes.iter().map(deal::lookup).chain(twins).chain(prerequisite).collect(), position_min)
+        let own = self.claim.writes.iter().map(deal::lookup).chain(self.other_expiries.iter().copied());
+        Need::Read(own.chain(twins).chain(prerequisite).collect(), position_min)
     }
 
     /// Whether a locked secret is spent under another keyset, by an earlier spend or by this one. A witness signs the
     /// secret alone and is published, so it would open every such coin. The leader goes by key alone, and so sends back
     /// a claim whose twin commits after the read.
     fn has_twin(&self, twins: &[Answer]) -> bool {
-        let keys: BTreeSet<_> = self.locked.iter().map(|&index| self.points[index].key).collect();
-        keys.len() < self.locked.len() || twins.iter().any(|answer| *answer != Answer::Absent)
+        let keys: BTreeSet<_> = self.unbound.iter().map(|&index| self.points[index].key).collect();
+        keys.len() < self.unbound.len() || twins.iter().any(|answer| *answer != Answer::Absent)
     }
 
     /// Decides what the records mean for this spend.
     fn judge(&mut self, reading: &Reading, deal: Deal, setting: &Setting) -> Result<Need, Stop> {
-        let (answers, rest) = reading.answers.split_at(self.claim.writes.len());
-        let (twins, prerequisite) = rest.split_at(self.locked.len());
+        let (answers, rest) = reading.answers.split_at(self.claim.writes.len() + self.other_expiries.len());
+        let (twins, prerequisite) = rest.split_at(self.unbound.len());
         let (inputs, outputs) = answers.split_at(self.input_count());
-        // A spend writes all of its inputs or none, so any one record settles it. A retry is recognised before
-        // anything that can change with time.
-        for answer in inputs {
-            match answer {
-                // A retry costs its sender nothing, so it must not go ahead of new work.
-                Answer::Found(record) if record.spend == Some(self.claim.spend) => {
-                    return Ok(Need::SignAgain(self.to_sign(deal)));
-                }
-                Answer::Found(_) => return Err(deal.input_taken().into()),
-                _ => {}
-            }
+        // A retry is recognised before anything that can change with time. A spend writes all of its inputs or none, but
+        // a recovery can leave them with the ids of rivals, and each of those spends was answered.
+        let mut records =
+            inputs.iter().filter_map(|it| if let Answer::Found(record) = it { Some(record) } else { None });
+        if records.clone().any(|record| record.spend == Some(self.claim.spend)) {
+            // A retry costs its sender nothing, so it must not go ahead of new work.
+            return Ok(Need::SignAgain(self.to_sign(deal)));
+        }
+        if records.next().is_some() {
+            return Err(deal.input_taken().into());
         }
         if inputs.iter().any(|answer| *answer != Answer::Absent) {
             return Err(Doubt::TooOld.into());
@@ -181,6 +197,10 @@ impl Spend {
                 Some((reading.found_by, Outcome::Refused(twin)))
             } else if let Some(epoch) = outputs.iter().find_map(epoch_found) {
                 Some((reading.found_by, Outcome::Refused(deal.output_taken(epoch))))
+            } else if deal.sale().is_some_and(|sale| sale.has_expired(view.time)) {
+                // The leader appends no claim past its deadline.
+                let late = Refusal::new(Code::SaleExpired, "the sale has expired");
+                Some((setting.known.position, Outcome::Refused(late)))
             } else {
                 self.epoch_objection(view).map(|outcome| (view.version, outcome))
             };

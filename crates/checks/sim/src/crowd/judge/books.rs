@@ -6,7 +6,7 @@ use crate::report::require;
 use crate::{Breach, Violation};
 use tallow_cashu::treasury::{PayoutPage, QuoteState};
 use tallow_cashu::{Code, Point};
-use tallow_protocol::{DEPOSIT_FEED, SALES};
+use tallow_protocol::{DEPOSIT_FEED, is_sales};
 use tallow_wallet::Refused;
 
 impl Judge<'_> {
@@ -125,7 +125,8 @@ impl Judge<'_> {
         require!(taken <= paid, ValueCreated, "{taken} was signed or paid out for coins and deposits worth {paid}");
 
         let epochs = || self.world.log().ledger().totals.iter();
-        let totals = || epochs().filter(|(epoch, _)| ![DEPOSIT_FEED, SALES].contains(epoch)).map(|(_, totals)| totals);
+        let totals =
+            || epochs().filter(|(epoch, _)| **epoch != DEPOSIT_FEED && !is_sales(**epoch)).map(|(_, totals)| totals);
         let books = (totals().map(|it| it.spent + it.notes).sum(), totals().map(|it| it.issued).sum());
         let ours = self.committed.iter().map(|&index| self.booked(index)).fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1));
         require!(books == ours, Burned, "the books have {books:?} in and out, and the clients {ours:?}");

@@ -17,7 +17,7 @@ pub(super) struct Lost {
     pub spends: BTreeSet<usize>,
     pub serials: BTreeSet<Point>,
     pub outputs: BTreeSet<Name>,
-    sales: BTreeSet<SaleId>,
+    pub sales: BTreeSet<SaleId>,
     pub quotes: BTreeSet<Digest>,
     pub payments: BTreeSet<String>,
     /// The numbers that lost entries gave to payouts.
@@ -39,7 +39,7 @@ impl Lost {
             lost.spends.insert(index);
             lost.serials.extend(spend.inputs.iter().map(|input| input.y));
             lost.outputs.extend(spend.outputs.iter().map(Output::name));
-            lost.sales.extend(spend.sale);
+            lost.sales.extend(spend.sale.map(|sale| sale.name));
             lost.quotes.extend(quote(spend));
             lost.payments.extend(spend.form.report().map(|report| report.payment.clone()));
         }
@@ -73,7 +73,7 @@ impl Lost {
     pub fn touches(&self, spend: &Spend) -> bool {
         spend.inputs.iter().any(|Input { y, .. }| self.serials.contains(y))
             || spend.outputs.iter().any(|output| self.outputs.contains(&output.name()))
-            || spend.sale.is_some_and(|sale| self.sales.contains(&sale))
+            || spend.sale.is_some_and(|sale| self.sales.contains(&sale.name))
             || quote(spend).is_some_and(|quote| self.quotes.contains(&quote))
             || spend.form.report().is_some_and(|report| self.payments.contains(&report.payment))
     }

@@ -8,6 +8,7 @@ mod deposits;
 mod lost;
 mod marks;
 mod mending;
+mod sales;
 
 use super::Crowd;
 use super::history::{Answer, Booking, Exchange, Input, Name, Question, Spend, Standing};
@@ -146,7 +147,7 @@ impl Judge<'_> {
                 let twin = self.twins_of(input).find(|twin| !self.is_either_lost(*twin, index));
                 require!(twin.is_none(), DoubleSpend, "spends {twin:?} and {index} both opened the lock {}", input.y);
             }
-            let rival = spend.sale.and_then(|sale| self.sales.insert(sale, index));
+            let rival = spend.sale.and_then(|sale| self.sales.insert(sale.name, index));
             let rival = rival.filter(|rival| !self.is_either_lost(*rival, index));
             require!(rival.is_none(), DoubleSpend, "spends {rival:?} and {index} both collected one sale");
             for output in &spend.outputs {
@@ -248,6 +249,9 @@ impl Judge<'_> {
             (Question::Spend { spend, .. } | Question::Quote(spend), Answer::Quote(state)) => {
                 return self.check_quote(*spend, *state);
             }
+            (Question::Sales(sales), Answer::Sales(states)) if sales.len() == states.len() => {
+                return self.check_sales(sales, states, exchange);
+            }
             (Question::Deposits { after, .. }, Answer::Deposits(page)) => return self.check_deposits(*after, page),
             (Question::Payouts { after, .. }, Answer::Payouts(page)) => return self.check_payouts(*after, page),
             (Question::Acknowledge { .. }, Answer::Cleared(_)) | (Question::Doubtful { .. }, Answer::Doubtful(_)) => {}
@@ -311,6 +315,9 @@ impl Judge<'_> {
         {
             return Ok(None);
         }
+        if refused.is(Code::SaleExpired) {
+            return self.check_sale_expired(index, exchange).map(|()| None);
+        }
         require!(!self.committed.contains(&index), Contradicted, "spend {index} is committed, yet got {refused}");
         let view = self.world.log().view();
         let mut rivals = BTreeSet::<&usize>::new();
@@ -321,7 +328,7 @@ impl Judge<'_> {
             rivals.extend(spend.outputs.iter().filter_map(|output| Some(&self.outputs.get(&output.name())?.0)));
             !rivals.is_empty()
         } else if refused.is(Code::SaleCollected) {
-            rivals.extend(spend.sale.and_then(|sale| self.sales.get(&sale)));
+            rivals.extend(spend.sale.and_then(|sale| self.sales.get(&sale.name)));
             !rivals.is_empty()
         } else if refused.is(Code::QuotePaid) || refused.is(Code::QuoteIssued) {
             rivals.extend(spend.form.booking().and_then(|booking| self.bookings.get(&booking)));

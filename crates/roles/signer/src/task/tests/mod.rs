@@ -3,6 +3,7 @@
 mod deposits;
 mod losses;
 mod queries;
+mod sales;
 mod spends;
 mod treasury;
 mod twins;

@@ -94,3 +94,55 @@ fn plain_twins_are_two_coins() {
         assert!(matches!(rig.run(spend(&rig, &[&coin])), Outcome::Swapped(_)));
     }
 }
+
+/// A coin of 8 under the first keyset whose lock names both, and the same secret at another keyset and amount.
+fn bound_and_twin(rig: &Rig, sig_all: bool, epoch: EpochNumber, amount: u64) -> [Operation; 2] {
+    let condition = Condition { sig_all, ..Condition::to_key(Hex(payee().public())) };
+    let secret = condition.to_secret(&lock::bind_nonce([7; 32], &rig.keyset(1), 8)).unwrap();
+    [rig.coin(&secret, 8), rig.coin_of(epoch, &secret, amount)].map(|coin| {
+        let Swap(mut swap) = spend(rig, &[&coin]) else { unreachable!() };
+        // A stock wallet signs for either.
+        let all = lock::Spend { inputs: &swap.inputs, outputs: &swap.outputs, quote: None }.digest();
+        let digest = if sig_all { all } else { lock::secret_digest(&secret) };
+        swap.inputs[0].witness = Some(lock::Witness::new(&digest, &[&payee()], None).to_json());
+        Swap(swap)
+    })
+}
+
+/// twin-1
+#[test]
+fn a_twin_cannot_use_up_a_lock_that_names_its_coin() {
+    for (sig_all, (epoch, amount)) in
+        [false, true].into_iter().flat_map(|it| [(1, 1), (2, 1), (2, 8)].map(|twin| (it, twin)))
+    {
+        let mut rig = Rig::new();
+        let [real, twin] = bound_and_twin(&rig, sig_all, epoch, amount);
+        assert_eq!(code(rig.run(twin.clone())), Code::ProofInvalid);
+        assert!(matches!(rig.run(real), Outcome::Swapped(_)));
+        assert!(matches!(rig.run(twin), Outcome::Refused(_)));
+    }
+}
+
+#[test]
+fn a_lock_that_names_its_coin_is_looked_up_under_no_other_keyset() {
+    let rig = Rig::new();
+    let [bound, _] = bound_and_twin(&rig, false, 2, 1);
+    let searches = |operation| {
+        let (_, Need::Read(lookups, _)) = rig.start(operation) else { panic!("a spend begins with a read") };
+        lookups.iter().filter(|lookup| lookup.scope == Scope::AllSerials).count()
+    };
+    assert_eq!([bound, spend(&rig, &[&locked_twins(&rig)[0]])].map(searches), [0, 1]);
+}
+
+#[test]
+fn each_input_under_sig_all_must_be_the_coin_that_its_lock_names() {
+    let condition = Condition { sig_all: true, ..Condition::to_key(Hex(payee().public())) };
+    for (second, clears) in [(4, true), (1, false)] {
+        let mut rig = Rig::new();
+        let secret = |amount| condition.to_secret(&lock::bind_nonce([7; 32], &rig.keyset(1), amount)).unwrap();
+        let Swap(mut swap) = spend(&rig, &[&rig.coin(&secret(8), 8), &rig.coin(&secret(4), second)]) else { panic!() };
+        let digest = lock::Spend { inputs: &swap.inputs, outputs: &swap.outputs, quote: None }.digest();
+        swap.inputs[0].witness = Some(lock::Witness::new(&digest, &[&payee()], None).to_json());
+        assert_eq!(matches!(rig.run(Swap(swap)), Outcome::Swapped(_)), clears);
+    }
+}

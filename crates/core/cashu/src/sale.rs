@@ -1,0 +1,58 @@
+//! Names that the bank lets only one swap have, so that an order is paid once and collected once.
+
+use crate::Hex;
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// Whoever knows it can use it up, so a payee derives it from a secret and tells only the bank.
+pub type SaleId = Hex<32>;
+
+/// The name of a swap, and how long it is good for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Sale {
+    /// The name alone identifies the sale. Once it is used, it is refused with any expiry or none.
+    #[serde(rename = "sale")]
+    pub name: SaleId,
+    /// The last second of the bank's time in which a new swap may use the name. The bank may forget the name a year
+    /// later, so give one only if everyone who can derive the name derives this expiry too.
+    #[serde(rename = "sale_expiry", default, skip_serializing_if = "Option::is_none")]
+    pub expiry: Option<u64>,
+}
+
+impl Sale {
+    /// A name that never expires, and that the bank never forgets.
+    pub fn lasting(name: SaleId) -> Self {
+        Self { name, expiry: None }
+    }
+
+    /// Whether it is too late at this time for a new swap.
+    pub fn has_expired(&self, time: u64) -> bool {
+        self.expiry.is_some_and(|last| time > last)
+    }
+}
+
+/// The body of `POST /v1/sales`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct SalesRequest {
+    /// The names to look up, each with the expiry that its swap would carry.
+    pub sales: Vec<Sale>,
+}
+
+/// The answer to `POST /v1/sales`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct SalesResponse {
+    /// One for each name, in the request's order.
+    pub states: Vec<SaleState>,
+}
+
+/// Whether a swap has used a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "SCREAMING_SNAKE_CASE")]
+pub enum SaleState {
+    /// None had, at some moment after the request arrived.
+    Unused,
+    /// One has.
+    Used,
+    /// The expiry has passed, and the bank has no record: it never had one, or has forgotten it.
+    TooOld,
+}

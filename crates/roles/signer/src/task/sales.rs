@@ -1,0 +1,60 @@
+//! The records of sales' names, and the query that looks them up.
+
+use super::survey::Survey;
+use super::{Known, Need, Progress, Setting, Stop, within_limit};
+use tallow_cashu::{Code, Denomination, Sale, SaleState, SalesRequest, SalesResponse};
+use tallow_protocol::message::operation::{Doubt, Outcome};
+use tallow_protocol::message::read::{Answer, Lookup, Scope};
+use tallow_protocol::{Kind, SALE_LOOKUPS, Shelf, Table, Timestamp, Write, sale_epoch, sale_epochs};
+
+/// The record that says that the name is used.
+pub(super) fn write(sale: &Sale, known: &Known) -> Write {
+    let (epoch, key) = (sale_epoch(sale.expiry, known.view.time), known.secrets.sale_key(&sale.name));
+    let denomination = Denomination::of(1).expect("1 is a power of two");
+    Write { epoch, key, kind: Kind::Output, denomination, witness: None }
+}
+
+/// Finds whether the name is used, with whatever expiry: it is if any of these is found.
+pub(super) fn lookups(sale: &Sale, known: &Known) -> impl Iterator<Item = Lookup> + use<> {
+    let key = known.secrets.sale_key(&sale.name);
+    let lookup = move |epoch| Lookup { key, scope: Scope::Shelf(Shelf { epoch, table: Table::Outputs }) };
+    sale_epochs(known.view.time).into_iter().map(lookup)
+}
+
+/// A query for some names.
+pub(super) struct Sales {
+    survey: Survey,
+    /// Log time before the first read. A name that had expired by then, and is absent, can no longer be used.
+    time: Timestamp,
+}
+
+impl Sales {
+    /// Follows a refresh, since which epochs to read depends on log time.
+    pub fn start(request: &SalesRequest, setting: &Setting) -> Result<(Self, Need), Stop> {
+        within_limit(request.sales.len(), Code::TooManyInputs, "sales")?;
+        let Setting { known, refreshed, .. } = setting;
+        let lookups = request.sales.iter().flat_map(|sale| lookups(sale, known)).collect();
+        // The view may be newer than the refresh, and a name must be absent as of the time that is read from it.
+        let (survey, need) = Survey::start(lookups, refreshed.map(|position| position.max(known.position)));
+        Ok((Self { survey, time: known.view.time }, need))
+    }
+
+    pub fn advance(&mut self, progress: Progress, request: &SalesRequest) -> Result<Need, Stop> {
+        if let Some(need) = self.survey.advance(progress) {
+            return Ok(need);
+        }
+        let state = |(sale, answers): (&Sale, &[Answer])| {
+            if answers.iter().any(|answer| matches!(answer, Answer::Found(_))) {
+                Ok(SaleState::Used)
+            } else if answers.iter().any(|answer| *answer != Answer::Absent) {
+                Err(Doubt::Unavailable)
+            } else if sale.has_expired(self.time) {
+                Ok(SaleState::TooOld)
+            } else {
+                Ok(SaleState::Unused)
+            }
+        };
+        let states = request.sales.iter().zip(self.survey.answers.chunks(SALE_LOOKUPS)).map(state);
+        Ok(Need::Reply(Outcome::Sales(SalesResponse { states: states.collect::<Result<_, _>>()? })))
+    }
+}

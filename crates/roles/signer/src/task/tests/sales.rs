@@ -1,0 +1,93 @@
+//! Names that expire, and the query that looks names up.
+
+use super::*;
+use tallow_cashu::SaleState::{TooOld, Unused, Used};
+use tallow_cashu::{Sale, SaleState, SalesRequest};
+
+const YEAR: u64 = 365 * 24 * 3600;
+
+/// A name that is good until this many seconds after the start.
+fn sale(name: u8, expiry: Option<u64>) -> Sale {
+    Sale { name: Hex([name; 32]), expiry: expiry.map(|seconds| fixture::START + seconds) }
+}
+
+fn swap(rig: &Rig, coin: &str, sale: Sale) -> Operation {
+    Operation::Swap(SwapRequest { sale: Some(sale), ..rig.swap(coin, &format!("for {coin}")) })
+}
+
+fn query(sales: &[Sale]) -> Operation {
+    Operation::Sales(SalesRequest { sales: sales.into() })
+}
+
+fn states(outcome: Outcome) -> Vec<SaleState> {
+    let Outcome::Sales(response) = outcome else { panic!("expected states, not {outcome:?}") };
+    response.states
+}
+
+#[test]
+fn a_used_name_is_refused_with_every_other_expiry() {
+    let expiries = [None, Some(1), Some(YEAR / 3), Some(YEAR / 2), Some(9 * YEAR)];
+    // Periods end at different distances from these.
+    for (start, first) in (0..4).flat_map(|quarter| expiries.map(|it| (quarter * YEAR / 4, it))) {
+        let mut rig = Rig::new();
+        rig.view.time += start;
+        let sale = |expiry: Option<u64>| sale(1, expiry.map(|it| start + it));
+        assert!(matches!(rig.run(swap(&rig, "a", sale(first))), Outcome::Swapped(_)));
+        for second in expiries.map(sale) {
+            assert_eq!(code(rig.run(swap(&rig, "b", second))), Code::SaleCollected);
+            assert_eq!(states(rig.run(query(&[second]))), [Used]);
+        }
+        rig.view.time += YEAR;
+        assert_eq!(code(rig.run(swap(&rig, "b", sale(Some(YEAR + 1))))), Code::SaleCollected);
+    }
+}
+
+#[test]
+fn past_its_expiry_a_name_serves_only_retries() {
+    let mut rig = Rig::new();
+    let sales = [sale(1, Some(2)), sale(2, Some(2)), sale(3, None)];
+    rig.pass(2, 1);
+    let first = rig.run(swap(&rig, "a", sales[0]));
+    assert!(matches!(first, Outcome::Swapped(_)));
+    assert_eq!(states(rig.run(query(&sales))), [Used, Unused, Unused]);
+
+    rig.pass(3, 2);
+    assert_eq!(rig.run(swap(&rig, "a", sales[0])), first);
+    assert_eq!(code(rig.run(swap(&rig, "b", sales[1]))), Code::SaleExpired);
+    assert_eq!(states(rig.run(query(&sales))), [Used, TooOld, Unused]);
+    assert!(matches!(rig.run(swap(&rig, "b", sales[2])), Outcome::Swapped(_)));
+
+    // Nothing looks for its record any more, so that can be deleted.
+    rig.view.time += 3 * YEAR;
+    assert_eq!(states(rig.run(query(&sales))), [TooOld, TooOld, Used]);
+}
+
+#[test]
+fn a_swap_that_cleared_in_time_is_not_refused_on_the_word_of_a_lagging_store() {
+    let mut rig = Rig::new();
+    let swap = swap(&rig, "a", sale(1, Some(0)));
+    let first = rig.run(swap.clone());
+    rig.pass(1, 1);
+    let (mut task, mut need) = rig.start(swap);
+    assert_eq!(task.deadline(), Some(fixture::START));
+    // Even a refresh can be from before the second in which the name expired.
+    for _ in 0..3 {
+        let progress = match &need {
+            Need::Refresh => Progress::Refreshed(1),
+            read => rig.read(read, &[0, 1, 2]),
+        };
+        need = rig.give(&mut task, progress);
+    }
+    assert_eq!(rig.finish(&mut task, need), first);
+}
+
+#[test]
+fn unused_needs_the_leader_and_a_store_that_has_caught_up() {
+    let mut rig = Rig::new();
+    rig.run(swap(&rig, "a", sale(1, None)));
+    let (mut task, need) = rig.start(query(&[sale(1, None)]));
+    assert!(matches!(need, Need::Refresh));
+    let read = rig.give(&mut task, Progress::Refreshed(NOW));
+    let again = rig.give(&mut task, rig.read(&read, &[0]));
+    assert_eq!(states(rig.finish(&mut task, again)), [Used]);
+}
