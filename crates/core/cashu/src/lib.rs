@@ -4,6 +4,7 @@
 //! the bank signs [receipts](Receipt), and new money arrives as a treasury [note](Backing::Note).
 //! Nothing here does IO or holds a bank key.
 
+pub mod amount;
 mod coin;
 mod error;
 mod hex;
