@@ -1,9 +1,11 @@
 //! Tokens: coins as text that a payer hands to a payee (NUT-00). We write `cashuB`, and also read `cashuA`.
 
-use self::TokenError::Damaged;
+use self::TokenError::{Damaged, Unsupported};
+use crate::lock::Condition;
 use crate::{Backing, Hex, KeysetId, Point, Proof};
 use base64::Engine;
 use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
+use ciborium::Value;
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteArray, ByteBuf};
 use std::fmt;
@@ -85,6 +87,9 @@ pub enum TokenError {
     /// The body does not decode. The reason never quotes it, since what is left may still be money.
     #[error("the token is damaged or cut short: {0}")]
     Damaged(&'static str),
+    /// It is of a kind that other Cashu wallets may write, and this one does not read.
+    #[error("this kind of token is not supported: {0}")]
+    Unsupported(&'static str),
     /// A message holds this many different ones.
     #[error("this holds {0} tokens; give one at a time")]
     Several(usize),
@@ -153,6 +158,9 @@ impl FromStr for Token {
     fn from_str(text: &str) -> Result<Self, TokenError> {
         let text: String = text.split_whitespace().collect();
         let text = text.strip_prefix("cashu://").or(text.strip_prefix("cashu:")).unwrap_or(&text);
+        if text.starts_with("crawB") {
+            return Err(Unsupported("it is in binary form; ask for it as text, which starts with \"cashuB\""));
+        }
         let mut letters = text.strip_prefix("cashu").ok_or(TokenError::NotAToken)?.chars();
         let version = letters.next().ok_or(TokenError::NotAToken)?;
         if !matches!(version, 'A' | 'B') {
@@ -170,13 +178,19 @@ fn read_a(json: &mut &[u8]) -> Result<Token, TokenError> {
     #[derive(Deserialize)]
     struct TokenA {
         token: Vec<GroupA>,
-        unit: Option<String>,
-        memo: Option<String>,
+        unit: Option<Value>,
+        memo: Option<Value>,
     }
     #[derive(Deserialize)]
     struct GroupA {
         mint: String,
-        proofs: Vec<Coin>,
+        proofs: Vec<CoinA>,
+    }
+    #[derive(Deserialize)]
+    struct CoinA {
+        id: Value,
+        #[serde(flatten)]
+        rest: Written,
     }
     let mut values = serde_json::Deserializer::from_slice(json).into_iter();
     let TokenA { token: groups, unit, memo } = values.next().and_then(Result::ok).ok_or(UNDECODABLE)?;
@@ -185,54 +199,129 @@ fn read_a(json: &mut &[u8]) -> Result<Token, TokenError> {
     if groups.iter().any(|group| group.mint != mint) {
         return Err(Damaged("it mixes coins of several banks"));
     }
-    let coins = groups.into_iter().flat_map(|group| group.proofs).collect();
-    Ok(Token { mint, unit: unit.unwrap_or_else(|| "sat".into()), memo, coins })
+    let coins = groups.into_iter().flat_map(|group| group.proofs).map(|CoinA { id, rest }| rest.into_coin(&id));
+    Ok(Token { mint, unit: unit_or_sat(unit), memo: text(memo), coins: coins.collect::<Result<_, _>>()? })
 }
 
 fn read_b(cbor: &mut &[u8]) -> Result<Token, TokenError> {
-    let body: TokenB = ciborium::from_reader(cbor).map_err(|_| UNDECODABLE)?;
-    let mut coins = Vec::new();
-    for GroupB { i, p } in body.t {
-        let id: KeysetId = const_hex::encode(i).parse().map_err(|_| Damaged("a keyset id has the wrong length"))?;
-        coins.extend(p.into_iter().map(|coin| Coin {
-            id,
-            amount: coin.a,
-            secret: coin.s,
-            c: Hex(*coin.c),
-            dleq: coin.d.map(|DleqB { e, s, r }| CoinDleq { e: Hex(*e), s: Hex(*s), r: Hex(*r) }),
-            witness: coin.w,
-        }));
+    #[derive(Deserialize)]
+    struct Body {
+        m: String,
+        u: Option<Value>,
+        d: Option<Value>,
+        t: Vec<Group>,
     }
-    Ok(Token { mint: body.m, unit: body.u, memo: body.d, coins })
+    #[derive(Deserialize)]
+    struct Group {
+        i: Value,
+        p: Vec<Written>,
+    }
+    let Body { m: mint, u, d, t } = ciborium::from_reader(cbor).map_err(|_| UNDECODABLE)?;
+    let coins = t.into_iter().flat_map(|Group { i, p }| p.into_iter().map(move |coin| coin.into_coin(&i)));
+    Ok(Token { mint, unit: unit_or_sat(u), memo: text(d), coins: coins.collect::<Result<_, _>>()? })
 }
 
-#[derive(Serialize, Deserialize)]
+/// A coin as any wallet may write it, in either version. The bank judges a coin without its optional fields, so one of those
+/// that cannot be used is dropped.
+#[derive(Deserialize)]
+struct Written {
+    #[serde(alias = "a")]
+    amount: Value,
+    #[serde(alias = "s")]
+    secret: String,
+    #[serde(rename = "C", alias = "c")]
+    c: Value,
+    #[serde(alias = "d")]
+    dleq: Option<Value>,
+    #[serde(alias = "w")]
+    witness: Option<Value>,
+    /// The payer's half of a blinded key (NUT-28).
+    #[serde(alias = "pe")]
+    p2pk_e: Option<Value>,
+}
+
+impl Written {
+    fn into_coin(self, id: &Value) -> Result<Coin, TokenError> {
+        let id = keyset(id)?;
+        let amount = self.amount.as_integer().and_then(|it| it.try_into().ok());
+        let amount = amount.or_else(|| self.amount.as_text()?.parse().ok()).ok_or(UNDECODABLE)?;
+        let dleq = self.dleq.as_ref().and_then(Value::as_map).and_then(|fields| {
+            let field = |name| fixed(&fields.iter().find(|(key, _)| key.as_text() == Some(name))?.1);
+            Some(CoinDleq { e: field("e")?, s: field("s")?, r: field("r")? })
+        });
+        let witness = match self.witness {
+            Some(object @ Value::Map(_)) => serde_json::to_string(&object).ok(),
+            other => text(other).filter(|witness| !witness.is_empty()),
+        };
+        let needs_a_key = |lock: Condition| lock.locktime.is_none() || lock.refund.needed > 0;
+        let is_shut = || witness.is_none() && Condition::parse(&self.secret).ok().flatten().is_some_and(needs_a_key);
+        if self.p2pk_e.as_ref().and_then(fixed::<33>).is_some() && is_shut() {
+            return Err(Unsupported("it is locked to a blinded key (NUT-28); ask for a lock to the key itself"));
+        }
+        Ok(Coin { id, amount, secret: self.secret, c: fixed(&self.c).ok_or(UNDECODABLE)?, dleq, witness })
+    }
+}
+
+fn keyset(id: &Value) -> Result<KeysetId, TokenError> {
+    const BASE64_ID_LETTERS: usize = 12;
+    match bytes(id) {
+        Some(id) if id.first() == Some(&2) => Err(Unsupported("its keyset is of version 3, which no Tallow bank has")),
+        _ if id.as_text().is_some_and(|id| id.len() == BASE64_ID_LETTERS) => {
+            Err(Unsupported("its keyset's id is of Cashu's oldest form, which no Tallow bank has"))
+        }
+        id => id.and_then(|id| const_hex::encode(id).parse().ok()).ok_or(Damaged("a keyset id has the wrong length")),
+    }
+}
+
+/// A string of bytes, tagged or not, or hex.
+fn bytes(value: &Value) -> Option<Vec<u8>> {
+    match value {
+        Value::Bytes(bytes) => Some(bytes.clone()),
+        Value::Text(hex) => const_hex::decode(hex).ok(),
+        Value::Tag(_, inner) => bytes(inner),
+        _ => None,
+    }
+}
+
+fn fixed<const N: usize>(value: &Value) -> Option<Hex<N>> {
+    bytes(value)?.try_into().ok().map(Hex)
+}
+
+fn text(value: Option<Value>) -> Option<String> {
+    value?.into_text().ok()
+}
+
+fn unit_or_sat(unit: Option<Value>) -> String {
+    text(unit).unwrap_or_else(|| "sat".into())
+}
+
+#[derive(Serialize)]
 struct TokenB {
     m: String,
     u: String,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none")]
     d: Option<String>,
     t: Vec<GroupB>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize)]
 struct GroupB {
     i: ByteBuf,
     p: Vec<CoinB>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize)]
 struct CoinB {
     a: u64,
     s: String,
     c: ByteArray<33>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none")]
     d: Option<DleqB>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none")]
     w: Option<String>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize)]
 struct DleqB {
     e: ByteArray<32>,
     s: ByteArray<32>,
@@ -249,6 +338,7 @@ impl From<&Coin> for CoinB {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use serde_json::json;
 
     const KEYSETS: [KeysetId; 2] = [KeysetId::V2(Hex([1; 33])), KeysetId::V1(Hex([0; 8]))];
 
@@ -292,6 +382,50 @@ mod tests {
         let json = serde_json::json!({"token": [{"mint": token.mint, "proofs": token.coins}], "memo": "tea"});
         assert_eq!(format!("cashuA{}", BASE64.encode(json.to_string())).parse(), Ok(token));
         assert_eq!("cashuCabc".parse::<Token>(), Err(TokenError::Version('C')));
+    }
+
+    /// A token of one coin in each version, with these fields of the coin replaced or added.
+    fn written_with(fields: &[(&str, &str, serde_json::Value)]) -> [Result<Token, TokenError>; 2] {
+        let (id, c) = ("00".repeat(8), "02".repeat(33));
+        let (mut a, mut b) = (json!({"id": id, "amount": 1, "secret": "a", "C": c}), json!({"a": 1, "s": "a", "c": c}));
+        for (long, short, value) in fields {
+            (a[long], b[short]) = (value.clone(), value.clone());
+        }
+        let mut cbor = Vec::new();
+        ciborium::into_writer(&json!({"m": "m", "u": "sat", "d": 7, "t": [{"i": a["id"], "p": [b]}]}), &mut cbor)
+            .unwrap();
+        let json = json!({"token": [{"mint": "m", "proofs": [a]}], "unit": null, "memo": {}}).to_string();
+        [format!("cashuA{}", BASE64.encode(json)).parse(), format!("cashuB{}", BASE64.encode(cbor)).parse()]
+    }
+
+    /// token-1
+    #[test]
+    fn an_optional_field_that_cannot_be_used_is_dropped() {
+        let ([plain, _], half) = (written_with(&[]), "03".repeat(32));
+        assert_eq!(plain.as_ref().map(Token::amount), Ok(1));
+        let proofs = [json!({"e": half, "s": half}), json!({"e": half, "s": half, "r": ""}), json!(null), json!([])];
+        let others = [("witness", "w", json!("")), ("witness", "w", json!(0)), ("amount", "a", json!("1"))];
+        for field in proofs.map(|proof| ("dleq", "d", proof)).into_iter().chain(others) {
+            assert_eq!(written_with(std::slice::from_ref(&field)), [plain.clone(), plain.clone()], "{field:?}");
+        }
+        for token in written_with(&[("witness", "w", json!({"signatures": []}))]) {
+            assert_eq!(token.unwrap().coins[0].witness.as_deref(), Some(r#"{"signatures":[]}"#));
+        }
+    }
+
+    /// token-1
+    #[test]
+    fn a_form_that_is_not_supported_is_named() {
+        let key = "0279be667ef9dcbbac55a06295ce870b07029bfcdb2dce28d959f2815b16f81798";
+        let lock = json!(["P2PK", {"nonce": "00", "data": key}]).to_string();
+        for (name, fields) in [
+            ("version 3", [("id", "x", json!("02".repeat(8))), ("C", "c", json!("a0".repeat(48)))]),
+            ("NUT-28", [("secret", "s", json!(lock)), ("p2pk_e", "pe", json!(key))]),
+        ] {
+            let errors = written_with(&fields).map(|read| read.unwrap_err().to_string());
+            assert!(errors.iter().all(|error| error.contains(name)), "{errors:?}");
+        }
+        assert!("crawB\u{fffd}at".parse::<Token>().unwrap_err().to_string().contains("binary"));
     }
 
     #[test]
