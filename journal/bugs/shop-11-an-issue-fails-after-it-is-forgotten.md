@@ -1,18 +1,22 @@
-# shop-11: `tallow issue` makes its money twice if it fails in its last sync
+# shop-11: `tallow issue` made its money twice if it failed at its very end
 
 **Found by** a tester of the commands (a model). It is what [treasury-8](treasury-8-an-interrupted-issue-is-made-twice.md) left.
 
 **How it showed.** The last sync gave an error, or the run was killed in it. The same command was run again, and 14 had been issued for 7.
 
-**Cause.** That sync comes after the saved swap is deleted, and its error became the exit status.
+**Cause.** That sync comes after the saved swap is deleted. Its error became the exit status, which is mended: the run exits with 0, and warns that the file could come back.
 
-**Fix, for the error.** The token is printed and the swap forgotten, so the run has succeeded. It exits with 0, and warns that the file could come back.
+**Without an id, no fix exists for the kill.** A run's last change to its folder comes before its exit. One that is killed in between leaves the same folder as one that has exited with 0, after which the same command must make new money.
+Leaving the sync out would shorten that moment. But a power cut could then bring the file back after a 0, and the next run would give a second customer the same token.
 
-**The kill is open, and no fix exists.** A run's last change to its folder comes before its exit. One that is killed in between leaves the same folder as one that has exited with 0, after which the same command must make new money.
-Only an id from the caller could tell them apart, and existing callers give none.
+**Fix.** `tallow issue --order ID`. The order's record is never deleted, so there is no last moment. Its swap has a name, so the bank refuses a second one from a copy of `treasury/`.
 
-Leaving the sync out would shorten that moment, and hide the report's script. But a power cut could then bring the file back after a 0, and the next run would give a second customer the same token.
+| Choice | Why |
+|---|---|
+| The name is keyed by a secret, in `treasury/naming.json` | Anybody can give a swap any name, so a plain hash of the id would let a stranger block an order. A secret taken from the treasury key each time would change with that key. |
+| The swap's secrets come from the present treasury key | A copy repeats the swap and gets the same token. Taken from the lasting secret, they would give a thief of the folder every later token. |
+| The amount is not in the name | Another amount must be refused, not issued. |
 
-**Cost.** None.
+**Cost.** A file for each order, for ever. A copy that lacks the record, after the treasury key is replaced or the keyset archived, gives 3 and no token. A `treasury/` that is made anew has other names.
 
-**Tests.** `an_issue_whose_last_sync_fails_makes_its_money_once`, and `an_issue_that_is_killed_as_it_exits_makes_its_money_once`, which is expected to fail.
+**Tests.** `an_order_is_issued_once_though_its_run_is_killed_at_any_sync_or_as_it_exits`, `an_order_keeps_its_token_and_its_amount_in_a_folder_that_has_gone_back`, `an_issue_whose_last_sync_fails_makes_its_money_once`.

@@ -14,7 +14,7 @@ const EXIT_USAGE: u8 = 2;
 /// Parses the command line, runs it, and reports any error.
 pub fn main() -> ExitCode {
     let arguments: Vec<_> = std::env::args_os().skip(1).map(|each| each.to_string_lossy().into_owned()).collect();
-    let has_secret = holds_secret(&arguments.iter().map(|each| without_folder(each)).collect::<Vec<_>>().join(" "));
+    let has_secret = holds_secret(&without_order(&arguments).map(without_folder).collect::<Vec<_>>().join(" "));
     let parsed = Cli::command().try_get_matches().and_then(|matches| Ok((Cli::from_arg_matches(&matches)?, matches)));
     let (cli, matches) = match parsed {
         Ok(parsed) => parsed,
@@ -38,6 +38,14 @@ pub fn main() -> ExitCode {
             _ => ExitCode::FAILURE,
         }
     })
+}
+
+/// The id of an order is the caller's own, and may be as long and as mixed as a piece of a token.
+fn without_order(arguments: &[String]) -> impl Iterator<Item = &str> {
+    let before = std::iter::once("").chain(arguments.iter().map(String::as_str));
+    let others =
+        arguments.iter().zip(before).filter(|(each, before)| *before != "--order" && !each.starts_with("--order="));
+    others.map(|(each, _)| each.as_str())
 }
 
 /// A folder that exists is no secret, though the names in its path may all be seed words. It may be joined to its option.

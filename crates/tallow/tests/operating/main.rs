@@ -12,6 +12,7 @@ mod front;
 mod gateway_memory;
 mod health;
 mod interrupted_changes;
+mod issue_orders;
 mod keys;
 mod logging;
 mod lone_zone;

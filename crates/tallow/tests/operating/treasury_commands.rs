@@ -117,13 +117,6 @@ fn an_issue_whose_last_sync_fails_makes_its_money_once() {
     assert_eq!(issued_when_the_last_sync_runs("errno = EIO"), 7);
 }
 
-#[test]
-#[ignore = "known bug: shop-11"]
-#[should_panic(expected = "the money was made twice")]
-fn an_issue_that_is_killed_as_it_exits_makes_its_money_once() {
-    assert_eq!(issued_when_the_last_sync_runs("raise(SIGKILL)"), 7, "the money was made twice");
-}
-
 /// treasury-7
 #[test]
 fn payouts_that_no_mark_covers_are_not_printed() {

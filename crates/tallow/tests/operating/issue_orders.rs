@@ -1,0 +1,69 @@
+//! `tallow issue --order`.
+
+use crate::bank::{Bank, TALLOW, copy_folder, exchange, read_token, tallow, until};
+use crate::treasury::money;
+use std::fs;
+use std::process::Command;
+
+fn issue(bank: &Bank, amount: &str, order: &str) -> (Option<i32>, String) {
+    let output = tallow(bank.dir(), &["issue", amount, "--order", order]);
+    (output.status.code(), String::from_utf8(output.stdout).unwrap())
+}
+
+/// shop-11
+#[test]
+fn an_order_is_issued_once_though_its_run_is_killed_at_any_sync_or_as_it_exits() {
+    let bank = Bank::start(&[]);
+    let (source, library) = (bank.dir().join("fault.c"), bank.dir().join("fault.so"));
+    let text = "#include <signal.h>\n#include <stdlib.h>\n#include <unistd.h>\nstatic int syncs;\n\
+        int fsync(int file) { if (++syncs == atoi(getenv(\"FATAL_SYNC\"))) raise(SIGKILL); return fdatasync(file); }\n\
+        __attribute__((destructor)) static void die(void) { raise(SIGKILL); }";
+    fs::write(&source, text).unwrap();
+    assert!(Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status().unwrap().success());
+    for step in 1u64.. {
+        let (mut command, order) = (Command::new(TALLOW), step.to_string());
+        command.current_dir(bank.dir()).args(["issue", "7", "--order", &order]);
+        let killed = command.env("LD_PRELOAD", &library).env("FATAL_SYNC", &order).output().unwrap();
+        let (status, token) = issue(&bank, "7", &order);
+        assert_eq!((killed.status.code(), status), (None, Some(0)));
+        exchange(&bank.client(), &read_token(&bank.client(), &token).coins).into_result().unwrap();
+        assert_eq!(money(&bank)["outstanding"], 7 * step, "the money was made twice");
+        if !killed.stdout.is_empty() {
+            assert!(step > 6 && killed.stdout == token.as_bytes());
+            break;
+        }
+    }
+    assert_eq!(bank.run(&["issue", "--uncollected"]), "");
+}
+
+#[test]
+fn an_order_keeps_its_token_and_its_amount_in_a_folder_that_has_gone_back() {
+    const ORDER: &str = "-cs_test_a1B2c3D4e5F6g7H8i9J0k1L2m3N4o5P6q7R8s9T0u1V2w3X4y5Z6a7B8c9D0/../";
+    let bank = Bank::start(&[]);
+    let (treasury, backup) = (bank.dir().join("treasury"), bank.dir().join("backup"));
+    copy_folder(&treasury, &backup);
+    let first = issue(&bank, "7", ORDER);
+    assert_eq!(first.0, Some(0));
+    assert_eq!(bank.run(&["issue", "--uncollected"]).trim(), first.1.trim());
+    let check = || assert_eq!(["8", "7"].map(|it| issue(&bank, it, ORDER)), [(Some(3), String::new()), first.clone()]);
+    let go_back = || {
+        fs::remove_dir_all(&treasury).unwrap();
+        copy_folder(&backup, &treasury);
+    };
+    check();
+    go_back();
+    check();
+
+    let active = || bank.client().active_keyset().into_result().unwrap().info.id;
+    let old = active();
+    bank.run(&["rotate", "seed"]);
+    until("the new keyset", || active() != old);
+    go_back();
+    check();
+    bank.run(&["rotate", "treasury"]);
+    check();
+    fs::remove_dir_all(treasury.join("orders")).unwrap();
+    assert_eq!(issue(&bank, "7", ORDER).0, Some(3));
+    assert_eq!(money(&bank)["outstanding"], 7);
+    assert_eq!(issue(&bank, "7", "").0, Some(2));
+}
