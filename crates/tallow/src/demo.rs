@@ -30,7 +30,7 @@ pub fn run() -> Result<()> {
     let (scratch, began) = (tempfile::Builder::new().prefix("tallow-demo-").tempdir()?, Instant::now());
     let bank = LocalBank::start(&std::env::current_exe()?, scratch.path(), &["--no-restart"])?;
     let cluster = bank.cluster()?;
-    let client = Client::new(&cluster.gateways, None)?;
+    let client = Client::direct(&cluster.gateways, None)?;
     let operator = Operator::open(BankFolder::new(scratch.path())?)?;
     let demo = Demo { bank, operator, keyset: client.active_keyset().into_result()?, client };
     print(format_args!(
@@ -80,7 +80,7 @@ impl Demo {
             lost.len()
         ))?;
 
-        let retry = Client::new(&gateways[1..2], None)?.attempt("/v1/swap", Some(&body), Duration::from_secs(10));
+        let retry = Client::direct(&gateways[1..2], None)?.attempt("/v1/swap", Some(&body), Duration::from_secs(10));
         ensure!(retry.map_err(anyhow::Error::msg)? == (200, lost), "the retry got another reply");
         print("   She sends it again, to another zone, and gets the very same bytes.")?;
 
@@ -107,7 +107,7 @@ impl Demo {
         let seed = Seed(Hex([random(), random()].as_flattened().try_into()?));
         let settings = Settings { mint, unit, receipt_key: self.client.receipt_key().into_result()?, seed };
         let wallet = Wallet::create(Arc::new(OsDisk::new(folder)?), &settings, random())?;
-        let mut online = Online::new(wallet, Client::new(self.client.gateways(), None)?, Duration::from_secs(60));
+        let mut online = Online::new(wallet, Client::direct(self.client.gateways(), None)?, Duration::from_secs(60));
         ensure!(online.catch_up()?, "the bank does not answer: {}", online.doubt());
         Ok(online)
     }

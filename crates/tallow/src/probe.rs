@@ -1,8 +1,8 @@
 //! Asks nodes how they are, over their metrics ports.
 
 use std::time::Duration;
+use tallow_client::Client;
 use tallow_runtime::monitor;
-use tallow_wallet::Client;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -10,7 +10,7 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 pub fn ask<'a>(addresses: impl IntoIterator<Item = &'a str>, path: &str) -> Vec<Option<(u16, String)>> {
     let ask = |address: &str| {
         let (status, body) =
-            Client::new(&[format!("http://{address}")], None).ok()?.attempt(path, None, TIMEOUT).ok()?;
+            Client::direct(&[format!("http://{address}")], None).ok()?.attempt(path, None, TIMEOUT).ok()?;
         Some((status, String::from_utf8(body).ok()?))
     };
     std::thread::scope(|scope| {

@@ -8,6 +8,7 @@ use serde_json::json;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 use tallow_admin::Permit;
+use tallow_cashu::amount;
 use tallow_setup::{BankFolder, Plan, PlannedNode};
 
 const KEYSETS_MANY: u64 = 1000;
@@ -27,13 +28,18 @@ pub fn check(file: &Path, traffic: &Traffic) -> Result<()> {
     let plan = Plan::read(file)?;
     plan.refuse_hazards(file)?;
     check_keysets(&plan)?;
+    check_unit(&plan)?;
     let days = |seconds| match seconds % 86_400 {
         0 => format!("{} days", seconds / 86_400),
         _ => format!("{seconds} s"),
     };
     let schedule = plan.schedule;
     let [active, spendable, retried] = [schedule.active, schedule.spendable, schedule.retry_window].map(days);
-    print(format_args!("{}: unit {}, fee {} ppk, at {}", plan.name, plan.unit, plan.fee_ppk, plan.urls.join(" ")))?;
+    let urls = plan.urls.iter().map(|url| tallow_client::public_url(url)).collect::<Vec<_>>().join(" ");
+    print(format_args!("{}: unit {}, fee {} ppk, at {urls}", plan.name, plan.unit, plan.fee_ppk))?;
+    if amount::decimals(&plan.unit) > 0 {
+        print(format_args!("Amounts count the minor unit: 150 is {}.", amount::show(150u8, &plan.unit)))?;
+    }
     print(format_args!(
         "A keyset is active for {active}, then spendable for {spendable}, then retried for {retried}."
     ))?;
@@ -43,6 +49,12 @@ pub fn check(file: &Path, traffic: &Traffic) -> Result<()> {
         print(format_args!("  {name:width$}  {role:9}  zone {zone}  {address}  metrics {}", node.metrics_address))?;
     }
     traffic.print_needs(&plan)
+}
+
+/// The unit never changes, so this too is a mistake only for a new bank.
+fn check_unit(plan: &Plan) -> Result<()> {
+    ensure!(plan.unit != "auth", "Cashu reserves the unit \"auth\" for its logins, so no wallet takes it for money");
+    Ok(())
 }
 
 /// Every change of keysets sends all their keys to every gateway, and a signer derives them all when it starts.
@@ -76,6 +88,7 @@ pub fn init(InitOptions { bank, start_within }: InitOptions) -> Result<()> {
     );
     let folder = bank.open()?;
     check_keysets(&folder.plan()?)?;
+    check_unit(&folder.plan()?)?;
     create_bank(&folder, *start_within)?;
     print(format_args!(
         "Created a bank in {}.\n\n\

@@ -1,6 +1,7 @@
 //! The TLS settings that every client shares.
 
 use crate::ClientError;
+use rustls::CertificateError;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -22,4 +23,30 @@ pub fn read_authority(path: &Path) -> Result<Vec<CertificateDer<'static>>, Clien
         Ok(_) => Err(ClientError::Authority(path.to_owned(), "it holds no PEM certificate".into())),
         Err(error) => Err(ClientError::Authority(path.to_owned(), error.to_string())),
     }
+}
+
+/// If a request failed because the server's certificate was refused: why, and the remedy.
+pub(crate) fn certificate_fault(error: &ureq::Error) -> Option<String> {
+    let error = match error {
+        ureq::Error::Rustls(error) => error,
+        ureq::Error::Io(error) => error.get_ref()?.downcast_ref()?,
+        _ => return None,
+    };
+    let rustls::Error::InvalidCertificate(fault) = error else { return None };
+    let remedy = match fault {
+        // rustls has no variant of its own for this.
+        CertificateError::Other(other) if format!("{other:?}").contains("CaUsedAsEndEntity") => {
+            "it is an authority's, not a server's. Make it again, with `-addext basicConstraints=critical,CA:FALSE` \
+             if by `openssl req -x509`"
+        }
+        CertificateError::UnknownIssuer => {
+            "serve its whole chain, or name a private authority: by `--ca`, and by `authority` in bank.toml"
+        }
+        CertificateError::NotValidForName | CertificateError::NotValidForNameContext { .. } => {
+            "its subjectAltName must have the URL's host"
+        }
+        CertificateError::Expired | CertificateError::ExpiredContext { .. } => "renew it",
+        _ => "check it, and this machine's clock",
+    };
+    Some(format!("its certificate is refused ({fault}): {remedy}"))
 }

@@ -83,7 +83,10 @@ impl<'a> Session<'a> {
         let authority = load.ca.clone().or_else(|| local.as_ref()?.authority.clone());
         let (urls, treasury) = local.map(|local| (local.gateways, local.treasury)).unzip();
         let urls = urls.filter(|_| load.urls.is_empty()).unwrap_or_else(|| load.urls.clone());
-        let connect = |patience| anyhow::Ok(Client::new(&urls, authority.as_deref())?.with_patience(patience));
+        if let Some(variable) = urls.iter().find_map(|url| tallow_wallet::proxy_variable(url)) {
+            eprintln!("warning: a load goes straight to the mint, and not through the proxy in {variable}");
+        }
+        let connect = |patience| anyhow::Ok(Client::direct(&urls, authority.as_deref())?.with_patience(patience));
         let keyset = connect(load.timeout)?.active_keyset().into_result().context("cannot reach the mint")?;
         let client = connect(load.patience)?;
         let gateway = |url: &String| Gateway::new(url, authority.as_deref(), load.http2.then_some(load.streams.get()));

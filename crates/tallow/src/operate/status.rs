@@ -8,10 +8,13 @@ use std::net::SocketAddr;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 use tallow_admin::{Error, Health, Status, StatusReport};
+use tallow_client::Client;
 use tallow_protocol::Role;
 
 /// How long to wait for any sequencer at all.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// How long the public address has to show its certificate.
+const HANDSHAKE_MAX: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Debug, clap::Args)]
@@ -36,13 +39,31 @@ pub fn run(options: Options) -> Result<ExitCode> {
     if let Some(address) = options.web {
         return page::serve(operator, address).map(|()| ExitCode::SUCCESS);
     }
-    let report = look_until(&operator, options.wait.map_or(Duration::ZERO, Into::into), StatusReport::is_healthy)?;
+    let longest = options.wait.map_or(Duration::ZERO, Into::into);
+    let report = repeat(|| look(&operator), longest, StatusReport::is_healthy)?;
     print(if options.json { serde_json::to_string_pretty(&report)? } else { report.to_string() })?;
     Ok(if report.is_healthy() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-/// Gateways take no calls from operators, so they are asked on their metrics ports.
+/// The nodes' own account, and whether wallets accept the public certificate. The public address may be out of an operator's
+/// reach, so its silence is no alarm.
 pub fn look(operator: &Operator) -> Result<StatusReport> {
+    let faults = || match Client::new(&operator.plan.urls, operator.plan.public_authority.as_deref()) {
+        Ok(client) => client.certificate_faults(HANDSHAKE_MAX),
+        // An auditor may lack the file of the authority.
+        Err(_) => Vec::new(),
+    };
+    std::thread::scope(|scope| {
+        let faults = scope.spawn(faults);
+        let mut report = look_inside(operator)?;
+        let faults = faults.join().unwrap_or_default();
+        report.alarms.extend(faults.iter().map(|fault| format!("wallets cannot connect to {fault}")));
+        Ok(report)
+    })
+}
+
+/// Gateways take no calls from operators, so they are asked on their metrics ports.
+fn look_inside(operator: &Operator) -> Result<StatusReport> {
     let gateways: Vec<_> = operator.plan.nodes.iter().filter(|node| node.role == Role::Gateway).collect();
     let mut readiness = probe::readiness(gateways.iter().map(|node| node.metrics_address.as_str()));
     // A gateway's predecessor may be answering at its address.
@@ -83,9 +104,17 @@ pub fn look_until(
     longest: Duration,
     is_good: impl Fn(&StatusReport) -> bool,
 ) -> Result<StatusReport> {
+    repeat(|| look_inside(operator), longest, is_good)
+}
+
+fn repeat(
+    look: impl Fn() -> Result<StatusReport>,
+    longest: Duration,
+    is_good: impl Fn(&StatusReport) -> bool,
+) -> Result<StatusReport> {
     let began = Instant::now();
     loop {
-        let report = look(operator);
+        let report = look();
         if report.as_ref().is_ok_and(&is_good) || began.elapsed() >= longest {
             return report;
         }

@@ -47,6 +47,22 @@ fn bank_with_tls(flags: &[&str]) -> Bank {
     bank
 }
 
+/// `openssl req -x509` makes such a certificate unless it is told not to.
+#[test]
+fn a_certificate_that_wallets_refuse_is_an_alarm() {
+    let mut bank = bank_with_tls(&[]);
+    bank.await_health();
+    bank.stop();
+    let (key, mut params) =
+        (rcgen::KeyPair::generate().unwrap(), rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap());
+    params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    fs::write(bank.dir().join("public.pem"), params.self_signed(&key).unwrap().pem()).unwrap();
+    fs::write(bank.dir().join("public.key"), key.serialize_pem()).unwrap();
+    bank.restart(&[]);
+    let status = crate::bank::tallow(bank.dir(), &["status"]);
+    assert!(!status.status.success() && String::from_utf8_lossy(&status.stdout).contains("CA:FALSE"), "{status:?}");
+}
+
 /// A proxy in front of a bank's gateways.
 struct Proxy {
     _tool: Tool,

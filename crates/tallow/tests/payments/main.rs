@@ -7,6 +7,7 @@ mod commands;
 mod files;
 mod link;
 mod nutshell;
+mod routes;
 mod shortfalls;
 mod statuses;
 mod town;

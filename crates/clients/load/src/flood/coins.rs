@@ -28,7 +28,7 @@ impl Issuer {
     pub fn new(OwnBank { gateways, authority, treasury, is_dev }: OwnBank) -> Result<Self> {
         ensure!(is_dev, "a flood issues and melts money, so it needs a bank with `dev = true`");
         ensure!(!gateways.is_empty(), "the bank has no gateway");
-        let client = Client::new(&gateways[gateways.len() - 1..], authority.as_deref())?;
+        let client = Client::direct(&gateways[gateways.len() - 1..], authority.as_deref())?;
         Ok(Self {
             http1: Gateway::new(&gateways[0], authority.as_deref(), None)?,
             http2: Gateway::new(&gateways[0], authority.as_deref(), Some(1))?,

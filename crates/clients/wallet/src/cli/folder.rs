@@ -2,14 +2,15 @@
 
 use super::args::Line;
 use crate::wallet::Stamp;
-use crate::{Client, Error, GAP, Online, Origin, Seed, Settings, Wallet, files, random};
-use anyhow::{Context, Result, ensure};
+use crate::{Client, Error, Failure, GAP, Online, Origin, Seed, Settings, Wallet, backoff, files, random, seeded};
+use anyhow::{Context, Result, bail, ensure};
 use bip39::Mnemonic;
 use std::fs::Metadata;
+use std::io::ErrorKind;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 use tallow_cashu::Hex;
 use tallow_disk::{Disk, OsDisk};
 
@@ -57,8 +58,8 @@ impl Folder<'_> {
     pub fn change_line(&self, line: &Line) -> Result<()> {
         let (disk, mut wallet, _) = self.open_wallet()?;
         let urls = Client::new(&line.urls, line.ca.as_deref())?.gateways().to_vec();
-        for url in &urls {
-            let client = Client::new(std::slice::from_ref(url), line.ca.as_deref())?.with_patience(self.patience);
+        for (url, private) in urls.iter().zip(&line.urls) {
+            let client = Client::new(std::slice::from_ref(private), line.ca.as_deref())?.with_patience(self.patience);
             let key = client.receipt_key().into_result();
             let key = key.with_context(|| format!("nothing was changed, since {url} did not give its bank's key"))?;
             let ours = wallet.settings().receipt_key;
@@ -95,8 +96,18 @@ impl Folder<'_> {
         Ok((disk, wallet, line))
     }
 
+    /// Commands take turns with the folder.
     fn disk(&self) -> Result<Arc<dyn Disk>> {
-        Ok(Arc::new(OsDisk::new(self.path).with_context(|| format!("cannot use {}", self.path.display()))?))
+        let (began, mut jitter) = (Instant::now(), seeded());
+        loop {
+            match OsDisk::new(self.path) {
+                Err(busy) if busy.kind() == ErrorKind::ResourceBusy && began.elapsed() >= self.patience => {
+                    bail!(Failure::Unknown(format!("nothing was started, since {busy}")))
+                }
+                Err(busy) if busy.kind() == ErrorKind::ResourceBusy => std::thread::sleep(backoff(0, &mut jitter)),
+                disk => return Ok(Arc::new(disk.with_context(|| format!("cannot use {}", self.path.display()))?)),
+            }
+        }
     }
 
     /// Asks the bank for a new wallet's settings, and writes the files that are the command line's own.

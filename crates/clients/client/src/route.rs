@@ -1,0 +1,140 @@
+//! How one gateway is reached: its URL, any password in that, and the proxy that the environment names.
+
+use crate::{ClientError, tls};
+use std::time::Duration;
+use ureq::http::Uri;
+use ureq::tls::TlsConfig;
+use ureq::{Agent, Proxy, ProxyProtocol};
+
+/// A reply's status and bytes, or why there is none.
+pub type Reply = Result<(u16, Vec<u8>), String>;
+
+/// Reads a variable of the environment.
+pub type Environment<'a> = &'a dyn Fn(&str) -> Option<String>;
+
+/// The URL without its user and password, as tokens, invoices and messages show it.
+pub fn public_url(url: &str) -> String {
+    let Some((scheme, rest)) = url.split_once("://") else { return url.into() };
+    let authority = &rest[..rest.find(['/', '?', '#']).unwrap_or(rest.len())];
+    format!("{scheme}://{}", &rest[authority.rfind('@').map_or(0, |at| at + 1)..])
+}
+
+/// The variable that names the proxy for a URL, if any does.
+pub fn proxy_variable(url: &str) -> Option<String> {
+    proxy_setting(&url.parse().ok()?, &from_process).map(|(name, _)| name)
+}
+
+pub fn from_process(name: &str) -> Option<String> {
+    std::env::var_os(name).map(|value| value.to_string_lossy().into_owned())
+}
+
+/// As in curl, the scheme's own variable comes before `all_proxy`, and lower case before upper. `ureq` could read them too,
+/// but it ignores the scheme, and connects directly if it cannot parse the value.
+fn proxy_setting(uri: &Uri, environment: Environment) -> Option<(String, String)> {
+    let read = |name: &str| {
+        let mut cases = [name.to_owned(), name.to_uppercase()].into_iter();
+        cases.find_map(|name| environment(&name).filter(|value| !value.is_empty()).map(|value| (name, value)))
+    };
+    let (_, exempt) = read("no_proxy").unwrap_or_default();
+    let exempt = exempt.split(',').map(str::trim).fold(Proxy::builder(ProxyProtocol::Http), |all, it| all.no_proxy(it));
+    if exempt.build().is_ok_and(|exempt| exempt.is_no_proxy(uri)) {
+        return None;
+    }
+    read(&format!("{}_proxy", uri.scheme_str()?)).or_else(|| read("all_proxy"))
+}
+
+/// Its `Debug` and its errors leave out the password.
+#[derive(Clone)]
+pub struct Route {
+    agent: Agent,
+    url: String,
+    /// The variable that named its proxy.
+    proxy: Option<String>,
+}
+
+impl std::fmt::Debug for Route {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&public_url(&self.url))
+    }
+}
+
+impl Route {
+    /// The URL's parts, if it is a gateway's.
+    pub fn parse(url: &str) -> Option<Uri> {
+        let uri: Uri = url.parse().ok()?;
+        let host_and_port = uri.authority()?.as_str().rsplit('@').next()?;
+        // A password with a slash in it would pass for a port and a path.
+        let has_sound_port = uri.port().is_some() || Some(host_and_port.trim_end_matches(':')) == uri.host();
+        (matches!(uri.scheme_str(), Some("http" | "https")) && uri.query().is_none() && has_sound_port).then_some(uri)
+    }
+
+    pub fn new(url: &str, uri: &Uri, tls: TlsConfig, environment: Environment) -> Result<Self, ClientError> {
+        let setting = proxy_setting(uri, environment);
+        let proxy =
+            setting.as_ref().map(|(name, value)| Proxy::new(value).map_err(|_| ClientError::Proxy(name.clone())));
+        let config = Agent::config_builder()
+            .http_status_as_error(false)
+            .max_redirects(0)
+            .max_idle_connections(256)
+            .max_idle_connections_per_host(256)
+            .proxy(proxy.transpose()?)
+            .tls_config(tls);
+        let url = url.trim_end_matches('/').to_owned();
+        Ok(Self { agent: config.build().into(), url, proxy: setting.map(|(name, _)| name) })
+    }
+
+    /// Makes one request, a POST if there is a body.
+    pub fn exchange(&self, path: &str, body: Option<&[u8]>, timeout: Duration) -> Reply {
+        self.send(path, body, timeout).map_err(|error| {
+            let way = self.proxy.as_ref().map(|name| format!(", through the proxy in {name}")).unwrap_or_default();
+            format!("{self:?}{path}{way}: {}", tls::certificate_fault(&error).unwrap_or_else(|| error.to_string()))
+        })
+    }
+
+    /// What is wrong with the gateway's certificate, if it shows one in time and that is refused.
+    pub fn certificate_fault(&self, timeout: Duration) -> Option<String> {
+        let fault = tls::certificate_fault(&self.send("/v1/info", None, timeout).err()?)?;
+        Some(format!("{self:?}: {fault}"))
+    }
+
+    fn send(&self, path: &str, body: Option<&[u8]>, timeout: Duration) -> Result<(u16, Vec<u8>), ureq::Error> {
+        let (url, timeout) = (format!("{}{path}", self.url), Some(timeout));
+        let mut reply = match body {
+            Some(body) => self
+                .agent
+                .post(url)
+                .content_type("application/json")
+                .config()
+                .timeout_global(timeout)
+                .build()
+                .send(body),
+            None => self.agent.get(url).config().timeout_global(timeout).build().call(),
+        }?;
+        Ok((reply.status().as_u16(), reply.body_mut().read_to_vec()?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_user_and_password_are_left_out() {
+        assert_eq!(public_url("https://till:p@ss@bank.example:8443/a@b"), "https://bank.example:8443/a@b");
+        assert_eq!(public_url("http://[::1]:3338/@bank"), "http://[::1]:3338/@bank");
+        assert!(Route::parse("http://[::1]").is_some() && Route::parse("http://till:pa/ss@bank.example").is_none());
+    }
+
+    #[test]
+    fn a_url_takes_the_proxy_of_its_scheme_unless_it_is_exempt() {
+        let chosen = |url: &str, variables: &[(&str, &str)]| {
+            let read = |name: &str| variables.iter().find(|it| it.0 == name).map(|it| it.1.to_owned());
+            proxy_setting(&url.parse().unwrap(), &read).map(|(name, _)| name)
+        };
+        let both = [("HTTPS_PROXY", "a"), ("all_proxy", "b"), ("http_proxy", ""), ("NO_PROXY", "x, .inside.example")];
+        assert_eq!(chosen("https://bank.example", &both).as_deref(), Some("HTTPS_PROXY"));
+        assert_eq!(chosen("http://bank.example", &both).as_deref(), Some("all_proxy"));
+        assert_eq!(chosen("http://bank.example", &both[..1]), None);
+        assert_eq!(chosen("https://bank.inside.example", &both), None);
+    }
+}
