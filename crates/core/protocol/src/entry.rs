@@ -1,7 +1,7 @@
 //! What the log holds.
 
 use crate::{
-    Authorities, Claim, Enrolment, EpochNumber, Fingerprint, Generation, Member, Placement, Timekeeping, Timestamp,
+    Authorities, Claim, Enrolment, EpochNumber, Fingerprint, HoldId, Member, Placement, Raise, Timekeeping, Timestamp,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_cashu::Point;
@@ -18,7 +18,7 @@ pub enum Entry {
     Command(Command),
 }
 
-/// A change to the [`View`](crate::View).
+/// A change to the [`View`](crate::View) or the books. Logs hold these, so a new rule needs a new kind, at the end.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Command {
     /// Advances log time, and with it every epoch that is due for its next step.
@@ -48,10 +48,21 @@ pub enum Command {
     Rewind(Timestamp),
     /// Replaces what the log remembers about the sequencers' clocks. The view stays as it is.
     Timekeeping(Box<Timekeeping>),
-    /// Raises the sum of all accepted losses to this much, if it is less. The view stays as it is.
+    /// Like [`Command::AcceptLoss`], but holds no mints. Old logs have it.
     RaiseLoss(u128),
     /// Notes that the leader has refused a spend of more than this keyset issued. The view stays as it is.
     Overdrawn(EpochNumber),
-    /// Ends the hold on mints, if the recovery that began this generation was the last to make one. The view stays as it is.
-    ResumeMints(Generation),
+    /// Ends the hold on mints, if it is this one. The view stays as it is.
+    ResumeMints(HoldId),
+    /// Raises the sum of all accepted losses and holds mints, unless that sum is reached already. The view stays as it is.
+    AcceptLoss {
+        /// The sum to reach.
+        sum: u128,
+        /// It replaces any earlier hold.
+        hold: HoldId,
+    },
+    /// Lifts the totals to pooled records, if that raise is due. The view stays as it is.
+    RaiseBooks(Box<Raise>),
+    /// Names the archive to which the bank must ship its log, or none. The view stays as it is.
+    SetArchive(Option<Fingerprint>),
 }

@@ -1,6 +1,6 @@
 //! The life of a keyset.
 
-use crate::Fingerprint;
+use crate::{CANCELLED, DEPOSIT_FEED, Fingerprint, is_sales};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Epochs count up from one.
@@ -8,6 +8,20 @@ pub type EpochNumber = u32;
 /// Where deposits and payouts are filed. It has no keys and never expires, but its records and totals are like any
 /// epoch's: a deposit is issued into it and spent from it by minting, and a payout is issued into it for good.
 pub const BOOKS: EpochNumber = 0;
+/// Where payouts are filed. Like [`BOOKS`], it has no keys and never expires. Its totals count records.
+pub const PAYOUT_FEED: EpochNumber = EpochNumber::MAX - 3;
+
+/// Whether the epoch has no keyset. The bank files its own records there, and never archives them.
+pub fn is_keyless(epoch: EpochNumber) -> bool {
+    matches!(epoch, BOOKS | CANCELLED) || !is_money(epoch)
+}
+
+/// Whether the epoch's totals are amounts of money. The others only count records.
+#[inline]
+pub fn is_money(epoch: EpochNumber) -> bool {
+    !matches!(epoch, DEPOSIT_FEED | PAYOUT_FEED) && !is_sales(epoch)
+}
+
 /// Seconds since 1970.
 pub type Timestamp = u64;
 

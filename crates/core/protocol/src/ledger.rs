@@ -1,15 +1,14 @@
 //! The books: how much each keyset has issued and taken back.
 
 use crate::{
-    BOOKS, CANCELLED, Claim, Command, DEPOSIT_FEED, Entry, Epoch, EpochNumber, EpochState, FeedGap, Generation, Kind,
-    Loss, Mark, PayoutStep, Payouts, Position, Recovery, Timekeeping, Turnover, View, Write, is_sales,
+    BOOKS, CANCELLED, Claim, Command, DEPOSIT_FEED, Entry, Epoch, EpochNumber, EpochState, FeedGap, Fingerprint, Kind,
+    Loss, Mark, PayoutStep, Payouts, Position, Recovery, Timekeeping, Turnover, View, Write, is_money, is_sales,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
-use tallow_cashu::Denomination;
 use tallow_cashu::treasury::Gap;
+use tallow_cashu::{Denomination, Hex};
 
 /// The value of an epoch's records, by kind.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -48,9 +47,9 @@ impl Totals {
         self.spent + self.notes
     }
 
-    /// The value of the inputs of all epochs. The deposit feed's totals are no money.
+    /// The value of the inputs of all epochs.
     pub fn spent_in(books: &BTreeMap<EpochNumber, Self>) -> u128 {
-        books.iter().filter(|(epoch, _)| **epoch != DEPOSIT_FEED).map(|(_, totals)| totals.inputs()).sum()
+        books.iter().filter(|(epoch, _)| is_money(**epoch)).map(|(_, totals)| totals.inputs()).sum()
     }
 }
 
@@ -88,8 +87,11 @@ pub enum Objection {
     MintsHeld,
 }
 
+/// Names one hold on mints. It is random, so that a resumption ends only the hold that it was meant for.
+pub type HoldId = Hex<8>;
+
 /// Everything that the log determines, apart from the records.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Ledger {
     /// Epochs, members and placement.
     pub view: View,
@@ -97,6 +99,8 @@ pub struct Ledger {
     pub totals: BTreeMap<EpochNumber, Totals>,
     /// What inputs were worth beyond their outputs.
     pub fees: u128,
+    /// What pooled outputs were worth beyond their inputs: the value that rival histories honoured twice.
+    pub deficit: u128,
     /// Money on its way out.
     pub payouts: Payouts,
     /// The numbers that the deposit feed has [skipped](Ledger::skip_deposit_numbers), in order.
@@ -107,56 +111,10 @@ pub struct Ledger {
     pub losses: Vec<Loss>,
     /// The keysets of which an overdraft has been refused since operators last allowed more.
     pub refused_overdrafts: BTreeSet<EpochNumber>,
-    /// Present while no deposit may be minted, since the loss that began this generation may have taken its cancellation.
-    pub mints_held_since: Option<Generation>,
-}
-
-/// Bits of the stored fees that releases up to 0.3.0 never set, so their ledgers are read as they are.
-const REFUSALS_FOLLOW: u128 = 1 << 127;
-const HOLD_FOLLOWS: u128 = 1 << 126;
-
-impl BorshSerialize for Ledger {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self {
-            view,
-            totals,
-            fees,
-            payouts,
-            deposit_gaps,
-            timekeeping,
-            losses,
-            refused_overdrafts,
-            mints_held_since,
-        } = self;
-        let refusals = Some(refused_overdrafts).filter(|it| !it.is_empty());
-        let fees = fees | refusals.map_or(0, |_| REFUSALS_FOLLOW) | mints_held_since.map_or(0, |_| HOLD_FOLLOWS);
-        (view, totals, fees, payouts, deposit_gaps, timekeeping, losses).serialize(writer)?;
-        refusals.iter().try_for_each(|refusals| refusals.serialize(writer))?;
-        mints_held_since.iter().try_for_each(|generation| generation.serialize(writer))
-    }
-}
-
-impl BorshDeserialize for Ledger {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (view, totals, fees, payouts, deposit_gaps, timekeeping, losses): (_, _, u128, _, _, _, _) =
-            BorshDeserialize::deserialize_reader(reader)?;
-        let refused_overdrafts =
-            if fees & REFUSALS_FOLLOW == 0 { BTreeSet::new() } else { BTreeSet::deserialize_reader(reader)? };
-        let mints_held_since =
-            (fees & HOLD_FOLLOWS != 0).then(|| Generation::deserialize_reader(reader)).transpose()?;
-        let fees = fees & !(REFUSALS_FOLLOW | HOLD_FOLLOWS);
-        Ok(Self {
-            view,
-            totals,
-            fees,
-            payouts,
-            deposit_gaps,
-            timekeeping,
-            losses,
-            refused_overdrafts,
-            mints_held_since,
-        })
-    }
+    /// Present while no deposit may be minted, since the latest accepted loss may have taken its cancellation.
+    pub mint_hold: Option<HoldId>,
+    /// The archive to which the bank must ship its log, if it has one.
+    pub archive: Option<Fingerprint>,
 }
 
 impl Ledger {
@@ -166,12 +124,14 @@ impl Ledger {
             view: genesis,
             totals: BTreeMap::new(),
             fees: 0,
+            deficit: 0,
             payouts: Payouts::default(),
             deposit_gaps: Vec::new(),
             timekeeping: Timekeeping::default(),
             losses: Vec::new(),
             refused_overdrafts: BTreeSet::new(),
-            mints_held_since: None,
+            mint_hold: None,
+            archive: None,
         }
     }
 
@@ -194,7 +154,11 @@ impl Ledger {
 
     /// The value by which epochs are overdrawn, which only an accepted loss allows.
     pub fn overdraft(&self) -> u128 {
-        self.totals.keys().map(|&epoch| self.balance(epoch).min(0).unsigned_abs()).sum()
+        self.totals
+            .keys()
+            .filter(|epoch| is_money(**epoch))
+            .map(|&epoch| self.balance(epoch).min(0).unsigned_abs())
+            .sum()
     }
 
     /// The value of every loss that an operator has accepted.
@@ -234,7 +198,7 @@ impl Ledger {
             return Err(Objection::RepeatedKey);
         }
         surplus(claim).ok_or(Objection::CreatesValue)?;
-        if self.mints_held_since.is_some() && is_mint(claim) {
+        if self.mint_hold.is_some() && is_mint(claim) {
             return Err(Objection::MintsHeld);
         }
         // A deposit that is recorded as cancelled spends only what it brings itself.
@@ -297,9 +261,7 @@ impl Ledger {
             self.losses.push(loss.clone());
             self.forget_refusals(loss.accepted);
         }
-        if recovery.holds_mints {
-            self.mints_held_since = Some(recovery.term.generation);
-        }
+        self.mint_hold = recovery.mint_hold.or(self.mint_hold);
     }
 
     /// The value of all inputs that were ever spent.
@@ -314,7 +276,13 @@ impl Ledger {
             Command::Timekeeping(timekeeping) => self.timekeeping.clone_from(timekeeping),
             Command::RaiseLoss(sum) => self.raise_loss(sum.saturating_sub(self.losses_accepted())),
             Command::Overdrawn(epoch) => _ = self.refused_overdrafts.insert(*epoch),
-            Command::ResumeMints(generation) => _ = self.mints_held_since.take_if(|since| since == generation),
+            Command::ResumeMints(hold) => _ = self.mint_hold.take_if(|held| held == hold),
+            &Command::AcceptLoss { sum, hold } if sum > self.losses_accepted() => {
+                self.raise_loss(sum - self.losses_accepted());
+                self.mint_hold = Some(hold);
+            }
+            Command::RaiseBooks(raise) => self.apply_raise(raise),
+            Command::SetArchive(archive) => self.archive = *archive,
             _ => {}
         }
     }
@@ -380,7 +348,7 @@ fn repeats_key(writes: &[Write]) -> bool {
 fn surplus(claim: &Claim) -> Option<u128> {
     let signed =
         |write: &Write| i128::from(write.denomination.amount()) * if write.kind == Kind::Output { -1 } else { 1 };
-    claim.writes.iter().filter(|write| !is_sales(write.epoch)).map(signed).sum::<i128>().try_into().ok()
+    claim.writes.iter().filter(|write| is_money(write.epoch)).map(signed).sum::<i128>().try_into().ok()
 }
 
 #[cfg(test)]
@@ -388,7 +356,7 @@ mod tests {
     use super::*;
     use crate::fixture::{self, START, claim, write};
     use Kind::*;
-    use tallow_cashu::{Hex, treasury::MeltQuote};
+    use tallow_cashu::treasury::MeltQuote;
 
     /// A bank that has issued one coin of 8 in epoch 1.
     fn funded() -> Ledger {
@@ -427,30 +395,12 @@ mod tests {
     }
 
     #[test]
-    fn a_ledger_keeps_the_encoding_of_release_0_3_until_an_overdraft_is_refused() {
-        let mut ledger = Ledger { fees: 7, ..Ledger::new(crate::fixture::view(1)) };
-        let Ledger { view, totals, fees, payouts, deposit_gaps, timekeeping, losses, .. } = &ledger;
-        let old = borsh::to_vec(&(view, totals, fees, payouts, deposit_gaps, timekeeping, losses)).unwrap();
-        assert_eq!(borsh::to_vec(&ledger).unwrap(), old);
-        assert_eq!(borsh::from_slice::<Ledger>(&old).unwrap(), ledger);
-        ledger.apply_command(1, &Command::Overdrawn(1));
-        assert_eq!(borsh::from_slice::<Ledger>(&borsh::to_vec(&ledger).unwrap()).unwrap(), ledger);
-    }
-
-    #[test]
     fn an_accepted_loss_lets_the_keysets_together_be_overdrawn_by_that_much() {
         let (mut ledger, generation) = (funded(), Default::default());
         let (unrecorded, uncounted_through) = (BTreeMap::new(), None);
         let feed_gap = FeedGap { after: Some(0), last: 7, last_deposit: 9, ..FeedGap::default() };
         let loss = Loss { generation, accepted: 6, bound: None, intact: 0, unrecorded, uncounted_through, feed_gap };
-        let recovery = Recovery {
-            term: Default::default(),
-            voters: Vec::new(),
-            sources: None,
-            loss: Some(loss),
-            amendment: None,
-            holds_mints: false,
-        };
+        let recovery = Recovery { loss: Some(loss), ..Recovery::new(Default::default(), Vec::new()) };
         ledger.apply_recovery(2, &recovery);
         let over = claim([write(Coin, 1, 3, 8), write(Coin, 1, 4, 4)]);
         assert_eq!(ledger.check(&over), Ok(()));
@@ -475,19 +425,18 @@ mod tests {
         ledger.apply_claim(&deposit);
         let [mint, cancellation, swap] = [(BOOKS, 1), (BOOKS, CANCELLED), (1, 1)]
             .map(|(from, into)| claim([write(Coin, from, 4, 8), write(Output, into, 5, 8)]));
-        let [first, second, _] = [(1, true), (2, true), (3, false)].map(|(number, holds_mints)| {
-            let term = crate::Term { generation: Generation { number, nonce: 0 }, ..Default::default() };
-            let recovery =
-                Recovery { term, voters: Vec::new(), sources: None, loss: None, amendment: None, holds_mints };
-            ledger.apply_recovery(number.into(), &recovery);
-            term.generation
-        });
+        let [first, second] = [1, 2].map(|id| Hex([id; 8]));
+        let recovery = |mint_hold| Recovery { mint_hold, ..Recovery::new(Default::default(), Vec::new()) };
+        ledger.apply_recovery(1, &recovery(Some(first)));
+        ledger.apply_command(2, &Command::AcceptLoss { sum: 1, hold: second });
+        ledger.apply_recovery(3, &recovery(None));
         ledger.apply_command(4, &Command::ResumeMints(first));
         ledger.apply_command(5, &Command::Overdrawn(1));
         assert_eq!(borsh::from_slice::<Ledger>(&borsh::to_vec(&ledger).unwrap()).unwrap(), ledger);
         assert_eq!(ledger.check(&mint), Err(Objection::MintsHeld));
         assert_eq!([&deposit, &cancellation, &swap].map(|it| ledger.check(it)), [Ok(()); 3]);
         ledger.apply_command(6, &Command::ResumeMints(second));
+        ledger.apply_command(7, &Command::AcceptLoss { sum: 1, hold: second });
         assert_eq!(ledger.check(&mint), Ok(()));
     }
 

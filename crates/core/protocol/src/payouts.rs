@@ -4,7 +4,6 @@ use crate::Ledger;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
-use std::io;
 use tallow_cashu::treasury::{MeltQuote, PAGE_ITEMS_MAX, Payout, PayoutPage};
 
 /// What a claim does to the payouts. Logs hold these, so a new rule needs a new kind, at the end.
@@ -24,7 +23,7 @@ pub enum PayoutStep {
 }
 
 /// The numbers that a recovery passes over. Any payouts or deposits that had them are lost.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FeedGap {
     /// The last payout number that the books share with the lost history. Format version 2 did not record it.
     pub after: Option<u64>,
@@ -42,41 +41,6 @@ pub struct FeedGap {
     ///
     /// Those of a fork whose records the recovery kept follow, under the numbers that they had there.
     pub doubtful: Vec<(u64, MeltQuote)>,
-}
-
-/// Set in the encoding of [`FeedGap::last`] if the rest follows it. Version 2 had that number alone, and never this bit.
-const AFTER_FOLLOWS: u64 = 1 << 63;
-/// Set in the encoding of [`FeedGap::after`] for [`FeedGap::overlaps`].
-const OVERLAPS: u64 = 1 << 63;
-/// Set there if [`FeedGap::moved_deposits`] comes last.
-const MOVED_FOLLOWS: u64 = 1 << 62;
-
-impl BorshSerialize for FeedGap {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        match self.after {
-            Some(after) => {
-                let after = if self.overlaps { after | OVERLAPS } else { after };
-                let moved = Some(self.moved_deposits).filter(|count| *count > 0);
-                let after = after | moved.map_or(0, |_| MOVED_FOLLOWS);
-                (self.last | AFTER_FOLLOWS, after, self.last_deposit, &self.doubtful).serialize(writer)?;
-                moved.iter().try_for_each(|count| count.serialize(writer))
-            }
-            None => self.last.serialize(writer),
-        }
-    }
-}
-
-impl BorshDeserialize for FeedGap {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let head = u64::deserialize_reader(reader)?;
-        if head & AFTER_FOLLOWS == 0 {
-            return Ok(Self { last: head, ..Self::default() });
-        }
-        let (after, last_deposit, doubtful): (u64, _, _) = BorshDeserialize::deserialize_reader(reader)?;
-        let moved_deposits = if after & MOVED_FOLLOWS == 0 { 0 } else { u64::deserialize_reader(reader)? };
-        let (after, overlaps) = (Some(after & !(OVERLAPS | MOVED_FOLLOWS)), after & OVERLAPS != 0);
-        Ok(Self { after, overlaps, last: head & !AFTER_FOLLOWS, last_deposit, moved_deposits, doubtful })
-    }
 }
 
 /// Which payouts a reader wants, given the last number that it has. None is in both lists, so none is paid from both.
@@ -261,22 +225,6 @@ mod tests {
 
     fn quote(amount: u64) -> MeltQuote {
         MeltQuote { amount, nonce: Hex([0; 16]), destination: "x".into() }
-    }
-
-    #[test]
-    fn a_gap_of_version_2_keeps_its_encoding() {
-        let old = FeedGap { last: 7, ..FeedGap::default() };
-        let new = FeedGap {
-            after: Some(3),
-            overlaps: true,
-            last: 7,
-            last_deposit: 9,
-            moved_deposits: 0,
-            doubtful: vec![(3, quote(10))],
-        };
-        assert_eq!(borsh::to_vec(&old).unwrap(), 7u64.to_le_bytes());
-        let all = [FeedGap { moved_deposits: 2, ..new.clone() }, new, old];
-        assert_eq!(borsh::from_slice::<[FeedGap; 3]>(&borsh::to_vec(&all).unwrap()).unwrap(), all);
     }
 
     #[test]

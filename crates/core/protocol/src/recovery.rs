@@ -2,15 +2,14 @@
 
 use crate::{Epoch, Member, Placement, View};
 use crate::{
-    EpochNumber, FeedGap, Generation, History, Mark, NodeId, Position, SlotSet, Slots, Term, Timestamp, Totals,
+    EpochNumber, FeedGap, Generation, History, HoldId, Mark, NodeId, Position, SlotSet, Slots, Term, Timestamp, Totals,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
-use std::io;
 use tallow_cashu::Point;
 
 /// The first entry of a generation. It follows the furthest copy of the log that could be found.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Recovery {
     /// The term that it opens, and is the only entry of.
     pub term: Term,
@@ -22,8 +21,8 @@ pub struct Recovery {
     pub loss: Option<Loss>,
     /// Present if the operator had made changes in the history that is lost.
     pub amendment: Option<Amendment>,
-    /// Whether [mints wait](crate::Ledger::mints_held_since). It is set with every loss, except by releases up to 0.3.0.
-    pub holds_mints: bool,
+    /// The new [hold on mints](crate::Ledger::mint_hold). Every loss comes with one.
+    pub mint_hold: Option<HoldId>,
 }
 
 /// The parts of the view that an operator changes, as a recovery leaves them.
@@ -39,32 +38,32 @@ pub struct Amendment {
     pub placement: Placement,
 }
 
-/// The bits of the byte that says what follows the sources. Release 0.3.0 had the first alone.
-const LOSS_FOLLOWS: u8 = 1;
-const AMENDMENT_FOLLOWS: u8 = 2;
-const HOLDS_MINTS: u8 = 4;
-
-impl BorshSerialize for Recovery {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { term, voters, sources, loss, amendment, holds_mints } = self;
-        let follows = loss.as_ref().map_or(0, |_| LOSS_FOLLOWS) | amendment.as_ref().map_or(0, |_| AMENDMENT_FOLLOWS);
-        let follows = if *holds_mints { follows | HOLDS_MINTS } else { follows };
-        (term, voters, sources, follows).serialize(writer)?;
-        loss.iter().try_for_each(|loss| loss.serialize(writer))?;
-        amendment.iter().try_for_each(|amendment| amendment.serialize(writer))
+impl Recovery {
+    /// One that loses nothing, and after which the log goes on.
+    pub fn new(term: Term, voters: Vec<NodeId>) -> Self {
+        Self { term, voters, sources: None, loss: None, amendment: None, mint_hold: None }
     }
 }
 
-impl BorshDeserialize for Recovery {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (term, voters, sources, follows): (_, _, _, u8) = BorshDeserialize::deserialize_reader(reader)?;
-        if follows > LOSS_FOLLOWS | AMENDMENT_FOLLOWS | HOLDS_MINTS {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "a recovery has a part of an unknown kind"));
-        }
-        let loss = (follows & LOSS_FOLLOWS != 0).then(|| Loss::deserialize_reader(reader)).transpose()?;
-        let amendment =
-            (follows & AMENDMENT_FOLLOWS != 0).then(|| Amendment::deserialize_reader(reader)).transpose()?;
-        Ok(Self { term, voters, sources, loss, amendment, holds_mints: follows & HOLDS_MINTS != 0 })
+/// A recovery as the log holds it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LoggedRecovery {
+    pub(crate) recovery: Recovery,
+    /// Its bytes, if they are in an older encoding. The log's hashes cover them, so they are never rewritten.
+    pub(crate) original: Option<Vec<u8>>,
+}
+
+impl From<Recovery> for Box<LoggedRecovery> {
+    fn from(recovery: Recovery) -> Self {
+        Box::new(LoggedRecovery { recovery, original: None })
+    }
+}
+
+impl std::ops::Deref for LoggedRecovery {
+    type Target = Recovery;
+
+    fn deref(&self) -> &Recovery {
+        &self.recovery
     }
 }
 
@@ -205,25 +204,6 @@ mod tests {
     fn a_second_restore_of_one_backup_passes_the_numbers_that_followed_the_first() {
         let first = Loss::jump(7, START, START + 60);
         assert!(Loss::jump(7, START, START + 61) >= first + Loss::NUMBERS_PER_SECOND);
-    }
-
-    #[test]
-    fn a_recovery_of_release_0_3_keeps_its_encoding() {
-        let old = Recovery {
-            term: Term::default(),
-            voters: vec![NodeId(1)],
-            sources: None,
-            loss: None,
-            amendment: None,
-            holds_mints: false,
-        };
-        let bytes = borsh::to_vec(&(old.term, &old.voters, &old.sources, &old.loss)).unwrap();
-        assert_eq!(borsh::to_vec(&old).unwrap(), bytes);
-        let View { treasury_keys, epochs, members, placement, .. } = crate::fixture::view(1);
-        let new = Recovery { amendment: Some(Amendment { treasury_keys, epochs, members, placement }), ..old.clone() };
-        for recovery in [Recovery { holds_mints: true, ..new.clone() }, old, new] {
-            assert_eq!(borsh::from_slice::<Recovery>(&borsh::to_vec(&recovery).unwrap()).unwrap(), recovery);
-        }
     }
 
     /// fork-3, bolt-1

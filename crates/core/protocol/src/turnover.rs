@@ -1,6 +1,6 @@
 //! What an entry's claims do to the books, for stores, which see only their own share of its records.
 
-use crate::{Claim, EncodedWrite, EpochNumber, PayoutStep, Totals, claim, is_sales};
+use crate::{Claim, EncodedWrite, EpochNumber, PayoutStep, Totals, claim, is_money};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
 
@@ -41,7 +41,7 @@ impl Turnover {
 
     /// The inputs' value less the outputs', unless that is negative.
     pub(crate) fn fees(&self) -> Option<u128> {
-        let money = || self.totals.iter().filter(|(epoch, _)| !is_sales(*epoch));
+        let money = || self.totals.iter().filter(|(epoch, _)| is_money(*epoch));
         let sum = |part: fn(&Totals) -> u128| money().map(|(_, totals)| part(totals)).sum::<u128>();
         sum(Totals::inputs).checked_sub(sum(|totals| totals.issued))
     }

@@ -138,6 +138,9 @@ impl View {
             | Command::Timekeeping(_)
             | Command::RaiseLoss(_)
             | Command::Overdrawn(_)
+            | Command::AcceptLoss { .. }
+            | Command::RaiseBooks(_)
+            | Command::SetArchive(_)
             | Command::ResumeMints(_) => return,
             Command::Rewind(time) => self.time = self.time.min(*time),
             Command::Time(time) => {

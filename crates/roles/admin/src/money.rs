@@ -24,6 +24,8 @@ pub struct Money {
     pub paid_out: u128,
     /// Fees taken.
     pub fees: u128,
+    /// What rival histories honoured twice, as their pooled records show.
+    pub deficit: u128,
     /// How far operators have allowed the keysets to be overdrawn after losses.
     pub loss_accepted: u128,
     /// How much of that has shown, as keysets that took back more than they issued.
@@ -49,12 +51,13 @@ impl Money {
             payouts_owed: payouts.owed,
             paid_out: ledger.payouts.total_value().saturating_sub(payouts.owed),
             fees: ledger.fees,
+            deficit: ledger.deficit,
             loss_accepted: ledger.losses_accepted(),
             overdrawn: ledger.overdraft(),
             has_unknown_loss: ledger.losses.iter().any(|loss| loss.bound.is_none()),
             lost_payouts: LostPayouts::list(ledger.losses.iter().map(|loss| &loss.feed_gap)),
             doubtful_payouts: payouts.doubtful,
-            mints_held: ledger.mints_held_since.is_some(),
+            mints_held: ledger.mint_hold.is_some(),
         }
     }
 }
@@ -69,6 +72,7 @@ impl fmt::Display for Money {
             (self.payouts_owed, "to be paid out"),
             (self.paid_out, "paid out"),
             (self.fees, "in fees"),
+            (self.deficit, "honoured twice"),
             (self.loss_accepted, "accepted as lost"),
             (self.overdrawn, "overdrawn"),
         ];

@@ -3,7 +3,7 @@
 use crate::{Error, Procedure, Step, Survey};
 use std::collections::BTreeSet;
 use std::time::Duration;
-use tallow_protocol::{Command, Context, Generation, NoJob, Role};
+use tallow_protocol::{Command, Context, HoldId, NoJob, Role};
 
 /// Answers that take longer than this do not show how the bank was when the command began.
 const FIRST_LOOK_MAX: Duration = Duration::from_secs(10);
@@ -12,7 +12,7 @@ const FIRST_LOOK_MAX: Duration = Duration::from_secs(10);
 #[derive(Debug, Default)]
 pub struct ResumeMints {
     /// The holds that the sequencers showed at first. The operator's word is about no later one.
-    holds: BTreeSet<Generation>,
+    holds: BTreeSet<HoldId>,
     looks_until: Option<Duration>,
 }
 
@@ -24,7 +24,7 @@ impl ResumeMints {
         }
         let sequencers = || bank.members().iter().filter(|member| member.role == Role::Sequencer);
         let answers = || sequencers().filter_map(|member| bank.sequencer(member.id));
-        self.holds.extend(answers().filter_map(|status| status.ledger.mints_held_since));
+        self.holds.extend(answers().filter_map(|status| status.ledger.mint_hold));
         if 2 * answers().count() > sequencers().count() || bank.leader().is_some() {
             self.looks_until = Some(now);
         }
@@ -37,7 +37,7 @@ impl Procedure for ResumeMints {
     fn step(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Result<Step<()>, Error> {
         self.take_first_look(bank, cx.now);
         let Some((_, leader)) = bank.leader() else { return Ok(Step::waiting_for_leader(bank)) };
-        let Some(since) = leader.ledger.mints_held_since else { return Ok(Step::Done(())) };
+        let Some(since) = leader.ledger.mint_hold else { return Ok(Step::Done(())) };
         if !self.holds.contains(&since) {
             let reason = "mints are held for a loss that may have been accepted after this command began; run it again \
                           once the core system has repeated its cancellations since the latest recovery";
@@ -53,7 +53,7 @@ mod tests {
     use super::*;
     use crate::Admin;
     use tallow_protocol::message::sequencer_admin::{Action, Order, OrderReply, Outcome, Replica, Standing, Status};
-    use tallow_protocol::{Event, Machine, Message, NodeId, fixture};
+    use tallow_protocol::{Event, Generation, Machine, Message, NodeId, fixture};
 
     /// The generation of a sequencer, whose loss holds mints unless it is the first, and its standing.
     type Answer = Option<(u32, Standing)>;
@@ -77,7 +77,7 @@ mod tests {
                 let mut status =
                     Status { standing, replicas, ..crate::fixture::leader_status(NodeId(1), view.clone()) };
                 status.ledger.view.generation = Generation { number, nonce: 0 };
-                status.ledger.mints_held_since = (number > 0).then_some(status.ledger.view.generation);
+                status.ledger.mint_hold = (number > 0).then_some(tallow_cashu::Hex([number as u8; 8]));
                 let reply = OrderReply { id, outcome: Outcome::Status(status.into()) };
                 admin.handle(Event::Message(to, reply.into()), &mut cx);
             }

@@ -226,7 +226,7 @@ impl Feed {
         let item = match &entry.payload {
             Payload::Empty | Payload::Membership(_) => Some(Item::Nothing),
             Payload::Opening(term) => Some(Item::Opening(*term)),
-            Payload::Recovery(recovery) => Some(Item::Recovery(recovery.clone())),
+            Payload::Recovery(recovery) => Some(Item::Recovery(Box::new((***recovery).clone()))),
             Payload::Entry(bytes) => match unpack(position, bytes, |write| self.deal_write(write))? {
                 Unpacked::Command(command) => Some(Item::Command(command)),
                 Unpacked::Claims(sums) => {

@@ -6,7 +6,7 @@ use crate::leader::time;
 use crate::{Context, Sequencer};
 use std::time::Duration;
 use tallow_protocol::message::sequencer_admin::{self, Replica, Status};
-use tallow_protocol::{Generation, LastSeen, Ledger, Metrics, NodeId, Objection, Payouts};
+use tallow_protocol::{HoldId, LastSeen, Ledger, Metrics, NodeId, Objection, Payouts};
 
 const WATCH_PERIOD: Duration = Duration::from_secs(1);
 
@@ -22,7 +22,7 @@ pub(crate) struct Vitals {
     stranger: Option<(NodeId, Duration)>,
     books: BooksAlarm,
     /// The hold under which it last turned a mint away.
-    mint_held_since: Option<Generation>,
+    met_hold: Option<HoldId>,
     is_disk_stuck: bool,
     watch_at: Duration,
 }
@@ -37,7 +37,7 @@ impl Vitals {
         self.books.allow(group.state().ledger.losses_accepted());
         for (signer, objection) in objections {
             if objection == Objection::MintsHeld {
-                self.mint_held_since = group.state().ledger.mints_held_since;
+                self.met_hold = group.state().ledger.mint_hold;
             }
             if self.books.note(objection, group.state().view(), cx.now) {
                 tracing::error!(%signer, %objection, "the books do not allow a claim");
@@ -144,8 +144,7 @@ impl Sequencer {
         let objection = vitals.books.objection(&group.state().ledger);
         let is_backed_up = group.state().ledger.payouts.owed_count() >= Payouts::OWED_MAX;
         let payouts = is_backed_up.then(|| "melts must wait until the core system acknowledges some payouts".into());
-        let is_mint_waiting =
-            group.state().ledger.mints_held_since.is_some_and(|it| Some(it) == vitals.mint_held_since);
+        let is_mint_waiting = group.state().ledger.mint_hold.is_some_and(|it| Some(it) == vitals.met_hold);
         let mints = is_mint_waiting.then(|| {
             "a mint was turned away; run `tallow resume-mints` once the core system has repeated its cancellations"
                 .into()

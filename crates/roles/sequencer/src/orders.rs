@@ -74,6 +74,9 @@ fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), 
         | Command::TreasuryKeys(_)
         | Command::Audit
         | Command::RaiseLoss(_)
+        | Command::AcceptLoss { .. }
+        | Command::RaiseBooks(_)
+        | Command::SetArchive(_)
         | Command::ResumeMints(_) => Ok(()),
     }
 }

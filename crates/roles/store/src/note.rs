@@ -3,9 +3,10 @@
 use crate::Config;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_protocol::message::feed::Progress;
-use tallow_protocol::{Fingerprint, Generation, History, Ledger, Lot, Mark, NodeId, Position, Remnant, SlotSet, v1};
+use tallow_protocol::old::{v1, v4};
+use tallow_protocol::{Fingerprint, Generation, History, Ledger, Lot, Mark, NodeId, Position, Remnant, SlotSet};
 
-const VERSION: u16 = 4;
+const VERSION: u16 = 5;
 
 /// Why a store cannot start. Damage is no such reason: the store repairs that by itself.
 #[derive(Debug, thiserror::Error)]
@@ -48,19 +49,35 @@ pub(crate) struct Note {
     pub(crate) sealed: Generation,
 }
 
+/// Notes of format versions 2 and 3. Each version up to 4 added fields at the end.
+type V2 = (NodeId, History, v4::Ledger, bool, SlotSet);
+type V3 = (V2, Vec<Remnant>, Vec<Lot>, Mark);
+
 impl Note {
     /// An empty disk. At position zero there are no records, so it holds them all.
     pub(crate) fn genesis(config: &Config) -> Self {
         let held = config.genesis.placement.followed_by(config.id);
         let ledger = Ledger::new(config.genesis.clone());
-        Self::from_v2((config.id, History::default(), ledger, true, held))
+        Self::new(config.id, History::default(), ledger, true, held)
     }
 
     fn from_v1((store, position, view, held): (NodeId, Position, v1::View, SlotSet)) -> Self {
-        Self::from_v2((store, History::before_chain(position), Ledger::new(view.into()), false, held))
+        Self::new(store, History::before_chain(position), Ledger::new(view.into()), false, held)
     }
 
-    fn from_v2((store, history, ledger, has_books, held): (NodeId, History, Ledger, bool, SlotSet)) -> Self {
+    fn from_v2((store, history, ledger, has_books, held): V2) -> Self {
+        Self::new(store, history, ledger.0, has_books, held)
+    }
+
+    fn from_v3((head, withdrawn, backfilled, written): V3) -> Self {
+        Self { withdrawn, backfilled, written, ..Self::from_v2(head) }
+    }
+
+    fn from_v4((head, sealed): (V3, Generation)) -> Self {
+        Self { sealed, ..Self::from_v3(head) }
+    }
+
+    fn new(store: NodeId, history: History, ledger: Ledger, has_books: bool, held: SlotSet) -> Self {
         let written = history.head();
         Self {
             store,
@@ -95,7 +112,8 @@ impl Note {
         let note = match u16::from_le_bytes(*version) {
             1 => borsh::from_slice(body).map(Self::from_v1).ok(),
             2 => borsh::from_slice(body).map(Self::from_v2).ok(),
-            3 => borsh::from_slice(&[body, &crate::copy::encode(&Generation::default())].concat()).ok(),
+            3 => borsh::from_slice(body).map(Self::from_v3).ok(),
+            4 => borsh::from_slice(body).map(Self::from_v4).ok(),
             VERSION => borsh::from_slice(body).ok(),
             _ => None,
         };
@@ -129,12 +147,15 @@ mod tests {
     }
 
     #[test]
-    fn notes_of_versions_2_and_3_are_read() {
+    fn notes_of_versions_2_to_4_are_read() {
         let note = Note::genesis(&config(10));
-        let new = note.encode();
-        assert_eq!(Note::read(&[&[3, 0], &new[2..new.len() - 8]].concat()).unwrap(), note);
-        let bytes = borsh::to_vec(&(2u16, note.store, &note.history, &note.ledger, true, &note.held)).unwrap();
-        assert_eq!(Note::decode(&bytes, &config(10)).unwrap(), note);
+        let Ledger { view, totals, fees, timekeeping, .. } = &note.ledger;
+        let ledger = (view, totals, fees, (0u64, 0u64, 0u32, 0u128), 0u32, timekeeping, 0u32);
+        let v2 = (note.store, &note.history, ledger, true, &note.held);
+        let v3 = (v2, 0u32, 0u32, note.written);
+        for bytes in [borsh::to_vec(&(2u16, v2)), borsh::to_vec(&(3u16, v3)), borsh::to_vec(&(4u16, v3, note.sealed))] {
+            assert_eq!(Note::decode(&bytes.unwrap(), &config(10)).unwrap(), note);
+        }
     }
 
     proptest! {

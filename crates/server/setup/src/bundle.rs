@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Component, Path, PathBuf};
-use tallow_protocol::{Member, Role, View, v1};
+use tallow_protocol::{Member, Role, View, old::v1};
 use tallow_runtime::{Credentials, Identity, KeyedCertificate};
 
 pub(crate) const SETTINGS: &str = "node.json";

@@ -284,11 +284,11 @@ impl Observer {
             }
             Message::Order(Order { action: Action::Recover(install), .. }) => {
                 let (parent, recovery) = (install.parent.history.head(), &install.recovery);
-                let payload = Payload::Recovery(Box::new(recovery.clone()));
+                let payload = Payload::Recovery(recovery.clone().into());
                 self.tree.note(parent, &LogEntry::after(parent.hash, recovery.term.number, payload), now);
                 self.tree.plan(recovery.term.generation);
                 self.ordered_losses.extend(recovery.loss.as_ref().map(|_| (recovery.term.generation, from)));
-                if recovery.loss.is_some() || install.parent.ledger.mints_held_since.is_some() {
+                if recovery.loss.is_some() || install.parent.ledger.mint_hold.is_some() {
                     self.holding_mints.insert(recovery.term.generation);
                 }
                 let backfilled =

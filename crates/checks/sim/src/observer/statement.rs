@@ -136,7 +136,7 @@ fn item(logged: &Logged, slots: &SlotSet) -> Item {
             Item::Claims(records.filter(|record| slots.contains(&record.key)).collect(), turnover)
         }
         (None, Payload::Opening(term)) => Item::Opening(*term),
-        (None, Payload::Recovery(recovery)) => Item::Recovery(recovery.clone()),
+        (None, Payload::Recovery(recovery)) => Item::Recovery(Box::new((***recovery).clone())),
         (None, _) => Item::Nothing,
     }
 }

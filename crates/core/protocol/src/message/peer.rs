@@ -3,9 +3,10 @@
 //! Raft's messages have an encoding of our own, so that no protobuf parser sees bytes from the network.
 
 use crate::{ChainHash, Clocks, Edition, Fingerprint, Generation, History, Incarnation, Incarnations, Mark, NodeId};
-use crate::{Lineage, Position, Recovery, Term, View};
+use crate::{Lineage, LoggedRecovery, Position, Recovery, Term, View, old};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use std::io;
 
 /// Names an entry. Raft compares logs by the ids of their last entries, in this order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -235,7 +236,7 @@ impl LogEntry {
 }
 
 /// What an entry holds.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Payload {
     /// Nothing. In format version 1 a leader began its term with one.
     Empty,
@@ -246,7 +247,40 @@ pub enum Payload {
     /// A leader begins its term.
     Opening(Term),
     /// An operator begins a generation.
-    Recovery(Box<Recovery>),
+    Recovery(Box<LoggedRecovery>),
+}
+
+/// As Borsh would derive it, but that a recovery has two tags: 4 for its older encoding, and 5.
+impl BorshSerialize for Payload {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Empty => 0u8.serialize(writer),
+            Self::Entry(bytes) => (1u8, bytes).serialize(writer),
+            Self::Membership(membership) => (2u8, membership).serialize(writer),
+            Self::Opening(term) => (3u8, term).serialize(writer),
+            Self::Recovery(logged) => match &logged.original {
+                Some(bytes) => writer.write_all(&[4]).and_then(|()| writer.write_all(bytes)),
+                None => (5u8, &logged.recovery).serialize(writer),
+            },
+        }
+    }
+}
+
+impl BorshDeserialize for Payload {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(match u8::deserialize_reader(reader)? {
+            0 => Self::Empty,
+            1 => Self::Entry(BorshDeserialize::deserialize_reader(reader)?),
+            2 => Self::Membership(BorshDeserialize::deserialize_reader(reader)?),
+            3 => Self::Opening(BorshDeserialize::deserialize_reader(reader)?),
+            4 => {
+                let (recovery, bytes) = old::v4::read_recovery(reader)?;
+                Self::Recovery(Box::new(LoggedRecovery { recovery, original: Some(bytes) }))
+            }
+            5 => Self::Recovery(Recovery::deserialize_reader(reader)?.into()),
+            _ => return Err(io::Error::new(io::ErrorKind::InvalidData, "a log entry is of an unknown kind")),
+        })
+    }
 }
 
 /// Who holds the log.

@@ -6,8 +6,8 @@ use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use tallow_protocol::message::store_admin::{RangeCount, RecountState};
-use tallow_protocol::{BOOKS, CANCELLED, DEPOSIT_FEED, is_sales};
 use tallow_protocol::{EpochNumber, EpochState, Ledger, Position, Range, Totals};
+use tallow_protocol::{is_keyless, is_money};
 
 /// What an audit shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -128,23 +128,19 @@ impl AuditReport {
     fn compare_books(&mut self, ledger: &Ledger, mut recounted: Option<BTreeMap<EpochNumber, Totals>>) {
         let mut all = Totals::default();
         let used = ledger.totals.keys().chain(recounted.iter().flat_map(BTreeMap::keys));
-        let sales: BTreeSet<_> = used.copied().filter(|&epoch| is_sales(epoch)).collect();
-        for number in [BOOKS, CANCELLED, DEPOSIT_FEED]
-            .into_iter()
-            .chain(sales)
-            .chain(ledger.view.epochs.iter().map(|epoch| epoch.number))
-        {
+        let keyless: BTreeSet<_> = used.copied().filter(|&epoch| is_keyless(epoch)).collect();
+        for number in keyless.into_iter().chain(ledger.view.epochs.iter().map(|epoch| epoch.number)) {
             let (epoch, books) = (ledger.view.epoch(number), ledger.totals.get(&number).copied().unwrap_or_default());
             let recount = recounted.as_mut().filter(|_| epoch.is_none_or(|epoch| epoch.state != EpochState::Archived));
             let recount = recount.map(|sums| sums.remove(&number).unwrap_or_default());
-            if !is_sales(number) {
+            if is_money(number) {
                 all += books;
             }
             if let Some(recount) = recount.filter(|recount| !is_explained(number, *recount, ledger)) {
                 let (books, recount) = (describe(books), describe(recount));
                 self.failures.push(format!("in epoch {number} the books have {books}, but the stores have {recount}"));
             }
-            if books.spent > books.issued && ledger.overdraft() > ledger.losses_accepted() {
+            if is_money(number) && books.spent > books.issued && ledger.overdraft() > ledger.losses_accepted() {
                 self.failures.push(format!("more of epoch {number} was spent than was issued"));
             }
             let used = books != Totals::default() || recount.is_some_and(|recount| recount != books);
@@ -157,7 +153,7 @@ impl AuditReport {
         for epoch in recounted.into_iter().flat_map(BTreeMap::into_keys) {
             self.failures.push(format!("the stores hold records of epoch {epoch}, which should have none"));
         }
-        if all.issued + ledger.fees != all.spent + all.notes {
+        if !ledger.is_balanced() {
             self.failures.push(format!("the books do not balance: {}, with {} in fees", describe(all), ledger.fees));
         }
     }
@@ -168,10 +164,8 @@ fn is_explained(epoch: EpochNumber, recount: Totals, ledger: &Ledger) -> bool {
     let books = ledger.totals.get(&epoch).copied().unwrap_or_default();
     let mut recount_max = recount;
     ledger.losses.iter().filter_map(|loss| loss.unrecorded.get(&epoch)).for_each(|lost| recount_max += *lost);
-    let may_exceed = ledger.losses.iter().any(|loss| {
-        loss.uncounted_through
-            .is_some_and(|last| epoch <= last || [CANCELLED, DEPOSIT_FEED].contains(&epoch) || is_sales(epoch))
-    });
+    let may_exceed =
+        ledger.losses.iter().any(|loss| loss.uncounted_through.is_some_and(|last| epoch <= last || is_keyless(epoch)));
     books.since(&recount_max) == Totals::default() && (may_exceed || recount.since(&books) == Totals::default())
 }
 

@@ -191,7 +191,7 @@ impl RecoveryReport {
             last_payout: None,
             lost_payouts: Vec::new(),
             doubtful_payouts: 0,
-            mints_held: status.ledger.mints_held_since.is_some(),
+            mints_held: status.ledger.mint_hold.is_some(),
             accepted: None,
             unit: status.ledger.view.charter.unit.clone(),
         }

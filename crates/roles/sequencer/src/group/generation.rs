@@ -165,7 +165,7 @@ impl Group {
             self.cut_back_to(&parent.history);
             return Ok(());
         }
-        let entry = LogEntry::after(head.hash, recovery.term.number, Payload::Recovery(Box::new(recovery)));
+        let entry = LogEntry::after(head.hash, recovery.term.number, Payload::Recovery(recovery.into()));
         let log = self.node.log_mut();
         log.append(head.position, [entry]);
         log.entries_after(self.state.position()).try_for_each(|entry| self.state.apply(entry))

@@ -22,7 +22,9 @@ impl Subject {
             Command::Time(_) | Command::Rewind(_) | Command::Timekeeping(_) | Command::Audit => None,
             Command::Overdrawn(_) => None,
             // It names the sum to reach, so a second copy changes nothing.
-            Command::RaiseLoss(_) => None,
+            Command::RaiseLoss(_) | Command::AcceptLoss { .. } => None,
+            // It names its pooling, which allows only one.
+            Command::RaiseBooks(_) => None,
             // It names the hold to end, so a late copy ends no other.
             Command::ResumeMints(_) => None,
             Command::Freeze { .. } => Some(Self::Freezes),

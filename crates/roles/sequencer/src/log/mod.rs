@@ -12,6 +12,7 @@ mod spare;
 mod terms;
 mod v1;
 mod v2;
+mod v4;
 mod writer;
 
 pub(crate) use frame::{Promises, Segment};

@@ -6,7 +6,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use std::collections::VecDeque;
 use tallow_protocol::message::peer::{LogEntry, LogId, Membership, Payload};
-use tallow_protocol::{ChainHash, History, NodeId, Position, v1};
+use tallow_protocol::{ChainHash, History, NodeId, Position, old::v1};
 
 pub(super) const VERSION: u32 = 1;
 

@@ -1,4 +1,4 @@
-//! Log files as release 0.2.0 wrote them. They differ only in the promises, and are converted as they are read.
+//! Log files as release 0.2.0 wrote them. They differ from [`v4`](super::v4) only in the promises, and are converted as they are read.
 
 use super::frame::{self, Checkpoint, Promises};
 use borsh::BorshDeserialize;

@@ -535,7 +535,7 @@ impl Rig {
             uncounted_through: None,
             feed_gap: Default::default(),
         });
-        let recovery = Recovery { term, voters, sources: None, loss, amendment: None, holds_mints: false };
+        let recovery = Recovery { loss, ..Recovery::new(term, voters) };
         let LogHoldings { report, ledger, .. } = *logs[&origin].clone();
         let (parent_id, parent) = (report.last, Summary { history: report.history, ledger });
         for (node, log) in logs {

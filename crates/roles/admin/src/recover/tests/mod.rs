@@ -51,10 +51,7 @@ fn install(log: &mut LogHoldings, loss: Option<Option<u128>>) {
     });
     (log.report.lineage.generation, log.report.fence, log.report.is_proven) = (FIRST, FIRST, true);
     let Mark { term, position, .. } = open_term(log);
-    log.ledger.apply_recovery(
-        position,
-        &Recovery { term, voters: log.report.voters.clone(), sources: None, loss, amendment: None, holds_mints: false },
-    );
+    log.ledger.apply_recovery(position, &Recovery { loss, ..Recovery::new(term, log.report.voters.clone()) });
     log.report.committed = None;
 }
 

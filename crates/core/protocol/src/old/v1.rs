@@ -1,7 +1,4 @@
 //! Stored types as release 0.1.0 encoded them, and their conversion to today's.
-//!
-//! Only the types that have changed since are copied here. The others that these contain, and the variants of
-//! [`Command`](crate::Command) that the release had, must keep their encoding.
 
 use crate::{Charter, Epoch, EpochNumber, Member, Placement, Position, Timestamp, Totals};
 use borsh::BorshDeserialize;
@@ -61,6 +58,7 @@ struct Payouts {
 impl From<Payouts> for crate::Payouts {
     fn from(Payouts { acknowledged, owed, total }: Payouts) -> Self {
         let last = acknowledged.saturating_add(owed.len() as u64);
-        Self { acknowledged, last, kept: (acknowledged..last).map(|before| before + 1).zip(owed).collect(), total }
+        let kept = (acknowledged..last).map(|before| before + 1).zip(owed).collect();
+        super::v4::Payouts { acknowledged, last, kept, total }.into()
     }
 }
