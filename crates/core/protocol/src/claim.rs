@@ -1,6 +1,6 @@
 //! A spend as the log holds it. The log's ceiling is its network link, so the encoding is packed by hand.
 
-use crate::{EpochNumber, Key, Kind, PayoutStep, Record, Shelf};
+use crate::{EpochNumber, Key, Kind, PayoutStep, Record, RecordSum, Shelf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 use std::io;
@@ -111,6 +111,7 @@ pub struct EncodedWrite<'a> {
     pub(crate) epoch: EpochNumber,
     pub(crate) kind: Kind,
     pub(crate) denomination: Denomination,
+    witness: Option<&'a [u8]>,
     bytes: &'a [u8],
     spend: &'a [u8; size_of::<SpendId>()],
 }
@@ -126,12 +127,13 @@ pub(crate) fn scan<'a>(
     for _ in 0..count {
         let start = *rest;
         let (&[head], key, epoch) = (take_array(rest)?, take_array(rest)?, read_number(rest)?);
+        let mut witness = None;
         if head >> 6 == LOCKED_COIN {
             let witness_bytes = u32::from_le_bytes(*take_array(rest)?) as usize;
-            rest.split_off(..witness_bytes).ok_or(io::ErrorKind::UnexpectedEof)?;
+            witness = Some(rest.split_off(..witness_bytes).ok_or(io::ErrorKind::UnexpectedEof)?);
         }
         let bytes = &start[..start.len() - rest.len()];
-        each(EncodedWrite { key, epoch, kind: kind(head), denomination: denomination(head), bytes, spend });
+        each(EncodedWrite { key, epoch, kind: kind(head), denomination: denomination(head), witness, bytes, spend });
     }
     has_payout.then(|| Box::deserialize_reader(rest)).transpose()
 }
@@ -203,21 +205,24 @@ pub struct Records {
     count: usize,
     /// They have been checked.
     bytes: Vec<u8>,
+    /// Of the records as they were added. It is sent with them.
+    sum: RecordSum,
 }
 
 impl Records {
     /// None yet, with room for this many bytes.
     pub fn with_capacity(bytes: usize) -> Self {
-        Self { count: 0, bytes: Vec::with_capacity(bytes) }
+        Self { count: 0, bytes: Vec::with_capacity(bytes), sum: RecordSum::default() }
     }
 
     /// Adds the record that a write makes as part of a spend.
     #[inline]
     pub fn push(&mut self, write: &Write, spend: &SpendId) {
         write.serialize(&mut self.bytes).expect("only a coin has a witness");
-        if write.kind != Kind::Output {
-            self.bytes.extend_from_slice(&spend.0.0);
-        }
+        let Write { epoch, key, kind, denomination, witness } = write;
+        let spend = if *kind == Kind::Output { &[][..] } else { &spend.0.0 };
+        self.sum += RecordSum::of_fields(*epoch, &key.0, *kind, *denomination, spend, witness.as_deref());
+        self.bytes.extend_from_slice(spend);
         self.count += 1;
     }
 
@@ -225,15 +230,20 @@ impl Records {
     #[inline]
     pub fn push_encoded(&mut self, write: &EncodedWrite) {
         self.bytes.extend_from_slice(write.bytes);
-        if write.kind != Kind::Output {
-            self.bytes.extend_from_slice(write.spend);
-        }
+        let spend = if write.kind == Kind::Output { &[][..] } else { write.spend };
+        self.sum += RecordSum::of_fields(write.epoch, write.key, write.kind, write.denomination, spend, write.witness);
+        self.bytes.extend_from_slice(spend);
         self.count += 1;
     }
 
     /// How many there are.
     pub fn count(&self) -> usize {
         self.count
+    }
+
+    /// The sum of the records as they were added, by whichever node did that.
+    pub fn sum(&self) -> RecordSum {
+        self.sum
     }
 
     /// Their encoded size.
@@ -260,19 +270,19 @@ impl FromIterator<Record> for Records {
 
 impl BorshSerialize for Records {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        self.bytes.serialize(writer)
+        (&self.bytes, self.sum).serialize(writer)
     }
 }
 
 impl BorshDeserialize for Records {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let bytes = Vec::deserialize_reader(reader)?;
+        let (bytes, sum) = <(Vec<u8>, _)>::deserialize_reader(reader)?;
         let (mut rest, mut count) = (&bytes[..], 0);
         while !rest.is_empty() {
             read_record(&mut rest)?;
             count += 1;
         }
-        Ok(Self { count, bytes })
+        Ok(Self { count, bytes, sum })
     }
 }
 
@@ -338,7 +348,7 @@ mod tests {
             claim([locked, write(Kind::Note, 254, 3, 2), write(Kind::Output, 0, 4, 4)]).into_records().collect();
         let bytes = borsh::to_vec(&Records::from_iter(records.clone())).unwrap();
         assert!(borsh::from_slice::<Records>(&bytes).unwrap().iter().eq(records));
-        let cut = borsh::to_vec(&bytes[4..bytes.len() - 1]).unwrap();
+        let cut = borsh::to_vec(&(&bytes[4..bytes.len() - 9], RecordSum::default())).unwrap();
         assert!(borsh::from_slice::<Records>(&cut).is_err());
     }
 

@@ -3,6 +3,7 @@
 use crate::EpochNumber;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_cashu::{Denomination, SpendId};
+use twox_hash::XxHash3_128;
 
 /// A keyed hash of a serial or an output. Only signers can compute it, so keys are uniform and clients cannot aim them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -78,5 +79,47 @@ impl Record {
     /// Where it is filed.
     pub fn shelf(&self) -> Shelf {
         Shelf { epoch: self.epoch, table: self.kind.table() }
+    }
+}
+
+/// A sum of records' hashes, in any order. It goes with records from the log to a written run, and shows whether one has
+/// changed in memory on the way. It is never stored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecordSum(u64);
+
+impl RecordSum {
+    /// The sum of one record.
+    #[inline]
+    pub fn of(Record { epoch, key, kind, denomination, spend, witness }: &Record) -> Self {
+        let spend = spend.as_ref().map_or(&[][..], |spend| &spend.0.0);
+        Self::of_fields(*epoch, &key.0, *kind, *denomination, spend, witness.as_deref())
+    }
+
+    /// The same for a record that is packed. An output's `spend` is empty.
+    #[inline]
+    pub fn of_fields(
+        epoch: EpochNumber,
+        key: &[u8],
+        kind: Kind,
+        denomination: Denomination,
+        spend: &[u8],
+        witness: Option<&[u8]>,
+    ) -> Self {
+        let head = u64::from(epoch) << 16 | (kind as u64) << 8 | u64::from(denomination.exponent());
+        let fields = [key].into_iter().chain(Some(spend).filter(|it| !it.is_empty())).chain(witness);
+        Self(fields.fold(head, |seed, bytes| XxHash3_128::oneshot_with_seed(seed, bytes) as u64))
+    }
+}
+
+impl std::ops::AddAssign for RecordSum {
+    #[inline]
+    fn add_assign(&mut self, other: Self) {
+        self.0 = self.0.wrapping_add(other.0);
+    }
+}
+
+impl std::iter::Sum for RecordSum {
+    fn sum<I: Iterator<Item = Self>>(sums: I) -> Self {
+        Self(sums.fold(0, |all, sum| all.wrapping_add(sum.0)))
     }
 }

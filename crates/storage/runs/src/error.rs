@@ -32,3 +32,8 @@ pub struct Damage {
     /// The slots whose records may be lost.
     pub slots: Slots,
 }
+
+/// The store stops, saves nothing, and replays the log when it starts again.
+pub(crate) fn changed_in_memory() -> std::io::Error {
+    std::io::Error::new(std::io::ErrorKind::InvalidData, "a record changed in memory before it was saved")
+}

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 use tallow_cashu::{Denomination, Hex, SpendId};
-use tallow_protocol::{EpochNumber, Key, Kind, Record, Shelf, Table};
+use tallow_protocol::{EpochNumber, Key, Kind, Record, RecordSum, Shelf, Table};
 
 /// How much of a key its tombstone keeps.
 pub(crate) const TOMBSTONE_BYTES: usize = 12;
@@ -72,6 +72,14 @@ impl Row<'_> {
         (kind, Denomination::from_exponent(head & (NOTE - 1)).expect("six bits are an exponent"))
     }
 
+    /// Only the rows of a shelf count.
+    #[inline]
+    pub fn sum(self, place: Place) -> RecordSum {
+        let Place::Shelf(Shelf { epoch, table }) = place else { return RecordSum::default() };
+        let ((kind, denomination), key) = (self.kind_and_denomination(table), &self.bytes[..Key::BYTES]);
+        RecordSum::of_fields(epoch, key, kind, denomination, &self.bytes[SPEND_AT..], self.witness)
+    }
+
     pub fn to_record(self, shelf: Shelf) -> Record {
         let (kind, denomination) = self.kind_and_denomination(shelf.table);
         let key = Key(*self.bytes.first_chunk().expect("a row of a shelf holds a whole key"));
@@ -116,6 +124,10 @@ impl Rows {
 
     pub fn iter(&self) -> impl Iterator<Item = Row<'_>> {
         (0..self.len()).map(|index| self.get(index))
+    }
+
+    pub fn sum(&self) -> RecordSum {
+        self.iter().map(|row| row.sum(self.place)).sum()
     }
 
     #[inline]

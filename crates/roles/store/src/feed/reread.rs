@@ -79,7 +79,7 @@ impl Reread {
             }
             self.furthest = self.furthest.max(taken.position);
             if let Item::Claims(records, _) = item {
-                records.iter().for_each(|record| replica.engine.insert(record));
+                replica.engine.insert_all(&records);
             }
         }
         if pass.tap.is_done() {

@@ -218,7 +218,7 @@ impl Replica {
         let position = self.position();
         match item {
             Item::Claims(records, turnover) => {
-                records.iter().for_each(|record| self.engine.insert(record));
+                self.engine.insert_all(records);
                 self.note.ledger.apply_turnover(turnover);
                 self.note.written = self.head();
             }

@@ -1,13 +1,16 @@
-//! Keys and filters that change while no checksum covers them. Only a test inside the crate can reach them.
+//! Records and filters that change while no checksum covers them. Only a test inside the crate can reach them.
 
 use super::Engine;
 use super::task::Work;
-use crate::format::{Filter, Pattern};
+use crate::format::{Filter, Pattern, RunWriter};
+use crate::rows::{Place, Rows};
 use crate::{Config, Probe};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use tallow_cashu::Denomination;
 use tallow_disk::SimDisk;
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{Job, Key, Kind, Record, Slots, fixture};
+use tallow_protocol::{Job, Key, Kind, Record, Records, Slots, fixture};
 
 fn record(key: u64) -> Record {
     fixture::claim([fixture::write(Kind::Coin, 1, key, 8)]).into_records().next().unwrap()
@@ -67,6 +70,46 @@ fn a_record_that_changes_in_a_memtable_is_never_saved() {
     assert!(!refuses(&|_| ()));
     assert!((0..Key::BYTES * 8).all(|bit| refuses(&|record| record.key.0[bit / 8] ^= 1 << (bit % 8))));
     assert!(refuses(&|record| record.epoch ^= 2));
+    assert!(refuses(&|record| record.kind = Kind::Note));
+    assert!(refuses(&|record| record.denomination = Denomination::of(16).unwrap()));
+    assert!(refuses(&|record| record.spend.as_mut().unwrap().0.0[31] ^= 1));
+    assert!(refuses(&|record| record.witness = Some([].into())));
+}
+
+/// fork-known-4
+#[test]
+fn a_record_that_changes_on_its_way_from_the_log_stops_the_store() {
+    let locked = Record { witness: Some(b"witness".as_slice().into()), ..record(2) };
+    let sent = borsh::to_vec(&Records::from_iter([record(1), locked])).unwrap();
+    let is_taken = |bytes: &[u8]| {
+        borsh::from_slice::<Records>(bytes).is_ok_and(|records| {
+            let config = Config { memtable_bytes: 1 << 17, ..Config::default() };
+            let mut engine = Engine::open(SimDisk::new(1).mount(), config).unwrap();
+            catch_unwind(AssertUnwindSafe(|| engine.insert_all(&records))).is_ok()
+        })
+    };
+    assert!(is_taken(&sent));
+    for bit in 0..8 * sent.len() {
+        let mut changed = sent.clone();
+        changed[bit / 8] ^= 1 << (bit % 8);
+        assert!(!is_taken(&changed), "bit {bit} changed unnoticed");
+    }
+}
+
+/// fork-known-4
+#[test]
+fn a_record_that_changes_in_an_unfinished_block_is_never_written() {
+    let engine = filled(&SimDisk::new(1));
+    let mut rows = Rows::new(Place::Shelf(record(1).shelf()));
+    rows.push_record(&record(1));
+    let is_written = |at: usize, flipped: u8| {
+        let mut writer = RunWriter::create(&engine.folder, &engine.config, rows.place, 1).unwrap();
+        writer.push(rows.get(0)).unwrap();
+        writer.unsealed().bytes[at] ^= flipped;
+        writer.finish(Slots { first: 0, last: u16::MAX }).is_ok()
+    };
+    assert!(is_written(0, 0));
+    assert!((0..rows.bytes.len()).all(|at| !is_written(at, 1 << (at % 7))));
 }
 
 /// fork-known-4
@@ -78,9 +121,8 @@ fn the_scrub_finds_a_filter_that_has_lost_a_bit() {
     assert!(engine.damaged().iter().any(|slots| slots.contains(&record(7).key)));
 }
 
+/// fork-known-4
 #[test]
-#[ignore = "known bug: fork-known-4"]
-#[should_panic(expected = "a spent coin is absent")]
 fn a_filter_that_has_just_lost_a_bit_frees_no_coin() {
     assert_ne!(answer(&mut with_a_bit_lost(&record(7)), &record(7)), Answer::Absent, "a spent coin is absent");
 }

@@ -33,7 +33,7 @@ use budget::MEMTABLES;
 use report::Counters;
 use shelves::Shelves;
 use std::sync::Arc;
-use tallow_protocol::{Epoch, Kind, Record, SlotSet, Slots};
+use tallow_protocol::{Epoch, Kind, Record, Records, SlotSet, Slots};
 
 /// Each waiting checkpoint has a memtable that every look-up must search.
 const PENDING_MAX: usize = 4;
@@ -96,6 +96,17 @@ impl Engine {
     pub fn insert(&mut self, record: Record) {
         assert_eq!(record.spend.is_none(), record.kind == Kind::Output, "exactly the serials have a spend id");
         self.memtable.insert(record, self.config.memtable_bytes);
+    }
+
+    /// Adds the records of a log entry.
+    ///
+    /// # Panics
+    /// If one has changed since its sequencer read it from the log. Nothing has been answered or saved from it yet.
+    pub fn insert_all(&mut self, records: &Records) {
+        let mut expected = self.memtable.sum();
+        expected += records.sum();
+        records.iter().for_each(|record| self.insert(record));
+        assert!(self.memtable.sum() == expected, "a record changed in memory on its way from the log");
     }
 
     /// Takes in the stage of each epoch. Archiving shows in answers at once, and on disk after the next checkpoint.

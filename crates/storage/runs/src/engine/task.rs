@@ -3,16 +3,17 @@
 use super::plan::Merge;
 use super::shelves::Owned;
 use crate::epochs::Stages;
+use crate::error::changed_in_memory;
 use crate::folder::Folder;
 use crate::format::{Filter, Manifest, NewRun, Run, RunId, RunWriter, Settled};
-use crate::memtable::{self, KeySum, Memtable, Segment};
+use crate::memtable::{self, Memtable, Segment};
 use crate::rows::{Place, Rows};
 use crate::scan::{Scan, Source};
 use crate::slots::Stretch;
 use crate::{Config, Damage};
 use std::io;
 use std::sync::Arc;
-use tallow_protocol::{Job, Pool, Slots};
+use tallow_protocol::{Job, Pool, RecordSum, Slots};
 
 /// Something for the owner to run on another thread, and then pass to [`Engine::finish`](crate::Engine::finish).
 #[derive(Debug)]
@@ -29,7 +30,7 @@ pub(super) enum Work {
         checkpoint: u64,
         settled: Settled,
         segments: Vec<Segment>,
-        sum: KeySum,
+        sum: RecordSum,
     },
     Merge {
         merge: Merge,
@@ -137,7 +138,7 @@ struct Scribe<'a> {
 }
 
 impl Scribe<'_> {
-    fn flush(&self, settled: &Settled, segments: &[Segment], sum: KeySum) -> io::Result<Vec<(NewRun, bool)>> {
+    fn flush(&self, settled: &Settled, segments: &[Segment], sum: RecordSum) -> io::Result<Vec<(NewRun, bool)>> {
         let Settled { stages, held, .. } = settled;
         let mut runs = Vec::new();
         let mut write = |place, sources: &[Rows]| {
@@ -153,9 +154,9 @@ impl Scribe<'_> {
         for rows in shelves.iter().filter(|rows| stages.destiny(rows.place).is_some()) {
             write(rows.place, std::slice::from_ref(rows))?;
         }
-        // This comes after the writes, so that it covers all the time for which the keys had no checksum.
-        if KeySum::of_sorted(&shelves) != sum {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "a record changed in memory before it was saved"));
+        // This comes after the writes, so that it covers all the time for which the records had no other checksum.
+        if shelves.iter().map(Rows::sum).sum::<RecordSum>() != sum {
+            return Err(changed_in_memory());
         }
         shelves.retain(|rows| stages.wants_locating(rows.place));
         shelves.iter_mut().for_each(Rows::locate);

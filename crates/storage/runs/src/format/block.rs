@@ -34,7 +34,7 @@ impl Address {
 /// Collects the rows of the next block.
 #[derive(Debug)]
 pub struct BlockBuilder {
-    rows: Rows,
+    pub(super) rows: Rows,
     page_bytes: usize,
     count: usize,
     last_prefix: u64,

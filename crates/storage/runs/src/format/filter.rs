@@ -51,17 +51,33 @@ impl Pattern {
         ((u128::from(self.place) * count as u128) >> 64) as usize
     }
 
+    /// A [sealed](Filter::seal) line that has changed passes every key, so that the blocks decide.
     #[inline]
     pub fn is_in(&self, line: &Line) -> bool {
-        let words = line.as_chunks().0.iter().zip(self.bits);
-        words.fold(1, |all, (word, bit)| all & u64::from_le_bytes(*word) >> (bit & 63)) == 1
+        is_odd(words(line)) | self.has_bits_in(words(line))
     }
+
+    #[inline]
+    fn has_bits_in(&self, mut words: [u64; 8]) -> bool {
+        words[0] |= 1;
+        words.iter().zip(self.bits).fold(1, |all, (word, bit)| all & word >> (bit & 63)) == 1
+    }
+}
+
+#[inline]
+fn words(line: &Line) -> [u64; 8] {
+    std::array::from_fn(|index| u64::from_le_bytes(line.as_chunks().0[index]))
+}
+
+#[inline]
+fn is_odd(words: [u64; 8]) -> bool {
+    words.iter().fold(0, |all, word| all ^ word).count_ones() & 1 == 1
 }
 
 /// The part of a filter that one key falls in.
 pub(crate) type Line = [u8; LINE_BYTES];
 
-/// The same bytes in memory as on disk.
+/// The same bytes in memory as on disk, until it is sealed.
 #[derive(Debug)]
 pub(crate) enum Filter {
     Small(Box<[u8]>),
@@ -125,13 +141,20 @@ impl Filter {
         words.for_each(|(word, bit)| *word = (u64::from_le_bytes(*word) | 1 << (bit & 63)).to_le_bytes());
     }
 
+    /// Makes the first bit of each line its parity. A filter is sealed before it is asked, and not written afterwards.
+    pub fn seal(mut self) -> Self {
+        self.as_bytes_mut().as_chunks_mut().0.iter_mut().for_each(|line| line[0] ^= u8::from(is_odd(words(line))));
+        self
+    }
+
     pub fn insert_rows(&mut self, rows: &Rows) {
         rows.iter().for_each(|row| self.insert(&Pattern::of_row(rows.place, row.bytes)));
     }
 
-    /// Whether it passes every row. It does not stop at the first that fails, so that the cache misses overlap.
+    /// Whether it has the bits of every row. It does not stop at the first that fails, so that the cache misses overlap.
     pub fn passes_all(&self, rows: &Rows) -> bool {
-        rows.iter().fold(true, |all, row| all & self.may_hold(&Pattern::of_row(rows.place, row.bytes)))
+        let passes = |pattern: Pattern| pattern.has_bits_in(words(self.line(&pattern)));
+        rows.iter().fold(true, |all, row| all & passes(Pattern::of_row(rows.place, row.bytes)))
     }
 
     #[inline]
@@ -152,10 +175,24 @@ mod tests {
         assert!([0, 1, 1 << 28, 1 << 40].into_iter().all(|keys| Filter::is_size(Filter::bytes_for(keys))));
     }
 
+    /// fork-known-4
+    #[test]
+    fn no_single_changed_bit_hides_a_key() {
+        let mut filter = Filter::empty(Filter::bytes_for(200));
+        (0..200).for_each(|n| filter.insert(&Pattern::of(&key(n).0)));
+        let mut filter = filter.seal();
+        for bit in 0..filter.bytes() as usize * 8 {
+            filter.as_bytes_mut()[bit / 8] ^= 1 << (bit % 8);
+            assert!((0..200).all(|n| filter.may_hold(&Pattern::of(&key(n).0))));
+            filter.as_bytes_mut()[bit / 8] ^= 1 << (bit % 8);
+        }
+    }
+
     #[test]
     fn it_passes_every_key_and_few_others() {
         let mut filter = Filter::empty(Filter::bytes_for(200_000));
         (0..200_000).for_each(|n| filter.insert(&Pattern::of(&key(n).0)));
+        let filter = filter.seal();
         let passes = |keys: Range<u64>| keys.filter(|n| filter.may_hold(&Pattern::of(&key(*n).0))).count();
         assert_eq!(passes(0..200_000), 200_000);
         assert!(passes(200_000..400_000) < 250);

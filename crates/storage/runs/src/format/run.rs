@@ -328,14 +328,14 @@ impl Run {
         self.is_genuine.get_or_init(|| stored.is_some() || self.blocks_match_summary());
         self.vouch()?;
         if let Some(filter) = stored {
-            return Ok(filter);
+            return Ok(filter.seal());
         }
         let (mut filter, mut rows) = (Filter::empty(self.summary.filter.bytes), Rows::new(self.summary.place));
         let mut blocks = self.blocks(self.summary.slots.prefixes());
         loop {
             match blocks.read_next(&mut rows) {
                 Ok(true) => filter.insert_rows(&rows),
-                Ok(false) => return Ok(filter),
+                Ok(false) => return Ok(filter.seal()),
                 Err(damage) if slots.iter().any(|slots| slots.overlap(damage.slots).is_some()) => return Err(damage),
                 Err(_) => {}
             }

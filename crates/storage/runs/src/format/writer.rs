@@ -1,16 +1,17 @@
 //! Writes a run.
 
-use super::block::{Address, BlockBuilder};
+use super::block::{self, Address, BlockBuilder};
 use super::run::{Index, Section, Summary};
 use super::tombstones;
 use super::{Census, Filter, Pattern, Run, RunId};
 use crate::Config;
+use crate::error::changed_in_memory;
 use crate::folder::Folder;
-use crate::rows::{Place, Row};
+use crate::rows::{Place, Row, Rows};
 use std::io;
 use std::sync::Arc;
 use tallow_disk::File;
-use tallow_protocol::Slots;
+use tallow_protocol::{RecordSum, Slots};
 
 /// Keys wait to go into the filter together, so that their cache misses overlap.
 const PATTERNS_MAX: usize = 64;
@@ -32,6 +33,10 @@ pub(crate) struct RunWriter {
     /// The first bytes of the last row.
     rank: u128,
     block: BlockBuilder,
+    /// Of the rows in `block`, as they were handed in.
+    sum: RecordSum,
+    /// Room to read a finished block back.
+    sealed: Rows,
     index: Index,
     filter: Option<Filter>,
     patterns: Vec<Pattern>,
@@ -50,6 +55,8 @@ impl RunWriter {
             rows: 0,
             rank: 0,
             block: BlockBuilder::new(place, config.page_bytes),
+            sum: RecordSum::default(),
+            sealed: Rows::new(place),
             index: Index::default(),
             filter: (place != Place::Tombstones).then(|| Filter::empty(Filter::bytes_for(rows_expected))),
             patterns: Vec::with_capacity(PATTERNS_MAX),
@@ -78,6 +85,7 @@ impl RunWriter {
             self.end_block()?;
         }
         self.rows += 1;
+        self.sum += row.sum(self.place);
         if self.place == Place::Locator {
             *self.census.entry(row.located_epoch()).or_default() += 1;
         }
@@ -101,7 +109,13 @@ impl RunWriter {
     }
 
     fn end_block(&mut self) -> io::Result<()> {
-        if let Some(first) = self.block.finish(Address { run: self.id, page: self.page()? }, &mut self.output.pending) {
+        let (address, start) = (Address { run: self.id, page: self.page()? }, self.output.pending.len());
+        if let Some(first) = self.block.finish(address, &mut self.output.pending) {
+            // The block's own checksum takes over only once it is known to cover the right bytes.
+            let is_sound = block::decode(address, &self.output.pending[start..], &mut self.sealed).is_some();
+            if !is_sound || self.sealed.sum() != std::mem::take(&mut self.sum) {
+                return Err(changed_in_memory());
+            }
             self.index.firsts.push(first);
             self.index.ends.push(self.page()?);
         }
@@ -118,7 +132,8 @@ impl RunWriter {
         self.output.sync()?;
         let Self { id, place, rows, page_bytes, .. } = self;
         let summary = Summary { id, place, slots, rows, page_bytes, index, filter };
-        Ok(NewRun { run: Run::new(summary, self.output.file, self.index), filter: self.filter, census: self.census })
+        let filter = self.filter.map(Filter::seal);
+        Ok(NewRun { run: Run::new(summary, self.output.file, self.index), filter, census: self.census })
     }
 }
 
@@ -154,5 +169,13 @@ impl Output {
             self.sync_if_due()?;
         }
         Ok(Section { offset, bytes: bytes.len() as u64, checksum: crc32fast::hash(bytes) })
+    }
+}
+
+#[cfg(test)]
+impl RunWriter {
+    /// The rows of the block that is being built.
+    pub fn unsealed(&mut self) -> &mut Rows {
+        &mut self.block.rows
     }
 }
