@@ -65,6 +65,8 @@ impl Pace {
         {
             self.look_at = cx.now + LOOK_PERIOD;
             let Judgement { timekeeping, limit, .. } = judge(ledger, &readings);
+            // Locks are dated from the present, not from log time, so one slow clock only opens them late.
+            let limit = limit.min(readings.wall_earliest());
             let next = agreed(group, cx).unwrap_or(0).min(seconds(limit)).min(step_end(&ledger.view));
             // A log time that was never measured gets no benefit of the doubt.
             let lead_max = if ledger.timekeeping.anchors.is_empty() { SECOND } else { LEAD_MAX };
