@@ -3,6 +3,7 @@
 use crate::{LostPayouts, loss};
 use serde::Serialize;
 use std::fmt;
+use tallow_cashu::amount::{decimals, figure, show};
 use tallow_protocol::{Epoch, EpochNumber, EpochState, Ledger, PayoutSums, Timestamp, Totals};
 
 /// Where the money that the treasury put in is now.
@@ -10,6 +11,8 @@ use tallow_protocol::{Epoch, EpochNumber, EpochState, Ledger, PayoutSums, Timest
 pub struct Money {
     /// The unit of every amount.
     pub unit: String,
+    /// Amounts count the minor unit, which is this many decimal places below `unit`.
+    pub decimals: u32,
     /// The value of all coins that can still be spent.
     pub outstanding: u128,
     /// The value of all coins that expired unspent.
@@ -44,6 +47,7 @@ impl Money {
     pub(crate) fn new(ledger: &Ledger, payouts: PayoutSums) -> Self {
         Self {
             unit: ledger.view.charter.unit.clone(),
+            decimals: decimals(&ledger.view.charter.unit),
             outstanding: EpochStatus::all(ledger).map(|epoch| epoch.outstanding).sum(),
             expired: EpochStatus::all(ledger).map(|epoch| epoch.expired).sum(),
             deposits_owed: ledger.deposits_owed(),
@@ -64,7 +68,7 @@ impl Money {
 
 impl fmt::Display for Money {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} {} outstanding", self.outstanding, self.unit)?;
+        write!(f, "{} outstanding", show(self.outstanding, &self.unit))?;
         let rest = [
             (self.expired, "expired"),
             (self.deposits_owed, "deposited and not minted"),
@@ -76,10 +80,10 @@ impl fmt::Display for Money {
             (self.loss_accepted, "accepted as lost"),
             (self.overdrawn, "overdrawn"),
         ];
-        rest.iter().filter(|(amount, _)| *amount > 0).try_for_each(|(amount, what)| write!(f, ", {amount} {what}"))?;
+        rest.iter().filter(|(amount, _)| *amount > 0).try_for_each(|(amount, what)| write!(f, ", {} {what}", figure(*amount, &self.unit)))?;
         if self.has_unknown_loss {
-            let (accepted, unit) = (self.loss_accepted, &self.unit);
-            write!(f, "\nThe bank may have had a loss of unknown size, for which {accepted} {unit} was accepted. ")?;
+            let accepted = show(self.loss_accepted, &self.unit);
+            write!(f, "\nThe bank may have had a loss of unknown size, for which {accepted} was accepted. ")?;
             f.write_str(&loss::describe_uncovered(&self.lost_payouts))?;
             f.write_str(&loss::describe_doubtful(self.doubtful_payouts))?;
         }
@@ -148,10 +152,10 @@ impl EpochStatus {
         ledger.view.epochs.iter().map(move |epoch| Self::new(epoch, totals(epoch.number)))
     }
 
-    pub(crate) fn cells(&self) -> [String; 6] {
+    pub(crate) fn cells(&self, unit: &str) -> [String; 6] {
         let state = format!("{}{}", self.state, if self.frozen { ", frozen" } else { "" });
         let [issued, spent, expired, outstanding] =
-            [self.issued, self.spent, self.expired, self.outstanding].map(|amount| amount.to_string());
+            [self.issued, self.spent, self.expired, self.outstanding].map(|amount| figure(amount, unit));
         [self.number.to_string(), state, issued, spent, expired, outstanding]
     }
 }

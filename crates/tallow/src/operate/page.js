@@ -4,6 +4,12 @@ const byId = (id) => document.getElementById(id);
 const number = (value) => value.toLocaleString("en");
 const date = (seconds) => new Date(seconds * 1000).toISOString().slice(0, 19).replace("T", " ") + " UTC";
 
+/** Amounts count the currency's minor unit, and are shown at their value. */
+function money(amount, { decimals }) {
+  const [minor, whole] = [BigInt(amount), 10n ** BigInt(decimals)];
+  return number(minor / whole) + (decimals ? `.${String(minor % whole).padStart(decimals, "0")}` : "");
+}
+
 function element(tag, className, ...children) {
   const made = Object.assign(document.createElement(tag), { className });
   made.append(...children);
@@ -39,8 +45,8 @@ function drawZone(zone, nodes) {
   return element("section", "", element("h2", "", `Zone ${zone.name}`), loss, ...own.map(drawNode));
 }
 
-function drawEpoch(epoch) {
-  const amounts = [epoch.issued, epoch.spent, epoch.expired, epoch.outstanding].map(number);
+function drawEpoch(epoch, report) {
+  const amounts = [epoch.issued, epoch.spent, epoch.expired, epoch.outstanding].map((amount) => money(amount, report));
   const cells = [epoch.number, epoch.state + (epoch.frozen ? ", frozen" : ""), date(epoch.expires_at), ...amounts];
   return element("tr", "", ...cells.map((cell) => element("td", "", cell)));
 }
@@ -49,8 +55,8 @@ const span = ({ first, last, is_exact }) => `${is_exact ? "" : "any of "}${first
 
 function draw(report) {
   const figures = {
-    Outstanding: `${number(report.outstanding)} ${report.unit}`,
-    ...(report.payouts_owed ? { "To be paid out": `${number(report.payouts_owed)} ${report.unit}` } : {}),
+    Outstanding: `${money(report.outstanding, report)} ${report.unit}`,
+    ...(report.payouts_owed ? { "To be paid out": `${money(report.payouts_owed, report)} ${report.unit}` } : {}),
     ...(report.has_unknown_loss ? { "Lost payouts, in no total": report.lost_payouts.map(span).join(", ") || "none saved" } : {}),
     Leader: report.leader ?? "none",
     "Log position": number(report.position),
@@ -63,7 +69,7 @@ function draw(report) {
   byId("alarms").replaceChildren(...warnings.map((warning) => element("li", "", warning)));
   byId("figures").replaceChildren(...Object.entries(figures).map(drawFigure));
   byId("zones").replaceChildren(...report.zones.map((zone) => drawZone(zone, report.nodes)));
-  byId("epochs").replaceChildren(...report.epochs.map(drawEpoch));
+  byId("epochs").replaceChildren(...report.epochs.map((epoch) => drawEpoch(epoch, report)));
 }
 
 function announce([className, text], isStale) {

@@ -186,7 +186,7 @@ impl fmt::Display for AuditReport {
                     None if books.archived => "books only",
                     None => "unknown",
                 };
-                let [epoch, state, issued, spent, expired, outstanding] = books.cells();
+                let [epoch, state, issued, spent, expired, outstanding] = books.cells(&money.unit);
                 [epoch, state, issued, spent, expired, outstanding, recount.into()]
             };
             let headings = ["EPOCH", "STATE", "ISSUED", "SPENT", "EXPIRED", "OUTSTANDING", "RECOUNT"];

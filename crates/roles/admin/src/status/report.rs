@@ -113,7 +113,7 @@ impl fmt::Display for StatusReport {
         table::write(f, ["NODE", "ROLE", "ZONE", "HEALTH", "LAG", "DETAIL"], self.nodes.iter().map(row))?;
         writeln!(f)?;
         let headings = ["EPOCH", "STATE", "ISSUED", "SPENT", "EXPIRED", "OUTSTANDING"];
-        table::write(f, headings, self.epochs.iter().map(EpochStatus::cells))?;
+        table::write(f, headings, self.epochs.iter().map(|epoch| epoch.cells(&self.money.unit)))?;
 
         if !self.stoppages.is_empty() {
             write!(f, "\nNO PAYMENT COULD CLEAR: {}.", self.stoppages.join("; "))?;
