@@ -334,7 +334,8 @@ paths:
                 signature: { $ref: "#/components/schemas/Schnorr" }
       responses:
         "200":
-          description: It is committed. The body is empty unless the report has a challenge.
+          description: It is committed. Unless the report has a challenge, the body is empty and the signature is in the header.
+          headers: { Tallow-Signature: { schema: { $ref: "#/components/schemas/Schnorr" } } }
           content:
             application/json:
               schema:
@@ -545,6 +546,10 @@ components:
               amount: { type: integer, minimum: 1 }
               fee_reserve: { const: 0 }
               state: { enum: [UNPAID, PAID] }
+              payment_preimage:
+                type: string
+                description: Only in the answer to the melt. A secret mint quote, which is paid if the payout is rejected.
+              rejected: { const: true, description: The core system has rejected the payout. Never in the answer to the melt. }
               expiry: { type: integer }
     Deposits:
       description: The next deposits.
@@ -572,16 +577,18 @@ components:
         application/json:
           schema:
             type: object
-            required: [payouts, acknowledged, last, signature]
+            required: [payouts, acknowledged, last]
+            oneOf: [{ required: [fresh_signature] }, { required: [signature] }]
             additionalProperties: false
             properties:
               payouts: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/Payout" } }
               acknowledged: { type: integer, minimum: 0 }
               last: { type: integer, minimum: 0 }
-              signature: { $ref: "#/components/schemas/Schnorr" }
-              fresh_signature: { $ref: "#/components/schemas/Schnorr" }
+              fresh_signature: { $ref: "#/components/schemas/Schnorr", description: On a page of the feed. }
+              signature: { $ref: "#/components/schemas/Schnorr", description: On a page of doubtful payouts. }
     Recorded:
       description: It is committed.
+      headers: { Tallow-Signature: { required: true, schema: { $ref: "#/components/schemas/Schnorr" } } }
       content: { application/json: { schema: { type: object, additionalProperties: false } } }
     Refused:
       description: The bank will never accept this spend, unless what was wrong is only a signature or a witness.

@@ -1,18 +1,21 @@
-# gate-2: two kinds of accepted loss hold no mint (open)
+# gate-2: a loss that was accepted on a running bank held no mint
 
 **Found by** a tester of the hold on mints (a model).
 
-**How it showed.** A restore took a deposit's cancellation. The loss was accepted by `recover --accept-loss` on the running bank, or by 0.3.0 just before an upgrade. The report was sent again first,
-as the manual then allowed, and the cancelled deposit was minted.
+**How it showed.** A restore took a deposit's cancellation. The loss was accepted by `recover --accept-loss` on the running bank. The report was sent again first, and the cancelled deposit was minted.
 
-**Cause.** Only a recovery's `holds_mints` makes the hold of [ledger-1](ledger-1-a-cancellation-without-a-note.md). `RaiseLoss` has no such bit, and 0.3.0's recoveries lack it.
+**Cause.** Only a recovery made the hold of [ledger-1](ledger-1-a-cancellation-without-a-note.md), and a hold was named by its generation, which a running bank does not change.
 
-**What changed.** The manual names both, and keeps cancellations first. That is no fix.
+**Fix.** A hold has a random id. The command `AcceptLoss` raises the sum and makes a new hold in one entry, and only if the sum rises. Sequencers refuse `RaiseLoss`, which is left for replay.
 
-**Why it is open.** No fix was built. These were weighed:
+**Weighed.**
 
-- *A hold in `raise_loss`* changes what a stored entry means. A node that replays 0.3.0's log would hold mints, and one that starts from its snapshot would not.
-- *A new command* is safe to replay. But a hold is named by its generation, which that command does not change, so it needs a new name, or a late `ResumeMints` could end it. It would also come late: such a bank has been minting since the restore.
-- *A hold at the upgrade* cannot tell whether the core system's pass is over, so it would stop the mints of every bank that ever had a loss.
+- *A hold in `RaiseLoss`* changes what a stored entry means. A node that replays an old log would hold mints, and one that starts from its snapshot would not.
+- *A `HoldMints` entry before `RaiseLoss`* is not safe to repeat. A late copy of an old hold, followed by a late copy of its resumption, would end a newer one.
+- *Accepting every loss by a recovery* would stop payments for seconds to raise an amount.
 
-**Test.** `a_loss_that_is_accepted_on_the_running_bank_holds_mints` is expected to fail. The upgrade has no test of its own.
+**Cost.** Raising the amount for an old loss holds mints again, since the bank cannot tell it from a new one.
+
+**Limits.** Mints from before the loss was noticed stand. A loss that 0.3.0 accepted stays unheld: at an upgrade nothing shows whether the core system's pass is over, so a hold would stop the mints of every bank that ever had a loss.
+
+**Test.** `a_loss_that_is_accepted_on_the_running_bank_holds_mints`.

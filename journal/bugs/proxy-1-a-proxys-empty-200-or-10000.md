@@ -28,11 +28,8 @@ After a loss every report is repeated. Deposits of 0.1.0 are in no feed.
 **Limits.** A core system that speaks HTTP must make these checks itself. A proxy's 10000 to the call for a mark still gives status 1, before any work is done. One that copies Cashu's other
 codes, such as 11001, is a gateway that lies, and is believed.
 
-The bank cannot end that, since it never sees the call that a proxy answers. It could sign every 200, but 0.3.0's `openapi.yaml` allows that reply no field, and a caller that would check a signature can as
-well send a `challenge`.
+**Every 200 is now signed.** That left a caller without a `challenge` with nothing to check. Its `{}`, and an acknowledgement's, now come with the bank's signature in the header `Tallow-Signature`. The body could take no field, since the released
+`openapi.yaml` forbids one, and refusing reports without a `challenge` would have stopped every older core system. It costs one signature for each such call. It has no challenge, so it can be replayed, but says what was once true.
+A caller that checks nothing cannot be helped by anything that the bank says, and must reconcile with the deposit feed.
 
-Breaking those callers would not end it either. A core system that takes any 200 for success does the same thing whether the bank or a proxy sent it, whatever the bank puts in its own. If the bank refused
-reports without a `challenge`, every such system would stop, and one that added the field and checked nothing would be as exposed as before. So the bank has no fix, and the default stays.
-
-**Tests.** The three in `crates/tallow/tests/operating/proxies.rs`, each seen to fail first, and `only_a_swap_with_a_flaw_is_refused_as_malformed`.
-Expected to fail: `a_report_without_a_challenge_gets_an_answer_that_a_proxy_cannot_give`.
+**Tests.** Those marked proxy-1 in `crates/tallow/tests/operating/proxies.rs`, and `only_a_swap_with_a_flaw_is_refused_as_malformed`.

@@ -112,7 +112,7 @@ enum Command {
     /// Bring a stopped bank back from what its running nodes hold
     Recover(operate::recover::Options),
     /// After an accepted loss, let deposits be minted again, once the core system has repeated its cancellations
-    ResumeMints(Folder),
+    ResumeMints(operate::mints::Options),
 }
 
 #[derive(Debug, Args)]
@@ -178,7 +178,7 @@ impl Cli {
             Command::ConfirmTime(options) => operate::time::confirm(options)?,
             Command::Unfreeze(Epoch { bank, epoch }) => keys::freeze(bank.open()?, epoch, false)?,
             Command::Recover(options) => return operate::recover::run(options),
-            Command::ResumeMints(bank) => operate::resume_mints(bank.open()?)?,
+            Command::ResumeMints(options) => operate::mints::resume(options)?,
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -51,7 +51,7 @@ impl CoreSystem<'_> {
         let signature = self.sign(Deposit::digest(&self.bank, &request, payment));
         let deposit = Deposit { request, payment: payment.to_owned(), challenge: Some(Hex(random())), signature };
         let needs = |outcome: &Outcome<_>| match outcome {
-            Outcome::Cleared(_) => deposit.answer_digest(),
+            Outcome::Cleared(_) => Some(deposit.answer_digest()),
             Outcome::Refused(it) if it.is(Code::QuotePaid) => Some(Deposit::refusal_digest(&request, payment)),
             _ => None,
         };
@@ -99,8 +99,8 @@ impl CoreSystem<'_> {
 
     fn payout_page(&self, after: u64, form: Form) -> Outcome<PayoutPage> {
         let query = self.payout_query(after);
-        self.post("/v1/treasury/payouts", &query, form).and_then(|FreshPayoutPage { signed, fresh_signature }| {
-            self.if_signed(signed.page.fresh_digest(&query), fresh_signature, signed.page)
+        self.post("/v1/treasury/payouts", &query, form).and_then(|FreshPayoutPage { page, fresh_signature }| {
+            self.if_signed(page.fresh_digest(&query), fresh_signature, page)
         })
     }
 

@@ -45,7 +45,7 @@ pub use permit::{Founder, FounderDisk, Permit, Refusal};
 pub use read_view::{ReadAnyView, ReadView};
 pub use recover::{Backup, Ending, Exposure, Recover, RecoverOptions, RecoveryReport, RivalHistory};
 pub use replace_sequencer::ReplaceSequencer;
-pub use resume_mints::ResumeMints;
+pub use resume_mints::{ReadHold, ResumeMints};
 pub use status::{Health, NodeStatus, Status, StatusReport, ZoneStatus};
 pub use stores::ChangeStores;
 pub use survey::Survey;

@@ -3,7 +3,12 @@
 use crate::{Error, Procedure, Step, Survey};
 use serde::Serialize;
 use std::fmt;
+use tallow_cashu::Hex;
 use tallow_protocol::{Command, Context, FeedGap, Loss, NoJob};
+
+/// What an operator must do about a hold on mints.
+pub(crate) const MINTS_HELD: &str = "No deposit can be minted, since the loss may have taken its cancellation. Run `tallow \
+    resume-mints` once your core system has sent its recent cancellations, rejections and reports again.";
 
 /// Payout numbers that a recovery passed over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -61,7 +66,7 @@ pub(crate) fn describe_doubtful(count: usize) -> String {
     )
 }
 
-/// Raises the sum of all accepted losses on a running bank. It names the sum, so running it again changes nothing.
+/// Raises the sum of all accepted losses on a running bank, and holds mints. It names the sum, so running it again changes nothing.
 #[derive(Debug)]
 pub struct RaiseLoss {
     sum: u128,
@@ -103,7 +108,7 @@ impl Procedure for RaiseLoss {
         if accepted >= self.sum || is_dry_run {
             return Ok(Step::Done(Raised { before, after: Some(accepted.max(self.sum)), is_dry_run }));
         }
-        bank.propose(Command::RaiseLoss(self.sum), cx);
+        bank.propose(Command::AcceptLoss { sum: self.sum, hold: Hex(cx.random.u64(..).to_le_bytes()) }, cx);
         Ok(Step::waiting("committing the higher amount"))
     }
 }
@@ -122,7 +127,7 @@ impl fmt::Display for Raised {
             Some(after) if self.is_dry_run => {
                 write!(f, "Without `--dry-run`, the accepted loss would be raised from {before} to {after}.")
             }
-            Some(after) => write!(f, "The accepted loss is raised from {before} to {after}."),
+            Some(after) => write!(f, "The accepted loss is raised from {before} to {after}.\n{MINTS_HELD}"),
         }
     }
 }

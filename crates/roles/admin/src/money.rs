@@ -4,7 +4,7 @@ use crate::{LostPayouts, loss};
 use serde::Serialize;
 use std::fmt;
 use tallow_cashu::amount::{decimals, figure, show};
-use tallow_protocol::{Epoch, EpochNumber, EpochState, Ledger, PayoutSums, Timestamp, Totals};
+use tallow_protocol::{Epoch, EpochNumber, EpochState, HoldId, Ledger, PayoutSums, Timestamp, Totals};
 
 /// Where the money that the treasury put in is now.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -41,6 +41,8 @@ pub struct Money {
     pub doubtful_payouts: usize,
     /// Whether mints wait for an operator, as they do after an accepted loss.
     pub mints_held: bool,
+    /// The id of that hold.
+    pub mint_hold: Option<HoldId>,
 }
 
 impl Money {
@@ -62,6 +64,7 @@ impl Money {
             lost_payouts: LostPayouts::list(ledger.losses.iter().map(|loss| &loss.feed_gap)),
             doubtful_payouts: payouts.doubtful,
             mints_held: ledger.mint_hold.is_some(),
+            mint_hold: ledger.mint_hold,
         }
     }
 }
@@ -80,7 +83,9 @@ impl fmt::Display for Money {
             (self.loss_accepted, "accepted as lost"),
             (self.overdrawn, "overdrawn"),
         ];
-        rest.iter().filter(|(amount, _)| *amount > 0).try_for_each(|(amount, what)| write!(f, ", {} {what}", figure(*amount, &self.unit)))?;
+        rest.iter()
+            .filter(|(amount, _)| *amount > 0)
+            .try_for_each(|(amount, what)| write!(f, ", {} {what}", figure(*amount, &self.unit)))?;
         if self.has_unknown_loss {
             let accepted = show(self.loss_accepted, &self.unit);
             write!(f, "\nThe bank may have had a loss of unknown size, for which {accepted} was accepted. ")?;
@@ -88,10 +93,7 @@ impl fmt::Display for Money {
             f.write_str(&loss::describe_doubtful(self.doubtful_payouts))?;
         }
         if self.mints_held {
-            f.write_str(
-                "\nNo deposit can be minted, since the loss may have taken its cancellation. Run `tallow resume-mints` \
-                 once your core system has sent its recent cancellations again.",
-            )?;
+            write!(f, "\n{}", loss::MINTS_HELD)?;
         }
         Ok(())
     }

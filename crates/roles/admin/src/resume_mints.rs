@@ -1,33 +1,31 @@
 //! Ending the hold that an accepted loss puts on mints.
 
 use crate::{Error, Procedure, Step, Survey};
-use std::collections::BTreeSet;
-use std::time::Duration;
-use tallow_protocol::{Command, Context, HoldId, NoJob, Role};
+use tallow_protocol::{Command, Context, HoldId, NoJob, old};
 
-/// Answers that take longer than this do not show how the bank was when the command began.
-const FIRST_LOOK_MAX: Duration = Duration::from_secs(10);
+/// Reads which hold is on mints, if any.
+#[derive(Debug)]
+pub struct ReadHold;
+
+impl Procedure for ReadHold {
+    type Output = Option<HoldId>;
+
+    fn step(&mut self, bank: &mut Survey, _: &mut Context<NoJob>) -> Result<Step<Option<HoldId>>, Error> {
+        Ok(bank.leader().map_or_else(|| Step::waiting_for_leader(bank), |(_, it)| Step::Done(it.ledger.mint_hold)))
+    }
+}
 
 /// Lets deposits be minted again. It does nothing if they can be.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct ResumeMints {
-    /// The holds that the sequencers showed at first. The operator's word is about no later one.
-    holds: BTreeSet<HoldId>,
-    looks_until: Option<Duration>,
+    /// The hold that the operator's word is about. It is fixed before the bank is asked, however long the command then takes.
+    meant: Option<HoldId>,
 }
 
 impl ResumeMints {
-    /// It needs no leader, since a stopped bank has none until its next recovery. It needs a majority, since one sequencer may lag.
-    fn take_first_look(&mut self, bank: &Survey, now: Duration) {
-        if now >= *self.looks_until.get_or_insert(now + FIRST_LOOK_MAX) {
-            return;
-        }
-        let sequencers = || bank.members().iter().filter(|member| member.role == Role::Sequencer);
-        let answers = || sequencers().filter_map(|member| bank.sequencer(member.id));
-        self.holds.extend(answers().filter_map(|status| status.ledger.mint_hold));
-        if 2 * answers().count() > sequencers().count() || bank.leader().is_some() {
-            self.looks_until = Some(now);
-        }
+    /// Ends this hold, and refuses to end another. One that an earlier release made needs no name, since its `recover` gave none.
+    pub fn new(meant: Option<HoldId>) -> Self {
+        Self { meant }
     }
 }
 
@@ -35,15 +33,15 @@ impl Procedure for ResumeMints {
     type Output = ();
 
     fn step(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Result<Step<()>, Error> {
-        self.take_first_look(bank, cx.now);
         let Some((_, leader)) = bank.leader() else { return Ok(Step::waiting_for_leader(bank)) };
-        let Some(since) = leader.ledger.mint_hold else { return Ok(Step::Done(())) };
-        if !self.holds.contains(&since) {
-            let reason = "mints are held for a loss that may have been accepted after this command began; run it again \
-                          once the core system has repeated its cancellations since the latest recovery";
-            return Err(Error::Refused(reason.into()));
+        let Some(hold) = leader.ledger.mint_hold else { return Ok(Step::Done(())) };
+        if !self.meant.map_or_else(|| old::v4::made_hold(&leader.ledger), |meant| meant == hold) {
+            return Err(Error::Refused(format!(
+                "mints are held for a loss that was accepted elsewhere or later; once the core system has repeated its \
+                 cancellations since that loss, run `tallow resume-mints --hold {hold}`"
+            )));
         }
-        bank.propose(Command::ResumeMints(since), cx);
+        bank.propose(Command::ResumeMints(hold), cx);
         Ok(Step::waiting("committing the change"))
     }
 }
@@ -52,16 +50,17 @@ impl Procedure for ResumeMints {
 mod tests {
     use super::*;
     use crate::Admin;
+    use std::time::Duration;
+    use tallow_cashu::Hex;
     use tallow_protocol::message::sequencer_admin::{Action, Order, OrderReply, Outcome, Replica, Standing, Status};
-    use tallow_protocol::{Event, Generation, Machine, Message, NodeId, fixture};
+    use tallow_protocol::{Event, Machine, Message, NodeId, fixture};
 
-    /// The generation of a sequencer, whose loss holds mints unless it is the first, and its standing.
-    type Answer = Option<(u32, Standing)>;
+    const HELD: HoldId = Hex([2; 8]);
 
-    /// Whether the command ends the hold of generation 2. Sequencers answer as `at_first` says for some seconds, and then run in it.
-    fn ends_hold(seconds: u64, at_first: impl Fn(u32) -> Answer) -> bool {
+    /// Whether the command ends the hold of a bank that is silent for some seconds.
+    fn ends_hold(meant: Option<HoldId>, seconds: u64) -> bool {
         let view = fixture::view(1);
-        let (mut admin, mut cx) = (Admin::new(ResumeMints::default(), view.members.clone()), Context::new(1));
+        let (mut admin, mut cx) = (Admin::new(ResumeMints::new(meant), view.members.clone()), Context::new(1));
         while cx.halted.is_none() {
             cx.now += Duration::from_millis(50);
             admin.flush(&mut cx);
@@ -70,14 +69,14 @@ mod tests {
                 if matches!(action, Action::Propose { .. }) {
                     return true;
                 }
-                let at_last = Some((2, if to.node.0 == 1 { Standing::Leader } else { Standing::Follower }));
-                let answer = if cx.now.as_secs() < seconds { at_first(to.node.0) } else { at_last };
-                let Some((number, standing)) = answer else { continue };
+                if cx.now.as_secs() < seconds {
+                    continue;
+                }
+                let standing = if to.node.0 == 1 { Standing::Leader } else { Standing::Follower };
                 let replicas = [1, 2, 3].map(|id| Replica { node: NodeId(id), voter: true, matched: None }).into();
                 let mut status =
                     Status { standing, replicas, ..crate::fixture::leader_status(NodeId(1), view.clone()) };
-                status.ledger.view.generation = Generation { number, nonce: 0 };
-                status.ledger.mint_hold = (number > 0).then_some(tallow_cashu::Hex([number as u8; 8]));
+                status.ledger.mint_hold = Some(HELD);
                 let reply = OrderReply { id, outcome: Outcome::Status(status.into()) };
                 admin.handle(Event::Message(to, reply.into()), &mut cx);
             }
@@ -86,27 +85,12 @@ mod tests {
         false
     }
 
+    /// gate-1, close-1
     #[test]
-    #[ignore = "known bug: close-1"]
-    #[should_panic(expected = "it ends a hold that it did not see at first")]
-    fn it_ends_no_hold_that_is_made_while_it_hears_nobody_for_a_few_seconds() {
-        assert!(!ends_hold(3, |_| None), "it ends a hold that it did not see at first");
-    }
-
-    /// gate-1
-    #[test]
-    fn it_ends_no_hold_that_is_made_while_it_waits() {
-        for number in [0, 1, 3] {
-            assert!(!ends_hold(2, |_| Some((number, Standing::Follower))), "it ended a later hold");
+    fn it_ends_only_the_hold_that_it_was_meant_for_however_long_it_hears_nobody() {
+        for seconds in [0, 3, 15] {
+            let ends = [None, Some(Hex([1; 8])), Some(HELD)].map(|meant| ends_hold(meant, seconds));
+            assert_eq!(ends, [false, false, true], "after {seconds} s");
         }
-        assert!(!ends_hold(15, |_| None), "it ended a hold that may be later");
-    }
-
-    #[test]
-    fn it_ends_a_hold_in_spite_of_an_election_a_slow_answer_or_a_sequencer_that_lags() {
-        assert!(ends_hold(0, |_| None));
-        assert!(ends_hold(5, |_| None));
-        assert!(ends_hold(15, |_| Some((2, Standing::Follower))));
-        assert!(ends_hold(5, |node| (node == 3).then_some((0, Standing::Follower))));
     }
 }

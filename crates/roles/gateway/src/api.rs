@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde_json::json;
 use std::time::Duration;
-use tallow_cashu::{Code, Refusal, Unanswered, limits};
+use tallow_cashu::{Code, Refusal, Signature, Unanswered, limits};
 use tallow_protocol::message::operation::{Doubt, RequestId};
 
 /// How long a request is held before it gets a 503. The least patient stock wallet waits for a minute.
@@ -59,11 +59,13 @@ pub struct Response {
     pub body: Bytes,
     /// With a 405, the method that the path takes.
     pub allow: Option<&'static str>,
+    /// With a 200 whose body is `{}`, the bank's signature, for the header `Tallow-Signature`.
+    pub signature: Option<Box<Signature>>,
 }
 
 impl Response {
     pub(crate) fn new(status: u16, body: impl Into<Bytes>) -> Self {
-        Self { status, body: body.into(), allow: None }
+        Self { status, body: body.into(), allow: None, signature: None }
     }
 
     /// An error of HTTP, which is not the bank's verdict on a spend and so has no Cashu code. It is never a 503.

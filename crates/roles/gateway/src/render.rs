@@ -23,6 +23,9 @@ pub(crate) fn outcome(operation: &Operation, outcome: Outcome, spelling: Option<
                     serde_json::json!({ "code": code, "detail": detail, "signature": signature }).to_string(),
                 )
             }
+            Answer::Recorded { signature } => {
+                Response { signature: Some(signature.into()), ..Response::new(200, "{}") }
+            }
             answer => json(&answer, 1),
         },
         (Outcome::Swapped(response), Operation::Swap(_) | Operation::Treasury(_)) => {

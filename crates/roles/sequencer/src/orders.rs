@@ -63,6 +63,7 @@ fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), 
         Command::Time(_) | Command::Rewind(_) | Command::Timekeeping(_) => {
             Err("only the voters' clocks move log time".into())
         }
+        Command::RaiseLoss(_) => Err("a loss cannot be accepted without a hold on mints".into()),
         Command::Overdrawn(_) => Err("only the leader notes an overdraft".into()),
         Command::Freeze { epoch, .. } if view.epoch(*epoch).is_none() => Err(format!("there is no epoch {epoch}")),
         Command::Members(members) => check_members(members, view, membership),
@@ -73,7 +74,6 @@ fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), 
         | Command::Freeze { .. }
         | Command::TreasuryKeys(_)
         | Command::Audit
-        | Command::RaiseLoss(_)
         | Command::AcceptLoss { .. }
         | Command::RaiseBooks(_)
         | Command::SetArchive(_)

@@ -2,6 +2,7 @@
 //!
 //! Stored records and issued coins depend on each derivation here, so none may ever change.
 
+use tallow_cashu::treasury::{MeltQuote, MintQuote, QuoteVersion};
 use tallow_cashu::{Denomination, Digest, Hex, Point, SaleId};
 use tallow_curve::{SigningKey, schnorr};
 use tallow_protocol::{EpochNumber, Fingerprint, Key, Kind, Table};
@@ -18,6 +19,7 @@ pub struct Secrets {
     payment_hasher: Secret,
     sale_hasher: Secret,
     nonces: Secret,
+    refunds: Secret,
     pub(crate) receipts: schnorr::SecretKey,
     seeds: Vec<(Fingerprint, Secret)>,
 }
@@ -40,6 +42,7 @@ impl Secrets {
             payment_hasher: derive("tallow v2 payment keys", &index),
             sale_hasher: derive("tallow v4 sale keys", &index),
             nonces: derive("tallow v1 quote nonces", &index),
+            refunds: derive("tallow v5 refund nonces", &index),
             receipts: first_scalar(&derive("tallow v1 receipt key", &receipt), &[], schnorr::SecretKey::new),
             seeds: seeds.iter().map(|seed| (seed_fingerprint(seed), derive("tallow v1 coin keys", seed))).collect(),
         }
@@ -97,6 +100,12 @@ impl Secrets {
     /// Turns a value that is unique into one that also cannot be guessed.
     pub(crate) fn nonce(&self, unique: [u64; 2]) -> Hex<16> {
         Hex(truncate(blake3::keyed_hash(&self.nonces, unique.map(u64::to_le_bytes).as_flattened()).as_bytes()))
+    }
+
+    /// The quote that mints a payout's money back once it is rejected. Only whoever melted is told it.
+    pub(crate) fn refund(&self, melted: &MeltQuote) -> MintQuote {
+        let nonce = Hex(truncate(blake3::keyed_hash(&self.refunds, &melted.digest().0).as_bytes()));
+        MintQuote { version: QuoteVersion::Refund, amount: melted.amount, nonce, pubkey: None }
     }
 
     /// One denomination's key, unless we lack the seed. No key tells anything about another.

@@ -131,16 +131,21 @@ async fn read_body(worker: &Worker, body: &mut Incoming) -> Result<Bytes, Respon
 pub(crate) fn encode(worker: &Worker, response: Response) -> HttpResponse {
     let mut encoded = HttpResponse::default();
     *encoded.status_mut() = StatusCode::from_u16(response.status).expect("the gateway's statuses are valid");
-    headers(worker, &response, |name, value| _ = encoded.headers_mut().insert(name, HeaderValue::from_static(value)));
+    headers(worker, &response, |name, value| {
+        encoded.headers_mut().insert(name, HeaderValue::from_str(value).expect("our headers are plain text"));
+    });
     encoded.map(|_| response.body)
 }
 
 /// Gives each header of a response, but for those that the HTTP library adds.
-pub(crate) fn headers(worker: &Worker, response: &Response, mut add: impl FnMut(HeaderName, &'static str)) {
+pub(crate) fn headers(worker: &Worker, response: &Response, mut add: impl FnMut(HeaderName, &str)) {
     add(header::CONTENT_TYPE, "application/json");
     add(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*");
     if let Some(method) = response.allow {
         add(header::ALLOW, method);
+    }
+    if let Some(signature) = &response.signature {
+        add(HeaderName::from_static(tallow_cashu::treasury::SIGNATURE_HEADER), &signature.to_string());
     }
     if response.status == 503 {
         let seconds = worker.front.with(|_, cx| RETRY_AFTER_SECONDS[cx.random.usize(..RETRY_AFTER_SECONDS.len())]);

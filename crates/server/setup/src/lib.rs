@@ -18,6 +18,7 @@ mod files;
 mod folder;
 mod keys;
 mod last_seen;
+mod mint_hold;
 mod permit;
 mod plan;
 mod roster;

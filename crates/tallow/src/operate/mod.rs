@@ -2,6 +2,7 @@
 
 pub mod apply;
 pub mod keys;
+pub mod mints;
 mod page;
 pub mod recover;
 pub mod status;
@@ -15,7 +16,7 @@ use std::io::Write;
 use std::process::ExitCode;
 use std::sync::Once;
 use std::time::{Duration, Instant};
-use tallow_admin::{Admin, Audit, Procedure, Progress, ResumeMints, Verdict};
+use tallow_admin::{Admin, Audit, Procedure, Progress, Verdict};
 use tallow_protocol::{Machine, Member, Role};
 use tallow_runtime::{Driver, Rejection, Settings, block_on, new_context};
 use tallow_setup::{BankFolder, Plan};
@@ -168,11 +169,6 @@ pub fn load(args: &tallow_load::Args) -> Result<()> {
     tallow_load::run(args, args.dir().map(bank).transpose()?)?;
     args.dir().map(BankFolder::new).transpose()?.inspect(crate::setup::withdraw_permits);
     Ok(())
-}
-
-pub fn resume_mints(folder: BankFolder) -> Result<()> {
-    Operator::open(folder)?.run(ResumeMints::default())?;
-    print("Deposits can be minted.")
 }
 
 pub fn audit(folder: BankFolder, json: bool) -> Result<ExitCode> {

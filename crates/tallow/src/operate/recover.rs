@@ -61,6 +61,9 @@ pub fn run(options: Options) -> Result<ExitCode> {
     if let (Ending::Healthy, Some(sum)) = (report.ending, options.accepted_loss) {
         report.accepted = Some(operator.run(RaiseLoss::new(sum, dry_run))?);
     }
+    if report.ending != Ending::Declined && !dry_run {
+        super::mints::note_hold(&operator);
+    }
     print(if json { serde_json::to_string_pretty(&report)? } else { report.to_string() })?;
     Ok(if report.ending == Ending::Declined { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }

@@ -1,16 +1,17 @@
 //! What a proxy says in the bank's place is no answer to the core system.
 
-use crate::bank::{Bank, tallow};
+use crate::bank::{Bank, tallow, until};
 use crate::front::{put_around, put_in_front};
 use crate::treasury::{quote, report, text};
 use crate::treasury_commands::melt;
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use tallow_cashu::treasury::{Acknowledgement, Deposit};
-use tallow_cashu::{Code, Hex};
+use tallow_cashu::{Code, Hex, Signature};
+use tallow_curve::schnorr;
 use tallow_setup::BankFolder;
-use tallow_wallet::{Client, Outcome};
+use tallow_wallet::Outcome;
 
 const MALFORMED: (u16, &str) = (400, r#"{"code":10000,"detail":"Bad Request"}"#);
 
@@ -121,21 +122,30 @@ fn a_late_copy_of_a_refused_acknowledgement_takes_no_payout() {
     assert!(String::from_utf8_lossy(&feed).contains("Alice"), "a late copy took a payout that nobody had read");
 }
 
+/// proxy-1
 #[test]
-#[ignore = "known bug: proxy-1"]
-#[should_panic(expected = "a proxy's answer was the same as the bank's")]
-fn a_report_without_a_challenge_gets_an_answer_that_a_proxy_cannot_give() {
+fn every_empty_200_bears_the_banks_signature_in_a_header() {
     let bank = Bank::start(&[]);
-    let answer_next = put_proxy_around(&bank);
+    melt(&bank, &bank.issue(8), "Alice");
     let folder = BankFolder::new(bank.dir()).unwrap();
+    let (bank_key, key) = (folder.receipt_key().unwrap(), folder.treasury_key().unwrap());
     let (request, payment) = (serde_json::from_value(quote(&bank, 5)["request"].take()).unwrap(), "881".to_owned());
-    let digest = Deposit::digest(&folder.receipt_key().unwrap(), &request, &payment);
-    let signature = Hex(folder.treasury_key().unwrap().sign(&digest.0));
+    let signature = Hex(key.sign(&Deposit::digest(&bank_key, &request, &payment).0));
     let report = Deposit { request, payment, challenge: None, signature };
-    let proxy = Client::new(&folder.plan().unwrap().urls, None).unwrap();
-    let send = || proxy.post::<Value>("/v1/treasury/deposit", &report).into_result().unwrap();
-    answer_next("/v1/treasury/deposit", (200, "{}"));
-    let proxys = send();
-    assert_eq!(bank.run(&["treasury", "deposits", "--after=0"]), "");
-    assert!(send() != proxys, "a proxy's answer was the same as the bank's");
+    let order = Acknowledgement { through: 1, signature: Hex(key.sign(&Acknowledgement::digest(&bank_key, 1).0)) };
+    let calls =
+        [("deposit", json!(report), report.answer_digest()), ("acknowledge", json!(order), order.answer_digest())];
+    let client = bank.client();
+    for (path, body, digest) in calls.iter().cycle().take(4) {
+        let (url, mut reply) = (format!("{}/v1/treasury/{path}", client.gateways()[0]), None);
+        until("a 200", || {
+            reply = ureq::post(&url).config().proxy(None).build().send(body.to_string()).ok();
+            reply.is_some()
+        });
+        let mut reply = reply.unwrap();
+        assert_eq!(reply.body_mut().read_to_string().unwrap(), "{}");
+        let header = reply.headers().get("Tallow-Signature").expect("a proxy's answer was the same as the bank's");
+        let signature: Signature = header.to_str().unwrap().parse().unwrap();
+        assert!(schnorr::verify(&bank_key.0, &digest.0, &signature.0));
+    }
 }

@@ -333,13 +333,13 @@ fn a_gateway_cannot_change_or_hide_a_payout() {
         [page, thief, nine, rest.clone()]
     };
 
-    // These share an expiry, so only `after` gives the last lie away. Core systems of 0.3.0 check the first signature.
+    // These share an expiry, so only `after` gives the last lie away.
     let verdicts = truth_and_lies(whole).map(|page| {
-        let FreshPayoutPage { signed, fresh_signature } = serde_json::from_str(&page).unwrap();
-        [(signed.page.digest(0), signed.signature), (signed.page.fresh_digest(&query(0)), fresh_signature)]
-            .map(|(digest, signature)| schnorr::verify(&bank_key.0, &digest.0, &signature.0))
+        assert!(!page.contains("\"signature\""), "the page has a signature that can be replayed");
+        let FreshPayoutPage { page, fresh_signature } = serde_json::from_str(&page).unwrap();
+        schnorr::verify(&bank_key.0, &page.fresh_digest(&query(0)).0, &fresh_signature.0)
     });
-    assert_eq!(verdicts, [[true; 2], [false; 2], [false; 2], [false; 2]]);
+    assert_eq!(verdicts, [true, false, false, false]);
 
     let asked = AtomicUsize::new(0);
     put_in_front(&bank, move |_, (status, page)| {

@@ -203,9 +203,8 @@ fn every_run_of_recover_names_a_hold_on_mints() {
     assert!(!rig.run(&["recover"]).contains("resume-mints"));
 }
 
+/// gate-2
 #[test]
-#[ignore = "known bug: gate-2"]
-#[should_panic(expected = "a cancelled deposit was minted")]
 fn a_loss_that_is_accepted_on_the_running_bank_holds_mints() {
     let mut bank = Bank::start(&[]);
     let (cancelled, backup) = (quote(&bank, 1024), TempDir::new().unwrap());
@@ -227,6 +226,20 @@ fn a_loss_that_is_accepted_on_the_running_bank_holds_mints() {
         Outcome::Cleared(_) => panic!("a cancelled deposit was minted"),
         answer => panic!("the mint was refused: {answer:?}"),
     });
+    cancel(&bank, &cancelled).into_result().unwrap();
+
+    // close-1: a colleague accepts more from another copy of `admin/`. The generation stays, but the hold is another.
+    let (noted, first) = (bank.dir().join("admin/mint-hold.json"), bank.status()["mint_hold"].take());
+    let ours = std::fs::read(&noted).unwrap();
+    bank.run(&["recover", "--accept-loss=200"]);
+    std::fs::write(&noted, ours).unwrap();
+    let second = bank.status()["mint_hold"].take();
+    fail(bank.dir(), &["resume-mints"], text(&second));
+    fail(bank.dir(), &["resume-mints", "--hold", text(&first)], text(&second));
+    assert_eq!(bank.status()["mints_held"], true);
+    bank.run(&["resume-mints", "--hold", text(&second)]);
+    bank.run(&["resume-mints"]);
+    assert_eq!((&bank.status()["mints_held"], try_mint(&bank, &cancelled)), (&json!(false), Err(20002)));
 }
 
 /// ledger-3

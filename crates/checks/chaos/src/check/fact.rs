@@ -148,17 +148,19 @@ pub enum QuoteState {
 pub struct Payouts {
     #[serde(skip)]
     pub after: u64,
+    #[serde(skip)]
+    pub expiry: u64,
     pub payouts: Vec<Payout>,
     pub last: u64,
     pub acknowledged: u64,
-    pub signature: Schnorr,
+    pub fresh_signature: Schnorr,
 }
 
 impl Payouts {
     /// What the bank signs.
     pub fn message(&self) -> Digest {
         let length = |count: usize| (count as u32).to_le_bytes();
-        let mut bytes = [self.after, self.acknowledged, self.last].map(u64::to_le_bytes).concat();
+        let mut bytes = [self.after, self.expiry, self.acknowledged, self.last].map(u64::to_le_bytes).concat();
         bytes.extend(length(self.payouts.len()));
         for payout in &self.payouts {
             bytes.extend([payout.number, payout.amount].map(u64::to_le_bytes).concat());
@@ -167,7 +169,7 @@ impl Payouts {
                 bytes.extend(text.as_bytes());
             }
         }
-        sha256(&[b"Tallow_PayoutPage_v1", &bytes])
+        sha256(&[b"Tallow_FreshPayoutPage_v1", &bytes])
     }
 }
 

@@ -119,7 +119,7 @@ fn fact(header: &Header, path: &str, request: Request, body: Option<&str>) -> Re
         }
         [kind, "quote", ..] => Fact::Quote(body.map(|body| quote(kind, &request, body)).transpose()?),
         ["treasury", "deposits"] => Fact::Deposits(body.map(|body| deposits(header, &request, body)).transpose()?),
-        ["treasury", "payouts"] => Fact::Payouts(body.map(|body| payouts(header, request.after, body)).transpose()?),
+        ["treasury", "payouts"] => Fact::Payouts(body.map(|body| payouts(header, &request, body)).transpose()?),
         ["treasury", "acknowledge"] => Fact::Acknowledge,
         _ => bail!("the checker does not know this path"),
     })
@@ -244,9 +244,9 @@ fn deposits(header: &Header, asked: &Request, body: &str) -> Result<Deposits> {
     Ok(page)
 }
 
-fn payouts(header: &Header, after: u64, body: &str) -> Result<Payouts> {
-    let page = Payouts { after, ..serde_json::from_str(body)? };
-    ensure!(is_signed(header.bank, page.message(), page.signature), "the bank has not signed it");
+fn payouts(header: &Header, asked: &Request, body: &str) -> Result<Payouts> {
+    let page = Payouts { after: asked.after, expiry: asked.expiry, ..serde_json::from_str(body)? };
+    ensure!(is_signed(header.bank, page.message(), page.fresh_signature), "the bank has not signed it");
     Ok(page)
 }
 

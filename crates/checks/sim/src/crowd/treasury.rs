@@ -32,7 +32,7 @@ impl Crowd {
             let order = Deposit { request, payment, challenge: None, signature: Hex(key.sign(&digest.0)) };
             let form = Form::Deposit { quote, order, digest };
             let standing = match version {
-                QuoteVersion::V1 => Standing::Fraud("its request has no checksum"),
+                QuoteVersion::V1 | QuoteVersion::Refund => Standing::Fraud("its request has no checksum"),
                 QuoteVersion::V2 => Standing::Note(Hex(key.public())),
             };
             self.submit(world, Spend::new(form, Vec::new(), Vec::new(), standing));

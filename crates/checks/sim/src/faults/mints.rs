@@ -18,8 +18,8 @@ impl MintResumer {
             (self.command, self.rests_until) = (None, world.now() + world.random.millis(100, 1000));
         }
         let is_due = self.command.is_none() && world.now() >= self.rests_until;
-        if is_due && world.log().ledger().mint_hold.is_some() {
-            self.command = Some(world.administer(ResumeMints::default()));
+        if is_due && let Some(hold) = world.log().ledger().mint_hold {
+            self.command = Some(world.administer(ResumeMints::new(Some(hold))));
         }
     }
 }

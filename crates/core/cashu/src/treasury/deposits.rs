@@ -15,7 +15,7 @@ pub struct Deposit {
     pub request: DepositRequest,
     /// The core system's id for the payment. One payment funds one request, and one request takes one payment.
     pub payment: String,
-    /// Random bytes, with which the sender asks that the bank sign its 200. Without them that is `{}`, as any proxy might say.
+    /// Random bytes that the bank's signature on its 200 is to cover. Without them the body is `{}`, and a header has the signature.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub challenge: Option<Hex<32>>,
     /// Over [`Deposit::digest`].
@@ -29,9 +29,12 @@ impl Deposit {
         digest("Tallow_Deposit_v1", &(bank, request, payment))
     }
 
-    /// The hash that the bank signs when this report is recorded, if it has a challenge.
-    pub fn answer_digest(&self) -> Option<Digest> {
-        Some(digest("Tallow_DepositRecorded_v1", &(self.request, &self.payment, self.challenge?)))
+    /// The hash that the bank signs when this report is recorded.
+    pub fn answer_digest(&self) -> Digest {
+        match self.challenge {
+            Some(challenge) => digest("Tallow_DepositRecorded_v1", &(self.request, &self.payment, challenge)),
+            None => digest("Tallow_DepositAccepted_v1", &(self.request, &self.payment)),
+        }
     }
 
     /// Whether a bank would take its payment id for a new deposit.

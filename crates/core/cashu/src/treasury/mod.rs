@@ -28,6 +28,8 @@ use sha2::{Digest as _, Sha256};
 
 /// The name of the payment method.
 pub const METHOD: &str = "treasury";
+/// The HTTP header with the bank's signature on a 200 whose body is `{}`.
+pub const SIGNATURE_HEADER: &str = "tallow-signature";
 /// The most items in one page of a feed.
 pub const PAGE_ITEMS_MAX: usize = 1000;
 
@@ -78,8 +80,12 @@ pub enum Answer {
     Deposits(SignedPage<DepositPage>),
     /// The furthest commit.
     Mark(SignedMark),
-    /// The deposit or acknowledgement is committed.
-    Recorded {},
+    /// The deposit or acknowledgement is committed. The body is `{}`, and the signature goes in [`SIGNATURE_HEADER`].
+    Recorded {
+        /// Over [`Deposit::answer_digest`] or [`Acknowledgement::answer_digest`].
+        #[serde(skip)]
+        signature: Signature,
+    },
     /// The cancellation is committed. It is over [`Cancellation::answer_digest`].
     Cancelled(Attested),
     /// Another payment has paid the request. It is over [`Deposit::refusal_digest`], and goes out as a refusal.
@@ -105,13 +111,13 @@ pub struct SignedPage<P> {
     pub signature: Signature,
 }
 
-/// A page of the payout feed. Its first signature does not show which query it answers, so it has a second.
+/// A page of the payout feed, with the bank's word that it answers one query.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct FreshPayoutPage {
-    /// The page, signed over [`PayoutPage::digest`].
+    /// The page.
     #[serde(flatten)]
-    pub signed: SignedPage<PayoutPage>,
-    /// By the same key, over [`PayoutPage::fresh_digest`].
+    pub page: PayoutPage,
+    /// By the key that signs receipts, over [`PayoutPage::fresh_digest`].
     pub fresh_signature: Signature,
 }
 
@@ -233,6 +239,13 @@ pub struct MeltQuoteResponse {
     pub state: QuoteState,
     /// A quote never expires, but wallets need a number here.
     pub expiry: u64,
+    /// The quote that mints the money back if the payout is rejected. Only the melt's own answer has it, since it is a
+    /// secret and the feed shows `quote`. It goes in the one field of that answer that stock wallets keep.
+    #[serde(rename = "payment_preimage", default, skip_serializing_if = "Option::is_none")]
+    pub refund: Option<MintQuote>,
+    /// Whether the core system rejected the payout. The inputs stay spent, so the state stays `PAID`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub rejected: bool,
 }
 
 impl MeltQuoteResponse {
@@ -242,7 +255,7 @@ impl MeltQuoteResponse {
     /// Describes a quote.
     pub fn new(quote: MeltQuote, unit: &str, state: QuoteState) -> Self {
         let (request, unit, amount) = (quote.destination.clone(), unit.to_owned(), quote.amount);
-        Self { quote, request, unit, amount, fee_reserve: 0, state, expiry: Self::NEVER }
+        Self { quote, request, unit, amount, fee_reserve: 0, state, expiry: Self::NEVER, refund: None, rejected: false }
     }
 }
 

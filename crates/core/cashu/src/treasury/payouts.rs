@@ -39,6 +39,11 @@ impl Acknowledgement {
     pub fn digest(bank: &Point, through: u64) -> Digest {
         digest("Tallow_Acknowledge_v1", &(bank, through))
     }
+
+    /// The hash that the bank signs when it is committed.
+    pub fn answer_digest(&self) -> Digest {
+        digest("Tallow_Acknowledged_v1", &self.through)
+    }
 }
 
 /// Money that the bank owes outside itself.
@@ -66,12 +71,7 @@ pub struct PayoutPage {
 }
 
 impl PayoutPage {
-    /// The hash that the bank signs when this answers a query for the payouts after a number.
-    pub fn digest(&self, after: u64) -> Digest {
-        digest("Tallow_PayoutPage_v1", &(after, self.acknowledged, self.last, self.lines()))
-    }
-
-    /// The hash by which the bank also ties it to one query, so that it cannot be given as the answer to a later one.
+    /// The hash that the bank signs when this answers a query of the feed. It cannot be given as the answer to a later one.
     pub fn fresh_digest(&self, query: &PayoutQuery) -> Digest {
         digest("Tallow_FreshPayoutPage_v1", &(query.after, query.expiry, self.acknowledged, self.last, self.lines()))
     }

@@ -24,13 +24,15 @@ pub struct MintQuote {
     pub pubkey: Option<Point>,
 }
 
-/// The two kinds of mint quote. A quote never expires, so both can be minted for ever.
+/// The kinds of mint quote. A quote never expires, so each can be minted for ever.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum QuoteVersion {
     /// Release 0.1.0 made these. Their requests have no checksum.
     V1,
     /// Every new quote is one of these.
     V2,
+    /// The answer to a melt has one of these. Only the rejection of that payout pays it.
+    Refund,
 }
 
 /// An offer to pay an amount out.
@@ -61,6 +63,7 @@ impl QuoteVersion {
         match self {
             Self::V1 => "mint1-",
             Self::V2 => "mint2-",
+            Self::Refund => "refund1-",
         }
     }
 }
@@ -72,6 +75,7 @@ impl MintQuote {
         match self.version {
             QuoteVersion::V1 => DepositRequest { amount, quote: digest("Tallow_MintQuote_v1", &terms) },
             QuoteVersion::V2 => DepositRequest::with_checksum(amount, &digest("Tallow_MintQuote_v2", &terms).0),
+            QuoteVersion::Refund => DepositRequest::of_refund(amount, &digest("Tallow_RefundQuote_v1", &terms).0),
         }
     }
 
@@ -100,7 +104,10 @@ impl FromStr for MintQuote {
         let read = |version: QuoteVersion| {
             decode(version.prefix(), text).map(|(amount, nonce, pubkey)| Self { version, amount, nonce, pubkey })
         };
-        [QuoteVersion::V2, QuoteVersion::V1].into_iter().find_map(read).ok_or(Unreadable::NotA("mint quote"))
+        [QuoteVersion::V2, QuoteVersion::Refund, QuoteVersion::V1]
+            .into_iter()
+            .find_map(read)
+            .ok_or(Unreadable::NotA("mint quote"))
     }
 }
 
@@ -176,7 +183,7 @@ mod tests {
         }
 
         #[test]
-        fn any_text_that_parses_prints_the_same(text in "mint[12]-[0-9]{0,21}-[0-9a-f]{30,32}0[0-2]([0-9a-f]{66})?") {
+        fn any_text_that_parses_prints_the_same(text in "(mint[12]|refund1)-[0-9]{0,21}-[0-9a-f]{30,32}0[0-2]([0-9a-f]{66})?") {
             if let Ok(quote) = text.parse::<MintQuote>() {
                 assert_eq!(quote.to_string(), text);
             }

@@ -2,7 +2,7 @@
 //!
 //! It reads `deposit1-AMOUNT-` and then 32 bytes in hex. Core systems parse and sign that form, so the checksum is inside
 //! the 32 bytes: 8 of a fixed marker, 20 of the quote's hash, and 4 of checksum. In a request that release 0.1.0 handed
-//! out, all 32 are the quote's hash.
+//! out, all 32 are the quote's hash. A refund's has another marker and 24 bytes of hash, and nobody types it.
 
 use super::quote::{decode, encode, serde_as_text};
 use super::{Unreadable, digest};
@@ -17,6 +17,7 @@ const MARKER: [u8; 8] = [0x7a, 0x31, 0x0c, 0x4e, 0xc5, 0xed, 0x96, 0x2b];
 /// A request with up to this many wrong digits in its marker is taken for a mistyped one, and not for one of 0.1.0. The
 /// chance that one of 0.1.0 comes so close to the marker is 5 in 10^12.
 const MARKER_TYPOS_MAX: usize = 4;
+const REFUND_MARKER: [u8; 8] = [0x4e, 0xf0, 0xd3, 0x91, 0x28, 0x06, 0x5b, 0xc7];
 const HASH_BYTES: usize = 20;
 
 /// What the payer of a deposit quotes to the core system. It commits to a [`MintQuote`](super::MintQuote) without
@@ -37,6 +38,16 @@ impl DepositRequest {
         let checksum = digest("Tallow_DepositChecksum_v1", &(amount, hash));
         let bytes = [&MARKER[..], hash, &checksum.0].concat();
         Self { amount, quote: Hex(*bytes.first_chunk().expect("the checksum fills what is left")) }
+    }
+
+    /// The request for the refund whose quote has this hash.
+    pub(super) fn of_refund(amount: u64, hash: &[u8; 32]) -> Self {
+        Self { amount, quote: Hex(*[&REFUND_MARKER[..], hash].concat().first_chunk().expect("a hash is long enough")) }
+    }
+
+    /// Whether it is a refund's, which no report may pay.
+    pub fn is_refund(&self) -> bool {
+        self.quote.0.starts_with(&REFUND_MARKER)
     }
 
     /// Stands for the deposit in a spend id.

@@ -23,6 +23,11 @@ fn hold_of(generation: Generation) -> HoldId {
     Hex(borsh::to_vec(&generation).ok().and_then(|bytes| bytes.try_into().ok()).expect("a generation has 8 bytes"))
 }
 
+/// Whether release 0.4.0 made the hold that is on mints.
+pub fn made_hold(ledger: &crate::Ledger) -> bool {
+    ledger.losses.iter().any(|loss| ledger.mint_hold == Some(hold_of(loss.generation)))
+}
+
 /// A [`Ledger`](crate::Ledger).
 #[derive(Debug)]
 pub struct Ledger(pub crate::Ledger);

@@ -423,6 +423,8 @@ fn outcome(operation: &Operation, spent: &BTreeSet<Point>) -> Outcome {
         Operation::Sales(request) => Outcome::Sales(tallow_cashu::SalesResponse {
             states: vec![tallow_cashu::SaleState::TooOld; request.sales.len()],
         }),
-        Operation::Treasury(_) => Outcome::Treasury(Box::new(tallow_cashu::treasury::Answer::Recorded {})),
+        Operation::Treasury(_) => {
+            Outcome::Treasury(Box::new(tallow_cashu::treasury::Answer::Recorded { signature: Hex([7; 64]) }))
+        }
     }
 }

@@ -50,10 +50,10 @@ fn the_alarm_for_an_overdraft_ends_with_its_cause_and_each_further_refusal_adds_
         rig.propose(Command::Freeze { epoch: 1, frozen });
         assert_eq!(is_raised(&mut rig), !frozen);
     }
-    rig.propose(Command::RaiseLoss(1));
+    rig.propose(Command::AcceptLoss { sum: 1, hold: tallow_cashu::Hex([1; 8]) });
     assert!(!is_raised(&mut rig));
     overdraw(&mut rig);
     // A second copy of the order allows no more.
-    rig.propose(Command::RaiseLoss(1));
+    rig.propose(Command::AcceptLoss { sum: 1, hold: tallow_cashu::Hex([1; 8]) });
     assert!(is_raised(&mut rig));
 }

@@ -15,7 +15,7 @@ use tallow_cashu::{BlindSignature, BlindedMessage, Code, Denomination, Digest, P
 use tallow_cashu::{Sale, SwapRequest, SwapResponse, lock, side_digest};
 use tallow_protocol::message::operation::{Operation, Outcome};
 use tallow_protocol::message::read::{Lookup, Scope};
-use tallow_protocol::{BOOKS, CANCELLED, EpochNumber, Kind, PayoutStep, View, Write, is_sales};
+use tallow_protocol::{BOOKS, CANCELLED, EpochNumber, Kind, PayoutStep, Write, is_sales};
 
 #[derive(Clone, Copy)]
 pub(crate) enum Deal<'a> {
@@ -179,12 +179,13 @@ impl<'a> Deal<'a> {
         }
     }
 
-    pub(super) fn success(self, signatures: Vec<BlindSignature>, view: &View) -> Outcome {
+    pub(super) fn success(self, signatures: Vec<BlindSignature>, known: &Known) -> Outcome {
         Outcome::Treasury(Box::new(match self {
             Self::Swap(_) | Self::Mint(_) => return Outcome::Swapped(SwapResponse { signatures }),
-            Self::Melt(melt) => {
-                Answer::MeltQuote(MeltQuoteResponse::new(melt.quote.clone(), &view.charter.unit, QuoteState::Paid))
-            }
+            Self::Melt(melt) => Answer::MeltQuote(MeltQuoteResponse {
+                refund: Some(known.secrets.refund(&melt.quote)),
+                ..MeltQuoteResponse::new(melt.quote.clone(), &known.view.charter.unit, QuoteState::Paid)
+            }),
         }))
     }
 }

@@ -48,6 +48,9 @@ struct Found {
 impl Deposit {
     pub fn start(report: &api::Deposit, setting: &Setting) -> Result<(Self, Need), Stop> {
         terms::positive(report.request.amount)?;
+        if report.request.is_refund() {
+            return Err(Refusal::new(Code::Malformed, "only a rejection pays a refund's request").into());
+        }
         let digest = api::Deposit::digest(&setting.known.view.charter.receipt_key, &report.request, &report.payment);
         let spend = SpendId::new(&report.request.digest(), &digest);
         let (pass, (survey, need)) = match setting.refreshed.and_then(|at| Pass::start(at, setting.known)) {
@@ -106,9 +109,11 @@ impl Deposit {
 
     /// Says that the report is recorded.
     fn confirm(&mut self, report: &api::Deposit) -> Need {
-        let Some(digest) = report.answer_digest() else { return treasury::reply(api::Answer::Recorded {}) };
-        self.attested = api::Answer::Deposited;
-        Need::Attest(smallvec![digest])
+        self.attested = match report.challenge {
+            Some(_) => api::Answer::Deposited,
+            None => |api::Attested { signature }| api::Answer::Recorded { signature },
+        };
+        Need::Attest(smallvec![report.answer_digest()])
     }
 
     fn found(&self, report: &api::Deposit, known: &Known) -> Found {

@@ -100,7 +100,7 @@ impl Spend {
             Progress::Signed(signed) => {
                 let signed = deal.outputs().iter().zip(&signed);
                 let signatures = signed.map(|(output, signed)| blind_signature(output.id, output.amount, signed));
-                Ok(Need::Reply(deal.success(signatures.collect(), view)))
+                Ok(Need::Reply(deal.success(signatures.collect(), setting.known)))
             }
             Progress::Refreshed(_) | Progress::Attested(_) | Progress::Mark(_) | Progress::Feeds { .. } => {
                 unexpected(&progress)

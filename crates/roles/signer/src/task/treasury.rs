@@ -102,36 +102,41 @@ impl Treasury {
             }
             (Call::Payouts(query), Progress::Feeds { payouts: page, .. }) => {
                 let page = self.page.insert(page);
-                Ok(Need::Attest(smallvec![page.digest(query.after), page.fresh_digest(query)]))
+                Ok(Need::Attest(smallvec![page.fresh_digest(query)]))
             }
             (Call::Doubtful(query), Progress::Feeds { payouts: page, .. }) => {
                 Ok(Need::Attest(smallvec![self.page.insert(page).doubtful_digest(query)]))
             }
             (Call::Payouts(_) | Call::Doubtful(_), Progress::Attested(signatures)) => {
                 let page = self.page.take().expect("only a page is attested");
-                let signed = SignedPage { page, signature: signatures[0] };
                 Ok(reply(match call {
-                    Call::Payouts(_) => Answer::Payouts(FreshPayoutPage { signed, fresh_signature: signatures[1] }),
-                    _ => Answer::Doubtful(signed),
+                    Call::Payouts(_) => Answer::Payouts(FreshPayoutPage { page, fresh_signature: signatures[0] }),
+                    _ => Answer::Doubtful(SignedPage { page, signature: signatures[0] }),
                 }))
             }
             (Call::Acknowledge(_), Progress::Checked(results)) => {
                 authorized(&results).map(|()| Need::Feeds(PayoutCursor::END, self.confirmed))
             }
-            (Call::Acknowledge(order), Progress::Feeds { payouts: page, .. }) => self.acknowledge(order.through, &page),
-            (_, Progress::Claimed(Claimed::Committed)) => Ok(reply(Answer::Recorded {})),
+            (Call::Acknowledge(order), Progress::Feeds { payouts: page, .. }) => self.acknowledge(order, &page),
+            (Call::Acknowledge(order), Progress::Claimed(Claimed::Committed)) => {
+                Ok(Need::Attest(smallvec![order.answer_digest()]))
+            }
+            (Call::Acknowledge(_), Progress::Attested(signatures)) => {
+                Ok(reply(Answer::Recorded { signature: signatures[0] }))
+            }
             (_, Progress::Claimed(Claimed::ReadAgain(_))) => Ok(Need::Refresh),
             (_, Progress::Claimed(Claimed::Alarm)) => Err(Doubt::Alarm.into()),
             (_, progress) => unexpected(&progress),
         }
     }
 
-    fn acknowledge(&self, through: u64, page: &PayoutPage) -> Result<Need, Stop> {
+    fn acknowledge(&self, order: &Acknowledgement, page: &PayoutPage) -> Result<Need, Stop> {
+        let through = order.through;
         if through > page.last {
             return Err(Refusal::new(Code::Malformed, format!("the last payout is number {}", page.last)).into());
         }
         if through <= page.acknowledged {
-            return Ok(reply(Answer::Recorded {}));
+            return Ok(Need::Attest(smallvec![order.answer_digest()]));
         }
         let payout = Some(Box::new(PayoutStep::Acknowledge { through, settled: 0 }));
         Ok(Need::Claim(self.confirmed, Claim { spend: SpendId(Hex([0; 32])), writes: Default::default(), payout }))

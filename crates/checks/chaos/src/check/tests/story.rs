@@ -157,9 +157,9 @@ impl Story {
     pub fn feed(&mut self, payouts: &[(u64, u64)], last: u64) {
         let payout = |(number, amount): &_| json!({ "number": number, "amount": amount, "destination": "somewhere", "quote": "melt" });
         let payouts: Vec<_> = payouts.iter().map(payout).collect();
-        let mut page = json!({ "payouts": payouts, "last": last, "acknowledged": 0, "signature": Hex([0; 64]) });
+        let mut page = json!({ "payouts": payouts, "last": last, "acknowledged": 0, "fresh_signature": Hex([0; 64]) });
         let message = serde_json::from_str::<Payouts>(&page.to_string()).unwrap().message();
-        page["signature"] = json!(sign(&key("bank"), message));
+        page["fresh_signature"] = json!(sign(&key("bank"), message));
         self.ok("/v1/treasury/payouts", json!({ "after": 0 }), page);
     }
 

@@ -19,8 +19,9 @@ pub fn quote(n: u64) -> MintQuote {
     MintQuote { version: QuoteVersion::V2, amount: 5, nonce: Hex(u128::from(n).to_le_bytes()), pubkey: None }
 }
 
+/// The rig blanks the signature, so that all such answers are equal.
 pub fn recorded() -> Outcome {
-    Outcome::Treasury(Box::new(api::Answer::Recorded {}))
+    Outcome::Treasury(Box::new(api::Answer::Recorded { signature: Hex([0; 64]) }))
 }
 
 pub fn is_cancelled(outcome: Outcome) -> bool {

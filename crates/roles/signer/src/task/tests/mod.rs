@@ -143,6 +143,11 @@ impl Rig {
     fn finish(&mut self, task: &mut Task, mut need: Need) -> Outcome {
         loop {
             let progress = match need {
+                Need::Reply(Outcome::Treasury(it))
+                    if matches!(*it, tallow_cashu::treasury::Answer::Recorded { .. }) =>
+                {
+                    return deposits::recorded();
+                }
                 Need::Reply(outcome) => return outcome,
                 Need::Refresh => Progress::Refreshed(NOW),
                 Need::Claim(_, claim) => {

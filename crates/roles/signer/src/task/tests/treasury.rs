@@ -35,8 +35,7 @@ fn a_deposit_is_minted_once_by_its_owner_after_it_is_paid() {
     assert!(matches!(rig.run(deposit(&rig, &quote, "p1", &owner)), Outcome::Unauthorized(_)));
     assert_eq!(state(rig.run(call(Call::MintQuote(quote)))), QuoteState::Unpaid);
     for _ in 0..2 {
-        let recorded = Outcome::Treasury(Box::new(api::Answer::Recorded {}));
-        assert_eq!(rig.run(deposit(&rig, &quote, "p1", &rig.treasury)), recorded);
+        assert_eq!(rig.run(deposit(&rig, &quote, "p1", &rig.treasury)), super::deposits::recorded());
     }
     assert_eq!(code(rig.run(deposit(&rig, &quote, "p2", &rig.treasury))), Code::QuotePaid);
     assert_eq!(state(rig.run(call(Call::MintQuote(quote)))), QuoteState::Paid);

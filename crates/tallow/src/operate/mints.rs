@@ -1,0 +1,31 @@
+//! `tallow resume-mints`, and the note by which it knows which hold to end.
+
+use super::{Operator, print};
+use crate::cli::Folder;
+use anyhow::Result;
+use tallow_admin::{ReadHold, ResumeMints};
+use tallow_protocol::HoldId;
+
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    bank: Folder,
+    /// The hold to end, as `status --json` gives it. Without this, the one that `recover` last reported in this folder
+    #[arg(long, value_name = "ID")]
+    hold: Option<HoldId>,
+}
+
+pub fn resume(Options { bank, hold }: Options) -> Result<()> {
+    let folder = bank.open()?;
+    let meant = if hold.is_some() { hold } else { folder.mint_hold()? };
+    Operator::open(folder)?.run(ResumeMints::new(meant))?;
+    print("Deposits can be minted.")
+}
+
+/// Notes the hold that `recover` is about to report. A full disk must not make a recovery look failed.
+pub fn note_hold(operator: &Operator) {
+    let save = |hold: Option<HoldId>| Ok(hold.into_iter().try_for_each(|hold| operator.folder.save_mint_hold(hold))?);
+    if let Err(error) = operator.quietly(ReadHold).and_then(save) {
+        eprintln!("warning: `tallow resume-mints` may need `--hold`, since the hold was not noted: {error:#}");
+    }
+}
