@@ -111,6 +111,8 @@ enum Command {
     ConfirmTime(operate::time::Options),
     /// Bring a stopped bank back from what its running nodes hold
     Recover(operate::recover::Options),
+    /// Read the whole archive, without touching the bank; exit 0 only if a restore would get every record
+    VerifyArchive(operate::archive::VerifyOptions),
     /// After an accepted loss, let deposits be minted again, once the core system has repeated its cancellations
     ResumeMints(operate::mints::Options),
 }
@@ -178,6 +180,7 @@ impl Cli {
             Command::ConfirmTime(options) => operate::time::confirm(options)?,
             Command::Unfreeze(Epoch { bank, epoch }) => keys::freeze(bank.open()?, epoch, false)?,
             Command::Recover(options) => return operate::recover::run(options),
+            Command::VerifyArchive(options) => return operate::archive::verify(options),
             Command::ResumeMints(options) => operate::mints::resume(options)?,
         }
         Ok(ExitCode::SUCCESS)

@@ -27,6 +27,9 @@ pub struct InitOptions {
 pub fn check(file: &Path, traffic: &Traffic) -> Result<()> {
     let plan = Plan::read(file)?;
     plan.refuse_hazards(file)?;
+    if let Err(error) = plan.demand_archive(file) {
+        eprintln!("warning: {error}");
+    }
     check_keysets(&plan)?;
     check_unit(&plan)?;
     let days = |seconds| match seconds % 86_400 {

@@ -63,6 +63,6 @@ pub enum Command {
     },
     /// Lifts the totals to pooled records, if that raise is due. The view stays as it is.
     RaiseBooks(Box<Raise>),
-    /// Names the archive to which the bank must ship its log, or none. The view stays as it is.
+    /// Names the archive to which the bank must ship its log, or none.
     SetArchive(Option<Fingerprint>),
 }

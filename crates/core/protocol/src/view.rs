@@ -140,7 +140,6 @@ impl View {
             | Command::Overdrawn(_)
             | Command::AcceptLoss { .. }
             | Command::RaiseBooks(_)
-            | Command::SetArchive(_)
             | Command::ResumeMints(_) => return,
             Command::Rewind(time) => self.time = self.time.min(*time),
             Command::Time(time) => {
@@ -168,6 +167,8 @@ impl View {
             }
             Command::Enrol(enrolment) => self.registry.enrol(enrolment, &self.members),
             Command::Authorities(authorities) => self.registry.access.authorities.clone_from(authorities),
+            // It is kept in the ledger. The new version makes a late copy of it stale.
+            Command::SetArchive(_) => {}
             Command::Place(placement) => self.placement.clone_from(placement),
         }
         self.version = position;

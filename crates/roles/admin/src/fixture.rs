@@ -22,6 +22,7 @@ pub(crate) fn leader_status(leader: NodeId, view: View) -> Status {
         ledger: Ledger::new(view),
         payouts: Default::default(),
         has_refused_overdraft: false,
+        archive: None,
         alarms: Vec::new(),
     }
 }

@@ -8,6 +8,7 @@
 //! at any moment and simply run again.
 
 mod admin;
+mod archive;
 mod audit;
 mod change;
 mod confirm_time;
@@ -32,6 +33,7 @@ mod table;
 mod vault;
 
 pub use admin::{Admin, Error, Procedure, Progress, Step};
+pub use archive::{AwaitArchive, ReadArchive, SetArchive};
 pub use audit::{Audit, AuditReport, EpochAudit, Verdict};
 pub use change::Change;
 pub use confirm_time::ConfirmTime;
@@ -46,7 +48,7 @@ pub use read_view::{ReadAnyView, ReadView};
 pub use recover::{Backup, Ending, Exposure, Recover, RecoverOptions, RecoveryReport, RivalHistory};
 pub use replace_sequencer::ReplaceSequencer;
 pub use resume_mints::{ReadHold, ResumeMints};
-pub use status::{Health, NodeStatus, Status, StatusReport, ZoneStatus};
+pub use status::{ArchiveReport, Health, NodeStatus, Status, StatusReport, ZoneStatus};
 pub use stores::ChangeStores;
 pub use survey::Survey;
 pub use vault::{Evidence, Holdings, Source, Stale};

@@ -1,15 +1,18 @@
 //! What a sequencer is told when it starts.
 
 use std::time::Duration;
+use tallow_archive::Archive;
 use tallow_protocol::{NodeId, Timestamp, View};
 
-/// A sequencer's identity, sizes and patience. Only its identity affects safety.
+/// A sequencer's identity, sizes and patience. Only its identity and its archive affect safety.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// This node.
     pub id: NodeId,
     /// The bank at position zero.
     pub genesis: View,
+    /// The archive that it starts with.
+    pub archive: Option<Archive>,
     /// The size of a log file. The newest two are also kept in memory, and up to four more for readers that lag.
     pub segment_bytes: u64,
     /// How much log to keep, at most, that no store needs. It spares a store with an old disk a full copy.
@@ -32,6 +35,7 @@ impl Config {
         Self {
             id,
             genesis,
+            archive: None,
             segment_bytes: 32 << 20,
             slack_bytes: 256 << 20,
             budget_bytes: 16 << 30,

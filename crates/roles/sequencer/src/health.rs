@@ -94,6 +94,7 @@ impl Sequencer {
             ledger: state.ledger.clone().without_payout_lists(),
             payouts: state.ledger.payout_sums(),
             has_refused_overdraft: matches!(self.vitals.books.objection(&state.ledger), Some(Objection::Overdraft(_))),
+            archive: self.shipper.status(group),
             alarms: self.alarms().into_iter().filter_map(|(_, text)| text).collect(),
         }
     }
@@ -129,7 +130,7 @@ impl Sequencer {
     }
 
     /// Every alarm by name, with what to tell an operator if it is raised.
-    fn alarms(&self) -> [(&'static str, Option<String>); 15] {
+    fn alarms(&self) -> [(&'static str, Option<String>); 16] {
         let (group, log, vitals) = (&self.group, self.group.log(), &self.vitals);
         let is_superseded = group.standing() == Standing::Waiting(&Obstacle::Superseded);
         let copy = is_superseded.then(|| "another process has started as this node; stop one of them".into());
@@ -159,6 +160,7 @@ impl Sequencer {
             ("repair", repair),
             ("history", history),
             ("budget", budget),
+            ("archive", self.shipper.alarm(group)),
             ("disk", self.disk_trouble()),
             ("books", objection.map(|objection| format!("a claim was turned away because {objection}"))),
             ("payouts", payouts),
@@ -211,6 +213,7 @@ impl Sequencer {
                     .label("replica", node);
             }
         }
+        self.shipper.report(group, metrics);
         for (name, text) in self.alarms() {
             metrics.gauge("sequencer_alarm", "Whether an alarm is raised.", text.is_some().into()).label("alarm", name);
         }

@@ -3,6 +3,8 @@
 use crate::Error;
 use crate::leader::Table;
 use crate::log::{Load, Loaded, Tail, Tidied, Tidy, Write};
+use crate::shipper;
+use std::time::Duration;
 use tallow_protocol::Pool;
 
 /// Some slow work. At most one write, one tidying and a few loads are under way at once.
@@ -18,6 +20,7 @@ pub(crate) enum Work {
     Write(Box<Write>),
     Load(Load),
     Tidy(Tidy),
+    Archive(Box<shipper::Task>),
     /// Prepares a table of recent writes of this many bytes.
     Table(usize),
 }
@@ -27,6 +30,7 @@ pub(crate) enum Finished {
     Write(Result<Tail, Error>),
     Load(Loaded),
     Tidy(Tidied),
+    Archive(shipper::Done),
     Table(Table),
 }
 
@@ -35,9 +39,13 @@ impl tallow_protocol::Job for Job {
 
     fn pool(&self) -> Pool {
         match self.0 {
-            Work::Write(_) => Pool::Disk,
+            Work::Write(_) | Work::Archive(_) => Pool::Disk,
             Work::Load(_) | Work::Tidy(_) | Work::Table(_) => Pool::Background,
         }
+    }
+
+    fn cost(&self) -> Option<Duration> {
+        if let Work::Archive(task) = &self.0 { task.archive.latency() } else { None }
     }
 
     fn run(self) -> Done {
@@ -45,6 +53,7 @@ impl tallow_protocol::Job for Job {
             Work::Write(write) => Finished::Write(write.run()),
             Work::Load(load) => Finished::Load(load.run()),
             Work::Tidy(tidy) => Finished::Tidy(tidy.run()),
+            Work::Archive(task) => Finished::Archive(task.run()),
             Work::Table(bytes) => Finished::Table(Table::resident(bytes)),
         })
     }

@@ -10,6 +10,7 @@
 //! | `state` | What the committed entries add up to |
 //! | `leader` | Claims, read barriers and log time |
 //! | `feed` | The committed log, pushed to stores |
+//! | `shipper` | The committed log, written to the archive and compared with it |
 //! | `trim` | How much of the log the stores still need |
 //! | `orders` | What operators can ask |
 
@@ -26,6 +27,7 @@ mod log;
 mod orders;
 mod packed;
 mod sequencer;
+mod shipper;
 mod state;
 mod trim;
 mod voters;

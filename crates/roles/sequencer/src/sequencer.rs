@@ -5,10 +5,12 @@ use crate::group::Group;
 use crate::introductions::Introductions;
 use crate::job::{Done, Finished, Job, Work};
 use crate::leader::{Leader, Outbox, Table, time};
+use crate::shipper::Shipper;
 use crate::trim::Trimmer;
 use crate::{Config, Context, Error, log, orders, voters};
 use std::sync::Arc;
 use std::time::Duration;
+use tallow_archive::Archive;
 use tallow_disk::Disk;
 use tallow_protocol::message::claim::{Barrier, Claims};
 use tallow_protocol::message::payouts::{PayoutsQuery, PayoutsReply};
@@ -35,6 +37,7 @@ pub struct Sequencer {
     pub(crate) outbox: Outbox,
     pub(crate) feed: Feed,
     pub(crate) trimmer: Trimmer,
+    pub(crate) shipper: Shipper,
     /// Every node knows the sequencers with which the bank was created, so those have none.
     introductions: Option<Introductions>,
     /// The stores that a recovery has named. They are let in while it is fenced, since its log may be too old to list them.
@@ -72,6 +75,7 @@ impl Sequencer {
             group: Group::new(&config, recovered, cx),
             backfillers: Vec::new(),
             introductions: config.genesis.member(config.id).is_none().then(Introductions::default),
+            shipper: Shipper::new(config.archive.clone(), &config.genesis, cx.now),
             config,
             leader: None,
             table: None,
@@ -104,6 +108,11 @@ impl Sequencer {
         self.group.log().first_hash()
     }
 
+    /// Moves to the archive of a new bundle, as soon as its calls to the old one have ended.
+    pub fn set_archive(&mut self, archive: Option<Archive>) {
+        self.shipper.set_archive(archive);
+    }
+
     fn handle_message(&mut self, from: Peer, message: Message, cx: &mut Context) {
         match message {
             Message::Raft(raft) => self.group.handle_raft(from, raft, cx),
@@ -124,6 +133,9 @@ impl Sequencer {
             }
             Message::Barrier(barrier) if self.is_on_our_log(&barrier.marks) && self.accounts_for(&barrier.shown) => {
                 self.barriers.push((from, barrier));
+            }
+            Message::ArchiveQuery(query) if self.is_on_our_log(&query.marks) => {
+                self.shipper.handle_query(from, query.id, &self.group);
             }
             Message::Progress(progress) => self.trimmer.handle_progress(from.node, progress, cx.now),
             Message::ViewQuery(ViewQuery { id, edition, seen }) => {
@@ -179,9 +191,11 @@ impl Sequencer {
         for (from, inspect) in std::mem::take(&mut self.inspections) {
             cx.reply(from, self.group.inspect(inspect)?);
         }
+        self.shipper.check_fence(&mut self.group, cx.now);
         self.follow_leadership(cx);
         if let Some(leader) = &mut self.leader {
-            self.vitals.barriers += leader.answer(&self.group, &mut self.outbox, cx);
+            let has_archive = self.shipper.is_required(self.group.state());
+            self.vitals.barriers += leader.answer(&self.group, has_archive, &mut self.outbox, cx);
             if self.stop_at.is_some() || self.group.outrun_for(cx.now) > WRITE_WAIT {
                 self.group.hand_over();
             }
@@ -201,11 +215,12 @@ impl Sequencer {
         self.outbox.send(self.group.is_serving().then(|| self.group.stamp()), cx);
         self.answer_view_queries(cx);
         self.introductions.iter_mut().for_each(|introductions| introductions.flush(self.group.directory(), cx));
+        let ship_at = self.shipper.flush(&mut self.group, cx);
         self.group.start_loads(cx);
-        self.trimmer.run(&self.config, &mut self.group, cx);
+        self.trimmer.run(&self.config, self.shipper.shipped(&self.group), &mut self.group, cx);
         self.vitals.watch(&self.group, self.outbox.objections.drain(..), cx);
         self.stop_if_done(cx);
-        Ok(if has_more { cx.now } else { self.group.deadline(cx.now) })
+        Ok(if has_more { cx.now } else { self.group.deadline(cx.now).min(ship_at) })
     }
 
     fn follow_leadership(&mut self, cx: &mut Context) {
@@ -215,7 +230,7 @@ impl Sequencer {
             leader.resign(&mut self.outbox, cx);
             cx.spawn(Job(Work::Table(self.config.recent_bytes)));
         }
-        if self.leader.is_none() && group.leads() {
+        if self.leader.is_none() && group.leads() && self.shipper.may_serve(cx.now) {
             tracing::info!(term = group.term(), position = group.state().position(), "leading");
             let table = self.table.take().unwrap_or_else(|| Table::new(self.config.recent_bytes));
             self.leader = Some(Leader::new(&self.config, table, group, cx));
@@ -230,6 +245,9 @@ impl Sequencer {
         match self.leader.as_mut().filter(|_| self.group.may_append()) {
             Some(leader) => {
                 leader.tick(&mut self.group, cx);
+                if let Some(command) = self.shipper.adoption(leader.archive()) {
+                    leader.command(command, None, &mut self.group);
+                }
                 leader.start_barriers(barriers, &mut self.group);
                 leader.claim(claims, &mut self.group, &mut self.outbox, cx.now);
                 voters::settle(&self.config, leader.view(), &mut self.group, cx);
@@ -348,6 +366,7 @@ impl Machine for Sequencer {
             Event::Done(Done(Finished::Write(Err(error)))) => cx.halt(Halt::Failed(error.to_string())),
             Event::Done(Done(Finished::Load(loaded))) => self.group.handle_loaded(loaded, cx),
             Event::Done(Done(Finished::Tidy(tidied))) => self.group.files().1.handle_tidied(tidied, cx),
+            Event::Done(Done(Finished::Archive(done))) => self.shipper.handle_done(done, &mut self.group, cx.now),
             Event::Done(Done(Finished::Table(table))) => self.table = Some(table),
             Event::Stop => {
                 let wait = if self.group.hand_over() { STOP_WAIT } else { Duration::ZERO };

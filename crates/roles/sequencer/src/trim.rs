@@ -50,8 +50,8 @@ impl Trimmer {
         self.horizon_due = Duration::ZERO;
     }
 
-    /// Starts the next piece of housekeeping, if there is one.
-    pub fn run(&mut self, config: &Config, group: &mut Group, cx: &mut Context) {
+    /// Starts the next piece of housekeeping, if there is one. The log after `shipped` is kept for the archive, within the budget.
+    pub fn run(&mut self, config: &Config, shipped: Position, group: &mut Group, cx: &mut Context) {
         if cx.now >= self.horizon_due {
             self.horizon_due = cx.now + PERIOD;
             let view = group.state().view();
@@ -69,7 +69,7 @@ impl Trimmer {
         }
         // Recycling starts at half of the slack, so that a busy log never deletes one file only to fill another.
         let slack = if spares.wants_spare() { config.slack_bytes / 2 } else { config.slack_bytes };
-        let unneeded = self.horizon.unneeded.min(durable);
+        let unneeded = self.horizon.unneeded.min(durable).min(shipped);
         let is_due = log.bytes_through(unneeded) > slack
             || log.has_damage_through(unneeded)
             || (log.bytes() > config.budget_bytes && log.bytes_through(self.horizon.saved.min(durable)) > 0);

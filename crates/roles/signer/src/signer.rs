@@ -4,7 +4,7 @@ use crate::compact::ById;
 use crate::compute::Compute;
 use crate::gateways::Gateways;
 use crate::job::{Done, Finished, Job};
-use crate::link::{Barriers, Claims, Coverage, Follower, Payouts, Query, Reads};
+use crate::link::{Barriers, Claims, Coverage, Follower, Outside, Payouts, Query, Reads};
 use crate::task::{self, Known, Need, Progress, Task};
 use crate::tracer::Tracer;
 use crate::watched::Watched;
@@ -92,6 +92,7 @@ pub struct Signer {
     coverage: Coverage,
     claims: Claims,
     barriers: Barriers,
+    outside: Outside,
     payouts: Payouts,
     now: Duration,
     sweep_at: Duration,
@@ -145,6 +146,7 @@ impl Signer {
             coverage: Coverage::new(&mut cx.random),
             claims: Claims::new(&mut cx.random),
             barriers: Barriers::new(&mut cx.random),
+            outside: Outside::new(&mut cx.random),
             payouts: Payouts::new(&mut cx.random),
             now: cx.now,
             sweep_at: cx.now,
@@ -195,7 +197,11 @@ impl Signer {
                 self.claims.handle(from.node, verdicts, &mut self.follower, cx.now, &mut self.ready, &mut self.tracer);
             }
             Message::BarrierReply(reply) if self.follower.marks.accept_stamp(from.node, reply.stamp) => {
+                self.outside.has_archive = reply.has_archive;
                 self.barriers.handle(reply);
+            }
+            Message::ArchiveReply(reply) if self.follower.marks.accept_stamp(from.node, reply.stamp) => {
+                self.outside.handle(reply);
             }
             Message::PayoutsReply(reply) if self.follower.marks.accept_stamp(from.node, reply.stamp) => {
                 self.payouts.handle(reply, &mut self.ready);
@@ -397,7 +403,11 @@ impl Signer {
                 }
             }
             Need::Mark => self.ready.push((id, Progress::Mark(self.follower.marks.confirmed()))),
-            Need::Reply(outcome) => self.finish(id, outcome, cx),
+            Need::Reply(outcome) => {
+                if let Some(outcome) = self.outside.hold(id, running.task.operation(), outcome, cx.now) {
+                    self.finish(id, outcome, cx);
+                }
+            }
         }
     }
 
@@ -523,6 +533,9 @@ impl Machine for Signer {
             let ids: Vec<_> = self.tasks.iter().filter(|(_, it)| it.awaits_leader).map(|(id, _)| *id).collect();
             ids.into_iter().for_each(|id| self.finish(id, Outcome::Unknown(Doubt::NoLeader), cx));
         }
+
+        self.outside.flush(&self.follower, cx);
+        std::mem::take(&mut self.outside.released).into_iter().for_each(|(id, outcome)| self.finish(id, outcome, cx));
 
         let is_alive = |id| self.tasks.contains_key(&id);
         self.gateways.flush(cx);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::time::Duration;
+use tallow_archive::Archive;
 use tallow_protocol::{Member, NodeId, View};
 
 /// A store's identity and tunables.
@@ -37,6 +38,10 @@ pub struct Config {
     pub piece_shelf_bytes: u64,
     /// How long to wait for a chunk before asking again.
     pub fetch_timeout: Duration,
+    /// The archive that it starts with, and the seconds of log time after which each range gets a new base there.
+    pub archive: Option<(Archive, u64)>,
+    /// How long a replica leaves a base to the one before it in rank, while that shows no progress.
+    pub base_patience: Duration,
 }
 
 impl Config {
@@ -58,6 +63,8 @@ impl Config {
             copy_pieces: 16,
             piece_shelf_bytes: 1 << 20,
             fetch_timeout: Duration::from_secs(2),
+            archive: None,
+            base_patience: Duration::from_secs(10),
         }
     }
 
@@ -82,6 +89,7 @@ impl Config {
             copy_pieces: 3,
             piece_shelf_bytes: 0,
             fetch_timeout: Duration::from_millis(300),
+            base_patience: Duration::from_secs(2),
             ..Self::new(id, genesis)
         }
     }

@@ -24,7 +24,7 @@ pub(crate) struct Scan {
 }
 
 impl Scan {
-    fn run(self) -> Result<Chunk, Damage> {
+    pub(crate) fn run(self) -> Result<Chunk, Damage> {
         self.snapshot.export(self.slots, self.cursor, self.bytes_max)
     }
 }
@@ -54,6 +54,7 @@ pub(crate) enum Work {
         scan: Scan,
     },
     Seen(tallow_seen::Write),
+    Archive(Box<crate::exporter::Task>),
     /// Deletes the files of a copy that is no longer wanted.
     Abandon(Box<Import>),
     /// Deletes the files that were set aside after their manifest was damaged.
@@ -68,6 +69,7 @@ pub(crate) enum Outcome {
     Imported { id: u64, import: Box<Import>, result: Result<(), Error> },
     Counted { position: Position, slots: Slots, result: Result<(Tally, Option<Cursor>), Damage> },
     Seen(Result<(), Error>),
+    Archive(crate::exporter::Done),
     Deleted(Result<(), Error>),
 }
 
@@ -90,6 +92,7 @@ impl tallow_protocol::Job for Job {
         match &self.0 {
             Work::Engine(task) => task.pool(),
             Work::Search(_) => Pool::Compute,
+            Work::Archive(task) => task.pool(),
             Work::Cold(_) | Work::Seen(_) => Pool::Disk,
             _ => Pool::Background,
         }
@@ -99,6 +102,7 @@ impl tallow_protocol::Job for Job {
         match &self.0 {
             Work::Search(pieces) => Some(Duration::from_micros(pieces.iter().map(|piece| piece.lookups as u64).sum())),
             Work::Cold(batch) => Some(batch.cost()),
+            Work::Archive(task) => task.cost(),
             _ => None,
         }
     }
@@ -129,6 +133,7 @@ impl tallow_protocol::Job for Job {
             Work::Count { position, scan: Scan { snapshot, slots, cursor, bytes_max } } => {
                 Outcome::Counted { position, slots, result: snapshot.count(slots, cursor, bytes_max) }
             }
+            Work::Archive(task) => Outcome::Archive(task.run()),
             Work::Seen(write) => Outcome::Seen(write.run().map_err(Error::from)),
             Work::Abandon(import) => {
                 drop(import);

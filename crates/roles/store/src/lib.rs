@@ -16,6 +16,7 @@ mod cold;
 mod config;
 mod copy;
 mod directory;
+mod exporter;
 mod feed;
 mod job;
 mod note;
@@ -31,6 +32,7 @@ mod store;
 
 pub use backup::Backup;
 pub use config::Config;
+pub use exporter::is_sound_chunk;
 pub use job::{Done, Job};
 pub use note::OpenError;
 pub use store::Store;

@@ -2,6 +2,7 @@
 
 use crate::copy::{Backfiller, Fetcher, Peers, Server};
 use crate::directory::Directory;
+use crate::exporter::Exporter;
 use crate::feed::Feed;
 use crate::feed::reread::{self, Reread};
 use crate::job::{Outcome, Work};
@@ -12,6 +13,7 @@ use crate::seen::SeenFile;
 use crate::{Config, Context, Done, Job, OpenError};
 use std::sync::Arc;
 use std::time::Duration;
+use tallow_archive::Archive;
 use tallow_disk::{Disk, Sidestep};
 use tallow_protocol::message::feed::{BACKFILLING_STREAM, Item, Progress, Trimmed};
 use tallow_protocol::message::recover::{Backfill, Holdings, Inspect, Inspected, RecordHoldings};
@@ -37,6 +39,7 @@ pub struct Store {
     fetcher: Fetcher,
     backfiller: Backfiller,
     server: Server,
+    exporter: Exporter,
     recounts: Recounts,
     /// The disk, until any files that were set aside on it have been deleted.
     unswept: Option<Arc<dyn Disk>>,
@@ -64,6 +67,7 @@ impl Store {
                 .map_err(tallow_runs::Error::from)?,
             directory: Directory::new(&config, replica.view(), cx),
             scrub_at: cx.now + config.scrub_interval,
+            exporter: Exporter::new(config.archive.clone()),
             config,
             replica,
             feed: Feed::default(),
@@ -89,6 +93,11 @@ impl Store {
         self.replica.position()
     }
 
+    /// Moves to the [archive](Config::archive) of a new bundle, as soon as its call to the old one has ended.
+    pub fn set_archive(&mut self, archive: Option<(Archive, u64)>) {
+        self.exporter.successor = Some(archive);
+    }
+
     /// What it tells an operator.
     pub fn status(&self) -> StoreStatus {
         let Progress { durable, complete, .. } = self.replica.progress();
@@ -98,6 +107,7 @@ impl Store {
             alarm(self.replica.damaged(), "failed a checksum and are not repaired yet"),
             alarm(self.recounts.differing(), "differed between replicas when last compared"),
             self.seen.is_hung.then(|| "its disk does not answer, so it saves neither records nor marks".into()),
+            self.exporter.alarm(),
             self.strayed_at.map(|at| {
                 format!("it had reached position {at} of a history that a recovery gave up, and is being refilled")
             }),
@@ -201,6 +211,7 @@ impl Store {
             }
             Outcome::Imported { id, import, result } => self.fetcher.finish(id, import, result, &mut self.peers, cx)?,
             Outcome::Counted { position, slots, result } => self.recounts.finish(position, slots, result, replica),
+            Outcome::Archive(done) => self.exporter.finish(done, replica, cx.now),
             Outcome::Seen(result) => result.map(|()| self.seen.finish())?,
             Outcome::Deleted(result) => result?,
         }
@@ -368,6 +379,7 @@ impl Machine for Store {
         for (slots, finding) in self.recounts.flush(self.config.chunk_bytes, cx) {
             self.distrust(slots, finding, cx);
         }
+        self.exporter.flush(&self.config, &self.replica, cx);
         self.tend_disk(cx);
 
         self.ready = self.feed.is_current(cx.now) && self.replica.is_whole() && self.stop_at.is_none();
@@ -404,6 +416,7 @@ impl Machine for Store {
         self.reads.report(metrics);
         self.fetcher.report(metrics);
         self.server.report(metrics);
+        self.exporter.report(metrics);
         self.recounts.report(metrics);
         replica.engine.report(metrics);
     }

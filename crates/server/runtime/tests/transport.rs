@@ -59,7 +59,10 @@ impl Machine for Recorder {
         match event {
             Event::Message(from, message) => {
                 if let Message::Barrier(Barrier { id, .. }) = message {
-                    cx.reply(from, BarrierReply { id, stamp: Default::default(), time: 0, version: 0 });
+                    cx.reply(
+                        from,
+                        BarrierReply { id, stamp: Default::default(), time: 0, version: 0, has_archive: false },
+                    );
                 }
                 self.messages.push((from, message));
             }
@@ -195,8 +198,9 @@ fn messages_arrive_in_order_and_replies_take_the_same_link() {
         }
         for (signer, ids) in signers.iter().zip(ids) {
             signer.until(|recorder| recorder.messages.len() == 5000).await;
-            let expected =
-                ids.map(|id| Message::from(BarrierReply { id, stamp: Default::default(), time: 0, version: 0 }));
+            let expected = ids.map(|id| {
+                Message::from(BarrierReply { id, stamp: Default::default(), time: 0, version: 0, has_archive: false })
+            });
             assert!(signer.messages().into_iter().eq(expected));
         }
         assert!(sequencer.handle.peek(|recorder| recorder.messages.iter().all(|(from, _)| from.node == SIGNER)));

@@ -2,7 +2,8 @@
 
 use crate::error::{At, Error};
 use crate::{
-    Bundle, Kept, NodeSettings, Plan, PlannedNode, Roster, SignerKeys, Vault, bundle, evidence, files, keys, permit,
+    ArchiveAccess, Bundle, Kept, NodeSettings, Plan, PlannedArchive, PlannedNode, Roster, SignerKeys, Vault, bundle,
+    evidence, files, keys, permit,
 };
 use std::collections::BTreeMap;
 use std::fs;
@@ -67,6 +68,8 @@ impl BankFolder {
             return Err(Error::file(&self.path, "it already holds a bank; `tallow apply` changes that one"));
         }
         plan.refuse_hazards(&self.plan_path())?;
+        plan.demand_archive(&self.plan_path())?;
+        plan.archive.iter().try_for_each(PlannedArchive::create_folder)?;
         let staged = self.path.join(STAGED);
         if !PARTS.iter().any(|part| staged.join(part).exists()) {
             let draft = tempfile::Builder::new().prefix(STAGED).tempdir_in(&self.path).at(&self.path)?;
@@ -130,7 +133,9 @@ impl BankFolder {
         for folder in self.node_folders()?.iter().chain([&admin, &treasury]) {
             evidence::check_replaceable(folder, vault)?;
         }
+        let archive = plan.archive.as_ref().map(|planned| ArchiveAccess::new(planned, &vault.keys)).transpose()?;
         vault.certify(&admin, Identity::admin(bank))?;
+        ArchiveAccess::write(archive.as_ref(), &admin)?;
         bundle::write_genesis(&admin, &vault.genesis)?;
         vault.roster.write(&admin)?;
         crate::last_seen::copy(&self.path.join(VAULT), &admin)?;
@@ -146,6 +151,10 @@ impl BankFolder {
             if member.role == Role::Signer {
                 vault.keys.write(&path)?;
             }
+            ArchiveAccess::write(
+                archive.as_ref().filter(|_| matches!(member.role, Role::Sequencer | Role::Store)),
+                &path,
+            )?;
             let settings = NodeSettings {
                 name: node.name.clone(),
                 listen: node.listen,
@@ -219,6 +228,11 @@ impl BankFolder {
         let identity = Identity::admin(bundle::read_genesis(&path)?.charter.bank);
         let members = Roster::read(&path)?.members().to_vec();
         Ok(admin_settings(plan, bundle::read_credentials(&path, identity)?, members))
+    }
+
+    /// The bank's archive, as `admin/` has it.
+    pub fn archive(&self) -> Result<Option<ArchiveAccess>, Error> {
+        ArchiveAccess::read(&self.admin_path())
     }
 
     /// The bank's first view, as `admin/` has it.

@@ -13,9 +13,13 @@ use zeroize::Zeroize;
 
 /// 32 bytes that are wiped on drop and cannot be printed.
 #[derive(PartialEq, Serialize, Deserialize)]
-struct Secret(Hex<32>);
+pub(crate) struct Secret(Hex<32>);
 
 impl Secret {
+    pub(crate) fn bytes(&self) -> &[u8; 32] {
+        &self.0.0
+    }
+
     fn generate() -> Self {
         let mut secret = Self(Hex([0; 32]));
         getrandom::fill(&mut secret.0.0).expect("the system supplies randomness");
@@ -98,6 +102,17 @@ impl SignerKeys {
     pub(crate) fn sealed_in(&self, folder: &Path) -> Vec<Fingerprint> {
         let seeds = sealed::paths_in(folder).into_iter().filter_map(|path| self.seal().read(&path).ok());
         seeds.map(|seed| seed_fingerprint(&seed)).collect()
+    }
+
+    /// The archive's key of this number. It tells nothing of the others, or of the signers' secrets.
+    pub(crate) fn archive_key(&self, number: u32) -> Secret {
+        let mut hasher = blake3::Hasher::new_derive_key("tallow v5 archive key");
+        Secret(Hex(hasher
+            .update(&self.index.0.0)
+            .update(&self.receipt.0.0)
+            .update(&number.to_le_bytes())
+            .finalize()
+            .into()))
     }
 
     fn seal(&self) -> Seal {

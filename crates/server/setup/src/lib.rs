@@ -11,6 +11,7 @@
 //! | `vault/` | the signing secrets and the certificate authority | a safe |
 
 mod access;
+mod archive;
 mod bundle;
 mod error;
 mod evidence;
@@ -27,13 +28,14 @@ mod treasury;
 mod vault;
 
 pub use access::{read_access, write_access};
+pub use archive::ArchiveAccess;
 pub use bundle::{Bundle, NodeSettings, PublicTls};
 pub use error::Error;
 pub use files::{read_secret, write_atomically};
 pub use folder::{BankFolder, admin_settings};
 pub use keys::SignerKeys;
 pub use last_seen::Kept;
-pub use plan::{Mistake, Plan, PlannedNode};
+pub use plan::{Mistake, Plan, PlannedArchive, PlannedNode, PlannedS3};
 pub use roster::Roster;
 pub use treasury::TreasuryRotation;
 pub use vault::Vault;

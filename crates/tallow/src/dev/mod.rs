@@ -45,6 +45,9 @@ pub struct Options {
     /// Leave dead nodes dead
     #[arg(long)]
     no_restart: bool,
+    /// Archive the bank here, such as file:///folder, from now on [default: as last time, or no archive]
+    #[arg(long, value_name = "URL")]
+    archive: Option<String>,
     /// Threads of each signer [default: from the cores that this process may use]
     #[arg(long)]
     signer_threads: Option<NonZeroUsize>,
@@ -93,6 +96,7 @@ fn prepare(folder: &BankFolder, options: &Options) -> Result<plan::Ports> {
         write_atomically(&folder.plan_path(), text.as_bytes())?;
     }
     ensure!(folder.plan()?.dev, "this is not a dev bank; run its machines with `tallow start`");
+    options.archive.iter().try_for_each(|url| plan::set_archive(folder, url))?;
     let ports = plan::claim_ports(folder, options.port)?;
     if is_new {
         setup::create_bank(folder, START_WITHIN)?;

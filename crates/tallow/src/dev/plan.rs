@@ -81,6 +81,30 @@ impl NewBank {
     }
 }
 
+/// Gives the plan this archive, unless it has it. The bank takes it up when it starts.
+pub fn set_archive(folder: &BankFolder, url: &str) -> Result<()> {
+    let mut plan = folder.plan()?;
+    if let Some(old) = &plan.archive {
+        let advice = "to move it, change bank.toml and run `tallow apply`";
+        ensure!(
+            old.url.trim_end_matches('/') == url.trim_end_matches('/'),
+            "the bank's archive is {}; {advice}",
+            old.url
+        );
+    } else {
+        let advice = "for S3, add an [archive] to the dev bank's bank.toml and run `tallow apply`";
+        ensure!(!url.starts_with("s3:"), "--archive takes only a folder, since a bucket needs credentials; {advice}");
+        let section = Table::from_iter([("url".into(), url.into())]);
+        let text = format!("{}\n[archive]\n{section}", std::fs::read_to_string(folder.plan_path())?);
+        plan = Plan::parse(&text).map_err(|mistakes| anyhow!("--archive: {}", mistakes[0].cause))?;
+        for path in plan.archive.iter().filter_map(|archive| archive.folder()) {
+            std::fs::create_dir_all(&path).with_context(|| format!("cannot create {}", path.display()))?;
+        }
+        write_atomically(&folder.plan_path(), text.as_bytes())?;
+    }
+    Ok(())
+}
+
 /// Holds the last port of a block that was chosen as free, which keeps other dev banks from choosing it too.
 pub struct Ports {
     _guard: Option<TcpListener>,

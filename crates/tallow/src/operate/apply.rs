@@ -5,7 +5,7 @@
 //! what this run has added: an earlier one may have added it.
 
 use super::vault::{self, Checked};
-use super::{Operator, print, status};
+use super::{Operator, archive, print, status};
 use crate::cli::Folder;
 use anyhow::{Result, anyhow, ensure};
 use std::collections::BTreeSet;
@@ -51,11 +51,14 @@ pub fn run(options: Options) -> Result<()> {
     let changes = Changes::new(&view, &enrol.work_out(&view)?.0, plan.dev)?;
     changes.refuse_to_change_machines(&operator, &view)?;
     changes.refuse_to_move_running_nodes(&operator, &checked.vault, &view)?;
+    let archive = archive::Change::work_out(&operator, &checked.vault)?;
     changes.describe()?;
+    archive.describe()?;
     if options.dry_run {
         return Ok(());
     }
 
+    archive.prepare(plan)?;
     let running = checked.running.clone();
     let mut vault = checked.settle(&operator)?;
     let wanted = operator.run(enrol)?;
@@ -67,6 +70,7 @@ pub fn run(options: Options) -> Result<()> {
     for machine in new.map(|(node, _)| &node.machine).collect::<BTreeSet<_>>() {
         print(format_args!("Now copy machines/{machine} to that machine, and have `tallow start` run there."))?;
     }
+    archive.carry_out(&Operator { patience: *options.patience, ..operator.clone() })?;
     Changes::new(&view, &wanted, plan.dev)?
         .carry_out(&Operator { patience: *options.patience, ..operator.clone() }, &view)?;
 
@@ -76,6 +80,7 @@ pub fn run(options: Options) -> Result<()> {
     folder.remove_old_bundles(plan, &vault)?;
     let matches = view.members.len() == wanted.len() && wanted.iter().all(|member| view.member(member.id).is_some());
     ensure!(matches, "another operator has changed the members meanwhile; see `tallow apply --dry-run`");
+    operator.await_archive()?;
     print("The bank matches bank.toml. Copy machines/ to the machines, so that each knows the members when it starts.")
 }
 

@@ -56,6 +56,7 @@ fn seed(operator: Operator) -> Result<()> {
     let operator = Operator { patience: COPY_PATIENCE, ..operator };
     operator.run(Change::Reseed(seed))?;
     operator.folder.keep_last_seen_in_vault()?;
+    operator.await_archive()?;
     print("Back up vault/ again, since it now has the new seed's keysets too.")?;
     print("New coins are signed under the new seed. Old ones can still be spent, unless you `tallow freeze` them.")
 }
@@ -65,6 +66,7 @@ fn treasury(operator: &Operator) -> Result<()> {
     let key = rotation.next_key(&operator.run(ReadView)?.treasury_keys)?;
     operator.run(Change::TreasuryKeys(vec![key]))?;
     rotation.finish()?;
+    operator.await_archive()?;
     print("Only the new key in treasury/ can issue money now.")
 }
 
@@ -80,6 +82,7 @@ fn certificates(operator: &Operator) -> Result<()> {
     operator.run(Change::Authorities(next.clone()))?;
     vault.authorities = next;
     vault::publish(operator, &vault)?;
+    operator.await_archive()?;
     let (step, done, then) = match vault.authorities.step() {
         1 => (1, "the bundles trust a new authority beside the old", "Back up vault/, and run this again."),
         2 => (2, "the bundles hold certificates from the new authority", "Then run this again."),
@@ -158,6 +161,6 @@ fn await_certificates(Operator { folder, plan, .. }: &Operator, vault: &Vault) -
 }
 
 pub fn freeze(folder: BankFolder, epoch: u32, frozen: bool) -> Result<()> {
-    Operator::open(folder)?.run(Change::Freeze { epoch, frozen })?;
+    Operator::open(folder)?.change(Change::Freeze { epoch, frozen })?;
     print(format_args!("Epoch {epoch} is {}.", if frozen { "frozen" } else { "no longer frozen" }))
 }

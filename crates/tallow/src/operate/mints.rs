@@ -18,7 +18,7 @@ pub struct Options {
 pub fn resume(Options { bank, hold }: Options) -> Result<()> {
     let folder = bank.open()?;
     let meant = if hold.is_some() { hold } else { folder.mint_hold()? };
-    Operator::open(folder)?.run(ResumeMints::new(meant))?;
+    Operator::open(folder)?.change(ResumeMints::new(meant))?;
     print("Deposits can be minted.")
 }
 

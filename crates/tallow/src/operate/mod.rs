@@ -1,6 +1,7 @@
 //! The commands that act on a running bank. Each is a procedure from `tallow_admin`, on the same driver as a node.
 
 pub mod apply;
+pub mod archive;
 pub mod keys;
 pub mod mints;
 mod page;
@@ -16,7 +17,7 @@ use std::io::Write;
 use std::process::ExitCode;
 use std::sync::Once;
 use std::time::{Duration, Instant};
-use tallow_admin::{Admin, Audit, Procedure, Progress, Verdict};
+use tallow_admin::{Admin, Audit, AwaitArchive, Procedure, Progress, Verdict};
 use tallow_protocol::{Machine, Member, Role};
 use tallow_runtime::{Driver, Rejection, Settings, block_on, new_context};
 use tallow_setup::{BankFolder, Plan};
@@ -59,6 +60,18 @@ impl Operator {
 
     pub fn quietly<P: Procedure + 'static>(&self, procedure: P) -> Result<P::Output> {
         self.drive(None, procedure, |_| {})
+    }
+
+    /// Runs a procedure that changes the bank, and [waits](Self::await_archive) until that is archived.
+    pub fn change<P: Procedure + 'static>(&self, procedure: P) -> Result<P::Output> {
+        let output = self.run(procedure)?;
+        self.await_archive().map(|()| output)
+    }
+
+    /// Call it before saying that a change is made, so that no loss of the region can undo what an operator relies on.
+    pub fn await_archive(&self) -> Result<()> {
+        let operator = Self { patience: PATIENCE, ..self.clone() };
+        self.plan.archive.as_ref().map_or(Ok(()), |_| operator.run(AwaitArchive::default()))
     }
 
     /// The members that have a bundle.

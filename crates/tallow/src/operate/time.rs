@@ -16,6 +16,6 @@ pub struct Options {
 
 pub fn confirm(options: Options) -> Result<()> {
     let time = options.time.duration_since(SystemTime::UNIX_EPOCH)?.as_secs();
-    Operator::open(options.bank.open()?)?.run(ConfirmTime::new(time))?;
+    Operator::open(options.bank.open()?)?.change(ConfirmTime::new(time))?;
     print("The sequencers' clocks agree with you, and log time now follows the earlier of the two.")
 }

@@ -1,6 +1,7 @@
 //! The `tallow` command on real processes, as an operator uses it.
 #![expect(clippy::unwrap_used, reason = "the tests' helpers")]
 
+mod archive;
 mod bank;
 mod changes;
 mod clocks;

@@ -1,5 +1,6 @@
 //! Old and altered disks, which must not let a spent coin clear again.
 
+use crate::archive::{Place, await_archived};
 use crate::bank::{Paid, copy_folder, tallow, until, verdict, within};
 use crate::rig::Rig;
 use rustix::process::Signal;
@@ -90,15 +91,15 @@ fn a_disk_that_comes_back_with_its_memory_folder_waits_for_the_zone_that_knows()
     old_disk_and_memory_wait(false);
 }
 
+/// fork-known-3: nothing but the archive can tell an image from a pause.
 #[test]
-#[ignore = "known bug: fork-known-3"]
-#[should_panic(expected = "a spent coin cleared again")]
 fn a_machine_that_is_resumed_from_an_image_waits_for_the_zone_that_knows() {
     old_disk_and_memory_wait(true);
 }
 
 fn old_disk_and_memory_wait(is_whole_machine: bool) {
-    let mut rig = Rig::new(&[]);
+    let place = Place::new();
+    let mut rig = if is_whole_machine { Rig::new(&[&place.flag()]) } else { Rig::new(&[]) };
     let (coins, image) = (rig.issue(1), TempDir::new().unwrap());
     let memory = rig.node("b-sequencer").memory_dir.unwrap();
     // Every sequencer then holds the coin, and zone c misses its spend.
@@ -109,6 +110,9 @@ fn old_disk_and_memory_wait(is_whole_machine: bool) {
     copy_folder(&memory, image.path());
     rig.start("b");
     let paid = Paid::new(&rig.client_of("a"), coins);
+    if is_whole_machine {
+        await_archived(&rig);
+    }
 
     rig.end("a", Signal::KILL);
     if is_whole_machine {

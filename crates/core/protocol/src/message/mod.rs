@@ -1,5 +1,6 @@
 //! Every message between nodes, with the roles that may send and receive it.
 
+pub mod archive;
 pub mod claim;
 pub mod copy;
 pub mod feed;
@@ -97,6 +98,9 @@ messages! {
 
     70 PayoutsQuery(payouts::PayoutsQuery): Signer => Sequencer;
     71 PayoutsReply(payouts::PayoutsReply): Sequencer => Signer;
+
+    80 ArchiveQuery(archive::ArchiveQuery): Signer => Sequencer;
+    81 ArchiveReply(archive::ArchiveReply): Sequencer => Signer;
 
     30 Read(read::Read): Signer => Store;
     31 ReadReply(read::ReadReply): Store => Signer;

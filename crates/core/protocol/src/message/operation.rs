@@ -122,13 +122,16 @@ pub enum Doubt {
     /// The leader found that the books do not allow it, and raised an alarm.
     #[error("the bank's books do not allow this spend at present")]
     Alarm,
+    /// The answer waits for the archive, which is failing or far behind. No other signer would do better.
+    #[error("the bank cannot answer now: its archive is behind; send the same request again later")]
+    NotArchived,
 }
 
 impl From<Doubt> for Unanswered {
     fn from(doubt: Doubt) -> Self {
         let reason = match doubt {
             Doubt::Busy => Reason::Overloaded,
-            Doubt::Unavailable | Doubt::NoLeader | Doubt::Behind => Reason::Unavailable,
+            Doubt::Unavailable | Doubt::NoLeader | Doubt::Behind | Doubt::NotArchived => Reason::Unavailable,
             Doubt::NotYet(_) => Reason::Locktime,
             Doubt::NotPaid => Reason::Unpaid,
             Doubt::TooOld => Reason::Archived,

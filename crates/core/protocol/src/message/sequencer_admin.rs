@@ -2,7 +2,8 @@
 
 use super::peer::LogId;
 use crate::{
-    Command, Incarnation, LastSeen, Ledger, Lineage, NodeId, PayoutSums, Position, Recovery, Summary, Timestamp,
+    Command, Fingerprint, Incarnation, LastSeen, Ledger, Lineage, NodeId, PayoutSums, Position, Recovery, Summary,
+    Timestamp,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -134,8 +135,27 @@ pub struct Status {
     pub payouts: PayoutSums,
     /// Whether its alarm is raised for a spend that would have overdrawn the books.
     pub has_refused_overdraft: bool,
+    /// Present if its bundle names an archive.
+    pub archive: Option<ArchiveStatus>,
     /// What an operator should look into.
     pub alarms: Vec<String>,
+}
+
+/// How much of the log is archived, as far as one sequencer knows.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ArchiveStatus {
+    /// Where the archive is.
+    pub url: String,
+    /// Of that place and the key.
+    pub fingerprint: Fingerprint,
+    /// The last position that it holds.
+    pub position: Position,
+    /// How much log time has passed since that entry, if it holds any.
+    pub seconds_behind: Option<u64>,
+    /// The most that the coins spent since then are worth.
+    pub value_behind: u128,
+    /// Whether it has every record up to that position.
+    pub is_complete: bool,
 }
 
 /// A sequencer's part in the group.

@@ -4,7 +4,7 @@ mod clearing;
 mod report;
 mod restarts;
 
-pub use report::{Health, NodeStatus, StatusReport, ZoneStatus};
+pub use report::{ArchiveReport, Health, NodeStatus, StatusReport, ZoneStatus};
 
 use crate::survey::FRESH;
 use crate::{EpochStatus, Error, Money, Procedure, Step, Survey};
@@ -91,6 +91,7 @@ impl Look<'_> {
             position: self.position,
             time: view.time,
             money: Money::new(ledger, bank.payout_sums()),
+            archive: self.archive(),
             ranges: view.placement.ranges.len(),
             ranges_moving: view.placement.ranges.iter().filter(|range| !range.incoming.is_empty()).count(),
             nodes: view.members.iter().map(|member| self.node(member)).collect(),
@@ -100,6 +101,21 @@ impl Look<'_> {
             restart_risk: self.restart_risk(),
             alarms: alarms.collect(),
         }
+    }
+
+    /// The leader's account, or else that of the sequencer which knows of the most that is archived.
+    fn archive(&self) -> Option<ArchiveReport> {
+        let others = self.view.members_with(Role::Sequencer).filter_map(|member| self.bank.sequencer(member.id));
+        let furthest = others.max_by_key(|status| status.archive.as_ref().map(|archive| archive.position));
+        let status = self.bank.leader().map(|(_, leader)| leader).or(furthest)?;
+        status.archive.as_ref().map(|archive| ArchiveReport {
+            url: archive.url.clone(),
+            position: archive.position,
+            entries_behind: status.committed.saturating_sub(archive.position),
+            seconds_behind: archive.seconds_behind,
+            value_behind: archive.value_behind,
+            complete: archive.is_complete,
+        })
     }
 
     fn node(&self, member: &Member) -> NodeStatus {

@@ -19,6 +19,8 @@ pub struct StatusReport {
     /// What the bank owes.
     #[serde(flatten)]
     pub money: Money,
+    /// Absent if the bank has no archive.
+    pub archive: Option<ArchiveReport>,
     /// How many ranges the keys are cut into.
     pub ranges: usize,
     /// How many of them are being copied to a new store.
@@ -35,6 +37,32 @@ pub struct StatusReport {
     pub restart_risk: Option<String>,
     /// What an operator should look into.
     pub alarms: Vec<String>,
+}
+
+/// How much the archive lacks.
+#[derive(Clone, Debug, Serialize)]
+pub struct ArchiveReport {
+    /// Where it is.
+    pub url: String,
+    /// The last position that it holds.
+    pub position: Position,
+    /// How many committed entries follow that one.
+    pub entries_behind: u64,
+    /// How much log time those span, unless it holds no entry.
+    pub seconds_behind: Option<u64>,
+    /// The most that the coins spent in them are worth.
+    pub value_behind: u128,
+    /// Whether it has every record from before them.
+    pub complete: bool,
+}
+
+impl fmt::Display for ArchiveReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { url, entries_behind, value_behind, .. } = self;
+        let Some(seconds) = self.seconds_behind else { return write!(f, "NOTHING IS KNOWN TO BE ARCHIVED at {url}") };
+        write!(f, "Not yet archived at {url}: {entries_behind} entries, {seconds} s, spends of up to {value_behind}")?;
+        f.write_str(if self.complete { "" } else { ", and older records until a base is written" })
+    }
 }
 
 /// One member.
@@ -98,6 +126,10 @@ impl fmt::Display for StatusReport {
         let leader = self.leader.as_ref().map_or("NO LEADER".into(), |name| format!("led by {name}"));
         writeln!(f, "{}: {leader}, at position {}", self.name, self.position)?;
         writeln!(f, "{}", self.money)?;
+        match &self.archive {
+            Some(archive) => writeln!(f, "{archive}")?,
+            None => writeln!(f, "There is no archive, so the bank would not survive the loss of all its machines")?,
+        }
         writeln!(f, "{} ranges, {} moving\n", self.ranges, self.ranges_moving)?;
 
         let row = |node: &NodeStatus| {

@@ -72,7 +72,7 @@ impl Group {
         })
     }
 
-    pub(super) fn raise_fence(&mut self, generation: Generation) {
+    pub fn raise_fence(&mut self, generation: Generation) {
         if generation > self.fence {
             tracing::warn!(generation = generation.number, "leaving Raft for a recovery");
             self.fence = generation;

@@ -100,7 +100,7 @@ impl Group {
     }
 
     /// Like [`Self::note_mark`], for a mark that comes with the lineage of its generation.
-    pub(super) fn note_mark_of(&mut self, lineage: &Lineage, mark: &Mark) -> bool {
+    pub fn note_mark_of(&mut self, lineage: &Lineage, mark: &Mark) -> bool {
         let is_successor = lineage.generation == mark.generation() && lineage.overrules(self.generation());
         if is_successor && !self.missing.has_successor(lineage.generation) {
             self.missing.successors.push(lineage.clone());

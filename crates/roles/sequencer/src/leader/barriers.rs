@@ -34,12 +34,15 @@ impl Barriers {
     }
 
     /// Returns how many it answered.
-    pub fn answer(&mut self, group: &Group, cx: &mut Context) -> u64 {
+    pub fn answer(&mut self, group: &Group, has_archive: bool, cx: &mut Context) -> u64 {
         let (position, view) = (group.state().position(), group.state().view());
         let is_met = |waiting: &mut Waiting| waiting.round <= group.round_confirmed() && waiting.last <= position;
         let mut count = 0;
         while let Some(Waiting { from, id, .. }) = self.waiting.pop_front_if(is_met) {
-            cx.reply(from, BarrierReply { id, stamp: group.stamp(), time: view.time, version: view.version });
+            cx.reply(
+                from,
+                BarrierReply { id, stamp: group.stamp(), time: view.time, version: view.version, has_archive },
+            );
             count += 1;
         }
         count

@@ -28,7 +28,7 @@ use std::time::Duration;
 use std::vec::Drain;
 use tallow_protocol::message::claim::{Barrier, Claims, Verdict, VerdictRun};
 use tallow_protocol::message::sequencer_admin::{OrderReply, Outcome};
-use tallow_protocol::{Claim, Command, Entry, Ledger, Objection, PayoutStep, Peer, Position, View};
+use tallow_protocol::{Claim, Command, Entry, Fingerprint, Ledger, Objection, PayoutStep, Peer, Position, View};
 use time::Pace;
 
 /// An entry is closed once it is this large, so that followers and stores work on one while the next is sent.
@@ -110,6 +110,11 @@ impl Leader {
     /// Whether a command that was worked out from this version of the view must be worked out again.
     pub fn is_stale(&self, command: &Command, version: Position) -> bool {
         version > self.view().version || self.conflicts.is_stale(command, version)
+    }
+
+    /// The archive that the bank has as of the end of the log.
+    pub fn archive(&self) -> Option<Fingerprint> {
+        self.ledger.archive
     }
 
     pub fn is_crowded(&self) -> bool {
@@ -270,7 +275,7 @@ impl Leader {
     /// Answers all that has committed, and returns the number of barriers among it.
     ///
     /// We have led without a break since appending, so whatever holds a position is the entry that we put there.
-    pub fn answer(&mut self, group: &Group, outbox: &mut Outbox, cx: &mut Context) -> u64 {
+    pub fn answer(&mut self, group: &Group, has_archive: bool, outbox: &mut Outbox, cx: &mut Context) -> u64 {
         assert!(group.leads() && group.term() == self.term);
         let committed = group.state().position();
         let bytes_before = self.uncommitted_bytes;
@@ -288,7 +293,7 @@ impl Leader {
         while let Some((_, to, run)) = self.alarms.pop_front_if(|(round, ..)| is_due(*round)) {
             outbox.push(to, run);
         }
-        self.barriers.answer(group, cx)
+        self.barriers.answer(group, has_archive, cx)
     }
 
     /// Tells everyone who is waiting to look for the next leader.

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod archive;
 mod bad_sectors;
 mod catch_up;
 mod claims;

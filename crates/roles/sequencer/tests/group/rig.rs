@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
+use tallow_archive::SimBucket;
 use tallow_disk::SimDisk;
 use tallow_protocol::Lineage;
 use tallow_protocol::fixture::{self, START, claim, write};
@@ -91,6 +92,8 @@ pub struct Rig {
     /// The share of messages between sequencers that are lost, and again that are repeated much later.
     pub noise_percent: u8,
     pub budget_bytes: u64,
+    /// The archive of the sequencers that start from now on.
+    pub bucket: Option<SimBucket>,
     pub markers_created_at: u64,
     /// If present, sequencers have a real bank's sizes, and the links between them have a capacity.
     pub links: Option<crate::links::Links>,
@@ -126,6 +129,7 @@ impl Rig {
             cuts: BTreeSet::new(),
             noise_percent: 0,
             budget_bytes: u64::MAX,
+            bucket: None,
             markers_created_at: 0,
             links: None,
             inbox: Vec::new(),
@@ -185,6 +189,7 @@ impl Rig {
             segment_bytes: 64 << 10,
             slack_bytes: 128 << 10,
             budget_bytes: self.budget_bytes,
+            archive: self.bucket.as_ref().map(SimBucket::archive),
             marker_created_at: self.markers_created_at,
             recent_bytes: 1 << 16,
             uncommitted_bytes_max: 1 << 16,
@@ -362,7 +367,7 @@ impl Rig {
         events.drain(..).for_each(|event| machine.handle(event, cx));
         *deadline = machine.flush(cx);
         let mut delay = || Duration::from_micros(self.random.u64(node.job_micros.clone()));
-        jobs.extend(cx.jobs.drain(..).map(|job| (now + delay(), job)));
+        jobs.extend(cx.jobs.drain(..).map(|job| (now + delay() + job.cost().unwrap_or_default(), job)));
         let messages = std::mem::take(&mut cx.messages);
         node.halted = cx.halted.take();
         if node.halted.is_some() {

@@ -195,7 +195,13 @@ fn claims_never_wait_for_each_other_and_are_given_up_only_once_a_barrier_has_ove
     barriers.flush(&follower, claims.is_late(&follower, cx.now), &mut cx);
     let [(_, Message::Barrier(barrier))] = &cx.messages[..] else { panic!("no barrier was asked for") };
     assert!(ready.is_empty());
-    barriers.handle(BarrierReply { id: barrier.id, stamp: Default::default(), time: 0, version: 0 });
+    barriers.handle(BarrierReply {
+        id: barrier.id,
+        stamp: Default::default(),
+        time: 0,
+        version: 0,
+        has_archive: false,
+    });
     claims.expire(&follower, &barriers, cx.now, &mut ready);
     assert_eq!(ready.len(), 100);
 }

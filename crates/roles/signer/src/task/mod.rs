@@ -231,6 +231,10 @@ impl Task {
         self.settle(step)
     }
 
+    pub fn operation(&self) -> &Operation {
+        &self.operation
+    }
+
     /// The serials of the coins that it spends, once they are decoded.
     pub fn serials(&self) -> impl Iterator<Item = tallow_cashu::Point> {
         let inputs = match &self.state {

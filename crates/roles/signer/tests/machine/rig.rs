@@ -157,9 +157,14 @@ impl Rig {
         let Log { view, .. } = &self.log;
         Some(match message {
             Message::ViewQuery(query) if to == LEADER && self.answers_polls => self.log.view_reply(query.id).into(),
-            Message::Barrier(barrier) if self.answers_barriers => {
-                BarrierReply { id: barrier.id, stamp: self.log.stamp(), time: view.time, version: view.version }.into()
+            Message::Barrier(barrier) if self.answers_barriers => BarrierReply {
+                id: barrier.id,
+                stamp: self.log.stamp(),
+                time: view.time,
+                version: view.version,
+                has_archive: false,
             }
+            .into(),
             Message::Read(read) => ReadReply {
                 id: read.id,
                 mark: self.stores_at,

@@ -155,6 +155,7 @@ impl Log {
                 ledger: self.ledgers[committed as usize].clone(),
                 payouts: Default::default(),
                 has_refused_overdraft: false,
+                archive: None,
                 alarms: Vec::new(),
             })),
             Action::Propose { version, .. } if version != self.ledger().view.version => Outcome::Stale(version),

@@ -1,8 +1,11 @@
 //! A bank's `bank.toml`, checked and with its defaults filled in.
 
+mod archive;
 mod nodes;
 mod syntax;
 mod topology;
+
+pub use archive::{PlannedArchive, PlannedS3};
 
 use crate::PublicTls;
 use crate::error::{At, Error};
@@ -49,6 +52,10 @@ pub struct Plan {
     pub urls: Vec<String>,
     /// A private authority behind the public certificate.
     pub public_authority: Option<PathBuf>,
+    /// Where the bank's records outlive its machines.
+    pub archive: Option<PlannedArchive>,
+    /// Whether the file says that there is to be no archive, as opposed to saying nothing.
+    pub declines_archive: bool,
     /// In the order of the file.
     pub nodes: Vec<PlannedNode>,
     /// Mistakes that earlier releases accepted, so that a running bank may have them.
@@ -106,6 +113,9 @@ impl Plan {
             .and_then(|text| Self::parse(&text))
             .map_err(|mistakes| Error::Plan { path: path.to_owned(), mistakes })?;
         plan.public_authority = plan.public_authority.map(|file| path.parent().unwrap_or(path).join(file));
+        if let Some(s3) = plan.archive.as_mut().and_then(|archive| archive.s3.as_mut()) {
+            s3.credentials = path.parent().unwrap_or(path).join(&s3.credentials);
+        }
         Ok(plan)
     }
 
@@ -124,6 +134,13 @@ impl Plan {
     pub fn refuse_hazards(&self, path: &Path) -> Result<(), Error> {
         let mistakes = Vec::from_iter(self.hazards.iter().cloned());
         if mistakes.is_empty() { Ok(()) } else { Err(Error::Plan { path: path.to_owned(), mistakes }) }
+    }
+
+    /// Refuses a plan for a new bank that says nothing of an archive. A bank from before there were archives starts without.
+    pub fn demand_archive(&self, path: &Path) -> Result<(), Error> {
+        let cause = "a new bank needs an [archive] with a `url`, or one fire would make every spent coin good again; see \
+                     `tallow example`. To do without, put `archive = \"none\"` under [bank]";
+        if self.dev || self.archive.is_some() || self.declines_archive { Ok(()) } else { Err(Error::file(path, cause)) }
     }
 
     /// Whether [`Self::refuse_hazards`] would refuse it.
@@ -173,7 +190,7 @@ impl Checker<'_> {
     }
 
     fn plan(&mut self, file: &syntax::File) -> Plan {
-        let syntax::Bank { name, unit, fee_ppk, dev } = &file.bank;
+        let syntax::Bank { name, unit, fee_ppk, dev, .. } = &file.bank;
         if !(1..=100).contains(&name.get_ref().trim().chars().count()) || name.get_ref().contains(char::is_control) {
             self.refuse(name.span(), "the bank's name must be 1 to 100 printable characters");
         }
@@ -199,6 +216,8 @@ impl Checker<'_> {
             trusted_proxies: public.trusted_proxies.iter().filter_map(|proxy| self.trusted_proxy(proxy)).collect(),
             urls: front.map_or_else(|| nodes.iter().filter_map(|node| node.url.clone()).collect(), |url| vec![url]),
             public_authority: public.authority.clone(),
+            archive: self.archive(file),
+            declines_archive: file.no_archive().is_some() || file.bank.archive.is_some(),
             nodes,
             hazards: std::mem::take(&mut self.hazards),
         }

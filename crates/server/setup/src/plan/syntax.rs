@@ -1,8 +1,10 @@
 //! `bank.toml` as it is written. `example.toml` explains each key.
 
 use serde::Deserialize;
+use serde::de::{self, Deserializer, MapAccess, Visitor};
 use std::net::IpAddr;
 use std::num::NonZeroU16;
+use std::ops::Range;
 use std::path::PathBuf;
 use toml::Spanned;
 
@@ -22,6 +24,60 @@ pub struct File {
     pub epochs: Epochs,
     pub public: Spanned<Public>,
     pub machine: Vec<Machine>,
+    archive: Option<Spanned<ArchiveOrWord>>,
+}
+
+impl File {
+    /// The word in an `archive = "none"` before the first section.
+    pub fn no_archive(&self) -> Option<Spanned<String>> {
+        let archive = self.archive.as_ref()?;
+        let ArchiveOrWord::Word(word) = archive.get_ref() else { return None };
+        Some(Spanned::new(archive.span(), word.clone()))
+    }
+
+    pub fn archive_table(&self) -> Option<(&Archive, Range<usize>)> {
+        let archive = self.archive.as_ref()?;
+        if let ArchiveOrWord::Archive(table) = archive.get_ref() { Some((table, archive.span())) } else { None }
+    }
+}
+
+enum ArchiveOrWord {
+    Archive(Archive),
+    Word(String),
+}
+
+/// An untagged enum would hide which key of the table is wrong.
+impl<'de> Deserialize<'de> for ArchiveOrWord {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct Either;
+        impl<'de> Visitor<'de> for Either {
+            type Value = ArchiveOrWord;
+
+            fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+                f.write_str("a section with a `url`, or \"none\"")
+            }
+
+            fn visit_str<E: de::Error>(self, word: &str) -> Result<Self::Value, E> {
+                Ok(ArchiveOrWord::Word(word.into()))
+            }
+
+            fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Self::Value, A::Error> {
+                Archive::deserialize(de::value::MapAccessDeserializer::new(map)).map(ArchiveOrWord::Archive)
+            }
+        }
+        deserializer.deserialize_any(Either)
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Archive {
+    pub url: String,
+    pub endpoint: Option<String>,
+    pub region: Option<String>,
+    pub credentials: Option<PathBuf>,
+    pub key_number: Option<u32>,
+    pub base_every: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -36,6 +92,7 @@ pub struct Bank {
     // no real money. See journal/setting-up.md.
     #[serde(default)]
     pub dev: bool,
+    pub archive: Option<Spanned<String>>,
 }
 
 #[derive(Default, Deserialize)]

@@ -45,7 +45,7 @@ impl Chunk {
     }
 
     /// Checks that a chunk from elsewhere is what it says.
-    pub(super) fn check(&self) -> Result<(), &'static str> {
+    pub fn check(&self) -> Result<(), &'static str> {
         if self.version != CHUNK_VERSION {
             return Err("has an unknown format version");
         }

@@ -1,0 +1,134 @@
+//! What a sequencer says about the archive: its status, its alarm and its metrics.
+
+use super::Shipper;
+use crate::group::Group;
+use std::time::Duration;
+use tallow_archive::Error;
+use tallow_protocol::Metrics;
+use tallow_protocol::message::sequencer_admin::ArchiveStatus;
+
+/// A leader that has not been level with the archive for this long lets nobody wait for it.
+const LAG_MAX: Duration = Duration::from_secs(3);
+/// How long the alarm stays up for a fault of the bucket that the leader has written on past.
+const INCIDENT_MEMORY: Duration = Duration::from_secs(10 * 60);
+
+#[derive(Debug, Default)]
+pub(super) struct Health {
+    look_error: Option<String>,
+    write_error: Option<String>,
+    incident: Option<(String, Duration)>,
+    /// All that was committed at this time is archived.
+    caught_up_at: Duration,
+    lag: Duration,
+    leads: bool,
+    errors: u64,
+}
+
+impl Health {
+    pub fn new(now: Duration) -> Self {
+        Self { caught_up_at: now, ..Self::default() }
+    }
+
+    pub fn note_look(&mut self, error: Option<&Error>) {
+        self.errors += note(&mut self.look_error, error);
+    }
+
+    pub fn note_write(&mut self, error: Option<&Error>) {
+        self.errors += note(&mut self.write_error, error);
+    }
+
+    pub fn note_incident(&mut self, what: String, now: Duration) {
+        if self.incident.as_ref().is_none_or(|(known, _)| *known != what) {
+            tracing::error!("the archive {what}");
+        }
+        self.incident = Some((what, now));
+    }
+
+    pub fn note_caught_up(&mut self, at: Duration) {
+        self.caught_up_at = self.caught_up_at.max(at);
+    }
+
+    pub fn begins_to_lead(&self) -> bool {
+        !self.leads
+    }
+
+    pub fn watch(&mut self, leads: bool, now: Duration) {
+        (self.leads, self.lag) = (leads, now - self.caught_up_at);
+        self.write_error.take_if(|_| !leads);
+        self.incident.take_if(|(_, at)| now >= *at + INCIDENT_MEMORY);
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.look_error.is_some() || self.write_error.is_some()
+    }
+
+    pub fn is_hopeless(&self) -> bool {
+        self.is_failing() || self.lag > LAG_MAX
+    }
+}
+
+/// Keeps the outcome of a call, logs a failure that is new, and counts any.
+fn note(last: &mut Option<String>, error: Option<&Error>) -> u64 {
+    if let Some(error) = error.filter(|_| last.is_none()) {
+        tracing::error!(%error, "cannot use the archive");
+    }
+    *last = error.map(Error::to_string);
+    error.is_some().into()
+}
+
+impl Shipper {
+    /// There is none if its bundle names no archive. A follower's is as of its last look.
+    pub fn status(&self, group: &Group) -> Option<ArchiveStatus> {
+        let (archive, state, archived) = (self.archive.as_ref()?, group.state(), self.archived(group));
+        Some(ArchiveStatus {
+            url: archive.url().into(),
+            fingerprint: archive.fingerprint(),
+            position: archived.map_or(0, |it| it.mark.position),
+            seconds_behind: archived.map(|it| state.view().time.saturating_sub(it.time)),
+            value_behind: state.ledger.spent().saturating_sub(archived.map_or(0, |it| it.spent)),
+            is_complete: self.is_complete(),
+        })
+    }
+
+    pub fn alarm(&self, group: &Group) -> Option<String> {
+        let Health { look_error, write_error, incident, lag, .. } = &self.health;
+        if self.is_misplaced(group.state()) && group.is_serving() {
+            let cause = "its bundle lacks the archive that the bank has, so the core system waits while it leads";
+            return Some(format!("{cause}; run `tallow apply`, and copy the bundles"));
+        }
+        let url = self.archive.as_ref()?.url();
+        let what = match (write_error.as_ref().or(look_error.as_ref()), incident) {
+            (Some(error), _) => format!("cannot be used: {error}"),
+            _ if *lag > LAG_MAX => format!("is {} s behind, so the core system waits", lag.as_secs()),
+            (None, Some((incident, _))) => format!("{incident}; run `tallow verify-archive`"),
+            _ if self.cursor.as_ref().is_some_and(|tip| tip.state.chain.is_some()) && !self.is_complete() => {
+                "lacks some older records until the stores have written a base".into()
+            }
+            _ => return None,
+        };
+        Some(format!("the archive at {url} {what}"))
+    }
+
+    pub fn report(&self, group: &Group, metrics: &mut Metrics) {
+        let status = self.status(group);
+        metrics.gauge("archive_configured", "Whether the sequencer has an archive.", status.is_some().into());
+        metrics.counter("archive_errors", "Calls to the archive that failed.", self.health.errors);
+        let Some(status) = status.filter(|_| group.leads()) else { return };
+        let entries = group.state().position() - status.position;
+        let gauges = [
+            ("archive_unarchived_entries", "Committed entries that the archive lacks.", entries as f64),
+            (
+                "archive_unarchived_value",
+                "The most that the coins spent in those are worth.",
+                status.value_behind as f64,
+            ),
+            (
+                "archive_lag_seconds",
+                "Time since all that was then committed was archived.",
+                self.health.lag.as_secs_f64(),
+            ),
+            ("archive_complete", "Whether it has every record from before those entries.", status.is_complete.into()),
+        ];
+        gauges.into_iter().for_each(|(name, help, value)| _ = metrics.gauge(name, help, value));
+    }
+}

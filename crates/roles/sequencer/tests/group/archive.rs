@@ -1,0 +1,243 @@
+//! Shipping the log, and what an archive that is ahead, closed or faulty does to the bank.
+
+use crate::rig::{CLIENT, Rig, VOTERS, deposit, keys_of, ms};
+use tallow_archive::{Condition, Page, Reader, SimBucket};
+use tallow_protocol::message::archive::ArchiveQuery;
+use tallow_protocol::message::claim::Verdict;
+use tallow_protocol::{Generation, Key, Message, Slots};
+
+fn bank(seed: u64) -> (Rig, SimBucket) {
+    let (mut rig, bucket) = (Rig::created(seed), SimBucket::new());
+    rig.bucket = Some(bucket.clone());
+    VOTERS.into_iter().for_each(|id| rig.start(id));
+    rig.leader();
+    (rig, bucket)
+}
+
+fn archived_keys(bucket: &SimBucket) -> Vec<Key> {
+    let archive = bucket.archive();
+    let (mut reader, mut keys) =
+        (Reader::new(archive.clone(), Slots::ALL, archive.tip().unwrap().number, None), Vec::new());
+    while let Some(pages) = reader.read().unwrap() {
+        for page in pages {
+            let Page::Records(records) = page else { panic!("there is no base") };
+            keys.extend(records.iter().map(|record| record.key));
+        }
+    }
+    sorted(keys)
+}
+
+fn sorted(mut keys: Vec<Key>) -> Vec<Key> {
+    keys.sort_unstable();
+    keys
+}
+
+/// What the leader tells a signer that holds an answer for the core system.
+fn is_archived(rig: &mut Rig, limit: u64) -> Option<bool> {
+    let (leader, id) = (rig.leader(), rig.next_id());
+    rig.post(CLIENT, leader, ArchiveQuery { id, marks: Vec::new() });
+    rig.receive(ms(limit), |it| {
+        if let Message::ArchiveReply(it) = it { (it.id == id).then_some(it.is_archived) } else { None }
+    })
+}
+
+fn alarms(rig: &mut Rig) -> String {
+    let leader = rig.leader();
+    rig.status(leader).alarms.join("; ")
+}
+
+/// Whether any sequencer commits a claim in this time.
+fn clears(rig: &mut Rig, n: u64, millis: u64) -> bool {
+    (0..millis / 5).any(|_| {
+        let running = Vec::from_iter(VOTERS.into_iter().filter(|id| rig.is_up(*id)));
+        let tags =
+            Vec::from_iter(running.into_iter().map(|id| rig.send_claim(id, rig.status(id).committed, deposit(1, n))));
+        rig.run(ms(5));
+        tags.iter().any(|tag| (tag - 12..=*tag).any(|tag| rig.verdict(tag, ms(0)) == Some(Verdict::Committed)))
+    })
+}
+
+/// Cuts the power, and puts every disk back to before deposits 3 to 5.
+fn restore_whole(rig: &mut Rig) {
+    rig.commit(0..3);
+    rig.run(ms(500));
+    VOTERS.into_iter().for_each(|id| rig.cut_power(id));
+    let backups = VOTERS.map(|id| rig.node(id).disk.copy());
+    VOTERS.into_iter().for_each(|id| rig.start(id));
+    rig.confirm_disks();
+    rig.commit(3..6);
+    rig.run(ms(500));
+    for (id, backup) in VOTERS.into_iter().zip(backups) {
+        rig.cut_power(id);
+        rig.node(id).disk = backup;
+    }
+    rig.inbox.clear();
+}
+
+#[test]
+fn every_commit_is_archived_once_within_a_third_of_a_second_and_across_leaders() {
+    let (mut rig, bucket) = bank(1);
+    for round in 0..5 {
+        rig.commit(round * 100..(round + 1) * 100);
+        let leader = rig.leader();
+        rig.kill(leader);
+        rig.start(leader);
+    }
+    rig.commit(500..501);
+    rig.run(ms(300));
+    assert_eq!(archived_keys(&bucket), sorted(keys_of(0..501)));
+    assert!(bucket.archive().verify(|_| true, |_| {}).unwrap().is_sound());
+    let leader = rig.leader();
+    assert_eq!(rig.status(leader).ledger.archive, Some(bucket.archive().fingerprint()));
+}
+
+#[test]
+fn an_answer_that_waits_is_shipped_at_once_and_released_only_then() {
+    let (mut rig, bucket) = bank(2);
+    bucket.set_latency(ms(40));
+    rig.run(ms(1000));
+    for n in 0..20 {
+        rig.commit(n..n + 1);
+        assert_eq!(is_archived(&mut rig, 100), Some(true));
+        assert_eq!(archived_keys(&bucket), sorted(keys_of(0..n + 1)));
+    }
+}
+
+#[test]
+fn a_faulty_bucket_raises_an_alarm_and_holds_up_only_the_core_system() {
+    for condition in [Condition::Down, Condition::Full, Condition::LosesReplies] {
+        let (mut rig, bucket) = bank(3);
+        rig.commit(0..1);
+        bucket.set_condition(condition);
+        // Far more than the log keeps for its stores.
+        for n in 0..30 {
+            rig.commit(1 + n * 100..1 + (n + 1) * 100);
+            let leader = rig.leader();
+            [10, 11, 12].into_iter().for_each(|store| rig.report_progress(store, rig.status(leader).committed));
+        }
+        assert_eq!(is_archived(&mut rig, 100), Some(false), "{condition:?}");
+        assert!(alarms(&mut rig).contains("cannot be used"), "{condition:?}");
+        bucket.set_condition(Condition::Sound);
+        // The log is in about 200 of the rig's small files, and is read back at 40 of those a second.
+        rig.run(ms(8000));
+        assert_eq!((is_archived(&mut rig, 100), alarms(&mut rig)), (Some(true), String::new()), "{condition:?}");
+        assert_eq!(archived_keys(&bucket), sorted(keys_of(0..3001)), "{condition:?}");
+    }
+}
+
+#[test]
+fn a_slow_bucket_raises_an_alarm() {
+    let (mut rig, bucket) = bank(4);
+    rig.run(ms(1000));
+    bucket.set_latency(ms(20_000));
+    rig.commit(0..1);
+    assert_eq!(is_archived(&mut rig, 5000), Some(false));
+    assert!(alarms(&mut rig).contains("s behind"));
+}
+
+#[test]
+fn a_bucket_without_conditional_writes_is_never_relied_on() {
+    let (mut rig, bucket) = (Rig::created(5), SimBucket::new());
+    bucket.set_condition(Condition::Overwrites);
+    rig.bucket = Some(bucket);
+    VOTERS.into_iter().for_each(|id| rig.start(id));
+    rig.commit(0..1);
+    assert_eq!(is_archived(&mut rig, 1000), Some(false));
+    assert!(alarms(&mut rig).contains("lacks conditional writes"));
+}
+
+#[test]
+fn a_bucket_that_goes_back_gets_the_same_entries_again() {
+    let (mut rig, bucket) = bank(6);
+    rig.commit(0..300);
+    rig.run(ms(300));
+    bucket.roll_back(3);
+    rig.commit(300..301);
+    assert_eq!(is_archived(&mut rig, 500), Some(true));
+    assert_eq!(archived_keys(&bucket), sorted(keys_of(0..301)));
+    assert!(alarms(&mut rig).contains("has gone back"));
+    assert!(bucket.archive().verify(|_| true, |_| {}).unwrap().is_sound());
+}
+
+#[test]
+fn after_damage_to_its_last_object_the_archive_begins_again() {
+    let (mut rig, bucket) = bank(7);
+    rig.commit(0..10);
+    rig.run(ms(300));
+    bucket.damage(bucket.names().iter().rfind(|name| name.contains("/log/")).unwrap(), 20);
+    rig.commit(10..11);
+    assert_eq!(is_archived(&mut rig, 500), Some(true));
+    assert!(alarms(&mut rig).contains("damaged"));
+    assert!(bucket.archive().verify(|_| true, |_| {}).unwrap().restorable.covers(Slots::ALL));
+}
+
+#[test]
+fn a_leader_whose_bundle_lacks_the_archive_keeps_the_core_system_waiting() {
+    let (mut rig, _) = bank(8);
+    rig.run(ms(1000));
+    rig.bucket = None;
+    VOTERS.into_iter().for_each(|id| rig.kill(id));
+    VOTERS.into_iter().for_each(|id| rig.start(id));
+    rig.commit(0..1);
+    assert_eq!(is_archived(&mut rig, 500), Some(false));
+    assert!(alarms(&mut rig).contains("its bundle lacks the archive"));
+}
+
+#[test]
+fn a_wrong_word_on_the_disks_clears_nothing_even_if_the_bucket_is_slow() {
+    for latency in [0, 3000] {
+        let (mut rig, bucket) = bank(9);
+        restore_whole(&mut rig);
+        bucket.set_latency(ms(latency));
+        VOTERS.into_iter().for_each(|id| rig.start(id));
+        for _ in 0..100 {
+            rig.answer_holds();
+            assert!(!clears(&mut rig, 4, 100), "a spend that is archived was committed again");
+        }
+        assert!(VOTERS.iter().any(|id| rig.status(*id).stoppage.is_some_and(|it| it.contains("history lost"))));
+    }
+}
+
+#[test]
+fn a_restored_bank_that_ran_while_the_bucket_was_down_stops_when_it_is_back() {
+    let (mut rig, bucket) = bank(10);
+    restore_whole(&mut rig);
+    bucket.set_condition(Condition::Down);
+    VOTERS.into_iter().for_each(|id| rig.start(id));
+    rig.confirm_disks();
+    assert!(clears(&mut rig, 100, 100));
+    rig.commit(6..60);
+    assert_eq!(is_archived(&mut rig, 100), Some(false));
+    bucket.set_condition(Condition::Sound);
+    rig.run(ms(1500));
+    rig.inbox.clear();
+    assert!(!clears(&mut rig, 4, 5000));
+    assert_eq!(archived_keys(&bucket), sorted(keys_of(0..6)));
+}
+
+#[test]
+fn a_region_that_was_only_cut_off_is_shut_out_by_the_restore() {
+    let (mut rig, bucket) = bank(11);
+    rig.commit(0..3);
+    rig.run(ms(300));
+    let closed = bucket.archive().close(Generation { number: 1, nonce: 9 }).unwrap().unwrap();
+    rig.commit(3..4);
+    rig.run(ms(1500));
+    rig.inbox.clear();
+    assert!(!clears(&mut rig, 4, 5000));
+    assert_eq!(bucket.archive().tip().unwrap(), closed);
+}
+
+#[test]
+fn the_chain_goes_on_through_a_recovery_that_keeps_the_log() {
+    let (mut rig, bucket) = bank(12);
+    rig.commit(0..3);
+    rig.run(ms(300));
+    let [leader, other, _] = rig.roles();
+    bucket.archive().close(Generation { number: 1, nonce: 0 }).unwrap().unwrap();
+    rig.recover_from(leader, [leader, other]);
+    rig.commit(3..5);
+    assert_eq!(is_archived(&mut rig, 500), Some(true));
+    assert_eq!(archived_keys(&bucket), sorted(keys_of(0..5)));
+    assert!(bucket.archive().verify(|_| true, |_| {}).unwrap().is_sound());
+}

@@ -1,0 +1,78 @@
+//! Holds back answers to the core system until the archive has the commits that they rest on.
+//!
+//! The core system moves real money on them. If a loss could take back a melt that it has paid, the same coins could be melted
+//! and paid again, and no total of the bank would show it.
+
+use super::Follower;
+use crate::{Context, TaskId};
+use std::collections::VecDeque;
+use std::time::Duration;
+use tallow_cashu::treasury::Call;
+use tallow_protocol::message::archive::{ArchiveQuery, ArchiveReply};
+use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
+
+const RESEND_AFTER: Duration = Duration::from_millis(200);
+/// A held answer takes room in its gateway's window, which payments need.
+const WAIT_MAX: Duration = Duration::from_secs(3);
+
+pub(crate) struct Outside {
+    /// As the leader said in its latest barrier. Every call that waits here has passed one.
+    pub has_archive: bool,
+    next_id: u64,
+    held: VecDeque<Held>,
+    resend_at: Duration,
+    /// The answers that can go.
+    pub released: Vec<(TaskId, Outcome)>,
+}
+
+struct Held {
+    task: TaskId,
+    outcome: Outcome,
+    since: Duration,
+    /// The first query that was sent after the answer was known.
+    id_min: u64,
+}
+
+impl Outside {
+    pub fn new(random: &mut fastrand::Rng) -> Self {
+        let (held, resend_at, released) = Default::default();
+        Self { has_archive: false, next_id: super::first_id(random), held, resend_at, released }
+    }
+
+    /// Returns the outcome if it need not wait.
+    pub fn hold(&mut self, task: TaskId, operation: &Operation, outcome: Outcome, now: Duration) -> Option<Outcome> {
+        let is_final = !matches!(outcome, Outcome::Unknown(_) | Outcome::Unauthorized(_));
+        if !(self.has_archive && is_final && moves_outside_money(operation)) {
+            return Some(outcome);
+        }
+        self.held.push_back(Held { task, outcome, since: now, id_min: self.next_id });
+        self.resend_at = now;
+        None
+    }
+
+    pub fn handle(&mut self, ArchiveReply { id, is_archived, .. }: ArchiveReply) {
+        while let Some(held) = self.held.pop_front_if(|held| (held.id_min..self.next_id).contains(&id)) {
+            self.released
+                .push((held.task, if is_archived { held.outcome } else { Outcome::Unknown(Doubt::NotArchived) }));
+        }
+    }
+
+    /// The follower's polls bring the turns that resending needs.
+    pub fn flush(&mut self, follower: &Follower, cx: &mut Context) {
+        while let Some(held) = self.held.pop_front_if(|held| cx.now >= held.since + WAIT_MAX) {
+            self.released.push((held.task, Outcome::Unknown(Doubt::NotArchived)));
+        }
+        if let Some((leader, _)) = follower.leader().filter(|_| !self.held.is_empty() && cx.now >= self.resend_at) {
+            cx.send(leader, ArchiveQuery { id: self.next_id, marks: follower.marks.list() });
+            (self.next_id, self.resend_at) = (self.next_id + 1, cx.now + RESEND_AFTER);
+        }
+    }
+}
+
+/// Every call of the core system does, but for its exchange of marks. A new kind of call waits unless it is listed here.
+fn moves_outside_money(operation: &Operation) -> bool {
+    let Operation::Treasury(call) = operation else { return false };
+    let is_quote =
+        matches!(**call, Call::NewMintQuote(_) | Call::NewMeltQuote(_) | Call::MintQuote(_) | Call::MeltQuote(_));
+    !is_quote && !matches!(**call, Call::Mint(_) | Call::Melt(_) | Call::Mark(_))
+}

@@ -1,0 +1,96 @@
+//! `archive.json`: all that a sequencer, a store or an operator needs to use the bank's archive.
+
+use crate::error::{At, Error};
+use crate::keys::Secret;
+use crate::{PlannedArchive, SignerKeys, files};
+use serde::{Deserialize, Serialize};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use tallow_archive::{Archive, Key};
+use tallow_bucket::{Place, RealBucket, S3Access};
+
+const FILE: &str = "archive.json";
+
+/// Whoever has it can read the archive, and forge a restore.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub struct ArchiveAccess {
+    url: String,
+    key: Secret,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    s3: Option<S3Access>,
+    /// How often each range gets a new base, in seconds.
+    pub base_seconds: u64,
+}
+
+impl ArchiveAccess {
+    /// The key follows from the secrets that every copy of the vault has had since the bank was created. So no backup of the
+    /// vault is too old to open the archive.
+    pub fn new(planned: &PlannedArchive, keys: &SignerKeys) -> Result<Self, Error> {
+        let access = |s3: &crate::plan::PlannedS3| {
+            let (key_id, secret) = read_credentials(&s3.credentials)?;
+            Ok::<_, Error>(S3Access { endpoint: s3.endpoint.clone(), region: s3.region.clone(), key_id, secret })
+        };
+        Ok(Self {
+            url: planned.url.clone(),
+            key: keys.archive_key(planned.key_number),
+            s3: planned.s3.as_ref().map(access).transpose()?,
+            base_seconds: planned.base_seconds,
+        })
+    }
+
+    /// That of a bundle, or of `admin/`, if the bank has an archive.
+    pub fn read(folder: &Path) -> Result<Option<Self>, Error> {
+        let path = folder.join(FILE);
+        path.try_exists().at(&path)?.then(|| files::read_secret_json(&path)).transpose()
+    }
+
+    pub(crate) fn write(access: Option<&Self>, folder: &Path) -> Result<(), Error> {
+        let path = folder.join(FILE);
+        match access {
+            Some(access) => files::write_json(&path, access),
+            None if path.exists() => files::remove(&path),
+            None => Ok(()),
+        }
+    }
+
+    /// It asks nothing of the bucket yet.
+    pub fn open(&self) -> Result<Archive, Error> {
+        let bucket = RealBucket::new(&self.url, self.s3.as_ref()).at(Path::new(&self.url))?;
+        Ok(Archive::new(Arc::new(bucket), Key::new(self.key.bytes())))
+    }
+}
+
+impl PlannedArchive {
+    /// The folder of a `file://` archive. Nodes never create it, since a missing one may be a file system that is not mounted.
+    pub fn folder(&self) -> Option<PathBuf> {
+        if let Ok(Place::Folder(folder)) = Place::parse(&self.url) { Some(folder) } else { None }
+    }
+
+    /// Creates that folder, if this computer has the one above it.
+    pub fn create_folder(&self) -> Result<(), Error> {
+        let folder = self.folder().filter(|folder| folder.parent().is_some_and(Path::is_dir));
+        folder.map_or(Ok(()), |folder| files::create_folder(&folder).at(&folder))
+    }
+}
+
+/// Reads the two lines that AWS's own credentials file has, or the same as a shell's variables.
+fn read_credentials(path: &Path) -> Result<(String, String), Error> {
+    let text = files::read_secret(path)?;
+    let values = |wanted: &'static str| {
+        let pairs = text.trim_start_matches('\u{feff}').lines().filter_map(|line| line.split_once('='));
+        let pairs =
+            pairs.filter(move |(name, _)| name.trim().trim_start_matches("export ").eq_ignore_ascii_case(wanted));
+        pairs.map(|(_, value)| value.trim().trim_matches(['"', '\'']))
+    };
+    if values("aws_session_token").next().is_some() {
+        return Err(Error::file(
+            path,
+            "it has a session token, which would expire; give the bank an access key of its own",
+        ));
+    }
+    let only = |name| match Vec::from_iter(values(name))[..] {
+        [value] if !value.is_empty() && value.bytes().all(|byte| byte.is_ascii_graphic()) => Ok(value.to_owned()),
+        _ => Err(Error::file(path, format!("it must have exactly one line `{name} = VALUE`, in plain ASCII"))),
+    };
+    Ok((only("aws_access_key_id")?, only("aws_secret_access_key")?))
+}

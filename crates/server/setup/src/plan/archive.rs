@@ -1,0 +1,70 @@
+//! The plan's `[archive]`.
+
+use super::{Checker, syntax};
+use std::path::PathBuf;
+use tallow_bucket::{Place, S3Access};
+use toml::Spanned;
+
+const BASE_SECONDS: u64 = 7 * 24 * 60 * 60;
+/// Servers other than Amazon's mostly ignore the region, and take this one.
+const REGION: &str = "us-east-1";
+
+/// Where a bank keeps its archive.
+#[derive(Clone, Debug, PartialEq)]
+pub struct PlannedArchive {
+    /// `file://` or `s3://`.
+    pub url: String,
+    /// For `s3://`.
+    pub s3: Option<PlannedS3>,
+    /// Which of the vault's keys encrypts it.
+    pub key_number: u32,
+    /// How often each range gets a new base.
+    pub base_seconds: u64,
+}
+
+/// How to reach an S3 server.
+#[derive(Clone, Debug, PartialEq)]
+pub struct PlannedS3 {
+    /// Its URL.
+    pub endpoint: String,
+    /// The region that requests are signed for.
+    pub region: String,
+    /// The file that holds the access key.
+    pub credentials: PathBuf,
+}
+
+impl Checker<'_> {
+    pub(super) fn archive(&mut self, file: &syntax::File) -> Option<PlannedArchive> {
+        let said = [&file.no_archive(), &file.bank.archive];
+        for word in said.into_iter().flatten() {
+            if word.get_ref() != "none" {
+                self.refuse(word.span(), "`archive` can only be \"none\"; name a place with `url` under [archive]");
+            } else if file.archive_table().is_some() {
+                self.refuse(word.span(), "the plan has an [archive] too, so leave one of them out");
+            }
+        }
+        let (table, span) = file.archive_table()?;
+        let syntax::Archive { url, endpoint, region, credentials, key_number, base_every } = table;
+        let s3 = match (Place::parse(url), endpoint, credentials) {
+            (Err(cause), ..) => Err(cause),
+            (Ok(Place::Folder(_)), None, None) if region.is_none() => Ok(None),
+            (Ok(Place::Folder(_)), ..) => Err("a folder has no `endpoint`, `region` or `credentials`".into()),
+            (_, Some(endpoint), _) if !S3Access::is_endpoint(endpoint) => {
+                Err("`endpoint` must be a URL such as \"https://s3.eu-west-1.amazonaws.com\"".into())
+            }
+            _ if region.as_ref().is_some_and(|it| it.is_empty() || !it.bytes().all(|byte| byte.is_ascii_graphic())) => {
+                Err("`region` must be a name such as \"eu-west-1\"".into())
+            }
+            (_, Some(endpoint), Some(credentials)) => Ok(Some(PlannedS3 {
+                endpoint: endpoint.trim_end_matches('/').into(),
+                region: region.as_deref().unwrap_or(REGION).into(),
+                credentials: credentials.clone(),
+            })),
+            _ => Err("an S3 archive needs the server's `endpoint`, and a file of `credentials`".into()),
+        };
+        let base_every = base_every.clone().map(|text| Spanned::new(span.clone(), text));
+        let base_seconds = self.seconds(&base_every).unwrap_or(BASE_SECONDS);
+        let s3 = s3.map_err(|cause| self.refuse(span, cause)).ok()?;
+        Some(PlannedArchive { url: url.clone(), s3, key_number: key_number.unwrap_or(1), base_seconds })
+    }
+}

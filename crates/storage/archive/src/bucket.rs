@@ -1,0 +1,34 @@
+//! All that the archive asks of an object store.
+
+use bytes::Bytes;
+use std::fmt::Debug;
+use std::io;
+use std::time::Duration;
+
+/// Objects under names with slashes. Each call sees every write that ended before it began, and ends within a time limit.
+///
+/// After an error, a write may or may not have happened.
+pub trait Bucket: Debug + Send + Sync {
+    /// Where it is.
+    fn url(&self) -> &str;
+
+    /// Saves a whole object durably, unless the name is taken. Of all who race for a name, at most one gets `true`.
+    fn create(&self, name: &str, bytes: Bytes) -> io::Result<bool>;
+
+    /// Reads objects side by side. One that does not exist is `None`.
+    fn read(&self, names: &[String]) -> io::Result<Vec<Option<Bytes>>>;
+
+    /// Reads an object up to this length.
+    fn read_start(&self, name: &str, length: usize) -> io::Result<Option<Bytes>>;
+
+    /// The last parts of the names of the objects and folders that are directly in a folder. A folder may be empty.
+    fn list(&self, folder: &str) -> io::Result<Vec<String>>;
+
+    /// Removes an object, if it exists.
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// How long a job that uses it takes in the simulator. A real bucket has no answer.
+    fn latency(&self) -> Option<Duration> {
+        None
+    }
+}

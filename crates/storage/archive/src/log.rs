@@ -1,0 +1,198 @@
+//! The archived log: objects numbered from one, each of which continues the one before or begins a [`Chain`].
+
+use crate::{Archive, Error, if_sound, numbered, seal};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tallow_protocol::message::peer::{LogEntry, Payload};
+use tallow_protocol::{Entry, Generation, Lineage, Mark, Summary, Timestamp};
+
+pub(crate) const LOG: &str = "log";
+
+pub(crate) fn name(number: u64) -> String {
+    numbered::name(LOG, number)
+}
+
+/// A series of objects that lacks no record. Records from before it are in the archive only once a base has them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Chain {
+    /// The number of its first object, which has a summary and no entries.
+    pub first: u64,
+    /// Log time as of that summary.
+    pub began_at: Timestamp,
+    /// Whether there were no records before it.
+    pub is_from_genesis: bool,
+    /// The number of its latest object that has a summary.
+    pub last_summary: u64,
+}
+
+/// What the log amounts to as of one object. Each object repeats it, so a writer needs to read only the last.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TipState {
+    /// The last entry.
+    pub mark: Mark,
+    /// Of that entry's generation, or of a later one.
+    pub lineage: Lineage,
+    /// Log time as of that entry, or of an earlier one.
+    pub time: Timestamp,
+    /// The value of all inputs ever spent, as of the same entry.
+    pub spent: u128,
+    /// No earlier generation may write, since a recovery has set out to begin this one.
+    pub fence: Generation,
+    /// The chain that the next object may continue. There is none after damage, or before the first entry.
+    pub chain: Option<Chain>,
+}
+
+/// One object of the log.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct LogObject {
+    /// As of its last entry.
+    pub state: TipState,
+    /// The header of the object before.
+    pub previous: Option<Bytes>,
+    /// The entry that its own follow.
+    pub after: Mark,
+    /// All are committed.
+    pub entries: Vec<LogEntry>,
+    /// As of its last entry. Only some objects have one.
+    pub summary: Option<Summary>,
+}
+
+impl LogObject {
+    pub(crate) fn begins_chain(&self, number: u64) -> bool {
+        self.state.chain.is_some_and(|chain| chain.first == number)
+    }
+
+    /// Applies its entries to the summary as of `after`.
+    pub(crate) fn apply_to(&self, number: u64, Summary { history, ledger }: &mut Summary) -> Result<(), Error> {
+        for entry in &self.entries {
+            history.push(entry.opens(), entry.hash);
+            let position = history.head().position;
+            match &entry.payload {
+                Payload::Entry(bytes) => ledger.apply(position, &decode(number, bytes)?),
+                Payload::Recovery(recovery) => ledger.apply_recovery(position, recovery),
+                Payload::Empty | Payload::Membership(_) | Payload::Opening(_) => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn decode(number: u64, entry: &[u8]) -> Result<Entry, Error> {
+    borsh::from_slice(entry).map_err(|_| Error::Damaged(name(number)))
+}
+
+/// The end of the archived log. The default is that of an empty archive.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tip {
+    /// The highest number that is taken.
+    pub number: u64,
+    /// That of the last sound object.
+    pub state: TipState,
+    /// The object at `number` or the one before it, if that is missing or damaged.
+    pub damage: Option<String>,
+    header: Option<Bytes>,
+}
+
+/// What came of appending an object.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Appended {
+    /// It is the log's last object.
+    Done(Box<Tip>),
+    /// Another writer has the number, or an earlier try of ours.
+    Taken,
+    /// The object that it was to follow is gone: the bucket has gone back, or the log went on long ago and was pruned.
+    Orphaned,
+}
+
+impl Archive {
+    /// Finds the end of the log.
+    pub fn tip(&self) -> Result<Tip, Error> {
+        let Some(number) = self.last_number(LOG, u64::MAX)? else { return Ok(Tip::default()) };
+        let sealed = self.bucket.read(&[self.path(&name(number))])?.pop().flatten();
+        let header = sealed.as_ref().map(|it| Bytes::copy_from_slice(&it[..it.len().min(seal::HEADER_BYTES)]));
+        let (state, damaged) = match if_sound(self.key.open::<LogObject>(&name(number), &sealed.unwrap_or_default()))? {
+            Some(last) if last.begins_chain(number) || self.header(&name(number - 1))? == last.previous => {
+                return Ok(Tip { number, state: last.state, damage: None, header });
+            }
+            Some(last) => (last.state, number - 1),
+            None => (self.last_sound(number)?.map(|(_, object)| object.state).unwrap_or_default(), number),
+        };
+        Ok(Tip { number, state: TipState { chain: None, ..state }, damage: Some(name(damaged)), header })
+    }
+
+    /// The last object up to this number that can be read.
+    fn last_sound(&self, mut limit: u64) -> Result<Option<(u64, LogObject)>, Error> {
+        while let Some(number @ 1..) = self.last_number(LOG, limit)? {
+            if let Some(object) = if_sound(self.read(&name(number)))? {
+                return Ok(Some((number, object)));
+            }
+            limit = number - 1;
+        }
+        Ok(None)
+    }
+
+    /// Creates the object after `tip`.
+    ///
+    /// Pruning frees names, so that alone does not show that the log ended at `tip`. But it removes objects in order, so the
+    /// name was never taken if the object at `tip` is still there afterwards. The look beforehand leaves no hole in a bucket
+    /// that has gone back.
+    pub fn append(
+        &self,
+        tip: &Tip,
+        state: TipState,
+        entries: Vec<LogEntry>,
+        summary: Option<Summary>,
+    ) -> Result<Appended, Error> {
+        let number = tip.number + 1;
+        let is_tip_there = || Ok::<_, Error>(self.header(&name(tip.number))? == tip.header);
+        if !is_tip_there()? {
+            return Ok(Appended::Orphaned);
+        }
+        let object = LogObject { state, previous: tip.header.clone(), after: tip.state.mark, entries, summary };
+        let Some(header) = self.create(&name(number), &object)? else { return Ok(Appended::Taken) };
+        let follows = if tip.number == 0 { self.last_number(LOG, u64::MAX)? == Some(1) } else { is_tip_there()? };
+        let tip = Tip { number, state: object.state, damage: None, header: Some(header) };
+        Ok(if follows { Appended::Done(Box::new(tip)) } else { Appended::Orphaned })
+    }
+
+    /// Shuts out every writer of an earlier generation, and returns the end of all that those will ever write.
+    ///
+    /// It is `None` if one of them got in first. Call it again.
+    pub fn close(&self, generation: Generation) -> Result<Option<Tip>, Error> {
+        let tip = self.tip()?;
+        if tip.state.fence >= generation {
+            return Ok(Some(tip));
+        }
+        Ok(match self.append(&tip, TipState { fence: generation, ..tip.state.clone() }, Vec::new(), None)? {
+            Appended::Done(tip) => Some(*tip),
+            Appended::Taken | Appended::Orphaned => None,
+        })
+    }
+
+    /// The outline and the books as of `tip`, or as near to it as damage allows. An empty archive has none.
+    pub fn summary(&self, tip: &Tip) -> Result<Option<Summary>, Error> {
+        let mut limit = tip.number;
+        let (from, mut summary) = loop {
+            let Some((number, object)) = self.last_sound(limit)? else { return Ok(None) };
+            match object.summary {
+                Some(summary) => break (number, summary),
+                None => limit = object.state.chain.map_or(number, |chain| chain.last_summary).min(number - 1),
+            }
+        };
+        let numbers = Vec::from_iter(from + 1..=tip.number);
+        for numbers in numbers.chunks(crate::reader::OBJECTS_AT_ONCE) {
+            for (&number, object) in numbers.iter().zip(self.read_log(numbers)?) {
+                match if_sound(object)? {
+                    Some(LogObject { summary: Some(later), .. }) => summary = later,
+                    Some(object) if object.after == summary.history.head() => object.apply_to(number, &mut summary)?,
+                    _ => {}
+                }
+            }
+        }
+        Ok(Some(summary))
+    }
+
+    pub(crate) fn read_log(&self, numbers: &[u64]) -> Result<Vec<Result<LogObject, Error>>, Error> {
+        self.read_all(&Vec::from_iter(numbers.iter().copied().map(name)))
+    }
+}

@@ -1,0 +1,79 @@
+//! Folders of numbered objects.
+//!
+//! A bucket lists only forwards, a thousand names at a time, and a file system lists a whole folder. So number 1,234,567 is
+//! named `000001/234/567`, and either end of any series is found with three short listings.
+
+use crate::{Archive, Error};
+use std::ops::RangeInclusive;
+
+const FAN_OUT: u64 = 1000;
+
+/// The end of a series from which to look.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum End {
+    Lowest,
+    Highest,
+}
+
+pub(crate) fn name(folder: &str, number: u64) -> String {
+    format!("{folder}/{:06}/{:03}/{:03}", number / FAN_OUT / FAN_OUT, number / FAN_OUT % FAN_OUT, number % FAN_OUT)
+}
+
+impl Archive {
+    /// Up to a thousand of the numbers in `range` that exist, from one end on. It is empty only if there are none.
+    pub(crate) fn numbers(&self, folder: &str, range: RangeInclusive<u64>, end: End) -> Result<Vec<u64>, Error> {
+        self.numbers_under(&self.path(folder), (0, FAN_OUT * FAN_OUT), &range, end)
+    }
+
+    /// The folder's numbers begin at `first`, and each of its parts stands for `step` of them.
+    fn numbers_under(
+        &self,
+        path: &str,
+        (first, step): (u64, u64),
+        range: &RangeInclusive<u64>,
+        end: End,
+    ) -> Result<Vec<u64>, Error> {
+        let width = if step == FAN_OUT * FAN_OUT { 6 } else { 3 };
+        let mut parts = self.bucket.list(path)?;
+        parts.retain(|part| part.len() == width && part.bytes().all(|byte| byte.is_ascii_digit()));
+        parts.sort_unstable();
+        if end == End::Highest {
+            parts.reverse();
+        }
+        let starts = parts.iter().filter_map(|part| Some((part, first + part.parse::<u64>().ok()? * step)));
+        let starts = starts.filter(|(_, start)| start <= range.end() && start + step > *range.start());
+        if step == 1 {
+            return Ok(starts.map(|(_, number)| number).collect());
+        }
+        for (part, start) in starts {
+            let numbers = self.numbers_under(&format!("{path}/{part}"), (start, step / FAN_OUT), range, end)?;
+            if !numbers.is_empty() {
+                return Ok(numbers);
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    /// The highest number that exists, up to `limit`.
+    pub(crate) fn last_number(&self, folder: &str, limit: u64) -> Result<Option<u64>, Error> {
+        Ok(self.numbers(folder, 0..=limit, End::Highest)?.first().copied())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SimBucket;
+
+    #[test]
+    fn both_ends_are_found_across_folders_and_among_strangers() {
+        let archive = SimBucket::new().archive();
+        for name in [5, 999, 1000, 1_000_001].map(|number| name("a", number)).iter().chain([&"a/.DS_Store".into()]) {
+            archive.create(name, &()).unwrap();
+        }
+        let last = |limit| archive.last_number("a", limit).unwrap();
+        assert_eq!([u64::MAX, 1_000_000, 999, 4].map(last), [Some(1_000_001), Some(1000), Some(999), None]);
+        let lowest = |first| archive.numbers("a", first..=u64::MAX, End::Lowest).unwrap();
+        assert_eq!([0, 1001].map(lowest), [vec![5, 999], vec![1_000_001]]);
+    }
+}

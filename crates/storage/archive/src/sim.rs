@@ -1,0 +1,135 @@
+//! A bucket in memory, for tests and the simulator. It can be slow, down, full, damaged or rolled back.
+
+use crate::{Archive, Bucket, Key};
+use bytes::Bytes;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+/// How a simulated bucket answers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Condition {
+    /// As it should.
+    #[default]
+    Sound,
+    /// Every call fails.
+    Down,
+    /// Nothing can be created.
+    Full,
+    /// Objects are created, and the caller gets an error.
+    LosesReplies,
+    /// It replaces an object that it is told to create.
+    Overwrites,
+}
+
+/// Its clones share its objects.
+#[derive(Clone, Debug, Default)]
+pub struct SimBucket(Arc<Mutex<State>>);
+
+#[derive(Debug, Default)]
+struct State {
+    objects: BTreeMap<String, Bytes>,
+    /// The names in the order of their creation.
+    created: Vec<String>,
+    condition: Condition,
+    latency: Duration,
+}
+
+impl SimBucket {
+    /// An empty one that answers at once.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// An archive in it, under a fixed key.
+    pub fn archive(&self) -> Archive {
+        Archive::new(Arc::new(self.clone()), Key::new(&[7; 32]))
+    }
+
+    /// Another bucket with the same objects.
+    pub fn copy(&self) -> Self {
+        let State { objects, created, .. } = &*self.lock();
+        Self(Arc::new(Mutex::new(State { objects: objects.clone(), created: created.clone(), ..State::default() })))
+    }
+
+    /// Sets how it answers from now on.
+    pub fn set_condition(&self, condition: Condition) {
+        self.lock().condition = condition;
+    }
+
+    /// Sets how long each job that uses it takes.
+    pub fn set_latency(&self, latency: Duration) {
+        self.lock().latency = latency;
+    }
+
+    /// The names of its objects, in order.
+    pub fn names(&self) -> Vec<String> {
+        self.lock().objects.keys().cloned().collect()
+    }
+
+    /// Changes a bit of an object.
+    pub fn damage(&self, name: &str, at: usize) {
+        if let Some(object) = self.lock().objects.get_mut(name) {
+            let mut bytes = object.to_vec();
+            bytes[at % object.len()] ^= 1;
+            *object = bytes.into();
+        }
+    }
+
+    /// Forgets the objects that were created last.
+    pub fn roll_back(&self, count: usize) {
+        let State { objects, created, .. } = &mut *self.lock();
+        created.drain(created.len().saturating_sub(count)..).for_each(|name| _ = objects.remove(&name));
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("no holder of the lock panics")
+    }
+
+    fn reach(&self) -> io::Result<MutexGuard<'_, State>> {
+        Some(self.lock()).filter(|it| it.condition != Condition::Down).ok_or(io::ErrorKind::HostUnreachable.into())
+    }
+}
+
+impl Bucket for SimBucket {
+    fn url(&self) -> &str {
+        "sim://"
+    }
+
+    fn create(&self, name: &str, bytes: Bytes) -> io::Result<bool> {
+        let state = &mut *self.reach()?;
+        if state.condition == Condition::Full {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let is_free = !state.objects.contains_key(name) || state.condition == Condition::Overwrites;
+        if is_free {
+            state.objects.insert(name.into(), bytes);
+            state.created.push(name.into());
+        }
+        if state.condition == Condition::LosesReplies { Err(io::ErrorKind::TimedOut.into()) } else { Ok(is_free) }
+    }
+
+    fn read(&self, names: &[String]) -> io::Result<Vec<Option<Bytes>>> {
+        let state = self.reach()?;
+        Ok(names.iter().map(|name| state.objects.get(name).cloned()).collect())
+    }
+
+    fn read_start(&self, name: &str, length: usize) -> io::Result<Option<Bytes>> {
+        Ok(self.reach()?.objects.get(name).map(|bytes| bytes.slice(..length.min(bytes.len()))))
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        let (state, prefix) = (self.reach()?, format!("{folder}/"));
+        let inside = state.objects.range(prefix.clone()..).map_while(|(name, _)| name.strip_prefix(&prefix));
+        Ok(BTreeSet::from_iter(inside.filter_map(|rest| rest.split('/').next())).into_iter().map(Into::into).collect())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.reach().map(|mut state| _ = state.objects.remove(name))
+    }
+
+    fn latency(&self) -> Option<Duration> {
+        Some(self.lock().latency)
+    }
+}

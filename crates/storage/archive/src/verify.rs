@@ -1,0 +1,118 @@
+//! Reads a whole archive, and checks that a restore would get every record. It writes nothing.
+
+use crate::base::{Base, Catalogue};
+use crate::log::{self, LOG, LogObject};
+use crate::numbered::End;
+use crate::reader::{OBJECTS_AT_ONCE, PIECES_AT_ONCE};
+use crate::{Archive, Error, if_sound};
+use bytes::Bytes;
+use tallow_protocol::{SlotSet, Slots, Summary};
+
+/// What an archive was found to hold.
+#[derive(Clone, Debug, Default)]
+pub struct Verification {
+    /// Its listings.
+    pub catalogue: Catalogue,
+    /// The books as of its last entry.
+    pub summary: Option<Summary>,
+    /// How many objects were read and are sound.
+    pub objects: u64,
+    /// The objects that are missing or damaged, or that contradict those before them.
+    pub damage: Vec<String>,
+    /// The slots of which a restore would get every record, in spite of any damage.
+    pub restorable: SlotSet,
+}
+
+impl Verification {
+    /// Whether a restore would get everything, and nothing is damaged.
+    pub fn is_sound(&self) -> bool {
+        self.damage.is_empty() && self.restorable.covers(Slots::ALL)
+    }
+}
+
+impl Archive {
+    /// Checks every object. `is_sound` checks a piece's chunk, and `progress` is told how many objects have been read.
+    pub fn verify(
+        &self,
+        is_sound: impl Fn(&Bytes) -> bool,
+        mut progress: impl FnMut(u64),
+    ) -> Result<Verification, Error> {
+        let catalogue = self.catalogue()?;
+        let mut found = Verification { summary: self.summary(&catalogue.tip)?, catalogue, ..Verification::default() };
+        let unbroken_after = self.verify_log(&mut found, &mut progress)?;
+        let chain = found.catalogue.tip.state.chain;
+        if found.catalogue.has_genesis && chain.is_some_and(|chain| unbroken_after <= chain.first) {
+            found.restorable = Slots::ALL.into();
+        }
+        for base in found.catalogue.bases.clone() {
+            let is_chained = base.object >= unbroken_after && found.catalogue.chained_bases().any(|it| *it == base);
+            if self.verify_base(&base, &is_sound, &mut found, &mut progress)? && is_chained {
+                found.restorable = found.restorable.union(&base.slots.into());
+            }
+        }
+        Ok(found)
+    }
+
+    /// Returns the number after which every object is sound.
+    fn verify_log(&self, found: &mut Verification, progress: &mut impl FnMut(u64)) -> Result<u64, Error> {
+        let last = found.catalogue.tip.number;
+        // What is before the oldest base is being pruned, or was left by a writer that found itself shut out.
+        let oldest = found.catalogue.bases.last().filter(|_| !found.catalogue.has_genesis).map_or(1, |it| it.object);
+        let Some(&first) = self.numbers(LOG, oldest..=last, End::Lowest)?.first() else { return Ok(last) };
+        let (mut unbroken_after, mut before, mut books) = (first - 1, None, None);
+        for start in (first..=last).step_by(OBJECTS_AT_ONCE) {
+            let numbers = Vec::from_iter((start..=last).take(OBJECTS_AT_ONCE));
+            for (&number, object) in numbers.iter().zip(self.read_log(&numbers)?) {
+                let follows = |it: &LogObject| it.begins_chain(number) || before.is_none_or(|mark| mark == it.after);
+                let object = if_sound(object)?.filter(|it| follows(it) && is_consistent(number, it, &mut books));
+                before = object.as_ref().map(|object| object.state.mark);
+                if object.is_none() {
+                    found.damage.push(log::name(number));
+                    (unbroken_after, books) = (number, None);
+                }
+                found.objects += u64::from(object.is_some());
+            }
+            progress(found.objects);
+        }
+        Ok(unbroken_after)
+    }
+
+    fn verify_base(
+        &self,
+        base: &Base,
+        is_sound: impl Fn(&Bytes) -> bool,
+        found: &mut Verification,
+        progress: &mut impl FnMut(u64),
+    ) -> Result<bool, Error> {
+        let before = found.damage.len();
+        let pieces: Option<u64> = if_sound(self.read(&base.manifest()))?;
+        found.damage.extend(pieces.is_none().then(|| base.manifest()));
+        for start in (1..=pieces.unwrap_or(0)).step_by(PIECES_AT_ONCE as usize) {
+            let numbers = (start..=pieces.unwrap_or(0)).take(PIECES_AT_ONCE as usize);
+            let names = Vec::from_iter(numbers.map(|number| base.piece(number)));
+            for (piece, name) in self.read_all(&names)?.into_iter().zip(names) {
+                match if_sound(piece)?.filter(&is_sound) {
+                    Some(_) => found.objects += 1,
+                    None => found.damage.push(name),
+                }
+            }
+            progress(found.objects);
+        }
+        Ok(found.damage.len() == before)
+    }
+}
+
+/// Whether its entries hash on from one another, and add up to its summary. `books` are those as of the object before.
+fn is_consistent(number: u64, object: &LogObject, books: &mut Option<Summary>) -> bool {
+    if object.begins_chain(number) {
+        books.clone_from(&object.summary);
+        return object.summary.as_ref().is_some_and(|summary| summary.history.head() == object.state.mark);
+    }
+    let end = object.entries.iter().try_fold(object.after, |mark, entry| {
+        (entry.hash_after(mark.hash) == entry.hash).then(|| mark.next(entry.opens(), entry.hash))
+    });
+    if end != Some(object.state.mark) || books.as_mut().is_some_and(|books| object.apply_to(number, books).is_err()) {
+        return false;
+    }
+    object.summary.as_ref().is_none_or(|summary| books.get_or_insert_with(|| summary.clone()) == summary)
+}

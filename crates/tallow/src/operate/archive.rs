@@ -1,0 +1,117 @@
+//! `tallow verify-archive`, and the part of `tallow apply` that gives a bank an archive, moves it or ends it.
+
+use super::{Operator, PROGRESS_EVERY, print};
+use crate::cli::Folder;
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use std::process::ExitCode;
+use std::time::{Duration, Instant, SystemTime};
+use tallow_admin::{ReadArchive, SetArchive};
+use tallow_archive::Archive;
+use tallow_protocol::{Fingerprint, Slots};
+use tallow_setup::{ArchiveAccess, Plan, PlannedArchive, Vault};
+
+/// How many damaged objects are named for people.
+const NAMES_MAX: usize = 20;
+
+#[derive(Debug, clap::Args)]
+pub struct VerifyOptions {
+    #[command(flatten)]
+    bank: Folder,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn verify(VerifyOptions { bank, json }: VerifyOptions) -> Result<ExitCode> {
+    let access = bank.open()?.archive()?;
+    let archive = access.context("admin/ names no archive; if bank.toml has one, run `tallow bundles`")?.open()?;
+    let (url, mut shown_at) = (archive.url(), Instant::now());
+    let progress = |objects| {
+        if shown_at.elapsed() >= PROGRESS_EVERY {
+            eprintln!("  {objects} objects read");
+            shown_at = Instant::now();
+        }
+    };
+    let found = archive.verify(|chunk| tallow_store::is_sound_chunk(chunk), progress);
+    let found = found.with_context(|| format!("cannot read {url}"))?;
+    let end = found.summary.as_ref().map(|it| (it.history.head().position, it.ledger.view.time));
+    let restorable = 100.0 * f64::from(found.restorable.count()) / f64::from(Slots::ALL.count());
+    let (objects, bases, damage) = (found.objects, found.catalogue.bases.len(), &found.damage);
+    if json {
+        let (position, time) = end.unzip();
+        print(json!({
+            "url": url, "sound": found.is_sound(), "position": position, "time": time, "objects": objects, "bases": bases,
+            "restorable_percent": restorable, "damage": damage,
+        }))?;
+    } else if let Some((position, time)) = end {
+        let time = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(time));
+        print(format_args!(
+            "{url} ends at position {position}, of {time}. It has {objects} sound objects, and {bases} bases."
+        ))?;
+        damage.iter().take(NAMES_MAX).try_for_each(|name| print(format_args!("MISSING OR DAMAGED: {name}")))?;
+        if damage.len() > NAMES_MAX {
+            print(format_args!("So are {} more.", damage.len() - NAMES_MAX))?;
+        }
+        print(match found.restorable.covers(Slots::ALL) {
+            true => "A restore would get every record up to there.".into(),
+            false => format!("A RESTORE COULD LACK RECORDS: only {restorable:.1}% of the keys have all of theirs."),
+        })?;
+    } else {
+        print(format_args!("{url} HOLDS NOTHING that this bank's key opens; check `url` and `key_number`."))?;
+    }
+    Ok(if found.is_sound() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// From the archive that the bank has to the one in its plan.
+pub struct Change {
+    old: Option<Fingerprint>,
+    new: Option<Archive>,
+}
+
+impl Change {
+    pub fn work_out(operator: &Operator, vault: &Vault) -> Result<Self> {
+        let (plan, old) = (&operator.plan, operator.run(ReadArchive)?);
+        ensure!(
+            old.is_none() || plan.archive.is_some() || plan.declines_archive,
+            "the bank has an archive and bank.toml names none, so nothing was changed. Use the newer bank.toml, or put \
+             `archive = \"none\"` under [bank] to stop archiving."
+        );
+        let new = plan.archive.as_ref().map(|planned| ArchiveAccess::new(planned, &vault.keys)?.open());
+        Ok(Self { old, new: new.transpose()? })
+    }
+
+    fn is_needed(&self) -> bool {
+        self.old != self.new.as_ref().map(Archive::fingerprint)
+    }
+
+    pub fn describe(&self) -> Result<()> {
+        match &self.new {
+            _ if !self.is_needed() => Ok(()),
+            Some(archive) => print(format_args!("archive to {}", archive.url())),
+            None => print("stop archiving"),
+        }
+    }
+
+    /// Tries a new archive before any node is told of it, since the core system would wait for one that does not work.
+    /// A folder that this computer lacks is left for the nodes to try.
+    pub fn prepare(&self, plan: &Plan) -> Result<()> {
+        let Some((archive, planned)) = self.new.as_ref().zip(plan.archive.as_ref()).filter(|_| self.is_needed()) else {
+            return Ok(());
+        };
+        planned.create_folder()?;
+        if PlannedArchive::folder(planned).is_none_or(|folder| folder.exists()) {
+            archive.probe().with_context(|| format!("cannot write to {}, so nothing was changed", archive.url()))?;
+        }
+        Ok(())
+    }
+
+    /// The bundles must have been written.
+    pub fn carry_out(&self, operator: &Operator) -> Result<()> {
+        if self.is_needed() {
+            print("Now copy machines/ to the machines; each node takes up the change of archive by itself.")?;
+            operator.run(SetArchive(self.new.as_ref().map(Archive::fingerprint)))?;
+        }
+        Ok(())
+    }
+}

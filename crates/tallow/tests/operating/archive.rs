@@ -1,0 +1,144 @@
+//! A bank with an archive, on real processes.
+
+use crate::bank::{Bank, PATIENCE, Paid, fail, tallow, until, verdict};
+use crate::rig::Rig;
+use crate::treasury::{quote, report, text};
+use crate::treasury_commands::melt;
+use serde_json::Value;
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+use tallow_setup::BankFolder;
+use tallow_wallet::{CoreSystem, Outcome};
+use tempfile::TempDir;
+
+/// A folder that is no part of any machine.
+pub struct Place(TempDir);
+
+impl Place {
+    pub fn new() -> Self {
+        Self(TempDir::new().unwrap())
+    }
+
+    fn folder(&self) -> PathBuf {
+        self.0.path().join("the archive")
+    }
+
+    fn url(&self) -> String {
+        format!("file://{}", self.folder().display())
+    }
+
+    pub fn flag(&self) -> String {
+        format!("--archive={}", self.url())
+    }
+
+    fn set_mounted(&self, is_mounted: bool) {
+        let (here, away) = (self.folder(), self.0.path().join("away"));
+        if is_mounted { fs::rename(away, here) } else { fs::rename(here, away) }.unwrap();
+    }
+
+    /// The files under `log`, `pieces` or `bases`, in order.
+    fn objects(&self, kind: &str) -> Vec<PathBuf> {
+        fn walk(path: PathBuf) -> Vec<PathBuf> {
+            let Ok(entries) = fs::read_dir(&path) else { return Vec::from_iter(path.is_file().then_some(path)) };
+            entries.flatten().flat_map(|entry| walk(entry.path())).collect()
+        }
+        let key = fs::read_dir(self.folder()).unwrap().next().unwrap().unwrap().path();
+        let mut files = walk(key.join(kind));
+        files.sort();
+        files
+    }
+}
+
+/// Waits until all that is committed is archived. Unlike `status`, it leaves no mark in the operator's folder.
+pub fn await_archived(rig: &Rig) {
+    let sequencers = rig.pick("sequencer");
+    let most = |metric| sequencers.iter().filter_map(|node| rig.metric(&node.name, metric)).reduce(f64::max);
+    until("the log to be archived", || most("tallow_archive_unarchived_entries") == Some(0.0));
+}
+
+fn verification(bank: &Bank) -> Value {
+    serde_json::from_slice(&tallow(bank.dir(), &["verify-archive", "--json"]).stdout).unwrap_or_default()
+}
+
+#[test]
+fn a_bank_gains_an_archive_under_load_and_gives_it_up_only_when_told_to() {
+    let (place, bank) = (Place::new(), Bank::start(&[]));
+    assert!(bank.status()["archive"].is_null() && bank.run(&["status"]).contains("There is no archive"));
+    let section = format!("\n[archive]\nurl = {:?}\n", place.url());
+    let pids = || Vec::from_iter(bank.nodes().iter().map(|node| node.pid));
+    let before = pids();
+    bank.under_load(&bank.gateways(), || {
+        bank.edit_plan(|plan| plan + &section);
+        assert!(bank.run(&["apply"]).contains("archive to file://"));
+    });
+    bank.await_health();
+    assert_eq!((&bank.status()["archive"]["complete"], pids()), (&true.into(), before));
+    assert_eq!(verification(&bank)["sound"], true);
+
+    bank.edit_plan(|plan| plan.replace(&section, ""));
+    fail(bank.dir(), &["apply"], "the bank has an archive and bank.toml names none");
+    bank.edit_plan(|plan| plan.replace("[bank]\n", "[bank]\narchive = 'none'\n"));
+    bank.run(&["apply"]);
+    bank.await_health();
+    assert!(bank.status()["archive"].is_null());
+    assert_eq!(report(bank.dir(), text(&quote(&bank, 8)["request"]), "p"), 0);
+}
+
+#[test]
+fn while_the_archive_is_down_payments_clear_and_the_core_system_waits() {
+    let place = Place::new();
+    let bank = Bank::start(&[&place.flag()]);
+    let ([swapped, melted], quote) = ([8, 16].map(|amount| bank.issue(amount)), quote(&bank, 4));
+    place.set_mounted(false);
+    Paid::new(&bank.client(), swapped).still_stands(&bank.gateways());
+    melt(&bank, &melted, "Alice");
+    let (folder, request) = (BankFolder::new(bank.dir()).unwrap(), text(&quote["request"]).parse().unwrap());
+    let (key, receipt_key) = (folder.treasury_key().unwrap(), folder.receipt_key().unwrap());
+    let answers = |patience| {
+        let client = bank.client().with_patience(patience);
+        let core = CoreSystem { client: &client, key: &key, bank: receipt_key };
+        [matches!(core.payouts(0), Outcome::Cleared(_)), matches!(core.deposit(request, "p"), Outcome::Cleared(_))]
+    };
+    assert_eq!(answers(Duration::from_secs(4)), [false; 2], "the core system heard of what is not archived");
+    let status = bank.status();
+    assert!(status["alarms"].to_string().contains("there is no folder"), "{status}");
+    assert!(status["archive"]["value_behind"].as_u64() >= Some(24), "{status}");
+    place.set_mounted(true);
+    assert_eq!(answers(PATIENCE), [true; 2]);
+    bank.await_health();
+}
+
+#[test]
+fn a_wrong_word_on_the_disks_is_exposed() {
+    let place = Place::new();
+    let mut rig = Rig::new(&[&place.flag()]);
+    let (coins, backup) = (rig.issue(1), rig.back_up("all"));
+    let paid = Paid::new(&rig.client(), coins);
+    await_archived(&rig);
+    rig.restore(&backup);
+    until("the bank to say that it has lost history", || {
+        rig.status()["stoppages"].to_string().contains("history lost")
+    });
+    assert!(!tallow(rig.dir(), &["recover", "--disks-are-current"]).status.success());
+    assert_eq!(verdict(&rig.client(), &paid.spent, Duration::from_secs(3)), None);
+}
+
+#[test]
+fn bases_keep_the_archive_bounded_and_verifying_finds_damage() {
+    let (place, bank) = (Place::new(), Bank::start(&["--stores=2"]));
+    bank.edit_plan(|plan| format!("{plan}\n[archive]\nurl = {:?}\nbase_every = '2s'\n", place.url()));
+    bank.run(&["apply"]);
+    bank.under_load(&bank.gateways(), || {
+        until("the start of the log to be pruned", || !place.objects("log")[0].ends_with("000/000/001"));
+    });
+    assert!(place.objects("bases").len() <= 4 * bank.status()["ranges"].as_u64().unwrap() as usize);
+    let mut bank = bank;
+    bank.stop();
+    assert_eq!(verification(&bank)["sound"], true, "{}", verification(&bank));
+
+    let last = place.objects("log").into_iter().rfind(|path| !path.to_string_lossy().contains('#')).unwrap();
+    fs::write(&last, &fs::read(&last).unwrap()[..40]).unwrap();
+    let found = verification(&bank);
+    assert!(found["sound"] == false && last.ends_with(text(&found["damage"][0])), "{found}");
+}
