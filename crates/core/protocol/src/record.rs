@@ -3,7 +3,7 @@
 use crate::EpochNumber;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_cashu::{Denomination, SpendId};
-use twox_hash::XxHash3_128;
+use twox_hash::XxHash64;
 
 /// A keyed hash of a serial or an output. Only signers can compute it, so keys are uniform and clients cannot aim them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -106,8 +106,9 @@ impl RecordSum {
         witness: Option<&[u8]>,
     ) -> Self {
         let head = u64::from(epoch) << 16 | (kind as u64) << 8 | u64::from(denomination.exponent());
-        let fields = [key].into_iter().chain(Some(spend).filter(|it| !it.is_empty())).chain(witness);
-        Self(fields.fold(head, |seed, bytes| XxHash3_128::oneshot_with_seed(seed, bytes) as u64))
+        let hash = XxHash64::oneshot(head, key);
+        let hash = if spend.is_empty() { hash } else { XxHash64::oneshot(hash, spend) };
+        Self(witness.map_or(hash, |witness| XxHash64::oneshot(hash, witness)))
     }
 }
 

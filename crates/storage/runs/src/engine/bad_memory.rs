@@ -104,6 +104,7 @@ fn a_record_that_changes_in_an_unfinished_block_is_never_written() {
     rows.push_record(&record(1));
     let is_written = |at: usize, flipped: u8| {
         let mut writer = RunWriter::create(&engine.folder, &engine.config, rows.place, 1).unwrap();
+        writer.check_blocks();
         writer.push(rows.get(0)).unwrap();
         writer.unsealed().bytes[at] ^= flipped;
         writer.finish(Slots { first: 0, last: u16::MAX }).is_ok()

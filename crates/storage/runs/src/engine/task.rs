@@ -101,7 +101,7 @@ impl Job for Task {
 
     fn run(self) -> Done {
         let Self { folder, config, work } = self;
-        let scribe = Scribe { folder: &folder, config: &config };
+        let scribe = Scribe { folder: &folder, config: &config, checks_blocks: matches!(work, Work::Flush { .. }) };
         Done(match work {
             Work::Flush { checkpoint, settled, segments, sum } => {
                 scribe.flush(&settled, &segments, sum).map(|runs| Outcome::Flushed { checkpoint, runs })
@@ -135,6 +135,8 @@ fn scrub(stretches: &[(Owned, (u64, u64))], bytes: u64) -> Outcome {
 struct Scribe<'a> {
     folder: &'a Folder,
     config: &'a Config,
+    /// It is off for merges, which write each record several times, and whose inputs it would not cover.
+    checks_blocks: bool,
 }
 
 impl Scribe<'_> {
@@ -193,6 +195,9 @@ impl Scribe<'_> {
             other => return Ok(other.map(|_| None)),
         };
         let mut writer = RunWriter::create(self.folder, self.config, place, rows_expected)?;
+        if self.checks_blocks {
+            writer.check_blocks();
+        }
         loop {
             match scan.next() {
                 Ok(Some(row)) if place == Place::Locator && stages.is_archived(row.located_epoch()) => {}

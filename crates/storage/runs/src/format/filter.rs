@@ -54,24 +54,23 @@ impl Pattern {
     /// A [sealed](Filter::seal) line that has changed passes every key, so that the blocks decide.
     #[inline]
     pub fn is_in(&self, line: &Line) -> bool {
-        is_odd(words(line)) | self.has_bits_in(words(line))
+        is_odd(line) | self.has_bits_in(line)
     }
 
+    /// The first bit is the parity, so it counts as set.
     #[inline]
-    fn has_bits_in(&self, mut words: [u64; 8]) -> bool {
-        words[0] |= 1;
-        words.iter().zip(self.bits).fold(1, |all, (word, bit)| all & word >> (bit & 63)) == 1
+    fn has_bits_in(&self, line: &Line) -> bool {
+        let (mut all, mut parity_bit) = (1, 1);
+        for (word, bit) in line.as_chunks().0.iter().zip(&self.bits) {
+            all &= (u64::from_le_bytes(*word) | std::mem::take(&mut parity_bit)) >> (bit & 63);
+        }
+        all == 1
     }
 }
 
 #[inline]
-fn words(line: &Line) -> [u64; 8] {
-    std::array::from_fn(|index| u64::from_le_bytes(line.as_chunks().0[index]))
-}
-
-#[inline]
-fn is_odd(words: [u64; 8]) -> bool {
-    words.iter().fold(0, |all, word| all ^ word).count_ones() & 1 == 1
+fn is_odd(line: &Line) -> bool {
+    line.as_chunks().0.iter().fold(0, |all, word| all ^ u64::from_le_bytes(*word)).count_ones() & 1 == 1
 }
 
 /// The part of a filter that one key falls in.
@@ -143,7 +142,7 @@ impl Filter {
 
     /// Makes the first bit of each line its parity. A filter is sealed before it is asked, and not written afterwards.
     pub fn seal(mut self) -> Self {
-        self.as_bytes_mut().as_chunks_mut().0.iter_mut().for_each(|line| line[0] ^= u8::from(is_odd(words(line))));
+        self.as_bytes_mut().as_chunks_mut().0.iter_mut().for_each(|line| line[0] ^= u8::from(is_odd(line)));
         self
     }
 
@@ -153,7 +152,7 @@ impl Filter {
 
     /// Whether it has the bits of every row. It does not stop at the first that fails, so that the cache misses overlap.
     pub fn passes_all(&self, rows: &Rows) -> bool {
-        let passes = |pattern: Pattern| pattern.has_bits_in(words(self.line(&pattern)));
+        let passes = |pattern: Pattern| pattern.has_bits_in(self.line(&pattern));
         rows.iter().fold(true, |all, row| all & passes(Pattern::of_row(rows.place, row.bytes)))
     }
 

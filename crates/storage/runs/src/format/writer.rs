@@ -33,10 +33,8 @@ pub(crate) struct RunWriter {
     /// The first bytes of the last row.
     rank: u128,
     block: BlockBuilder,
-    /// Of the rows in `block`, as they were handed in.
-    sum: RecordSum,
-    /// Room to read a finished block back.
-    sealed: Rows,
+    /// If it is checked: the sum of the rows in `block` as they were handed in, and room to read a finished block back.
+    check: Option<(RecordSum, Rows)>,
     index: Index,
     filter: Option<Filter>,
     patterns: Vec<Pattern>,
@@ -55,14 +53,18 @@ impl RunWriter {
             rows: 0,
             rank: 0,
             block: BlockBuilder::new(place, config.page_bytes),
-            sum: RecordSum::default(),
-            sealed: Rows::new(place),
+            check: None,
             index: Index::default(),
             filter: (place != Place::Tombstones).then(|| Filter::empty(Filter::bytes_for(rows_expected))),
             patterns: Vec::with_capacity(PATTERNS_MAX),
             census: Census::new(),
             output: Output { file, written: 0, pending: Vec::new(), sync_bytes: config.sync_bytes },
         })
+    }
+
+    /// Has it fail if a record changes between [`RunWriter::push`] and the checksum of its block.
+    pub fn check_blocks(&mut self) {
+        self.check = self.place.shelf().map(|_| (RecordSum::default(), Rows::new(self.place)));
     }
 
     pub fn id(&self) -> RunId {
@@ -85,7 +87,9 @@ impl RunWriter {
             self.end_block()?;
         }
         self.rows += 1;
-        self.sum += row.sum(self.place);
+        if let Some((sum, _)) = &mut self.check {
+            *sum += row.sum(self.place);
+        }
         if self.place == Place::Locator {
             *self.census.entry(row.located_epoch()).or_default() += 1;
         }
@@ -112,8 +116,10 @@ impl RunWriter {
         let (address, start) = (Address { run: self.id, page: self.page()? }, self.output.pending.len());
         if let Some(first) = self.block.finish(address, &mut self.output.pending) {
             // The block's own checksum takes over only once it is known to cover the right bytes.
-            let is_sound = block::decode(address, &self.output.pending[start..], &mut self.sealed).is_some();
-            if !is_sound || self.sealed.sum() != std::mem::take(&mut self.sum) {
+            if let Some((sum, rows)) = &mut self.check
+                && block::decode(address, &self.output.pending[start..], rows).map(|()| rows.sum())
+                    != Some(std::mem::take(sum))
+            {
                 return Err(changed_in_memory());
             }
             self.index.firsts.push(first);
