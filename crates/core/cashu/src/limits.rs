@@ -6,8 +6,8 @@ pub const BODY_BYTES_MAX: usize = 4 << 20;
 pub const ARRAY_ITEMS_MAX: usize = 1000;
 /// Bytes in a coin's secret.
 pub const SECRET_BYTES_MAX: usize = 1024;
-/// Bytes in a coin's witness.
-pub const WITNESS_BYTES_MAX: usize = 1024;
+/// Bytes in a coin's witness. A signature takes under twice the room of its key, so every key in a secret can sign.
+pub const WITNESS_BYTES_MAX: usize = 2 * SECRET_BYTES_MAX;
 /// Bytes in the name of a unit.
 pub const UNIT_BYTES_MAX: usize = 16;
 /// Bytes in the text of a treasury's mark. The bank's own are several times shorter.

@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use secp256k1::schnorr::sign_with_aux_rand;
 use serde_json::json;
 use sha2::{Digest as _, Sha256};
-use tallow_cashu::limits::ARRAY_ITEMS_MAX;
+use tallow_cashu::limits::{ARRAY_ITEMS_MAX, SECRET_BYTES_MAX};
 use tallow_cashu::lock::{self, Condition, Error, Path, Signers, Spend, Verdict, Witness, secret_digest};
 use tallow_cashu::{Backing, BlindedMessage, Digest, Hex, KeysetId, Point, Proof};
 use tallow_curve::schnorr::SecretKey;
@@ -547,5 +547,32 @@ fn a_lock_gets_the_same_verdict_in_a_large_request_as_alone() {
     for count in [1, MANY] {
         let verdicts = coins.clone().map(|coin| [9, 10].map(|now| swap(&vec![coin.clone(); count], now)));
         assert_eq!(verdicts, [[NotYet { from: 10 }, Unlocked], [Unlocked; 2]], "{count}");
+    }
+}
+
+/// witness-8
+#[test]
+fn every_key_of_the_largest_lock_can_sign() {
+    let keys: Vec<_> = (1..=20).map(|n| SecretKey::new(&[n; 32]).unwrap()).collect();
+    for (kind, preimage) in [("P2PK", None), ("HTLC", Some(PREIMAGE))] {
+        // No spelling is shorter than this one, so none has room for more keys.
+        let lock = |count: usize, needed: usize| {
+            let mut texts: Vec<_> = keys[..count].iter().map(|key| Hex(key.public()).to_string()).collect();
+            let data = if preimage.is_some() { hash().to_string() } else { texts.remove(0) };
+            let threshold = (needed > 1).then(|| vec!["n_sigs".into(), needed.to_string()]);
+            let tags: Vec<_> = [[vec!["pubkeys".into()], texts].concat()].into_iter().chain(threshold).collect();
+            json!([kind, { "nonce": "", "data": data, "tags": tags }]).to_string()
+        };
+        let locks = (2..=keys.len()).flat_map(|count| [(count, lock(count, 1)), (count, lock(count, count))]);
+        let locks: Vec<_> = locks.filter(|(_, secret)| secret.len() <= SECRET_BYTES_MAX).collect();
+        assert!(locks.last().is_some_and(|(count, _)| (13..keys.len()).contains(count)));
+        for (count, secret) in locks {
+            let witness = Witness::new(&secret_digest(&secret), &Vec::from_iter(&keys[..count]), preimage);
+            for text in [witness.to_json(), serde_json::to_string_pretty(&witness).unwrap()] {
+                let inputs = [Proof { witness: Some(text), ..coin(&secret) }];
+                assert_eq!(swap(&inputs, 0), Unlocked, "{count} keys");
+                assert_eq!(lock::witness_to_record(&inputs, 0), inputs[0].witness.as_deref());
+            }
+        }
     }
 }

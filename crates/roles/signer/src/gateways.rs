@@ -3,13 +3,17 @@
 use crate::{Context, TaskId};
 use std::collections::BTreeMap;
 use std::time::Duration;
+use tallow_cashu::limits::{ARRAY_ITEMS_MAX, WITNESS_BYTES_MAX};
+use tallow_protocol::message::BYTES_MAX;
 use tallow_protocol::message::operation::{Outcome, Replies, RequestId};
 use tallow_protocol::{Map, Peer, Trace};
 
 /// The work of a gateway that has been silent for this long is dropped: its clients have gone with it.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
-/// With the longest witnesses and receipts, this keeps a message to a few megabytes.
+/// A message is sent once it has this many inputs, outputs and serials.
 const MESSAGE_ITEMS_MAX: usize = 2048;
+// The last outcome can take it past that, and a state has its witness twice if it has a receipt.
+const _: () = assert!((MESSAGE_ITEMS_MAX + ARRAY_ITEMS_MAX) * (2 * WITNESS_BYTES_MAX + 512) < BYTES_MAX);
 
 #[derive(Default)]
 pub(crate) struct Gateways(BTreeMap<Peer, Gateway>);

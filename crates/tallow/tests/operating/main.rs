@@ -15,6 +15,7 @@ mod health;
 mod interrupted_changes;
 mod issue_orders;
 mod keys;
+mod large_locks;
 mod logging;
 mod lone_zone;
 mod losses;

@@ -109,7 +109,7 @@ fn a_witness_that_is_too_long_goes_to_a_signer_since_its_swap_may_be_a_retry() {
 #[test]
 fn a_request_at_every_limit_is_accepted() {
     let longest = "x".repeat(1024);
-    let request = swap(7, 1000, point(0)).replace(r#""7""#, &format!(r#""{longest}","witness":"{longest}""#));
+    let request = swap(7, 1000, point(0)).replace(r#""7""#, &format!(r#""{longest}","witness":"{longest}{longest}""#));
     assert_eq!(Rig::new().post("/v1/swap", request).status, 200);
 }
 
