@@ -518,7 +518,7 @@ components:
         application/json:
           schema:
             type: object
-            required: [quote, request, unit, amount, amount_paid, amount_issued, state, expiry, pubkey]
+            required: [quote, request, method, unit, amount, amount_paid, amount_issued, updated_at, state, expiry, pubkey]
             additionalProperties: false
             properties:
               quote: { type: string, description: The wallet keeps this secret. }
@@ -527,6 +527,8 @@ components:
               amount: { type: integer, minimum: 1 }
               amount_paid: { type: integer, minimum: 0 }
               amount_issued: { type: integer, minimum: 0 }
+              updated_at: { enum: [1, 2, 3], description: "It orders the states, and is not a time." }
+              method: { const: treasury }
               state: { enum: [UNPAID, PAID, ISSUED] }
               cancelled: { const: true, description: "Present if the deposit was cancelled. The state is then ISSUED." }
               expiry: { type: "null" }
@@ -537,13 +539,14 @@ components:
         application/json:
           schema:
             type: object
-            required: [quote, request, unit, amount, fee_reserve, state, expiry]
+            required: [quote, request, method, unit, amount, fee_reserve, state, expiry]
             additionalProperties: false
             properties:
               quote: { type: string }
               request: { type: string }
               unit: { type: string }
               amount: { type: integer, minimum: 1 }
+              method: { const: treasury }
               fee_reserve: { const: 0 }
               state: { enum: [UNPAID, PAID] }
               payment_preimage:
@@ -662,6 +665,7 @@ components:
         pubkey: { $ref: "#/components/schemas/Point", description: Verifies receipts. }
         version: { type: string, pattern: "^tallow/" }
         description: { type: string }
+        demo: { const: true, description: "Present if the bank's plan has `dev = true`, as that of `tallow dev` does." }
         contact: { type: array }
         max_array_length: { type: integer }
         nuts: { type: object, propertyNames: { pattern: "^[0-9]+$" }, additionalProperties: { type: object } }
@@ -687,7 +691,7 @@ components:
         secret: { type: string, maxLength: 1024, description: "At most 1,024 bytes." }
         C: { $ref: "#/components/schemas/Point", description: "The bank's signature, for a coin." }
         note: { $ref: "#/components/schemas/Schnorr", description: "The treasury's signature, for new money." }
-        witness: { type: [string, "null"], maxLength: 1024, description: Opens the secret's lock. }
+        witness: { type: [string, "null"], maxLength: 2048, description: Opens the secret's lock. }
     Output:
       type: object
       required: [id, amount, B_]

@@ -76,6 +76,7 @@ fn the_bank_does_what_its_description_says() {
         api.get(path, &id.to_string());
     }
     api.call("/v1/keys/{id}", &Hex([1; 33]).to_string(), None, 400);
+    assert_eq!(api.get("/v1/info", "")["demo"], true);
     api.call("/v1/ws", "", None, 426);
 
     let issue = Swap::issue(&treasury, id, 8, random);

@@ -57,7 +57,7 @@ pub struct Response {
     pub status: u16,
     /// The body.
     pub body: Bytes,
-    /// With a 405, the method that the path takes.
+    /// With a 405, the methods that the path takes.
     pub allow: Option<&'static str>,
     /// With a 200 whose body is `{}`, the bank's signature, for the header `Tallow-Signature`.
     pub signature: Option<Box<Signature>>,

@@ -45,7 +45,9 @@ pub(crate) fn route(method: &str, path: &str) -> Result<Route, Response> {
             _ => return Err(Response::error(404, "there is no such path")),
         },
     };
-    if method != allowed {
+    // The server leaves the body out of its response to HEAD.
+    if method != allowed && (method, allowed) != ("HEAD", "GET") {
+        let allowed = if allowed == "GET" { "GET, HEAD" } else { allowed };
         return Err(Response { allow: Some(allowed), ..Response::error(405, "this path takes another method") });
     }
     Ok(route)

@@ -41,7 +41,7 @@ impl Screen {
                 Call::Melt(melt) => (&melt.inputs, &[]),
                 _ => return None,
             },
-            Operation::Status(_) | Operation::Restore(_) | Operation::Sales(_) => return None,
+            Operation::Status(_) | Operation::Restore(_) | Operation::Sales(_) | Operation::CatchUp => return None,
         };
         let inputs = inputs.iter().map(|input| self.hasher.hash_one(&input.secret));
         Some(inputs.chain(outputs.iter().map(|output| self.hasher.hash_one(output.b.0))).fold(0, u64::wrapping_add))

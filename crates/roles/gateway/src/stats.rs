@@ -15,7 +15,7 @@ pub(crate) fn kind(operation: &Operation, outcome: &Outcome) -> &'static str {
             "untimely"
         }
         Operation::Swap(_) => "swap",
-        Operation::Status(_) | Operation::Sales(_) => "status",
+        Operation::Status(_) | Operation::Sales(_) | Operation::CatchUp => "status",
         Operation::Restore(_) => "restore",
         Operation::Treasury(_) => "treasury",
     }

@@ -427,6 +427,7 @@ impl Signer {
             Outcome::Swapped(_) => "swapped",
             Outcome::Status(_) | Outcome::Sales(_) => "status",
             Outcome::Restored(_) => "restored",
+            Outcome::CaughtUp(_) => "caught_up",
             Outcome::Treasury(_) => "treasury",
             Outcome::Refused(_) => "refused",
             Outcome::Unauthorized(_) => "unauthorized",

@@ -20,6 +20,8 @@ pub struct Config {
     pub limits: Limits,
     /// Peers whose `X-Forwarded-For` header is believed.
     pub trusted_proxies: Vec<IpNet>,
+    /// Whether the bank says that its money is only for trying things out.
+    pub is_demo: bool,
 }
 
 /// Serves on `settings.threads` workers. It returns once `settings.remote` has stopped them all and they have

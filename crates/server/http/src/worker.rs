@@ -46,9 +46,10 @@ impl Lender for Worker {
 
 /// Serves until it is stopped through `settings.remote`.
 pub(crate) async fn run(intake: Intake, config: Config, settings: Settings) -> Halt {
-    let Config { tls, limits, trusted_proxies, .. } = config;
+    let Config { tls, limits, trusted_proxies, is_demo, .. } = config;
     let (mut cx, stop, tasks) = (new_context(), Rc::new(Notify::new()), Rc::new(Tasks::new(limits)));
-    let gateway = Gateway::new(settings.credentials.identity().id, &settings.members, cx.random.u64(..));
+    let gateway =
+        Gateway::new(settings.credentials.identity().id, &settings.members, cx.random.u64(..)).with_demo(is_demo);
     let driver = Driver::new(Front::new(gateway, tasks.clone(), tls.clone(), stop.clone()), cx, settings);
     let worker = Rc::new(Worker {
         front: driver.handle(),

@@ -45,6 +45,9 @@ pub struct NodeSettings {
     /// The peers that a gateway believes about whose request they forward.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub trusted_proxies: Vec<ipnet::IpNet>,
+    /// Whether a gateway says that the bank's money is only for trying things out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_demo: bool,
     /// Addresses to dial in place of members' own, by name.
     pub routes: BTreeMap<String, String>,
     /// The members when the bundle was written.

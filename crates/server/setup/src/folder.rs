@@ -168,6 +168,7 @@ impl BankFolder {
                 memory_bytes: node.memory_bytes,
                 trusted_proxies: if member.role == Role::Gateway { plan.trusted_proxies.clone() } else { Vec::new() },
                 public_tls: plan.public_tls.clone().filter(|_| member.role == Role::Gateway),
+                is_demo: plan.dev && member.role == Role::Gateway,
                 routes: routes(plan, &vault.roster),
                 members: vault.roster.members().to_vec(),
             };

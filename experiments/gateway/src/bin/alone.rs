@@ -93,6 +93,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let signer = settings(Role::Signer, 4)?;
     std::thread::spawn(move || block_on(Driver::new(Signer, new_context(), signer).listening(listener).run()));
     let config = Config {
+        is_demo: false,
         listen: format!("127.0.0.1:{}", args[0]).parse()?,
         tls,
         limits: Default::default(),

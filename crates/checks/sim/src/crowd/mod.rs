@@ -123,6 +123,7 @@ impl Crowd {
     fn receive(&mut self, world: &mut World, id: CallId, response: Option<Response>) -> Result<(), Violation> {
         let Some(open) = self.open.remove(&id) else {
             if let Some(response) = response.filter(|response| response.status == 200) {
+                self.keysets.check_fresh(id, &response.body, world)?;
                 self.keysets.read(&response.body)?.into_iter().for_each(|call| _ = send(world, call));
             }
             return Ok(());
@@ -236,7 +237,8 @@ impl Scenario for Crowd {
                 }
             }
             ClientEvent::Wake(LIST_KEYSETS) => {
-                send(world, Call::get("/v1/keysets"));
+                let call = send(world, Call::get("/v1/keysets"));
+                self.keysets.expect(call, world);
                 world.wake_after(KEYSETS_EVERY, LIST_KEYSETS);
             }
             ClientEvent::Wake(POLL) => self.poll(world),

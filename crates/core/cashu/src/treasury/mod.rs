@@ -184,6 +184,9 @@ pub struct MintQuoteResponse {
     pub quote: MintQuote,
     /// The payer quotes this to the core system.
     pub request: DepositRequest,
+    /// Always [`METHOD`].
+    #[serde(default)]
+    pub method: String,
     /// The bank's unit.
     pub unit: String,
     /// The amount quoted.
@@ -192,6 +195,9 @@ pub struct MintQuoteResponse {
     pub amount_paid: u64,
     /// All or nothing.
     pub amount_issued: u64,
+    /// Grows with each change of state, which is all that wallets use it for. It is no time, since the bank keeps none.
+    #[serde(default)]
+    pub updated_at: u64,
     /// Its state.
     pub state: QuoteState,
     /// Always absent: a deposit is owed until it is minted.
@@ -213,6 +219,8 @@ impl MintQuoteResponse {
             amount: quote.amount,
             amount_paid: all_if(state != QuoteState::Unpaid),
             amount_issued: all_if(state == QuoteState::Issued),
+            updated_at: 1 + u64::from(state != QuoteState::Unpaid) + u64::from(state == QuoteState::Issued),
+            method: METHOD.into(),
             state,
             expiry: None,
             pubkey: quote.pubkey,
@@ -229,6 +237,9 @@ pub struct MeltQuoteResponse {
     pub quote: MeltQuote,
     /// The destination.
     pub request: String,
+    /// Always [`METHOD`].
+    #[serde(default)]
+    pub method: String,
     /// The bank's unit.
     pub unit: String,
     /// The amount quoted.
@@ -255,7 +266,18 @@ impl MeltQuoteResponse {
     /// Describes a quote.
     pub fn new(quote: MeltQuote, unit: &str, state: QuoteState) -> Self {
         let (request, unit, amount) = (quote.destination.clone(), unit.to_owned(), quote.amount);
-        Self { quote, request, unit, amount, fee_reserve: 0, state, expiry: Self::NEVER, refund: None, rejected: false }
+        Self {
+            quote,
+            request,
+            method: METHOD.into(),
+            unit,
+            amount,
+            fee_reserve: 0,
+            state,
+            expiry: Self::NEVER,
+            refund: None,
+            rejected: false,
+        }
     }
 }
 
@@ -272,7 +294,7 @@ pub struct MintRequest {
 }
 
 impl MintRequest {
-    /// The hashes that wallets sign: NUT-20's, and the newer one of `cdk`, which covers the amounts too.
+    /// The hashes that wallets sign: NUT-20's earlier one, and its present one, which covers the amounts too.
     pub fn digests(&self) -> [Digest; 2] {
         let quote = self.quote.to_string();
         let mut plain = Sha256::new_with_prefix(&quote);

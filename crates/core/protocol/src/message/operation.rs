@@ -52,6 +52,8 @@ pub enum Operation {
     Restore(RestoreRequest),
     /// Say which names of sales are used.
     Sales(SalesRequest),
+    /// Catch up with the leader, and say which view that gives.
+    CatchUp,
     /// Move money in or out.
     Treasury(Box<treasury::Call>),
 }
@@ -82,6 +84,8 @@ pub enum Outcome {
     Restored(RestoreResponse),
     /// Which names are used.
     Sales(SalesResponse),
+    /// The edition of a view that has every change which was committed when the operation arrived.
+    CaughtUp(Edition),
     /// The answer to a treasury call other than a mint.
     Treasury(Box<treasury::Answer>),
     /// It will never succeed.

@@ -28,7 +28,6 @@ use signers::{Need, ROUND_BUSY, Signers};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
-use tallow_cashu::StatusRequest;
 use tallow_protocol::message::operation::{Doubt, OUTAGE_AFTER, Operation, Outcome, Pong, RequestId};
 use tallow_protocol::{Context, Edition, Map, Member, Metrics, NoJob, NodeId, Stoppage};
 use timing::Timing;
@@ -158,10 +157,10 @@ impl Dispatcher {
         self.enqueue(operation, lane, origin, size, now)
     }
 
-    /// Takes on a query that the gateway makes for its subscribers. Those have a budget, so none is turned away. One that is
-    /// displaced is asked again at its coins' next poll.
-    pub(crate) fn submit_own(&mut self, query: StatusRequest, haste: Haste, now: Duration) -> RequestId {
-        let operation = Arc::new(Operation::Status(query));
+    /// Takes on a query that the gateway makes for its subscribers or its pages. Those have a budget, so none is turned away.
+    /// One that is displaced is asked again.
+    pub(crate) fn submit_own(&mut self, query: Operation, haste: Haste, now: Duration) -> RequestId {
+        let operation = Arc::new(query);
         let (lane, size) = (if haste == Haste::Prompt { Lane::Payment } else { Lane::Status }, Size::new(&operation));
         self.enqueue(operation, lane, Origin::default(), size, now)
     }

@@ -190,3 +190,29 @@ fn other_paths_and_methods_have_no_code() {
         assert_eq!((response.status, body(&response).get("code")), (status, None));
     }
 }
+
+#[test]
+fn every_get_takes_head() {
+    let mut rig = Rig::new();
+    let quote = format!("/v1/mint/quote/treasury/mint2-1-{}", "0".repeat(34));
+    for path in ["/v1/info", "/v1/time", "/v1/keys", "/v1/keysets", &format!("/v1/keys/{}", keyset(1)), &quote] {
+        let head = tallow_gateway::Request {
+            method: "HEAD",
+            path,
+            has_client_version: false,
+            body: &[],
+            caller: Default::default(),
+        };
+        let asked = rig.send(&head);
+        assert_eq!(rig.wait(asked).status, 200, "{path}");
+        assert_eq!(rig.post(path, "").allow, Some("GET, HEAD"));
+    }
+}
+
+#[test]
+fn only_a_demo_bank_says_that_it_is_one() {
+    assert_eq!(body(&Rig::new().get("/v1/info", false)).get("demo"), None);
+    let mut rig = Rig::cold();
+    rig.gateway = rig.gateway.with_demo(true);
+    assert_eq!(body(&rig.get("/v1/info", false))["demo"], true);
+}

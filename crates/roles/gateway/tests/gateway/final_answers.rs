@@ -106,10 +106,8 @@ fn requests_are_dated_by_their_signers_latest_pong() {
     assert!(date.boot == 7 && date.time == rig.view.time && rig.now() - date.steady_millis < 300, "{date:?}");
 }
 
-/// A signer catches up with a new seed before it refuses, and its last pong is still fresh.
+/// ledge-1: a signer catches up with a new seed before it refuses, and its last pong is still fresh.
 #[test]
-#[ignore = "known bug: ledge-1"]
-#[should_panic(expected = "the list still calls the refused keyset active")]
 fn a_list_that_is_fetched_after_a_refusal_does_not_call_the_dead_keyset_active() {
     let mut rig = Rig::new();
     let active = |rig: &mut Rig| {
@@ -128,4 +126,33 @@ fn a_list_that_is_fetched_after_a_refusal_does_not_call_the_dead_keyset_active()
     rig.run(1000);
     assert_ne!(active(&mut rig).unwrap(), before);
     assert!(after != Some(before), "the list still calls the refused keyset active");
+}
+
+/// ledge-1: the refusal came from another gateway, so nothing but the leader can tell this one of the new seed.
+#[test]
+fn a_list_has_every_change_from_before_its_request_and_requests_share_the_wait() {
+    for path in ["/v1/keysets", "/v1/keys"] {
+        let mut rig = Rig::new();
+        let before = rig.get(path, false);
+        rig.distance = 10;
+        let early = rig.ask(path, false);
+        rig.run(3);
+        rig.signers.iter_mut().for_each(|signer| signer.stale_view = Some(rig.view.clone()));
+        rig.view.apply(5, &Command::Reseed(Hex([7; 16])));
+        let lists = [(); 100].map(|()| rig.ask(path, false)).map(|asked| rig.wait(asked));
+        assert_eq!(rig.wait(early).status, 200);
+        assert_eq!(rig.signers.iter().map(|signer| signer.started.len()).sum::<usize>(), 3);
+        rig.run(1000);
+        let after = rig.get(path, false);
+        assert!(after != before && lists.iter().all(|list| *list == after));
+    }
+}
+
+#[test]
+fn a_list_that_the_leader_does_not_confirm_is_marked_and_its_question_is_withdrawn() {
+    let mut rig = Rig::new();
+    rig.signers.iter_mut().for_each(|signer| signer.items_per_step = 0);
+    assert_eq!(body(&rig.get("/v1/keysets", false))["current"], false);
+    rig.run(5);
+    assert!(rig.signers.iter().all(|signer| signer.queue.is_empty()));
 }

@@ -358,7 +358,8 @@ impl Rig {
                 signer.queue.push_back((id, operation, left - done));
             } else {
                 signer.stale_view = None;
-                replies.push((id, signer.always.clone().unwrap_or_else(|| outcome(&operation, &self.spent))));
+                let always = signer.always.clone().filter(|_| *operation != Operation::CatchUp);
+                replies.push((id, always.unwrap_or_else(|| outcome(&operation, &self.spent, &self.view))));
             }
         }
         signer.steps_unready = if signer.ready { 0 } else { signer.steps_unready + 1 };
@@ -391,11 +392,11 @@ fn items(operation: &Operation) -> usize {
         Operation::Status(status) => status.ys.len().div_ceil(4),
         Operation::Restore(restore) => restore.outputs.len(),
         Operation::Sales(request) => request.sales.len().div_ceil(4),
-        Operation::Treasury(_) => 1,
+        Operation::Treasury(_) | Operation::CatchUp => 1,
     }
 }
 
-fn outcome(operation: &Operation, spent: &BTreeSet<Point>) -> Outcome {
+fn outcome(operation: &Operation, spent: &BTreeSet<Point>, view: &View) -> Outcome {
     let dleq = Dleq { e: Hex([1; 32]), s: Hex([2; 32]) };
     let sign = |outputs: &[BlindedMessage]| {
         outputs
@@ -423,6 +424,7 @@ fn outcome(operation: &Operation, spent: &BTreeSet<Point>) -> Outcome {
         Operation::Sales(request) => Outcome::Sales(tallow_cashu::SalesResponse {
             states: vec![tallow_cashu::SaleState::TooOld; request.sales.len()],
         }),
+        Operation::CatchUp => Outcome::CaughtUp(view.edition()),
         Operation::Treasury(_) => {
             Outcome::Treasury(Box::new(tallow_cashu::treasury::Answer::Recorded { signature: Hex([7; 64]) }))
         }

@@ -71,7 +71,7 @@ impl<'a> Deal<'a> {
                 Call::Melt(melt) => Some(Self::Melt(melt)),
                 _ => None,
             },
-            Operation::Status(_) | Operation::Restore(_) | Operation::Sales(_) => None,
+            Operation::Status(_) | Operation::Restore(_) | Operation::Sales(_) | Operation::CatchUp => None,
         }
     }
 

@@ -273,7 +273,8 @@ impl Task {
             Operation::Status(request) => {
                 status::Status::start(request, known).map(|(status, need)| (State::Status(status), need))?
             }
-            Operation::Sales(_) if self.refreshed.is_none() => (State::Refreshing, Need::Refresh),
+            Operation::Sales(_) | Operation::CatchUp if self.refreshed.is_none() => (State::Refreshing, Need::Refresh),
+            Operation::CatchUp => return Ok(Need::Reply(Outcome::CaughtUp(known.view.edition()))),
             Operation::Sales(request) => {
                 sales::Sales::start(request, &setting).map(|(sales, need)| (State::Sales(sales), need))?
             }
@@ -324,6 +325,7 @@ pub(crate) fn size(operation: &Operation) -> usize {
         Operation::Status(status) => status.ys.len(),
         Operation::Restore(restore) => restore.outputs.len(),
         Operation::Sales(request) => request.sales.len(),
+        Operation::CatchUp => 1,
     }
 }
 

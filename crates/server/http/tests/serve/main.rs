@@ -126,7 +126,7 @@ fn with_limits(tls: Option<Tls>, limits: Limits, test: impl AsyncFnOnce(&Bank) +
         let own = Ipv4Addr::new(127, fastrand::u8(1..128), fastrand::u8(..), fastrand::u8(1..255));
         let address = TcpListener::bind((own, 0)).unwrap().local_addr().unwrap();
         let remote = settings.remote.clone();
-        let config = Config { listen: address, tls, limits, trusted_proxies: vec![PROXY.into()] };
+        let config = Config { listen: address, tls, limits, trusted_proxies: vec![PROXY.into()], is_demo: false };
         let server = spawn_blocking(move || tallow_http::serve(config, settings));
         until(async || call_and_leave(address).await.is_ok()).await;
         // By the time that every worker has reported, none counts that call any more.
@@ -270,7 +270,7 @@ fn preflights_and_oversized_requests_are_answered_without_a_signer() {
 fn a_response_to_head_has_no_body() {
     with_bank(None, async |bank| {
         for is_http2 in [false, true] {
-            let request = Request::head("http://localhost/v1/info").body(Full::default()).unwrap();
+            let request = Request::head("http://localhost/v1/swap").body(Full::default()).unwrap();
             let response = exchange(bank.connect().await, is_http2, request).await;
             assert!(response.status() == 405 && response.body().is_empty());
         }
