@@ -299,7 +299,7 @@ paths:
   /v1/melt/treasury:
     post:
       operationId: melt
-      summary: Turn coins into a payout. There is no change.
+      summary: Turn coins into a payout, and change (NUT-08).
       requestBody:
         required: true
         content:
@@ -310,7 +310,7 @@ paths:
               properties:
                 quote: { type: string }
                 inputs: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/Input" } }
-                outputs: { type: [array, "null"], maxItems: 1000, items: { $ref: "#/components/schemas/Output" } }
+                outputs: { type: [array, "null"], description: "Blanks, whose amounts are ignored.", maxItems: 1000, items: { $ref: "#/components/schemas/Output" } }
       responses:
         "200": { $ref: "#/components/responses/MeltQuote" }
         "400": { $ref: "#/components/responses/Refused" }
@@ -548,6 +548,7 @@ components:
               amount: { type: integer, minimum: 1 }
               method: { const: treasury }
               fee_reserve: { const: 0 }
+              change: { type: array, items: { $ref: "#/components/schemas/BlindSignature" }, description: "Only in the answer to a melt that overpaid." }
               state: { enum: [UNPAID, PAID] }
               payment_preimage:
                 type: string

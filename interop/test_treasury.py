@@ -51,3 +51,10 @@ def test_cdk_cli_mints_a_deposit_whose_reference_a_bank_has_reformatted(wallets:
     wallet = wallets.empty(CdkCli)
     wallet.deposit(1000, pay)
     assert wallet.balance() == 1000
+
+
+def test_cashu_ts_takes_change_from_a_melt_and_spends_it(wallets: Wallets) -> None:
+    wallet, payee = wallets.funded(CashuTs, 64), wallets.empty(CashuTs)
+    assert (wallet.melt_all(31, "account 3"), wallet.balance()) == ("PAID", 33)
+    payee.receive(wallet.send(33))
+    assert payee.balance() == 33

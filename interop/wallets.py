@@ -96,6 +96,10 @@ class CashuTs(Wallet):
         """Turns a paid quote into coins."""
         self._run("mint", str(amount), quote)
 
+    def melt_all(self, amount: int, destination: str) -> str:
+        """Melts every coin and keeps the change. Returns the quote's state."""
+        return self._run("melt-all", str(amount), destination).strip()
+
     def melt(self, amount: int, destination: str) -> list[str]:
         """Returns the quote's state, as the melt's answer and then a later query give it."""
         return self._run("melt", str(amount), destination).split()

@@ -94,6 +94,14 @@ const commands: Partial<Record<string, Command>> = {
     return `${melted.quote.state} ${(await wallet.checkMeltQuote("treasury", quote.quote)).state}`;
   },
 
+  /** Melts every coin, and keeps the change. */
+  async "melt-all"(purse, amount, request) {
+    const quote = await purse.wallet.createMeltQuote("treasury", { amount: Number(amount), request });
+    const melted = await purse.wallet.meltProofs("treasury", quote, purse.proofs);
+    purse.proofs = melted.change;
+    return melted.quote.state;
+  },
+
   async restore(purse) {
     const { wallet } = purse;
     const found: Proof[] = [];

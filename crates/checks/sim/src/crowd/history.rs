@@ -182,7 +182,11 @@ impl Spend {
             Form::Deposit { quote, digest, .. } => SpendId::new(&quote.request().digest(), digest),
             Form::Mint(quote) => SpendId::new(&quote.request().digest(), &blinded),
             Form::Cancel(_, order) => Cancellation::spend_id(&order.request),
-            Form::Melt(quote) => SpendId::new(&coins, &quote.digest()),
+            Form::Melt(quote) if outputs.is_empty() => SpendId::new(&coins, &quote.digest()),
+            Form::Melt(quote) => {
+                let blanks = Vec::from_iter(outputs.iter().map(|output| output.message));
+                SpendId::new(&coins, &quote.digest_with_change(&blanks))
+            }
         };
         if repeats(inputs.iter().map(Input::name)) || repeats(outputs.iter().map(|output| output.message.b)) {
             standing = Standing::Fraud("it repeats an input or an output");

@@ -157,7 +157,9 @@ impl Crowd {
             self.spends[*spend].settled |= !spoiled;
             match &answer {
                 Answer::Cleared(signatures) if !std::mem::replace(&mut self.spends[*spend].collected, true) => {
-                    for (message, signature) in outputs.iter().zip(signatures) {
+                    for (message, signature) in
+                        outputs.iter().zip(signatures).filter(|(it, signed)| it.amount == signed.amount)
+                    {
                         let place = self.spends[*spend].outputs.iter().position(|output| output.message == *message);
                         self.purse.extend(place.map(|place| (*spend, place, *signature)));
                     }

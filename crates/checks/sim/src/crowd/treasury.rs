@@ -91,15 +91,19 @@ impl Crowd {
     /// Melts a coin. Sometimes a swap races for the coin, or another coin of its value for the quote.
     pub(super) fn melt(&mut self, world: &mut World) -> Option<()> {
         let inputs = vec![self.take_coin(world)?];
-        let amount = self.worth(&inputs, world)?;
+        let (worth, keyset) = (self.worth(&inputs, world)?, self.choose_keyset(world)?);
+        let change = if world.random.bool() { world.random.u64(..worth) } else { 0 };
+        let blank = |it: Denomination| Output::new(keyset, it.amount(), new_secret(world), world.random.bytes());
+        let (amount, blanks) = (worth - change, Vec::from_iter(Denomination::split(change).map(blank)));
         let quote = MeltQuote { amount, nonce: nonce(world), destination: "an account".into() };
-        self.pay(world, Form::Melt(quote.clone()), inputs.clone(), Vec::new());
+        self.pay(world, Form::Melt(quote.clone()), inputs.clone(), blanks.clone());
         match world.random.u8(..4) {
             0 => _ = self.overlap(world, self.spends.len() - 1),
             1 => {
                 let twin = self.purse.iter().rposition(|(_, _, signature)| signature.amount == inputs[0].proof.amount);
                 let twin = twin.and_then(|index| self.unblind(index));
-                twin.into_iter().for_each(|twin| self.pay(world, Form::Melt(quote.clone()), vec![twin], Vec::new()));
+                twin.into_iter()
+                    .for_each(|twin| self.pay(world, Form::Melt(quote.clone()), vec![twin], blanks.clone()));
             }
             _ => {}
         }

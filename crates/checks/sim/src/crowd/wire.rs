@@ -7,7 +7,7 @@ use crate::{Call, Dice, Violation, World};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tallow_cashu::treasury::{MeltRequest, MintRequest, QuoteState};
-use tallow_cashu::{Backing, BlindedMessage, Code, Proof, RestoreRequest, Spent, SwapRequest, SwapResponse, lock};
+use tallow_cashu::{Backing, BlindSignature, BlindedMessage, Code, Proof, RestoreRequest, Spent, SwapRequest, lock};
 use tallow_cashu::{SalesRequest, SalesResponse};
 use tallow_gateway::Response;
 use tallow_protocol::message::operation::Doubt;
@@ -35,7 +35,10 @@ fn spend_call(spend: &Spend, spoiled: bool, sent: &mut Vec<BlindedMessage>, worl
     let mut outputs = spend.messages();
     if world.random.percent(30) {
         world.random.shuffle(&mut inputs);
-        world.random.shuffle(&mut outputs);
+        // The order in which a melt commits decides the amounts of its blanks.
+        if !matches!(spend.form, Form::Melt(_)) || spend.collected && world.observer.lost_spends().is_empty() {
+            world.random.shuffle(&mut outputs);
+        }
         inputs.iter_mut().filter_map(|input| input.witness.as_mut()).for_each(|witness| witness.push(' '));
     }
     match inputs.first_mut().filter(|_| spoiled) {
@@ -50,8 +53,17 @@ fn spend_call(spend: &Spend, spoiled: bool, sent: &mut Vec<BlindedMessage>, worl
         Form::Deposit { order, .. } => Call::post("/v1/treasury/deposit", &order),
         Form::Cancel(_, order) => Call::post("/v1/treasury/cancel", &order),
         Form::Mint(quote) => Call::post("/v1/mint/treasury", &MintRequest { quote, outputs, signature: None }),
-        Form::Melt(quote) => Call::post("/v1/melt/treasury", &MeltRequest { quote, inputs, outputs: None }),
+        Form::Melt(quote) => {
+            let blanks = outputs.iter().map(|output| BlindedMessage { amount: 0, ..*output });
+            Call::post("/v1/melt/treasury", &MeltRequest { quote, inputs, outputs: Some(blanks.collect()) })
+        }
     }
+}
+
+#[derive(Deserialize)]
+struct Signatures {
+    #[serde(alias = "change", default)]
+    signatures: Vec<BlindSignature>,
 }
 
 #[derive(Deserialize)]
@@ -76,7 +88,7 @@ pub(super) fn answer(question: &Question, response: &Response) -> Result<Option<
     let (status, body) = (response.status, &response.body[..]);
     let outcome = match question {
         Question::Spend { outputs, .. } if !outputs.is_empty() => {
-            Outcome::from_http(status, body).map(|it: SwapResponse| Answer::Cleared(it.signatures))
+            Outcome::from_http(status, body).map(|it: Signatures| Answer::Cleared(it.signatures))
         }
         Question::Spend { .. } | Question::Acknowledge { .. } => {
             Outcome::from_http(status, body).map(|_: IgnoredAny| Answer::Cleared(Vec::new()))

@@ -257,6 +257,9 @@ pub struct MeltQuoteResponse {
     /// Whether the core system rejected the payout. The inputs stay spent, so the state stays `PAID`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub rejected: bool,
+    /// The signatures of the blank outputs that got an amount, in the request's order. Only a melt's own answer has any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub change: Vec<crate::BlindSignature>,
 }
 
 impl MeltQuoteResponse {
@@ -277,6 +280,7 @@ impl MeltQuoteResponse {
             expiry: Self::NEVER,
             refund: None,
             rejected: false,
+            change: Vec::new(),
         }
     }
 }
@@ -318,9 +322,9 @@ impl MintRequest {
 pub struct MeltRequest {
     /// The quote.
     pub quote: MeltQuote,
-    /// They add up to exactly the quote's amount plus their fee.
+    /// They add up to the quote's amount, their fee and the change.
     pub inputs: Vec<Proof>,
-    /// Blank outputs for change. There is never any, but a SIG_ALL witness covers them.
+    /// Blank outputs: at least one for each power of two in the change. A SIG_ALL witness covers them even if there is none.
     #[serde(default)]
     pub outputs: Option<Vec<BlindedMessage>>,
 }

@@ -1,7 +1,7 @@
 //! Quotes. A quote's id spells out its terms, so the bank stores nothing for a quote that is never paid.
 
 use super::{DepositRequest, digest};
-use crate::{Digest, Hex, Point};
+use crate::{BlindedMessage, Digest, Hex, Point, side_digest};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -88,6 +88,11 @@ impl MeltQuote {
     /// Stands for the outputs in the spend id of its melt.
     pub fn digest(&self) -> Digest {
         digest("Tallow_MeltQuote_v1", self)
+    }
+
+    /// The same for a melt that gives change. It covers all the blank outputs, but not their order or amounts.
+    pub fn digest_with_change(&self, blanks: &[BlindedMessage]) -> Digest {
+        digest("Tallow_MeltChange_v1", &(self.digest(), side_digest(blanks.iter().map(|it| (it.id, 0, it.b)))))
     }
 }
 

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | swap | coins or notes | blinded |
 //! | mint | the deposit, in the books | blinded |
-//! | melt | coins | the payout, in the books |
+//! | melt | coins | the payout, in the books, and any [change](super::change) |
 //!
 //! An amount in the books is one record for each of its powers of two, so it is counted and audited like coins.
 
@@ -87,12 +87,18 @@ impl<'a> Deal<'a> {
         }
     }
 
-    /// The outputs to sign.
+    /// The outputs to sign, apart from change.
     pub(super) fn outputs(self) -> &'a [BlindedMessage] {
         match self {
             Self::Swap(SwapRequest { outputs, .. }) | Self::Mint(MintRequest { outputs, .. }) => outputs,
             Self::Melt(_) => &[],
         }
+    }
+
+    /// The outputs that a melt offers for change.
+    pub(super) fn blanks(self) -> &'a [BlindedMessage] {
+        let Self::Melt(melt) = self else { return &[] };
+        melt.outputs.as_deref().unwrap_or_default()
     }
 
     pub(super) fn booked_input(self) -> Option<Booking> {
@@ -123,12 +129,13 @@ impl<'a> Deal<'a> {
     }
 
     /// `ys` has the serial of each input.
-    pub(super) fn id(self, ys: impl Iterator<Item = tallow_cashu::Point>) -> SpendId {
+    pub(super) fn id(self, ys: impl Iterator<Item = tallow_cashu::Point>, has_change: bool) -> SpendId {
         let inputs = match self.booked_input() {
             Some(booking) => booking.subject,
             None => side_digest(self.inputs().iter().zip(ys).map(|(input, y)| (input.id, input.amount, y))),
         };
         let outputs = match self {
+            Self::Melt(melt) if has_change => melt.quote.digest_with_change(self.blanks()),
             Self::Melt(melt) => melt.quote.digest(),
             Self::Swap(_) | Self::Mint(_) => {
                 side_digest(self.outputs().iter().map(|each| (each.id, each.amount, each.b)))
@@ -146,7 +153,7 @@ impl<'a> Deal<'a> {
 
     pub(super) fn lock_attempts(self) -> Result<Vec<lock::Attempt>, lock::Error> {
         let (outputs, quote) = match self {
-            Self::Melt(melt) => (melt.outputs.as_deref().unwrap_or_default(), Some(melt.quote.to_string())),
+            Self::Melt(melt) => (self.blanks(), Some(melt.quote.to_string())),
             _ => (self.outputs(), None),
         };
         lock::attempts(&lock::Spend { inputs: self.inputs(), outputs, quote: quote.as_deref() })
@@ -173,9 +180,9 @@ impl<'a> Deal<'a> {
     pub(super) fn output_taken(self, epoch: EpochNumber) -> Refusal {
         match self {
             _ if is_sales(epoch) => Refusal::new(Code::SaleCollected, "another spend has collected this sale"),
+            Self::Melt(_) if epoch == BOOKS => Refusal::new(Code::QuotePaid, "the quote is already paid"),
             // Wallets look for this very text, and then skip ahead in their derivation counters.
-            Self::Swap(_) | Self::Mint(_) => Refusal::new(Code::AlreadySigned, "outputs have already been signed"),
-            Self::Melt(_) => Refusal::new(Code::QuotePaid, "the quote is already paid"),
+            _ => Refusal::new(Code::AlreadySigned, "outputs have already been signed"),
         }
     }
 
@@ -183,6 +190,7 @@ impl<'a> Deal<'a> {
         Outcome::Treasury(Box::new(match self {
             Self::Swap(_) | Self::Mint(_) => return Outcome::Swapped(SwapResponse { signatures }),
             Self::Melt(melt) => Answer::MeltQuote(MeltQuoteResponse {
+                change: signatures,
                 refund: Some(known.secrets.refund(&melt.quote)),
                 ..MeltQuoteResponse::new(melt.quote.clone(), &known.view.charter.unit, QuoteState::Paid)
             }),

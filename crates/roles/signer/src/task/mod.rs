@@ -4,6 +4,7 @@
 //! and whichever nodes fail meanwhile, so nothing here deals with timeouts, batches or replicas.
 
 mod cancel;
+mod change;
 mod deal;
 mod deposit;
 mod deposit_feed;
@@ -189,7 +190,10 @@ impl Task {
 
     /// How many of the look-ups that it asks for are a spend's inputs, a record of any of which is all that it needs.
     pub fn input_count(&self) -> usize {
-        if let State::Spend(spend) = &self.state { spend.input_count() } else { 0 }
+        match &self.state {
+            State::Spend(spend) if !spend.is_looking_up_change() => spend.input_count(),
+            _ => 0,
+        }
     }
 
     /// The last second of log time in which its claim may be appended, if there is one.
@@ -320,7 +324,7 @@ pub(crate) fn size(operation: &Operation) -> usize {
         },
         Operation::Swap(_) | Operation::Treasury(_) => {
             let deal = Deal::expect(operation);
-            deal.inputs().len() + deal.outputs().len()
+            deal.inputs().len() + deal.outputs().len() + deal.blanks().len()
         }
         Operation::Status(status) => status.ys.len(),
         Operation::Restore(restore) => restore.outputs.len(),

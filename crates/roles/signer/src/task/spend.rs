@@ -1,5 +1,6 @@
 //! A spend: decode and verify, read, check notes and locks, claim, sign.
 
+use super::change::Change;
 use super::deal::{self, Deal};
 use super::traces::Traces;
 use super::{
@@ -19,8 +20,9 @@ use tallow_protocol::{Claim, EpochState, Kind, Position, Table, View, Write};
 pub(super) struct Spend {
     /// The key of each input, and then of each output to sign.
     names: Few<KeyName>,
-    /// Their points, once decoded.
+    /// Their points, once decoded, and then those of any spare blanks.
     points: Few<Decoded>,
+    change: Option<Box<Change>>,
     /// What it will write, inputs first. Empty until the points are decoded.
     claim: Claim,
     /// What the next claim will say of its keys.
@@ -49,10 +51,14 @@ enum Verified {
 
 impl Spend {
     pub fn start(deal: Deal, setting: &Setting) -> Result<(Self, Need), Stop> {
-        let (names, inputs) = (terms::key_names(deal, setting.known)?, deal.inputs());
+        let (change, inputs) = (Change::of(deal, setting.known)?, deal.inputs());
+        let mut names = terms::key_names(deal, change.as_ref().map_or(0, |change| change.amount), setting.known)?;
+        names.extend(change.iter().flat_map(|change| &change.paid).map(|(_, name)| *name));
+        let outputs = if change.is_some() { deal.blanks() } else { deal.outputs() };
         let locked: Vec<_> = (0..inputs.len()).filter(|&it| lock::is_condition(&inputs[it].secret)).collect();
         let spend = Self {
             names,
+            change,
             points: Few::new(),
             claim: Claim { spend: SpendId(Hex([0; 32])), writes: Default::default(), payout: deal.payout() },
             absent_at: 0,
@@ -65,7 +71,7 @@ impl Spend {
             barred: None,
         };
         let secret = |index| Raw::Secret(Arc::clone(setting.operation), index, spend.names[index]);
-        let outputs = deal.outputs().iter().map(|output| Raw::Point(Table::Outputs, output.b));
+        let outputs = outputs.iter().map(|output| Raw::Point(Table::Outputs, output.b));
         let need = Need::Decode((0..deal.inputs().len()).map(secret).chain(outputs).collect());
         Ok((spend, need))
     }
@@ -81,6 +87,9 @@ impl Spend {
                     inputs.all(|(input, y)| y.is_genuine || matches!(input.backing, Backing::Note(_)));
                 self.draft_claim(deal, setting);
                 Ok(self.read(setting.refreshed.unwrap_or(0), deal, setting))
+            }
+            Progress::Read(_) if let Some(change) = self.change.as_mut().filter(|change| change.is_looking_up()) => {
+                Ok(change.advance(progress)?.unwrap_or_else(|| Need::SignAgain(self.to_sign(deal))))
             }
             Progress::Read(reading) => self.judge(&reading, deal, setting),
             Progress::Checked(results) => match all_hold(&results, deal) {
@@ -98,7 +107,8 @@ impl Spend {
             Progress::Claimed(Claimed::ReadAgain(position)) => Ok(self.read(position, deal, setting)),
             Progress::Claimed(Claimed::Alarm) => Err(Doubt::Alarm.into()),
             Progress::Signed(signed) => {
-                let signed = deal.outputs().iter().zip(&signed);
+                let change = self.change.as_ref().map(|change| change.outputs(deal));
+                let signed = change.as_deref().unwrap_or(deal.outputs()).iter().zip(&signed);
                 let signatures = signed.map(|(output, signed)| blind_signature(output.id, output.amount, signed));
                 Ok(Need::Reply(deal.success(signatures.collect(), setting.known)))
             }
@@ -138,7 +148,12 @@ impl Spend {
                 sales::lookups(sale, setting.known).filter(|it| *it != deal::lookup(&write)).collect();
             self.claim.writes.push(write);
         }
-        self.claim.spend = deal.id(self.points.iter().map(|y| Hex(y.point.to_bytes())));
+        self.claim.spend = deal.id(self.points.iter().map(|y| Hex(y.point.to_bytes())), self.change.is_some());
+    }
+
+    /// Whether it is a retry that reads only its blanks.
+    pub fn is_looking_up_change(&self) -> bool {
+        self.change.as_ref().is_some_and(|change| change.is_looking_up())
     }
 
     fn has_note(&self) -> bool {
@@ -177,6 +192,9 @@ impl Spend {
         let mut records =
             inputs.iter().filter_map(|it| if let Answer::Found(record) = it { Some(record) } else { None });
         if records.clone().any(|record| record.spend == Some(self.claim.spend)) {
+            if let Some(change) = &mut self.change {
+                return Ok(change.look_up(&self.points[deal.inputs().len()..], reading.found_by));
+            }
             // A retry costs its sender nothing, so it must not go ahead of new work.
             return Ok(Need::SignAgain(self.to_sign(deal)));
         }
@@ -298,6 +316,10 @@ impl Spend {
 
     /// Only for a spend that is known to be committed.
     fn to_sign(&self, deal: Deal) -> Few<(KeyName, tallow_curve::Point)> {
+        if let Some(change) = &self.change {
+            let blanks = &self.points[deal.inputs().len()..];
+            return change.paid.iter().map(|&(index, name)| (name, blanks[index].point)).collect();
+        }
         let outputs = self.names.iter().zip(&self.points).skip(deal.inputs().len());
         outputs.map(|(&name, b)| (name, b.point)).collect()
     }

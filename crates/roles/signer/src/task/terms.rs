@@ -7,10 +7,10 @@ use crate::keyring::KeyName;
 use smallvec::SmallVec;
 use tallow_cashu::limits::SECRET_BYTES_MAX;
 use tallow_cashu::treasury::DESTINATION_BYTES_MAX;
-use tallow_cashu::{Backing, Code, Denomination, KeysetId, Refusal, fee};
+use tallow_cashu::{Backing, BlindedMessage, Code, Denomination, KeysetId, Refusal, fee};
 
 /// Checks sizes, repeats, amounts and keysets, and names the key of each input and then of each output.
-pub(super) fn key_names(deal: Deal, known: &Known) -> Result<Few<KeyName>, Stop> {
+pub(super) fn key_names(deal: Deal, change: u64, known: &Known) -> Result<Few<KeyName>, Stop> {
     within_limits(deal)?;
     distinct(deal)?;
     let inputs = deal.inputs().iter().map(|input| (&input.id, input.amount));
@@ -21,7 +21,7 @@ pub(super) fn key_names(deal: Deal, known: &Known) -> Result<Few<KeyName>, Stop>
     };
     let names = inputs.chain(deal.outputs().iter().map(|output| (&output.id, output.amount))).map(name);
     let names = names.collect::<Result<_, Stop>>()?;
-    balanced(deal, known.view.charter.fee_ppk)?;
+    balanced(deal, change, known)?;
     Ok(names)
 }
 
@@ -61,23 +61,47 @@ fn within_limits(deal: Deal) -> Result<(), Refusal> {
 
 /// A serial is a secret within a keyset. An output has one encoding, since others are refused as off the curve.
 fn distinct(deal: Deal) -> Result<(), Refusal> {
-    fn repeats<T: Ord>(items: impl ExactSizeIterator<Item = T>) -> bool {
-        items.len() > 1 && {
-            let mut items: SmallVec<[T; 16]> = items.collect();
-            items.sort_unstable();
-            items.windows(2).any(|pair| pair[0] == pair[1])
-        }
-    }
     if repeats(deal.inputs().iter().map(|input| (&input.secret, &input.id))) {
         return Err(Refusal::new(Code::DuplicateInputs, "an input appears twice"));
     }
-    if repeats(deal.outputs().iter().map(|output| &output.b)) {
+    distinct_outputs(deal.outputs())
+}
+
+pub(super) fn distinct_outputs(outputs: &[BlindedMessage]) -> Result<(), Refusal> {
+    if repeats(outputs.iter().map(|output| &output.b)) {
         return Err(Refusal::new(Code::DuplicateOutputs, "an output appears twice"));
     }
     Ok(())
 }
 
-fn balanced(deal: Deal, fee_ppk: u64) -> Result<(), Refusal> {
+fn repeats<T: Ord>(items: impl ExactSizeIterator<Item = T>) -> bool {
+    items.len() > 1 && {
+        let mut items: SmallVec<[T; 16]> = items.collect();
+        items.sort_unstable();
+        items.windows(2).any(|pair| pair[0] == pair[1])
+    }
+}
+
+fn balanced(deal: Deal, change: u64, known: &Known) -> Result<(), Refusal> {
+    let (inputs, outputs, fee) = sums(deal, known)?;
+    if u128::from(inputs) != u128::from(outputs) + u128::from(change) + fee {
+        let mut detail = format!("inputs of {inputs} do not equal outputs of {outputs} plus a fee of {fee}");
+        if let (Deal::Melt(_), Some(excess)) = (deal, excess(deal, known)) {
+            detail += &format!(", and change of {excess} needs {} blank outputs", excess.count_ones());
+        }
+        return Err(Refusal::new(Code::Unbalanced, detail));
+    }
+    Ok(())
+}
+
+/// What the inputs are worth beyond the outputs and the fee, unless they are worth less.
+pub(super) fn excess(deal: Deal, known: &Known) -> Option<u64> {
+    let (inputs, outputs, fee) = sums(deal, known).ok()?;
+    inputs.checked_sub(outputs)?.checked_sub(fee.try_into().ok()?)
+}
+
+/// The worth of the inputs, that of the outputs without change, and the fee.
+fn sums(deal: Deal, known: &Known) -> Result<(u64, u64, u128), Refusal> {
     fn sum(mut amounts: impl Iterator<Item = u64>) -> Result<u64, Refusal> {
         let overflow = || Refusal::new(Code::AmountOutOfRange, "the amounts add up to more than 64 bits");
         amounts.try_fold(0, u64::checked_add).ok_or_else(overflow)
@@ -85,10 +109,6 @@ fn balanced(deal: Deal, fee_ppk: u64) -> Result<(), Refusal> {
     let booked = |booking: Option<Booking>| booking.map(|booking| booking.amount);
     let inputs = sum(deal.inputs().iter().map(|input| input.amount).chain(booked(deal.booked_input())))?;
     let outputs = sum(deal.outputs().iter().map(|output| output.amount).chain(booked(deal.booked_output())))?;
-    let fee = fee(deal.inputs().iter().filter(|input| matches!(input.backing, Backing::Coin(_))).map(|_| fee_ppk));
-    if u128::from(inputs) != u128::from(outputs) + fee {
-        let detail = format!("inputs of {inputs} do not equal outputs of {outputs} plus a fee of {fee}");
-        return Err(Refusal::new(Code::Unbalanced, detail));
-    }
-    Ok(())
+    let coins = deal.inputs().iter().filter(|input| matches!(input.backing, Backing::Coin(_)));
+    Ok((inputs, outputs, fee(coins.map(|_| known.view.charter.fee_ppk))))
 }

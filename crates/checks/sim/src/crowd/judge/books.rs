@@ -146,7 +146,7 @@ impl Judge<'_> {
             Form::Swap => (coins, outputs),
             Form::Deposit { quote, .. } | Form::Cancel(quote, _) => (quote.amount, quote.amount),
             Form::Mint(quote) => (quote.amount, outputs),
-            Form::Melt(quote) => (coins, quote.amount),
+            Form::Melt(quote) => (coins, quote.amount + outputs),
         };
         let times = self.world.log().spends()[&spend.id].times;
         ((taken * times).into(), (issued * times).into())

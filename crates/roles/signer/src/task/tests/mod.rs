@@ -1,5 +1,6 @@
 //! Scripted cases for each rule. The rig does the cryptography, and each test plays the stores and the leader.
 
+mod change;
 mod deposits;
 mod losses;
 mod queries;

@@ -1,0 +1,85 @@
+//! Melts that overpay (NUT-08).
+
+use super::*;
+use tallow_cashu::RestoreRequest;
+use tallow_cashu::treasury::{self as api, MeltRequest};
+
+/// Melts a coin of 16 for `amount`, with blanks made from these secrets.
+fn melt(rig: &Rig, amount: u64, blanks: &[&str]) -> Operation {
+    let quote = MeltQuote { amount, nonce: Hex([1; 16]), destination: "account 7".into() };
+    let outputs = Some(blanks.iter().map(|secret| rig.output(secret, 0)).collect());
+    Operation::Treasury(Box::new(Call::Melt(MeltRequest { quote, inputs: vec![rig.coin("a", 16)], outputs })))
+}
+
+#[track_caller]
+fn change(outcome: Outcome) -> Vec<BlindSignature> {
+    let Outcome::Treasury(answer) = outcome else { panic!("expected a melt's answer, not {outcome:?}") };
+    let api::Answer::MeltQuote(response) = *answer else { panic!("expected a melt's answer, not {answer:?}") };
+    response.change
+}
+
+#[test]
+fn the_leading_blanks_get_the_change_and_keep_their_amounts_in_any_order() {
+    let mut rig = Rig::new();
+    let first = change(rig.run(melt(&rig, 11, &["b", "c", "d"])));
+    assert_eq!(Vec::from_iter(first.iter().map(|it| it.amount)), [1, 4]);
+    let records = rig.records.clone();
+    assert_eq!(change(rig.run(melt(&rig, 11, &["b", "c", "d"]))), first);
+    assert_eq!(change(rig.run(melt(&rig, 11, &["d", "c", "b"]))), [first[1], first[0]]);
+    assert_eq!(rig.records, records);
+
+    let outputs = ["b", "c", "d"].map(|secret| rig.output(secret, 0)).into();
+    let Outcome::Restored(restored) = rig.run(Operation::Restore(RestoreRequest { outputs })) else { panic!() };
+    assert_eq!(restored.signatures, first);
+    for others in [&["b", "c"][..], &["b", "c", "e"]] {
+        assert_eq!(code(rig.run(melt(&rig, 11, others))), Code::AlreadySpent);
+    }
+}
+
+#[test]
+fn the_loser_of_a_race_between_two_orders_gets_the_winners_amounts_from_a_store_that_has_them() {
+    let mut rig = Rig::new();
+    let (mut task, read) = rig.start(melt(&rig, 11, &["c", "b"]));
+    assert!(matches!(rig.give(&mut task, rig.read(&read, &[])), Need::Claim(..)));
+    let first = change(rig.run(melt(&rig, 11, &["b", "c"])));
+    let again = rig.give(&mut task, Progress::Claimed(Claimed::ReadAgain(NOW)));
+    let blanks = rig.give(&mut task, rig.read(&again, &[]));
+    assert_eq!(task.input_count(), 0);
+    let lagging = rig.give(&mut task, rig.read(&blanks, &[0]));
+    assert_eq!(change(rig.finish(&mut task, lagging)), [first[1], first[0]]);
+}
+
+#[test]
+fn a_spare_blank_can_be_used_again_and_changes_no_retry() {
+    let mut rig = Rig::new();
+    let first = rig.run(melt(&rig, 8, &["b", "c"]));
+    assert!(matches!(rig.run(Operation::Swap(rig.swap("z", "c"))), Outcome::Swapped(_)));
+    assert_eq!(rig.run(melt(&rig, 8, &["b", "c"])), first);
+}
+
+#[test]
+fn a_melt_whose_change_cannot_be_given_spends_nothing() {
+    let mut rig = Rig::new();
+    rig.run(Operation::Swap(rig.swap("z", "signed")));
+    let records = rig.records.clone();
+    for (amount, blanks, expected) in [
+        (11, &[][..], Code::Unbalanced),
+        (11, &["b"], Code::Unbalanced),
+        (17, &["b"], Code::Unbalanced),
+        (11, &["b", "b"], Code::DuplicateOutputs),
+        (11, &["b", "signed"], Code::AlreadySigned),
+    ] {
+        assert_eq!(code(rig.run(melt(&rig, amount, blanks))), expected);
+    }
+    assert_eq!(rig.records, records);
+}
+
+#[test]
+fn the_fee_is_no_change_and_without_change_the_blanks_are_no_part_of_the_spend() {
+    let mut rig = Rig::new();
+    rig.view.charter.fee_ppk = 1500;
+    assert_eq!(change(rig.run(melt(&rig, 14, &["b", "b"]))), []);
+    assert_eq!(change(rig.run(melt(&rig, 14, &[]))), []);
+    rig.records.clear();
+    assert_eq!(change(rig.run(melt(&rig, 10, &["b"])))[0].amount, 4);
+}
