@@ -64,7 +64,7 @@ pub struct Catalogue {
     pub tip: Tip,
     /// Those that are finished, newest first.
     pub bases: Vec<Base>,
-    /// Whether the present chain began with the bank, and is not pruned.
+    /// Whether the present chain began with the bank, and nothing of it can have been pruned.
     pub has_genesis: bool,
 }
 
@@ -95,7 +95,9 @@ impl Archive {
         let (bases, tip) = (self.bases_in(BASES)?, self.tip()?);
         let first = tip.state.chain.filter(|chain| chain.is_from_genesis).map(|chain| log::name(chain.first));
         let has_genesis = first.map(|name| self.header(&name)).transpose()?.flatten().is_some();
-        Ok(Catalogue { tip, bases, has_genesis })
+        let catalogue = Catalogue { tip, bases, has_genesis };
+        // Once pruning may have begun, that name can be one that a resumed writer has taken again.
+        Ok(Catalogue { has_genesis: has_genesis && catalogue.needed().is_none(), ..catalogue })
     }
 
     pub(crate) fn bases_in(&self, folder: &str) -> Result<Vec<Base>, Error> {

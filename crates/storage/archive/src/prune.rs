@@ -8,7 +8,7 @@ use tallow_protocol::{SlotSet, Slots};
 
 impl Catalogue {
     /// The bases to keep and the first object of the log to keep, unless everything is needed.
-    fn needed(&self) -> Option<(Vec<Base>, u64)> {
+    pub(crate) fn needed(&self) -> Option<(Vec<Base>, u64)> {
         let chain = self.tip.state.chain.filter(|_| self.complete().covers(Slots::ALL))?;
         let (mut once, mut twice, mut kept) = (SlotSet::default(), SlotSet::default(), Vec::new());
         for base in self.bases.iter().filter(|base| base.object <= self.tip.number) {

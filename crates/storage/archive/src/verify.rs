@@ -56,8 +56,8 @@ impl Archive {
     /// Returns the number after which every object is sound.
     fn verify_log(&self, found: &mut Verification, progress: &mut impl FnMut(u64)) -> Result<u64, Error> {
         let last = found.catalogue.tip.number;
-        // What is before the oldest base is being pruned, or was left by a writer that found itself shut out.
-        let oldest = found.catalogue.bases.last().filter(|_| !found.catalogue.has_genesis).map_or(1, |it| it.object);
+        // What is before that is being pruned, or was left by a writer that found itself shut out.
+        let oldest = found.catalogue.needed().map_or(1, |(_, first)| first.max(1));
         let Some(&first) = self.numbers(LOG, oldest..=last, End::Lowest)?.first() else { return Ok(last) };
         let (mut unbroken_after, mut before, mut books) = (first - 1, None, None);
         for start in (first..=last).step_by(OBJECTS_AT_ONCE) {

@@ -57,7 +57,7 @@ pub fn await_archived(rig: &Rig) {
     until("the log to be archived", || most("tallow_archive_unarchived_entries") == Some(0.0));
 }
 
-fn verification(bank: &Bank) -> Value {
+pub fn verification(bank: &Bank) -> Value {
     serde_json::from_slice(&tallow(bank.dir(), &["verify-archive", "--json"]).stdout).unwrap_or_default()
 }
 

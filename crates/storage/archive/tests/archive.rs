@@ -1,0 +1,224 @@
+//! Bases, pruning and reading back, with the test standing in for the leader and the stores.
+
+#![allow(clippy::unwrap_used)]
+
+use proptest::prelude::*;
+use std::collections::BTreeSet;
+use tallow_archive::{Appended, Archive, Base, Chain, Condition, Error, Page, Reader, SimBucket, Tip, TipState};
+use tallow_protocol::fixture::{self, claim, write};
+use tallow_protocol::message::peer::{LogEntry, Payload};
+use tallow_protocol::{Entry, Generation, History, Key, Kind, Ledger, Mark, NodeId, Slots, Summary, Term};
+
+const HALVES: [Slots; 2] = [Slots { first: 0, last: 0x7fff }, Slots { first: 0x8000, last: 0xffff }];
+
+/// A bank that writes one note in each object of its log. Its pieces are lists of keys.
+struct Bank {
+    bucket: SimBucket,
+    archive: Archive,
+    tip: Tip,
+    summary: Summary,
+    keys: BTreeSet<Key>,
+}
+
+impl Bank {
+    fn new() -> Self {
+        let (bucket, summary) =
+            (SimBucket::new(), Summary { history: History::default(), ledger: Ledger::new(fixture::view(1)) });
+        let mut bank = Self { archive: bucket.archive(), bucket, tip: Tip::default(), summary, keys: BTreeSet::new() };
+        bank.begin_chain();
+        let opening = bank.commit(Payload::Opening(Term { number: 1, ..Term::default() }));
+        bank.ship(vec![opening]);
+        bank
+    }
+
+    fn begin_chain(&mut self) {
+        let first = self.tip.number + 1;
+        self.tip.state.chain = Some(Chain { first, began_at: 0, is_from_genesis: first == 1, last_summary: first });
+        self.ship(Vec::new());
+    }
+
+    fn commit(&mut self, payload: Payload) -> LogEntry {
+        let entry = LogEntry::after(self.summary.history.head().hash, 1, payload);
+        self.summary.history.push(entry.opens(), entry.hash);
+        entry
+    }
+
+    fn spend(&mut self) -> LogEntry {
+        let note = write(Kind::Note, 1, self.keys.len() as u64, 1);
+        self.keys.insert(note.key);
+        let entry = Entry::Claims(vec![claim([note])]);
+        self.summary.ledger.apply(0, &entry);
+        self.commit(Payload::Entry(borsh::to_vec(&entry).unwrap().into()))
+    }
+
+    fn ship(&mut self, entries: Vec<LogEntry>) {
+        let (mut chain, number) = (self.tip.state.chain.unwrap(), self.tip.number + 1);
+        chain.last_summary = if number % 5 == 0 { number } else { chain.last_summary };
+        let summary = (chain.last_summary == number).then(|| self.summary.clone());
+        let state = TipState { mark: self.summary.history.head(), chain: Some(chain), ..TipState::default() };
+        let Appended::Done(tip) = self.archive.append(&self.tip, state, entries, summary).unwrap() else {
+            panic!("it is taken")
+        };
+        self.tip = *tip;
+    }
+
+    fn run(&mut self, objects: usize) {
+        for _ in 0..objects {
+            let entry = self.spend();
+            self.ship(vec![entry]);
+        }
+    }
+
+    fn base(&self, slots: Slots) -> Base {
+        let base = Base {
+            object: self.tip.number,
+            time: 0,
+            slots,
+            store: NodeId(10),
+            nonce: self.bucket.names().len() as u32,
+        };
+        let keys = Vec::from_iter(self.keys.iter().filter(|key| slots.contains(key)));
+        for (piece, number) in keys.chunks(3).zip(1..) {
+            self.archive.write_piece(&base, number, &borsh::to_vec(piece).unwrap().into()).unwrap();
+        }
+        self.archive.finish_base(&base, keys.chunks(3).len() as u64).unwrap();
+        base
+    }
+
+    fn prune(&self) {
+        while self.archive.prune(&self.archive.catalogue().unwrap()).unwrap() {}
+    }
+
+    /// The keys that a reader gets, and how much damage it met.
+    fn read(&self, has: Option<Mark>) -> (BTreeSet<Key>, usize) {
+        let mut reader = Reader::new(self.archive.clone(), Slots::ALL, self.archive.tip().unwrap().number, has);
+        let mut keys = BTreeSet::new();
+        while let Some(pages) = reader.read().unwrap() {
+            for page in pages {
+                match page {
+                    Page::Chunk(bytes) => keys.extend(borsh::from_slice::<Vec<Key>>(&bytes).unwrap()),
+                    Page::Records(records) => keys.extend(records.iter().map(|record| record.key)),
+                }
+            }
+            self.bucket.set_condition(Condition::Down);
+            assert!(!matches!(reader.clone().read(), Err(Error::Damaged(_))), "an outage passed for damage");
+            self.bucket.set_condition(Condition::Sound);
+        }
+        (keys, reader.damage().len())
+    }
+
+    fn is_restorable(&self) -> bool {
+        self.archive.verify(|_| true, |_| {}).unwrap().restorable.covers(Slots::ALL)
+    }
+
+    fn damage(&self, part: &str) {
+        self.bucket.damage(self.bucket.names().iter().find(|name| name.contains(part)).unwrap(), 30);
+    }
+}
+
+#[test]
+fn a_store_that_has_the_start_of_the_log_reads_only_the_rest() {
+    let mut bank = Bank::new();
+    bank.run(40);
+    let (has, old) = (bank.tip.state.mark, bank.keys.clone());
+    bank.run(3);
+    bank.base(Slots::ALL);
+    bank.run(3);
+    assert_eq!(bank.read(Some(has)).0.intersection(&old).count(), 1, "all but the object that has its mark is spared");
+    assert!(bank.read(Some(has)).0.is_superset(&(&bank.keys - &old)));
+    assert_eq!(bank.read(Some(has.forked())), (bank.keys.clone(), 0));
+}
+
+#[test]
+fn the_archive_keeps_two_bases_and_the_older_makes_up_for_damage_to_the_newer() {
+    let (mut bank, mut newest) = (Bank::new(), Vec::new());
+    for _ in 0..5 {
+        bank.run(30);
+        newest = HALVES.map(|slots| bank.base(slots)).into();
+        bank.prune();
+    }
+    let count = |part| bank.bucket.names().iter().filter(|name| name.contains(part)).count();
+    assert_eq!((count("/bases/"), count("/log/")), (4, 32));
+    bank.damage(&format!("pieces/{}", newest[0]));
+    assert_eq!((bank.read(None), bank.is_restorable()), ((bank.keys.clone(), 0), true));
+    bank.damage("log/000000/000/140");
+    let (keys, damage) = bank.read(None);
+    assert!(damage == 1 && keys.len() + 1 >= bank.keys.len() && !bank.is_restorable());
+}
+
+#[test]
+fn after_a_gap_it_is_incomplete_and_prunes_nothing_until_every_slot_has_a_new_base() {
+    let mut bank = Bank::new();
+    for _ in 0..2 {
+        bank.run(10);
+        bank.base(Slots::ALL);
+    }
+    (0..10).for_each(|_| _ = bank.spend());
+    bank.begin_chain();
+    bank.run(2);
+    let before = bank.bucket.names();
+    bank.base(HALVES[0]);
+    bank.prune();
+    assert_eq!(bank.archive.catalogue().unwrap().complete(), HALVES[0].into());
+    assert!(before.iter().all(|name| bank.bucket.names().contains(name)) && !bank.is_restorable());
+    bank.base(HALVES[1]);
+    assert_eq!((bank.read(None), bank.is_restorable()), ((bank.keys.clone(), 0), true));
+}
+
+#[test]
+fn a_writer_that_is_resumed_after_its_next_name_was_pruned_is_told_so() {
+    let mut bank = Bank::new();
+    let images = [Tip::default(), bank.tip.clone()];
+    for _ in 0..2 {
+        bank.run(10);
+        bank.base(Slots::ALL);
+    }
+    bank.prune();
+    for image in images {
+        assert_eq!(bank.archive.append(&image, image.state.clone(), Vec::new(), None).unwrap(), Appended::Orphaned);
+    }
+    assert!(bank.archive.verify(|_| true, |_| {}).unwrap().is_sound());
+}
+
+#[test]
+fn a_base_that_lacks_a_piece_never_counts() {
+    let bank = Bank::new();
+    let base = Base { object: 1, time: 0, slots: Slots::ALL, store: NodeId(10), nonce: 0 };
+    [1, 3].into_iter().for_each(|number| bank.archive.write_piece(&base, number, &"rows".into()).unwrap());
+    assert!(matches!(bank.archive.finish_base(&base, 3), Err(Error::Damaged(_))));
+    assert_eq!(bank.archive.drafts(&bank.archive.catalogue().unwrap()).unwrap(), [(base, 3)]);
+}
+
+#[test]
+fn closing_takes_the_next_name_once_and_keeps_the_books() {
+    let (mut bank, generation) = (Bank::new(), Generation { number: 1, nonce: 0 });
+    bank.run(6);
+    let closed = bank.archive.close(generation).unwrap().unwrap();
+    assert_eq!(bank.archive.close(generation).unwrap().as_ref(), Some(&closed));
+    assert_eq!(bank.archive.append(&bank.tip, bank.tip.state.clone(), Vec::new(), None).unwrap(), Appended::Taken);
+    assert_eq!(bank.archive.summary(&closed).unwrap(), Some(bank.summary));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    /// Whatever is damaged, a reader that misses a record says so, and so does verifying.
+    #[test]
+    fn no_record_is_missed_in_silence(
+        steps in prop::collection::vec((1..8usize, 0..4usize), 1..12),
+        victims in prop::collection::vec(any::<prop::sample::Index>(), 0..3),
+    ) {
+        let mut bank = Bank::new();
+        for (objects, what) in steps {
+            bank.run(objects);
+            HALVES.get(what).into_iter().for_each(|slots| _ = bank.base(*slots));
+            bank.prune();
+        }
+        prop_assert_eq!(bank.archive.summary(&bank.tip).unwrap(), Some(bank.summary.clone()));
+        prop_assert!(bank.archive.verify(|_| true, drop).unwrap().is_sound());
+        victims.iter().enumerate().for_each(|(at, victim)| bank.bucket.damage(victim.get(&bank.bucket.names()).as_str(), 25 + at));
+        let (keys, damage) = bank.read(None);
+        prop_assert!(keys == bank.keys || damage > 0 && !bank.is_restorable());
+        prop_assert_eq!(bank.archive.verify(|_| true, |_| {}).unwrap().is_sound(), victims.is_empty());
+    }
+}
