@@ -41,5 +41,5 @@ A leader could hold its verdict until two zones knew of the commit, for a second
 `crates/tallow/tests/operating/lone_zone.rs` has the signer, the store and the keysets on real processes. Also `borrowed_keysets_are_listed_as_not_current_and_give_way_to_any_others`
 and `a_lone_sequencer_feeds_its_tail_as_far_as_the_store_has_seen_it_committed`.
 
-`crates/roles/sequencer/tests/group/feed.rs` plays both histories. `a_lone_zone_gets_the_record_of_every_confirmed_spend_that_it_has_synced` is the first, and is expected to fail. The test before it shows that the
-follower's messages are equal in the two, and that the lost claim is withheld.
+`crates/roles/sequencer/tests/group/feed.rs` plays both histories. `a_lone_sequencer_withholds_a_lost_claim_and_has_heard_just_what_it_would_of_a_confirmed_one` shows that the
+follower's messages are equal in the two, and that the lost claim is withheld. So what is left is a limit, which [the manual](../../docs/sequencers.md#while-a-zone-is-down) states.

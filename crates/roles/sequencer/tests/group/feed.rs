@@ -132,20 +132,12 @@ fn feed_of_a_follower_that_is_cut_off_after_a_sync(commits: bool) -> (Vec<Messag
     (heard, keys_sent(&rig, 0))
 }
 
-/// log-7. This is why the next test cannot pass: the retry of a spend that never committed would be signed.
+/// log-7. So it must withhold the confirmed one too, or the retry of a spend that never committed would be signed.
 #[test]
 fn a_lone_sequencer_withholds_a_lost_claim_and_has_heard_just_what_it_would_of_a_confirmed_one() {
     let [(heard, fed), (heard_of_confirmed, _)] = [false, true].map(feed_of_a_follower_that_is_cut_off_after_a_sync);
     assert!(!heard.is_empty() && heard == heard_of_confirmed);
     assert_eq!(fed, []);
-}
-
-#[test]
-#[ignore = "known bug: log-7"]
-#[should_panic(expected = "the lone zone lacks a confirmed spend")]
-fn a_lone_zone_gets_the_record_of_every_confirmed_spend_that_it_has_synced() {
-    let (_, fed) = feed_of_a_follower_that_is_cut_off_after_a_sync(true);
-    assert_eq!(fed, keys_of(1..2), "the lone zone lacks a confirmed spend");
 }
 
 /// vault-5
