@@ -6,9 +6,8 @@ fn misses(trial: Trial) -> Vec<(u64, Violation)> {
     (0..12).filter_map(|seed| Some((seed, trial.run(seed).violation?))).collect()
 }
 
+/// region-1
 #[test]
-#[ignore = "known bug: region-1"]
-#[should_panic(expected = "the loss of the leader held a payment")]
 fn a_lost_leader_is_replaced_in_time_at_any_distance() {
     assert_eq!(misses(Trial::LostLead), [], "the loss of the leader held a payment");
 }

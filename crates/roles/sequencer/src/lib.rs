@@ -26,6 +26,7 @@ mod leader;
 mod log;
 mod orders;
 mod packed;
+mod relay;
 mod sequencer;
 mod shipper;
 mod state;

@@ -41,6 +41,10 @@ pub(crate) enum Unpacked {
     Command(Command),
 }
 
+pub(crate) fn is_claims(entry: &[u8]) -> bool {
+    entry.first() == Some(&CLAIMS)
+}
+
 /// Reads the entry at a position, and hands over each write of its claims.
 pub(crate) fn unpack(position: Position, entry: &[u8], mut each: impl FnMut(&EncodedWrite)) -> Result<Unpacked, Error> {
     let undecodable = |_| Error::Undecodable(position);

@@ -5,9 +5,11 @@ use crate::group::Group;
 use crate::introductions::Introductions;
 use crate::job::{Done, Finished, Job, Work};
 use crate::leader::{Leader, Outbox, Table, time};
+use crate::relay::{self, Relays};
 use crate::shipper::Shipper;
 use crate::trim::Trimmer;
 use crate::{Config, Context, Error, log, orders, voters};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_archive::Archive;
@@ -38,6 +40,9 @@ pub struct Sequencer {
     pub(crate) feed: Feed,
     pub(crate) trimmer: Trimmer,
     pub(crate) shipper: Shipper,
+    pub(crate) relays: Relays,
+    /// The last poll of each signer. A new leader answers it again, which spares the signer half a round trip and a wait.
+    polls: BTreeMap<NodeId, (Peer, ViewQuery)>,
     /// Every node knows the sequencers with which the bank was created, so those have none.
     introductions: Option<Introductions>,
     /// The stores that a recovery has named. They are let in while it is fenced, since its log may be too old to list them.
@@ -82,6 +87,8 @@ impl Sequencer {
             outbox: Outbox::default(),
             feed: Feed::default(),
             trimmer: Trimmer::default(),
+            relays: Relays::default(),
+            polls: BTreeMap::new(),
             vitals: Default::default(),
             claims: Vec::new(),
             barriers: Vec::new(),
@@ -138,11 +145,11 @@ impl Sequencer {
                 self.shipper.handle_query(from, query.id, &self.group);
             }
             Message::Progress(progress) => self.trimmer.handle_progress(from.node, progress, cx.now),
-            Message::ViewQuery(ViewQuery { id, edition, seen }) => {
-                self.introductions.iter_mut().for_each(|introductions| introductions.hear(from.node));
-                let holds = self.group.handle_seen(from.node, &seen, cx);
-                if self.group.may_serve(seen.lineage.generation, cx.now) {
-                    self.view_queries.push((from, id, edition, holds));
+            Message::ViewQuery(query) => self.handle_view_query(from, query, cx),
+            Message::Relay(relay) => self.relays.pass_on(from, relay, &self.group, cx),
+            Message::Relayed(relayed) => {
+                if let Some((signer, message)) = self.relays.open(from, relayed, &self.group) {
+                    self.handle_message(signer, message, cx);
                 }
             }
             Message::Testimony(seen) => _ = self.group.handle_seen(from.node, &seen, cx),
@@ -160,6 +167,18 @@ impl Sequencer {
             }
             Message::Order(order) => self.orders.push((from, order)),
             _ => {}
+        }
+    }
+
+    fn handle_view_query(&mut self, from: Peer, query: ViewQuery, cx: &mut Context) {
+        self.introductions.iter_mut().for_each(|introductions| introductions.hear(from.node));
+        let holds = self.group.handle_seen(from.node, &query.seen, cx);
+        if self.group.may_serve(query.seen.lineage.generation, cx.now) {
+            self.view_queries.push((from, query.id, query.edition, holds));
+        }
+        let is_signer = self.group.directory().member(from.node).is_some_and(|member| member.role == Role::Signer);
+        if is_signer && !relay::is_relayed(from) {
+            self.polls.insert(from.node, (from, query));
         }
     }
 
@@ -220,6 +239,7 @@ impl Sequencer {
         self.trimmer.run(&self.config, self.shipper.shipped(&self.group), &mut self.group, cx);
         self.vitals.watch(&self.group, self.outbox.objections.drain(..), cx);
         self.stop_if_done(cx);
+        self.relays.wrap_replies(cx);
         Ok(if has_more { cx.now } else { self.group.deadline(cx.now).min(ship_at) })
     }
 
@@ -237,6 +257,12 @@ impl Sequencer {
             self.vitals.terms_led += 1;
             // The last report may rest on an empty or old log.
             self.vitals.time = time::Report::new(group, cx);
+            for (from, query) in std::mem::take(&mut self.polls).into_values() {
+                let holds = query.seen.marks.iter().all(|mark| group.holds(mark));
+                if holds && query.seen.lineage.generation == group.generation() {
+                    self.view_queries.push((from, query.id, query.edition, holds));
+                }
+            }
         }
     }
 
@@ -360,7 +386,7 @@ impl Machine for Sequencer {
             Event::Done(Done(Finished::Write(Ok(tail)))) => {
                 self.vitals.syncs += 1;
                 self.vitals.sync_time += self.group.write_age(cx.now);
-                self.group.handle_written(tail);
+                self.group.handle_written(tail, cx.now);
             }
             // After a failed sync nobody can say what the disk holds, so there is no second try.
             Event::Done(Done(Finished::Write(Err(error)))) => cx.halt(Halt::Failed(error.to_string())),

@@ -19,10 +19,11 @@ use tallow_protocol::message::operation::{
     Catalogue, Doubt, Moment, OUTAGE_AFTER, Operation, Outcome, PAYMENT_ITEMS_MAX, Ping, Pong, RequestId, Requests,
 };
 use tallow_protocol::message::recover::{Holdings, Inspect, Inspected};
+use tallow_protocol::message::relay::Relayed;
 use tallow_protocol::message::view::ViewReply;
 use tallow_protocol::message::watch::Tag;
 use tallow_protocol::{
-    Class, Edition, Event, Generation, Halt, Job as _, Machine, Map, Message, Metrics, NodeId, Peer, Stoppage,
+    Class, Edition, Event, Generation, Halt, Job as _, Machine, Map, Message, Metrics, NodeId, Peer, Role, Stoppage,
     Timestamp, View,
 };
 use tallow_seen::SeenFile;
@@ -206,7 +207,8 @@ impl Signer {
             Message::PayoutsReply(reply) if self.follower.marks.accept_stamp(from.node, reply.stamp) => {
                 self.payouts.handle(reply, &mut self.ready);
             }
-            Message::ViewReply(reply) => self.handle_view(from.node, reply, cx),
+            Message::ViewReply(reply) => self.handle_view(from.node, None, reply, cx),
+            Message::Relayed(relayed) => self.handle_relayed(from.node, relayed, cx),
             Message::Introduction(_) => cx.reply(from, self.follower.query(cx.now)),
             Message::Inspect(Inspect { id, fence, .. }) => {
                 fence.iter().for_each(|fence| _ = self.follower.marks.kept.incarnations.merge(&fence.incarnations));
@@ -221,9 +223,18 @@ impl Signer {
         }
     }
 
-    fn handle_view(&mut self, from: NodeId, reply: ViewReply, cx: &mut Context) {
+    fn handle_relayed(&mut self, via: NodeId, Relayed { origin, parcel }: Relayed, cx: &mut Context) {
+        let is_listed = self.follower.view.members_with(Role::Sequencer).any(|member| member.id == origin);
+        match parcel.open(Role::Sequencer, Role::Signer).filter(|_| is_listed) {
+            Some(Message::ViewReply(reply)) => self.handle_view(origin, Some(via), reply, cx),
+            Some(message) => self.handle_message(Peer::dialled(origin), message, cx),
+            None => {}
+        }
+    }
+
+    fn handle_view(&mut self, from: NodeId, via: Option<NodeId>, reply: ViewReply, cx: &mut Context) {
         let was_borrowed = self.follower.is_borrowed();
-        if !self.follower.handle(from, reply, cx.now) {
+        if !self.follower.handle(from, via, reply, cx.now) {
             return;
         }
         if was_borrowed {
@@ -499,7 +510,7 @@ impl Machine for Signer {
             Event::Message(..) if self.is_stopping => {}
             Event::Message(from, message) => self.handle_message(from, message, cx),
             Event::Unreachable(peer) => {
-                self.follower.lose(peer.node);
+                self.follower.note_unreachable(peer.node);
                 self.reads.lose(peer.node, cx.now);
                 for id in self.gateways.take_closed(peer) {
                     self.remove(id);
@@ -573,6 +584,8 @@ impl Machine for Signer {
         }
         metrics.counter("signer_repeated_reads", "Times that an operation had to read again.", self.repeated_reads);
         self.reads.report(self.now, metrics);
+        let is_relayed = self.follower.leader().is_some_and(|leader| leader.via.is_some());
+        metrics.gauge("signer_relayed", "Whether it reaches the leader only through a follower.", is_relayed.into());
         metrics.gauge("signer_tasks", "Operations under way.", self.tasks.len() as f64);
         let delay = self.compute.delay(Class::Payment, self.now).as_secs_f64();
         metrics.gauge("signer_queue_delay_seconds", "How long a payment has waited for a thread.", delay);

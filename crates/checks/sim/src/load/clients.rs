@@ -81,6 +81,11 @@ impl Clients {
         moved.into_iter().for_each(|(_, (_, payment))| self.send(payment, world));
     }
 
+    /// Uses every gateway again.
+    pub fn readmit(&mut self, world: &World) {
+        self.gateways = world.gateways();
+    }
+
     pub fn handle(&mut self, event: ClientEvent, world: &mut World) -> Result<(), Violation> {
         match event {
             ClientEvent::Wake(NOTHING) => {}
@@ -96,7 +101,7 @@ impl Clients {
     /// Sends what falls due in this millisecond.
     fn tick(&mut self, world: &mut World) {
         let Some(keyset) = self.keyset else {
-            world.call(self.gateways[0], Call::get("/v1/keysets"), millis(100));
+            world.call(self.gateways[0], Call::get("/v1/keysets"), millis(2000));
             return world.wake_after(millis(100), TICK);
         };
         world.wake_after(millis(1), TICK);

@@ -4,13 +4,14 @@ use super::clients::Load;
 use super::failure::{PEAK, warm_up};
 use super::{Bench, millis};
 use crate::report::require;
-use crate::world::{Cut, Death};
-use crate::{Dice, Distances, Violation};
+use crate::world::{Cut, Death, Input};
+use crate::{Dice, Violation};
 use std::time::Duration;
 use tallow_protocol::{NodeId, Role};
 
 const LOAD: Load = Load { steady: 200, polls: 50, ..PEAK };
 const OUTAGE: Duration = millis(3000);
+const RESTART_MAX: Duration = millis(10_000);
 /// No payment may wait longer than this and so many round trips between the farthest zones.
 const WAIT_MAX: (Duration, u32) = (millis(150), 6);
 
@@ -28,7 +29,7 @@ enum Blow {
 /// The leader or its zone is lost to everybody.
 pub(super) fn lose(bench: &mut Bench) -> Result<(), Violation> {
     use Blow::*;
-    spread(bench)?;
+    settle(bench)?;
     let leader = bench.leader();
     let (victims, name) =
         if bench.world.random.bool() { (vec![leader], "the leader") } else { (bench.zone_of(leader), "its zone") };
@@ -42,7 +43,7 @@ pub(super) fn lose(bench: &mut Bench) -> Result<(), Violation> {
 
 /// The leader is cut off from some or all of the nodes of one role.
 pub(super) fn part(bench: &mut Bench) -> Result<(), Violation> {
-    spread(bench)?;
+    settle(bench)?;
     let (leader, term) = (bench.leader(), bench.world.log().head().term);
     let role = bench.world.random.pick(&[Role::Signer, Role::Signer, Role::Sequencer, Role::Store]);
     let mut others = bench.world.ids(|member| member.role == role && member.id != leader);
@@ -58,10 +59,44 @@ pub(super) fn part(bench: &mut Bench) -> Result<(), Violation> {
     Ok(())
 }
 
-/// Moves the zones apart, and lets the bank get used to that under its load.
-fn spread(bench: &mut Bench) -> Result<(), Violation> {
-    let distances = Distances::draw(&mut bench.world.random);
-    bench.world.network.distances = distances;
+/// Each zone in turn is told to stop, as for an upgrade, and the next waits until it is ready again.
+pub(super) fn roll(bench: &mut Bench) -> Result<(), Violation> {
+    settle(bench)?;
+    let (began_at, refusals) = (bench.world.now(), bench.clients.refusals);
+    let mut sequencers = bench.world.ids(|member| member.role == Role::Sequencer);
+    bench.world.random.shuffle(&mut sequencers);
+    for sequencer in sequencers {
+        let (zone, stopped_at) = (bench.zone_of(sequencer), bench.world.now());
+        bench.clients.avoid(&zone, &mut bench.world);
+        for &id in &zone {
+            bench.world.give(id, Input::Stop);
+            bench.world.node(id).down_until = stopped_at + millis(1500);
+        }
+        bench.pass(millis(2000))?;
+        while !zone.iter().all(|id| bench.world.is_ready(*id)) {
+            require!(bench.pass(millis(100))?.end < stopped_at + RESTART_MAX, Collapsed, "{zone:?} did not come back");
+        }
+        bench.clients.readmit(&bench.world);
+        bench.pass(millis(500))?;
+    }
+    let (span, limit) = (began_at..bench.world.now(), wait_max(bench));
+    let end = bench.pass(limit + millis(1))?.end;
+    let (worst, refusals) = (bench.clients.wait(100, &span, end), bench.clients.refusals - refusals);
+    bench.note(format_args!("{refusals} refusals; worst wait {worst:.0?}, of {limit:.0?}"));
+    require!(refusals == 0, Slow, "{refusals} payments got a 503");
+    require!(worst <= limit, Slow, "a payment took {worst:.0?}, of {limit:.0?}");
+    Ok(())
+}
+
+fn wait_max(bench: &Bench) -> Duration {
+    // The weather makes up the rest of a round trip.
+    let round_trip = bench.world.network.distances.longest() + bench.world.setup.inside.latency_max;
+    WAIT_MAX.0 + WAIT_MAX.1 * round_trip
+}
+
+/// Lets the lead move to where it is best placed, and the bank get used to its load.
+fn settle(bench: &mut Bench) -> Result<(), Violation> {
+    let distances = bench.world.network.distances;
     bench.note(format_args!("zones {:.0?} apart", distances.0));
     bench.pass(millis(3000))?;
     warm_up(LOAD, bench)?;
@@ -86,9 +121,7 @@ fn strike(blow: Blow, victims: &[NodeId], others: &[NodeId], bench: &mut Bench) 
 
 /// Lets the outage pass, brings its victims back, and holds every wait against the bound.
 fn judge(victims: &[NodeId], bench: &mut Bench) -> Result<(), Violation> {
-    // The weather makes up the rest of a round trip.
-    let round_trip = bench.world.network.distances.longest() + bench.world.setup.inside.latency_max;
-    let limit = WAIT_MAX.0 + WAIT_MAX.1 * round_trip;
+    let limit = wait_max(bench);
     let outage = bench.pass(OUTAGE)?;
     for &id in victims {
         bench.world.resume(id);

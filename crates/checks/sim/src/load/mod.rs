@@ -12,7 +12,7 @@ mod slow;
 
 use crate::run::{guard, report};
 use crate::world::Death;
-use crate::{Breach, Report, Setup, Violation, Weather, World};
+use crate::{Breach, Distances, Report, Setup, Violation, Weather, World};
 use clients::{Clients, Load};
 use std::time::Duration;
 use tallow_protocol::{NodeId, Role, Schedule};
@@ -60,6 +60,9 @@ pub enum Trial {
     /// At the same distances, the leader is cut off from signers, stores or sequencers alone.
     #[value(skip)]
     PartedLeader,
+    /// At the same distances, each zone in turn is stopped and started again.
+    #[value(skip)]
+    RollingRestart,
     /// As `StarvedSequencers`, but four times as slow. It misses its bounds (load-2), so only its marked test runs it.
     #[value(skip)]
     CrawlingSequencers,
@@ -71,7 +74,7 @@ pub enum Trial {
 impl Trial {
     /// Runs it. The seed decides the details that it leaves open.
     pub fn run(self, seed: u64) -> Report {
-        let mut world = World::new(setup(seed));
+        let mut world = World::new(Setup { distances: self.distances(seed), ..setup(seed) });
         let mut bench = Bench { clients: Clients::new(&mut world), world, figures: format!("{self:?}") };
         let violation = guard(|| {
             bench.start()?;
@@ -85,6 +88,11 @@ impl Trial {
         Report { faults: 1, figures: Some(bench.figures), ..report(bench.world, violation) }
     }
 
+    fn distances(self, seed: u64) -> Distances {
+        let is_spread = matches!(self, Self::LostLead | Self::PartedLeader | Self::RollingRestart);
+        if is_spread { Distances::draw(&mut fastrand::Rng::with_seed(seed)) } else { Distances::default() }
+    }
+
     fn play(self, bench: &mut Bench) -> Result<(), Violation> {
         use Trial::*;
         match self {
@@ -95,6 +103,7 @@ impl Trial {
             FailedZoneNearPeak => failure::near_peak(bench),
             LostLead => lead::lose(bench),
             PartedLeader => lead::part(bench),
+            RollingRestart => lead::roll(bench),
             CatchUp => failure::catch_up(bench),
             DistantLeader | ThrottledNode => slow::slow_node(self, bench),
             SlowSyncs => slow::slow_syncs(bench),

@@ -106,7 +106,7 @@ impl World {
     pub(super) fn write_time(&mut self, id: NodeId, bytes: u64, syncs: u64) -> Duration {
         let (now, speed) = (self.now, self.nodes[&id].speed);
         let time = DISK_BYTE_TIME * speed.disk * bytes as u32 + speed.sync_delay * syncs as u32;
-        if speed.sync_delay > self.setup.sync_delay(&self.nodes[&id].member.zone) {
+        if speed.sync_delay * syncs as u32 > SLUGGISH_WELL_MAX {
             let node = self.node(id);
             node.slow_job_until = node.slow_job_until.max(now + time);
         }

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_protocol::message::peer::Step;
 use tallow_protocol::message::recover::Holdings;
+use tallow_protocol::message::relay::{Parcel, Relay, Relayed};
 use tallow_protocol::message::sequencer_admin::{Action as Ordered, Outcome};
 use tallow_protocol::{Map, Message, NodeId, Peer, Role, admits, may_testify, message};
 
@@ -30,6 +31,8 @@ pub(crate) struct Network {
     /// The number of each open connection, by who dialled and who accepted.
     connections: BTreeMap<(NodeId, NodeId), u32>,
     connections_made: u32,
+    /// The machine that last gave each message to a relay, with the disk that it then had.
+    origins: BTreeMap<Parcel, Witness>,
     /// When each link will have sent all that it was given, by sender and receiver.
     pub(super) idle_at: Map<(NodeId, NodeId), Duration>,
     /// When the last message that keeps its order arrives, by sender and receiver.
@@ -67,10 +70,16 @@ impl Network {
             misled: BTreeMap::new(),
             connections: BTreeMap::new(),
             connections_made: 0,
+            origins: BTreeMap::new(),
             idle_at: Map::default(),
             last_arrival: Map::default(),
         }
     }
+}
+
+/// The role at the other end of a relay.
+fn far_end(role: Role) -> Role {
+    if role == Role::Signer { Role::Sequencer } else { Role::Signer }
 }
 
 /// Only a ledger, a view or a catalogue grows with a bank's age. Whoever fills any other message must bound it.
@@ -100,9 +109,15 @@ impl World {
         if is_too_long(message, bytes.len(), self.nodes[&from].member.role) {
             return self.fail(Breach::Crashed.because(format!("node {from} sent {} bytes at once", bytes.len())));
         }
-        if let Err(violation) =
-            self.observer.sent((from, self.nodes[&from].member.role), to.node, message, self.now, &mut self.coverage)
-        {
+        // A relayed message is judged as it leaves its origin, as if it went straight to the other end.
+        let role = self.nodes[&from].member.role;
+        let mut unwrapped = None;
+        if let Message::Relay(Relay { signer, parcel }) = message {
+            self.network.origins.insert(parcel.clone(), self.observer.memories.witness(from));
+            unwrapped = parcel.open(role, far_end(role)).map(|inner| (signer.unwrap_or(to.node), inner));
+        }
+        let (end, said) = unwrapped.as_ref().map_or((to.node, message), |(end, inner)| (*end, inner));
+        if let Err(violation) = self.observer.sent((from, role), end, said, self.now, &mut self.coverage) {
             tracing::debug!("{from} -> {} {message:?}", to.node);
             return self.fail(violation);
         }
@@ -186,6 +201,11 @@ impl World {
         let Some(message) = (if is_witness { message.testimony() } else { Some(message) }) else { return };
         tracing::trace!("{} -> {to} {message:?}", from.node);
         self.observer.delivered(source, to, &message, self.now);
+        if let Message::Relayed(Relayed { parcel, .. }) = &message {
+            let inner = parcel.open(far_end(receiver), receiver).expect("nodes relay only what they may send");
+            self.observer.delivered(self.network.origins[parcel], to, &inner, self.now);
+            self.coverage.hit("wire: a message is relayed");
+        }
         let time = self.nodes[&to].speed.receive_time(&message, bytes.len());
         self.running(to).into_iter().for_each(|running| running.inbox_time += time);
         self.give(to, Input::Message(from, message));

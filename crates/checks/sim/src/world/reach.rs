@@ -266,7 +266,7 @@ impl World {
         let is_ill = node.is_full
             || node.disk.has_failed()
             || node.sluggish > SLUGGISH_WELL_MAX
-            || node.speed.sync_delay > self.setup.sync_delay(&node.member.zone)
+            || node.speed.sync_delay > SLUGGISH_WELL_MAX
             || self.now < node.slow_job_until
             || node.clock.rate_percent() < 100;
         node.running.as_ref().is_some_and(|running| running.paused.is_none()) && !is_ill

@@ -9,6 +9,7 @@ pub mod payouts;
 pub mod peer;
 pub mod read;
 pub mod recover;
+pub mod relay;
 pub mod sequencer_admin;
 pub mod store_admin;
 pub mod view;
@@ -94,6 +95,8 @@ messages! {
     23 Progress(feed::Progress): Store => Sequencer;
     24 Order(sequencer_admin::Order): Admin => Sequencer;
     25 OrderReply(sequencer_admin::OrderReply): Sequencer => Admin;
+    26 Relay(relay::Relay): Signer | Sequencer => Sequencer;
+    27 Relayed(relay::Relayed): Sequencer => Sequencer | Signer;
     29 Unfollow(feed::Unfollow): Store => Sequencer;
 
     70 PayoutsQuery(payouts::PayoutsQuery): Signer => Sequencer;

@@ -151,12 +151,14 @@ pub enum Step {
         granted: bool,
         /// In a refusal, the last entry that the voter knows to be committed.
         committed: LogId,
+        /// The end of the voter's log, where the winner's first append should begin.
+        last: LogId,
     },
     /// The leader replaces the log of a follower that is too far behind with this encoded state.
     Snapshot(Bytes),
     /// The leader asks the receiver to stand at once.
     TimeoutNow,
-    /// A follower times the round trip to another voter. This is no part of Raft itself.
+    /// A sequencer that does not lead times the round trip to another voter. This is no part of Raft itself.
     Ping {
         /// By the sender's own clock.
         sent_micros: u64,
@@ -169,6 +171,8 @@ pub enum Step {
         sent_micros: u64,
         /// The longest silence that the sender has lately seen a leader come back from.
         silence_millis: u16,
+        /// How long the sender's latest write took, or has taken so far.
+        write_millis: u16,
     },
 }
 

@@ -22,18 +22,17 @@ const GAP_MAX: Duration = Duration::from_millis(30);
 const JITTER: Range<u64> = 0..8;
 /// How long after its connection to the leader breaks a follower stands, in milliseconds.
 const BREAK: Range<u64> = 10..25;
-/// For this long after the break, what still arrives from the leader is taken for its last words.
+/// For this long and a round trip after the break, what still arrives from the leader is taken for its last words.
 const LAST_WORDS: Duration = Duration::from_millis(8);
 /// The wait between pre-votes, in milliseconds.
 const RETRY: Range<u64> = 15..30;
-/// How long a real election is given. It doubles with each that fails, since slow disks may be the cause.
+/// How long a real election is given beyond its [measured time](Group::election_time). It doubles with each that fails.
 const PATIENCE: Range<Duration> = Duration::from_millis(150)..Duration::from_secs(3);
-/// It goes on doubling up to this many of our own writes. An election takes two, and each may queue behind another.
-const PATIENCE_WRITES: u32 = 5;
 /// A write that takes this long shows a disk that hangs.
 const WRITE_TIME_MAX: Duration = Duration::from_secs(10);
 /// How long a follower is silent before the leader counts it as gone.
 const CONTACT: Duration = Duration::from_millis(600);
+/// How long a hand-over is given beyond the time that the heir takes to catch up and to be elected.
 const HAND_OVER: Duration = Duration::from_millis(300);
 
 /// All times are on the scale of `awake`.
@@ -48,10 +47,10 @@ pub(super) struct Timers {
     suspect_until: Duration,
     stand_at: Duration,
     patience: Duration,
-    /// How long the latest write was seen to take.
-    write_time: Duration,
-    /// Whether we have stepped aside for a candidate, or pushed ahead of one, since we last had a leader.
-    has_broken_tie: bool,
+    /// Whether it waits for an election to finish, so that the time which one takes is added to `stand_at`.
+    is_electing: bool,
+    /// The term that a rival asked to stand for, and when one first did since we last had a leader.
+    contest: Option<(u64, Duration)>,
     heard_at: BTreeMap<NodeId, Duration>,
     /// For each voter that this process has never heard, how long a peer had not heard it either when this one started.
     silent_before: BTreeMap<NodeId, Duration>,
@@ -71,8 +70,8 @@ impl Timers {
             suspect_until: Duration::ZERO,
             stand_at: TIMEOUT_MAX + draw(JITTER, cx),
             patience: PATIENCE.start,
-            write_time: Duration::ZERO,
-            has_broken_tie: false,
+            is_electing: false,
+            contest: None,
             heard_at: BTreeMap::new(),
             silent_before: BTreeMap::new(),
             elected: (0, Duration::ZERO),
@@ -102,13 +101,11 @@ impl Timers {
     /// Starts the wait for a leader afresh.
     pub fn wait_for_leader(&mut self, cx: &mut Context) {
         self.stand_at = self.awake + self.silences.timeout(self.awake) + draw(JITTER, cx);
-        (self.patience, self.has_broken_tie) = (PATIENCE.start, false);
+        (self.patience, self.is_electing, self.contest) = (PATIENCE.start, false, None);
     }
 
-    /// Gives a real election, ours or another's, time to finish.
-    pub fn wait_for_election(&mut self, cx: &mut Context) {
-        self.stand_at = self.awake + self.patience + draw(RETRY, cx);
-        self.patience = (2 * self.patience).min(PATIENCE.end.max(PATIENCE_WRITES * self.write_time));
+    fn stand_after(&mut self, wait: Duration) {
+        (self.stand_at, self.is_electing) = (self.awake + wait, false);
     }
 }
 
@@ -205,7 +202,7 @@ impl Group {
         if !self.node.is_handing_over() {
             tracing::info!(%heir, "handing over leadership");
             self.node.hand_over(heir);
-            self.timers.hand_over_until = self.timers.awake + HAND_OVER;
+            self.timers.hand_over_until = self.timers.awake + HAND_OVER + 2 * self.pings.promise_time(heir);
         }
         true
     }
@@ -216,8 +213,8 @@ impl Group {
     pub(super) fn suspect(&mut self, node: NodeId, cx: &mut Context) {
         self.timers.silences.forget(node);
         if self.leader() == Some(node) && self.timers.leader_heard_at.take().is_some() {
-            self.timers.suspect_until = self.timers.awake + LAST_WORDS;
-            self.timers.stand_at = self.timers.awake + draw(BREAK, cx);
+            self.timers.suspect_until = self.timers.awake + LAST_WORDS + self.pings.round_trip(node);
+            self.timers.stand_after(draw(BREAK, cx));
         }
     }
 
@@ -263,31 +260,64 @@ impl Group {
             }
             Step::RequestVote { last, .. } if !self.may_vote_for(last) => false,
             Step::RequestVote { invited: false, .. } if self.is_elected() || self.trusts_leader() => false,
-            Step::RequestVote { trial: true, last, .. } => self.yields_to(from, last, cx),
+            Step::RequestVote { trial: true, last, .. } if term == self.term() + 1 => self.yields_to(from, last, cx),
             Step::TimeoutNow => self.may_stand(),
             _ => true,
         }
     }
 
-    /// Keeps two followers from splitting the vote: the one with the better log, or else the higher id, goes first.
+    /// How long a candidate needs: to sync its own vote, and for the quickest peer's to be synced and come back.
     ///
-    /// It does so once for each lost leader, so that a candidate that cannot win does not hold up one that can.
+    /// It grows faster than a write that is under way, so no election is given up while a vote is on its way to a disk.
+    fn election_time(&self, now: Duration) -> Duration {
+        2 * self.write_time(now) + self.pings.vote_time(now)
+    }
+
+    fn stand_at(&self, now: Duration) -> Duration {
+        self.timers.stand_at + if self.timers.is_electing { self.election_time(now) } else { Duration::ZERO }
+    }
+
+    /// Gives a real election, ours or another's, time to finish.
+    ///
+    /// The random part is longer than a message takes, so that of two who have split the vote one is heard first.
+    pub(super) fn wait_for_election(&mut self, cx: &mut Context) {
+        let (patience, spread) = (self.timers.patience, self.timers.patience + self.election_time(cx.now));
+        self.timers.stand_at = self.timers.awake + patience + draw(0..spread.as_millis() as u64, cx);
+        (self.timers.patience, self.timers.is_electing) = ((2 * patience).min(PATIENCE.end), true);
+    }
+
+    /// Stands at once, since it has refused a candidate that should yield to it, and which may need its vote.
+    pub(super) fn overtake(&mut self) {
+        self.timers.stand_after(Duration::ZERO);
+    }
+
+    /// Keeps two followers from splitting the vote, however far apart they are: the one with the better log, or else the
+    /// higher id, goes first. Says whether the rival's request for a pre-vote should be answered.
+    ///
+    /// The rule holds for one election's time in each term, so that a candidate that cannot win holds up no other for long.
     fn yields_to(&mut self, rival: NodeId, last: LogId, cx: &mut Context) -> bool {
-        let role = self.node.role();
-        if role == StateRole::Candidate || !self.may_stand() || std::mem::replace(&mut self.timers.has_broken_tie, true)
-        {
+        let (term, awake) = (self.term(), self.timers.awake);
+        let since = self.timers.contest.filter(|(of, _)| *of == term).map_or(awake, |(_, since)| since);
+        self.timers.contest = Some((term, since));
+        if !self.may_stand() || awake >= since + PATIENCE.start + self.election_time(cx.now) {
             return true;
         }
-        let is_standing = role == StateRole::PreCandidate;
-        if (self.last(), is_standing && self.id > rival) > (last, false) {
-            self.timers.stand_at = self.timers.awake;
-            return false;
+        if (self.last(), self.id) < (last, rival) {
+            if self.node.role() == StateRole::PreCandidate {
+                self.step_down();
+            }
+            (self.timers.stand_at, self.timers.is_electing) = (since + PATIENCE.start, true);
+            return true;
         }
-        if is_standing {
-            self.step_down();
+        // The request shows that the rival has lost the leader and would vote for us, which is all that a pre-vote asks.
+        if !self.is_syncing() {
+            self.node.campaign();
+            self.node.count_trial_vote(rival);
+            if self.term() != term {
+                self.wait_for_election(cx);
+            }
         }
-        self.timers.stand_at = self.timers.stand_at.max(self.timers.awake + draw(RETRY, cx));
-        true
+        false
     }
 
     pub(super) fn step_down(&mut self) {
@@ -295,17 +325,12 @@ impl Group {
     }
 
     pub(super) fn run_timers(&mut self, cx: &mut Context) {
-        if let age = self.write_age(cx.now)
-            && !age.is_zero()
-        {
-            self.timers.write_time = age.min(WRITE_TIME_MAX);
-        }
         if self.is_elected() {
             return self.run_leader_timers(cx);
         }
         self.ping(cx);
-        if self.timers.awake >= self.timers.stand_at {
-            self.timers.stand_at = self.timers.awake + draw(RETRY, cx);
+        if self.timers.awake >= self.stand_at(cx.now) {
+            self.timers.stand_after(draw(RETRY, cx));
             // While our own vote is still being synced, the election that it belongs to has not had its chance.
             if self.may_stand() && !self.trusts_leader() && !self.is_syncing() {
                 self.node.campaign();
@@ -334,7 +359,7 @@ impl Group {
 
     /// When the timers next need a turn.
     pub fn deadline(&self, now: Duration) -> Duration {
-        let due = if self.is_elected() { self.timers.heartbeat_at } else { self.timers.stand_at };
+        let due = if self.is_elected() { self.timers.heartbeat_at } else { self.stand_at(now) };
         now + due.saturating_sub(self.timers.awake).min(HEARTBEAT)
     }
 }

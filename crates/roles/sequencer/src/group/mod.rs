@@ -244,7 +244,11 @@ impl Group {
         }
         match message.step {
             Step::Ping { sent_micros, complains } => self.handle_ping(peer, message.term, sent_micros, complains, cx),
-            Step::Pong { sent_micros, .. } => self.handle_pong(from, message.term, sent_micros, cx.now),
+            Step::Pong { sent_micros, write_millis, .. } => {
+                let (sent_at, write_time) =
+                    (Duration::from_micros(sent_micros), Duration::from_millis(write_millis.into()));
+                self.pings.note_answer(from, message.term, sent_at, write_time, cx.now);
+            }
             Step::Append { .. } if self.is_disk_behind() => {}
             Step::HeartbeatReply(round) if message.term == self.term() && self.is_elected() => {
                 self.handle_heartbeat_reply(from, round, cx.now);
@@ -276,17 +280,28 @@ impl Group {
                 return;
             }
         }
-        if matches!(step, Step::Vote { .. }) {
+        let is_worse_candidate =
+            matches!(step, Step::RequestVote { trial: false, last: theirs, .. } if (theirs, from) < (last, self.id));
+        let mut voters_last = None;
+        if let Step::Vote { last, .. } = step {
             self.term_nonce = cx.random.u64(..);
+            voters_last = Some(last).filter(|_| !self.is_elected());
         }
         if let Some(message) = wire::step_to_raft(from, self.id, term, step) {
             self.node.step(message);
+        }
+        if let Some(voters_last) = voters_last.filter(|_| self.is_elected()) {
+            self.node.probe_after(from, voters_last);
         }
         if feeds && self.last() != last {
             self.forked_from = None;
         }
         if promised != (self.term(), self.node.vote()) && self.leader().is_none() {
-            self.timers.wait_for_election(cx);
+            self.wait_for_election(cx);
+        }
+        let is_refused = term == self.term() && [0, self.id.0.into()].contains(&self.node.vote());
+        if is_worse_candidate && is_refused && self.leader().is_none() {
+            self.overtake();
         }
     }
 

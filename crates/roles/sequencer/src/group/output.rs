@@ -25,6 +25,8 @@ pub(super) struct Output {
     /// The promises that the disk records.
     pub synced: Promises,
     applied_bytes: u64,
+    /// How long the last write took.
+    write_time: Duration,
 }
 
 /// A message that is waiting to leave.
@@ -103,7 +105,8 @@ impl Group {
         Ok(())
     }
 
-    pub fn handle_written(&mut self, tail: Tail) {
+    pub fn handle_written(&mut self, tail: Tail, now: Duration) {
+        self.output.write_time = self.write_age(now);
         self.writer.handle_written(tail, self.node.log_mut());
         let Writing { batch, committed, promises, .. } = self.output.writing.take().expect("a write was under way");
         (self.output.committed_synced, self.output.synced) = (committed.position, promises);
@@ -130,6 +133,11 @@ impl Group {
     /// How long the write under way has taken so far.
     pub fn write_age(&self, now: Duration) -> Duration {
         self.output.writing.as_ref().map_or(Duration::ZERO, |writing| now - writing.since)
+    }
+
+    /// How long a write takes, going by the last one and the one under way.
+    pub(super) fn write_time(&self, now: Duration) -> Duration {
+        self.output.write_time.max(self.write_age(now))
     }
 
     /// For how long the write under way has been behind what is committed.

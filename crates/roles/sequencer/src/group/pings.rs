@@ -1,4 +1,4 @@
-//! Moves the lead away from a leader that is alive but slow.
+//! What pings between the voters show: how long an election must be given, and whether the leader is slow.
 //!
 //! Each follower times pings to the leader and to the other follower. If both find the leader late beside the other,
 //! they would commit sooner between themselves, and the leader hands over. When every node is slow, nobody is late.
@@ -17,10 +17,22 @@ const REST: Duration = Duration::from_secs(60);
 /// How long a follower's complaint counts at the leader.
 const COMPLAINT_LIFE: Duration = Duration::from_millis(100);
 
+/// A peer whose answers have paused for this long is not expected to vote.
+const ANSWER_LIFE: Duration = Duration::from_millis(250);
+
+/// What a peer's last answer showed.
+#[derive(Clone, Copy, Debug)]
+struct Answer {
+    at: Duration,
+    round_trip: Duration,
+    write_time: Duration,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Pings {
     term: u64,
     due_at: Duration,
+    answers: BTreeMap<NodeId, Answer>,
     /// The latest of this term, for each peer.
     round_trips: BTreeMap<NodeId, VecDeque<Duration>>,
     is_complaining: bool,
@@ -36,8 +48,35 @@ impl Pings {
     fn follow_term(&mut self, term: u64, now: Duration) {
         if self.term != term {
             let resting_until = self.is_complaining.then(|| now + REST).or(self.resting_until);
-            *self = Self { term, resting_until, ..Self::default() };
+            *self = Self { term, resting_until, answers: std::mem::take(&mut self.answers), ..Self::default() };
         }
+    }
+
+    pub fn note_answer(&mut self, from: NodeId, term: u64, sent_at: Duration, write_time: Duration, now: Duration) {
+        let round_trip = now.saturating_sub(sent_at);
+        self.answers.insert(from, Answer { at: now, round_trip, write_time });
+        if term == self.term {
+            let samples = self.round_trips.entry(from).or_default();
+            if samples.len() == SAMPLES {
+                samples.pop_front();
+            }
+            samples.push_back(round_trip);
+        }
+    }
+
+    pub fn round_trip(&self, peer: NodeId) -> Duration {
+        self.answers.get(&peer).map_or(Duration::ZERO, |answer| answer.round_trip)
+    }
+
+    /// How long a peer last took to answer with something that it must sync first, which may wait for another write.
+    pub fn promise_time(&self, peer: NodeId) -> Duration {
+        self.answers.get(&peer).map_or(Duration::ZERO, |answer| answer.round_trip + 2 * answer.write_time)
+    }
+
+    /// The same for the quickest peer that still answers.
+    pub fn vote_time(&self, now: Duration) -> Duration {
+        let answering = self.answers.iter().filter(|(_, answer)| now < answer.at + ANSWER_LIFE);
+        answering.map(|(peer, _)| self.promise_time(*peer)).min().unwrap_or_default()
     }
 
     /// The round trip to a node that so many of its samples are shorter than.
@@ -76,14 +115,19 @@ impl Group {
     }
 
     /// Pings the other voters, if that is due. One that could not take over has no reason to.
+    ///
+    /// It goes on through an election. The last answers then show a new leader that it is heard, until the first answers
+    /// to its heartbeats have made their way back.
     pub(super) fn ping(&mut self, cx: &mut Context) {
         self.pings.follow_term(self.term(), cx.now);
-        let Some(leader) = self.leader().filter(|_| cx.now >= self.pings.due_at && self.may_stand()) else { return };
-        let peers = self.other_voters();
+        if cx.now < self.pings.due_at || !self.may_stand() {
+            return;
+        }
+        let (leader, peers) = (self.leader(), self.other_voters());
         self.pings.due_at = cx.now + PERIOD;
-        self.pings.judge(leader, &peers, cx.now);
+        leader.into_iter().for_each(|leader| self.pings.judge(leader, &peers, cx.now));
         for peer in peers {
-            let complains = self.pings.is_complaining && peer == leader;
+            let complains = self.pings.is_complaining && Some(peer) == leader;
             cx.send(
                 peer,
                 self.envelope(self.term(), Step::Ping { sent_micros: cx.now.as_micros() as u64, complains }, None),
@@ -93,8 +137,9 @@ impl Group {
 
     /// The answer goes back over the connection that the ping came on, where it waits behind no appends.
     pub(super) fn handle_ping(&mut self, from: Peer, term: u64, sent_micros: u64, complains: bool, cx: &mut Context) {
-        let silence_millis = self.longest_silence().as_millis().try_into().unwrap_or(u16::MAX);
-        cx.reply(from, self.envelope(term, Step::Pong { sent_micros, silence_millis }, None));
+        let [silence_millis, write_millis] = [self.longest_silence(), self.write_time(cx.now)]
+            .map(|time| time.as_millis().try_into().unwrap_or(u16::MAX));
+        cx.reply(from, self.envelope(term, Step::Pong { sent_micros, silence_millis, write_millis }, None));
         self.pings.follow_term(self.term(), cx.now);
         // A leader sends no pings, so it leaves the judging of the last hand-over to the follower that complained too.
         let leads = self.leads();
@@ -107,16 +152,6 @@ impl Group {
         if self.other_voters().into_iter().all(has_complained) {
             tracing::warn!("the followers answer each other much sooner than this leader answers them");
             self.hand_over();
-        }
-    }
-
-    pub(super) fn handle_pong(&mut self, from: NodeId, term: u64, sent_micros: u64, now: Duration) {
-        if term == self.pings.term {
-            let samples = self.pings.round_trips.entry(from).or_default();
-            if samples.len() == SAMPLES {
-                samples.pop_front();
-            }
-            samples.push_back(now.saturating_sub(Duration::from_micros(sent_micros)));
         }
     }
 }

@@ -84,7 +84,7 @@ pub(super) fn step_from_raft(mut message: Message, log: &Log) -> Step {
             Step::RequestVote { trial, invited: message.context == raft::CAMPAIGN_TRANSFER, last: id, committed }
         }
         Type::MsgRequestPreVoteResponse | Type::MsgRequestVoteResponse => {
-            Step::Vote { trial, granted: !message.reject, committed }
+            Step::Vote { trial, granted: !message.reject, committed, last: log.last() }
         }
         Type::MsgSnapshot => Step::Snapshot(message.take_snapshot().data),
         Type::MsgTimeoutNow => Step::TimeoutNow,
@@ -121,7 +121,7 @@ pub(super) fn step_to_raft(from: NodeId, to: NodeId, term: u64, step: Step) -> O
             m.context = Bytes::from_static(if invited { raft::CAMPAIGN_TRANSFER } else { b"" });
             if trial { Type::MsgRequestPreVote } else { Type::MsgRequestVote }
         }
-        Step::Vote { trial, granted, committed } => {
+        Step::Vote { trial, granted, committed, .. } => {
             (m.reject, m.commit_term, m.commit) = (!granted, committed.term, committed.position);
             if trial { Type::MsgRequestPreVoteResponse } else { Type::MsgRequestVoteResponse }
         }

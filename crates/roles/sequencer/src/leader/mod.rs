@@ -7,6 +7,7 @@ mod barriers;
 mod chunk;
 mod conflicts;
 mod crowding;
+mod inheritance;
 mod recent;
 pub(crate) mod time;
 mod timekeeper;
@@ -76,16 +77,16 @@ enum Waiter {
 }
 
 impl Leader {
-    /// It knows nothing of earlier terms' writes, so it sends back every claim read before its own first entry.
     pub fn new(config: &Config, table: Table, group: &Group, cx: &Context) -> Self {
         let first = group.state().position();
         assert!(group.leads() && group.last().position == first, "nothing is appended before a leader is ready");
+        let (recent, read_min) = inheritance::inherit(table, group.log());
         Self {
             term: group.term(),
             ledger: group.state().ledger.clone(),
-            recent: Recent::new(table, first),
+            recent,
             recent_bytes: config.recent_bytes,
-            read_min: first,
+            read_min,
             chunk: Chunk::default(),
             batch: Batch::default(),
             waiters: VecDeque::new(),

@@ -52,14 +52,26 @@ fn a_claim_past_its_deadline_is_sent_back_and_its_neighbours_are_not() {
 }
 
 #[test]
-fn a_new_leader_sends_back_what_was_read_before_its_term() {
+fn a_new_leader_sends_back_only_what_its_predecessor_would_have() {
     let mut rig = Rig::new(3);
     let old = rig.leader();
     let read_at = rig.status(old).committed;
     rig.commit(0..1);
     rig.kill(old);
     let new = rig.leader();
-    assert!(matches!(rig.claim(new, read_at, rival(0)), Verdict::ReadAgain(position) if position > read_at + 1));
+    assert_eq!(rig.claim(new, read_at, rival(0)), Verdict::ReadAgain(read_at + 1));
+    assert_eq!(rig.claim(new, read_at, deposit(1, 1)), Verdict::Committed);
+}
+
+#[test]
+fn a_new_leader_sends_back_what_was_read_under_other_treasury_keys() {
+    let mut rig = Rig::new(3);
+    let old = rig.leader();
+    let read_at = rig.status(old).committed;
+    assert!(matches!(rig.propose(Command::TreasuryKeys(Vec::new())), Outcome::Committed(_)));
+    rig.kill(old);
+    let new = rig.leader();
+    assert_eq!(rig.claim(new, read_at, deposit(1, 1)), Verdict::ReadAgain(read_at + 1));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use crate::rig::*;
 use std::time::Duration;
 use tallow_protocol::Halt;
-use tallow_protocol::message::sequencer_admin::{Action, Outcome};
+use tallow_protocol::message::sequencer_admin::{Action, Outcome, Standing};
 
 /// The longest, over many seeds, from a fault at the leader to another's first commit.
 fn worst_gap(fault: impl Fn(&mut Rig, u32)) -> Duration {
@@ -251,4 +251,92 @@ fn a_full_disk_stops_the_node_and_loses_nothing() {
     rig.start(full);
     rig.settle();
     assert_eq!(rig.keys(full), keys_of(0..100));
+}
+
+/// Waits until some sequencer but this one has won an election. With slow syncs its log may never be all committed.
+fn elected(rig: &mut Rig, but: u32) -> u32 {
+    let find = |rig: &mut Rig| VOTERS.into_iter().find(|&id| id != but && rig.status(id).standing == Standing::Leader);
+    rig.until(ms(30_000), find).expect("no leader was elected")
+}
+
+/// A bank whose sequencers each add so much to what they send, and to a sync, from their start.
+fn spread(seed: u64, delays: [u64; 3], sync_time: Duration) -> Rig {
+    let mut rig = Rig::created(seed);
+    for (id, delay) in VOTERS.into_iter().zip(delays) {
+        (rig.node(id).delay, rig.node(id).sync_time) = (ms(delay), sync_time);
+        rig.start(id);
+    }
+    elected(&mut rig, 0);
+    rig.run(ms(4000 + seed));
+    rig
+}
+
+/// How long it is from this fault to another leader's first commit, and how many terms that takes.
+fn failover(rig: &mut Rig, fault: fn(&mut Rig, u32)) -> (Duration, u64) {
+    let old = elected(rig, 0);
+    let (term, start) = (rig.status(old).term, rig.now);
+    // The followers' logs differ, if one is farther away.
+    rig.send_claim(old, rig.status(old).committed, deposit(1, 0));
+    rig.run(ms(2));
+    fault(rig, old);
+    let new = elected(rig, old);
+    let opening = rig.status(new).last;
+    rig.until(ms(30_000), |rig| (rig.status(new).committed >= opening).then_some(())).expect("nothing committed");
+    (rig.now - start, rig.status(new).term - term)
+}
+
+/// The news that its connections have closed takes as long as its last messages.
+fn kill_at_a_distance(rig: &mut Rig, id: u32) {
+    rig.cut_power(id);
+    let delay = rig.node(id).delay;
+    rig.run(delay);
+    VOTERS.into_iter().filter(|&other| other != id).for_each(|other| rig.hang_up(other, id));
+}
+
+/// region-1
+#[test]
+fn between_regions_one_election_replaces_the_leader_within_three_round_trips() {
+    for (seed, delays) in (0..60).zip([[20; 3], [30; 3], [50; 3], [10, 30, 30], [0, 50, 50]].into_iter().cycle()) {
+        for fault in [kill_at_a_distance, Rig::cut_power, Rig::isolate] {
+            let (gap, terms) = failover(&mut spread(seed, delays, Duration::ZERO), fault);
+            let limit = ms(120) + 3 * ms(2 * delays[2] + 2);
+            assert!(terms == 1 && gap < limit, "seed {seed}, {delays:?}: {terms} terms in {gap:?}");
+        }
+    }
+}
+
+/// The followers stand before the leader's last entries arrive, so each can take its own log for the better one.
+#[test]
+fn a_split_vote_costs_two_more_round_trips() {
+    let tries = (0..60).zip([[30; 3], [50; 3], [0, 50, 50]].into_iter().cycle());
+    let outcomes = tries.map(|(seed, delays)| {
+        let (gap, terms) = failover(&mut spread(seed, delays, Duration::ZERO), Rig::kill);
+        assert!(terms <= 2 && gap < ms(40) + 5 * ms(2 * delays[2] + 2), "seed {seed}: {terms} terms in {gap:?}");
+        terms
+    });
+    assert!(outcomes.collect::<Vec<_>>().contains(&2), "no vote was split");
+}
+
+#[test]
+fn one_election_is_enough_however_slow_the_syncs_are() {
+    for (seed, millis) in (0..12).zip([100, 400, 1000].into_iter().cycle()) {
+        let (gap, terms) = failover(&mut spread(seed, [30; 3], ms(millis)), Rig::kill);
+        assert!(
+            terms == 1 && gap < ms(300 + 6 * millis),
+            "seed {seed}, syncs of {millis} ms: {terms} terms in {gap:?}"
+        );
+    }
+}
+
+#[test]
+fn a_candidate_that_hears_nobody_does_not_hold_up_the_others() {
+    for seed in 0..20 {
+        let mut rig = Rig::new(seed);
+        rig.settle();
+        // All three lose the leader. Then the one that the others would let go first is heard, and stays deaf.
+        VOTERS.into_iter().for_each(|id| rig.isolate(id));
+        rig.run(ms(1000));
+        rig.cuts = [(1, 3), (2, 3)].into();
+        assert!(rig.until(ms(500), |rig| rig.find_leader()).is_some_and(|leader| leader != 3), "seed {seed}");
+    }
 }

@@ -117,6 +117,8 @@ fn a_majority_that_ran_on_from_before_a_recovery_stops_instead_of_dropping_its_c
     rig.settle();
     let backups = VOTERS.map(|id| rig.node(id).disk.copy());
     rig.recover_into(&lineage(1, &[]), 1, [1, 2]);
+    // The third may have led, and not have heard of the recovery yet.
+    rig.until(ms(10_000), |rig| rig.find_leader().filter(|&leader| leader != 3)).expect("a leader");
     rig.commit(1..2);
     rig.settle();
     rig.cut_power(3);

@@ -1,11 +1,11 @@
 //! Gets a confirmed position from the leader. One round serves every task that was waiting when it began.
 
 use super::Follower;
+use super::follower::Leader;
 use crate::task::Progress;
 use crate::{Context, TaskId};
 use std::collections::VecDeque;
 use std::time::Duration;
-use tallow_protocol::NodeId;
 use tallow_protocol::message::claim::{Barrier, BarrierReply};
 
 const RESEND_AFTER: Duration = Duration::from_millis(100);
@@ -14,7 +14,7 @@ pub(crate) struct Barriers {
     next_id: u64,
     waiting: VecDeque<Waiting>,
     /// When the last barrier went out and to which leader, unless it has been answered.
-    sent: Option<(Duration, (NodeId, u64))>,
+    sent: Option<(Duration, Leader)>,
     /// An answer that is waiting for the view to catch up with it.
     reply: Option<BarrierReply>,
     /// The latest barrier to have been answered.
@@ -78,10 +78,8 @@ impl Barriers {
         let is_wanted = is_verdict_late || !self.waiting.is_empty() && self.reply.is_none();
         let Some(leader) = follower.leader().filter(|_| is_wanted) else { return };
         if self.sent.is_none_or(|(at, to)| to != leader || cx.now - at >= RESEND_AFTER) {
-            cx.send(
-                leader.0,
-                Barrier { id: self.next_id, marks: follower.marks.list(), shown: follower.marks.shown() },
-            );
+            let (marks, shown) = (follower.marks.list(), follower.marks.shown());
+            follower.send(leader, Barrier { id: self.next_id, marks, shown }, cx);
             self.next_id += 1;
             self.sent = Some((cx.now, leader));
         }

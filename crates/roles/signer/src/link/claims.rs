@@ -7,6 +7,7 @@
 //! twice. So the signer asks for a barrier, which is answered once all that came before it has committed. Only the
 //! claims that have no verdict even then are given up.
 
+use super::follower::Leader;
 use super::{Barriers, Follower};
 use crate::task::{Claimed, Progress};
 use crate::tracer::Tracer;
@@ -24,8 +25,8 @@ pub(crate) struct Claims {
     /// One for each tag from `first_tag`.
     sent: VecDeque<Sent>,
     first_tag: u64,
-    /// The leader, and its term, that all of `sent` went to.
-    sent_to: Option<(NodeId, u64)>,
+    /// Where all of `sent` went.
+    sent_to: Option<Leader>,
 }
 
 struct Sent {
@@ -125,9 +126,10 @@ impl Claims {
         let leader_gone = follower.leader() != self.sent_to;
         let is_lost = |sent: &Sent| barriers.is_answered(sent.barrier) && now >= follower.late_at(sent.at);
         let settled = |sent: &mut Sent| leader_gone || sent.task.is_none() || is_lost(sent);
+        let read_again = |task| (task, Progress::Claimed(Claimed::ReadAgain(follower.leads_from())));
         while let Some(Sent { task, .. }) = self.sent.pop_front_if(settled) {
             self.first_tag += 1;
-            ready.extend(task.map(|task| (task, Progress::Claimed(Claimed::ReadAgain(0)))));
+            ready.extend(task.map(read_again));
         }
     }
 
@@ -154,7 +156,7 @@ impl Claims {
             }
             if claims.count() > 0 {
                 let (bank, marks) = (follower.view.charter.bank, follower.marks.list());
-                cx.send(leader.0, claim::Claims { bank, marks, first_tag, claims });
+                follower.send(leader, claim::Claims { bank, marks, first_tag, claims }, cx);
             }
         }
     }

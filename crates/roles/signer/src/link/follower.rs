@@ -1,6 +1,7 @@
 //! Follows the view, and finds the leader, by polling the sequencers.
 
 use super::Marks;
+use super::route::Route;
 use crate::Context;
 use crate::task::V2Feed;
 use std::cell::RefCell;
@@ -8,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 use tallow_protocol::message::claim::BarrierReply;
 use tallow_protocol::message::view::{ViewQuery, ViewReply};
-use tallow_protocol::{Mark, NodeId, Position, Role, Timestamp, View, Waits};
+use tallow_protocol::{Mark, Message, NodeId, Position, Role, Timestamp, View, Waits, late_after};
 
 const POLL_CALM: Duration = Duration::from_millis(250);
 /// While the leader is missing or late. The longer that lasts the less often it polls, since the leader may be busy.
@@ -24,6 +25,15 @@ const SILENCE_MAX: Range<Duration> = Duration::from_millis(200)..Duration::from_
 /// The leader's word on the present time counts for this long after the poll that it answers was sent.
 const PRESENT_LIFE: Duration = Duration::from_secs(2);
 const HALF_LIFE: Duration = Duration::from_millis(400);
+
+/// Where claims go. When any part of it changes, the answers to what was sent before may never come.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Leader {
+    pub node: NodeId,
+    pub term: u64,
+    /// The follower that relays, while the leader cannot be reached directly.
+    pub via: Option<NodeId>,
+}
 
 pub(crate) struct Follower {
     pub view: View,
@@ -53,8 +63,10 @@ pub(crate) struct Follower {
     /// Whether the last leader that it heard of was one of a rival generation.
     is_outvoted: bool,
     term: u64,
-    /// When we sent the first poll that the leader has not answered.
-    unanswered_since: Option<Duration>,
+    /// The leader's position when we first heard that it leads. A store that has reached it knows what became of
+    /// every claim that went to an earlier leader.
+    leads_from: Position,
+    route: Route,
     polled_at: Option<Duration>,
     prompted: bool,
 }
@@ -77,20 +89,30 @@ impl Follower {
             leader: None,
             is_outvoted: false,
             term: 0,
-            unanswered_since: None,
+            leads_from: 0,
+            route: Route::new(),
             polled_at: None,
             prompted: false,
         }
     }
 
-    /// The leader and its term. This is a guess: a wrong one costs time only.
-    pub fn leader(&self) -> Option<(NodeId, u64)> {
-        Some((self.leader.filter(|_| self.is_in_generation())?, self.term))
+    /// This is a guess: a wrong one costs time only.
+    pub fn leader(&self) -> Option<Leader> {
+        let node = self.leader.filter(|_| self.is_in_generation())?;
+        Some(Leader { node, term: self.term, via: self.route.via() })
+    }
+
+    pub fn leads_from(&self) -> Position {
+        self.leader().map_or(0, |_| self.leads_from)
+    }
+
+    pub fn send(&self, leader: Leader, message: impl Into<Message>, cx: &mut Context) {
+        self.route.send(leader.node, message.into(), cx);
     }
 
     pub fn hears_leader(&self, now: Duration) -> bool {
         let limit = |since| (self.late_at(since) - since).clamp(SILENCE_MAX.start, SILENCE_MAX.end);
-        self.leader.is_some() && self.unanswered_since.is_none_or(|since| now - since < limit(since))
+        self.leader.is_some() && self.route.unanswered_since().is_none_or(|since| now - since < limit(since))
     }
 
     /// The present time, unless the leader doubts it or its word is old, as it is after a pause.
@@ -106,7 +128,8 @@ impl Follower {
 
     /// For how much longer than a commit takes our polls have gone without an answer from a leader.
     pub fn stall(&self, now: Duration) -> Duration {
-        self.unanswered_since.map_or(Duration::ZERO, |since| (now - since).saturating_sub(self.commit_wait(since)))
+        let stall = |since: Duration| (now - since).saturating_sub(self.usual_wait(since));
+        self.route.unanswered_since().map_or(Duration::ZERO, stall)
     }
 
     /// Takes in how long a claim took to commit.
@@ -121,12 +144,24 @@ impl Follower {
 
     /// When the leader's answer to what was sent at this time is late.
     pub fn late_at(&self, sent_at: Duration) -> Duration {
-        sent_at + self.commits.late_after(sent_at)
+        sent_at + late_after([self.usual_wait(sent_at)])
+    }
+
+    /// The longest that the leader has lately taken over a claim or a poll. An idle signer has only its polls to go by.
+    fn usual_wait(&self, now: Duration) -> Duration {
+        self.commit_wait(now).max(self.route.round_trip(now))
     }
 
     /// Asks for a poll soon.
     pub fn prompt(&mut self) {
         self.prompted = true;
+    }
+
+    /// Notes that the connection to a node has broken. That is no news of a leader that we reach through another.
+    pub fn note_unreachable(&mut self, node: NodeId) {
+        if let Some(leader) = self.leader.filter(|&leader| node == self.route.via().unwrap_or(leader)) {
+            self.lose(leader);
+        }
     }
 
     /// Notes that a node has gone, or says that it does not lead.
@@ -161,8 +196,8 @@ impl Follower {
         true
     }
 
-    /// Returns whether the view has been replaced.
-    pub fn handle(&mut self, from: NodeId, reply: ViewReply, now: Duration) -> bool {
+    /// `via` is the follower that relayed the reply. Returns whether the view has been replaced.
+    pub fn handle(&mut self, from: NodeId, via: Option<NodeId>, reply: ViewReply, now: Duration) -> bool {
         if reply.lineage.is_rival_of(&self.marks.kept.lineage) {
             self.is_outvoted |= reply.leads && !self.hears_leader(now);
             self.lose(from);
@@ -183,7 +218,15 @@ impl Follower {
         }
         // Terms can go back with the sequencers' disks, so any leader beats none.
         if reply.leads && (reply.term >= self.term || !self.hears_leader(now)) {
-            (self.leader, self.term, self.unanswered_since) = (Some(from), reply.term, None);
+            let is_new = reply.term != self.term || self.leads_from > reply.stamp.mark.position;
+            if is_new {
+                self.leads_from = reply.stamp.mark.position;
+            }
+            // An answer to an earlier process of this signer has no age.
+            if let Some(age) = self.poll_id(now).checked_sub(reply.id).filter(|_| reply.id >= self.first_poll) {
+                self.route.note_answer(via, Duration::from_millis(age), is_new, now);
+            }
+            (self.leader, self.term) = (Some(from), reply.term);
             self.is_outvoted = false;
             self.present = reply.present.zip(Some(reply.id));
         } else if !reply.leads && reply.term >= self.term {
@@ -230,7 +273,8 @@ impl Follower {
         let due = |follower: &Self| {
             let Some(polled_at) = follower.polled_at else { return Duration::ZERO };
             let calm = polled_at + POLL_CALM;
-            let waited = polled_at.saturating_sub(waiting_since.or(follower.unanswered_since).unwrap_or(polled_at));
+            let waited =
+                polled_at.saturating_sub(waiting_since.or(follower.route.unanswered_since()).unwrap_or(polled_at));
             let interval = (waited / 8).clamp(POLL_WAITING.start, POLL_WAITING.end);
             let soon = calm.min(polled_at + interval.max(follower.commit_wait(polled_at) / 4));
             match waiting_since {
@@ -241,10 +285,8 @@ impl Follower {
             }
         };
         if cx.now >= due(self) {
-            for sequencer in self.view.members_with(Role::Sequencer) {
-                cx.send(sequencer.id, self.query(cx.now));
-            }
-            self.unanswered_since.get_or_insert(cx.now);
+            let sequencers = self.view.members_with(Role::Sequencer).map(|member| member.id);
+            self.route.poll(self.query(cx.now).into(), sequencers, cx);
             (self.polled_at, self.prompted) = (Some(cx.now), false);
         }
         due(self)

@@ -12,6 +12,7 @@ mod outside;
 mod payouts;
 mod reads;
 mod rounds;
+mod route;
 mod stores;
 #[cfg(test)]
 mod tests;

@@ -62,8 +62,8 @@ impl Outside {
         while let Some(held) = self.held.pop_front_if(|held| cx.now >= held.since + WAIT_MAX) {
             self.released.push((held.task, Outcome::Unknown(Doubt::NotArchived)));
         }
-        if let Some((leader, _)) = follower.leader().filter(|_| !self.held.is_empty() && cx.now >= self.resend_at) {
-            cx.send(leader, ArchiveQuery { id: self.next_id, marks: follower.marks.list() });
+        if let Some(leader) = follower.leader().filter(|_| !self.held.is_empty() && cx.now >= self.resend_at) {
+            follower.send(leader, ArchiveQuery { id: self.next_id, marks: follower.marks.list() }, cx);
             (self.next_id, self.resend_at) = (self.next_id + 1, cx.now + RESEND_AFTER);
         }
     }

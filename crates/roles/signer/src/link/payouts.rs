@@ -42,11 +42,11 @@ impl Payouts {
     /// The follower's polls bring the turns that resending needs.
     pub fn flush(&mut self, follower: &Follower, is_alive: impl Fn(TaskId) -> bool, cx: &mut Context) {
         self.waiting.retain(|_, waiting| is_alive(waiting.task));
-        let Some((leader, _)) = follower.leader() else { return };
+        let Some(leader) = follower.leader() else { return };
         for (&id, waiting) in &mut self.waiting {
             if cx.now >= waiting.send_at {
                 waiting.send_at = cx.now + RESEND_AFTER;
-                cx.send(leader, PayoutsQuery { id, after: waiting.after });
+                follower.send(leader, PayoutsQuery { id, after: waiting.after }, cx);
             }
         }
     }

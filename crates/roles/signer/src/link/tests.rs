@@ -183,7 +183,12 @@ fn claims_never_wait_for_each_other_and_are_given_up_only_once_a_barrier_has_ove
     let (mut cx, mut ready) = (Context::new(1), Vec::new());
     let mut follower = Follower::new(fixture::view(1), &mut cx.random);
     let (mut claims, mut barriers) = (Claims::new(&mut cx.random), Barriers::new(&mut cx.random));
-    follower.handle(NodeId(1), ViewReply { term: 1, leads: true, is_reliable: true, ..ViewReply::default() }, cx.now);
+    follower.handle(
+        NodeId(1),
+        None,
+        ViewReply { term: 1, leads: true, is_reliable: true, ..ViewReply::default() },
+        cx.now,
+    );
     for task in 0..100 {
         claims.push(task, 0, fixture::claim([fixture::write(tallow_protocol::Kind::Coin, 1, task, 1)]), None, cx.now);
         claims.flush(&follower, &barriers, |_| true, &mut cx);

@@ -24,6 +24,8 @@ const PATIENCE_CROWDED: Duration = Duration::from_millis(500);
 const HALF_LIFE: Duration = Duration::from_millis(400);
 /// For how long the sequencers are probed often, after a reason for doubt. It outlasts the slowest election.
 const WORRY: Duration = Duration::from_millis(300);
+/// From when the followers give a leader up until both have its successor's first commit, rounded up.
+const ELECTION_ROUND_TRIPS: u32 = 4;
 /// A store that has not caught up with its source for this long is not ready.
 const STALE: Duration = Duration::from_secs(3);
 
@@ -41,6 +43,8 @@ struct Stream {
     /// The ledger as of an entry, for a store that lacks one.
     books: Option<(Mark, Box<Ledger>)>,
     unacknowledged: usize,
+    /// Whether the source trusted its leader when it was last heard.
+    has_leader: bool,
     heard_at: Duration,
     /// For how long the source has been silent while this store was able to run, as of `turn_at`.
     silence: Duration,
@@ -83,6 +87,7 @@ impl Feed {
         self.silences.note(std::mem::take(&mut stream.silence), cx.now);
         (stream.heard_at, stream.turn_at) = (cx.now, cx.now);
         stream.committed = stream.committed.max(Some(span.committed));
+        stream.has_leader = span.has_leader;
         if !span.has_leader {
             self.worried_until = cx.now + WORRY;
         }
@@ -123,13 +128,11 @@ impl Feed {
     pub(crate) fn handle_view(&mut self, from: NodeId, reply: &ViewReply, position: Position, now: Duration) {
         let is_busy = self.stream.as_ref().is_some_and(|it| it.source == from && it.exhausted().is_none());
         self.sources.handle_reply(from, reply, is_busy, now);
-        if self
-            .stream
-            .as_ref()
-            .and_then(|stream| stream.committed)
-            .is_some_and(|known| known < reply.stamp.mark.position)
-        {
-            self.sources.challenge(from, position, self.patience(now) * 2 / 3, now);
+        let Mark { term, position: committed, .. } = reply.stamp.mark;
+        if let Some(stream) = self.stream.as_ref().filter(|it| it.committed.is_some_and(|known| known < committed)) {
+            // If the source has lost its leader, the other may be that leader, and the election will bring its commits.
+            let election = (term == stream.received.term).then(|| ELECTION_ROUND_TRIPS * self.sources.round_trip(from));
+            self.sources.challenge(from, position, self.patience(now) * 2 / 3, election.unwrap_or_default(), now);
         }
     }
 
@@ -203,14 +206,17 @@ impl Feed {
         self.sources.probe((now < self.worried_until).then_some(patience / 5), position, seen, directory, cx);
         if let Some(stream) = &mut self.stream {
             stream.silence += (now - std::mem::replace(&mut stream.turn_at, now)).min(2 * HEARTBEAT);
-            if stream.silence >= patience {
+            if stream.silence >= patience + stream.way(&self.sources) {
                 self.silences.note(stream.silence, now);
                 // If none answers, the line may be full of what we asked for, and asking again would only add to it.
                 if self.sources.is_any_prompt(PATIENCE_MIN, now) {
                     self.abandon(now);
                 }
                 self.worry(now);
-            } else if stream.exhausted().is_some_and(|committed| self.sources.is_behind(committed, now)) {
+            } else if stream
+                .exhausted()
+                .is_some_and(|committed| self.sources.is_behind(committed, stream.has_leader, now))
+            {
                 self.abandon(now);
             }
         }
@@ -274,11 +280,17 @@ impl Stream {
             items: VecDeque::new(),
             books: None,
             unacknowledged: 0,
+            has_leader: true,
             heard_at: now,
             silence: Duration::ZERO,
             turn_at: now,
             follow_at: now,
         }
+    }
+
+    /// How much of a silence is only the way to the source and back. Once it has answered, its answers overlap.
+    fn way(&self, sources: &Sources) -> Duration {
+        if self.committed.is_none() { sources.round_trip(self.source) } else { Duration::ZERO }
     }
 
     /// What the source knows to be committed, if it has sent all of that.

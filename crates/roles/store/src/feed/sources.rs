@@ -18,6 +18,10 @@ const DOWN: Duration = Duration::from_millis(1200);
 /// The longest wait for a probe's answer that counts in full. It keeps a store away for three seconds.
 const WAIT_MAX: Duration = Duration::from_millis(100);
 const HALF_LIFE: Duration = Duration::from_secs(1);
+/// The most that one probe adds to a distance.
+const ROUND_TRIP_RISE: Duration = Duration::from_millis(2);
+/// A sequencer whose probes take this much less is the nearer one.
+const NEARER_MILLIS: u128 = 16;
 /// How long a sequencer that failed as a source is passed over.
 const SHUN: Duration = Duration::from_secs(1);
 /// How long we believe that a sequencer lacks the entries that we need.
@@ -28,6 +32,8 @@ struct Sequencer {
     /// When we sent the first probe that it has not answered.
     asked_at: Option<Duration>,
     waits: Waits,
+    /// About the shortest that a probe has lately taken, which is its distance. A sequencer that is busy is no farther.
+    round_trip: Option<Duration>,
     down_at: Duration,
     position: Position,
     leads: bool,
@@ -42,6 +48,7 @@ impl Default for Sequencer {
         Self {
             asked_at: None,
             waits: Waits::new(HALF_LIFE),
+            round_trip: None,
             down_at: Duration::ZERO,
             position: 0,
             leads: false,
@@ -64,8 +71,15 @@ pub(super) struct Sources {
     probed_at: Option<Duration>,
     /// The store's position at the last probe.
     probed_position: Position,
-    /// A position that another sequencer had committed, and the time by which the source must have too.
-    challenge: Option<(Position, Duration)>,
+    challenge: Option<Challenge>,
+}
+
+/// A position that another sequencer had committed, and the time by which the source must have too.
+struct Challenge {
+    position: Position,
+    deadline: Duration,
+    /// How much longer a source that has no leader is given.
+    election: Duration,
 }
 
 impl Sources {
@@ -93,7 +107,10 @@ impl Sources {
             let new = Sequencer { down_at: cx.now + DOWN, ..Sequencer::default() };
             let known = before.get(&id).copied().unwrap_or(new);
             self.sequencers.insert(id, Sequencer { asked_at: known.asked_at.or(Some(cx.now)), ..known });
-            cx.send(id, ViewQuery { id: 0, edition: directory.view().edition(), seen: seen.seen() });
+            cx.send(
+                id,
+                ViewQuery { id: cx.now.as_millis() as u64, edition: directory.view().edition(), seen: seen.seen() },
+            );
         }
     }
 
@@ -103,21 +120,35 @@ impl Sources {
         if let Some(asked_at) = sequencer.asked_at.take().filter(|&at| !is_busy && now < at + DOWN) {
             sequencer.waits.note(WAIT_MAX.min(now - asked_at), now);
         }
+        if let Some(age) = now.checked_sub(Duration::from_millis(reply.id)).filter(|age| *age < DOWN) {
+            sequencer.round_trip = Some(sequencer.round_trip.map_or(age, |known| age.min(known + ROUND_TRIP_RISE)));
+        }
         (sequencer.down_at, sequencer.position, sequencer.leads) = (now + DOWN, reply.stamp.mark.position, reply.leads);
         sequencer.is_crowded = reply.is_crowded;
     }
 
+    pub(super) fn round_trip(&self, id: NodeId) -> Duration {
+        self.sequencers.get(&id).and_then(|it| it.round_trip).unwrap_or_default()
+    }
+
     /// Says that this sequencer is ahead of the source of a store at `position`, which has `grace` to match it.
-    pub(super) fn challenge(&mut self, id: NodeId, position: Position, grace: Duration, now: Duration) {
+    pub(super) fn challenge(
+        &mut self,
+        id: NodeId,
+        position: Position,
+        grace: Duration,
+        election: Duration,
+        now: Duration,
+    ) {
         if let Some(sequencer) = self.sequencers.get(&id).filter(|it| !it.lacks(position, now)) {
-            self.challenge.get_or_insert((sequencer.position, now + grace));
+            self.challenge.get_or_insert(Challenge { position: sequencer.position, deadline: now + grace, election });
         }
     }
 
     /// Whether the source, which knows of commits up to `committed`, has fallen behind another sequencer.
-    pub(super) fn is_behind(&mut self, committed: Position, now: Duration) -> bool {
-        self.challenge.take_if(|(position, _)| committed >= *position);
-        self.challenge.take_if(|(_, deadline)| now >= *deadline).is_some()
+    pub(super) fn is_behind(&mut self, committed: Position, has_leader: bool, now: Duration) -> bool {
+        self.challenge.take_if(|it| committed >= it.position);
+        self.challenge.take_if(|it| now >= it.deadline + it.election * u32::from(!has_leader)).is_some()
     }
 
     /// Whether the source has yet to match another sequencer.
@@ -152,6 +183,7 @@ impl Sources {
                 now >= it.down_at,
                 behind,
                 self.distance(**id, directory, now),
+                it.round_trip.unwrap_or_default().as_millis() / NEARER_MILLIS,
                 it.leads,
                 favour,
             )
@@ -173,10 +205,11 @@ impl Sources {
         self.sequencers.values().any(|it| it.is_crowded && now < it.down_at)
     }
 
-    /// Whether this sequencer is up, current and not under suspicion.
+    /// Whether this sequencer answers, and is current and not under suspicion.
     pub(super) fn is_sound(&self, id: NodeId, position: Position, now: Duration) -> bool {
         self.sequencers.get(&id).is_some_and(|it| {
             (it.shunned_until..it.down_at).contains(&now)
+                && it.asked_at.is_none_or(|at| now < at + it.round_trip.unwrap_or_default() + WAIT_MAX)
                 && it.position >= self.probed_position
                 && !it.lacks(position, now)
         })

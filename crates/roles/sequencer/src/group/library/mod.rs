@@ -10,7 +10,7 @@ mod tests;
 use super::{membership, wire};
 use crate::log::Log;
 use crate::state::State;
-use raft::eraftpb::{ConfChangeV2, HardState, Message};
+use raft::eraftpb::{ConfChangeV2, HardState, Message, MessageType};
 use raft::{Progress, ProgressState, RaftState, RawNode, Ready, SnapshotStatus, StateRole};
 use storage::Storage;
 use tallow_protocol::message::peer::{LogId, Membership};
@@ -152,6 +152,12 @@ impl<S: raft::Storage> RaftNode<S> {
         self.0.campaign().expect("a pre-vote cannot fail to start");
     }
 
+    /// Counts a node for the pre-vote that it has just begun.
+    pub fn count_trial_vote(&mut self, from: NodeId) {
+        let (from, to, term) = (from.0.into(), self.0.raft.id, self.term() + 1);
+        self.step(Message { msg_type: MessageType::MsgRequestPreVoteResponse, from, to, term, ..Message::default() });
+    }
+
     /// Whether it is standing, and has counted this node's vote.
     pub fn has_counted(&self, node: NodeId) -> bool {
         self.leader().is_none() && self.0.raft.prs().votes().contains_key(&node.0.into())
@@ -232,6 +238,18 @@ impl<S: raft::Storage> RaftNode<S> {
         progress.ins.free_first_one();
         self.0.raft.send_append(id);
         self.0.raft.msgs.len() > count
+    }
+
+    /// Has a new leader probe a follower from the end of that one's log, if it is an entry of ours. The library begins at
+    /// the end of its own, which costs a round trip for every follower that lacks an entry.
+    pub fn probe_after(&mut self, node: NodeId, LogId { term, position }: LogId) {
+        let is_ours = self.0.raft.raft_log.match_term(position, term);
+        let is_shorter = |it: &&mut Progress| it.state == ProgressState::Probe && position + 1 < it.next_idx;
+        if is_ours && let Some(progress) = self.0.raft.mut_prs().get_mut(node.0.into()).filter(is_shorter) {
+            progress.next_idx = position + 1;
+            self.drop_messages(|to| to == node);
+            self.send_append(node);
+        }
     }
 
     /// Sends an append to each follower that has none unacknowledged.

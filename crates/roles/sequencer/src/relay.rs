@@ -1,0 +1,65 @@
+//! A sequencer's two parts in [relaying](tallow_protocol::message::relay): a follower passes messages on, and the
+//! leader answers by the way that they came.
+
+use crate::Context;
+use crate::group::Group;
+use std::collections::BTreeMap;
+use tallow_protocol::message::relay::{Parcel, Relay, Relayed};
+use tallow_protocol::{Message, NodeId, Peer, Role};
+
+/// Marks a [`Peer::link`] that leads through a follower, whose id is in the other bits. No driver's numbers have it.
+const THROUGH: u32 = 1 << 31;
+
+#[derive(Debug, Default)]
+pub(crate) struct Relays {
+    /// The connection on which each signer or follower last sent us something to relay, or relayed.
+    neighbours: BTreeMap<NodeId, Peer>,
+    /// How many messages it has passed on.
+    pub passed: u64,
+}
+
+impl Relays {
+    pub fn pass_on(&mut self, from: Peer, Relay { signer, parcel }: Relay, group: &Group, cx: &mut Context) {
+        let to = match signer {
+            None if has_role(from.node, Role::Signer, group) => {
+                self.neighbours.insert(from.node, from);
+                group.leader().filter(|&leader| leader != group.id()).map(Peer::dialled)
+            }
+            Some(signer) if has_role(from.node, Role::Sequencer, group) && has_role(signer, Role::Signer, group) => {
+                self.neighbours.get(&signer).copied()
+            }
+            _ => None,
+        };
+        if let Some(to) = to {
+            self.passed += 1;
+            cx.reply(to, Relayed { origin: from.node, parcel });
+        }
+    }
+
+    /// The signer's message, and a peer whose replies [`Self::wrap_replies`] will send back through the same follower.
+    pub fn open(&mut self, from: Peer, Relayed { origin, parcel }: Relayed, group: &Group) -> Option<(Peer, Message)> {
+        let message = parcel.open(Role::Signer, Role::Sequencer).filter(|_| has_role(origin, Role::Signer, group))?;
+        self.neighbours.insert(from.node, from);
+        Some((Peer { node: origin, link: THROUGH | from.node.0 }, message))
+    }
+
+    /// Ends a turn.
+    pub fn wrap_replies(&self, cx: &mut Context) {
+        for (to, message) in cx.messages.iter_mut().filter(|(to, _)| is_relayed(*to)) {
+            if let Some(follower) = self.neighbours.get(&NodeId(to.link & !THROUGH)) {
+                *message = Relay { signer: Some(to.node), parcel: Parcel::new(message) }.into();
+                *to = *follower;
+            }
+        }
+    }
+}
+
+pub(crate) fn is_relayed(peer: Peer) -> bool {
+    peer.link & THROUGH != 0
+}
+
+fn has_role(node: NodeId, role: Role, group: &Group) -> bool {
+    let directory = group.directory();
+    directory.member(node).is_some_and(|member| member.role == role)
+        && !directory.registry.access.revoked.contains(&node)
+}
