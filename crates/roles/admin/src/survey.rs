@@ -93,7 +93,7 @@ impl Survey {
                     cx.send(member.id, Order { id, action: Action::Status });
                 }
                 Role::Store => cx.send(member.id, StoreQuery { id }),
-                Role::Signer => cx.send(member.id, Ping { id, catalogue: Some(Edition::MAX) }),
+                Role::Signer => cx.send(member.id, Ping { id, catalogue: Some(Edition::MAX), ..Ping::default() }),
                 Role::Gateway | Role::Admin => {}
             }
         }

@@ -274,8 +274,9 @@ impl Sequencer {
                 if let Some(command) = self.shipper.adoption(leader.archive()) {
                     leader.command(command, None, &mut self.group);
                 }
-                leader.start_barriers(barriers, &mut self.group);
                 leader.claim(claims, &mut self.group, &mut self.outbox, cx.now);
+                // A signer takes a claim for lost once a later barrier is answered, so none may overtake one.
+                leader.start_barriers(barriers, &mut self.group);
                 voters::settle(&self.config, leader.view(), &mut self.group, cx);
             }
             None => {

@@ -4,6 +4,7 @@ use crate::{Context, TaskId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_cashu::limits::{ARRAY_ITEMS_MAX, WITNESS_BYTES_MAX};
+use tallow_protocol::flow::Intake;
 use tallow_protocol::message::BYTES_MAX;
 use tallow_protocol::message::operation::{Outcome, Replies, RequestId};
 use tallow_protocol::{Map, Peer, Trace};
@@ -60,15 +61,23 @@ impl Gateways {
         self.0.remove(&peer).into_iter().flat_map(|gateway| gateway.tasks.into_values()).collect()
     }
 
-    pub fn flush(&mut self, cx: &mut Context) {
-        self.0.iter_mut().for_each(|(peer, gateway)| gateway.flush(*peer, cx));
+    pub fn contains(&self, peer: Peer) -> bool {
+        self.0.contains_key(&peer)
+    }
+
+    /// Sends the outcomes, and tells each gateway that gets any, or could send much more, what room it has.
+    pub fn flush(&mut self, intake: &mut Intake, cx: &mut Context) {
+        let uninformed = intake.uninformed(cx.now);
+        for (peer, gateway) in self.0.iter_mut().filter(|(peer, it)| it.reply_items > 0 || uninformed.contains(peer)) {
+            gateway.replies.rooms = Some(intake.rooms(*peer, cx.now));
+            gateway.flush(*peer, cx);
+        }
     }
 }
 
 impl Gateway {
     fn flush(&mut self, peer: Peer, cx: &mut Context) {
-        if std::mem::take(&mut self.reply_items) > 0 {
-            cx.reply(peer, std::mem::take(&mut self.replies));
-        }
+        self.reply_items = 0;
+        cx.reply(peer, std::mem::take(&mut self.replies));
     }
 }

@@ -15,6 +15,7 @@ use std::time::Duration;
 use tallow_cashu::lock::LOCKTIME_MARGIN;
 use tallow_curve::{Backend, Fault};
 use tallow_disk::Disk;
+use tallow_protocol::flow::{Charge, Intake};
 use tallow_protocol::message::operation::{
     Catalogue, Doubt, Moment, OUTAGE_AFTER, Operation, Outcome, PAYMENT_ITEMS_MAX, Ping, Pong, RequestId, Requests,
 };
@@ -82,6 +83,7 @@ pub struct Signer {
     /// Results that have come in during this turn.
     ready: Vec<(TaskId, Progress)>,
     gateways: Gateways,
+    intake: Intake,
     watched: Watched,
     tracer: Tracer,
     compute: Compute,
@@ -105,10 +107,13 @@ struct Running {
     task: Task,
     gateway: Peer,
     request: RequestId,
-    class: Class,
+    charge: Charge,
     items: usize,
     reads: u32,
     awaits_leader: bool,
+    began_at: Duration,
+    /// Since when it has been waiting for a thread, or had one.
+    computing_since: Option<Duration>,
     sent_after: Moment,
 }
 
@@ -137,6 +142,7 @@ impl Signer {
             items: 0,
             ready: Vec::new(),
             gateways: Gateways::default(),
+            intake: Intake::default(),
             watched: Watched::default(),
             tracer: Tracer::default(),
             compute: Compute::default(),
@@ -181,7 +187,7 @@ impl Signer {
                 }
                 for request in cancel {
                     if let Some(id) = self.gateways.hear(from, cx.now).tasks.remove(&request) {
-                        self.remove(id);
+                        self.remove(id, false);
                     }
                 }
             }
@@ -196,6 +202,7 @@ impl Signer {
             Message::StoreStatus(status) => self.coverage.handle(from.node, status, &self.follower.view),
             Message::Verdicts(verdicts) => {
                 self.claims.handle(from.node, verdicts, &mut self.follower, cx.now, &mut self.ready, &mut self.tracer);
+                self.intake.floor = self.claims.floor;
             }
             Message::BarrierReply(reply) if self.follower.marks.accept_stamp(from.node, reply.stamp) => {
                 self.outside.has_archive = reply.has_archive;
@@ -260,6 +267,8 @@ impl Signer {
 
     fn pong(&mut self, to: Peer, ping: &Ping, cx: &mut Context) {
         self.gateways.hear(to, cx.now);
+        self.intake.note_round_trip(to, ping.round_trip.into());
+        let rooms = self.intake.rooms(to, cx.now);
         let present = self.follower.present(cx.now);
         let may_lack_keysets = self.may_lack_keysets(present.unwrap_or(cx.wall_clock.as_secs()), cx.now);
         // Only a signer that hears a leader knows that its generation is the one in which the bank runs.
@@ -271,10 +280,6 @@ impl Signer {
         let lent = self.catalogue.as_deref().filter(|_| ping.catalogue.is_none() && self.follower.rests_on_laggard());
         let lent = lent.map(|catalogue| Arc::new(Catalogue { is_borrowed: true, ..catalogue.clone() }));
         let micros = |wait: Duration| wait.as_micros().try_into().unwrap_or(u32::MAX);
-        // Verdicts come in bursts, one for each sync of the log. A queue that is gone before the next is no overload.
-        let burst = self.follower.commit_wait(cx.now) / 2;
-        let [delay, bulk_delay] = Class::ALL
-            .map(|class| self.compute.delay(class, cx.now).max(self.reads.delay(class, cx.now)).saturating_sub(burst));
         let pong = Pong {
             id: ping.id,
             boot: self.boot,
@@ -286,8 +291,7 @@ impl Signer {
             present,
             may_lack_keysets,
             threads: self.threads.try_into().unwrap_or(u16::MAX),
-            queue_delay_micros: micros(delay),
-            bulk_delay_micros: micros(delay.max(bulk_delay)),
+            rooms,
             stall_micros: micros(self.follower.stall(cx.now).max(self.reads.stall(cx.now))),
             seeds: self.tools.secrets.seed_fingerprints(),
             catalogue: self.catalogue.as_ref().filter(is_news).cloned().or(lent),
@@ -303,11 +307,11 @@ impl Signer {
     fn start(
         &mut self,
         gateway: Peer,
-        start: (RequestId, Class, Arc<Operation>),
+        start: (RequestId, Charge, Arc<Operation>),
         sent_after: Moment,
         cx: &mut Context,
     ) {
-        let (request, class, operation) = start;
+        let (request, charge, operation) = start;
         let may_start = self.may_answer() || task::is_evidence(&operation);
         let tasks = &mut self.gateways.hear(gateway, cx.now).tasks;
         if tasks.contains_key(&request) {
@@ -324,10 +328,24 @@ impl Signer {
         self.next_task += 1;
         self.items += items;
         tasks.insert(request, id);
-        self.compute.payment_items += if class == Class::Payment { items } else { 0 };
+        self.intake.admit(gateway, charge, cx.now);
+        self.compute.payment_items += if charge.lane.class() == Class::Payment { items } else { 0 };
         let (task, need) = Task::start(operation, [self.boot, id], &known(&self.follower, &self.tools, cx));
-        self.tasks
-            .insert(id, Running { task, gateway, request, class, items, reads: 0, awaits_leader: false, sent_after });
+        self.tasks.insert(
+            id,
+            Running {
+                task,
+                gateway,
+                request,
+                charge,
+                items,
+                reads: 0,
+                awaits_leader: false,
+                began_at: cx.now,
+                computing_since: None,
+                sent_after,
+            },
+        );
         self.meet(id, need, cx);
     }
 
@@ -380,9 +398,19 @@ impl Signer {
         let running = self.tasks.get_mut(&id).expect("only a running task has needs");
         // Decoding a small query costs less than a batch of its own would, so it shares the payments' batch.
         let is_light = |items: &[Raw]| items.len() <= PAYMENT_ITEMS_MAX && !items.iter().any(Raw::is_secret);
-        let class =
-            if matches!(&need, Need::Decode(items) if is_light(items)) { Class::Payment } else { running.class };
+        let class = if matches!(&need, Need::Decode(items) if is_light(items)) {
+            Class::Payment
+        } else {
+            running.charge.lane.class()
+        };
         running.awaits_leader = matches!(need, Need::Refresh | Need::Claim(..) | Need::Feeds(..) | Need::Show(_));
+        if let Some(since) = running.computing_since.take() {
+            self.intake.leave_threads(running.charge, Some(cx.now - since), cx.now);
+        }
+        if matches!(need, Need::Decode(_) | Need::Check(_) | Need::Sign(_) | Need::SignAgain(_) | Need::Attest(_)) {
+            running.computing_since = Some(cx.now);
+            self.intake.enter_threads(running.charge, cx.now);
+        }
         self.tracer.enter(id, &need, cx.now);
         let lines = self.compute.lines(class);
         match need {
@@ -396,7 +424,7 @@ impl Signer {
                 running.reads += 1;
                 // A query reads a second time as a matter of course, once the leader has confirmed a position.
                 self.repeated_reads += u64::from(running.reads > if input_count > 0 { 1 } else { 2 });
-                let query = Query { task: id, class: running.class, lookups, input_count, position_min };
+                let query = Query { task: id, class: running.charge.lane.class(), lookups, input_count, position_min };
                 self.reads.push(query, cx.now, &mut self.ready);
             }
             Need::Refresh => self.barriers.push(id, cx.now),
@@ -424,7 +452,7 @@ impl Signer {
 
     fn finish(&mut self, id: TaskId, outcome: Outcome, cx: &mut Context) {
         let trace = self.tracer.take(id).filter(|_| matches!(outcome, Outcome::Swapped(_)));
-        if let Some(running) = self.remove(id) {
+        if let Some(running) = self.remove(id, !matches!(outcome, Outcome::Unknown(_))) {
             trace.into_iter().for_each(|trace| self.gateways.add_trace(running.gateway, running.request, trace));
             if matches!(outcome, Outcome::Swapped(_) | Outcome::Treasury(_)) {
                 running.task.serials().for_each(|y| self.watched.note_spent(Tag::of(&y)));
@@ -449,11 +477,15 @@ impl Signer {
     }
 
     /// Whatever is still queued for the task is dropped when it comes up, or at the next sweep.
-    fn remove(&mut self, id: TaskId) -> Option<Running> {
+    fn remove(&mut self, id: TaskId, is_done: bool) -> Option<Running> {
         self.tracer.take(id);
         let running = self.tasks.remove(&id)?;
         self.items -= running.items;
-        self.compute.payment_items -= if running.class == Class::Payment { running.items } else { 0 };
+        self.intake.release(running.gateway, running.charge, is_done.then(|| self.now - running.began_at), self.now);
+        if running.computing_since.is_some() {
+            self.intake.leave_threads(running.charge, None, self.now);
+        }
+        self.compute.payment_items -= if running.charge.lane.class() == Class::Payment { running.items } else { 0 };
         Some(running)
     }
 
@@ -465,7 +497,7 @@ impl Signer {
 
     fn halt(&mut self, reason: Halt, cx: &mut Context) {
         self.give_up(cx, |_| true);
-        self.gateways.flush(cx);
+        self.gateways.flush(&mut self.intake, cx);
         cx.halt(reason);
     }
 
@@ -473,9 +505,10 @@ impl Signer {
         let now = cx.now;
         self.sweep_at = now + SWEEP_EVERY;
         for id in self.gateways.take_abandoned(now) {
-            self.remove(id);
+            self.remove(id, false);
         }
         self.watched.sweep(now);
+        self.intake.sweep(|peer| self.gateways.contains(peer));
         self.give_up(cx, |running| is_too_old(running.sent_after, now));
         let is_alive = |id| self.tasks.contains_key(&id);
         self.reads.retain(is_alive);
@@ -513,7 +546,7 @@ impl Machine for Signer {
                 self.follower.note_unreachable(peer.node);
                 self.reads.lose(peer.node, cx.now);
                 for id in self.gateways.take_closed(peer) {
-                    self.remove(id);
+                    self.remove(id, false);
                 }
             }
             Event::Done(done) => self.handle_done(done, cx),
@@ -550,7 +583,7 @@ impl Machine for Signer {
         std::mem::take(&mut self.outside.released).into_iter().for_each(|(id, outcome)| self.finish(id, outcome, cx));
 
         let is_alive = |id| self.tasks.contains_key(&id);
-        self.gateways.flush(cx);
+        self.gateways.flush(&mut self.intake, cx);
         self.watched.flush(cx);
         self.claims.flush(&self.follower, &self.barriers, is_alive, cx);
         self.barriers.flush(&self.follower, self.claims.is_late(&self.follower, cx.now), cx);

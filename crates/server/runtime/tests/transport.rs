@@ -278,7 +278,7 @@ fn no_role_can_make_a_call_that_is_meant_for_another() {
             (SEQUENCER, Order { id: 0, action: Action::HandOver }.into(), &[Role::Admin]),
             (STORE, Read::new(0, id, 0, Vec::new()).into(), &[Role::Signer]),
             (SIGNER, Requests::default().into(), &[Role::Gateway]),
-            (SIGNER, Ping { id: 0, catalogue: None }.into(), &[Role::Gateway, Role::Admin]),
+            (SIGNER, Ping::default().into(), &[Role::Gateway, Role::Admin]),
             (SIGNER, Replies::default().into(), &[]),
         ];
         let servers: BTreeMap<_, _> = [SEQUENCER, STORE, SIGNER].map(|id| (id, bank.start(id))).into();

@@ -5,6 +5,7 @@
 use std::time::Duration;
 use tallow_cashu::{BlindSignature, BlindedMessage, Dleq, Hex, SwapResponse};
 use tallow_http::{Config, Tls};
+use tallow_protocol::flow::Rooms;
 use tallow_protocol::message::operation::{Operation, Outcome, Pong, Replies};
 use tallow_protocol::{Context, Event, Machine, Message, Metrics, NoJob, NodeId, Role, fixture};
 use tallow_runtime::{Authority, Credentials, Driver, Identity, Settings, block_on, new_context};
@@ -44,9 +45,8 @@ impl Machine for Signer {
                         present: None,
                         may_lack_keysets: false,
                         threads: 1,
-                        queue_delay_micros: 0,
-                        bulk_delay_micros: 0,
-                        stall_micros: 0,
+                        rooms: Rooms { work: [u32::MAX; _], ..Rooms::default() },
+stall_micros: 0,
                         seeds,
                         catalogue: None,
                     },

@@ -49,10 +49,8 @@ pub enum Trial {
     /// Syncs take 100 ms on two sequencers.
     SlowSyncs,
     /// Syncs take up to a second, on two sequencers, on all three or on every node.
-    #[value(skip)]
     LongSyncs,
     /// A full load comes at once to one idle gateway, whose signers may all be far away.
-    #[value(skip)]
     ColdGateway,
     /// With zones up to 100 ms apart, the leader or its zone is killed, paused or cut off.
     #[value(skip)]

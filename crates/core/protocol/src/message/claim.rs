@@ -75,6 +75,8 @@ pub struct Verdicts {
     pub stamp: Option<Stamp>,
     /// The verdicts.
     pub runs: Vec<VerdictRun>,
+    /// How long a commit takes however little it holds.
+    pub floor: Micros,
 }
 
 /// One verdict on claims with consecutive tags.

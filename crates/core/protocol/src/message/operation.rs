@@ -1,6 +1,7 @@
 //! Between a gateway and a signer: whole operations, and the signer's health.
 
-use crate::{Class, Edition, Epoch, EpochNumber, Fingerprint, Lineage, Stoppage, Timestamp, Trace, View};
+use crate::flow::{Charge, Rooms};
+use crate::{Edition, Epoch, EpochNumber, Fingerprint, Lineage, Micros, Stoppage, Timestamp, Trace, View};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,8 +23,8 @@ pub const OUTAGE_AFTER: Duration = Duration::from_secs(1);
 /// a minute has passed since it was [sent](Self::sent_after). Sending a request again, to any signer, is always safe.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Requests {
-    /// New requests. The gateway gives each its class, since only it knows whether the caller is a suspect.
-    pub start: Vec<(RequestId, Class, Arc<Operation>)>,
+    /// New requests.
+    pub start: Vec<(RequestId, Charge, Arc<Operation>)>,
     /// Requests that nobody is waiting for any more.
     pub cancel: Vec<RequestId>,
     /// From this signer's latest pong. A message can lie in a socket for any time, so its arrival does not date it.
@@ -65,11 +66,13 @@ pub struct Replies {
     pub outcomes: Vec<(RequestId, Outcome)>,
     /// Where the time went since the signer had them, for a sample of the swaps among them.
     pub traces: Vec<(RequestId, Trace)>,
+    /// What the signer can take now that these are over. It may come without any outcome.
+    pub rooms: Option<Rooms>,
 }
 
 impl FromIterator<(RequestId, Outcome)> for Replies {
     fn from_iter<I: IntoIterator<Item = (RequestId, Outcome)>>(outcomes: I) -> Self {
-        Self { outcomes: outcomes.into_iter().collect(), traces: Vec::new() }
+        Self { outcomes: outcomes.into_iter().collect(), ..Self::default() }
     }
 }
 
@@ -148,12 +151,14 @@ impl From<Doubt> for Unanswered {
 }
 
 /// Asks a signer how it is. It also tells the signer that the gateway is alive.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Ping {
     /// Comes back in the answer.
     pub id: u64,
     /// The version of the catalogue that the sender has.
     pub catalogue: Option<Edition>,
+    /// The longest that its pings have lately taken. Work is that long on its way, which takes room.
+    pub round_trip: Micros,
 }
 
 /// A signer's health.
@@ -179,10 +184,8 @@ pub struct Pong {
     pub may_lack_keysets: bool,
     /// How many computing threads it has.
     pub threads: u16,
-    /// How long payments are waiting for its threads or for room at the stores, in microseconds.
-    pub queue_delay_micros: u32,
-    /// The same for operations of any kind.
-    pub bulk_delay_micros: u32,
+    /// What it can take from the sender.
+    pub rooms: Rooms,
     /// For how much longer than usual the leader, or the stores of some range, have left it waiting for any word.
     pub stall_micros: u32,
     /// The seeds that it holds.

@@ -1,6 +1,6 @@
 //! One operation on its way to an outcome.
 
-use super::lane::{Lane, Size};
+use super::lane::Size;
 use super::signers::Signers;
 use crate::Caller;
 use crate::fair::Place;
@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_protocol::NodeId;
+use tallow_protocol::flow::Lane;
 use tallow_protocol::message::operation::Operation;
 
 /// What is known of where an operation came from. The gateway's own queries have the default.
@@ -27,8 +28,6 @@ pub(super) struct Flight {
     /// The signers that may hold it, the latest last.
     pub(super) tried: SmallVec<[NodeId; 2]>,
     pub(super) rebuffs: u32,
-    /// The gateway's own, in all, when it was last sent.
-    pub(super) lateness_when_sent: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -36,7 +35,7 @@ pub(super) enum Stage {
     /// In its lane's queue.
     Queued(Place),
     /// At the last signer tried. Once it is late it is repeated to that signer, in case a message was lost.
-    Sent { at: Duration, repeated_at: Option<Duration>, is_in_window: bool },
+    Sent { at: Duration, repeated_at: Option<Duration> },
     /// Signers have turned it down or cannot commit, and it is tried again at this time, or when an outage ends.
     Resting { until: Duration },
     /// To be sent again ahead of its lane's queue.
@@ -45,16 +44,7 @@ pub(super) enum Stage {
 
 impl Flight {
     pub(super) fn queued(operation: Arc<Operation>, lane: Lane, origin: Origin, size: Size, place: Place) -> Self {
-        Self {
-            operation,
-            lane,
-            origin,
-            size,
-            stage: Stage::Queued(place),
-            tried: SmallVec::new(),
-            rebuffs: 0,
-            lateness_when_sent: Duration::ZERO,
-        }
+        Self { operation, lane, origin, size, stage: Stage::Queued(place), tried: SmallVec::new(), rebuffs: 0 }
     }
 
     /// Whether this signer is working on it.
@@ -64,16 +54,10 @@ impl Flight {
 
     /// Moves it to another stage, and out of its window if it was in one.
     pub(super) fn enter(&mut self, stage: Stage, signers: &mut Signers) {
-        self.leave_window(signers);
-        self.stage = stage;
-    }
-
-    pub(super) fn leave_window(&mut self, signers: &mut Signers) {
-        if let Stage::Sent { is_in_window, .. } = &mut self.stage
-            && std::mem::take(is_in_window)
+        if let Stage::Sent { .. } = std::mem::replace(&mut self.stage, stage)
             && let Some(signer) = self.tried.last().and_then(|&id| signers.get_mut(id))
         {
-            signer.windows[self.lane as usize].release(self.size.work);
+            signer.windows[self.lane as usize].outstanding -= self.size.work;
         }
     }
 }

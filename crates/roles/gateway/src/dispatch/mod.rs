@@ -1,6 +1,6 @@
 //! Gets each operation an outcome from some signer.
 //!
-//! An operation that is admitted waits in the [`queue`] of its [`lane`] until a signer's window has room. It goes to
+//! An operation that is admitted waits in the [`queue`] of its [`lane`] until a signer offers room. It goes to
 //! another signer, under the same id, only if its own has died, turned it down, or is late beside the other [`signers`].
 //! The first outcome wins, and every other signer that was tried is told to drop it.
 //!
@@ -13,6 +13,7 @@ mod queue;
 mod signer;
 mod signers;
 mod timing;
+mod window;
 
 pub(crate) use flight::Origin;
 pub(crate) use lane::is_spend;
@@ -21,13 +22,14 @@ use crate::Caller;
 use crate::screen::Screen;
 use crate::watch::Haste;
 use flight::{Flight, Stage};
-use lane::{Lane, Size};
+use lane::{LaneRules, Size};
 use queue::Queue;
 use signer::Health;
 use signers::{Need, ROUND_BUSY, Signers};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
+use tallow_protocol::flow::{Lane, Rooms};
 use tallow_protocol::message::operation::{Doubt, OUTAGE_AFTER, Operation, Outcome, Pong, RequestId};
 use tallow_protocol::{Context, Edition, Map, Member, Metrics, NoJob, NodeId, Stoppage};
 use timing::Timing;
@@ -39,7 +41,7 @@ const REST_STEP: Duration = Duration::from_millis(100);
 /// The longest rest, and the longest time between repeats of a late operation.
 const PAUSE_MAX: Duration = Duration::from_secs(2);
 /// With no outcome for this long, and for longer than payments have been taking, the bank is down, not overloaded.
-const STALLED_AFTER: Duration = Duration::from_millis(300);
+const STALLED_AFTER: Duration = queue::MEASURED_AFTER;
 /// One signer is given up to this much work before the next is chosen, so that batches stay whole.
 const BATCH_WORK: u32 = 64;
 
@@ -55,9 +57,6 @@ pub(crate) struct Dispatcher {
     id_base: u64,
     submitted: u64,
     ticked: Duration,
-    /// When its next turn is due, and how late all its turns have been in sum.
-    due: Duration,
-    late: Duration,
     /// When we last had an outcome, or nothing to wait for.
     progressed: Duration,
     /// When some signer is last known to have been able to commit.
@@ -81,8 +80,6 @@ impl Dispatcher {
             id_base: Context::<NoJob>::new(seed).random.u64(..1 << 63),
             submitted: 0,
             ticked: Duration::ZERO,
-            due: Duration::ZERO,
-            late: Duration::ZERO,
             progressed: Duration::ZERO,
             able_at: Duration::ZERO,
             was_outage: false,
@@ -204,14 +201,15 @@ impl Dispatcher {
         let Some(flight) = self.remove(id, Some(from)) else { return false };
         self.progressed = now;
         self.queues[flight.lane as usize].finished(flight.size.work);
-        // An answer that waited for this thread to run says nothing of the signer. If the window shrank for it, a starved
-        // thread would spend its time on turning work away from idle signers.
-        let own_delay = self.lateness(now) - flight.lateness_when_sent;
-        if let (Some((at, _)), Some(signer)) = (sent, self.signers.get_mut(from)) {
-            signer.windows[flight.lane as usize].record(at, now - own_delay);
+        if let Some((at, _)) = sent {
             self.timings[flight.lane as usize].record(at, now);
         }
         true
+    }
+
+    /// Takes in what a signer can take.
+    pub(crate) fn handle_rooms(&mut self, from: NodeId, rooms: &Rooms) {
+        self.signers.get_mut(from).into_iter().for_each(|signer| signer.handle_rooms(rooms));
     }
 
     /// If this signer is working on an operation: when it was sent there, and whether a signer has failed it before.
@@ -253,13 +251,12 @@ impl Dispatcher {
             true => Need::Nothing,
             false => Need::Health,
         };
-        (self.late, self.due) = (self.lateness(cx.now), self.signers.ping(need, catalogue, self.id_base, cx));
+        let due = self.signers.ping(need, catalogue, self.id_base, cx);
         self.signers.rescue(self.timings[Lane::Payment as usize].limit / 2, cx.now);
         for index in 0..self.signers.len() {
             let signer = &mut self.signers[index];
             if std::mem::take(&mut signer.must_hand_over) && std::mem::take(&mut signer.has_work) {
                 let id = signer.id;
-                self.signers.share_windows(index);
                 self.hand_over(id);
             }
         }
@@ -269,8 +266,12 @@ impl Dispatcher {
         for lane in Lane::ALL {
             self.start(lane, screen, cx);
         }
+        if self.queues.iter().any(|queue| !queue.is_empty()) {
+            let floor = self.signers.floor();
+            self.queues.iter_mut().for_each(|queue| queue.floor = floor);
+        }
         self.signers.iter_mut().for_each(|signer| signer.send(cx));
-        self.due
+        due
     }
 
     /// Each signer, and whether it is up.
@@ -298,8 +299,8 @@ impl Dispatcher {
             metrics.counter("gateway_shed", "Requests turned away from a full lane.", queue.shed).label("lane", lane);
         }
         for signer in self.signers.iter() {
-            let help = "Payments' work that a signer is given at a time; zero if it is not ready.";
-            let window = if signer.is_ready() { signer.windows[Lane::Payment as usize].size() } else { 0 };
+            let help = "Payments' work that a signer has room for; zero if it is not ready.";
+            let window = if signer.is_ready() { signer.windows[Lane::Payment as usize].room } else { 0 };
             metrics.gauge("gateway_window_work", help, window.into()).label("signer", signer.id);
         }
         metrics.gauge("gateway_held", "Operations without an outcome.", self.flights.len() as f64);
@@ -310,11 +311,6 @@ impl Dispatcher {
     fn admits(&mut self, lane: Lane, caller: Caller, now: Duration) -> bool {
         let stalled = self.is_stalled(now);
         self.queues[lane as usize].admits(caller, stalled, now)
-    }
-
-    /// For how long in all the gateway has been kept from its turns.
-    fn lateness(&self, now: Duration) -> Duration {
-        self.late + now.saturating_sub(self.due)
     }
 
     fn is_stalled(&self, now: Duration) -> bool {
@@ -349,7 +345,6 @@ impl Dispatcher {
         let Some(flight) = self.flights.get_mut(&id).filter(|flight| flight.is_with(from)) else { return };
         flight.rebuffs += 1;
         if must_wait {
-            // The window is not told. It would grow on such quick answers, and then flood the next leader.
             flight.enter(Stage::Resting { until: now + PAUSE_MAX * flight.rebuffs }, &mut self.signers);
         } else if flight.rebuffs <= 2 {
             flight.enter(Stage::Again, &mut self.signers);
@@ -379,7 +374,7 @@ impl Dispatcher {
         let is_outage = self.is_outage(now);
         let has_outage_ended = std::mem::replace(&mut self.was_outage, is_outage) && !is_outage;
         for (&id, flight) in &mut self.flights {
-            let Timing { limit, latest_answered, .. } = self.timings[flight.lane as usize];
+            let limit = self.timings[flight.lane as usize].limit;
             let signer = flight.tried.last().filter(|_| is_outage).and_then(|&node| self.signers.get_mut(node));
             let without_store = signer.filter(|signer| signer.stoppage == Some(Stoppage::NoStore));
             match &mut flight.stage {
@@ -394,18 +389,12 @@ impl Dispatcher {
                     flight.rebuffs += 1;
                     flight.enter(Stage::Resting { until: now + PAUSE_MAX * flight.rebuffs }, &mut self.signers);
                 }
-                Stage::Sent { at, repeated_at, .. } if now - *at > limit => {
-                    let is_overtaken = latest_answered > *at + limit;
+                Stage::Sent { at, repeated_at } if now - *at > limit => {
                     let is_due = repeated_at.is_none_or(|last| now - last >= (last - *at).min(PAUSE_MAX));
                     if is_due && let Some(signer) = flight.tried.last().and_then(|&node| self.signers.get_mut(node)) {
                         *repeated_at = Some(now);
                         signer.post(id, flight, cx);
                         self.hedges += 1;
-                    }
-                    // It is stuck, and must not block those that can be answered. One that is only behind a long
-                    // queue keeps its place, or that queue would grow without bound.
-                    if is_overtaken {
-                        flight.leave_window(&mut self.signers);
                     }
                 }
                 Stage::Resting { until } if now >= *until || has_outage_ended => {
@@ -459,7 +448,8 @@ impl Dispatcher {
     }
 
     fn has_waited(&self, lane: Lane, now: Duration) -> bool {
-        self.queues[lane as usize].standing(now) >= ROUND_BUSY
+        let queue = &self.queues[lane as usize];
+        queue.standing(now) >= ROUND_BUSY + queue.floor
     }
 
     fn may_start(&self, lane: Lane) -> bool {
@@ -497,11 +487,10 @@ impl Dispatcher {
     /// Gives an operation to a signer, and returns its work.
     fn send(&mut self, id: RequestId, index: usize, cx: &mut Context<NoJob>) -> u32 {
         let (flight, signer) = (self.flights.get_mut(&id).expect("only flights are queued"), &mut self.signers[index]);
-        flight.stage = Stage::Sent { at: cx.now, repeated_at: None, is_in_window: true };
-        flight.lateness_when_sent = self.late;
+        flight.stage = Stage::Sent { at: cx.now, repeated_at: None };
         flight.tried.retain(|node| *node != signer.id);
         flight.tried.push(signer.id);
-        signer.windows[flight.lane as usize].take(flight.size.work);
+        signer.windows[flight.lane as usize].outstanding += flight.size.work;
         signer.post(id, flight, cx);
         flight.size.work
     }

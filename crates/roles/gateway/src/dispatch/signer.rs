@@ -1,10 +1,11 @@
 //! What the gateway knows of one signer, and what it has given it.
 
 use super::flight::Flight;
-use super::lane::Lane;
+use super::window::Window;
 use std::time::Duration;
+use tallow_protocol::flow::{Charge, Lane, Rooms};
 use tallow_protocol::message::operation::{Moment, Pong, RequestId, Requests};
-use tallow_protocol::{Context, Member, NoJob, NodeId, Stoppage, Waits, Window};
+use tallow_protocol::{Context, Member, NoJob, NodeId, Stoppage, Waits};
 
 const HALF_LIFE: Duration = Duration::from_millis(400);
 /// A signer that has said nothing for this long is down, however the others are doing.
@@ -62,6 +63,10 @@ pub(super) struct Signer {
     pub(super) must_hand_over: bool,
     /// One for each lane.
     pub(super) windows: [Window; Lane::ALL.len()],
+    /// See [`Rooms::floor`].
+    floor: Duration,
+    /// The shortest round trip of a ping.
+    round_trip_least: Option<Duration>,
     pub(super) outbox: Requests,
     outbox_bytes: usize,
     pub(super) pinged_at: Option<Duration>,
@@ -90,7 +95,9 @@ impl Signer {
             moment: None,
             has_work: false,
             must_hand_over: false,
-            windows: Lane::ALL.map(|lane| Window::new(lane.window_limits())),
+            windows: Default::default(),
+            floor: Duration::ZERO,
+            round_trip_least: None,
             outbox: Requests::default(),
             outbox_bytes: 0,
             pinged_at: None,
@@ -109,7 +116,7 @@ impl Signer {
     }
 
     pub(super) fn is_busy(&self) -> bool {
-        self.windows.iter().any(|window| window.outstanding() > 0)
+        self.windows.iter().any(|window| window.outstanding > 0)
     }
 
     /// The longest that it has lately kept us waiting, or is doing so now.
@@ -140,14 +147,25 @@ impl Signer {
         if self.health >= Health::Silent || was_ready != pong.ready {
             self.health = self.health_when_answering(false);
         }
-        // A queue that the smallest window does not remove is the signer's fault, and not ours.
-        let is_sluggish = self.windows[Lane::Payment as usize].is_smallest();
-        let wait = round_trip + if is_sluggish { micros(pong.queue_delay_micros) } else { Duration::ZERO };
-        self.round_wait = self.round_wait.max(wait);
-        self.waits.note(wait, now);
-        for (lane, window) in Lane::ALL.into_iter().zip(&mut self.windows) {
-            window.sample(micros([pong.queue_delay_micros, pong.bulk_delay_micros][lane.class() as usize]), now);
-        }
+        self.round_wait = self.round_wait.max(round_trip);
+        self.waits.note(round_trip, now);
+        self.round_trip_least = Some(self.round_trip_least.map_or(round_trip, |least| least.min(round_trip)));
+        self.handle_rooms(&pong.rooms);
+    }
+
+    pub(super) fn handle_rooms(&mut self, rooms: &Rooms) {
+        self.windows.iter_mut().zip(rooms.work).for_each(|(window, room)| window.room = room);
+        self.floor = rooms.floor.into();
+    }
+
+    /// How long an operation takes there and back, even with no other.
+    pub(super) fn floor(&self) -> Duration {
+        self.floor + self.round_trip_least.unwrap_or_default()
+    }
+
+    /// The longest that its pongs have lately taken.
+    pub(super) fn round_trip(&self, now: Duration) -> Duration {
+        self.waits.longest(now)
     }
 
     /// Ends a round of pings. `limit` is when a wait for a signer is late, and `stall_limit` when a signer's own is.
@@ -179,7 +197,7 @@ impl Signer {
     /// Puts an operation in the outbox.
     pub(super) fn post(&mut self, id: RequestId, flight: &Flight, cx: &mut Context<NoJob>) {
         self.has_work = true;
-        self.outbox.start.push((id, flight.lane.class(), flight.operation.clone()));
+        self.outbox.start.push((id, Charge { lane: flight.lane, work: flight.size.work }, flight.operation.clone()));
         self.outbox_bytes += flight.size.bytes;
         if self.outbox_bytes >= OUTBOX_BYTES_MAX {
             self.send(cx);

@@ -11,23 +11,15 @@ pub(super) struct Timing {
     longest: Duration,
     /// How long an operation may take before it is late.
     pub(super) limit: Duration,
-    /// When the most recent of the operations that have been answered was sent.
-    pub(super) latest_answered: Duration,
 }
 
 impl Timing {
     pub(super) fn new() -> Self {
-        Self {
-            waits: Waits::new(HALF_LIFE),
-            longest: Duration::ZERO,
-            limit: Duration::ZERO,
-            latest_answered: Duration::ZERO,
-        }
+        Self { waits: Waits::new(HALF_LIFE), longest: Duration::ZERO, limit: Duration::ZERO }
     }
 
     pub(super) fn record(&mut self, sent_at: Duration, now: Duration) {
         self.longest = self.longest.max(now - sent_at);
-        self.latest_answered = self.latest_answered.max(sent_at);
     }
 
     pub(super) fn update(&mut self, now: Duration) {

@@ -251,9 +251,12 @@ fn signers_get_no_more_work_while_nothing_finishes() {
     let mut load = Load::new();
     load.rig.signers.iter_mut().for_each(|signer| signer.items_per_step = 0);
     load.offer(5000, 1, |_| {});
-    load.rig.run(10_000);
-    let started = load.rig.signers.each_ref().map(|signer| signer.started.len());
-    assert_eq!(started, [128; 3], "each signer has one window of payments, once");
+    let [first, later] = [1000, 9000].map(|steps| {
+        load.rig.run(steps);
+        load.rig.signers.each_ref().map(|signer| signer.started.len())
+    });
+    assert!(first.iter().all(|started| (1..=128).contains(started)), "{first:?}");
+    assert_eq!(first, later, "each signer has one room of payments, once");
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::time::Duration;
 use tallow_cashu::{Backing, BlindSignature, BlindedMessage, Code, Dleq, Hex, KeysetId, Point, Proof, Refusal};
 use tallow_cashu::{RestoreResponse, Spent, SwapResponse};
 use tallow_gateway::{Answer, Caller, Gateway, Request, Response, SocketMessage, Ticket};
+use tallow_protocol::flow::{Charge, Intake};
 use tallow_protocol::message::operation::{
     Catalogue, Doubt, Keyset, Moment, Operation, Outcome, PAYMENT_ITEMS_MAX, Pong, Replies, RequestId,
 };
@@ -16,6 +17,7 @@ use tallow_protocol::{
     Class, Context, Event, Lineage, Machine, Message, NoJob, NodeId, Peer, Priority, Stoppage, View, fixture,
 };
 
+const GATEWAY: Peer = Peer { node: NodeId(7), link: 1 };
 pub const FORGED: Point = Hex([0xff; 33]);
 
 pub fn keyset(epoch: u32) -> KeysetId {
@@ -68,6 +70,9 @@ pub struct Signer {
     pub queue: VecDeque<(RequestId, Arc<Operation>, usize)>,
     pub started: Vec<Arc<Operation>>,
     priority: Priority,
+    /// The real signer's account of its room, and for each operation in it, when it came and whether it is computing.
+    pub intake: Intake,
+    admitted: BTreeMap<RequestId, (Charge, Duration, bool)>,
     pub pings: usize,
     /// The date on the last requests that it got.
     pub sent_after: Moment,
@@ -76,6 +81,29 @@ pub struct Signer {
 }
 
 impl Signer {
+    /// Ends an operation's time at the threads.
+    pub fn end_computing(&mut self, id: RequestId, is_done: bool, now: Duration) {
+        if let Some((charge, since, is_computing)) = self.admitted.get_mut(&id)
+            && std::mem::take(is_computing)
+        {
+            self.intake.leave_threads(*charge, is_done.then(|| now - *since), now);
+        }
+    }
+
+    /// Frees an operation's room.
+    pub fn release(&mut self, id: RequestId, is_done: bool, now: Duration) {
+        self.end_computing(id, is_done, now);
+        if let Some((charge, since, _)) = self.admitted.remove(&id) {
+            self.intake.release(GATEWAY, charge, is_done.then(|| now - since), now);
+        }
+    }
+
+    /// Replies with these outcomes, and with its room.
+    pub fn replies(&mut self, outcomes: Vec<(RequestId, Outcome)>, now: Duration) -> Replies {
+        outcomes.iter().for_each(|(id, outcome)| self.release(*id, !matches!(outcome, Outcome::Unknown(_)), now));
+        Replies { rooms: Some(self.intake.rooms(GATEWAY, now)), ..Replies::from_iter(outcomes) }
+    }
+
     /// The place in the queue of the operation whose turn it is.
     fn next(&self) -> Option<usize> {
         let first_of =
@@ -126,6 +154,8 @@ impl Rig {
             queue: VecDeque::new(),
             started: Vec::new(),
             priority: Priority::default(),
+            intake: Intake::default(),
+            admitted: BTreeMap::new(),
             pings: 0,
             sent_after: Moment::default(),
             watched: None,
@@ -277,21 +307,22 @@ impl Rig {
             _ if signer.paused => signer.unread.push(message),
             Message::Requests(requests) => {
                 signer.sent_after = requests.sent_after;
-                for (id, _, operation) in requests.start {
+                for (id, charge, operation) in requests.start {
                     if signer.queue.iter().all(|(held, ..)| *held != id) {
+                        signer.release(id, false, self.cx.now);
+                        signer.admitted.insert(id, (charge, self.cx.now, true));
+                        signer.intake.admit(GATEWAY, charge, self.cx.now);
+                        signer.intake.enter_threads(charge, self.cx.now);
                         signer.started.push(operation.clone());
                         signer.queue.push_back((id, operation.clone(), items(&operation)));
                     }
                 }
                 signer.queue.retain(|(id, ..)| !requests.cancel.contains(id));
+                requests.cancel.iter().for_each(|id| signer.release(*id, false, self.cx.now));
             }
             Message::Ping(ping) => {
                 signer.pings += 1;
-                let [delay, bulk_delay] = Class::ALL.map(|wanted| {
-                    let queue = signer.queue.iter().filter(|(_, operation, _)| class(operation) == wanted);
-                    let waiting: usize = queue.map(|(.., left)| *left.min(&TURN_ITEMS)).sum();
-                    (1000 * waiting).checked_div(signer.items_per_step).unwrap_or(0) as u32
-                });
+                signer.intake.note_round_trip(GATEWAY, ping.round_trip.into());
                 let keyset = |epoch| Keyset { epoch, id: keyset(epoch), keys: (0..64).map(point).collect() };
                 let view = signer.stale_view.as_ref().unwrap_or(&self.view);
                 let keysets = view.epochs.iter().map(|epoch| keyset(epoch.number));
@@ -306,8 +337,7 @@ impl Rig {
                     present: Some(self.view.time + self.lag),
                     may_lack_keysets: view.may_lack_epochs_at(self.view.time + self.lag),
                     threads: 1,
-                    queue_delay_micros: delay,
-                    bulk_delay_micros: delay.max(bulk_delay),
+                    rooms: signer.intake.rooms(GATEWAY, self.cx.now),
                     stall_micros: signer.stall.as_micros() as u32,
                     seeds: Vec::new(),
                     catalogue: (ping.catalogue < Some(view.edition())).then(|| {
@@ -352,6 +382,9 @@ impl Rig {
             let done = left.min(budget).min(TURN_ITEMS);
             budget -= done;
             signer.priority.charge(class(&operation), done);
+            if done == left {
+                signer.end_computing(id, true, self.cx.now);
+            }
             let is_retry =
                 matches!(&*operation, Operation::Swap(it) if it.outputs.iter().any(|it| self.spent.contains(&it.b)));
             if done < left || !signer.ready && !is_retry {
@@ -368,8 +401,8 @@ impl Rig {
             replies.extend(waiting.map(|(id, ..)| (*id, Outcome::Unknown(Doubt::NoLeader))));
             signer.queue.retain(|(.., left)| *left > 0);
         }
-        if !replies.is_empty() {
-            self.inbox.push((NodeId(index as u32 + 4), Replies::from_iter(replies).into()));
+        if !replies.is_empty() || !signer.silent && !signer.intake.uninformed(self.cx.now).is_empty() {
+            self.inbox.push((NodeId(index as u32 + 4), signer.replies(replies, self.cx.now).into()));
         }
     }
 }

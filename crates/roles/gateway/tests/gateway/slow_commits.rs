@@ -1,10 +1,10 @@
-//! When commits turn slow, the windows must grow before a backlog does.
+//! When commits turn slow, the signers' room must grow before a backlog does.
 
 use crate::rig::{Rig, payment};
 use std::collections::VecDeque;
 use tallow_cashu::SwapResponse;
 use tallow_gateway::Answer;
-use tallow_protocol::message::operation::{Outcome, Replies};
+use tallow_protocol::message::operation::Outcome;
 use tallow_protocol::{Event, NodeId, Peer};
 
 /// The p99 in the third second after commits go from 25 to 190 ms, at this many payments a millisecond.
@@ -24,11 +24,15 @@ fn p99_after_slowing(rate: u64) -> u64 {
         rig.run(1);
         let due = step + if step < 2000 { 25 } else { 190 };
         for (signer, node) in rig.signers.iter_mut().zip(4..) {
-            committing.extend(signer.queue.drain(..).map(|(id, ..)| (due, NodeId(node), id)));
+            for (id, ..) in std::mem::take(&mut signer.queue) {
+                signer.end_computing(id, true, rig.cx.now);
+                committing.push_back((due, node, id));
+            }
         }
         while let Some((_, node, id)) = committing.pop_front_if(|(due, ..)| *due <= step) {
-            let reply = Replies::from_iter([(id, Outcome::Swapped(SwapResponse { signatures: Vec::new() }))]);
-            rig.event(Event::Message(Peer::dialled(node), reply.into()));
+            let outcomes = vec![(id, Outcome::Swapped(SwapResponse { signatures: Vec::new() }))];
+            let reply = rig.signers[node as usize - 4].replies(outcomes, rig.cx.now);
+            rig.event(Event::Message(Peer::dialled(NodeId(node)), reply.into()));
         }
     }
     let answered = |ticket| rig.responses.get(&ticket).filter(|(_, response)| response.status == 200);

@@ -7,6 +7,7 @@ mod barriers;
 mod chunk;
 mod conflicts;
 mod crowding;
+mod floor;
 mod inheritance;
 mod recent;
 pub(crate) mod time;
@@ -23,6 +24,7 @@ use barriers::Barriers;
 use chunk::Chunk;
 use conflicts::Conflicts;
 use crowding::Crowding;
+use floor::Floor;
 use recent::Recent;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -67,6 +69,7 @@ pub(crate) struct Leader {
     pace: Pace,
     conflicts: Conflicts,
     crowding: Crowding,
+    floor: Floor,
 }
 
 #[derive(Debug)]
@@ -100,6 +103,7 @@ impl Leader {
             pace: Pace::new(cx.now),
             conflicts: Conflicts::new(group.state().view().version),
             crowding: Crowding::new(cx.now),
+            floor: Floor::default(),
         }
     }
 
@@ -176,6 +180,7 @@ impl Leader {
         }
         self.chunk = chunk;
         self.close_batch(group);
+        self.uncommitted.back().into_iter().for_each(|(last, _)| self.floor.note_uncommitted(*last, now));
         for epoch in overdrawn {
             // A leader that has been deposed may be wrong about this, but then its entry never commits.
             if self.view().epoch(epoch).is_some() && !self.ledger.refused_overdrafts.contains(&epoch) {
@@ -284,6 +289,8 @@ impl Leader {
             self.uncommitted_bytes -= bytes;
         }
         self.crowding.note_turn(bytes_before - self.uncommitted_bytes, cx.now);
+        self.floor.note_turn(committed, bytes_before - self.uncommitted_bytes, self.is_crowded(), cx.now);
+        outbox.floor = self.floor.time.into();
         while let Some((position, waiter)) = self.waiters.pop_front_if(|(position, _)| *position <= committed) {
             match waiter {
                 Waiter::Signer(to, run, since) => outbox.push(to, VerdictRun { held: (cx.now - since).into(), ..run }),

@@ -4,7 +4,7 @@ use crate::Context;
 use std::collections::BTreeMap;
 use tallow_protocol::message::claim::{Claims, Verdict, VerdictRun, Verdicts};
 use tallow_protocol::message::view::Stamp;
-use tallow_protocol::{NodeId, Objection, Peer};
+use tallow_protocol::{Micros, NodeId, Objection, Peer};
 
 #[derive(Debug, Default)]
 pub(crate) struct Outbox {
@@ -13,6 +13,8 @@ pub(crate) struct Outbox {
     pub counts: BTreeMap<&'static str, u64>,
     /// The objections of this turn, each with the signer that met it.
     pub objections: Vec<(NodeId, Objection)>,
+    /// See [`Verdicts::floor`].
+    pub floor: Micros,
 }
 
 impl Outbox {
@@ -41,7 +43,7 @@ impl Outbox {
 
     pub fn send(&mut self, stamp: Option<Stamp>, cx: &mut Context) {
         for (to, runs) in std::mem::take(&mut self.runs) {
-            cx.reply(to, Verdicts { stamp, runs });
+            cx.reply(to, Verdicts { stamp, runs, floor: self.floor });
         }
     }
 }

@@ -27,6 +27,10 @@ pub(crate) struct Claims {
     first_tag: u64,
     /// Where all of `sent` went.
     sent_to: Option<Leader>,
+    /// Where claims went when one last committed, and the least that the way there and back has taken.
+    distance: Option<(Option<Leader>, Duration)>,
+    /// How long a claim takes to commit even with no other.
+    pub floor: Duration,
 }
 
 struct Sent {
@@ -47,7 +51,14 @@ struct Unsent {
 
 impl Claims {
     pub fn new(random: &mut fastrand::Rng) -> Self {
-        Self { unsent: VecDeque::new(), sent: VecDeque::new(), first_tag: super::first_id(random), sent_to: None }
+        Self {
+            unsent: VecDeque::new(),
+            sent: VecDeque::new(),
+            first_tag: super::first_id(random),
+            sent_to: None,
+            distance: None,
+            floor: Duration::ZERO,
+        }
     }
 
     pub fn push(
@@ -77,7 +88,7 @@ impl Claims {
     pub fn handle(
         &mut self,
         from: NodeId,
-        Verdicts { stamp, runs }: Verdicts,
+        Verdicts { stamp, runs, floor }: Verdicts,
         follower: &mut Follower,
         now: Duration,
         ready: &mut Vec<(TaskId, Progress)>,
@@ -93,6 +104,10 @@ impl Claims {
             let claimed = match if is_reliable { run.verdict } else { Verdict::NotLeader } {
                 Verdict::Committed => {
                     follower.note_commit(now - self.sent[indexes.start].at, now);
+                    let way = (now - self.sent[indexes.start].at).saturating_sub(run.held.into());
+                    let least =
+                        self.distance.filter(|(to, _)| *to == self.sent_to).map_or(way, |(_, least)| least.min(way));
+                    (self.distance, self.floor) = (Some((self.sent_to, least)), least + Duration::from(floor));
                     Claimed::Committed
                 }
                 Verdict::Alarm(_) => Claimed::Alarm,

@@ -1,7 +1,7 @@
 //! Sends look-ups to stores in batches, and never more than fit in a store's window.
 //!
-//! What does not fit waits here, where it is dropped for nothing if its client goes away, and where its age tells the
-//! gateways to admit less. A read that is late is sent once more, usually to another replica. The first copy keeps its
+//! What does not fit waits here, where it is dropped for nothing if its client goes away, and where it takes up the
+//! signer's room. A read that is late is sent once more, usually to another replica. The first copy keeps its
 //! place in the window and the second needs one too, so a slow store never gets more work for being slow.
 
 use super::Follower;
@@ -135,7 +135,10 @@ impl Reads {
         ready: &mut Vec<(TaskId, Progress)>,
         tracer: &mut Tracer,
     ) {
-        let Some(sent) = self.settle(reply.id).or_else(|| self.late.remove(&reply.id)) else { return };
+        let Some(sent) = self.settle(reply.id, !reply.answers.is_empty(), now).or_else(|| self.late.remove(&reply.id))
+        else {
+            return;
+        };
         let (positions, mut answers) = ((reply.mark.position, reply.position_after), reply.answers.into_iter());
         let (mut is_lacking, held) = (false, Duration::from(reply.held));
         for part in &sent.parts {
@@ -158,21 +161,17 @@ impl Reads {
         let as_of = if reply.mark.position >= sent.position_min { sent.at } else { now };
         let round_trip = (now - sent.at).saturating_sub(waited);
         store.note_reply(sent.class, round_trip, self.commits.staleness(reply.mark.position, as_of), now);
-        if sent.count > 0 {
-            let window = store.window(sent.class);
-            window.record(sent.at, now);
-            window.steer(Duration::from_micros(reply.queue_delay_micros.into()), now);
-        }
+        store.window(sent.class).note_reply(now - sent.at, Duration::from_micros(reply.queue_delay_micros.into()), now);
         if is_lacking {
             store.note_failure(now);
         }
     }
 
     /// Stops counting a read against its store's window.
-    fn settle(&mut self, id: u64) -> Option<Sent> {
+    fn settle(&mut self, id: u64, is_answered: bool, now: Duration) -> Option<Sent> {
         let sent = self.sent.remove(&id)?;
         if let Some(store) = self.stores.get(sent.store) {
-            store.window(sent.class).release(sent.count);
+            store.window(sent.class).release(sent.count, is_answered.then(|| now - sent.at), now);
         }
         Some(sent)
     }
@@ -187,7 +186,7 @@ impl Reads {
     fn give_up(&mut self, now: Duration, is_lost: impl Fn(&Sent) -> bool) {
         let lost: Vec<u64> = self.sent.iter().rev().filter(|(_, sent)| is_lost(sent)).map(|(id, _)| *id).collect();
         for id in lost {
-            let mut sent = self.settle(id).expect("it was just seen");
+            let mut sent = self.settle(id, false, now).expect("it was just seen");
             if sent.hedge_at.take().is_some() {
                 self.queue_again(&sent.parts, now);
             }
@@ -239,7 +238,8 @@ impl Reads {
             for &id in &choices {
                 let store = self.stores.get(id).expect("only known stores are chosen");
                 is_answering |= store.is_answering(cx.now);
-                while let Some(part) = store.window(line.class).has_room().then(|| line.pop()).flatten() {
+                let mut spare = store.window(line.class).spare(cx.now);
+                while let Some(part) = (spare > 0).then(|| line.pop()).flatten() {
                     let Some(round) = self.rounds.get(part.round).filter(|it| is_alive(it.query.task)) else {
                         continue;
                     };
@@ -247,7 +247,8 @@ impl Reads {
                     if draft.lookups.len() + part.indexes.len() > LOOKUPS_MAX {
                         full.push((id, std::mem::take(draft)));
                     }
-                    store.window(line.class).take(part.indexes.len() as u32);
+                    store.window(line.class).take(part.indexes.len() as u32, cx.now);
+                    spare -= part.indexes.len() as i64;
                     draft.add(part, &round.query);
                 }
             }

@@ -43,7 +43,7 @@ fn a_new_leader_is_found_at_once_though_commits_were_slow() {
     let runs = vec![VerdictRun::new(claim(&mut rig), 1, Verdict::Committed)];
     rig.run(180);
     let (stamp, time, version) = (rig.log.stamp(), rig.log.view.time, rig.log.view.version);
-    rig.tell(LEADER, Verdicts { stamp: Some(stamp), runs });
+    rig.tell(LEADER, Verdicts { stamp: Some(stamp), runs, floor: Default::default() });
     let barrier = rig.sent.iter().rev().find_map(|it| if let Message::Barrier(it) = it { Some(it.id) } else { None });
     rig.tell(LEADER, BarrierReply { id: barrier.unwrap(), stamp, time, version, has_archive: false });
     rig.run(10);

@@ -5,12 +5,13 @@ use tallow_cashu::treasury::{Call, MarkQuery, SignedMark};
 use tallow_cashu::{Backing, BlindedMessage, Hex, KeysetId, Proof, StatusRequest, SwapRequest, note_digest};
 use tallow_curve::{Backend, schnorr, wallet};
 use tallow_disk::SimDisk;
+use tallow_protocol::flow::{Charge, Lane};
 use tallow_protocol::message::claim::BarrierReply;
 use tallow_protocol::message::operation::{Operation, Outcome, Ping, Pong, Requests};
 use tallow_protocol::message::read::{Answer, ReadReply};
 use tallow_protocol::message::recover::Inspect;
 use tallow_protocol::message::view::{Stamp, ViewReply};
-use tallow_protocol::{Class, Context, Event, Generation, Job as _, Lineage, Machine, Mark, Message, NodeId, Peer};
+use tallow_protocol::{Context, Event, Generation, Job as _, Lineage, Machine, Mark, Message, NodeId, Peer};
 use tallow_protocol::{Position, Term, View, fixture};
 use tallow_signer::{Config, Job, Secrets, Signer, seed_fingerprint};
 
@@ -189,7 +190,7 @@ impl Rig {
     /// What a gateway would send now, to start an operation.
     pub fn requests(&mut self, operation: Operation) -> Requests {
         self.next_request += 1;
-        let start = vec![(self.next_request, Class::Payment, operation.into())];
+        let start = vec![(self.next_request, Charge { lane: Lane::Payment, work: 1 }, operation.into())];
         Requests { start, cancel: Vec::new(), sent_after: self.pong().moment() }
     }
 
@@ -199,7 +200,7 @@ impl Rig {
     }
 
     pub fn pong(&mut self) -> Pong {
-        self.tell(GATEWAY, Ping { id: 0, catalogue: None });
+        self.tell(GATEWAY, Ping::default());
         let Some((_, Message::Pong(pong))) = self.cx.messages.pop() else { panic!("no pong") };
         pong
     }

@@ -3,8 +3,9 @@
 use crate::rig::Rig;
 use std::ops::Range;
 use std::time::Duration;
+use tallow_protocol::flow::Window;
 use tallow_protocol::message::read::{Answer, LOOKUPS_MAX, Lookup, Read, Scope, SpendLookups};
-use tallow_protocol::{Class, Pool, Shelf, Table, Window, WindowLimits, fixture};
+use tallow_protocol::{Class, Pool, Shelf, Table, fixture};
 
 /// Starts a bank with so many payments, which store 10 has in its memtable. No more follow.
 fn stocked(seed: u64, payments: usize) -> (Rig, Vec<Lookup>) {
@@ -139,30 +140,28 @@ fn a_flood_of_reads_neither_holds_up_the_log_nor_fills_memory() {
 
 #[test]
 fn the_reported_delay_lets_signers_keep_threads_and_disks_busy_with_a_short_queue() {
-    const LIMITS: WindowLimits = WindowLimits { min: 64, start: 1024, max: 16_384 };
     // The rig's jobs take 4.5 ms on average. A store has three of 256 look-ups, or four of 8 on its disk.
     for (cached_percent, capacity_per_second) in [(100, 3.0 * 256.0 / 0.0045), (0, 4.0 * 8.0 / 0.0045)] {
         let (mut rig, spent) = stocked(7, 32);
         rig.run(1000);
         rig.disk(10).set_cached_percent(cached_percent);
-        let mut signers = [(); 2].map(|()| (Window::new(&LIMITS), Vec::new()));
+        let mut signers = [(); 2].map(|()| (Window::default(), Vec::new()));
         let (settled_at, mut waits, mut found) = (rig.now + 1500, Vec::new(), 0);
         for _ in 0..2500 {
             for (window, outstanding) in &mut signers {
                 outstanding.retain(|&(id, sent_at)| {
                     let Some(reply) = rig.reply(id) else { return true };
-                    window.release(32);
-                    window.record(Duration::from_millis(sent_at), Duration::from_millis(rig.now));
-                    window
-                        .steer(Duration::from_micros(reply.queue_delay_micros.into()), Duration::from_millis(rig.now));
+                    let [took, now] = [rig.now - sent_at, rig.now].map(Duration::from_millis);
+                    window.note_reply(took, Duration::from_micros(reply.queue_delay_micros.into()), now);
+                    window.release(32, Some(took), now);
                     if rig.now > settled_at {
                         waits.push(rig.now - sent_at);
                         found += reply.answers.iter().filter(|answer| is_found(answer)).count();
                     }
                     false
                 });
-                while window.has_room() {
-                    window.take(32);
+                while window.spare(Duration::from_millis(rig.now)) > 0 {
+                    window.take(32, Duration::from_millis(rig.now));
                     outstanding.push((rig.send_read(10, rig.new_read(0, spent.clone())), rig.now));
                 }
             }

@@ -21,6 +21,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_http::{Config, Limits, Tls};
+use tallow_protocol::flow::Rooms;
 use tallow_protocol::message::operation::{Operation, Outcome, Pong, Replies, RequestId};
 use tallow_protocol::{Context, Event, Halt, Machine, Message, Metrics, NoJob, NodeId, Peer, Role, fixture};
 use tallow_runtime::{Authority, Credentials, Driver, Handle, Identity, Remote, Settings, block_on, new_context};
@@ -61,8 +62,7 @@ impl Machine for Signer {
                         present: None,
                         may_lack_keysets: false,
                         threads: 1,
-                        queue_delay_micros: 0,
-                        bulk_delay_micros: 0,
+                        rooms: Rooms { work: [u32::MAX; _], ..Rooms::default() },
                         stall_micros: 0,
                         seeds,
                         catalogue: None,

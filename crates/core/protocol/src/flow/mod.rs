@@ -1,0 +1,16 @@
+//! Flow control: how much work a role takes on at a time.
+//!
+//! There is one rule. A stage of a request's way has room for as much work as it has finished within some horizon. So a stage that is
+//! full holds about that long a queue, and one that is not doubles its room each time that work passes through. Nothing
+//! is configured, and no delay is taken for a queue: the time that distance and syncs need is added to the horizon.
+//!
+//! A signer tells each gateway its share of the room in its [`Intake`], and the rest waits at the gateway, where it can
+//! be overtaken, cancelled and shed for nothing.
+
+mod intake;
+mod stage;
+mod window;
+
+pub use intake::{Charge, Intake, Lane, Rooms};
+pub use stage::FLOOR_MAX;
+pub use window::Window;
