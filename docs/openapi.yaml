@@ -443,6 +443,39 @@ paths:
         "403": { $ref: "#/components/responses/Unauthorized" }
         "503": { $ref: "#/components/responses/Unknown" }
 
+  /v1/treasury/reject:
+    post:
+      operationId: reject
+      summary: For the core system, give a payout that cannot be paid back to whoever melted.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [number, quote, expiry, signature]
+              properties:
+                number: { type: integer, minimum: 1 }
+                quote: { type: string }
+                expiry: { type: integer, minimum: 0 }
+                again: { type: boolean, description: "It was rejected before, so give it back even if the melt is lost." }
+                signature: { $ref: "#/components/schemas/Schnorr" }
+      responses:
+        "200":
+          description: It is committed. The deposit feed lists the refund under this request.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [request, signature]
+                additionalProperties: false
+                properties:
+                  request: { type: string }
+                  signature: { $ref: "#/components/schemas/Schnorr" }
+        "400": { $ref: "#/components/responses/Refused" }
+        "403": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unknown" }
+
   /v1/treasury/acknowledge:
     post:
       operationId: acknowledge
@@ -576,18 +609,24 @@ components:
               last: { type: integer, minimum: 0 }
               signature: { $ref: "#/components/schemas/Schnorr" }
     Payouts:
-      description: The next payouts that are not acknowledged, or some of the doubtful ones, highest first.
+      description: The next payouts, or some of the doubtful ones, highest first.
       content:
         application/json:
           schema:
             type: object
-            required: [payouts, acknowledged, last]
+            required: [payouts, acknowledged, last, full_signature]
             oneOf: [{ required: [fresh_signature] }, { required: [signature] }]
             additionalProperties: false
             properties:
               payouts: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/Payout" } }
+              rejected: { type: array, items: { $ref: "#/components/schemas/Payout" }, description: Never pay these. }
+              missing:
+                type: array
+                description: Runs of numbers whose payouts an accepted loss took.
+                items: { type: object, required: [first, last], properties: { first: { type: integer }, last: { type: integer } } }
               acknowledged: { type: integer, minimum: 0 }
               last: { type: integer, minimum: 0 }
+              full_signature: { $ref: "#/components/schemas/Schnorr" }
               fresh_signature: { $ref: "#/components/schemas/Schnorr", description: On a page of the feed. }
               signature: { $ref: "#/components/schemas/Schnorr", description: On a page of doubtful payouts. }
     Recorded:
@@ -762,5 +801,6 @@ components:
       properties:
         number: { type: integer, minimum: 1 }
         amount: { type: integer, minimum: 1 }
+        time: { type: integer, description: "Log time at the melt, unless 0.4.0 or an earlier release took it." }
         destination: { type: string, description: A wallet chose this text. }
         quote: { type: string }

@@ -14,6 +14,7 @@ mod sizing;
 mod supervisor;
 mod treasury;
 mod treasury_mark;
+mod treasury_payouts;
 
 pub use cli::Cli;
 pub use dev::{Cluster, ClusterNode, LocalBank, Process};

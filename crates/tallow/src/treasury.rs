@@ -2,17 +2,17 @@
 
 use crate::operate::print;
 use crate::treasury_mark::Treasury;
+use crate::treasury_payouts::Payouts;
 use anyhow::{Result, bail, ensure};
 use clap::Subcommand;
 use serde::Serialize;
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use tallow_cashu::Code;
-use tallow_cashu::treasury::{DepositRequest, Gap, Payout};
+use tallow_cashu::treasury::{DepositRequest, Gap, MeltQuote};
 use tallow_setup::{BankFolder, write_atomically};
 use tallow_wallet::cli::{EXIT_NOT_KNOWN_YET, EXIT_REFUSED};
-use tallow_wallet::{Failure, Outcome, Refused};
+use tallow_wallet::{Failure, Outcome};
 
 /// The payment has funded another request, so its money must not be given back.
 const EXIT_PAYMENT_REUSED: u8 = 5;
@@ -55,7 +55,7 @@ pub enum Order {
         #[arg(long)]
         after: u64,
     },
-    /// Print the payouts that the bank owes, one JSON object a line
+    /// Print the payouts after a number, but for rejected ones, one JSON object a line
     Payouts {
         /// The number of the last payout that you have, or 0
         #[arg(long)]
@@ -70,7 +70,24 @@ pub enum Order {
         #[arg(long)]
         after: u64,
     },
-    /// Let the bank forget the payouts that you have taken over
+    /// Give a payout that cannot be paid back to whoever melted
+    ///
+    /// It may be acknowledged already. Never pay it afterwards. Exit status 3 means that no payout has this number.
+    Reject {
+        /// The payout's number
+        #[arg(value_parser = clap::value_parser!(u64).range(1..))]
+        number: u64,
+        /// Its quote, which is needed only if a loss has left none with that number, or several
+        #[arg(long)]
+        quote: Option<MeltQuote>,
+        // It keeps a refund from being stranded by a loss. There is no gain to measure. It is off since it would also refund
+        // a quote that was never melted, so turn it on only to repeat a rejection that got status 0. See
+        // journal/rejected-payouts.md.
+        /// It was rejected before, so give it back even if the bank has lost the melt; implied if this folder rejected it
+        #[arg(long, requires = "quote")]
+        again: bool,
+    },
+    /// Say that you have taken over the payouts up to a number; they stay in the feed
     Acknowledge {
         /// The number of the last of them
         through: u64,
@@ -102,12 +119,14 @@ pub fn run(folder: &BankFolder, order: Order) -> Result<ExitCode> {
 }
 
 fn carry_out(treasury: &Treasury, folder: &BankFolder, order: &Order) -> Result<()> {
+    let payouts = Payouts::new(treasury, folder);
     match *order {
         Order::Deposit { request, ref payment } => deposit(treasury, folder, request, payment),
         Order::Cancel { request, again } => cancel(treasury, folder, request, again),
         Order::Deposits { after } => print_deposits(treasury, after),
-        Order::Payouts { after } => read_payouts(treasury, after, print_item).map(drop),
-        Order::Doubtful { after } => print_doubtful(treasury, after),
+        Order::Payouts { after } => payouts.print_feed(after),
+        Order::Doubtful { after } => payouts.print_doubtful(after),
+        Order::Reject { number, ref quote, again } => payouts.reject(number, quote.as_ref(), again),
         Order::Acknowledge { through } => Ok(treasury.ask(|core| core.acknowledge(through))?),
     }
 }
@@ -155,49 +174,9 @@ fn print_deposits(treasury: &Treasury, after: u64) -> Result<()> {
     Ok(())
 }
 
-/// A fork's payouts can have numbers that the reader has not reached, and that the feed gives to others or passes over.
-fn print_doubtful(treasury: &Treasury, after: u64) -> Result<()> {
-    let mut to_come = BTreeSet::new();
-    let read = read_payouts(treasury, after, |payout| {
-        to_come.insert(payout.quote.digest());
-        Ok(())
-    });
-    let mut through = match read {
-        Ok(last) => last,
-        // The number is outside the feed, so nothing is known to lie beyond it.
-        Err(error) if matches!(error.downcast_ref(), Some(Failure::Refused(_))) => after,
-        Err(error) => return Err(error),
-    };
-    loop {
-        let page = treasury.ask(|core| core.doubtful_payouts(through))?;
-        page.payouts.iter().filter(|payout| !to_come.contains(&payout.quote.digest())).try_for_each(print_item)?;
-        let Some(lowest) = page.payouts.last() else { return Ok(()) };
-        through = lowest.number - 1;
-    }
-}
-
-/// Hands over each payout of the feed after a number, and returns the feed's last number.
-fn read_payouts(treasury: &Treasury, mut after: u64, mut take: impl FnMut(&Payout) -> Result<()>) -> Result<u64> {
-    loop {
-        let page = treasury.ask(|core| core.payouts(after))?;
-        if after > page.last {
-            let detail = format!("there is no payout {after}: the last is number {}", page.last);
-            bail!(Failure::Refused(Refused { code: Code::Malformed.number(), detail }));
-        }
-        for payout in &page.payouts {
-            take(payout)?;
-            after = payout.number;
-        }
-        // After an unknown loss, the last number can be one that was skipped.
-        if after == page.last || page.payouts.is_empty() {
-            return Ok(page.last);
-        }
-    }
-}
-
 /// Prints JSON on one line. A customer's text may hold characters that some readers take for the end of a line, or that
 /// turn the rest of it round, so those are escaped.
-fn print_item(item: &impl Serialize) -> Result<()> {
+pub fn print_item(item: &impl Serialize) -> Result<()> {
     let escape = |it: char| match it {
         '\u{7f}'..='\u{9f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}' => format!("\\u{:04x}", u32::from(it)),
         _ => it.into(),

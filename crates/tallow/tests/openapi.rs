@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::Duration;
 use tallow::LocalBank;
 use tallow_cashu::treasury::{
-    Acknowledgement, Cancellation, Deposit, DepositQuery, MarkQuery, PayoutQuery, SignedMark,
+    Acknowledgement, Cancellation, Deposit, DepositQuery, MarkQuery, PayoutQuery, Rejection, SignedMark,
 };
 use tallow_cashu::{Hex, SwapResponse};
 use tallow_setup::BankFolder;
@@ -112,6 +112,14 @@ fn the_bank_does_what_its_description_says() {
     assert_eq!(page["payouts"][0]["destination"], "an account");
     let page = api.post("/v1/treasury/doubtful", json!(PayoutQuery { after: 0, expiry, signature }));
     assert_eq!(page["payouts"], json!([]));
+    let melted = serde_json::from_value(quote["quote"].clone()).unwrap();
+    let mut order = Rejection { number: 1, quote: melted, expiry, again: true, signature };
+    api.call("/v1/treasury/reject", "", Some(json!(order)), 403);
+    order.signature = sign(order.digest(&pubkey));
+    api.post("/v1/treasury/reject", json!(order));
+    assert_eq!(api.get("/v1/melt/quote/treasury/{quote}", quote["quote"].as_str().unwrap())["rejected"], true);
+    let page = api.post("/v1/treasury/payouts", json!(PayoutQuery { after: 0, expiry, signature }));
+    assert_eq!((&page["payouts"], &page["rejected"][0]["number"]), (&json!([]), &json!(1)));
     let signature = sign(Acknowledgement::digest(&pubkey, 1));
     api.post("/v1/treasury/acknowledge", json!(Acknowledgement { through: 1, signature }));
 
@@ -138,7 +146,7 @@ fn the_bank_does_what_its_description_says() {
     );
     let signature = sign(DepositQuery::digest(&pubkey, 0, expiry));
     let page = api.post("/v1/treasury/deposits", json!(DepositQuery { after: 0, expiry, signature }));
-    assert_eq!(page["deposits"][0]["request"], quote["request"]);
+    assert_eq!(page["deposits"][1]["request"], quote["request"]);
     for path in ["/v1/treasury/deposits", "/v1/treasury/payouts", "/v1/treasury/doubtful", "/v1/treasury/acknowledge"] {
         api.call(path, "", Some(json!({ "after": 1, "expiry": expiry, "through": 1, "signature": signature })), 403);
     }

@@ -9,7 +9,10 @@ use std::time::Duration;
 use tallow_cashu::treasury::{
     Acknowledgement, Attested, Cancellation, Deposit, DepositPage, DepositQuery, DepositRequest,
 };
-use tallow_cashu::treasury::{FreshPayoutPage, MarkQuery, PayoutPage, PayoutQuery, SignedMark, SignedPage};
+use tallow_cashu::treasury::{
+    DoubtfulPage, FreshPayoutPage, MarkQuery, MeltQuote, PayoutList, PayoutPage, PayoutQuery,
+};
+use tallow_cashu::treasury::{Rejected, Rejection, SignedMark, SignedPage};
 use tallow_cashu::{Code, Digest, Hex, Point, Reason, Signature, Unanswered};
 use tallow_curve::schnorr;
 
@@ -89,7 +92,7 @@ impl CoreSystem<'_> {
         self.page("/v1/treasury/deposits", &query, |page: &DepositPage| page.digest(after, expiry))
     }
 
-    /// The next unacknowledged payouts after a number. A page that the bank has not signed is no answer.
+    /// The next payouts after a number. A page that the bank has not signed is no answer.
     pub fn payouts(&self, after: u64) -> Outcome<PayoutPage> {
         match self.payout_page(after, Form::Doubtful) {
             refusal @ Outcome::Refused(_) => self.if_feed_shows(refusal, |feed| after < feed.acknowledged),
@@ -99,8 +102,8 @@ impl CoreSystem<'_> {
 
     fn payout_page(&self, after: u64, form: Form) -> Outcome<PayoutPage> {
         let query = self.payout_query(after);
-        self.post("/v1/treasury/payouts", &query, form).and_then(|FreshPayoutPage { page, fresh_signature }| {
-            self.if_signed(page.fresh_digest(&query), fresh_signature, page)
+        self.post("/v1/treasury/payouts", &query, form).and_then(|FreshPayoutPage { page, full_signature, .. }| {
+            self.if_signed(page.full_digest(PayoutList::Feed, &query), full_signature, page)
         })
     }
 
@@ -108,10 +111,29 @@ impl CoreSystem<'_> {
     /// left behind, highest first. Pay each whose quote you do not have. A page that the bank has not signed is no answer.
     pub fn doubtful_payouts(&self, after: u64) -> Outcome<PayoutPage> {
         let query = self.payout_query(after);
-        self.page("/v1/treasury/doubtful", &query, |page: &PayoutPage| page.doubtful_digest(&query))
+        self.post("/v1/treasury/doubtful", &query, Form::Sound).and_then(
+            |DoubtfulPage { page, full_signature, .. }| {
+                self.if_signed(page.full_digest(PayoutList::Doubtful, &query), full_signature, page)
+            },
+        )
     }
 
-    /// Lets the bank forget every payout up to a number.
+    /// Gives a payout back to whoever melted, and returns the request under which the deposit feed lists that refund. Never
+    /// pay it afterwards. If the bank has no such payout, the outcome is [`Outcome::Unknown`].
+    ///
+    /// Set `again` only to repeat a rejection that cleared. It then holds even if the bank has lost the melt.
+    pub fn reject(&self, number: u64, quote: &MeltQuote, again: bool) -> Outcome<DepositRequest> {
+        let expiry = unix_now() + QUERY_LIFE.as_secs();
+        let mut order = Rejection { number, quote: quote.clone(), expiry, again, signature: Hex([0; 64]) };
+        order.signature = self.sign(order.digest(&self.bank));
+        let needs = |outcome: &Outcome<Rejected>| match outcome {
+            Outcome::Cleared(rejected) => Some(order.answer_digest(&rejected.request)),
+            _ => None,
+        };
+        self.post_attested("/v1/treasury/reject", &order, Form::Sound, needs).map(|rejected| rejected.request)
+    }
+
+    /// Says that every payout up to a number is taken over. They stay in the feed.
     ///
     /// One that is past the feed's end is refused without being sent, since a copy that was held up would count later.
     pub fn acknowledge(&self, through: u64) -> Outcome<()> {
@@ -196,7 +218,7 @@ impl CoreSystem<'_> {
     }
 
     /// Like [`Client::post`], but gives up at once where only the caller can help: on bad credentials, and on a
-    /// cancellation of a deposit that it has not reported.
+    /// cancellation or rejection of something that the bank does not have.
     ///
     /// `needs` gives the hash that the bank must have signed for an outcome to count, if there is one.
     fn post_attested<T: DeserializeOwned>(
@@ -212,7 +234,7 @@ impl CoreSystem<'_> {
                 return Outcome::Cleared(Err(format!("bad credentials, so mend them and send it again: {why}")));
             }
             if serde_json::from_slice::<Unanswered>(body).is_ok_and(|it| it.reason == Reason::Unpaid) {
-                return Outcome::Cleared(Err("no deposit has been reported for this request; check it".into()));
+                return Outcome::Cleared(Err("the bank has no such deposit or payout; check it".into()));
             }
             let outcome = Outcome::from_http(status, body).unless_groundless(|| form == Form::Sound);
             if needs(&outcome).is_some_and(|digest| !self.attests(digest, body)) {

@@ -335,7 +335,7 @@ mod tests {
         let locked = Write { witness: Some(b"witness".as_slice().into()), ..write(Kind::Coin, 255, 1, 1 << 63) };
         let claim =
             claim([write(Kind::Coin, 1, 2, 1), locked, write(Kind::Note, 1, 3, 2), write(Kind::Output, 2, 4, 4)]);
-        for payout in [None, Some(Box::new(PayoutStep::Acknowledge { through: 3, settled: 1 }))] {
+        for payout in [None, Some(Box::new(PayoutStep::Acknowledge { through: 3, settled: 1, sum: Some(2) }))] {
             let claim = Claim { payout, ..claim.clone() };
             assert_eq!(borsh::from_slice::<Claim>(&borsh::to_vec(&claim).unwrap()).unwrap(), claim);
         }

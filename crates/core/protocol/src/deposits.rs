@@ -21,7 +21,7 @@ use crate::message::read::{Lookup, Scope};
 use crate::{Claim, EpochNumber, Key, Kind, Ledger, Record, Shelf, Table, Timestamp, Write};
 use sha2::{Digest as _, Sha256};
 use tallow_cashu::Denomination;
-use tallow_cashu::treasury::{Deposit, DepositRequest, Gap, RecordedDeposit};
+use tallow_cashu::treasury::{DepositRequest, Gap, RecordedDeposit};
 
 /// Where the feed is filed. Like [`BOOKS`](crate::BOOKS), it has no keys and never expires. Its totals are not money.
 pub const DEPOSIT_FEED: EpochNumber = EpochNumber::MAX;
@@ -34,8 +34,8 @@ pub const LISTING_SLOT: u16 = 0;
 
 /// The first writes of a deposit's claim, given the keyed hashes of its payment id and of its request. The leader
 /// [gives](Ledger::number_deposit) the item its key and its time.
-pub fn listing(deposit: &Deposit, payment: Key, request: Key) -> [Write; 3] {
-    let item = borsh::to_vec(&(0 as Timestamp, deposit.request, &deposit.payment)).expect("memory takes any write");
+pub fn listing(paid: &DepositRequest, payment_id: &str, payment: Key, request: Key) -> [Write; 3] {
+    let item = borsh::to_vec(&(0 as Timestamp, paid, payment_id)).expect("memory takes any write");
     [Write { witness: Some(item.into()), ..item_write(0) }, payment_write(payment), request_write(request)]
 }
 
@@ -153,8 +153,7 @@ mod tests {
 
     fn deposit(n: u64) -> Claim {
         let request = DepositRequest { amount: 8, quote: Hex([5; 32]) };
-        let report = Deposit { request, payment: format!("payment {n}"), challenge: None, signature: Hex([0; 64]) };
-        let [item, payment, request] = listing(&report, fixture::key(n), fixture::key(n));
+        let [item, payment, request] = listing(&request, &format!("payment {n}"), fixture::key(n), fixture::key(n));
         claim([item, payment, request, write(Kind::Note, BOOKS, n, 8), write(Kind::Output, BOOKS, n, 8)])
     }
 

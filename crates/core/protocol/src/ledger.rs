@@ -2,12 +2,13 @@
 
 use crate::{
     BOOKS, CANCELLED, Claim, Command, DEPOSIT_FEED, Entry, Epoch, EpochNumber, EpochState, FeedGap, Fingerprint, Kind,
-    Loss, Mark, PayoutStep, Payouts, Position, Recovery, Timekeeping, Turnover, View, Write, is_money, is_sales,
+    Loss, Mark, PAYOUT_FEED, PayoutStep, Payouts, Position, Recovery, Timekeeping, Turnover, View, Write, is_money,
+    is_sales,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
-use tallow_cashu::treasury::Gap;
+use tallow_cashu::treasury::{Gap, MeltQuote};
 use tallow_cashu::{Denomination, Hex};
 
 /// The value of an epoch's records, by kind.
@@ -76,11 +77,8 @@ pub enum Objection {
     /// Someone is forging coins: the keyset's keys have been stolen.
     #[error("it spends more of epoch {0} than was issued")]
     Overdraft(EpochNumber),
-    /// The core system has stopped collecting payouts.
-    #[error("too many payouts await acknowledgement")]
-    PayoutsOwed,
     /// The signer is faulty.
-    #[error("it writes to the deposit feed, but is not its next item")]
+    #[error("it writes to a feed, but is not its next item")]
     Misnumbered,
     /// An operator has accepted a loss, and has not yet said that the core system has repeated its cancellations.
     #[error("mints wait for `tallow resume-mints`")]
@@ -179,6 +177,10 @@ impl Ledger {
                 self.is_next_deposit(claim).then_some(()).ok_or(Objection::Misnumbered)?;
                 continue;
             }
+            if write.epoch == PAYOUT_FEED {
+                self.is_next_payout(claim).then_some(()).ok_or(Objection::Misnumbered)?;
+                continue;
+            }
             let latest = if write.kind == Kind::Output { EpochState::Issuing } else { EpochState::Retired };
             let allows = |epoch: &Epoch| epoch.state <= latest && !epoch.frozen;
             let is_booked = write.epoch == BOOKS
@@ -211,20 +213,15 @@ impl Ledger {
             return Err(Objection::Overdraft(epoch));
         }
         match claim.payout.as_deref() {
-            Some(PayoutStep::Owe(quote)) => self.check_payout(claim, quote.amount),
+            // A payout must be paid for by what its claim issues into the books.
+            Some(&PayoutStep::Add(amount) | &PayoutStep::Owe(MeltQuote { amount, .. }))
+                if booked(claim) != u128::from(amount) =>
+            {
+                Err(Objection::CreatesValue)
+            }
+            Some(PayoutStep::Add(_) | PayoutStep::File) if !self.is_next_payout(claim) => Err(Objection::Misnumbered),
             _ => Ok(()),
         }
-    }
-
-    /// A payout must be paid for by what its claim issues into the books.
-    fn check_payout(&self, claim: &Claim, amount: u64) -> Result<(), Objection> {
-        if booked(claim) != u128::from(amount) {
-            return Err(Objection::CreatesValue);
-        }
-        if !self.payouts.has_room_for(amount) {
-            return Err(Objection::PayoutsOwed);
-        }
-        Ok(())
     }
 
     /// Applies a claim that passed [`Ledger::check`].
@@ -258,10 +255,15 @@ impl Ledger {
                 (None, None) => Loss::NUMBERS_SKIPPED,
                 _ => loss.feed_gap.last_deposit.saturating_sub(self.last_deposit()),
             });
-            self.losses.push(loss.clone());
+            self.add_loss(loss.clone());
             self.forget_refusals(loss.accepted);
         }
         self.mint_hold = recovery.mint_hold.or(self.mint_hold);
+    }
+
+    pub(crate) fn add_loss(&mut self, mut loss: Loss) {
+        self.payouts.doubtful.add(std::mem::take(&mut loss.feed_gap.doubtful));
+        self.losses.push(loss);
     }
 
     /// The value of all inputs that were ever spent.
@@ -356,7 +358,6 @@ mod tests {
     use super::*;
     use crate::fixture::{self, START, claim, write};
     use Kind::*;
-    use tallow_cashu::treasury::MeltQuote;
 
     /// A bank that has issued one coin of 8 in epoch 1.
     fn funded() -> Ledger {

@@ -13,6 +13,22 @@ impl Key {
     /// The length of a key.
     pub const BYTES: usize = 20;
 
+    /// Keys that share this many bytes are kin. That is all that a store needs to find a key's place, in memory or in a run.
+    pub const KIN_BYTES: usize = 13;
+
+    /// Whether it is `first` or one of its later kin.
+    pub fn is_kin_from(&self, first: &Self) -> bool {
+        self >= first && self.0[..Self::KIN_BYTES] == first.0[..Self::KIN_BYTES]
+    }
+
+    /// The next higher of its kin.
+    pub fn next_kin(mut self) -> Option<Self> {
+        let last = self.0.iter().rposition(|byte| *byte != u8::MAX).filter(|last| *last >= Self::KIN_BYTES)?;
+        self.0[last] += 1;
+        self.0[last + 1..].fill(0);
+        Some(self)
+    }
+
     /// The leading bits, which decide the key's range.
     pub fn slot(&self) -> u16 {
         u16::from_be_bytes([self.0[0], self.0[1]])

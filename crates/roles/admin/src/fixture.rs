@@ -20,7 +20,6 @@ pub(crate) fn leader_status(leader: NodeId, view: View) -> Status {
         replicas: Vec::new(),
         stores: Vec::new(),
         ledger: Ledger::new(view),
-        payouts: Default::default(),
         has_refused_overdraft: false,
         archive: None,
         alarms: Vec::new(),

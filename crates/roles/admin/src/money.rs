@@ -4,7 +4,7 @@ use crate::{LostPayouts, loss};
 use serde::Serialize;
 use std::fmt;
 use tallow_cashu::amount::{decimals, figure, show};
-use tallow_protocol::{Epoch, EpochNumber, EpochState, HoldId, Ledger, PayoutSums, Timestamp, Totals};
+use tallow_protocol::{Epoch, EpochNumber, EpochState, HoldId, Ledger, Timestamp, Totals};
 
 /// Where the money that the treasury put in is now.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -23,7 +23,9 @@ pub struct Money {
     pub deposits_cancelled: u128,
     /// Payouts that the treasury has not acknowledged.
     pub payouts_owed: u128,
-    /// Payouts that it has.
+    /// Payouts that it has rejected. Each became a deposit.
+    pub payouts_rejected: u128,
+    /// Its other payouts.
     pub paid_out: u128,
     /// Fees taken.
     pub fees: u128,
@@ -46,7 +48,8 @@ pub struct Money {
 }
 
 impl Money {
-    pub(crate) fn new(ledger: &Ledger, payouts: PayoutSums) -> Self {
+    pub(crate) fn new(ledger: &Ledger) -> Self {
+        let payouts = &ledger.payouts;
         Self {
             unit: ledger.view.charter.unit.clone(),
             decimals: decimals(&ledger.view.charter.unit),
@@ -54,15 +57,16 @@ impl Money {
             expired: EpochStatus::all(ledger).map(|epoch| epoch.expired).sum(),
             deposits_owed: ledger.deposits_owed(),
             deposits_cancelled: ledger.deposits_cancelled(),
-            payouts_owed: payouts.owed,
-            paid_out: ledger.payouts.total_value().saturating_sub(payouts.owed),
+            payouts_owed: payouts.owed_value(),
+            payouts_rejected: payouts.rejected_value(),
+            paid_out: payouts.total_value().saturating_sub(payouts.owed_value() + payouts.rejected_value()),
             fees: ledger.fees,
             deficit: ledger.deficit,
             loss_accepted: ledger.losses_accepted(),
             overdrawn: ledger.overdraft(),
             has_unknown_loss: ledger.losses.iter().any(|loss| loss.bound.is_none()),
             lost_payouts: LostPayouts::list(ledger.losses.iter().map(|loss| &loss.feed_gap)),
-            doubtful_payouts: payouts.doubtful,
+            doubtful_payouts: payouts.doubtful().len(),
             mints_held: ledger.mint_hold.is_some(),
             mint_hold: ledger.mint_hold,
         }
@@ -78,6 +82,7 @@ impl fmt::Display for Money {
             (self.deposits_cancelled, "deposited and cancelled"),
             (self.payouts_owed, "to be paid out"),
             (self.paid_out, "paid out"),
+            (self.payouts_rejected, "in rejected payouts"),
             (self.fees, "in fees"),
             (self.deficit, "honoured twice"),
             (self.loss_accepted, "accepted as lost"),

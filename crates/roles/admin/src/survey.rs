@@ -7,8 +7,8 @@ use tallow_protocol::message::sequencer_admin::{Action, Order, Outcome, Standing
 use tallow_protocol::message::store_admin::{StoreQuery, StoreStatus};
 use tallow_protocol::message::view::{Seen, ViewQuery};
 use tallow_protocol::{
-    Command, Context, Edition, Generation, LastSeen, Ledger, Member, Message, NoJob, NodeId, PayoutSums, Position,
-    Role, View, admits,
+    Command, Context, Edition, Generation, LastSeen, Ledger, Member, Message, NoJob, NodeId, Position, Role, View,
+    admits,
 };
 
 /// An answer counts for this long after its question was asked.
@@ -24,8 +24,6 @@ pub struct Survey {
     others: Vec<Member>,
     /// The most advanced books heard of, and their position.
     books: Option<(Position, Ledger)>,
-    /// What those books leave out.
-    payout_sums: PayoutSums,
     /// The furthest commit that the operator saw on earlier visits.
     mark: Option<LastSeen>,
     /// The id of this round's questions and orders. Ids start at random, so answers to an earlier run miss.
@@ -57,7 +55,6 @@ impl Survey {
             members,
             others: Vec::new(),
             books: None,
-            payout_sums: PayoutSums::default(),
             mark: None,
             round: 0,
             rounds: BTreeMap::new(),
@@ -129,7 +126,6 @@ impl Survey {
         };
         if self.books.as_ref().is_none_or(is_further) {
             self.books = Some((status.committed, status.ledger.clone()));
-            self.payout_sums = status.payouts;
             // A sequencer that is far behind may list none of today's, so it only adds to those that we know.
             let mut members = status.ledger.view.members.clone();
             if status.standing != Standing::Leader {
@@ -210,11 +206,6 @@ impl Survey {
     /// The most advanced books heard of. They are committed, but may be out of date.
     pub(crate) fn books(&self) -> Option<(Position, &Ledger)> {
         self.books.as_ref().map(|(position, ledger)| (*position, ledger))
-    }
-
-    /// The sums of the payouts in [those books](Self::books), which do not list them.
-    pub(crate) fn payout_sums(&self) -> PayoutSums {
-        self.payout_sums
     }
 
     /// The leader, once its status is sure to show all that was committed before this survey began.

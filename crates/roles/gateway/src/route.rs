@@ -36,6 +36,7 @@ pub(crate) fn route(method: &str, path: &str) -> Result<Route, Response> {
         "/v1/treasury/deposits" => ("POST", Route::Call(|body| treasury::plain(body, Call::Deposits))),
         "/v1/treasury/payouts" => ("POST", Route::Call(|body| treasury::plain(body, Call::Payouts))),
         "/v1/treasury/doubtful" => ("POST", Route::Call(|body| treasury::plain(body, Call::Doubtful))),
+        "/v1/treasury/reject" => ("POST", Route::Call(|body| treasury::plain(body, Call::Reject))),
         "/v1/treasury/mark" => ("POST", Route::Call(|body| treasury::plain(body, Call::Mark))),
         "/v1/treasury/acknowledge" => ("POST", Route::Call(|body| treasury::plain(body, Call::Acknowledge))),
         _ => match path.rsplit_once('/') {

@@ -22,7 +22,7 @@ impl BooksAlarm {
     pub fn note(&mut self, objection: Objection, view: &View, now: Duration) -> bool {
         match objection {
             // Any customer can bring these about, and the ledger shows them.
-            Objection::PayoutsOwed | Objection::MintsHeld => false,
+            Objection::MintsHeld => false,
             Objection::Overdraft(epoch) if view.epoch(epoch).is_some() => self.reported.insert(epoch),
             _ => self.latest.replace((objection, now)).is_none_or(|(last, _)| last != objection),
         }
@@ -68,7 +68,7 @@ mod tests {
     #[test]
     fn each_cause_raises_the_alarm_for_as_long_as_it_lasts() {
         let (mut alarm, mut ledger) = (BooksAlarm::default(), Ledger::new(fixture::view(1)));
-        alarm.note(Objection::PayoutsOwed, &ledger.view, Duration::ZERO);
+        alarm.note(Objection::MintsHeld, &ledger.view, Duration::ZERO);
         assert_eq!(alarm.objection(&ledger), None);
 
         alarm.note(Objection::CreatesValue, &ledger.view, Duration::ZERO);

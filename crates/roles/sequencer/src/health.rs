@@ -91,8 +91,7 @@ impl Sequencer {
             log_bytes: group.log().bytes(),
             replicas: membership::replicas(&state.membership).into_iter().map(replica).collect(),
             stores: self.trimmer.stores(now),
-            ledger: state.ledger.clone().without_payout_lists(),
-            payouts: state.ledger.payout_sums(),
+            ledger: state.ledger.clone(),
             has_refused_overdraft: matches!(self.vitals.books.objection(&state.ledger), Some(Objection::Overdraft(_))),
             archive: self.shipper.status(group),
             alarms: self.alarms().into_iter().filter_map(|(_, text)| text).collect(),
@@ -143,8 +142,8 @@ impl Sequencer {
         let is_over_budget = log.bytes() > self.config.budget_bytes.saturating_add(2 * self.config.segment_bytes);
         let budget = is_over_budget.then(|| "the log is over its budget: some range is not saved in two zones".into());
         let objection = vitals.books.objection(&group.state().ledger);
-        let is_backed_up = group.state().ledger.payouts.owed_count() >= Payouts::OWED_MAX;
-        let payouts = is_backed_up.then(|| "melts must wait until the core system acknowledges some payouts".into());
+        let is_backed_up = group.state().ledger.payouts.owed_count() >= Payouts::BACKLOG;
+        let payouts = is_backed_up.then(|| "many payouts await acknowledgement; is the core system running?".into());
         let is_mint_waiting = group.state().ledger.mint_hold.is_some_and(|it| Some(it) == vitals.met_hold);
         let mints = is_mint_waiting.then(|| {
             "a mint was turned away; run `tallow resume-mints` once the core system has repeated its cancellations"

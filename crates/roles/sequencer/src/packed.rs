@@ -90,7 +90,8 @@ mod tests {
             let witness = n.is_multiple_of(4).then(|| vec![7; n as usize % 9].into());
             Write { witness, ..write(kind, [1, 254, 70_000][n as usize % 3], n, 1 << (n % 64)) }
         };
-        let payout = size.is_multiple_of(3).then(|| Box::new(PayoutStep::Acknowledge { through: size, settled: 1 }));
+        let payout =
+            size.is_multiple_of(3).then(|| Box::new(PayoutStep::Acknowledge { through: size, settled: 1, sum: None }));
         Claim { payout, ..claim((0..size).map(varied)) }
     }
 

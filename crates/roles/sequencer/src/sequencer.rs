@@ -15,7 +15,7 @@ use std::time::Duration;
 use tallow_archive::Archive;
 use tallow_disk::Disk;
 use tallow_protocol::message::claim::{Barrier, Claims};
-use tallow_protocol::message::payouts::{PayoutsQuery, PayoutsReply};
+use tallow_protocol::message::payouts::{PayoutNumbers, PayoutsQuery, PayoutsReply};
 use tallow_protocol::message::peer::LogEntry;
 use tallow_protocol::message::recover::{Backfill, Inspect};
 use tallow_protocol::message::sequencer_admin::{Action, Order, OrderReply, Outcome};
@@ -160,10 +160,11 @@ impl Sequencer {
                 }
             }
             Message::Inspect(inspect) => self.inspections.push((from, inspect)),
-            Message::PayoutsQuery(PayoutsQuery { id, after }) if self.group.leads() => {
-                let state = self.group.state();
-                let (page, deposits) = (state.ledger.payout_page(after), (&state.ledger).into());
-                cx.reply(from, PayoutsReply { id, stamp: self.group.stamp(), page, deposits });
+            Message::PayoutsQuery(PayoutsQuery { id }) if self.group.leads() => {
+                let (state, stamp) = (self.group.state(), self.group.stamp());
+                if let Some(payouts) = PayoutNumbers::new(&state.ledger, &state.history).map(Box::new) {
+                    cx.reply(from, PayoutsReply { id, stamp, payouts, deposits: (&state.ledger).into() });
+                }
             }
             Message::Order(order) => self.orders.push((from, order)),
             _ => {}

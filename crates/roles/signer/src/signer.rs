@@ -432,7 +432,7 @@ impl Signer {
                 self.finish(id, Outcome::Unknown(Doubt::Unavailable), cx);
             }
             Need::Claim(absent_at, claim) => self.claims.push(id, absent_at, claim, running.task.deadline(), cx.now),
-            Need::Feeds(after, position_min) => self.payouts.push(id, after, position_min),
+            Need::Feeds(position_min) => self.payouts.push(id, position_min),
             Need::Show(seen) => {
                 let has_room = self.follower.marks.show(&seen, self.barriers.next_id());
                 // Only a barrier makes room.

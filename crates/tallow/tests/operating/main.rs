@@ -45,3 +45,4 @@ mod taken_ports;
 mod treasury;
 mod treasury_commands;
 mod treasury_losses;
+mod treasury_payouts;

@@ -82,7 +82,7 @@ fn what_is_said_of_the_payout_feed_counts_only_if_a_signed_page_bears_it_out() {
     let answer = send_acknowledgement(&bank, 2);
     assert!(matches!(&answer, Outcome::Refused(it) if it.is(Code::Malformed)), "{answer:?}");
     let genuine = [["acknowledge", "2"], ["acknowledge", "1"], ["acknowledge", "1"], ["payouts", "--after=0"]];
-    assert_eq!(genuine.map(status), [3, 0, 0, 3]);
+    assert_eq!(genuine.map(status), [3, 0, 0, 0]);
 }
 
 /// proxy-1
@@ -110,9 +110,8 @@ fn an_acknowledgement_past_the_feeds_end_is_not_sent_for_a_gateway_to_hold() {
     assert_eq!(sent.load(Relaxed), 0, "a late copy would take the first payout unread");
 }
 
+/// ack-1
 #[test]
-#[ignore = "known bug: ack-1"]
-#[should_panic(expected = "a late copy took a payout that nobody had read")]
 fn a_late_copy_of_a_refused_acknowledgement_takes_no_payout() {
     let bank = Bank::start(&[]);
     assert!(matches!(send_acknowledgement(&bank, 1), Outcome::Refused(_)));

@@ -336,7 +336,7 @@ fn a_gateway_cannot_change_or_hide_a_payout() {
     // These share an expiry, so only `after` gives the last lie away.
     let verdicts = truth_and_lies(whole).map(|page| {
         assert!(!page.contains("\"signature\""), "the page has a signature that can be replayed");
-        let FreshPayoutPage { page, fresh_signature } = serde_json::from_str(&page).unwrap();
+        let FreshPayoutPage { page, fresh_signature, .. } = serde_json::from_str(&page).unwrap();
         schnorr::verify(&bank_key.0, &page.fresh_digest(&query(0)).0, &fresh_signature.0)
     });
     assert_eq!(verdicts, [true, false, false, false]);

@@ -41,7 +41,7 @@ fn cancel(bank: &Bank, quote: &Value) -> Outcome<()> {
 }
 
 /// What a command of the treasury lists, whatever its exit status.
-fn listed(bank: &Bank, list: &str, after: u64) -> Vec<Value> {
+pub fn listed(bank: &Bank, list: &str, after: u64) -> Vec<Value> {
     let printed = tallow(bank.dir(), &["treasury", list, &format!("--after={after}")]).stdout;
     String::from_utf8(printed).unwrap().lines().map(|line| line.parse().unwrap()).collect()
 }
@@ -51,13 +51,13 @@ fn await_loss(bank: &Bank) {
     until("the loss to be stated", || ["The loss is unknown", "at most"].iter().any(|it| said().contains(it)));
 }
 
-fn accept(bank: &Bank, flags: &[&str]) {
+pub fn accept(bank: &Bank, flags: &[&str]) {
     await_loss(bank);
     bank.run(&[&["recover"], flags].concat());
 }
 
 /// Every node goes back, and only the operator's folder knows that there was more.
-fn restore(rig: &mut Rig, backup: &Backup) {
+pub fn restore(rig: &mut Rig, backup: &Backup) {
     rig.await_health();
     rig.restore(backup);
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 use tallow_cashu::treasury::{
-    Cancellation, Deposit, DepositPage, MeltQuote, MintQuote, PayoutPage, QuoteState, SignedMark,
+    Cancellation, Deposit, DepositPage, MeltQuote, MintQuote, PayoutPage, QuoteState, Rejection, SignedMark,
 };
 use tallow_cashu::{BlindSignature, BlindedMessage, Digest, Hex, KeysetId, Point, Proof, RestoreResponse};
 use tallow_cashu::{Sale, SaleState, SpendId, Spent, StatusRequest, lock, side_digest};
@@ -53,6 +53,12 @@ pub(super) enum Form {
     Mint(MintQuote),
     Cancel(MintQuote, Cancellation),
     Melt(MeltQuote),
+    /// `listing` is what the deposit feed must show of the refund.
+    Reject {
+        refund: MintQuote,
+        order: Rejection,
+        listing: Box<Deposit>,
+    },
 }
 
 /// Something that can happen only once to the deposit request or melt quote with this digest.
@@ -160,13 +166,24 @@ impl Output {
 
 impl Form {
     pub fn report(&self) -> Option<&Deposit> {
-        if let Self::Deposit { order, .. } = self { Some(order) } else { None }
+        match self {
+            Self::Deposit { order, .. } => Some(order),
+            Self::Reject { listing, .. } => Some(listing),
+            _ => None,
+        }
+    }
+
+    /// The quote that it pays.
+    pub fn paid_quote(&self) -> Option<MintQuote> {
+        if let Self::Deposit { quote, .. } | Self::Reject { refund: quote, .. } = self { Some(*quote) } else { None }
     }
 
     pub fn booking(&self) -> Option<Booking> {
         match self {
             Self::Swap => None,
-            Self::Deposit { quote, .. } => Some(Booking::Paid(quote.request().digest())),
+            Self::Deposit { quote, .. } | Self::Reject { refund: quote, .. } => {
+                Some(Booking::Paid(quote.request().digest()))
+            }
             Self::Mint(quote) | Self::Cancel(quote, _) => Some(Booking::Minted(quote.request().digest())),
             Self::Melt(quote) => Some(Booking::Melted(quote.digest())),
         }
@@ -181,6 +198,7 @@ impl Spend {
             Form::Swap => SpendId::new(&coins, &blinded),
             Form::Deposit { quote, digest, .. } => SpendId::new(&quote.request().digest(), digest),
             Form::Mint(quote) => SpendId::new(&quote.request().digest(), &blinded),
+            Form::Reject { order, .. } => Rejection::spend_id(&order.quote),
             Form::Cancel(_, order) => Cancellation::spend_id(&order.request),
             Form::Melt(quote) if outputs.is_empty() => SpendId::new(&coins, &quote.digest()),
             Form::Melt(quote) => {

@@ -60,6 +60,8 @@ pub struct Crowd {
     exchanges: Vec<Exchange>,
     /// The number of the last payout that the core system has.
     payouts_read: u64,
+    /// What the answer to each melt gave as its refund quote, by the digest of its own.
+    refunds: BTreeMap<tallow_cashu::Digest, Option<tallow_cashu::treasury::MintQuote>>,
     /// The mark that each of the treasury's two keepers has.
     marks: [Option<SignedMark>; 2],
     /// Whether it has read the feed since every spend was settled.
@@ -101,6 +103,7 @@ impl Crowd {
             open: BTreeMap::new(),
             exchanges: Vec::new(),
             payouts_read: 0,
+            refunds: BTreeMap::new(),
             marks: [None, None],
             has_all_payouts: false,
             setbacks: 0,
@@ -148,6 +151,7 @@ impl Crowd {
             Answer::Refused(refused) => world.coverage.hit(&format!("answer: refused {}", refused.code)),
             Answer::TooOld => world.coverage.hit("answer: too old to tell"),
             Answer::Payouts(page) => self.take_payouts(world, page, open.insist),
+            Answer::Cleared(_) => response.iter().try_for_each(|it| self.keep_refund(world, &it.body))?,
             Answer::Mark(mark) => self.keep_mark(&open.question, mark),
             // The last page of deposits is asked for only once the last page of payouts has come.
             Answer::Deposits(page) if open.insist => self.take_deposits(world, page),

@@ -71,7 +71,7 @@ impl Crowd {
         if self.phase == Phase::Healed {
             return;
         }
-        if let Form::Deposit { quote, .. } = self.spends[spend].form {
+        if let Some(quote) = self.spends[spend].form.paid_quote() {
             (0..world.random.pick(&[0, 1, 1, 1, 2])).for_each(|_| _ = self.mint(world, quote));
             if world.random.percent(35) {
                 self.cancel(world, quote);

@@ -3,9 +3,11 @@
 use super::Crowd;
 use super::history::{Form, Output, Question, Spend, Standing};
 use super::moves::new_secret;
-use crate::{Call, Dice, World};
+use crate::report::require;
+use crate::{Call, Dice, Violation, World};
 use tallow_cashu::treasury::{Acknowledgement, Cancellation, Deposit, DepositPage, DepositQuery, MeltQuote, MintQuote};
-use tallow_cashu::treasury::{MarkQuery, PayoutPage, PayoutQuery, QuoteVersion, SignedMark};
+use tallow_cashu::treasury::{MarkQuery, PayoutPage, PayoutQuery, QuoteVersion, Rejection, SignedMark};
+use tallow_cashu::treasury::{MeltQuoteResponse, Payout};
 use tallow_cashu::{Denomination, Digest, Hex, Point, Signature};
 use tallow_protocol::LastSeen;
 
@@ -16,7 +18,8 @@ impl Crowd {
         let version = if world.random.percent(10) { QuoteVersion::V1 } else { QuoteVersion::V2 };
         let quote = MintQuote { version, amount: world.random.u64(1..24), nonce: nonce(world), pubkey: None };
         for _ in 0..world.random.pick(&[1, 1, 2]) {
-            let reports = self.spends.iter().rev().filter_map(|spend| spend.form.report()).take(3);
+            let reports = self.spends.iter().rev().filter_map(|spend| spend.form.report());
+            let reports = reports.filter(|report| !report.request.is_refund()).take(3);
             let used: Vec<_> = reports.filter(|it| it.request != quote.request()).map(|it| &it.payment).collect();
             let reused = world.random.choice(used).filter(|_| world.random.percent(30)).cloned();
             let (request, payment) = (quote.request(), reused.unwrap_or_else(|| nonce(world).to_string()));
@@ -55,11 +58,7 @@ impl Crowd {
     /// The reports that got a 200, with their quotes.
     fn recorded_deposits(&self) -> Vec<(usize, MintQuote)> {
         let recorded = self.spends.iter().enumerate().filter(|(_, spend)| spend.collected);
-        recorded
-            .filter_map(
-                |(index, it)| if let Form::Deposit { quote, .. } = it.form { Some((index, quote)) } else { None },
-            )
-            .collect()
+        recorded.filter_map(|(index, it)| Some((index, it.form.paid_quote()?))).collect()
     }
 
     /// After each accepted loss, the core system sends its latest reports again, and their customers try to mint again.
@@ -110,6 +109,38 @@ impl Crowd {
         Some(())
     }
 
+    /// Keeps the refund quote from a melt's answer. Sometimes its owner tries it at once, though nothing is rejected.
+    pub(super) fn keep_refund(&mut self, world: &mut World, body: &[u8]) -> Result<(), Violation> {
+        let Ok(MeltQuoteResponse { quote, refund, rejected, .. }) = serde_json::from_slice(body) else { return Ok(()) };
+        let first = self.refunds.insert(quote.digest(), refund);
+        require!(
+            refund.is_some() && !rejected,
+            RetryDiffers,
+            "the melt of {quote} got {refund:?}, or says it is rejected"
+        );
+        require!(first.is_none_or(|first| first == refund), RetryDiffers, "the melt of {quote} got two refund quotes");
+        if self.phase != super::Phase::Healed && first.is_none() && world.random.percent(10) {
+            refund.and_then(|refund| self.mint(world, refund));
+        }
+        Ok(())
+    }
+
+    /// Rejects a payout, if its owner has had the melt's answer and so can tell the refund.
+    fn reject(&mut self, world: &mut World, Payout { number, quote, .. }: &Payout) -> Option<()> {
+        let (refund, key, blank) = (self.refunds.get(&quote.digest()).copied()??, world.treasury_key(), Hex([0; 64]));
+        let id = Rejection::spend_id(quote);
+        self.spends.iter().all(|spend| spend.id != id).then_some(())?;
+        let mut order =
+            Rejection { number: *number, quote: quote.clone(), expiry: u64::MAX, again: false, signature: blank };
+        order.signature = Hex(key.sign(&order.digest(&bank(world)).0));
+        let payment = format!("rejected {quote}");
+        let listing = Deposit { request: refund.request(), payment, challenge: None, signature: blank }.into();
+        let (form, standing) = (Form::Reject { refund, order, listing }, Standing::Note(Hex(key.public())));
+        world.coverage.hit("treasury: a payout is rejected");
+        self.submit(world, Spend::new(form, Vec::new(), Vec::new(), standing));
+        Some(())
+    }
+
     /// The second keeper is seldom at work, so its mark often comes only after a recovery.
     pub(super) fn show_mark(&mut self, world: &mut World) {
         let (keeper, key) = (usize::from(world.random.percent(25)), Hex(world.treasury_key().public()));
@@ -135,7 +166,9 @@ impl Crowd {
 
     pub(super) fn read_payouts(&mut self, world: &mut World, insist: bool) {
         let key = Hex(world.treasury_key().public());
-        self.ask(world, Question::Payouts { after: self.payouts_read, key }, insist);
+        // Payouts stay in the feed, so the last reading takes it all again.
+        let after = if insist || world.random.percent(25) { 0 } else { self.payouts_read };
+        self.ask(world, Question::Payouts { after, key }, insist);
     }
 
     /// Reads the whole feed if it must have an answer, and otherwise from anywhere up to just past its end.
@@ -158,17 +191,18 @@ impl Crowd {
     pub(super) fn take_payouts(&mut self, world: &mut World, page: &PayoutPage, insist: bool) {
         self.read_deposits(world, insist);
         if insist && !world.log().ledger().losses.is_empty() {
-            self.ask(
-                world,
-                Question::Doubtful { after: self.payouts_read, key: Hex(world.treasury_key().public()) },
-                true,
-            );
+            self.ask(world, Question::Doubtful { after: page.last, key: Hex(world.treasury_key().public()) }, true);
         }
-        let Some(last) = page.payouts.last() else { return };
-        self.payouts_read = self.payouts_read.max(last.number);
+        for payout in &page.payouts {
+            if self.phase != super::Phase::Healed && world.random.percent(30) {
+                self.reject(world, payout);
+            }
+        }
+        let Some(last) = page.numbers().max() else { return };
+        self.payouts_read = self.payouts_read.max(last);
         if world.random.bool() {
             let key = Hex(world.treasury_key().public());
-            self.ask(world, Question::Acknowledge { through: last.number, key }, false);
+            self.ask(world, Question::Acknowledge { through: last, key }, false);
         }
     }
 }
@@ -205,9 +239,10 @@ pub(super) fn mark_call(seen: Option<SignedMark>, key: &mut Point, world: &World
 /// Asks for the state of the quote that a spend is about.
 pub(super) fn quote_call(form: &Form) -> Call {
     match form {
-        Form::Deposit { quote, .. } | Form::Mint(quote) | Form::Cancel(quote, _) => {
-            Call::get(format!("/v1/mint/quote/treasury/{quote}"))
-        }
+        Form::Deposit { quote, .. }
+        | Form::Reject { refund: quote, .. }
+        | Form::Mint(quote)
+        | Form::Cancel(quote, _) => Call::get(format!("/v1/mint/quote/treasury/{quote}")),
         Form::Melt(quote) => Call::get(format!("/v1/melt/quote/treasury/{quote}")),
         Form::Swap => unreachable!("a swap has no quote"),
     }

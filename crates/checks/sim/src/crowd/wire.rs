@@ -52,6 +52,7 @@ fn spend_call(spend: &Spend, spoiled: bool, sent: &mut Vec<BlindedMessage>, worl
         Form::Swap => Call::post("/v1/swap", &SwapRequest { inputs, outputs, sale: spend.sale }),
         Form::Deposit { order, .. } => Call::post("/v1/treasury/deposit", &order),
         Form::Cancel(_, order) => Call::post("/v1/treasury/cancel", &order),
+        Form::Reject { order, .. } => Call::post("/v1/treasury/reject", &order),
         Form::Mint(quote) => Call::post("/v1/mint/treasury", &MintRequest { quote, outputs, signature: None }),
         Form::Melt(quote) => {
             let blanks = outputs.iter().map(|output| BlindedMessage { amount: 0, ..*output });

@@ -6,9 +6,8 @@ use crate::{Breach, Coverage, Violation};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_cashu::SpendId;
-use tallow_cashu::treasury::Payout;
 use tallow_protocol::message::peer::{Membership, Payload};
-use tallow_protocol::{BOOKS, CANCELLED, DEPOSIT_FEED, Generation, Lot, PayoutCursor};
+use tallow_protocol::{BOOKS, CANCELLED, DEPOSIT_FEED, Generation, Lot};
 use tallow_protocol::{Claim, Command, Entry, EpochState, Key, Ledger, Map, Mark, Position, Record, Recovery, View};
 
 /// Where a spend is in the log, and when a leader first said that it was committed.
@@ -114,6 +113,12 @@ impl Log {
     /// The view as of a position, apart from its time.
     pub fn view_at(&self, position: Position) -> &View {
         self.views.range(..=position).next_back().expect("the genesis is at zero").1
+    }
+
+    /// The lowest of a key and its later kin that stands at a position.
+    pub(super) fn first_kin(&self, first: &Key, position: Position) -> Option<Key> {
+        let kin = self.records.iter().filter(|(key, _)| key.is_kin_from(first));
+        kin.filter(|(_, all)| all.iter().any(|written| written.stands_at(position))).map(|(key, _)| *key).min()
     }
 
     /// Whether the books count a spend of which some record is lost.
@@ -244,15 +249,11 @@ impl Log {
 
     /// If the log restarts from the stores, a record survives only where a complete source had reached it, or has backfilled it.
     fn apply_recovery(&mut self, position: Position, recovery: &Recovery) -> Result<(), Violation> {
-        let owed = self.ledger.payout_page(PayoutCursor::Owed(self.ledger.payout_page(PayoutCursor::END).acknowledged));
+        let owed = self.ledger.payouts.given().after(self.ledger.payouts.acknowledged());
         self.ledger.apply_recovery(position, recovery);
         // Only one run in thousands has a number that the lost history really gave to another payout.
         if recovery.loss.as_ref().is_some_and(|loss| loss.bound.is_none()) {
-            // A quote that is melted again after a loss is listed once. Whoever has passed either number must find it.
-            let is_listed = |payout: &Payout| {
-                self.ledger.doubtful_payouts().any(|(number, quote)| *number <= payout.number && *quote == payout.quote)
-            };
-            let unlisted = owed.payouts.iter().find(|payout| !is_listed(payout)).map(|payout| payout.number);
+            let unlisted = owed.iter().find(|number| !self.ledger.payouts.doubtful().own.contains(*number));
             require!(
                 unlisted.is_none(),
                 Burned,

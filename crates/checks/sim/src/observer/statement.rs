@@ -142,8 +142,14 @@ fn item(logged: &Logged, slots: &SlotSet) -> Item {
 }
 
 fn is_true(lookup: &Lookup, answer: &Answer, reply: &ReadReply, log: &Log, tree: &Tree) -> bool {
+    if let Scope::Kin(shelf) = lookup.scope {
+        let (first, scope) = (log.first_kin(&lookup.key, reply.mark.position), Scope::Shelf(shelf));
+        let key = if let Answer::Found(record) = answer { record.key } else { first.unwrap_or(lookup.key) };
+        let skips_none = key.is_kin_from(&lookup.key) && first.is_none_or(|first| key <= first);
+        return skips_none && is_true(&Lookup { key, scope }, answer, reply, log, tree);
+    }
     let in_scope = |record: &Record| match lookup.scope {
-        Scope::Shelf(shelf) => record.shelf() == shelf,
+        Scope::Shelf(shelf) | Scope::Kin(shelf) => record.shelf() == shelf,
         Scope::AllSerials => record.kind.table() == Table::Serials,
     };
     let own = log.records(&lookup.key);
@@ -170,6 +176,6 @@ fn is_true(lookup: &Lookup, answer: &Answer, reply: &ReadReply, log: &Log, tree:
         (Answer::Archived, Scope::Shelf(shelf)) => {
             is_archived(shelf.epoch) && (shelf.table == Table::Outputs || is_unwritten)
         }
-        (Answer::Archived, Scope::AllSerials) => false,
+        (Answer::Archived, Scope::AllSerials | Scope::Kin(_)) => false,
     }
 }

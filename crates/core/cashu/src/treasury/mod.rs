@@ -4,7 +4,7 @@
 //! with a signed [`Deposit`], which adds a [`RecordedDeposit`] to a numbered feed, and the wallet mints, unless the core system
 //! sends a [`Cancellation`] first. Out: a wallet melts
 //! coins against a [`MeltQuote`], which adds a [`Payout`] to another feed. The core system reads that, pays, and
-//! acknowledges.
+//! acknowledges. One that it cannot pay it gives back with a [`Rejection`].
 //!
 //! Every call is safe to send again. The core system signs its own with a treasury key. Each of their digests covers
 //! `bank`, the `pubkey` of `/v1/info`, so a signature is good at one bank only.
@@ -13,12 +13,14 @@ mod deposits;
 mod mark;
 mod payouts;
 mod quote;
+mod rejection;
 mod request;
 
 pub use deposits::{Cancellation, Deposit, DepositPage, DepositQuery, Gap, PAYMENT_BYTES_MAX, RecordedDeposit};
 pub use mark::{MarkQuery, SignedMark};
-pub use payouts::{Acknowledgement, Payout, PayoutPage, PayoutQuery};
+pub use payouts::{Acknowledgement, Payout, PayoutList, PayoutPage, PayoutQuery};
 pub use quote::{DESTINATION_BYTES_MAX, MeltQuote, MintQuote, QuoteVersion, Unreadable};
+pub use rejection::{Rejected, Rejection};
 pub use request::DepositRequest;
 
 use crate::{BlindedMessage, Code, Digest, Hex, Point, Proof, Refusal, Signature};
@@ -62,6 +64,8 @@ pub enum Call {
     Mark(MarkQuery),
     /// `POST /v1/treasury/doubtful`
     Doubtful(PayoutQuery),
+    /// `POST /v1/treasury/reject`
+    Reject(Rejection),
 }
 
 /// The answer to a [`Call`] other than a mint, which is answered like a swap. As JSON it is the body of the reply.
@@ -75,7 +79,7 @@ pub enum Answer {
     /// Part of the payout feed.
     Payouts(FreshPayoutPage),
     /// Some of the doubtful payouts.
-    Doubtful(SignedPage<PayoutPage>),
+    Doubtful(DoubtfulPage),
     /// Part of the deposit feed.
     Deposits(SignedPage<DepositPage>),
     /// The furthest commit.
@@ -92,6 +96,8 @@ pub enum Answer {
     AlreadyPaid(Attested),
     /// The deposit, whose report has a challenge, is committed. It is over [`Deposit::answer_digest`].
     Deposited(Attested),
+    /// The rejection is committed.
+    Rejected(Rejected),
 }
 
 /// The bank's word for an answer on which the core system acts, and which a gateway could otherwise make up.
@@ -119,6 +125,20 @@ pub struct FreshPayoutPage {
     pub page: PayoutPage,
     /// By the key that signs receipts, over [`PayoutPage::fresh_digest`].
     pub fresh_signature: Signature,
+    /// By the same key, over [`PayoutPage::full_digest`].
+    pub full_signature: Signature,
+}
+
+/// A page of the doubtful payouts, with the bank's word that it answers one query.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct DoubtfulPage {
+    /// The page.
+    #[serde(flatten)]
+    pub page: PayoutPage,
+    /// By the key that signs receipts, over [`PayoutPage::doubtful_digest`].
+    pub signature: Signature,
+    /// By the same key, over [`PayoutPage::full_digest`].
+    pub full_signature: Signature,
 }
 
 /// Asks for a mint quote.

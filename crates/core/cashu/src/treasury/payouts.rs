@@ -1,6 +1,6 @@
 //! The payout feed: the core system's query and acknowledgement, and the pages that it gets.
 
-use super::{MeltQuote, digest};
+use super::{Gap, MeltQuote, digest};
 use crate::{Digest, Point, Signature};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,7 @@ impl PayoutQuery {
     }
 }
 
-/// Says that the core system has taken over every payout up to a number, so that the bank may forget them.
+/// Says that the core system has taken over every payout up to a number. They stay in the feed.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Acknowledgement {
     /// The last of them.
@@ -51,6 +51,9 @@ impl Acknowledgement {
 pub struct Payout {
     /// Payouts count up from one, without gaps. A number never changes its meaning.
     pub number: u64,
+    /// Log time at its melt, in seconds since 1970. Releases up to 0.4.0 kept none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time: Option<u64>,
     /// How much.
     pub amount: u64,
     /// Where to. A wallet chose this text.
@@ -59,11 +62,26 @@ pub struct Payout {
     pub quote: MeltQuote,
 }
 
+/// The two lists of payouts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PayoutList {
+    /// Those that the bank's present history numbered, lowest first.
+    Feed,
+    /// Those that a reader of the feed may have missed through a loss, highest first.
+    Doubtful,
+}
+
 /// Part of the payout feed, or of the list of doubtful payouts, of which none is ever acknowledged.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct PayoutPage {
-    /// The next payouts after the number asked for that are not yet acknowledged.
+    /// The next payouts from the number asked for, acknowledged or not, but for the rejected ones.
     pub payouts: Vec<Payout>,
+    /// Those among this page's numbers that were given back. They are kept apart so that no reader pays one by mistake.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rejected: Vec<Payout>,
+    /// This page's numbers whose payouts an accepted loss has taken.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub missing: Vec<Gap>,
     /// The last payout that is acknowledged.
     pub acknowledged: u64,
     /// The last payout so far.
@@ -79,6 +97,21 @@ impl PayoutPage {
     /// The hash that the bank signs when this answers a query for the doubtful payouts.
     pub fn doubtful_digest(&self, query: &PayoutQuery) -> Digest {
         digest("Tallow_DoubtfulPage_v1", &(query.after, query.expiry, self.last, self.lines()))
+    }
+
+    /// The hash that also covers the times, the rejected payouts and the missing numbers.
+    pub fn full_digest(&self, list: PayoutList, query: &PayoutQuery) -> Digest {
+        let lines = |all: &[Payout]| -> Vec<_> {
+            all.iter().map(|it| (it.number, it.time, it.amount, it.destination.clone(), it.quote.to_string())).collect()
+        };
+        let tag = if list == PayoutList::Feed { "Tallow_FullPayoutPage_v1" } else { "Tallow_FullDoubtfulPage_v1" };
+        let lists = (lines(&self.payouts), lines(&self.rejected), &self.missing);
+        digest(tag, &(query.after, query.expiry, self.acknowledged, self.last, lists))
+    }
+
+    /// The numbers of its payouts, rejected or not.
+    pub fn numbers(&self) -> impl Iterator<Item = u64> {
+        self.payouts.iter().chain(&self.rejected).map(|payout| payout.number)
     }
 
     fn lines(&self) -> Vec<(u64, u64, &str, String)> {

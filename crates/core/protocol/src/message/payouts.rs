@@ -1,18 +1,16 @@
-//! Between a signer and the leader: the payout feed, and the length of the deposit feed.
+//! Between a signer and the leader: which numbers the two feeds have given out. The stores hold their items.
 
 use super::view::Stamp;
-use crate::{Ledger, PayoutCursor};
+use crate::{Doubtful, History, Ledger, Numbers, Position};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::ops::RangeInclusive;
-use tallow_cashu::treasury::{Gap, PAGE_ITEMS_MAX, PayoutPage};
+use tallow_cashu::treasury::{Gap, PAGE_ITEMS_MAX};
 
-/// Asks a sequencer for the committed payouts after a number.
+/// Asks a sequencer for the committed numbers.
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct PayoutsQuery {
     /// Comes back in the answer.
     pub id: u64,
-    /// The list, and the number.
-    pub after: PayoutCursor,
 }
 
 /// The feed as of a committed position.
@@ -22,10 +20,53 @@ pub struct PayoutsReply {
     pub id: u64,
     /// Its mark has the position.
     pub stamp: Stamp,
-    /// The payouts.
-    pub page: PayoutPage,
-    /// The numbers of the deposit feed. The stores hold its items.
+    /// The numbers of the payout feed.
+    pub payouts: Box<PayoutNumbers>,
+    /// The numbers of the deposit feed.
     pub deposits: DepositNumbers,
+}
+
+/// Which numbers the payout feed has given out.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct PayoutNumbers {
+    /// The committed position as of which this is.
+    pub position: Position,
+    /// The highest number given out or passed over.
+    pub last: u64,
+    /// The last that is acknowledged.
+    pub acknowledged: u64,
+    /// The payouts up to this number are not on file.
+    pub forgotten: u64,
+    /// The numbers of those that are.
+    pub given: Numbers,
+    /// The numbers of the doubtful ones.
+    pub doubtful: Doubtful,
+    /// Whether any has been rejected.
+    pub has_rejections: bool,
+    /// Present once an operator has accepted a loss, since the stores may then hold payouts of other histories too.
+    pub history: Option<History>,
+}
+
+impl PayoutNumbers {
+    /// Those of a log with these books. They are of no use until the leader has filed every payout.
+    pub fn new(ledger: &Ledger, history: &History) -> Option<Self> {
+        let payouts = &ledger.payouts;
+        (!payouts.has_unfiled()).then(|| Self {
+            position: history.head().position,
+            last: payouts.last,
+            acknowledged: payouts.acknowledged,
+            forgotten: payouts.forgotten,
+            given: payouts.given(),
+            doubtful: payouts.doubtful.clone(),
+            has_rejections: payouts.rejected_value() > 0,
+            history: (!ledger.losses.is_empty()).then(|| history.clone()),
+        })
+    }
+
+    /// Whether an operator has ever accepted a loss.
+    pub fn has_loss(&self) -> bool {
+        self.history.is_some()
+    }
 }
 
 /// Which numbers the deposit feed has given out.

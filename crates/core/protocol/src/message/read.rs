@@ -92,6 +92,9 @@ pub enum Scope {
     Shelf(Shelf),
     /// The serials of every epoch, and all tombstones. The newest epoch that holds the key answers.
     AllSerials,
+    /// The lowest of the key and its [later kin](Key::is_kin_from), on a shelf that is never archived. No filter can help, so
+    /// it reads a block of each run. It says that no lower one is written, so like "absent" it needs a position.
+    Kin(Shelf),
 }
 
 /// The answers to a read.

@@ -2,8 +2,7 @@
 
 use super::peer::LogId;
 use crate::{
-    Command, Fingerprint, Incarnation, LastSeen, Ledger, Lineage, NodeId, PayoutSums, Position, Recovery, Summary,
-    Timestamp,
+    Command, Fingerprint, Incarnation, LastSeen, Ledger, Lineage, NodeId, Position, Recovery, Summary, Timestamp,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -129,10 +128,8 @@ pub struct Status {
     pub replicas: Vec<Replica>,
     /// The stores that have reported since it started.
     pub stores: Vec<StoreProgress>,
-    /// The books as of `committed`, [without their lists of payouts](Ledger::without_payout_lists).
+    /// The books as of `committed`.
     pub ledger: Ledger,
-    /// The sums of those lists.
-    pub payouts: PayoutSums,
     /// Whether its alarm is raised for a spend that would have overdrawn the books.
     pub has_refused_overdraft: bool,
     /// Present if its bundle names an archive.

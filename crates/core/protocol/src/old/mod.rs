@@ -4,5 +4,6 @@
 //! [`Command`](crate::Command) and [`PayoutStep`](crate::PayoutStep) that a release wrote, must keep their encoding and their
 //! effect, because old log entries are replayed.
 
+pub(crate) mod payouts;
 pub mod v1;
 pub mod v4;

@@ -59,6 +59,6 @@ impl From<Payouts> for crate::Payouts {
     fn from(Payouts { acknowledged, owed, total }: Payouts) -> Self {
         let last = acknowledged.saturating_add(owed.len() as u64);
         let kept = (acknowledged..last).map(|before| before + 1).zip(owed).collect();
-        super::v4::Payouts { acknowledged, last, kept, total }.into()
+        super::payouts::Payouts { acknowledged, last, kept, total }.into()
     }
 }

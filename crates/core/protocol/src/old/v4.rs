@@ -2,12 +2,13 @@
 //!
 //! Each of those releases added fields behind a bit that the one before never set, so one reader serves all three.
 
+use super::payouts::{self, Payouts};
 use crate::{Amendment, Epoch, EpochNumber, FeedGap, Generation, History, HoldId, Mark, Member, NodeId, Placement};
 use crate::{Position, SlotSet, Term, Timekeeping, Totals, View};
 use borsh::BorshDeserialize;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::io;
-use tallow_cashu::treasury::{Gap, MeltQuote};
+use tallow_cashu::treasury::Gap;
 use tallow_cashu::{Hex, Point};
 
 fn read<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<T> {
@@ -38,31 +39,18 @@ impl BorshDeserialize for Ledger {
         const HOLD_FOLLOWS: u128 = 1 << 126;
         let (view, totals, fees): (View, _, u128) = read(reader)?;
         let (payouts, deposit_gaps, timekeeping, losses): (Payouts, Vec<Gap>, Timekeeping, Vec<Loss>) = read(reader)?;
-        Ok(Self(crate::Ledger {
+        let mut ledger = crate::Ledger {
             totals,
             fees: fees & !(REFUSALS_FOLLOW | HOLD_FOLLOWS),
             payouts: payouts.into(),
             deposit_gaps,
             timekeeping,
-            losses: losses.into_iter().map(|loss| loss.0).collect(),
             refused_overdrafts: read_if(fees & REFUSALS_FOLLOW != 0, reader)?.unwrap_or_default(),
             mint_hold: read_if(fees & HOLD_FOLLOWS != 0, reader)?.map(hold_of),
             ..crate::Ledger::new(view)
-        }))
-    }
-}
-
-#[derive(Debug, BorshDeserialize)]
-pub(super) struct Payouts {
-    pub acknowledged: u64,
-    pub last: u64,
-    pub kept: VecDeque<(u64, MeltQuote)>,
-    pub total: u128,
-}
-
-impl From<Payouts> for crate::Payouts {
-    fn from(Payouts { acknowledged, last, kept, total }: Payouts) -> Self {
-        Self { acknowledged, last, kept, total }
+        };
+        losses.into_iter().for_each(|loss| ledger.add_loss(loss.0));
+        Ok(Self(ledger))
     }
 }
 
@@ -121,7 +109,7 @@ fn read_feed_gap(reader: &mut impl io::Read) -> io::Result<FeedGap> {
         last: last & !AFTER_FOLLOWS,
         last_deposit,
         moved_deposits: read_if(after & MOVED_FOLLOWS != 0, reader)?.unwrap_or(0),
-        doubtful,
+        doubtful: payouts::doubtful(doubtful),
     })
 }
 

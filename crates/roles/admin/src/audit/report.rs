@@ -149,7 +149,7 @@ impl AuditReport {
                 self.epochs.push(EpochAudit { books: EpochStatus::new(epoch, books), recount });
             }
         }
-        self.money = Some(Money::new(ledger, ledger.payout_sums()));
+        self.money = Some(Money::new(ledger));
         for epoch in recounted.into_iter().flat_map(BTreeMap::into_keys) {
             self.failures.push(format!("the stores hold records of epoch {epoch}, which should have none"));
         }

@@ -90,7 +90,7 @@ impl Look<'_> {
             leader: bank.leader().map(|(id, _)| bank.name(id)),
             position: self.position,
             time: view.time,
-            money: Money::new(ledger, bank.payout_sums()),
+            money: Money::new(ledger),
             archive: self.archive(),
             ranges: view.placement.ranges.len(),
             ranges_moving: view.placement.ranges.iter().filter(|range| !range.incoming.is_empty()).count(),

@@ -7,6 +7,7 @@ mod barriers;
 mod chunk;
 mod conflicts;
 mod crowding;
+mod filing;
 mod floor;
 mod inheritance;
 mod recent;
@@ -31,7 +32,7 @@ use std::time::Duration;
 use std::vec::Drain;
 use tallow_protocol::message::claim::{Barrier, Claims, Verdict, VerdictRun};
 use tallow_protocol::message::sequencer_admin::{OrderReply, Outcome};
-use tallow_protocol::{Claim, Command, Entry, Fingerprint, Ledger, Objection, PayoutStep, Peer, Position, View};
+use tallow_protocol::{Claim, Command, Entry, Fingerprint, Ledger, Objection, Peer, Position, View};
 use time::Pace;
 
 /// An entry is closed once it is this large, so that followers and stores work on one while the next is sent.
@@ -134,6 +135,7 @@ impl Leader {
         outbox: &mut Outbox,
         now: Duration,
     ) {
+        self.file_listed_payouts(group);
         let (mut chunk, mut round) = (std::mem::take(&mut self.chunk), None);
         let mut overdrawn = BTreeSet::new();
         // An older mark is compared only later or never, and its store may be on another version of this very term.
@@ -152,7 +154,7 @@ impl Leader {
                 let (last, committed) = (group.last().position, group.state().position());
                 self.recent.warm(decoded.clone().flat_map(|(_, claim, _)| &claim.writes).map(|write| &write.key));
                 for (read_at, claim, bytes) in decoded {
-                    let completed = self.complete(claim).map(|claim| (encode(&claim), claim));
+                    let completed = self.complete(claim, group).map(|claim| (encode(&claim), claim));
                     let (bytes, claim) = completed.as_ref().map_or((bytes, claim), |(bytes, claim)| (bytes, claim));
                     let verdict = self.judge(read_at, claim, bytes.len(), last, committed);
                     // A copy of a late claim's request may have been refused, and a refusal is final.
@@ -188,15 +190,6 @@ impl Leader {
                 self.overdraft_noted_at = group.last().position;
             }
         }
-    }
-
-    /// The claim with what only the leader knows, if it lacks any of that.
-    fn complete(&self, claim: &Claim) -> Option<Claim> {
-        let Some(&PayoutStep::Acknowledge { through, .. }) = claim.payout.as_deref() else {
-            return self.ledger.number_deposit(claim);
-        };
-        let step = PayoutStep::Acknowledge { through, settled: self.settled };
-        Some(Claim { payout: Some(Box::new(step)), ..claim.clone() })
     }
 
     /// The verdict that a claim is to get. `Committed` is sent only once it is true.

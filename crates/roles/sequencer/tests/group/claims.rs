@@ -126,19 +126,15 @@ fn a_backlog_of_payouts_has_an_alarm_of_its_own_which_clears() {
         rig.send_claim(leader, read_at, Claim { payout: Some(Box::new(step)), ..claim })
     };
     let owe = PayoutStep::Owe(MeltQuote { amount: 8, nonce: Hex([0; 16]), destination: "x".into() });
-    for first in (0..Payouts::OWED_MAX as u64).step_by(100) {
+    for first in (0..Payouts::BACKLOG).step_by(100) {
         let tags: Vec<_> = (first..first + 100).map(|n| step(&mut rig, n, owe.clone())).collect();
         assert_eq!(rig.verdict(tags[99], ms(200)), Some(Verdict::Committed));
     }
-    let too_many = step(&mut rig, 1 << 20, owe);
-    assert_eq!(rig.verdict(too_many, ms(200)), Some(Verdict::Alarm(Objection::PayoutsOwed)));
-    assert!(matches!(&rig.status(leader).alarms[..], [alarm] if alarm.starts_with("melts must wait")));
     // treasury-known-core-15
-    let larger = PayoutStep::Owe(MeltQuote { amount: 16, nonce: Hex([0; 16]), destination: "x".into() });
-    let writes = claim([write(Kind::Note, 1, 1 << 30, 16), write(Kind::Output, BOOKS, 1 << 31, 16)]);
-    let larger = Claim { payout: Some(Box::new(larger)), ..writes };
-    assert_eq!(rig.claim(leader, rig.status(leader).committed, larger), Verdict::Committed);
-    let acknowledgement = step(&mut rig, 1 << 21, PayoutStep::Acknowledge { through: 2, settled: 0 });
+    let one_more = step(&mut rig, 1 << 20, owe);
+    assert_eq!(rig.verdict(one_more, ms(200)), Some(Verdict::Committed));
+    assert!(matches!(&rig.status(leader).alarms[..], [alarm] if alarm.starts_with("many payouts await")));
+    let acknowledgement = step(&mut rig, 1 << 21, PayoutStep::Acknowledge { through: 2, settled: 0, sum: None });
     assert_eq!(rig.verdict(acknowledgement, ms(200)), Some(Verdict::Committed));
     assert_eq!(rig.status(leader).alarms.len(), 0);
 }

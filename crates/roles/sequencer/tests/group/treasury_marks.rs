@@ -63,13 +63,12 @@ fn a_status_does_not_grow_with_the_payouts_that_are_owed() {
     let mut rig = Rig::new(3);
     let leader = leader_in_debt(&mut rig);
     let status = rig.status(leader);
-    assert_eq!((status.payouts.owed, status.ledger.payouts.total_value()), (8000, 8000));
+    assert_eq!((status.ledger.payouts.owed_value(), status.ledger.payouts.total_value()), (8000, 8000));
     assert!(borsh::object_length(&status).unwrap() < 10_000, "the status lists the payouts");
 }
 
+/// again-1
 #[test]
-#[ignore = "known bug: again-1"]
-#[should_panic(expected = "each of recover's polls lists the payouts")]
 fn what_recover_polls_does_not_grow_with_the_payouts_that_are_owed() {
     let mut rig = Rig::new(3);
     let leader = leader_in_debt(&mut rig);
@@ -88,7 +87,7 @@ fn only_a_mark_of_the_present_term_settles_what_was_acknowledged_before_it() {
         inspect(rig, leader).ledger.payouts.settled()
     };
     let acknowledge =
-        |rig: &mut Rig, through| commit(rig, 10 + through, PayoutStep::Acknowledge { through, settled: 0 });
+        |rig: &mut Rig, through| commit(rig, 10 + through, PayoutStep::Acknowledge { through, settled: 0, sum: None });
     let quote = MeltQuote { amount: 8, nonce: Hex([0; 16]), destination: "x".into() };
     (0..4).for_each(|n| _ = commit(&mut rig, n, PayoutStep::Owe(quote.clone())));
     let (old, leader) = (new_mark(&mut rig), rig.leader());

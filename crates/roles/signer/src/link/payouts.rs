@@ -1,12 +1,12 @@
-//! Reads the payout feed from the leader.
+//! Reads the numbers of the feeds from the leader.
 
 use super::Follower;
 use crate::task::Progress;
 use crate::{Context, TaskId};
 use std::collections::BTreeMap;
 use std::time::Duration;
+use tallow_protocol::Position;
 use tallow_protocol::message::payouts::{PayoutsQuery, PayoutsReply};
-use tallow_protocol::{PayoutCursor, Position};
 
 const RESEND_AFTER: Duration = Duration::from_millis(200);
 
@@ -17,7 +17,6 @@ pub(crate) struct Payouts {
 
 struct Waiting {
     task: TaskId,
-    after: PayoutCursor,
     position_min: Position,
     send_at: Duration,
 }
@@ -27,14 +26,14 @@ impl Payouts {
         Self { next_id: super::first_id(random), waiting: BTreeMap::new() }
     }
 
-    pub fn push(&mut self, task: TaskId, after: PayoutCursor, position_min: Position) {
-        self.waiting.insert(self.next_id, Waiting { task, after, position_min, send_at: Duration::ZERO });
+    pub fn push(&mut self, task: TaskId, position_min: Position) {
+        self.waiting.insert(self.next_id, Waiting { task, position_min, send_at: Duration::ZERO });
         self.next_id += 1;
     }
 
     pub fn handle(&mut self, reply: PayoutsReply, ready: &mut Vec<(TaskId, Progress)>) {
         if self.waiting.get(&reply.id).is_some_and(|waiting| reply.stamp.mark.position >= waiting.position_min) {
-            let progress = Progress::Feeds { payouts: reply.page, deposits: reply.deposits };
+            let progress = Progress::Feeds { payouts: reply.payouts, deposits: reply.deposits };
             ready.extend(self.waiting.remove(&reply.id).map(|waiting| (waiting.task, progress)));
         }
     }
@@ -46,7 +45,7 @@ impl Payouts {
         for (&id, waiting) in &mut self.waiting {
             if cx.now >= waiting.send_at {
                 waiting.send_at = cx.now + RESEND_AFTER;
-                follower.send(leader, PayoutsQuery { id, after: waiting.after }, cx);
+                follower.send(leader, PayoutsQuery { id }, cx);
             }
         }
     }

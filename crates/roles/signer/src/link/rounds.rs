@@ -4,7 +4,7 @@ use crate::TaskId;
 use crate::compact::{ById, Few};
 use crate::task::{Progress, Reading};
 use smallvec::{SmallVec, smallvec};
-use tallow_protocol::message::read::{Answer, Lookup};
+use tallow_protocol::message::read::{Answer, Lookup, Scope};
 use tallow_protocol::{Class, Position};
 
 pub(super) type RoundId = u64;
@@ -71,6 +71,9 @@ impl Rounds {
                 _ if reading.answers[index] != Answer::Unavailable => continue,
                 Answer::Absent | Answer::Archived => reading.absent_at = reading.absent_at.min(before),
                 Answer::Found(_) | Answer::Tombstone => reading.found_by = reading.found_by.max(after),
+            }
+            if matches!(round.query.lookups[index].scope, Scope::Kin(_)) {
+                reading.absent_at = reading.absent_at.min(before);
             }
             is_settled |= index < round.query.input_count && matches!(answer, Answer::Found(_));
             reading.answers[index] = answer;

@@ -39,8 +39,9 @@ impl Cancel {
                     return Err(Refusal::new(Code::QuoteIssued, "the deposit has been minted").into());
                 }
                 // A refusal would have to be final, but another copy of this order could still meet the deposit.
-                let may_be_lost =
-                    order.again && known.may_have_lost_records() && (known.is_v1_bank || request.has_checksum());
+                let may_be_lost = order.again
+                    && known.may_have_lost_records()
+                    && (known.is_v1_bank || request.has_checksum() || request.is_refund());
                 if !traces.is_paid && !may_be_lost {
                     return Err(Doubt::NotPaid.into());
                 }

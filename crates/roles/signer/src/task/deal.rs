@@ -10,7 +10,9 @@
 
 use super::Known;
 use crate::work::Check;
-use tallow_cashu::treasury::{Answer, Call, DepositRequest, MeltQuoteResponse, MeltRequest, MintRequest, QuoteState};
+use tallow_cashu::treasury::{
+    Answer, Call, DepositRequest, MeltQuote, MeltQuoteResponse, MeltRequest, MintRequest, QuoteState,
+};
 use tallow_cashu::{BlindSignature, BlindedMessage, Code, Denomination, Digest, Proof, Refusal, SpendId};
 use tallow_cashu::{Sale, SwapRequest, SwapResponse, lock, side_digest};
 use tallow_protocol::message::operation::{Operation, Outcome};
@@ -34,6 +36,11 @@ pub(super) struct Booking {
 }
 
 impl Booking {
+    /// What the melt of this quote issues into the books.
+    pub fn payout(quote: &MeltQuote) -> Self {
+        Self { subject: quote.digest(), kind: Kind::Output, amount: quote.amount }
+    }
+
     pub fn writes(self, known: &Known) -> impl Iterator<Item = Write> {
         Denomination::split(self.amount).map(move |denomination| {
             let key = known.secrets.book_key(&self.subject, self.kind, denomination);
@@ -108,7 +115,7 @@ impl<'a> Deal<'a> {
 
     pub(super) fn booked_output(self) -> Option<Booking> {
         let Self::Melt(melt) = self else { return None };
-        Some(Booking { subject: melt.quote.digest(), kind: Kind::Output, amount: melt.quote.amount })
+        Some(Booking::payout(&melt.quote))
     }
 
     /// The sale that it collects.

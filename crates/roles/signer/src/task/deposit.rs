@@ -148,8 +148,12 @@ impl Deposit {
 
     fn claim(&self, report: &api::Deposit, found: &Found, known: &Known) -> Claim {
         let (request, secrets) = (&report.request, known.secrets);
-        let listing =
-            deposits::listing(report, secrets.payment_key(&report.payment), secrets.request_key(&request.digest()));
+        let listing = deposits::listing(
+            request,
+            &report.payment,
+            secrets.payment_key(&report.payment),
+            secrets.request_key(&request.digest()),
+        );
         let writes = listing.into_iter().filter(|_| !found.has_v2_item).collect();
         let mut claim = Claim { spend: self.spend, writes, payout: None };
         if !found.request.is_paid {

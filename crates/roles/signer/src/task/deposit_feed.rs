@@ -7,7 +7,7 @@ use tallow_cashu::treasury::{self as api, DepositPage, DepositQuery, Gap, Signed
 use tallow_protocol::message::operation::Doubt;
 use tallow_protocol::message::payouts::DepositNumbers;
 use tallow_protocol::message::read::Answer;
-use tallow_protocol::{PayoutCursor, Position, deposits};
+use tallow_protocol::{Position, deposits};
 
 pub(super) enum DepositFeed {
     /// It waits for the leader, whose present keys and time judge the query.
@@ -31,7 +31,7 @@ impl DepositFeed {
             }
             (Self::Confirmed(position), Progress::Checked(results)) => {
                 treasury::authorized(&results)?;
-                (Self::Confirmed(position), Need::Feeds(PayoutCursor::END, position))
+                (Self::Confirmed(position), Need::Feeds(position))
             }
             (Self::Confirmed(_), Progress::Feeds { deposits: feed, .. }) => {
                 let lookup = |number| deposits::item_lookup(feed.filed_under(number), feed.last_v2);

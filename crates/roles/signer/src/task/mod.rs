@@ -9,6 +9,9 @@ mod deal;
 mod deposit;
 mod deposit_feed;
 mod mark;
+mod payout_feed;
+mod payout_search;
+mod reject;
 mod restore;
 mod sales;
 mod spend;
@@ -33,13 +36,13 @@ use std::cell::RefCell;
 use std::sync::Arc;
 use tallow_cashu::limits::ARRAY_ITEMS_MAX;
 use tallow_cashu::treasury::{Call, Cancellation, Deposit, DepositRequest, MeltQuote, MintQuote};
-use tallow_cashu::treasury::{PAGE_ITEMS_MAX, PayoutPage};
+use tallow_cashu::treasury::{PAGE_ITEMS_MAX, PayoutList};
 use tallow_cashu::{BlindSignature, Code, Digest, Dleq, Hex, KeysetId, Refusal, Signature};
 use tallow_curve::{Point, Signed};
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
-use tallow_protocol::message::payouts::DepositNumbers;
+use tallow_protocol::message::payouts::{DepositNumbers, PayoutNumbers};
 use tallow_protocol::message::read::{Answer, Lookup};
-use tallow_protocol::{Claim, EpochNumber, Generation, LastSeen, PayoutCursor, Position, Timestamp, View};
+use tallow_protocol::{Claim, EpochNumber, Generation, LastSeen, Position, Timestamp, View};
 
 /// What a task needs next.
 #[derive(Debug)]
@@ -60,9 +63,9 @@ pub(crate) enum Need {
     SignAgain(Few<(KeyName, Point)>),
     /// Answered by [`Progress::Attested`].
     Attest(Few<Digest>),
-    /// The payouts after a number and the numbers of deposits, as of at least this position. Answered by
+    /// The numbers of both feeds, as of at least this position. Answered by
     /// [`Progress::Feeds`].
-    Feeds(PayoutCursor, Position),
+    Feeds(Position),
     /// Like [`Need::Refresh`], but only a leader whose log holds this commit can answer.
     Show(LastSeen),
     /// Follows [`Progress::Refreshed`]. Answered at once by [`Progress::Mark`].
@@ -85,7 +88,7 @@ pub(crate) enum Progress {
     /// The commit that the leader has just confirmed.
     Mark(LastSeen),
     Feeds {
-        payouts: PayoutPage,
+        payouts: Box<PayoutNumbers>,
         deposits: DepositNumbers,
     },
 }
@@ -146,6 +149,8 @@ enum State {
     Sales(sales::Sales),
     Deposit(deposit::Deposit),
     Cancel(cancel::Cancel),
+    Reject(Box<reject::Reject>),
+    PayoutFeed(Box<payout_feed::PayoutFeed>),
     Mark(mark::MarkExchange),
     DepositFeed(deposit_feed::DepositFeed),
     Treasury(treasury::Treasury),
@@ -216,6 +221,14 @@ impl Task {
             (State::Cancel(task), Operation::Treasury(call), progress) if let Call::Cancel(order) = &**call => {
                 task.advance(progress, order, known)
             }
+            (State::Reject(task), Operation::Treasury(call), progress) if let Call::Reject(order) = &**call => {
+                task.advance(progress, order, &setting)
+            }
+            (State::PayoutFeed(task), Operation::Treasury(call), progress)
+                if let Call::Payouts(query) | Call::Doubtful(query) = &**call =>
+            {
+                task.advance(progress, query, known)
+            }
             (State::Mark(task), Operation::Treasury(call), progress) if let Call::Mark(query) = &**call => {
                 task.advance(progress, query, known)
             }
@@ -255,12 +268,22 @@ impl Task {
             Operation::Treasury(call) if Deal::of(&self.operation).is_none() => match &**call {
                 // The core system sends these again to mend a loss. A zone that has not heard of the recovery would answer
                 // them from the history that was given up, so even a retry waits for the leader.
-                Call::Deposit(_) | Call::Cancel(_) if self.refreshed.is_none() => (State::Refreshing, Need::Refresh),
+                Call::Deposit(_) | Call::Cancel(_) | Call::Reject(_) if self.refreshed.is_none() => {
+                    (State::Refreshing, Need::Refresh)
+                }
                 Call::Deposit(report) => {
                     deposit::Deposit::start(report, &setting).map(|(task, need)| (State::Deposit(task), need))?
                 }
                 Call::Cancel(order) => {
                     cancel::Cancel::start(order, &setting).map(|(task, need)| (State::Cancel(task), need))?
+                }
+                Call::Reject(order) => {
+                    reject::Reject::start(order, &setting).map(|(task, need)| (State::Reject(task.into()), need))?
+                }
+                Call::Payouts(_) | Call::Doubtful(_) => {
+                    let list = if matches!(**call, Call::Payouts(_)) { PayoutList::Feed } else { PayoutList::Doubtful };
+                    let (task, need) = payout_feed::PayoutFeed::start(list);
+                    (State::PayoutFeed(task.into()), need)
                 }
                 Call::Mark(query) => {
                     let (task, need) = mark::MarkExchange::start(query, known);
@@ -306,15 +329,11 @@ pub(crate) fn is_evidence(operation: &Operation) -> bool {
     matches!(operation, Operation::Treasury(call) if matches!(**call, Call::Mark(_)))
 }
 
-/// A page of the payout feed is about as large as this many inputs.
-const PAYOUT_PAGE_SIZE: usize = 256;
-
 /// How many inputs, outputs and serials an operation has, or is as large as.
 pub(crate) fn size(operation: &Operation) -> usize {
     match operation {
         Operation::Treasury(call) if Deal::of(operation).is_none() => match **call {
-            Call::Deposits(_) => PAGE_ITEMS_MAX,
-            Call::Payouts(_) | Call::Doubtful(_) => PAYOUT_PAGE_SIZE,
+            Call::Deposits(_) | Call::Payouts(_) | Call::Doubtful(_) => PAGE_ITEMS_MAX,
             // The books hold a record for each power of two of an amount.
             Call::MintQuote(MintQuote { amount, .. })
             | Call::MeltQuote(MeltQuote { amount, .. })

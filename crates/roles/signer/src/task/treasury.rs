@@ -1,24 +1,26 @@
-//! The treasury calls that move no money: quotes, and the payout feed. Also the check on the core system's credentials.
+//! The treasury calls that move no money: quotes and acknowledgements. Also the check on the core system's credentials.
 
 use super::deal::Booking;
+use super::payout_search::PayoutSearch;
 use super::survey::Survey;
 use super::traces::Traces;
 use super::{Claimed, Known, Need, Progress, Stop, terms, unexpected};
 use crate::work::{Check, Checked};
 use smallvec::smallvec;
-use tallow_cashu::treasury::{Acknowledgement, Answer, Call, FreshPayoutPage, MeltQuote, MeltQuoteResponse, MintQuote};
-use tallow_cashu::treasury::{MintQuoteResponse, PayoutPage, PayoutQuery, QuoteState, QuoteVersion, SignedPage};
+use tallow_cashu::treasury::{Acknowledgement, Answer, Call, MeltQuote, MeltQuoteResponse, MintQuote};
+use tallow_cashu::treasury::{MintQuoteResponse, QuoteState, QuoteVersion};
 use tallow_cashu::{Code, Digest, Hex, Refusal, Signature, SpendId};
 use tallow_protocol::message::operation::{Doubt, Outcome};
+use tallow_protocol::message::payouts::PayoutNumbers;
 use tallow_protocol::message::read;
-use tallow_protocol::{Claim, Kind, PayoutCursor, PayoutStep, Position, Timestamp, View};
+use tallow_protocol::{Claim, PayoutStep, Position, Timestamp, View};
 
 #[derive(Default)]
 pub(super) struct Treasury {
     survey: Survey,
     confirmed: Position,
-    /// Waits here for its signature.
-    page: Option<PayoutPage>,
+    /// Looks for the last payout that an acknowledgement takes, which has the sum of them all.
+    search: Option<Box<(PayoutNumbers, PayoutSearch)>>,
 }
 
 impl Treasury {
@@ -50,14 +52,13 @@ impl Treasury {
             Call::MintQuote(quote) => survey(Traces::lookups(&quote.request(), known)),
             Call::MeltQuote(quote) => {
                 // An amount of zero has no records to look up, and is never booked.
-                let payout = Booking { subject: quote.digest(), kind: Kind::Output, amount: quote.amount.max(1) };
-                survey(payout.lookups(known).collect())
+                let payout = Booking { amount: quote.amount.max(1), ..Booking::payout(quote) };
+                let refund = Traces::lookups(&known.secrets.refund(quote).request(), known);
+                survey(refund.into_iter().chain(payout.lookups(known)).collect())
             }
-            // These are judged by the treasury keys and the time as they are now.
-            Call::Payouts(_) | Call::Doubtful(_) | Call::Acknowledge(_) => Need::Refresh,
-            Call::Deposit(_) | Call::Cancel(_) | Call::Deposits(_) | Call::Mark(_) | Call::Mint(_) | Call::Melt(_) => {
-                unreachable!("that has its own task")
-            }
+            // It is judged by the treasury keys as they are now.
+            Call::Acknowledge(_) => Need::Refresh,
+            _ => unreachable!("that has its own task"),
         };
         Ok((task, need))
     }
@@ -75,49 +76,36 @@ impl Treasury {
             }
             (Call::MeltQuote(quote), progress) => {
                 let need = self.survey.advance(progress);
-                let is_paid = self.survey.answers.iter().any(|answer| matches!(answer, read::Answer::Found(_)));
+                let refund = known.secrets.refund(quote).request();
+                let (traces, payout) = self.survey.answers.split_at(Traces::lookups(&refund, known).len());
+                let is_paid = payout.iter().any(|answer| matches!(answer, read::Answer::Found(_)));
+                let rejected = Traces::read(&refund, traces).is_paid;
                 let state = if is_paid { QuoteState::Paid } else { QuoteState::Unpaid };
-                let answer = Answer::MeltQuote(MeltQuoteResponse::new(quote.clone(), &view.charter.unit, state));
-                Ok(need.filter(|_| !is_paid).unwrap_or_else(|| reply(answer)))
+                let response = MeltQuoteResponse::new(quote.clone(), &view.charter.unit, state);
+                let answer = Answer::MeltQuote(MeltQuoteResponse { rejected, ..response });
+                Ok(need.filter(|_| !(is_paid && rejected)).unwrap_or_else(|| reply(answer)))
             }
 
-            (Call::Payouts(query) | Call::Doubtful(query), Progress::Refreshed(position)) => {
-                self.confirmed = position;
-                check_query(PayoutQuery::digest(bank, query.after, query.expiry), query.expiry, query.signature, view)
-            }
             (Call::Acknowledge(order), Progress::Refreshed(position)) => {
                 self.confirmed = position;
                 let digest = Acknowledgement::digest(bank, order.through);
                 Ok(Need::Check(smallvec![Check::treasury(view, digest, order.signature)]))
             }
-            (Call::Payouts(query), Progress::Checked(results)) => {
-                authorized(&results).map(|()| Need::Feeds(PayoutCursor::Owed(query.after), self.confirmed))
+            (Call::Acknowledge(_), Progress::Checked(results)) => {
+                authorized(&results).map(|()| Need::Feeds(self.confirmed))
             }
-            (Call::Doubtful(query), Progress::Checked(results)) => {
-                authorized(&results).map(|()| Need::Feeds(PayoutCursor::Doubtful(query.after), self.confirmed))
-            }
-            (Call::Payouts(query), Progress::Feeds { payouts: page, .. }) if query.after < page.acknowledged => {
-                let detail = format!("payouts up to number {} are acknowledged: resume after it", page.acknowledged);
-                Err(Refusal::new(Code::Malformed, detail).into())
-            }
-            (Call::Payouts(query), Progress::Feeds { payouts: page, .. }) => {
-                let page = self.page.insert(page);
-                Ok(Need::Attest(smallvec![page.fresh_digest(query)]))
-            }
-            (Call::Doubtful(query), Progress::Feeds { payouts: page, .. }) => {
-                Ok(Need::Attest(smallvec![self.page.insert(page).doubtful_digest(query)]))
-            }
-            (Call::Payouts(_) | Call::Doubtful(_), Progress::Attested(signatures)) => {
-                let page = self.page.take().expect("only a page is attested");
-                Ok(reply(match call {
-                    Call::Payouts(_) => Answer::Payouts(FreshPayoutPage { page, fresh_signature: signatures[0] }),
-                    _ => Answer::Doubtful(SignedPage { page, signature: signatures[0] }),
+            (Call::Acknowledge(order), Progress::Feeds { payouts: feed, .. }) => self.acknowledge(order, *feed),
+            (Call::Acknowledge(order), progress @ Progress::Read(_)) => {
+                let (feed, search) = self.search.as_deref_mut().expect("only its search reads");
+                Ok(search.advance(progress)?.unwrap_or_else(|| {
+                    let sum = search.finish(feed).into_iter().find(|(_, is_own)| *is_own).map(|(it, _)| it.sum);
+                    let payout = Some(Box::new(PayoutStep::Acknowledge { through: order.through, settled: 0, sum }));
+                    Need::Claim(
+                        self.confirmed,
+                        Claim { spend: SpendId(Hex([0; 32])), writes: Default::default(), payout },
+                    )
                 }))
             }
-            (Call::Acknowledge(_), Progress::Checked(results)) => {
-                authorized(&results).map(|()| Need::Feeds(PayoutCursor::END, self.confirmed))
-            }
-            (Call::Acknowledge(order), Progress::Feeds { payouts: page, .. }) => self.acknowledge(order, &page),
             (Call::Acknowledge(order), Progress::Claimed(Claimed::Committed)) => {
                 Ok(Need::Attest(smallvec![order.answer_digest()]))
             }
@@ -130,16 +118,17 @@ impl Treasury {
         }
     }
 
-    fn acknowledge(&self, order: &Acknowledgement, page: &PayoutPage) -> Result<Need, Stop> {
-        let through = order.through;
-        if through > page.last {
-            return Err(Refusal::new(Code::Malformed, format!("the last payout is number {}", page.last)).into());
+    fn acknowledge(&mut self, order: &Acknowledgement, feed: PayoutNumbers) -> Result<Need, Stop> {
+        if order.through > feed.last {
+            return Err(Refusal::new(Code::Malformed, format!("the last payout is number {}", feed.last)).into());
         }
-        if through <= page.acknowledged {
+        if order.through <= feed.acknowledged {
             return Ok(Need::Attest(smallvec![order.answer_digest()]));
         }
-        let payout = Some(Box::new(PayoutStep::Acknowledge { through, settled: 0 }));
-        Ok(Need::Claim(self.confirmed, Claim { spend: SpendId(Hex([0; 32])), writes: Default::default(), payout }))
+        let last = feed.given.through(order.through).iter().next_back();
+        let (search, need) = PayoutSearch::start(last.as_slice(), &feed);
+        self.search = Some(Box::new((feed, search)));
+        Ok(need)
     }
 }
 

@@ -13,7 +13,7 @@ use tallow_cashu::treasury::{Deposit, DepositRequest};
 use tallow_protocol::message::operation::Doubt;
 use tallow_protocol::message::payouts::DepositNumbers;
 use tallow_protocol::message::read::Answer;
-use tallow_protocol::{Generation, Key, PayoutCursor, Position, deposits};
+use tallow_protocol::{Generation, Key, Position, deposits};
 
 /// What a signer has read of those items. It outlives the tasks that read them, so a retry carries on from there.
 #[derive(Default)]
@@ -82,7 +82,7 @@ impl Pass {
             *index = V2Feed { generation: known.view.generation, ..V2Feed::default() };
         }
         let is_due = known.may_have_lost_records() && index.state == State::Unread;
-        is_due.then_some((Self { confirmed, page: None }, Need::Feeds(PayoutCursor::END, confirmed)))
+        is_due.then_some((Self { confirmed, page: None }, Need::Feeds(confirmed)))
     }
 
     /// Returns `None` once the index is whole.

@@ -96,8 +96,8 @@ fn a_page_of_payouts_from_another_generation_is_not_signed() {
         rig.sent.iter().find_map(|it| if let Message::PayoutsQuery(it) = it { Some(*it) } else { None }).unwrap();
     let ledger = Ledger::new(rig.log.view.clone());
     for (stamp, is_signed) in [(old, false), (rig.log.stamp(), true)] {
-        let (page, deposits) = (ledger.payout_page(query.after), (&ledger).into());
-        rig.tell(LEADER, PayoutsReply { id: query.id, stamp, page, deposits });
+        let (payouts, deposits) = (Default::default(), (&ledger).into());
+        rig.tell(LEADER, PayoutsReply { id: query.id, stamp, payouts, deposits });
         rig.run(20);
         assert_eq!(rig.outcome(request).is_some(), is_signed);
     }

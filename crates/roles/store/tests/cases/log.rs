@@ -153,7 +153,6 @@ impl Log {
                 replicas: SEQUENCERS.map(|node| Replica { node, voter: true, matched: None }).into(),
                 stores: Vec::new(),
                 ledger: self.ledgers[committed as usize].clone(),
-                payouts: Default::default(),
                 has_refused_overdraft: false,
                 archive: None,
                 alarms: Vec::new(),

@@ -396,7 +396,7 @@ impl Rig {
                 // The mark is all that the signer keeps as evidence of what it told a client.
                 (Answer::Found(record), _) => written(reply.mark.position) == Some(&**record),
                 (Answer::Tombstone, _) => written(reply.position_after).is_some_and(|record| archived(record.epoch)),
-                (Answer::Archived, Scope::AllSerials) => false,
+                (Answer::Archived, Scope::AllSerials | Scope::Kin(_)) => false,
                 (Answer::Archived, Scope::Shelf(shelf)) => {
                     archived(shelf.epoch) && (shelf.table == Table::Outputs || written(reply.mark.position).is_none())
                 }

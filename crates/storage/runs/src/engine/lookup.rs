@@ -118,6 +118,8 @@ impl Candidate {
 enum Meaning {
     Tombstone,
     Record(Shelf),
+    /// A record that a lower key in another run would displace.
+    Kin(Shelf),
     /// That an epoch, no newer than this one, is worth searching.
     Lead(EpochNumber),
 }
@@ -127,7 +129,7 @@ impl Meaning {
     fn rank(self) -> Option<(EpochNumber, bool)> {
         match self {
             Self::Tombstone => None,
-            Self::Record(shelf) => Some((shelf.epoch, false)),
+            Self::Record(shelf) | Self::Kin(shelf) => Some((shelf.epoch, false)),
             Self::Lead(epoch) => Some((epoch, true)),
         }
     }
@@ -214,6 +216,11 @@ impl ColdRead {
                 layout.tombstones.at(slot).for_each(|part| read.consider(part, pattern, Meaning::Tombstone, effort));
             }
             Scope::AllSerials => read.consider_serials(layout, pattern, effort),
+            Scope::Kin(shelf) => {
+                let candidate =
+                    |it: &Part| Candidate { run: it.run.clone(), filter: None, meaning: Meaning::Kin(shelf) };
+                read.candidates.extend(layout.on_shelf(shelf, slot).map(candidate));
+            }
         }
         read
     }
@@ -273,6 +280,14 @@ impl ColdRead {
             let answer = match candidate.meaning {
                 Meaning::Tombstone => rows.find(&key[..Place::Tombstones.key_bytes()]).map(|_| Answer::Tombstone),
                 Meaning::Record(shelf) => rows.find(&key).map(|row| Answer::Found(row.to_record(shelf).into())),
+                Meaning::Kin(shelf) => {
+                    let mut records = rows.with_prefix(prefix(&key)).map(|row| row.to_record(shelf));
+                    let is_lower = |it: &Record| !matches!(&self.otherwise, Answer::Found(best) if best.key <= it.key);
+                    if let Some(record) = records.find(|it| it.key.is_kin_from(&self.key)).filter(is_lower) {
+                        self.otherwise = Answer::Found(record.into());
+                    }
+                    None
+                }
                 Meaning::Lead(_) => {
                     rows.with_prefix(prefix(&key)).for_each(|row| self.follow_lead(row.located_epoch(), effort));
                     None
@@ -361,6 +376,11 @@ impl Engine {
             Scope::Shelf(Shelf { table: Table::Outputs, .. }) => Some(Answer::Archived),
             Scope::Shelf(_) => {
                 records.filter(is_serial).any(|record| is_archived(record.epoch)).then_some(Answer::Tombstone)
+            }
+            Scope::Kin(shelf) => {
+                let near = self.memtables().flat_map(|memtable| memtable.near(&key));
+                let best = near.filter(|it| it.shelf() == shelf && it.key.is_kin_from(&key)).min_by_key(|it| it.key);
+                return Continue(Query { lookup, recalled: best.map(found) });
             }
             Scope::AllSerials => {
                 let best = records.filter(is_serial).max_by_key(|record| (!is_archived(record.epoch), record.epoch));

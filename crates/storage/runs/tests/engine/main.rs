@@ -3,6 +3,7 @@
 
 mod copying;
 mod damage;
+mod kin;
 mod locating;
 mod model;
 mod random;

@@ -28,6 +28,10 @@ impl Model {
             }
             Scope::Shelf(Shelf { table: Table::Outputs, .. }) => Answer::Archived,
             Scope::Shelf(_) => tombstone_or(Answer::Archived),
+            Scope::Kin(shelf) => {
+                let kin = self.records.values().find(|it| it.shelf() == shelf && it.key.is_kin_from(&key));
+                kin.cloned().map(Box::new).map_or(Answer::Absent, Answer::Found)
+            }
             Scope::AllSerials => match serials().rfind(|record| record.key == key && !self.is_archived(record.epoch)) {
                 Some(record) => Answer::Found(record.clone().into()),
                 None => tombstone_or(Answer::Absent),

@@ -50,6 +50,15 @@ fn answer_for_outage(bank: &Unpacked) {
     }
 }
 
+/// The answer to a melt has gained two fields since 0.4.0. Every other byte must be the same.
+fn as_before(call: &Call, response: &str) -> String {
+    if call.path != "/v1/melt/treasury" || call.response.contains("payment_preimage") {
+        return response.into();
+    }
+    let without = |text: String, name| text.replace(&format!(",\"{name}\":{}", json(response)[name]), "");
+    ["method", "payment_preimage"].into_iter().fold(response.into(), without)
+}
+
 /// Checks that all that clients were told before the kill still stands, and settles what they were not told.
 fn keeps_its_word(bank: &Unpacked) {
     answer_for_outage(bank);
@@ -58,7 +67,7 @@ fn keeps_its_word(bank: &Unpacked) {
     for (index, call) in record.iter().enumerate().filter(|(_, call)| call.is_spend()) {
         let (status, response) = bank.answer(index, &call.path, &call.request);
         match call.status {
-            Some(200) => assert_eq!((status, &response), (200, &call.response), "{}", call.request),
+            Some(200) => assert_eq!((status, &as_before(call, &response)), (200, &call.response), "{}", call.request),
             // Code 10001 refuses a witness and not a spend, so a request that got it may since have become a retry.
             Some(400) if json(&call.response)["code"] != 10001 => assert_eq!(status, 400, "{}", call.request),
             _ => {}

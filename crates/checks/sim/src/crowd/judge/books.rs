@@ -4,9 +4,9 @@ use super::{Judge, Testimony};
 use crate::crowd::history::{Answer, Booking, Exchange, Form, Question};
 use crate::report::require;
 use crate::{Breach, Violation};
-use tallow_cashu::treasury::{PayoutPage, QuoteState};
+use tallow_cashu::treasury::{PayoutPage, QuoteState, Rejection};
 use tallow_cashu::{Code, Point};
-use tallow_protocol::{DEPOSIT_FEED, is_sales};
+use tallow_protocol::is_money;
 use tallow_wallet::Refused;
 
 impl Judge<'_> {
@@ -29,8 +29,9 @@ impl Judge<'_> {
             Answer::Payouts(page) | Answer::Doubtful(page) => Some(page),
             _ => None,
         });
-        for payout in
-            pages.flat_map(|page| &page.payouts).filter(|payout| !self.lost.quotes.contains(&payout.quote.digest()))
+        for payout in pages
+            .flat_map(|page| page.payouts.iter().chain(&page.rejected))
+            .filter(|payout| !self.lost.quotes.contains(&payout.quote.digest()))
         {
             let number = payout.number;
             let melt = self.bookings.get(&Booking::Melted(payout.quote.digest()));
@@ -59,29 +60,44 @@ impl Judge<'_> {
     }
 
     pub(super) fn check_payouts(&self, after: u64, page: &PayoutPage) -> Result<Testimony, Violation> {
-        let numbers = page.payouts.iter().map(|payout| payout.number);
+        let mut numbers = Vec::from_iter(page.numbers());
+        numbers.sort_unstable();
         if self.lost.reuses_numbers {
             return Ok(Testimony::default());
         }
         let follows = if self.lost.has_gaps {
             [after].into_iter().chain(numbers).is_sorted_by(|one, next| one < next)
         } else {
-            numbers.eq(after + 1..=page.last)
+            numbers.into_iter().eq(after + 1..=page.last)
         };
         require!(follows, Burned, "{page:?} does not follow payout {after}");
         let mut testimony = Testimony::default();
+        for (payouts, is_rejected) in [(&page.payouts, false), (&page.rejected, true)] {
+            for payout in payouts.iter().filter(|payout| !self.lost.quotes.contains(&payout.quote.digest())) {
+                let id = Rejection::spend_id(&payout.quote);
+                let Some(index) = self.crowd.spends.iter().position(|spend| spend.id == id) else {
+                    require!(!is_rejected, Burned, "nobody rejected {payout:?}");
+                    continue;
+                };
+                if !self.lost.touches(self.spend(index)) {
+                    let has_refund = self.committed.contains(&index);
+                    require!(has_refund || !is_rejected, Burned, "{payout:?} has no refund");
+                    if is_rejected { &mut testimony.shown } else { &mut testimony.denied }
+                        .extend(has_refund.then_some(index));
+                }
+            }
+        }
         for (&melt, &number) in &self.payouts {
             if number <= page.last { &mut testimony.shown } else { &mut testimony.denied }.push(melt);
         }
         Ok(testimony)
     }
 
-    /// The core system is refused only for a replaced key, for a stale query that its own acknowledgement overtook, or
+    /// The core system is refused only for a replaced key, or
     /// for acknowledging a payout that the bank has lost, until its feed reaches that number again.
     pub(super) fn check_core_refusal(&self, exchange: &Exchange, refused: &Refused) -> Result<(), Violation> {
         let question = &exchange.question;
         let has_grounds = match question {
-            Question::Payouts { after, .. } if refused.is(Code::Malformed) => *after < self.crowd.payouts_read,
             Question::Acknowledge { through, .. } if refused.is(Code::Malformed) => {
                 self.lost.payouts.contains(through) && self.world.log().last_payout_before(exchange.sent_at) < *through
                     || self.was_answered_without(self.world.log().position_of_payout(*through), exchange)
@@ -109,7 +125,7 @@ impl Judge<'_> {
             given += self.spend(index).inputs.iter().map(|input| input.proof.amount).sum::<u64>();
             match &self.spend(index).form {
                 Form::Swap | Form::Mint(_) | Form::Cancel(..) => {}
-                Form::Deposit { quote, .. } => deposited += quote.amount,
+                Form::Deposit { quote, .. } | Form::Reject { refund: quote, .. } => deposited += quote.amount,
                 Form::Melt(quote) => {
                     let is_excused = self.lost.reuses_numbers || self.lost.touches(self.spend(index));
                     require!(
@@ -125,8 +141,7 @@ impl Judge<'_> {
         require!(taken <= paid, ValueCreated, "{taken} was signed or paid out for coins and deposits worth {paid}");
 
         let epochs = || self.world.log().ledger().totals.iter();
-        let totals =
-            || epochs().filter(|(epoch, _)| **epoch != DEPOSIT_FEED && !is_sales(**epoch)).map(|(_, totals)| totals);
+        let totals = || epochs().filter(|(epoch, _)| is_money(**epoch)).map(|(_, totals)| totals);
         let books = (totals().map(|it| it.spent + it.notes).sum(), totals().map(|it| it.issued).sum());
         let ours = self.committed.iter().map(|&index| self.booked(index)).fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1));
         require!(books == ours, Burned, "the books have {books:?} in and out, and the clients {ours:?}");
@@ -144,7 +159,9 @@ impl Judge<'_> {
         let outputs: u64 = spend.outputs.iter().map(|output| output.message.amount).sum();
         let (taken, issued) = match &spend.form {
             Form::Swap => (coins, outputs),
-            Form::Deposit { quote, .. } | Form::Cancel(quote, _) => (quote.amount, quote.amount),
+            Form::Deposit { quote, .. } | Form::Reject { refund: quote, .. } | Form::Cancel(quote, _) => {
+                (quote.amount, quote.amount)
+            }
             Form::Mint(quote) => (quote.amount, outputs),
             Form::Melt(quote) => (coins, quote.amount + outputs),
         };

@@ -119,8 +119,10 @@ fn moved_deposits_are_listed_once_under_the_last_skipped_numbers() {
 fn record_in_version_2(rig: &mut Rig, n: u64, payment: &str) {
     let (known, one, request) = (rig.known(), Denomination::of(1).unwrap(), quote(n).request());
     let report = Deposit { request, payment: payment.into(), challenge: None, signature: Hex([0; 64]) };
-    let (number, [item, ..]) =
-        (rig.deposits.last_deposit() + 1, deposits::listing(&report, fixture::key(0), fixture::key(0)));
+    let (number, [item, ..]) = (
+        rig.deposits.last_deposit() + 1,
+        deposits::listing(&report.request, &report.payment, fixture::key(0), fixture::key(0)),
+    );
     let [item, id] = [
         (Kind::Coin, deposits::item_lookup(number, number).key, item.witness),
         (Kind::Output, known.secrets.payment_key(payment), None),
@@ -155,8 +157,8 @@ fn a_long_feed_of_version_2_is_read_once_by_one_report_at_a_time() {
     let start = |rig: &Rig| {
         let (mut task, _) = rig.start(super::deposits::deposit(rig, &quote(1), "1", &rig.treasury));
         let mut need = rig.give(&mut task, Progress::Refreshed(NOW));
-        if let Need::Feeds(after, _) = need {
-            let feeds = Progress::Feeds { payouts: rig.deposits.payout_page(after), deposits: (&rig.deposits).into() };
+        if let Need::Feeds(_) = need {
+            let feeds = rig.feeds();
             need = rig.give(&mut task, feeds);
         }
         (task, need)

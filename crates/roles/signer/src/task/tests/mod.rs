@@ -14,6 +14,7 @@ use crate::work::Tools;
 use crate::{Secrets, seed_fingerprint};
 use tallow_cashu::{Backing, BlindedMessage, Denomination, Proof, SwapRequest};
 use tallow_curve::{Backend, Blinded, schnorr, wallet};
+use tallow_protocol::History;
 use tallow_protocol::message::read::Scope;
 use tallow_protocol::{BOOKS, Command, DEPOSIT_FEED, Kind, Ledger, Record, Write, fixture};
 
@@ -140,6 +141,11 @@ impl Rig {
         Progress::Read(Reading { answers, absent_at: if lagging.is_empty() { NOW } else { 1 }, found_by })
     }
 
+    fn feeds(&self) -> Progress {
+        let payouts = PayoutNumbers::new(&self.deposits, &History::before_chain(NOW)).unwrap().into();
+        Progress::Feeds { payouts, deposits: (&self.deposits).into() }
+    }
+
     /// Plays a healthy bank until the task is over.
     fn finish(&mut self, task: &mut Task, mut need: Need) -> Outcome {
         loop {
@@ -161,9 +167,7 @@ impl Rig {
                     self.records.extend(claim.into_records());
                     Progress::Claimed(Claimed::Committed)
                 }
-                Need::Feeds(after, _) => {
-                    Progress::Feeds { payouts: self.deposits.payout_page(after), deposits: (&self.deposits).into() }
-                }
+                Need::Feeds(_) => self.feeds(),
                 read => self.read(&read, &[]),
             };
             need = self.give(task, progress);

@@ -1,0 +1,179 @@
+//! The payout feed. The stores [keep](file) each payout for ever, and the ledger has only numbers and sums.
+
+mod doubtful;
+pub mod file;
+mod numbers;
+#[cfg(test)]
+mod tests;
+
+pub use doubtful::{Doubtful, FeedGap};
+pub use numbers::Numbers;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::VecDeque;
+use tallow_cashu::treasury::MeltQuote;
+
+/// What a claim does to the payouts. Logs hold these, so a new rule needs a new kind, at the end.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum PayoutStep {
+    /// What a signer asks for. The leader [turns it](crate::Ledger::file_payout) into [`Self::Add`]. In an old log, it adds
+    /// the payout to a list in the ledger.
+    Owe(MeltQuote),
+    /// Only in old logs: acknowledges those up to this number, and drops them from that list.
+    Forget(u64),
+    /// Only in old logs: acknowledges those up to the first number, and drops those up to the second.
+    AcknowledgeListed(u64, u64),
+    /// Gives the next number to a payout of this amount, which the claim files.
+    Add(u64),
+    /// Some are owed no more. They stay on file.
+    Acknowledge {
+        /// The last of them.
+        through: u64,
+        /// The last that was acknowledged when the treasury last showed a mark of the leader's term. The leader fills it in.
+        settled: u64,
+        /// The [sum](file::FiledPayout::sum) of the last of them, unless its record is lost.
+        sum: Option<u128>,
+    },
+    /// Takes the next payout off the ledger's lists, since the claim [files](crate::Ledger::file_listed_payout) it.
+    File,
+    /// The claim deposits a payout's amount for whoever melted.
+    Reject {
+        /// The payout's number, or zero if this history did not give it one.
+        number: u64,
+        /// Its amount.
+        amount: u64,
+    },
+}
+
+/// The ledger's part of the payout feed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Payouts {
+    pub(crate) acknowledged: u64,
+    /// The highest number given out or passed over.
+    pub(crate) last: u64,
+    pub(crate) total: u128,
+    pub(crate) settled: u64,
+    /// The payouts up to this number were dropped before the stores kept any.
+    pub(crate) forgotten: u64,
+    /// The numbers of those that this history has filed, their value, and how much of that is acknowledged.
+    filed: Numbers,
+    sum: u128,
+    acknowledged_sum: u128,
+    rejected: u128,
+    /// The value of the rejected ones that await acknowledgement, and the highest of their numbers.
+    rejected_early: (u128, u64),
+    pub(crate) doubtful: Doubtful,
+    /// Those that old log entries listed here, in order of number. A leader files them before it takes any claim.
+    pub(crate) unfiled: VecDeque<(u64, MeltQuote)>,
+}
+
+impl Payouts {
+    /// With this many awaiting acknowledgement, the core system has probably stopped collecting them.
+    pub const BACKLOG: u64 = 10_000;
+    /// At most this many are acknowledged and not settled, so a core system that shows no mark need not compare all it ever paid.
+    pub(crate) const UNSETTLED_MAX: usize = 10_000;
+
+    /// The last that the core system has acknowledged.
+    pub fn acknowledged(&self) -> u64 {
+        self.acknowledged
+    }
+
+    /// The last that the core system has surely read in this history.
+    ///
+    /// An acknowledgement names only a number, so after a restore it can take payouts that its sender never saw. That ends
+    /// with the core system's next mark. But the mark may be another keeper's, so the latest acknowledgement is never settled.
+    pub fn settled(&self) -> u64 {
+        let next = self.given().after(self.settled).iter().next();
+        next.map_or(self.acknowledged, |next| self.acknowledged.min(next - 1))
+    }
+
+    /// The numbers that this history has given out, but for the forgotten ones.
+    pub fn given(&self) -> Numbers {
+        let mut all = self.filed.clone();
+        self.unfiled.iter().for_each(|(number, _)| all.insert(*number));
+        all
+    }
+
+    /// The doubtful payouts of every loss.
+    pub fn doubtful(&self) -> &Doubtful {
+        &self.doubtful
+    }
+
+    /// Whether some are still in the ledger's lists, and not in the stores.
+    pub fn has_unfiled(&self) -> bool {
+        !self.unfiled.is_empty() || !self.doubtful.unfiled.is_empty()
+    }
+
+    /// How many await acknowledgement.
+    pub fn owed_count(&self) -> u64 {
+        self.given().after(self.acknowledged).count()
+    }
+
+    /// The value of those that await acknowledgement, and are not rejected.
+    pub fn owed_value(&self) -> u128 {
+        let unfiled = self.unfiled.iter().filter(|(number, _)| *number > self.acknowledged);
+        let unfiled: u128 = unfiled.map(|(_, quote)| u128::from(quote.amount)).sum();
+        (self.sum - self.acknowledged_sum + unfiled).saturating_sub(self.rejected_early.0)
+    }
+
+    /// The value of those that were given back.
+    pub fn rejected_value(&self) -> u128 {
+        self.rejected
+    }
+
+    /// The value of every payout so far.
+    pub fn total_value(&self) -> u128 {
+        self.total
+    }
+
+    /// The highest number given out or passed over.
+    pub fn last(&self) -> u64 {
+        self.last
+    }
+
+    pub(crate) fn apply(&mut self, step: &PayoutStep) {
+        match *step {
+            PayoutStep::Add(amount) => {
+                (self.last, self.total) = (self.last + 1, self.total + u128::from(amount));
+                self.note_filed(self.last, amount);
+            }
+            PayoutStep::Acknowledge { through, settled, sum } => self.acknowledge(self.last.min(through), settled, sum),
+            PayoutStep::File => match self.unfiled.pop_front() {
+                Some((number, quote)) => self.note_filed(number, quote.amount),
+                None => _ = self.doubtful.unfiled.pop(),
+            },
+            PayoutStep::Reject { number, amount } => {
+                self.rejected += u128::from(amount);
+                if number > self.acknowledged {
+                    let (value, highest) = self.rejected_early;
+                    self.rejected_early = (value + u128::from(amount), highest.max(number));
+                }
+            }
+            PayoutStep::Owe(_) | PayoutStep::Forget(_) | PayoutStep::AcknowledgeListed(..) => {
+                crate::old::payouts::replay(self, step);
+            }
+        }
+    }
+
+    fn note_filed(&mut self, number: u64, amount: u64) {
+        self.filed.insert(number);
+        self.sum += u128::from(amount);
+        if number <= self.acknowledged {
+            self.acknowledged_sum = self.sum;
+        }
+    }
+
+    fn acknowledge(&mut self, through: u64, settled: u64, sum: Option<u128>) {
+        if through <= self.acknowledged {
+            return;
+        }
+        let before = std::mem::replace(&mut self.acknowledged, through);
+        let sum = if self.owed_count() == 0 { self.sum } else { sum.unwrap_or(0) };
+        self.acknowledged_sum = sum.clamp(self.acknowledged_sum, self.sum);
+        let oldest = self.filed.through(through).iter().nth_back(Self::UNSETTLED_MAX).unwrap_or(0);
+        self.settled = self.settled.max(oldest.max(settled).min(before));
+        if through >= self.rejected_early.1 {
+            self.rejected_early = (0, 0);
+        }
+    }
+}

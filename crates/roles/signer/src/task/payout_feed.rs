@@ -1,0 +1,159 @@
+//! A page of the payout feed or of the doubtful payouts. The leader says which numbers there are, and the stores hold each payout.
+
+use super::payout_search::PayoutSearch;
+use super::survey::Survey;
+use super::{Known, Need, Progress, Stop, treasury, unexpected};
+use smallvec::smallvec;
+use std::mem::take;
+use tallow_cashu::treasury::{
+    self as api, FreshPayoutPage, PAGE_ITEMS_MAX, Payout, PayoutList, PayoutPage, PayoutQuery,
+};
+use tallow_cashu::{Code, Refusal};
+use tallow_protocol::message::payouts::PayoutNumbers;
+use tallow_protocol::message::read::Answer;
+use tallow_protocol::payout_file::FiledPayout;
+use tallow_protocol::{Numbers, Position, deposits};
+
+pub(super) struct PayoutFeed {
+    list: PayoutList,
+    /// It covers every melt and rejection that was answered before the query arrived.
+    confirmed: Position,
+    feed: PayoutNumbers,
+    /// The numbers that it has yet to look at.
+    rest: Numbers,
+    page: PayoutPage,
+    missing: Numbers,
+    stage: Stage,
+}
+
+enum Stage {
+    Asking,
+    Searching(Vec<u64>, PayoutSearch),
+    /// It looks for each one's refund in the deposit feed.
+    Sifting(Vec<Payout>, Survey),
+}
+
+impl PayoutFeed {
+    /// The query is judged by the treasury keys and the time as they are now, so this begins with a refresh.
+    pub fn start(list: PayoutList) -> (Self, Need) {
+        let (feed, rest, page, missing) = Default::default();
+        (Self { list, confirmed: 0, feed, rest, page, missing, stage: Stage::Asking }, Need::Refresh)
+    }
+
+    pub fn advance(&mut self, progress: Progress, query: &PayoutQuery, known: &Known) -> Result<Need, Stop> {
+        match (&mut self.stage, progress) {
+            (_, Progress::Attested(signatures)) => {
+                let (page, signature, full_signature) = (take(&mut self.page), signatures[0], signatures[1]);
+                Ok(treasury::reply(match self.list {
+                    PayoutList::Feed => {
+                        api::Answer::Payouts(FreshPayoutPage { page, fresh_signature: signature, full_signature })
+                    }
+                    PayoutList::Doubtful => {
+                        api::Answer::Doubtful(api::DoubtfulPage { page, signature, full_signature })
+                    }
+                }))
+            }
+            (Stage::Asking, Progress::Refreshed(position)) => {
+                self.confirmed = position;
+                let digest = PayoutQuery::digest(&known.view.charter.receipt_key, query.after, query.expiry);
+                treasury::check_query(digest, query.expiry, query.signature, known.view)
+            }
+            (Stage::Asking, Progress::Checked(results)) => {
+                treasury::authorized(&results).map(|()| Need::Feeds(self.confirmed))
+            }
+            (Stage::Asking, Progress::Feeds { payouts: feed, .. }) => self.begin(*feed, query.after),
+            (Stage::Asking, progress) => unexpected(&progress),
+            (Stage::Searching(numbers, search), progress) => match search.advance(progress)? {
+                Some(need) => Ok(need),
+                None => {
+                    let (numbers, found) = (take(numbers), search.finish(&self.feed));
+                    let payouts = self.select(&numbers, found);
+                    let refund = |it: &Payout| known.secrets.refund(&it.quote).request().digest();
+                    let refunds =
+                        payouts.iter().map(|it| deposits::request_lookup(known.secrets.request_key(&refund(it))));
+                    let lookups = refunds.filter(|_| self.feed.has_rejections || self.feed.has_loss()).collect();
+                    let (survey, need) = Survey::start(lookups, Some(self.confirmed));
+                    self.stage = Stage::Sifting(payouts, survey);
+                    Ok(need)
+                }
+            },
+            (Stage::Sifting(payouts, survey), progress) => {
+                if let Some(need) = survey.advance(progress) {
+                    return Ok(need);
+                }
+                for (index, payout) in payouts.drain(..).enumerate() {
+                    let is_rejected = matches!(survey.answers.get(index), Some(Answer::Found(_)));
+                    if is_rejected { &mut self.page.rejected } else { &mut self.page.payouts }.push(payout);
+                }
+                // A reader takes a page without payouts for the end, so numbers that have nothing to pay are passed.
+                let is_full = !self.page.payouts.is_empty() || self.page.rejected.len() >= PAGE_ITEMS_MAX;
+                if !is_full && self.rest.count() > 0 {
+                    return Ok(self.search());
+                }
+                self.page.missing = take(&mut self.missing).into_runs();
+                let first = match self.list {
+                    PayoutList::Feed => self.page.fresh_digest(query),
+                    PayoutList::Doubtful => self.page.doubtful_digest(query),
+                };
+                Ok(Need::Attest(smallvec![first, self.page.full_digest(self.list, query)]))
+            }
+        }
+    }
+
+    fn begin(&mut self, feed: PayoutNumbers, after: u64) -> Result<Need, Stop> {
+        match self.list {
+            PayoutList::Feed if after < feed.forgotten => {
+                let detail =
+                    format!("an earlier release dropped the payouts up to number {}: resume after it", feed.forgotten);
+                return Err(Refusal::new(Code::Malformed, detail).into());
+            }
+            PayoutList::Feed => {
+                (self.rest, self.page.acknowledged, self.page.last) =
+                    (feed.given.after(after), feed.acknowledged, feed.last);
+            }
+            PayoutList::Doubtful => {
+                let all = feed.doubtful.numbers();
+                (self.rest, self.page.last) = (all.through(after), all.iter().next_back().unwrap_or(0));
+            }
+        }
+        self.feed = feed;
+        Ok(self.search())
+    }
+
+    /// Looks at a page's worth of numbers: the feed's lowest, or the highest of the doubtful ones.
+    fn search(&mut self) -> Need {
+        let numbers: Vec<_> = match self.list {
+            PayoutList::Feed => self.rest.iter().take(PAGE_ITEMS_MAX).collect(),
+            PayoutList::Doubtful => self.rest.iter().rev().take(PAGE_ITEMS_MAX).collect(),
+        };
+        let (search, need) = PayoutSearch::start(&numbers, &self.feed);
+        self.stage = Stage::Searching(numbers, search);
+        need
+    }
+
+    /// The payouts of these numbers that belong in the list. A reader resumes by number, so a page takes all of one or none.
+    fn select(&mut self, numbers: &[u64], found: Vec<(FiledPayout, bool)>) -> Vec<Payout> {
+        let (mut payouts, doubtful) = (Vec::new(), &self.feed.doubtful);
+        for &number in numbers {
+            let all = found[found.partition_point(|(it, _)| it.number < number)..].iter();
+            let belongs = |(payout, is_own): &&(FiledPayout, bool)| match self.list {
+                PayoutList::Feed => *is_own,
+                // An earlier release's list did not say which of its doubtful payouts were its own.
+                PayoutList::Doubtful => !is_own || doubtful.own.contains(number) || payout.time.is_none(),
+            };
+            let listed: Vec<_> = all.take_while(|(it, _)| it.number == number).filter(belongs).collect();
+            if !payouts.is_empty() && payouts.len() + listed.len() > PAGE_ITEMS_MAX {
+                break;
+            }
+            if listed.is_empty() && self.list == PayoutList::Feed {
+                self.missing.insert(number);
+            }
+            payouts.extend(listed.into_iter().map(|(payout, _)| Payout::from(payout.clone())));
+            self.rest = match self.list {
+                PayoutList::Feed => self.rest.after(number),
+                PayoutList::Doubtful => self.rest.through(number - 1),
+            };
+        }
+        payouts
+    }
+}

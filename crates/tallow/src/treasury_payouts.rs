@@ -1,0 +1,132 @@
+//! The commands of `tallow treasury` that read and reject payouts.
+
+use crate::treasury::print_item;
+use crate::treasury_mark::Treasury;
+use anyhow::{Context, Result, bail};
+use serde_json::json;
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use tallow_cashu::Code;
+use tallow_cashu::treasury::{DepositRequest, Gap, MeltQuote, Payout};
+use tallow_setup::{BankFolder, write_atomically};
+use tallow_wallet::{Failure, Refused};
+
+/// The payouts of a bank, as one `treasury/` folder knows them.
+pub struct Payouts<'a> {
+    treasury: &'a Treasury,
+    /// Has a file for each payout that was rejected from here. A loss can take all that the bank knew of that.
+    notes: PathBuf,
+}
+
+impl<'a> Payouts<'a> {
+    pub fn new(treasury: &'a Treasury, folder: &BankFolder) -> Self {
+        Self { treasury, notes: folder.treasury_key_path().with_file_name("rejected") }
+    }
+
+    pub fn print_feed(&self, after: u64) -> Result<()> {
+        self.read_feed(after, |payout| self.print(payout)).map(drop)
+    }
+
+    /// A fork's payouts can have numbers that the reader has not reached, and that the feed gives to others or passes over.
+    pub fn print_doubtful(&self, after: u64) -> Result<()> {
+        let mut known = BTreeSet::new();
+        let read = self.read_feed(after, |payout| {
+            known.insert(payout.quote.digest());
+            Ok(())
+        });
+        let mut through = match read {
+            Ok(last) => last,
+            // The number is outside the feed, so nothing is known to lie beyond it.
+            Err(error) if matches!(error.downcast_ref(), Some(Failure::Refused(_))) => after,
+            Err(error) => return Err(error),
+        };
+        loop {
+            let page = self.treasury.ask(|core| core.doubtful_payouts(through))?;
+            // A quote that was melted in two histories has a number in each.
+            page.payouts.iter().filter(|it| known.insert(it.quote.digest())).try_for_each(|it| self.print(it))?;
+            let Some(lowest) = page.numbers().min() else { return Ok(()) };
+            through = lowest - 1;
+        }
+    }
+
+    /// Hands over each payout of the feed after a number, and returns the feed's last number.
+    fn read_feed(&self, mut after: u64, mut take: impl FnMut(&Payout) -> Result<()>) -> Result<u64> {
+        loop {
+            let page = self.treasury.ask(|core| core.payouts(after))?;
+            if after > page.last {
+                return Err(refusal(format!("there is no payout {after}: the last is number {}", page.last)));
+            }
+            page.payouts.iter().try_for_each(&mut take)?;
+            page.rejected.iter().for_each(|payout| eprintln!("payout {} was rejected", payout.number));
+            for Gap { first, last } in &page.missing {
+                eprintln!("the payouts {first} to {last} are missing, since the bank lost data");
+            }
+            // After an unknown loss, the last number can be one that was skipped.
+            match page.numbers().max() {
+                Some(end) if end < page.last => after = end,
+                _ => return Ok(page.last),
+            }
+        }
+    }
+
+    /// Prints a payout to be paid, unless this folder rejected it and the bank has lost that.
+    fn print(&self, payout: &Payout) -> Result<()> {
+        if !self.is_noted(&payout.quote)? {
+            return print_item(payout);
+        }
+        self.treasury.ask(|core| core.reject(payout.number, &payout.quote, true))?;
+        eprintln!("payout {} was rejected", payout.number);
+        Ok(())
+    }
+
+    pub fn reject(&self, number: u64, quote: Option<&MeltQuote>, again: bool) -> Result<()> {
+        let quote = quote.cloned().map_or_else(|| self.quote_of(number), Ok)?;
+        let again = again || self.is_noted(&quote)?;
+        let request: DepositRequest = self.treasury.ask(|core| core.reject(number, &quote, again))?;
+        let paths = [self.quote_path(&quote), self.notes.join(number.to_string())];
+        paths.iter().try_for_each(|path| write_atomically(path, quote.to_string().as_bytes())).map_err(|error| {
+            Failure::Unknown(format!("it is rejected, but that cannot be noted: {:#}", anyhow::Error::new(error)))
+        })?;
+        print_item(&json!({ "number": number, "amount": quote.amount, "quote": quote, "request": request }))
+    }
+
+    /// The one payout that has had this number. Rejecting another's would give back money that has been paid.
+    fn quote_of(&self, number: u64) -> Result<MeltQuote> {
+        let feed = match self.treasury.ask(|core| core.payouts(number - 1)) {
+            // An earlier release has dropped it.
+            Err(Failure::Refused(_)) => None,
+            page => Some(page?),
+        };
+        let pages = feed.into_iter().chain([self.treasury.ask(|core| core.doubtful_payouts(number))?]);
+        let listed = pages.flat_map(|page| [page.payouts, page.rejected]).flatten().filter(|it| it.number == number);
+        let mut quotes: BTreeSet<_> = listed.map(|payout| payout.quote.to_string()).collect();
+        let path = self.notes.join(number.to_string());
+        match fs::read_to_string(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            text => _ = quotes.insert(text.with_context(|| format!("cannot read {}", path.display()))?),
+        }
+        match &Vec::from_iter(quotes)[..] {
+            [] => Err(refusal(format!("no payout {number} is on file; if you have its quote, give it with --quote"))),
+            [quote] => quote.parse().with_context(|| format!("{} is damaged", path.display())),
+            quotes => bail!(
+                "a loss has left several payouts with the number {number}; name one with --quote:\n{}",
+                quotes.join("\n")
+            ),
+        }
+    }
+
+    fn is_noted(&self, quote: &MeltQuote) -> Result<bool> {
+        Ok(self.quote_path(quote).try_exists()?)
+    }
+
+    /// A quote can be too long for a file's name.
+    fn quote_path(&self, quote: &MeltQuote) -> PathBuf {
+        self.notes.join(quote.digest().to_string())
+    }
+}
+
+fn refusal(detail: String) -> anyhow::Error {
+    Failure::Refused(Refused { code: Code::Malformed.number(), detail }).into()
+}
