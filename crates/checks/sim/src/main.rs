@@ -27,6 +27,9 @@ struct Options {
     /// Puts every seed's zones up to 100 ms apart or slows its disks, and adds cuts between roles and syncs of up to 1 s.
     #[arg(long, conflicts_with = "market")]
     spread: bool,
+    /// Gives the bank an archive, in a bucket that is slow, down, full, damaged or rolled back.
+    #[arg(long, conflicts_with_all = ["market", "load", "disaster"])]
+    archive: bool,
     /// Times the bank under load, in these trials by turns [default: all]. Prints what each seed measured.
     #[arg(long, value_name = "TRIAL", num_args = 0.., value_delimiter = ',', conflicts_with_all = ["market", "disaster", "spread"])]
     load: Option<Vec<Trial>>,
@@ -126,6 +129,7 @@ fn search(options: &Options) -> io::Result<ExitCode> {
             return run_with(Market::setup(seed), Market::new);
         }
         let setup = if options.spread { Setup::new(seed).spread() } else { Setup::new(seed) };
+        let setup = if options.archive { setup.archived() } else { setup };
         run_with(Setup { disaster: options.disaster.or(setup.disaster), ..setup }, Crowd::new)
     };
     std::thread::scope(|scope| {

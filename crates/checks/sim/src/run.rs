@@ -124,6 +124,9 @@ impl<S: Scenario> Run<S> {
             let undated = (!run.world.observer.dates.is_given).then(|| "the leader dates no locks".into());
             unready.or(undated).or_else(|| run.nemesis.rescuer.unfinished())
         })?;
+        let reached = self.world.log().head();
+        self.until(PATIENCE, |run| run.world.archive_lacks(reached))?;
+        self.world.check_archive()?;
         self.nemesis.operator.order_last_audit();
         self.until(PATIENCE, |run| run.nemesis.operator.unfinished())?;
         self.world.ids(|_| true).into_iter().for_each(|id| self.world.collect_counters(id));

@@ -61,6 +61,8 @@ pub struct Setup {
     pub has_time_server: bool,
     /// How many seconds the clock of the computer that creates the bank is ahead.
     pub genesis_error: i64,
+    /// Whether the bank has an archive, whose bucket has faults too.
+    pub has_archive: bool,
     /// The one fault of the run that is worse than Raft survives.
     pub disaster: Option<Disaster>,
 }
@@ -142,6 +144,7 @@ impl Setup {
             distances: Distances::default(),
             sync_delays: Default::default(),
             has_partial_faults: false,
+            has_archive: false,
         }
     }
 
@@ -152,6 +155,11 @@ impl Setup {
         let distances = if is_far { Distances::draw(random) } else { Distances::default() };
         let sync_delays = [(); 3].map(|()| random.millis(1, 100) * u32::from(is_slow && random.percent(70)));
         Self { distances, sync_delays, has_partial_faults: true, ..self }
+    }
+
+    /// The same bank with an archive, and no disaster.
+    pub fn archived(self) -> Self {
+        Self { has_archive: true, disaster: None, ..self }
     }
 
     /// The bank as it is created: three zones, each with every role.

@@ -32,6 +32,15 @@ fn every_disaster_strikes_and_the_bank_comes_back() {
 }
 
 #[test]
+fn the_core_system_waits_for_an_archive_that_has_faults() {
+    for seed in 0..6 {
+        let report = run_with(Setup::new(seed).archived(), Crowd::new);
+        assert_eq!(report.violation, None, "seed {seed} with --archive");
+        assert!(report.coverage.0.contains_key("archive: the core system is answered"), "seed {seed} did too little");
+    }
+}
+
+#[test]
 fn payers_and_payees_agree_with_the_bank() {
     for seed in 0..2 {
         assert_eq!(run_with(Market::setup(seed), Market::new).violation, None, "seed {seed} with --market");

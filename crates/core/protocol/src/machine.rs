@@ -74,6 +74,8 @@ pub enum Pool {
     Disk,
     /// Long work that nothing urgent waits for, at low priority.
     Background,
+    /// Calls to an object store. One that hangs must hold no thread that the node's own disk needs.
+    Remote,
 }
 
 /// The job of a machine that has none.

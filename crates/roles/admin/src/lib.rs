@@ -40,7 +40,7 @@ pub use confirm_time::ConfirmTime;
 pub use enrol::{Applicant, Enrol};
 pub use instruct::Instruct;
 pub use loss::{LostPayouts, RaiseLoss, Raised};
-pub use members::ChangeMembers;
+pub use members::{ChangeMembers, MoveSequencers};
 pub use money::{EpochStatus, Money};
 pub use outage::ConfirmDisks;
 pub use permit::{Founder, FounderDisk, Permit, Refusal};

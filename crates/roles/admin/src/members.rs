@@ -31,6 +31,26 @@ impl Procedure for ChangeMembers {
     }
 }
 
+/// Lists sequencers at the addresses where they already run, as after a restore on new machines.
+#[derive(Clone, Debug)]
+pub struct MoveSequencers(pub Vec<Member>);
+
+impl Procedure for MoveSequencers {
+    type Output = ();
+
+    fn step(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Result<Step<()>, Error> {
+        let Some(view) = bank.view() else { return Ok(Step::waiting_for_leader(bank)) };
+        check(view, &self.0, &[], &[Role::Sequencer])?;
+        let listed = Vec::from_iter(self.0.iter().filter(|it| view.member(it.id).is_some()).cloned());
+        let members = edited(view, &listed, &[]);
+        if members == view.members {
+            return Ok(Step::Done(()));
+        }
+        bank.propose(Command::Members(members), cx);
+        Ok(Step::waiting("committing the sequencers' addresses"))
+    }
+}
+
 /// Refuses a change that touches other roles than these, or that confuses one node with another.
 pub(crate) fn check(view: &View, add: &[Member], remove: &[NodeId], roles: &[Role]) -> Result<(), Error> {
     let refuse = |reason| Err(Error::Refused(reason));

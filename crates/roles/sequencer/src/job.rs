@@ -39,7 +39,8 @@ impl tallow_protocol::Job for Job {
 
     fn pool(&self) -> Pool {
         match self.0 {
-            Work::Write(_) | Work::Archive(_) => Pool::Disk,
+            Work::Write(_) => Pool::Disk,
+            Work::Archive(_) => Pool::Remote,
             Work::Load(_) | Work::Tidy(_) | Work::Table(_) => Pool::Background,
         }
     }

@@ -78,9 +78,8 @@ pub(crate) enum Done {
 }
 
 impl Task {
-    /// A bucket that hangs must not hold one of the few threads that flushes need.
     pub fn pool(&self) -> Pool {
-        if matches!(self, Self::Read(_)) { Pool::Background } else { Pool::Disk }
+        if matches!(self, Self::Read(_)) { Pool::Background } else { Pool::Remote }
     }
 
     pub fn cost(&self) -> Option<Duration> {

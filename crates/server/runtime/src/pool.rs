@@ -9,12 +9,14 @@ use tokio::sync::mpsc::UnboundedSender;
 const DISK_THREADS_MAX: usize = 32;
 /// So that one long merge does not hold up a flush, even on a node with one core.
 const BACKGROUND_THREADS_MIN: usize = 2;
+/// A sequencer may list the archive while it writes to it.
+const REMOTE_THREADS_MAX: usize = 2;
 const BACKGROUND_NICENESS: i32 = 10;
 /// A payment passes a dozen event loops, and each would otherwise wait for a batch of cryptography to use up its slice.
 const COMPUTE_NICENESS: i32 = 5;
 
 /// One queue for each [`Pool`]. Their machine bounds them.
-pub(crate) struct Pools<J: Job>([Arc<Queue<J>>; 3]);
+pub(crate) struct Pools<J: Job>([Arc<Queue<J>>; 4]);
 
 struct Queue<J: Job> {
     pool: Pool,
@@ -37,6 +39,7 @@ impl<J: Job> Pools<J> {
             (Pool::Compute, threads.max(1)),
             (Pool::Disk, DISK_THREADS_MAX),
             (Pool::Background, threads.max(BACKGROUND_THREADS_MIN)),
+            (Pool::Remote, REMOTE_THREADS_MAX),
         ];
         Self(sizes.map(|(pool, threads_max)| {
             let state = Mutex::new(State { jobs: VecDeque::new(), threads: 0, idle: 0, closed: false });
@@ -88,7 +91,7 @@ impl<J: Job> Queue<J> {
         match self.pool {
             Pool::Compute => lower_priority(COMPUTE_NICENESS),
             Pool::Background => lower_priority(BACKGROUND_NICENESS),
-            Pool::Disk => {}
+            Pool::Disk | Pool::Remote => {}
         }
         while let Some(job) = self.next() {
             if self.results.send(job.run()).is_err() {
@@ -116,6 +119,7 @@ fn name(pool: Pool) -> &'static str {
         Pool::Compute => "compute",
         Pool::Disk => "disk",
         Pool::Background => "background",
+        Pool::Remote => "remote",
     }
 }
 

@@ -5,6 +5,7 @@
 
 use crate::log::{self, Tip};
 use crate::{Archive, Error, numbered};
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::cmp::Reverse;
 use std::fmt;
@@ -14,7 +15,7 @@ pub(crate) const BASES: &str = "bases";
 pub(crate) const PIECES: &str = "pieces";
 
 /// Names a base. A listing shows all of this, so nothing need be read to choose among them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Base {
     /// It has every record that the log had as of this object.
     pub object: u64,

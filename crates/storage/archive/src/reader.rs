@@ -5,8 +5,8 @@
 
 use crate::base::{BASES, Base};
 use crate::log::{self, LOG, LogObject};
-use crate::numbered::End;
 use crate::{Archive, Error, if_sound};
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tallow_protocol::message::peer::Payload;
 use tallow_protocol::{Entry, Mark, Records, SlotSet, Slots};
@@ -14,21 +14,24 @@ use tallow_protocol::{Entry, Mark, Records, SlotSet, Slots};
 /// How many objects of the log are fetched side by side.
 pub(crate) const OBJECTS_AT_ONCE: usize = 16;
 /// The same for pieces, which are larger.
-pub(crate) const PIECES_AT_ONCE: u64 = 4;
+pub(crate) const PIECES_AT_ONCE: u64 = 2;
+/// A page takes no further object once its records are this large, since it travels as one message.
+const RECORDS_BYTES: usize = 4 << 20;
 
 /// Some records.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Page {
-    /// A piece of a base, in the storage engine's encoding. It may have more slots than were asked for.
-    Chunk(Bytes),
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Page {
+    /// Pieces of a base, in the storage engine's encoding. They may have more slots than were asked for.
+    pub chunks: Vec<Bytes>,
     /// Records from the log, in no order.
-    Records(Records),
+    pub records: Records,
+    /// What it had to pass over, where no other object makes up for that.
+    pub damage: Vec<String>,
 }
 
-/// A pass over the archive.
-#[derive(Clone, Debug)]
+/// How far a pass over the archive has got. It is small, and serves as a lot's cursor.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Reader {
-    archive: Archive,
     /// The slots that no base has supplied yet.
     wanted: SlotSet,
     has: Option<Mark>,
@@ -37,10 +40,11 @@ pub struct Reader {
     /// Those that it has yet to come to, oldest first, once they are listed.
     bases: Option<Vec<Base>>,
     current: Option<Reading>,
-    damage: Vec<String>,
+    /// Whether it has read a chain back to the bank's first day. What is older is a second copy, or a history that was given up.
+    is_whole: bool,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 struct Reading {
     base: Base,
     read: u64,
@@ -50,30 +54,25 @@ struct Reading {
 
 impl Reader {
     /// Reads `slots` as of the log's object `through`. The caller already `has` every record up to some entry, if any.
-    pub fn new(archive: Archive, slots: Slots, through: u64, has: Option<Mark>) -> Self {
-        Self { archive, wanted: slots.into(), has, through, bases: None, current: None, damage: Vec::new() }
+    pub fn new(slots: Slots, through: u64, has: Option<Mark>) -> Self {
+        Self { wanted: slots.into(), has, through, bases: None, current: None, is_whole: false }
     }
 
-    /// The objects of the log that it had to pass over, and the bases that no older one made up for.
-    pub fn damage(&self) -> &[String] {
-        &self.damage
-    }
-
-    /// The next pages, which may be none, or `None` at the end. After an error it can be called again.
-    pub fn read(&mut self) -> Result<Option<Vec<Page>>, Error> {
+    /// The next page, which may be empty, or `None` at the end. After an error it can be called again.
+    pub fn read(&mut self, archive: &Archive) -> Result<Option<Page>, Error> {
         let mut next = self.clone();
-        let pages = next.step()?;
+        let page = next.step(archive)?;
         *self = next;
-        Ok(pages)
+        Ok(page)
     }
 
-    fn step(&mut self) -> Result<Option<Vec<Page>>, Error> {
+    fn step(&mut self, archive: &Archive) -> Result<Option<Page>, Error> {
         if let Some(reading) = self.current.take() {
-            return self.read_pieces(reading).map(Some);
+            return self.read_pieces(archive, reading).map(Some);
         }
         let mut bases = match self.bases.take() {
             Some(bases) => bases,
-            None => self.archive.bases_in(BASES)?.into_iter().rev().filter(|it| it.object <= self.through).collect(),
+            None => archive.bases_in(BASES)?.into_iter().rev().filter(|it| it.object <= self.through).collect(),
         };
         bases.retain(|base| !self.wanted.intersection(&base.slots.into()).is_empty());
         // A store that has the start of the log reads the rest of it, which is far less than a base.
@@ -83,68 +82,74 @@ impl Reader {
         match base {
             _ if self.wanted.is_empty() => Ok(None),
             Some(base) => {
-                let pieces = if_sound(self.archive.read(&base.manifest()))?;
-                self.current = Some(Reading { base, read: 0, pieces: pieces.unwrap_or(0), is_sound: pieces.is_some() });
-                Ok(Some(Vec::new()))
+                let pieces = if_sound(archive.read(&base.manifest()))?;
+                self.read_pieces(
+                    archive,
+                    Reading { base, read: 0, pieces: pieces.unwrap_or(0), is_sound: pieces.is_some() },
+                )
+                .map(Some)
             }
             None if self.through == 0 => Ok(None),
-            None => self.read_log(floor).map(Some),
+            None => self.read_log(archive, floor).map(Some),
         }
     }
 
-    fn read_pieces(&mut self, mut reading: Reading) -> Result<Vec<Page>, Error> {
+    /// The slots that the bases which it has yet to come to hold as of this object or a later one.
+    fn based_at(&self, object: u64) -> SlotSet {
+        self.bases.iter().flatten().filter(|base| base.object >= object).map(|base| base.slots).collect()
+    }
+
+    fn read_pieces(&mut self, archive: &Archive, mut reading: Reading) -> Result<Page, Error> {
         let (base, until) = (reading.base, reading.pieces.min(reading.read + PIECES_AT_ONCE));
-        let mut pages = Vec::new();
-        for piece in self.archive.read_all(&Vec::from_iter((reading.read + 1..=until).map(|it| base.piece(it))))? {
-            let piece = if_sound(piece)?;
+        let mut page = Page::default();
+        for piece in archive.read_all(&Vec::from_iter((reading.read + 1..=until).map(|it| base.piece(it))))? {
+            let piece: Option<Bytes> = if_sound(piece)?;
             reading.is_sound &= piece.is_some();
-            pages.extend(piece.map(Page::Chunk));
+            page.chunks.extend(piece);
         }
-        let open = self.wanted.intersection(&base.slots.into());
         if until < reading.pieces {
             self.current = Some(Reading { read: until, ..reading });
-        } else if reading.is_sound {
-            self.wanted = self.wanted.without(&open);
-        } else if !open.without(&self.bases.iter().flatten().map(|older| older.slots).collect()).is_empty() {
-            self.damage.push(base.folder());
+            return Ok(page);
         }
-        Ok(pages)
+        let open = self.wanted.intersection(&base.slots.into());
+        if reading.is_sound {
+            self.wanted = self.wanted.without(&open);
+        } else if !self.is_whole && !self.is_made_up_for(archive, &base, &open)? {
+            page.damage.push(base.folder());
+        }
+        Ok(page)
+    }
+
+    /// Whether the chain of a base leads back to another base of these slots, or to the bank's first day.
+    fn is_made_up_for(&self, archive: &Archive, base: &Base, slots: &SlotSet) -> Result<bool, Error> {
+        let chain = if_sound(archive.read::<LogObject>(&log::name(base.object)))?.and_then(|it| it.state.chain);
+        Ok(chain.is_some_and(|chain| chain.is_from_genesis || slots.without(&self.based_at(chain.first)).is_empty()))
     }
 
     /// Reads some of the objects after `floor`.
-    fn read_log(&mut self, floor: u64) -> Result<Vec<Page>, Error> {
+    fn read_log(&mut self, archive: &Archive, floor: u64) -> Result<Page, Error> {
         let numbers = Vec::from_iter((floor + 1..=self.through).rev().take(OBJECTS_AT_ONCE));
-        let mut records = Records::default();
-        for (&number, object) in numbers.iter().zip(self.archive.read_log(&numbers)?) {
-            self.through = number - 1;
+        let mut page = Page::default();
+        for (&number, object) in numbers.iter().zip(archive.read_log(&numbers)?) {
             let Some(object) = if_sound(object)? else {
-                self.pass_hole(number)?;
+                if !self.is_whole && !self.wanted.without(&self.based_at(number)).is_empty() {
+                    page.damage.push(log::name(number));
+                }
+                // It goes on at the next object that exists, and the rest of the log is no longer enough.
+                (self.through, self.has) = (archive.last_number(LOG, number - 1)?.unwrap_or(0), None);
                 break;
             };
-            if self.take(number, &object, &mut records)? {
-                self.wanted = SlotSet::default();
+            self.through = number - 1;
+            self.take(number, &object, &mut page.records)?;
+            if self.wanted.is_empty() || page.records.bytes() >= RECORDS_BYTES {
                 break;
             }
         }
-        Ok(vec![Page::Records(records)])
+        Ok(page)
     }
 
-    /// Goes on at the next object that exists. What is before the first one was pruned, and is in a base.
-    fn pass_hole(&mut self, number: u64) -> Result<(), Error> {
-        let exists = self.archive.numbers(LOG, 1..=number, End::Highest)?;
-        let based: SlotSet = self.bases.iter().flatten().filter(|it| it.object >= number).map(|it| it.slots).collect();
-        if !self.wanted.without(&based).is_empty() {
-            self.damage.push(log::name(number));
-        }
-        self.through = exists.first().map_or(0, |last| (*last).min(number - 1));
-        // The rest of the log is no longer enough.
-        self.has = None;
-        Ok(())
-    }
-
-    /// Adds an object's records. Returns whether the caller has all that came before them.
-    fn take(&mut self, number: u64, object: &LogObject, records: &mut Records) -> Result<bool, Error> {
-        let (mut mark, mut is_reached) = (object.after, false);
+    fn take(&mut self, number: u64, object: &LogObject, records: &mut Records) -> Result<(), Error> {
+        let (mut mark, mut is_reached) = (object.after, self.has == Some(object.state.mark));
         for entry in &object.entries {
             mark = mark.next(entry.opens(), entry.hash);
             is_reached |= self.has == Some(mark);
@@ -157,11 +162,13 @@ impl Reader {
                 }
             }
         }
-        is_reached |= self.has == Some(object.state.mark);
-        if object.begins_chain(number) {
-            // What came before the chain may be only in the bases.
-            self.has = None;
+        if is_reached {
+            self.wanted = SlotSet::default();
         }
-        Ok(is_reached)
+        if let Some(chain) = object.state.chain.filter(|chain| chain.first == number) {
+            // What came before the chain may be only in the bases.
+            (self.has, self.is_whole) = (None, self.is_whole || chain.is_from_genesis);
+        }
+        Ok(())
     }
 }

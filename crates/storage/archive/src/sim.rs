@@ -32,6 +32,8 @@ struct State {
     objects: BTreeMap<String, Bytes>,
     /// The names in the order of their creation.
     created: Vec<String>,
+    /// What the damaged objects were.
+    originals: BTreeMap<String, Bytes>,
     condition: Condition,
     latency: Duration,
 }
@@ -47,10 +49,15 @@ impl SimBucket {
         Archive::new(Arc::new(self.clone()), Key::new(&[7; 32]))
     }
 
-    /// Another bucket with the same objects.
-    pub fn copy(&self) -> Self {
-        let State { objects, created, .. } = &*self.lock();
-        Self(Arc::new(Mutex::new(State { objects: objects.clone(), created: created.clone(), ..State::default() })))
+    /// Another bucket with the same objects, as they were written.
+    pub fn undamaged(&self) -> Self {
+        let State { objects, created, originals, .. } = &*self.lock();
+        let original = |(name, bytes): (&String, &Bytes)| (name.clone(), originals.get(name).unwrap_or(bytes).clone());
+        Self(Arc::new(Mutex::new(State {
+            objects: objects.iter().map(original).collect(),
+            created: created.clone(),
+            ..State::default()
+        })))
     }
 
     /// Sets how it answers from now on.
@@ -70,7 +77,9 @@ impl SimBucket {
 
     /// Changes a bit of an object.
     pub fn damage(&self, name: &str, at: usize) {
-        if let Some(object) = self.lock().objects.get_mut(name) {
+        let State { objects, originals, .. } = &mut *self.lock();
+        if let Some(object) = objects.get_mut(name) {
+            originals.entry(name.into()).or_insert_with(|| object.clone());
             let mut bytes = object.to_vec();
             bytes[at % object.len()] ^= 1;
             *object = bytes.into();
@@ -105,6 +114,7 @@ impl Bucket for SimBucket {
         let is_free = !state.objects.contains_key(name) || state.condition == Condition::Overwrites;
         if is_free {
             state.objects.insert(name.into(), bytes);
+            state.originals.remove(name);
             state.created.push(name.into());
         }
         if state.condition == Condition::LosesReplies { Err(io::ErrorKind::TimedOut.into()) } else { Ok(is_free) }

@@ -4,7 +4,7 @@
 
 use proptest::prelude::*;
 use std::collections::BTreeSet;
-use tallow_archive::{Appended, Archive, Base, Chain, Condition, Error, Page, Reader, SimBucket, Tip, TipState};
+use tallow_archive::{Appended, Archive, Base, Chain, Condition, Error, Reader, SimBucket, Tip, TipState};
 use tallow_protocol::fixture::{self, claim, write};
 use tallow_protocol::message::peer::{LogEntry, Payload};
 use tallow_protocol::{Entry, Generation, History, Key, Kind, Ledger, Mark, NodeId, Slots, Summary, Term};
@@ -91,20 +91,20 @@ impl Bank {
 
     /// The keys that a reader gets, and how much damage it met.
     fn read(&self, has: Option<Mark>) -> (BTreeSet<Key>, usize) {
-        let mut reader = Reader::new(self.archive.clone(), Slots::ALL, self.archive.tip().unwrap().number, has);
-        let mut keys = BTreeSet::new();
-        while let Some(pages) = reader.read().unwrap() {
-            for page in pages {
-                match page {
-                    Page::Chunk(bytes) => keys.extend(borsh::from_slice::<Vec<Key>>(&bytes).unwrap()),
-                    Page::Records(records) => keys.extend(records.iter().map(|record| record.key)),
-                }
-            }
+        let mut reader = Reader::new(Slots::ALL, self.archive.tip().unwrap().number, has);
+        let (mut keys, mut damage) = (BTreeSet::new(), 0);
+        while let Some(page) = reader.read(&self.archive).unwrap() {
+            keys.extend(page.chunks.iter().flat_map(|chunk| borsh::from_slice::<Vec<Key>>(chunk).unwrap()));
+            keys.extend(page.records.iter().map(|record| record.key));
+            damage += page.damage.len();
             self.bucket.set_condition(Condition::Down);
-            assert!(!matches!(reader.clone().read(), Err(Error::Damaged(_))), "an outage passed for damage");
+            assert!(
+                matches!(reader.read(&self.archive), Err(Error::Bucket(_)) | Ok(None)),
+                "an outage passed for damage"
+            );
             self.bucket.set_condition(Condition::Sound);
         }
-        (keys, reader.damage().len())
+        (keys, damage)
     }
 
     fn is_restorable(&self) -> bool {
@@ -219,6 +219,7 @@ proptest! {
         victims.iter().enumerate().for_each(|(at, victim)| bank.bucket.damage(victim.get(&bank.bucket.names()).as_str(), 25 + at));
         let (keys, damage) = bank.read(None);
         prop_assert!(keys == bank.keys || damage > 0 && !bank.is_restorable());
+        prop_assert!(damage == 0 || !victims.is_empty());
         prop_assert_eq!(bank.archive.verify(|_| true, |_| {}).unwrap().is_sound(), victims.is_empty());
     }
 }

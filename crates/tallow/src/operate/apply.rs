@@ -10,7 +10,7 @@ use crate::cli::Folder;
 use anyhow::{Result, anyhow, ensure};
 use std::collections::BTreeSet;
 use tallow_admin::{
-    ChangeMembers, ChangeStores, Enrol, Error, Health, ReadView, ReplaceSequencer, Status, StatusReport,
+    ChangeMembers, ChangeStores, Enrol, Error, Health, MoveSequencers, ReadView, ReplaceSequencer, Status, StatusReport,
 };
 use tallow_protocol::{Member, NodeId, Role, View};
 use tallow_setup::{PlannedNode, Vault, admin_settings};
@@ -52,6 +52,7 @@ pub fn run(options: Options) -> Result<()> {
     changes.refuse_to_change_machines(&operator, &view)?;
     changes.refuse_to_move_running_nodes(&operator, &checked.vault, &view)?;
     let archive = archive::Change::work_out(&operator, &checked.vault)?;
+    changes.refuse_to_move_absent_sequencers(&operator, &checked.vault, &view)?;
     changes.describe()?;
     archive.describe()?;
     if options.dry_run {
@@ -91,6 +92,8 @@ struct Changes {
     wanted: Vec<Member>,
     /// Each old sequencer, and its zone's new one.
     sequencers: Vec<(NodeId, Member)>,
+    /// The sequencers that keep their ids at new addresses.
+    moved: Vec<Member>,
 }
 
 impl Changes {
@@ -104,16 +107,32 @@ impl Changes {
             ensure!(new.is_some(), "{} must be replaced by a sequencer in its own zone, {}", old.name, old.zone);
             sequencers.extend(new.map(|new| (old.id, new)));
         }
-        for Member { id, name, .. } in with(&add, &[Role::Sequencer]) {
-            let replaces = sequencers.iter().any(|(_, new)| new.id == id);
-            // `tallow dev --port` moves every node, and the bundles' routes go on covering that.
-            add.retain(|node| replaces || node.id != id);
+        let mut moved = with(&add, &[Role::Sequencer]);
+        moved.retain(|node| sequencers.iter().all(|(_, new)| new.id != node.id));
+        // `tallow dev --port` moves every node, and the bundles' routes go on covering that.
+        if is_dev {
+            add.retain(|node| !moved.contains(node));
+            moved.clear();
+        }
+        Ok(Self { add, remove, wanted: wanted.into(), sequencers, moved })
+    }
+
+    /// The log takes a sequencer's new address only once the bank runs with it there, which the bundles' routes allow.
+    fn refuse_to_move_absent_sequencers(&self, operator: &Operator, vault: &Vault, view: &View) -> Result<()> {
+        if self.moved.is_empty() {
+            return Ok(());
+        }
+        let settings =
+            admin_settings(&operator.plan, vault.admin_credentials(&vault.authorities)?, view.members.clone());
+        let report = operator.run_as(settings, Status::new())?;
+        for member @ Member { name, .. } in &self.moved {
             ensure!(
-                replaces || is_dev,
-                "a sequencer cannot change its address; give {name} a new name, and it will be replaced"
+                view.member(member.id).is_some() && health(&report, member) == Health::Up,
+                "a sequencer cannot change its address; give {name} a new name, and it will be replaced. After a restore on \
+                 new machines, start it at its new address first"
             );
         }
-        Ok(Self { add, remove, wanted: wanted.into(), sequencers })
+        Ok(())
     }
 
     /// A node with a `name` of its own keeps it when its machine is replaced. It would keep its id too, so nothing would
@@ -167,6 +186,7 @@ impl Changes {
     fn carry_out(self, operator: &Operator, view: &View) -> Result<()> {
         let ids = |roles| with(&self.remove, roles).iter().map(|member| member.id).collect();
         let stateless = &[Role::Signer, Role::Gateway];
+        operator.run(MoveSequencers(self.moved.clone()))?;
         // An interrupted run can leave two to remove from one zone, and the one with the vote must go first.
         let mut later = Vec::new();
         for (old, new) in self.sequencers.iter().cloned() {

@@ -4,6 +4,7 @@
 //! has a damaged disk, only one zone has damaged stores, and either only one sequencer has a wrong wall clock or
 //! none has a fast steady clock. A [`Disaster`] goes beyond the limits on disks.
 
+mod bucket;
 mod clocks;
 mod custody;
 mod disaster;
@@ -32,6 +33,7 @@ const INDEFINITELY: Duration = Duration::from_secs(1 << 20);
 pub(crate) struct Nemesis {
     pub operator: Operator,
     custody: custody::Custody,
+    bucket: bucket::BucketFaults,
     pub rescuer: Rescuer,
     timeteller: clocks::Timeteller,
     mint_resumer: mints::MintResumer,
@@ -90,6 +92,7 @@ impl Nemesis {
         let mut nemesis = Self {
             operator: Operator::new(&mut world.random),
             custody: Default::default(),
+            bucket: Default::default(),
             rescuer: Rescuer::new(world),
             timeteller: Default::default(),
             mint_resumer: Default::default(),
@@ -119,6 +122,7 @@ impl Nemesis {
         let now = world.now();
         self.operator.poll(world);
         self.custody.poll(world);
+        self.bucket.poll(!matches!(self.next, Next::Never), world);
         self.timeteller.poll(world);
         self.mint_resumer.poll(world);
         self.rescuer.poll(matches!(self.next, Next::Never), self.outcast.as_deref(), world);

@@ -513,7 +513,7 @@ impl Observer {
     }
 
     /// The entry that committed the swap that a gateway asked for, unless more than one history has committed it.
-    fn entry_of(&self, request: (NodeId, u64)) -> Option<Mark> {
+    pub fn entry_of(&self, request: (NodeId, u64)) -> Option<Mark> {
         let Operation::Swap(swap) = &**self.operations.get(&request)? else { return None };
         let inputs = swap.inputs.iter().map(|input| (input.id, input.amount, tallow_wallet::serial(&input.secret)));
         let outputs = swap.outputs.iter().map(|output| (output.id, output.amount, output.b));

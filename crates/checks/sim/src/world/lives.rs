@@ -116,8 +116,9 @@ impl World {
 
     /// Puts a process on the machine, which takes itself to have run for `age`.
     pub(super) fn load(&mut self, id: NodeId, process: Box<dyn Process>, age: Duration) {
-        let threads = if self.setup.is_timed { [1, 4, 2] } else { [2, 4, 2].map(|most| self.random.usize(1..=most)) };
-        let pools = threads.map(|idle| Threads { idle, queue: Default::default() });
+        let [compute, disk, background] =
+            if self.setup.is_timed { [1, 4, 2] } else { [2, 4, 2].map(|most| self.random.usize(1..=most)) };
+        let pools = [compute, disk, background, 2].map(|idle| Threads { idle, queue: Default::default() });
         let now = self.now;
         let node = self.node(id);
         node.life += 1;

@@ -1,5 +1,6 @@
 //! The nodes of a bank and all that lies between them, advanced one event at a time.
 
+mod archive;
 mod capacity;
 mod disks;
 mod image;
@@ -52,6 +53,7 @@ pub struct World {
     pub(crate) nodes: BTreeMap<NodeId, Node>,
     pub(crate) network: Network,
     pub(crate) observer: Observer,
+    pub(crate) archive: Option<archive::Archived>,
     /// How many coin seeds a signer is given when it starts.
     pub(crate) seeds: u64,
     /// The index of the treasury's present key.
@@ -98,6 +100,7 @@ impl World {
             nodes: BTreeMap::new(),
             network: Network::new(setup.inside, setup.distances),
             observer: Observer::new(genesis.clone(), &setup),
+            archive: setup.has_archive.then(Default::default),
             seeds: 2,
             treasury: 0,
             conclusions: BTreeMap::new(),

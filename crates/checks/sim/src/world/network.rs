@@ -121,6 +121,9 @@ impl World {
             tracing::debug!("{from} -> {} {message:?}", to.node);
             return self.fail(violation);
         }
+        if let Err(violation) = self.check_is_archived(to.node, message) {
+            return self.fail(violation);
+        }
         let ready_at = self.prepare(from, message, bytes.len());
         let Some((to, link)) = self.route(from, to) else { return };
         if self.network.isolated.contains(&from) != self.network.isolated.contains(&to) {

@@ -64,6 +64,7 @@ impl World {
 
     fn sequencer_config(&mut self, id: NodeId) -> tallow_sequencer::Config {
         let mut config = tallow_sequencer::Config::new(self.nodes[&id].member.id, self.genesis.clone());
+        config.archive = self.archive.as_ref().map(|it| it.bucket.archive());
         (config.segment_bytes, config.recent_bytes) = (256 << 10, 64 << 10);
         if self.setup.is_timed {
             (config.segment_bytes, config.recent_bytes) = (4 << 20, 1 << 20);
@@ -94,6 +95,7 @@ impl World {
         config.engine.memtable_bytes = self.random.pick(&[512, 2048, 2048, 16 << 10]);
         config.engine.page_bytes = self.random.pick(&[64, 256, 4096]);
         config.engine.memory_bytes = self.random.pick(&[config.engine.memory_bytes, 1 << 20]);
+        config.archive = self.archive.as_ref().map(|it| (it.bucket.archive(), self.random.pick(&[2, 4, 1000])));
         config.piece_lookups = self.random.pick(&[2, 16, 256]);
         config.chunk_bytes = self.random.pick(&[256, 1 << 10, 64 << 10]);
         config

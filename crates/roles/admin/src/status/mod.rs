@@ -198,8 +198,8 @@ impl Look<'_> {
 
     /// Where a store or signer is asked, if other nodes look for it elsewhere.
     ///
-    /// `apply` cannot move a sequencer. So if one has moved, the bank is found by its bundles' routes, as after
-    /// `tallow dev --port`, and the log's addresses say nothing.
+    /// If a sequencer has moved, the bank is found by its bundles' routes, as after `tallow dev --port` or a restore on
+    /// new machines, and the log's addresses say nothing.
     fn unlisted_address(&self, member: &Member) -> Option<&String> {
         let moved_to = |member: &Member| self.routes.get(&member.name).filter(|address| **address != member.address);
         let is_routed = self.view.members_with(Role::Sequencer).any(|sequencer| moved_to(sequencer).is_some());

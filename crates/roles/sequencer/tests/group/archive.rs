@@ -1,7 +1,7 @@
 //! Shipping the log, and what an archive that is ahead, closed or faulty does to the bank.
 
 use crate::rig::{CLIENT, Rig, VOTERS, deposit, keys_of, ms};
-use tallow_archive::{Condition, Page, Reader, SimBucket};
+use tallow_archive::{Condition, Reader, SimBucket};
 use tallow_protocol::message::archive::ArchiveQuery;
 use tallow_protocol::message::claim::Verdict;
 use tallow_protocol::{Generation, Key, Message, Slots};
@@ -16,14 +16,9 @@ fn bank(seed: u64) -> (Rig, SimBucket) {
 
 fn archived_keys(bucket: &SimBucket) -> Vec<Key> {
     let archive = bucket.archive();
-    let (mut reader, mut keys) =
-        (Reader::new(archive.clone(), Slots::ALL, archive.tip().unwrap().number, None), Vec::new());
-    while let Some(pages) = reader.read().unwrap() {
-        for page in pages {
-            let Page::Records(records) = page else { panic!("there is no base") };
-            keys.extend(records.iter().map(|record| record.key));
-        }
-    }
+    let mut reader = Reader::new(Slots::ALL, archive.tip().unwrap().number, None);
+    let pages = Vec::from_iter(std::iter::from_fn(|| reader.read(&archive).unwrap()));
+    let keys = pages.iter().flat_map(|page| page.records.iter()).map(|record| record.key).collect();
     sorted(keys)
 }
 

@@ -1,0 +1,83 @@
+//! The bank's archive, and the checks on it: it holds only commits, and the core system hears of nothing before it does.
+
+use super::World;
+use crate::Violation;
+use crate::report::require;
+use tallow_archive::{Archive, SimBucket};
+use tallow_cashu::treasury::Answer;
+use tallow_protocol::message::operation::Outcome;
+use tallow_protocol::{Mark, Message, NodeId, Slots};
+
+#[derive(Default)]
+pub(crate) struct Archived {
+    pub bucket: SimBucket,
+    /// The furthest entry that it has been seen to hold, and the last payout and deposit as of any such entry. A bucket that
+    /// loses them afterwards is not the bank's fault.
+    pub furthest: Mark,
+    last_payout: u64,
+    last_deposit: u64,
+}
+
+impl Archived {
+    /// The archive as it is now, whatever fault the bucket has.
+    pub fn snapshot(&self) -> Archive {
+        self.bucket.undamaged().archive()
+    }
+}
+
+impl World {
+    /// Takes note of how far the archive has got.
+    pub(crate) fn look_at_archive(&mut self) {
+        let Some(archived) = &mut self.archive else { return };
+        let archive = archived.snapshot();
+        let tip = archive.tip().expect("a copy has no faults");
+        let Some(summary) = archive.summary(&tip).expect("a copy has no faults") else { return };
+        archived.furthest = archived.furthest.max(tip.state.mark);
+        archived.last_payout = archived.last_payout.max(summary.ledger.payouts.last());
+        archived.last_deposit = archived.last_deposit.max(summary.ledger.last_deposit());
+    }
+
+    /// Checks an answer that a signer gives the core system.
+    pub(super) fn check_is_archived(&mut self, to: NodeId, message: &Message) -> Result<(), Violation> {
+        let (Message::Replies(replies), Some(_)) = (message, &self.archive) else { return Ok(()) };
+        for (id, outcome) in &replies.outcomes {
+            let Outcome::Treasury(answer) = outcome else { continue };
+            let (payout, deposit, entry) = match &**answer {
+                Answer::Payouts(page) => (page.page.last, 0, None),
+                Answer::Deposits(page) => (0, page.page.last, None),
+                Answer::Cancelled(_) | Answer::Deposited(_) | Answer::Recorded { .. } => {
+                    (0, 0, self.observer.entry_of((to, *id)))
+                }
+                _ => continue,
+            };
+            self.look_at_archive();
+            self.coverage.hit("archive: the core system is answered");
+            let Archived { furthest, last_payout, last_deposit, .. } = self.archive.as_ref().expect("it was just seen");
+            let is_archived = payout <= *last_payout && deposit <= *last_deposit && entry <= Some(*furthest);
+            require!(is_archived, NotSaved, "the core system got {answer:?}, and the archive ends at {furthest:?}");
+        }
+        Ok(())
+    }
+
+    /// What the archive still lacks of a bank that has healed, whose log had reached this entry.
+    pub(crate) fn archive_lacks(&self, reached: Mark) -> Option<String> {
+        let catalogue = self.archive.as_ref()?.snapshot().catalogue().expect("a copy has no faults");
+        let is_whole = catalogue.tip.state.mark >= reached && catalogue.complete().covers(Slots::ALL);
+        (!is_whole).then(|| format!("the archive is behind or incomplete: {catalogue:?}"))
+    }
+
+    /// At the end of a run, the archive ends at a commit, and has the books as of that.
+    pub(crate) fn check_archive(&mut self) -> Result<(), Violation> {
+        let Some(archive) = self.archive.as_ref().map(Archived::snapshot) else { return Ok(()) };
+        let found = archive.verify(|chunk| tallow_store::is_sound_chunk(chunk), drop).expect("a copy has no faults");
+        let end = found.catalogue.tip.state.mark;
+        self.coverage.add("archive: bases at the end", found.catalogue.bases.len() as u64);
+        self.coverage.add("archive: pruned or begun again", (!found.catalogue.has_genesis).into());
+        let is_commit = end.position > self.log().position() || self.log().holds(end);
+        require!(is_commit, LogsDisagree, "the archive ends at {end:?}, which is not in the log");
+        // A roll-back in the middle of a write leaves a hole, and one after a pruning can take what made that safe.
+        let is_spared = !self.coverage.0.contains_key("bucket: RollBack");
+        require!(!is_spared || found.is_sound(), NotSaved, "the archive is not sound: {:?}", found.damage);
+        Ok(())
+    }
+}
