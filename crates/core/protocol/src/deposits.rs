@@ -112,7 +112,7 @@ impl Ledger {
         self.deposit_gaps.iter().fold(u64::try_from(count).expect("each deposit counts one"), pass)
     }
 
-    /// The value of every deposit that has been cancelled.
+    /// The value of every cancellation that the totals count, without the [correction](crate::Correction).
     pub fn deposits_cancelled(&self) -> u128 {
         self.totals.get(&CANCELLED).map_or(0, |totals| totals.issued)
     }

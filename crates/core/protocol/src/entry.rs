@@ -1,7 +1,8 @@
 //! What the log holds.
 
 use crate::{
-    Authorities, Claim, Enrolment, EpochNumber, Fingerprint, HoldId, Member, Placement, Raise, Timekeeping, Timestamp,
+    Authorities, Claim, Correction, Enrolment, EpochNumber, Fingerprint, HoldId, Member, Placement, Raise, Timekeeping,
+    Timestamp,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_cashu::Point;
@@ -65,4 +66,6 @@ pub enum Command {
     RaiseBooks(Box<Raise>),
     /// Names the archive to which the bank must ship its log, or none.
     SetArchive(Option<Fingerprint>),
+    /// Replaces the correction of the totals of deposits. The view stays as it is.
+    CorrectDeposits(Box<Correction>),
 }

@@ -1,14 +1,14 @@
 //! The books: how much each keyset has issued and taken back.
 
 use crate::{
-    BOOKS, CANCELLED, Claim, Command, DEPOSIT_FEED, Entry, Epoch, EpochNumber, EpochState, FeedGap, Fingerprint, Kind,
-    Loss, Mark, PAYOUT_FEED, PayoutStep, Payouts, Position, Recovery, Timekeeping, Turnover, View, Write, is_money,
-    is_sales,
+    BOOKS, CANCELLED, Claim, Command, Correction, DEPOSIT_FEED, Entry, Epoch, EpochNumber, EpochState, FeedGap,
+    Fingerprint, Kind, Loss, Mark, PAYOUT_FEED, PayoutStep, Payouts, Position, Recovery, Timekeeping, Turnover, View,
+    Write, is_money, is_sales,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
-use tallow_cashu::treasury::{Gap, MeltQuote};
+use tallow_cashu::treasury::{DepositSums, Gap, MeltQuote};
 use tallow_cashu::{Denomination, Hex};
 
 /// The value of an epoch's records, by kind.
@@ -111,6 +111,10 @@ pub struct Ledger {
     pub refused_overdrafts: BTreeSet<EpochNumber>,
     /// Present while no deposit may be minted, since the latest accepted loss may have taken its cancellation.
     pub mint_hold: Option<HoldId>,
+    /// The sums of deposits when the latest hold began. They are surely no more than the truth.
+    pub deposit_floor: Option<DepositSums>,
+    /// By how much the totals miscount deposits.
+    pub correction: Correction,
     /// The archive to which the bank must ship its log, if it has one.
     pub archive: Option<Fingerprint>,
 }
@@ -129,20 +133,27 @@ impl Ledger {
             losses: Vec::new(),
             refused_overdrafts: BTreeSet::new(),
             mint_hold: None,
+            deposit_floor: None,
+            correction: Correction::default(),
             archive: None,
         }
     }
 
     /// The value of deposits that are paid and not yet minted.
     pub fn deposits_owed(&self) -> u128 {
-        self.spendable(BOOKS)
+        (self.balance(BOOKS) + self.owed_correction().min(0)).max(0).cast_unsigned()
     }
 
     /// What an epoch has issued and not taken back. It is negative if the epoch is overdrawn.
     fn balance(&self, epoch: EpochNumber) -> i128 {
         let totals = self.totals.get(&epoch).copied().unwrap_or_default();
-        let paid_out = if epoch == BOOKS { self.payouts.total_value() } else { 0 };
-        totals.issued.cast_signed() - (totals.spent + paid_out).cast_signed()
+        let balance = totals.issued.cast_signed() - totals.spent.cast_signed();
+        // A correction rests on the operator's word that all was sent again, so it may only loosen the limit on mints.
+        if epoch == BOOKS {
+            balance - self.payouts.total_value().cast_signed() + self.owed_correction().max(0)
+        } else {
+            balance
+        }
     }
 
     /// The most that can still be spent from an epoch without overdrawing it.
@@ -258,7 +269,15 @@ impl Ledger {
             self.add_loss(loss.clone());
             self.forget_refusals(loss.accepted);
         }
-        self.mint_hold = recovery.mint_hold.or(self.mint_hold);
+        recovery.mint_hold.into_iter().for_each(|hold| self.hold_mints(hold));
+    }
+
+    fn hold_mints(&mut self, hold: HoldId) {
+        // Under an earlier hold, the books may have counted some deposits twice already.
+        let is_first = self.mint_hold.replace(hold).is_none() || self.deposit_floor.is_none();
+        if is_first && !crate::old::v4::made_hold(self) {
+            self.deposit_floor = Some(self.deposit_sums());
+        }
     }
 
     pub(crate) fn add_loss(&mut self, mut loss: Loss) {
@@ -281,9 +300,12 @@ impl Ledger {
             Command::ResumeMints(hold) => _ = self.mint_hold.take_if(|held| held == hold),
             &Command::AcceptLoss { sum, hold } if sum > self.losses_accepted() => {
                 self.raise_loss(sum - self.losses_accepted());
-                self.mint_hold = Some(hold);
+                self.hold_mints(hold);
             }
             Command::RaiseBooks(raise) => self.apply_raise(raise),
+            Command::CorrectDeposits(correction) if self.deposit_floor == Some(correction.floor) => {
+                self.correction = **correction;
+            }
             Command::SetArchive(archive) => self.archive = *archive,
             _ => {}
         }

@@ -39,7 +39,7 @@ impl Ledger {
             (loss.uncounted_through, loss.unrecorded) = (None, BTreeMap::new());
         }
         self.losses.last_mut().expect("a loss awaited the recount").unrecorded.clone_from(unrecorded);
-        let mut by = by.clone();
+        let (mut by, before) = (by.clone(), self.counted_deposits());
         by.retain(|epoch, _| !NUMBERED.contains(epoch));
         by.iter().for_each(|(epoch, excess)| *self.totals.entry(*epoch).or_default() += *excess);
         let all = money(&by);
@@ -47,6 +47,8 @@ impl Ledger {
         self.deficit += all.issued.saturating_sub(all.inputs());
         // A deposit is a note and an output in the books, and a payout is an output alone.
         self.payouts.total += by.get(&BOOKS).map_or(0, |books| books.issued.saturating_sub(books.notes));
+        let pooled = self.counted_deposits().zip(before, u128::saturating_sub);
+        self.deposit_floor = self.deposit_floor.map(|floor| floor.zip(pooled, u128::saturating_add));
     }
 }
 

@@ -140,6 +140,7 @@ impl View {
             | Command::Overdrawn(_)
             | Command::AcceptLoss { .. }
             | Command::RaiseBooks(_)
+            | Command::CorrectDeposits(_)
             | Command::ResumeMints(_) => return,
             Command::Rewind(time) => self.time = self.time.min(*time),
             Command::Time(time) => {

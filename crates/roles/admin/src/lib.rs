@@ -12,6 +12,7 @@ mod archive;
 mod audit;
 mod change;
 mod confirm_time;
+mod correct_deposits;
 mod enrol;
 #[cfg(test)]
 mod fixture;
@@ -37,6 +38,7 @@ pub use archive::{AwaitArchive, ReadArchive, SetArchive};
 pub use audit::{Audit, AuditReport, EpochAudit, Verdict};
 pub use change::Change;
 pub use confirm_time::ConfirmTime;
+pub use correct_deposits::CorrectDeposits;
 pub use enrol::{Applicant, Enrol};
 pub use instruct::Instruct;
 pub use loss::{LostPayouts, RaiseLoss, Raised};

@@ -49,17 +49,17 @@ pub struct Money {
 
 impl Money {
     pub(crate) fn new(ledger: &Ledger) -> Self {
-        let payouts = &ledger.payouts;
+        let (payouts, deposits) = (&ledger.payouts, ledger.deposit_sums());
         Self {
             unit: ledger.view.charter.unit.clone(),
             decimals: decimals(&ledger.view.charter.unit),
             outstanding: EpochStatus::all(ledger).map(|epoch| epoch.outstanding).sum(),
             expired: EpochStatus::all(ledger).map(|epoch| epoch.expired).sum(),
             deposits_owed: ledger.deposits_owed(),
-            deposits_cancelled: ledger.deposits_cancelled(),
+            deposits_cancelled: deposits.cancelled,
             payouts_owed: payouts.owed_value(),
-            payouts_rejected: payouts.rejected_value(),
-            paid_out: payouts.total_value().saturating_sub(payouts.owed_value() + payouts.rejected_value()),
+            payouts_rejected: deposits.rejected,
+            paid_out: payouts.total_value().saturating_sub(payouts.owed_value() + deposits.rejected),
             fees: ledger.fees,
             deficit: ledger.deficit,
             loss_accepted: ledger.losses_accepted(),

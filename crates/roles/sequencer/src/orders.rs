@@ -76,6 +76,7 @@ fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), 
         | Command::Audit
         | Command::AcceptLoss { .. }
         | Command::RaiseBooks(_)
+        | Command::CorrectDeposits(_)
         | Command::SetArchive(_)
         | Command::ResumeMints(_) => Ok(()),
     }

@@ -2,8 +2,8 @@
 
 use super::{Operator, print};
 use crate::cli::Folder;
-use anyhow::Result;
-use tallow_admin::{ReadHold, ResumeMints};
+use anyhow::{Context, Result};
+use tallow_admin::{CorrectDeposits, ReadHold, ResumeMints};
 use tallow_protocol::HoldId;
 
 #[derive(Debug, clap::Args)]
@@ -18,8 +18,10 @@ pub struct Options {
 pub fn resume(Options { bank, hold }: Options) -> Result<()> {
     let folder = bank.open()?;
     let meant = if hold.is_some() { hold } else { folder.mint_hold()? };
-    Operator::open(folder)?.change(ResumeMints::new(meant))?;
-    print("Deposits can be minted.")
+    let operator = Operator::open(folder)?;
+    operator.change(ResumeMints::new(meant))?;
+    print("Deposits can be minted.")?;
+    operator.change(CorrectDeposits::default()).context("the totals of deposits are not corrected yet; run this again")
 }
 
 /// Notes the hold that `recover` is about to report. A full disk must not make a recovery look failed.

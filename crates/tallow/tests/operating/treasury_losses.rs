@@ -368,22 +368,27 @@ fn a_melt_that_the_core_system_has_paid_is_not_paid_again_beyond_the_accepted_lo
     assert!(!matches!(again, Outcome::Cleared(_)), "more was paid out than was issued");
 }
 
+/// treasury-known-edge-12, treasury-19
 #[test]
-#[ignore = "known bug: treasury-known-edge-12, treasury-19"]
-#[should_panic(expected = "the books are wrong")]
 fn reports_and_cancellations_that_are_sent_again_are_counted_once() {
     let mut rig = Rig::new(&["--stores=2"]);
-    let (quotes, backup) = (Vec::from_iter((0..120).map(|_| quote(&rig, 1))), rig.back_up(FIRST_STORES));
+    let (quotes, backup) = (Vec::from_iter((0..300).map(|_| quote(&rig, 1))), rig.back_up(FIRST_STORES));
     let send_all = |bank: &Bank| {
         quotes.iter().enumerate().for_each(|(index, quote)| deposit(bank, quote, &index.to_string()));
-        quotes[..60].iter().for_each(|quote| cancel(bank, quote).into_result().unwrap());
+        quotes[..100].iter().for_each(|quote| cancel(bank, quote).into_result().unwrap());
     };
     send_all(&rig);
     money(&rig);
     lose_half(&mut rig, &backup);
     send_all(&rig);
-    let books = money(&rig);
-    assert_eq!([&books["deposits_owed"], &books["deposits_cancelled"]], [60, 60], "the books are wrong");
+    deposit(&rig, &quote(&rig, 1000), "new");
+    for _ in 0..2 {
+        rig.run(&["resume-mints"]);
+        let books = money(&rig);
+        assert_eq!([&books["deposits_owed"], &books["deposits_cancelled"]], [1200, 100], "the books are wrong");
+    }
+    quotes[100..].iter().for_each(|quote| try_mint(&rig, quote).unwrap());
+    assert_eq!([&money(&rig)["deposits_owed"], &rig.status()["overdrawn"]], [1000, 0]);
 }
 
 /// treasury-known-edge-13

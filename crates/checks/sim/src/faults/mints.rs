@@ -2,13 +2,15 @@
 
 use crate::{Dice, World};
 use std::time::Duration;
-use tallow_admin::ResumeMints;
+use tallow_admin::{CorrectDeposits, ResumeMints};
 use tallow_protocol::NodeId;
 
 #[derive(Default)]
 pub(super) struct MintResumer {
     command: Option<NodeId>,
     rests_until: Duration,
+    /// Whether the second half of the command is still to run.
+    owes_correction: bool,
 }
 
 impl MintResumer {
@@ -20,6 +22,9 @@ impl MintResumer {
         let is_due = self.command.is_none() && world.now() >= self.rests_until;
         if is_due && let Some(hold) = world.log().ledger().mint_hold {
             self.command = Some(world.administer(ResumeMints::new(Some(hold))));
+            self.owes_correction = true;
+        } else if is_due && std::mem::take(&mut self.owes_correction) {
+            self.command = Some(world.administer(CorrectDeposits::default()));
         }
     }
 }

@@ -127,6 +127,28 @@ pub struct Gap {
     pub last: u64,
 }
 
+/// The value of some deposits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct DepositSums {
+    /// Of them all.
+    pub deposited: u128,
+    /// Of those that were cancelled.
+    pub cancelled: u128,
+    /// Of those that give back a rejected payout.
+    pub rejected: u128,
+}
+
+impl DepositSums {
+    /// Combines each sum with the same of another.
+    pub fn zip(self, other: Self, combine: fn(u128, u128) -> u128) -> Self {
+        Self {
+            deposited: combine(self.deposited, other.deposited),
+            cancelled: combine(self.cancelled, other.cancelled),
+            rejected: combine(self.rejected, other.rejected),
+        }
+    }
+}
+
 /// Part of the deposit feed.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct DepositPage {

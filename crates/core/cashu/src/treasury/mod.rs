@@ -16,7 +16,9 @@ mod quote;
 mod rejection;
 mod request;
 
-pub use deposits::{Cancellation, Deposit, DepositPage, DepositQuery, Gap, PAYMENT_BYTES_MAX, RecordedDeposit};
+pub use deposits::{
+    Cancellation, Deposit, DepositPage, DepositQuery, DepositSums, Gap, PAYMENT_BYTES_MAX, RecordedDeposit,
+};
 pub use mark::{MarkQuery, SignedMark};
 pub use payouts::{Acknowledgement, Payout, PayoutList, PayoutPage, PayoutQuery};
 pub use quote::{DESTINATION_BYTES_MAX, MeltQuote, MintQuote, QuoteVersion, Unreadable};
@@ -66,6 +68,13 @@ pub enum Call {
     Doubtful(PayoutQuery),
     /// `POST /v1/treasury/reject`
     Reject(Rejection),
+    /// Adds up the next few deposits. It has no path: only an operator's command sends it, straight to a signer.
+    SumDeposits {
+        /// The last that is added up already.
+        after: u64,
+        /// The last to add up.
+        through: u64,
+    },
 }
 
 /// The answer to a [`Call`] other than a mint, which is answered like a swap. As JSON it is the body of the reply.
@@ -98,6 +107,15 @@ pub enum Answer {
     Deposited(Attested),
     /// The rejection is committed.
     Rejected(Rejected),
+    /// What some deposits add up to.
+    DepositSums {
+        /// The last number that this accounts for.
+        end: u64,
+        /// The sums.
+        sums: DepositSums,
+        /// Whether the bank may have deposits of release 0.1.0, which are in no feed.
+        has_unlisted: bool,
+    },
 }
 
 /// The bank's word for an answer on which the core system acts, and which a gateway could otherwise make up.

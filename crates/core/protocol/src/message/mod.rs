@@ -72,8 +72,8 @@ impl Message {
 }
 
 messages! {
-    1 Requests(operation::Requests): Gateway => Signer;
-    2 Replies(operation::Replies): Signer => Gateway;
+    1 Requests(operation::Requests): Gateway | Admin => Signer;
+    2 Replies(operation::Replies): Signer => Gateway | Admin;
     3 Ping(operation::Ping): Gateway | Admin => Signer;
     4 Pong(operation::Pong): Signer => Gateway | Admin;
     8 Watch(watch::Watch): Gateway => Signer;

@@ -25,6 +25,8 @@ impl Subject {
             Command::RaiseLoss(_) | Command::AcceptLoss { .. } => None,
             // It names its pooling, which allows only one.
             Command::RaiseBooks(_) => None,
+            // It names its loss, and replaces any earlier correction.
+            Command::CorrectDeposits(_) => None,
             // It names the hold to end, so a late copy ends no other.
             Command::ResumeMints(_) => None,
             Command::Freeze { .. } => Some(Self::Freezes),

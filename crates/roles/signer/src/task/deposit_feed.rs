@@ -6,7 +6,7 @@ use smallvec::smallvec;
 use tallow_cashu::treasury::{self as api, DepositPage, DepositQuery, Gap, SignedPage};
 use tallow_protocol::message::operation::Doubt;
 use tallow_protocol::message::payouts::DepositNumbers;
-use tallow_protocol::message::read::Answer;
+use tallow_protocol::message::read::{Answer, Lookup};
 use tallow_protocol::{Position, deposits};
 
 pub(super) enum DepositFeed {
@@ -34,15 +34,14 @@ impl DepositFeed {
                 (Self::Confirmed(position), Need::Feeds(position))
             }
             (Self::Confirmed(_), Progress::Feeds { deposits: feed, .. }) => {
-                let lookup = |number| deposits::item_lookup(feed.filed_under(number), feed.last_v2);
                 // The numbers may be newer than our confirmed position, so an item is missing only as of a later one.
-                let (survey, need) = Survey::start(feed.page_into_gap(query.after).map(lookup).collect(), None);
+                let (survey, need) = Survey::start(lookups(query.after, &feed).collect(), None);
                 (Self::Reading { feed, survey }, need)
             }
             (Self::Reading { feed, mut survey }, progress) => match survey.advance(progress) {
                 Some(need) => (Self::Reading { feed, survey }, need),
                 None => {
-                    let page = page(query, &feed, &survey.answers).ok_or(Doubt::Unavailable)?;
+                    let page = page(query.after, &feed, &survey.answers).ok_or(Doubt::Unavailable)?;
                     let digest = page.digest(query.after, query.expiry);
                     (Self::Signing(page), Need::Attest(smallvec![digest]))
                 }
@@ -56,10 +55,15 @@ impl DepositFeed {
     }
 }
 
-/// `None` if a store has answered with something that is no item.
-fn page(query: &DepositQuery, feed: &DepositNumbers, answers: &[Answer]) -> Option<DepositPage> {
+/// Finds the items of the page after a number.
+pub(super) fn lookups(after: u64, feed: &DepositNumbers) -> impl Iterator<Item = Lookup> {
+    feed.page_into_gap(after).map(|number| deposits::item_lookup(feed.filed_under(number), feed.last_v2))
+}
+
+/// Takes the answers to the first of those. `None` if a store has answered with something that is no item.
+pub(super) fn page(after: u64, feed: &DepositNumbers, answers: &[Answer]) -> Option<DepositPage> {
     let mut page = DepositPage { deposits: Vec::new(), missing: Vec::new(), last: feed.last };
-    for (number, answer) in feed.page_into_gap(query.after).zip(answers) {
+    for (number, answer) in feed.page_into_gap(after).zip(answers) {
         match (answer, page.missing.last_mut()) {
             (Answer::Found(record), _) => page.deposits.push(deposits::read(number, record)?),
             (Answer::Absent, Some(gap)) if gap.last + 1 == number => gap.last = number,
@@ -69,7 +73,7 @@ fn page(query: &DepositQuery, feed: &DepositNumbers, answers: &[Answer]) -> Opti
     }
     // Once the items in a gap have ended, the rest of it has none.
     if let (Some(Answer::Absent), Some(missing), Some(gap)) =
-        (answers.last(), page.missing.last_mut(), feed.next_gap(query.after))
+        (answers.last(), page.missing.last_mut(), feed.next_gap(after))
         && missing.last >= gap.first
     {
         missing.last = gap.last;

@@ -8,6 +8,7 @@ mod change;
 mod deal;
 mod deposit;
 mod deposit_feed;
+mod deposit_sums;
 mod mark;
 mod payout_feed;
 mod payout_search;
@@ -149,6 +150,7 @@ enum State {
     Sales(sales::Sales),
     Deposit(deposit::Deposit),
     Cancel(cancel::Cancel),
+    DepositSum(Box<deposit_sums::DepositSum>),
     Reject(Box<reject::Reject>),
     PayoutFeed(Box<payout_feed::PayoutFeed>),
     Mark(mark::MarkExchange),
@@ -221,6 +223,11 @@ impl Task {
             (State::Cancel(task), Operation::Treasury(call), progress) if let Call::Cancel(order) = &**call => {
                 task.advance(progress, order, known)
             }
+            (State::DepositSum(task), Operation::Treasury(call), progress)
+                if let Call::SumDeposits { after, through } = **call =>
+            {
+                task.advance(progress, after..=through, known)
+            }
             (State::Reject(task), Operation::Treasury(call), progress) if let Call::Reject(order) = &**call => {
                 task.advance(progress, order, &setting)
             }
@@ -277,6 +284,7 @@ impl Task {
                 Call::Cancel(order) => {
                     cancel::Cancel::start(order, &setting).map(|(task, need)| (State::Cancel(task), need))?
                 }
+                Call::SumDeposits { .. } => (State::DepositSum(deposit_sums::DepositSum::Asking.into()), Need::Refresh),
                 Call::Reject(order) => {
                     reject::Reject::start(order, &setting).map(|(task, need)| (State::Reject(task.into()), need))?
                 }
@@ -333,7 +341,7 @@ pub(crate) fn is_evidence(operation: &Operation) -> bool {
 pub(crate) fn size(operation: &Operation) -> usize {
     match operation {
         Operation::Treasury(call) if Deal::of(operation).is_none() => match **call {
-            Call::Deposits(_) | Call::Payouts(_) | Call::Doubtful(_) => PAGE_ITEMS_MAX,
+            Call::Deposits(_) | Call::Payouts(_) | Call::Doubtful(_) | Call::SumDeposits { .. } => PAGE_ITEMS_MAX,
             // The books hold a record for each power of two of an amount.
             Call::MintQuote(MintQuote { amount, .. })
             | Call::MeltQuote(MeltQuote { amount, .. })

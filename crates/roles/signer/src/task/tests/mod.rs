@@ -3,6 +3,7 @@
 mod change;
 mod deposits;
 mod losses;
+mod payouts;
 mod queries;
 mod sales;
 mod spends;
@@ -126,6 +127,10 @@ impl Rig {
     }
 
     fn look_up(&self, lookup: &Lookup) -> Answer {
+        if let Scope::Kin(_) = lookup.scope {
+            let kin = self.records.iter().filter(|record| record.key.is_kin_from(&lookup.key));
+            return kin.min_by_key(|record| record.key).map_or(Answer::Absent, |it| Answer::Found(it.clone().into()));
+        }
         let in_scope =
             |record: &Record| lookup.scope == Scope::AllSerials || lookup.scope == Scope::Shelf(record.shelf());
         let found = self.records.iter().find(|record| record.key == lookup.key && in_scope(record));

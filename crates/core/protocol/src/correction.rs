@@ -1,0 +1,98 @@
+//! Bringing the totals of deposits right after an accepted loss.
+//!
+//! The core system then sends its reports, cancellations and rejections again. One of which no record is left is booked as
+//! new, though the books may count it already, and nothing tells the two cases apart at that time. But once all are sent,
+//! the deposit feed lists each exactly once. So `tallow resume-mints` adds the feed up, and the ledger keeps the difference.
+//! The totals themselves stay as they are, since audits compare them with the records.
+
+use crate::{BOOKS, CANCELLED, Ledger};
+use borsh::{BorshDeserialize, BorshSerialize};
+use tallow_cashu::treasury::DepositSums;
+
+/// What the totals counted at one position, and what they should have.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Correction {
+    /// The [floor](Ledger::deposit_floor) that it was worked out under. It counts only while that stands.
+    pub floor: DepositSums,
+    counted: DepositSums,
+    right: DepositSums,
+}
+
+impl Ledger {
+    /// The value of all deposits, and of those that were cancelled or are refunds.
+    pub fn deposit_sums(&self) -> DepositSums {
+        let Correction { counted, right, .. } = self.correction;
+        self.counted_deposits().zip(right, u128::saturating_add).zip(counted, u128::saturating_sub)
+    }
+
+    /// The same by the totals alone.
+    pub(crate) fn counted_deposits(&self) -> DepositSums {
+        let issued = |epoch| self.totals.get(&epoch).map_or(0, |totals| totals.issued);
+        DepositSums {
+            deposited: issued(BOOKS).saturating_sub(self.payouts.total_value()),
+            cancelled: issued(CANCELLED),
+            rejected: self.payouts.rejected_value(),
+        }
+    }
+
+    /// The correction that brings these books to what the feed listed at the same position, if they may have one.
+    ///
+    /// It goes no lower than the books were at the loss, in case the core system has not sent everything again.
+    pub fn correction_to(&self, listed: DepositSums) -> Option<Correction> {
+        let (floor, counted) = (self.deposit_floor?, self.counted_deposits());
+        let right = listed.zip(floor, u128::max);
+        // Pooled records that the books lack are for the recount to add.
+        let right = if self.awaits_recount() { right.zip(counted, u128::min) } else { right };
+        Some(Correction { floor, counted, right })
+    }
+
+    /// How much the correction adds to the deposits that are owed.
+    pub(crate) fn owed_correction(&self) -> i128 {
+        let open = |sums: DepositSums| sums.deposited.cast_signed() - sums.cancelled.cast_signed();
+        open(self.correction.right) - open(self.correction.counted)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Kind::*;
+    use crate::fixture::{self, claim, write};
+    use crate::{Command, Objection};
+    use tallow_cashu::Hex;
+
+    /// A bank that counted this many deposits of 8 twice, and then this many cancellations. It has had two and one.
+    fn doubled(deposits: usize, cancellations: usize) -> Ledger {
+        let mut ledger = Ledger::new(fixture::view(1));
+        let book = |ledger: &mut Ledger, deposits, cancellations| {
+            (0..deposits)
+                .for_each(|_| ledger.apply_claim(&claim([write(Note, BOOKS, 1, 8), write(Output, BOOKS, 1, 8)])));
+            (0..cancellations)
+                .for_each(|_| ledger.apply_claim(&claim([write(Coin, BOOKS, 2, 8), write(Output, CANCELLED, 2, 8)])));
+        };
+        book(&mut ledger, 2, 1);
+        assert_eq!(ledger.correction_to(DepositSums::default()), None);
+        ledger.apply_command(1, &Command::AcceptLoss { sum: 1, hold: Hex([1; 8]) });
+        book(&mut ledger, deposits, cancellations);
+        ledger.apply_command(2, &Command::ResumeMints(Hex([1; 8])));
+        ledger
+    }
+
+    /// treasury-known-edge-12, treasury-19
+    #[test]
+    fn what_was_counted_twice_is_taken_off_once_and_never_holds_an_honest_mint() {
+        let mint = claim([write(Coin, BOOKS, 3, 8), write(Output, 1, 4, 8)]);
+        assert_eq!(doubled(0, 1).check(&mint), Err(Objection::Overdraft(BOOKS)));
+        for (mut ledger, deposited) in [(doubled(1, 0), 16), (doubled(0, 1), 16), (doubled(2, 1), 0)] {
+            let correction = ledger.correction_to(DepositSums { deposited, cancelled: 8, rejected: 0 }).unwrap();
+            for position in [3, 4] {
+                ledger.apply_command(position, &Command::CorrectDeposits(correction.into()));
+                assert_eq!(
+                    (ledger.deposits_owed(), ledger.deposit_sums().cancelled, ledger.check(&mint)),
+                    (8, 8, Ok(()))
+                );
+            }
+            assert!(ledger.is_balanced());
+        }
+    }
+}

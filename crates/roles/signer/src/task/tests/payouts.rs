@@ -1,0 +1,82 @@
+//! Pages of payouts, when forks have used their numbers or records are lost.
+
+use super::*;
+use tallow_cashu::treasury::{self as api, Gap, MeltQuote, PayoutPage, PayoutQuery, Rejection};
+use tallow_protocol::{Claim, PayoutStep, Recovery, Term, payout_file};
+
+fn quote(amount: u64) -> MeltQuote {
+    MeltQuote { amount, nonce: Hex([1; 16]), destination: "x".into() }
+}
+
+/// Files a payout of each amount in this ledger, as a leader of this term would, and returns their records.
+fn file(ledger: &mut Ledger, term: Term, amounts: impl Iterator<Item = u64>) -> Vec<Record> {
+    let file = |amount| {
+        let melt = Claim { payout: Some(Box::new(PayoutStep::Owe(quote(amount)))), ..fixture::claim([]) };
+        let claim = ledger.file_payout(&melt, (term, 1)).unwrap();
+        ledger.apply_claim(&claim);
+        claim.into_records()
+    };
+    amounts.flat_map(file).collect()
+}
+
+impl Rig {
+    fn payouts(&mut self, list: fn(PayoutQuery) -> Call, after: u64) -> PayoutPage {
+        let digest = PayoutQuery::digest(&self.view.charter.receipt_key, after, u64::MAX);
+        let query = PayoutQuery { after, expiry: u64::MAX, signature: Hex(self.treasury.sign(&digest.0)) };
+        let Outcome::Treasury(answer) = self.run(Operation::Treasury(list(query).into())) else { panic!("no page") };
+        match *answer {
+            api::Answer::Payouts(it) => it.page,
+            api::Answer::Doubtful(it) => it.page,
+            other => panic!("{other:?} is no page"),
+        }
+    }
+
+    /// Accepts an unknown loss, and pools the payouts of these forks.
+    fn lose(&mut self, forks: &[tallow_protocol::Payouts]) {
+        self.deposits.apply_command(1, &Command::RaiseLoss(1));
+        let mut loss = self.deposits.losses[0].clone();
+        loss.feed_gap.doubtful = self.deposits.newly_doubtful_payouts(0, forks);
+        self.deposits.apply_recovery(2, &Recovery { loss: Some(loss), ..Recovery::new(Term::default(), Vec::new()) });
+    }
+}
+
+fn amounts(page: &PayoutPage) -> Vec<u64> {
+    page.payouts.iter().map(|payout| payout.amount).collect()
+}
+
+/// treasury-known-edge-13
+#[test]
+fn every_forks_payouts_are_doubtful_and_none_is_in_the_feed() {
+    let mut rig = Rig::new();
+    rig.records = file(&mut rig.deposits, Term::default(), 1..600);
+    let forks = [(1, 600..1199), (2, 1199..1300)].map(|(nonce, amounts)| {
+        let mut fork = Ledger::new(rig.view.clone());
+        rig.records.extend(file(&mut fork, Term { nonce, ..Term::default() }, amounts));
+        fork.payouts
+    });
+    rig.lose(&forks);
+    let first = rig.payouts(Call::Doubtful, u64::MAX);
+    let second = rig.payouts(Call::Doubtful, first.numbers().min().unwrap() - 1);
+    let mut all = [amounts(&first), amounts(&second)].concat();
+    all.sort_unstable();
+    assert!(first.payouts.len() <= PAGE_ITEMS_MAX && all.into_iter().eq(1..1300));
+    assert!(amounts(&rig.payouts(Call::Payouts, 0)).into_iter().eq(1..600));
+}
+
+#[test]
+fn either_copy_keeps_a_payout_and_a_page_passes_numbers_that_have_nothing_to_pay() {
+    let mut rig = Rig::new();
+    let records = file(&mut rig.deposits, Term::default(), 1..=1004);
+    let is_left = |record: &Record| match payout_file::FiledPayout::read(record).unwrap().number {
+        1 | 1004 => true,
+        number => [1002, 1003].into_iter().zip(payout_file::SLOTS).any(|it| it == (number, record.key.slot())),
+    };
+    rig.records = records.into_iter().filter(is_left).collect();
+    rig.lose(&[]);
+    let mut order = Rejection { number: 1, quote: quote(1), expiry: u64::MAX, again: false, signature: Hex([0; 64]) };
+    order.signature = Hex(rig.treasury.sign(&order.digest(&rig.view.charter.receipt_key).0));
+    assert!(matches!(rig.run(Operation::Treasury(Call::Reject(order).into())), Outcome::Treasury(_)));
+    let page = rig.payouts(Call::Payouts, 0);
+    assert_eq!((amounts(&page), page.rejected.len()), (vec![1002, 1003, 1004], 1));
+    assert_eq!(page.missing, [Gap { first: 2, last: 1001 }]);
+}
