@@ -39,9 +39,20 @@ def test_cashu_ts_mints_a_deposit_once_and_melts_to_one_payout(wallets: Wallets)
     for _retry in range(2):
         bank.treasury("acknowledge", "1")
     assert feed(1) == [(2, 45, "account 2")]
-    # A reader that has lost its place is told so, rather than handed a feed with a hole in it.
-    with pytest.raises(subprocess.CalledProcessError):
-        feed(0)
+    assert feed(0) == [(1, 300, "account 1"), (2, 45, "account 2")]
+
+
+def test_cashu_ts_and_cdk_cli_mint_a_rejected_payout_back(wallets: Wallets) -> None:
+    owner, other = wallets.funded(CashuTs, 100), wallets.empty(CdkCli)
+    refunds = [owner.withdraw(amount, "not an iban") for amount in (60, 40)]
+    for payout in map(json.loads, wallets.bank.treasury("payouts", "--after", "0").splitlines()):
+        if payout["destination"] == "not an iban":
+            wallets.bank.treasury("reject", str(payout["number"]))
+    owner.mint(60, refunds[0])
+    other.mint(40, refunds[1])
+    with pytest.raises(WalletError):
+        owner.mint(40, refunds[1])
+    assert (owner.balance(), other.balance()) == (60, 40)
 
 
 def test_cdk_cli_mints_a_deposit_whose_reference_a_bank_has_reformatted(wallets: Wallets) -> None:

@@ -100,6 +100,10 @@ class CashuTs(Wallet):
         """Melts every coin and keeps the change. Returns the quote's state."""
         return self._run("melt-all", str(amount), destination).strip()
 
+    def withdraw(self, amount: int, destination: str) -> str:
+        """Melts, and returns the quote that mints the money back if the payout is rejected."""
+        return self._run("withdraw", str(amount), destination).strip()
+
     def melt(self, amount: int, destination: str) -> list[str]:
         """Returns the quote's state, as the melt's answer and then a later query give it."""
         return self._run("melt", str(amount), destination).split()
@@ -157,6 +161,10 @@ class CdkCli(Wallet):
 
     def receive(self, token: str) -> None:
         self._run("receive", "--allow-untrusted", token)
+
+    def mint(self, amount: int, quote: str) -> None:
+        """Turns a paid quote into coins, even if it did not take that quote."""
+        self._run("mint", self.url, str(amount), "--method", "treasury", "--quote-id", quote)
 
     def deposit(self, amount: int, pay: Callable[[str], None]) -> None:
         """Takes a quote, hands its request to `pay`, and then mints it."""

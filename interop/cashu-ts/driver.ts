@@ -94,6 +94,15 @@ const commands: Partial<Record<string, Command>> = {
     return `${melted.quote.state} ${(await wallet.checkMeltQuote("treasury", quote.quote)).state}`;
   },
 
+  /** Prints the melt's `payment_preimage`, which mints the money back if the payout is rejected. */
+  async withdraw(purse, amount, request) {
+    const quote = await purse.wallet.createMeltQuote("treasury", { amount: Number(amount), request });
+    const { keep, send } = await purse.wallet.ops.send(BigInt(amount), purse.proofs).run();
+    purse.proofs = keep;
+    const melted = await purse.wallet.meltProofs("treasury", quote, send);
+    return String((melted.quote as { payment_preimage?: string }).payment_preimage);
+  },
+
   /** Melts every coin, and keeps the change. */
   async "melt-all"(purse, amount, request) {
     const quote = await purse.wallet.createMeltQuote("treasury", { amount: Number(amount), request });
