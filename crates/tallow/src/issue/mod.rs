@@ -107,8 +107,16 @@ fn attempt(treasury: &Treasury, folder: &BankFolder, amount: u64) -> Result<()> 
     Ok(())
 }
 
-/// Whether no coin of the keyset can be spent any more.
+/// Whether no coin of the keyset can be spent any more. The list is the fresher source, but a gateway that is cut off can leave
+/// a live keyset out of it.
 fn has_expired(client: &Client, id: KeysetId) -> Outcome<bool> {
+    client.keysets().and_then(|list| match list.iter().find(|info| info.id == id) {
+        Some(info) => Outcome::Cleared(info.expired),
+        None => has_unlisted_expired(client, id),
+    })
+}
+
+fn has_unlisted_expired(client: &Client, id: KeysetId) -> Outcome<bool> {
     #[derive(Deserialize)]
     struct Listed {
         keysets: [KeysetInfo; 1],
