@@ -9,7 +9,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use tallow_cashu::Code;
-use tallow_cashu::treasury::{DepositRequest, Gap, MeltQuote, Payout};
+use tallow_cashu::treasury::{DepositRequest, Gap, MeltQuote, Payout, PayoutPage};
 use tallow_setup::{BankFolder, write_atomically};
 use tallow_wallet::{Failure, Refused};
 
@@ -46,6 +46,7 @@ impl<'a> Payouts<'a> {
             let page = self.treasury.ask(|core| core.doubtful_payouts(through))?;
             // A quote that was melted in two histories has a number in each.
             page.payouts.iter().filter(|it| known.insert(it.quote.digest())).try_for_each(|it| self.print(it))?;
+            name_the_rest(&page);
             let Some(lowest) = page.numbers().min() else { return Ok(()) };
             through = lowest - 1;
         }
@@ -59,10 +60,7 @@ impl<'a> Payouts<'a> {
                 return Err(refusal(format!("there is no payout {after}: the last is number {}", page.last)));
             }
             page.payouts.iter().try_for_each(&mut take)?;
-            page.rejected.iter().for_each(|payout| eprintln!("payout {} was rejected", payout.number));
-            for Gap { first, last } in &page.missing {
-                eprintln!("the payouts {first} to {last} are missing, since the bank lost data");
-            }
+            name_the_rest(&page);
             // After an unknown loss, the last number can be one that was skipped.
             match page.numbers().max() {
                 Some(end) if end < page.last => after = end,
@@ -124,6 +122,14 @@ impl<'a> Payouts<'a> {
     /// A quote can be too long for a file's name.
     fn quote_path(&self, quote: &MeltQuote) -> PathBuf {
         self.notes.join(quote.digest().to_string())
+    }
+}
+
+/// Says on standard error what became of the page's other numbers.
+fn name_the_rest(page: &PayoutPage) {
+    page.rejected.iter().for_each(|payout| eprintln!("payout {} was rejected", payout.number));
+    for Gap { first, last } in &page.missing {
+        eprintln!("the payouts {first} to {last} are missing, since the bank lost data");
     }
 }
 

@@ -19,9 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 use tallow_protocol::message::peer::Report;
-use tallow_protocol::{
-    DEPOSIT_FEED, Generation, Kind, Lineage, Mark, NodeId, Position, Recovery, Role, SlotSet, Source,
-};
+use tallow_protocol::{Generation, Kind, Lineage, Mark, NodeId, Position, Recovery, Role, SlotSet, Source};
 
 /// A sequencer without proof waits 5 s for everyone. Whoever is there from this time on is heard, even on a bad link.
 const ROLL_CALL_GRACE: Duration = Duration::from_secs(3);
@@ -384,7 +382,7 @@ impl Recovered {
                             && !written.stands_at(self.position - 1)
                 };
                 if !copies.any(is_accounted) {
-                    let is_money = record.kind != Kind::Output && record.epoch != DEPOSIT_FEED;
+                    let is_money = record.kind != Kind::Output && tallow_protocol::is_money(record.epoch);
                     let value = if is_money { record.denomination.amount() } else { 0 };
                     *lost.get_or_insert(0) += u128::from(value);
                 }

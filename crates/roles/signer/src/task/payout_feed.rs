@@ -1,18 +1,18 @@
 //! A page of the payout feed or of the doubtful payouts. The leader says which numbers there are, and the stores hold each payout.
 
 use super::payout_search::PayoutSearch;
-use super::survey::Survey;
+use super::traces::TraceSearch;
 use super::{Known, Need, Progress, Stop, treasury, unexpected};
 use smallvec::smallvec;
+use std::collections::VecDeque;
 use std::mem::take;
 use tallow_cashu::treasury::{
     self as api, FreshPayoutPage, PAGE_ITEMS_MAX, Payout, PayoutList, PayoutPage, PayoutQuery,
 };
 use tallow_cashu::{Code, Refusal};
 use tallow_protocol::message::payouts::PayoutNumbers;
-use tallow_protocol::message::read::Answer;
 use tallow_protocol::payout_file::FiledPayout;
-use tallow_protocol::{Numbers, Position, deposits};
+use tallow_protocol::{Numbers, Position};
 
 pub(super) struct PayoutFeed {
     list: PayoutList,
@@ -21,6 +21,8 @@ pub(super) struct PayoutFeed {
     feed: PayoutNumbers,
     /// The numbers that it has yet to look at.
     rest: Numbers,
+    /// The payouts that it has found, and that may have been rejected.
+    unsifted: VecDeque<Payout>,
     page: PayoutPage,
     missing: Numbers,
     stage: Stage,
@@ -29,15 +31,14 @@ pub(super) struct PayoutFeed {
 enum Stage {
     Asking,
     Searching(Vec<u64>, PayoutSearch),
-    /// It looks for each one's refund in the deposit feed.
-    Sifting(Vec<Payout>, Survey),
+    Sifting(TraceSearch),
 }
 
 impl PayoutFeed {
     /// The query is judged by the treasury keys and the time as they are now, so this begins with a refresh.
     pub fn start(list: PayoutList) -> (Self, Need) {
-        let (feed, rest, page, missing) = Default::default();
-        (Self { list, confirmed: 0, feed, rest, page, missing, stage: Stage::Asking }, Need::Refresh)
+        let (feed, rest, unsifted, page, missing) = Default::default();
+        (Self { list, confirmed: 0, feed, rest, unsifted, page, missing, stage: Stage::Asking }, Need::Refresh)
     }
 
     pub fn advance(&mut self, progress: Progress, query: &PayoutQuery, known: &Known) -> Result<Need, Stop> {
@@ -67,23 +68,23 @@ impl PayoutFeed {
                 Some(need) => Ok(need),
                 None => {
                     let (numbers, found) = (take(numbers), search.finish(&self.feed));
-                    let payouts = self.select(&numbers, found);
-                    let refund = |it: &Payout| known.secrets.refund(&it.quote).request().digest();
-                    let refunds =
-                        payouts.iter().map(|it| deposits::request_lookup(known.secrets.request_key(&refund(it))));
-                    let lookups = refunds.filter(|_| self.feed.has_rejections || self.feed.has_loss()).collect();
-                    let (survey, need) = Survey::start(lookups, Some(self.confirmed));
-                    self.stage = Stage::Sifting(payouts, survey);
-                    Ok(need)
+                    self.unsifted = self.select(&numbers, found).into();
+                    Ok(self.sift(known))
                 }
             },
-            (Stage::Sifting(payouts, survey), progress) => {
-                if let Some(need) = survey.advance(progress) {
+            (Stage::Sifting(search), progress) => {
+                if let Some(need) = search.advance(progress) {
                     return Ok(need);
                 }
-                for (index, payout) in payouts.drain(..).enumerate() {
-                    let is_rejected = matches!(survey.answers.get(index), Some(Answer::Found(_)));
+                let count = self.unsifted.len().min(TraceSearch::REQUESTS_MAX);
+                let mut refunds = search.traces();
+                for payout in self.unsifted.drain(..count) {
+                    let is_rejected = refunds.next().is_some_and(|(_, traces)| traces.is_paid);
                     if is_rejected { &mut self.page.rejected } else { &mut self.page.payouts }.push(payout);
+                }
+                drop(refunds);
+                if !self.unsifted.is_empty() {
+                    return Ok(self.sift(known));
                 }
                 // A reader takes a page without payouts for the end, so numbers that have nothing to pay are passed.
                 let is_full = !self.page.payouts.is_empty() || self.page.rejected.len() >= PAGE_ITEMS_MAX;
@@ -131,21 +132,31 @@ impl PayoutFeed {
         need
     }
 
+    /// Looks for the refunds of the next few. Any trace of one counts, since a loss can take its listing and leave its money.
+    fn sift(&mut self, known: &Known) -> Need {
+        let count = if self.feed.has_rejections || self.feed.has_loss() { TraceSearch::REQUESTS_MAX } else { 0 };
+        let refunds = self.unsifted.iter().take(count).map(|payout| known.secrets.refund(&payout.quote).request());
+        let (search, need) = TraceSearch::start(refunds, Some(self.confirmed), known);
+        self.stage = Stage::Sifting(search);
+        need
+    }
+
     /// The payouts of these numbers that belong in the list. A reader resumes by number, so a page takes all of one or none.
     fn select(&mut self, numbers: &[u64], found: Vec<(FiledPayout, bool)>) -> Vec<Payout> {
         let (mut payouts, doubtful) = (Vec::new(), &self.feed.doubtful);
         for &number in numbers {
-            let all = found[found.partition_point(|(it, _)| it.number < number)..].iter();
+            let all = &found[found.partition_point(|(it, _)| it.number < number)..];
+            let all = &all[..all.partition_point(|(it, _)| it.number == number)];
             let belongs = |(payout, is_own): &&(FiledPayout, bool)| match self.list {
                 PayoutList::Feed => *is_own,
                 // An earlier release's list did not say which of its doubtful payouts were its own.
                 PayoutList::Doubtful => !is_own || doubtful.own.contains(number) || payout.time.is_none(),
             };
-            let listed: Vec<_> = all.take_while(|(it, _)| it.number == number).filter(belongs).collect();
+            let listed: Vec<_> = all.iter().filter(belongs).collect();
             if !payouts.is_empty() && payouts.len() + listed.len() > PAGE_ITEMS_MAX {
                 break;
             }
-            if listed.is_empty() && self.list == PayoutList::Feed {
+            if all.is_empty() || listed.is_empty() && self.list == PayoutList::Feed {
                 self.missing.insert(number);
             }
             payouts.extend(listed.into_iter().map(|(payout, _)| Payout::from(payout.clone())));

@@ -3,12 +3,13 @@
 //! A deposit, its mint and its cancellation each write several records, in different ranges. An accepted loss can take any
 //! of them, so each step counts as done if any one of its records is left.
 
-use super::Known;
 use super::deal::{self, Booking};
+use super::survey::Survey;
+use super::{Known, Need, Progress};
 use tallow_cashu::SpendId;
 use tallow_cashu::treasury::{Cancellation, DepositRequest, QuoteState};
 use tallow_protocol::message::read::{Answer, Lookup};
-use tallow_protocol::{BOOKS, CANCELLED, DEPOSIT_FEED, Kind, Write, deposits};
+use tallow_protocol::{BOOKS, CANCELLED, DEPOSIT_FEED, Kind, Position, Write, deposits};
 
 #[derive(Default)]
 pub(super) struct Traces {
@@ -53,6 +54,41 @@ impl Traces {
             Self { is_paid: true, .. } => QuoteState::Paid,
             _ => QuoteState::Unpaid,
         }
+    }
+}
+
+/// Looks up the traces of several requests at once.
+pub(super) struct TraceSearch {
+    /// Each with its count of look-ups.
+    requests: Vec<(DepositRequest, usize)>,
+    survey: Survey,
+}
+
+impl TraceSearch {
+    /// A request has up to 257 traces, and one read takes at most 65,535 look-ups.
+    pub const REQUESTS_MAX: usize = 250;
+
+    pub fn start(
+        requests: impl Iterator<Item = DepositRequest>,
+        confirmed: Option<Position>,
+        known: &Known,
+    ) -> (Self, Need) {
+        let each: Vec<_> = requests.map(|request| (request, Traces::lookups(&request, known))).collect();
+        let requests = each.iter().map(|(request, lookups)| (*request, lookups.len())).collect();
+        let (survey, need) = Survey::start(each.into_iter().flat_map(|(_, lookups)| lookups).collect(), confirmed);
+        (Self { requests, survey }, need)
+    }
+
+    /// Returns `None` once the traces are final.
+    pub fn advance(&mut self, progress: Progress) -> Option<Need> {
+        self.survey.advance(progress)
+    }
+
+    pub fn traces(&self) -> impl Iterator<Item = (DepositRequest, Traces)> {
+        let mut rest = &self.survey.answers[..];
+        self.requests.iter().map(move |(request, count)| {
+            (*request, Traces::read(request, rest.split_off(..*count).expect("it looked these up")))
+        })
     }
 }
 

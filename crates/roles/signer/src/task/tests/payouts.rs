@@ -76,7 +76,10 @@ fn either_copy_keeps_a_payout_and_a_page_passes_numbers_that_have_nothing_to_pay
     let mut order = Rejection { number: 1, quote: quote(1), expiry: u64::MAX, again: false, signature: Hex([0; 64]) };
     order.signature = Hex(rig.treasury.sign(&order.digest(&rig.view.charter.receipt_key).0));
     assert!(matches!(rig.run(Operation::Treasury(Call::Reject(order).into())), Outcome::Treasury(_)));
+    // Pooling keeps the money of a fork's refund, and not its listing.
+    rig.records.retain(|record| record.epoch != DEPOSIT_FEED);
     let page = rig.payouts(Call::Payouts, 0);
     assert_eq!((amounts(&page), page.rejected.len()), (vec![1002, 1003, 1004], 1));
     assert_eq!(page.missing, [Gap { first: 2, last: 1001 }]);
+    assert_eq!(rig.payouts(Call::Doubtful, 1001).missing, page.missing);
 }
