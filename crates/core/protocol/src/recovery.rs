@@ -2,7 +2,7 @@
 
 use crate::{Epoch, Member, Placement, View};
 use crate::{
-    EpochNumber, FeedGap, Generation, History, HoldId, Mark, NodeId, Position, SlotSet, Slots, Term, Timestamp, Totals,
+    EpochNumber, FeedGap, Generation, History, HoldId, Mark, NodeId, Position, SlotSet, Term, Timestamp, Totals,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
@@ -107,38 +107,6 @@ impl Source {
         let is_on = |source: &Self| *head == source.head || *head > source.head && history.covers(head);
         let has_reached = |source: &Self| sealed == generation && is_on(source);
         sources.iter().find(|source| source.store == store && has_reached(source))
-    }
-}
-
-/// Slots that a store does not hold completely, and of which it has kept what it had.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Remnant {
-    /// The slots.
-    pub slots: SlotSet,
-    /// They are about as full as those of a complete replica whose books count this much less as spent.
-    pub lacks: u128,
-    /// Whether some of their records are of a history that the store has left.
-    pub is_foreign: bool,
-}
-
-/// What one node has left of some slots. A source takes it before the recovery begins, and adds it to its own.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Lot {
-    /// The store or sequencer that has it.
-    pub donor: NodeId,
-    /// The slots.
-    pub slots: Slots,
-    /// For a sequencer, the last entry that its log lacks. The hash is not known.
-    pub after: Option<Mark>,
-    /// The last entry of which it has records.
-    pub head: Mark,
-}
-
-impl Lot {
-    /// Whether these lots amount to all of it.
-    pub fn is_among(&self, lots: &[Self]) -> bool {
-        let same = lots.iter().filter(|lot| (lot.donor, lot.after, lot.head) == (self.donor, self.after, self.head));
-        same.map(|lot| lot.slots).collect::<SlotSet>().covers(self.slots)
     }
 }
 

@@ -35,7 +35,7 @@ mod vault;
 
 pub use admin::{Admin, Error, Procedure, Progress, Step};
 pub use archive::{AwaitArchive, ReadArchive, SetArchive};
-pub use audit::{Audit, AuditReport, EpochAudit, Verdict};
+pub use audit::{Audit, AuditReport, EpochAudit, RaiseBooks, Verdict};
 pub use change::Change;
 pub use confirm_time::ConfirmTime;
 pub use correct_deposits::CorrectDeposits;
@@ -47,7 +47,7 @@ pub use money::{EpochStatus, Money};
 pub use outage::ConfirmDisks;
 pub use permit::{Founder, FounderDisk, Permit, Refusal};
 pub use read_view::{ReadAnyView, ReadView};
-pub use recover::{Backup, Ending, Exposure, Recover, RecoverOptions, RecoveryReport, RivalHistory};
+pub use recover::{Ending, Exposure, Recover, RecoverOptions, RecoveryReport, RivalHistory};
 pub use replace_sequencer::ReplaceSequencer;
 pub use resume_mints::{ReadHold, ResumeMints};
 pub use status::{ArchiveReport, Health, NodeStatus, Status, StatusReport, ZoneStatus};

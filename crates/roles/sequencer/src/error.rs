@@ -24,6 +24,9 @@ pub enum Error {
     /// The folder is another node's.
     #[error("this log belongs to node {0}")]
     OtherNode(NodeId),
+    /// A [`Backup`](crate::Backup) has no file whose start can be read.
+    #[error("no file of its log can be read")]
+    NoCheckpoint,
     /// The folder is another bank's.
     #[error("this log belongs to another bank")]
     OtherBank,

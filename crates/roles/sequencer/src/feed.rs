@@ -53,6 +53,7 @@ struct Stream {
     /// The furthest commit that the store had met when it opened the stream.
     seen: Mark,
     sealed: Generation,
+    has_pooled: bool,
     /// Whether our log holds both of those. Until it does, the stream is sent nothing.
     is_admitted: bool,
     /// The last entry that it may be sent in this turn.
@@ -83,7 +84,7 @@ impl Feed {
     }
 
     pub fn handle_follow(&mut self, store: Peer, follow: Follow, now: Duration) {
-        let Follow { stream: number, attempt, slots, after, seen, sealed, wants_books, .. } = follow;
+        let Follow { stream: number, attempt, slots, after, seen, sealed, has_pooled, wants_books, .. } = follow;
         let index = self.streams.iter().position(|stream| (stream.store.node, stream.number) == (store.node, number));
         if let Some(stream) = index.map(|index| &mut self.streams[index]).filter(|stream| stream.attempt == attempt) {
             while let Some((_, weight)) = stream.unacknowledged.pop_front_if(|(through, _)| *through <= after.position)
@@ -105,6 +106,7 @@ impl Feed {
                 sent: after,
                 seen,
                 sealed,
+                has_pooled,
                 is_admitted: false,
                 end: 0,
                 is_chained: number == BACKFILLING_STREAM,
@@ -293,6 +295,7 @@ impl Stream {
             group.has_overruled(&self.seen) || group.is_fenced() && self.seen.generation() >= group.generation();
         let is_waived = is_waived || !group.trusts_leader() && may_lead_to(&state.mark(), &self.seen);
         self.is_admitted = group.is_serving() && group.holds(&self.sent) && (is_waived || group.holds(&self.seen));
+        self.is_admitted &= !self.has_pooled;
         let may_displace = group.has_overruled(&self.sent) && group.lineage().includes(self.seen.generation());
         if !group.is_serving() || !may_displace {
             return;

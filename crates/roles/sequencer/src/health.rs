@@ -101,6 +101,9 @@ impl Sequencer {
     /// The [`Stoppage`], in words for an operator.
     fn stoppage(&self) -> Option<String> {
         Some(match self.group.stoppage()? {
+            Stoppage::Unpooled => {
+                "it keeps spends that the bank may lack, and stays out until you run `tallow recover`".into()
+            }
             Stoppage::Recovering => "a recovery has begun and is not finished".into(),
             Stoppage::HistoryLost(mark) => {
                 format!("history lost: position {} was committed, and no log in reach holds it", mark.position)

@@ -12,6 +12,7 @@
 //! | `feed` | The committed log, pushed to stores |
 //! | `shipper` | The committed log, written to the archive and compared with it |
 //! | `trim` | How much of the log the stores still need |
+//! | `holdings` | What the log has to give to a recovery |
 //! | `orders` | What operators can ask |
 
 mod books_alarm;
@@ -20,6 +21,7 @@ mod error;
 mod feed;
 mod group;
 mod health;
+mod holdings;
 mod introductions;
 mod job;
 mod leader;
@@ -36,7 +38,7 @@ mod voters;
 pub use config::Config;
 pub use error::Error;
 pub use job::{Done, Job};
-pub use log::create;
+pub use log::{Backup, create};
 pub use sequencer::Sequencer;
 
 type Context = tallow_protocol::Context<Job>;

@@ -41,6 +41,7 @@ pub(crate) enum Unpacked {
     Command(Command),
 }
 
+/// Whether an encoded entry is a batch of claims.
 pub(crate) fn is_claims(entry: &[u8]) -> bool {
     entry.first() == Some(&CLAIMS)
 }

@@ -159,6 +159,7 @@ impl Sequencer {
                     self.announced = None;
                 }
             }
+            Message::Seal(seal) => self.group.seal(seal),
             Message::Inspect(inspect) => self.inspections.push((from, inspect)),
             Message::PayoutsQuery(PayoutsQuery { id }) if self.group.leads() => {
                 let (state, stamp) = (self.group.state(), self.group.stamp());

@@ -8,11 +8,11 @@ use crate::note::Note;
 use crate::replica::{Frozen, Replica};
 use std::io;
 use std::sync::Arc;
-use tallow_disk::{Disk, File, Sidestep};
-use tallow_protocol::message::copy::{Fetch, FetchReply};
-use tallow_protocol::message::recover::RecordHoldings;
-use tallow_protocol::{Fingerprint, Generation, NodeId, Slots};
-use tallow_runs::{Chunk, Cursor, Damage, Engine};
+use tallow_disk::{Disk, Sidestep, Untouched};
+use tallow_protocol::message::recover::{Donor, Holdings, Parcel};
+use tallow_protocol::message::view::Seen;
+use tallow_protocol::{Fingerprint, Lot, NodeId, Slots};
+use tallow_runs::{Chunk, Cursor, Damage, Engine, Error};
 
 /// It answers no look-up, so it needs no room for filters.
 const MEMORY_BYTES: u64 = 64 << 20;
@@ -28,9 +28,16 @@ pub struct Backup {
 impl Backup {
     /// Opens the folder of any store of this bank, and reads all of it, so that its holdings show any damage.
     pub fn open(disk: Arc<dyn Disk>, bank: Fingerprint) -> Result<Self, OpenError> {
-        let disk = Sidestep::over(Arc::new(Unchanged(disk))).map_err(tallow_runs::Error::from)?;
-        let engine = Engine::open(disk, tallow_runs::Config { memory_bytes: MEMORY_BYTES, ..Default::default() })?;
-        let note = Note::read(engine.note().ok_or_else(|| tallow_runs::Error::from(no_checkpoint()))?)?;
+        let disk = Untouched::over(disk).and_then(Sidestep::over).map_err(Error::from)?;
+        let no_checkpoint =
+            || Error::from(io::Error::new(io::ErrorKind::NotFound, "it holds no checkpoint of a store"));
+        let config = tallow_runs::Config { memory_bytes: MEMORY_BYTES, ..Default::default() };
+        let engine = match Engine::open(disk, config) {
+            // An engine writes a manifest if it finds none.
+            Err(Error::Io(error)) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => Err(no_checkpoint()),
+            opened => opened,
+        }?;
+        let note = Note::read(engine.note().ok_or_else(no_checkpoint)?)?;
         note.check_owner(note.store, bank)?;
         let replica = Replica::new(engine, note);
         let mut backup = Self { remains: replica.freeze_remains(&[]), replica, unreadable: Vec::new() };
@@ -41,6 +48,7 @@ impl Backup {
         Ok(backup)
     }
 
+    /// A chunk of all that can be read. There is none if it meets new damage, which the next try passes over.
     fn export(&mut self, slots: Slots, cursor: Cursor) -> Option<Chunk> {
         let chunk = self.remains.snapshot.export(slots, cursor, CHUNK_BYTES);
         if let Err(damage) = chunk {
@@ -51,55 +59,24 @@ impl Backup {
         }
         chunk.ok()
     }
-
-    /// The store that wrote it.
-    pub fn id(&self) -> NodeId {
-        self.replica.id()
-    }
-
-    /// What that store would tell a recovery.
-    pub fn holdings(&self) -> RecordHoldings {
-        self.replica.holdings(Generation::default(), (0, 0))
-    }
-
-    /// A chunk of all that can be read. One that meets new damage is refused, and passes over it when it is asked for again.
-    pub fn fetch(&mut self, Fetch { id, slots, cursor, .. }: &Fetch) -> FetchReply {
-        let cursor = borsh::from_slice(cursor).ok().filter(|_| slots.count() > 0);
-        let chunk = cursor.and_then(|cursor| self.export(*slots, cursor)).map(|it| (self.remains.head, encode(&it)));
-        FetchReply { id: *id, chunk }
-    }
 }
 
-/// An engine tidies its folder as it opens, and writes a manifest if it finds none. Here it does neither.
-#[derive(Debug)]
-struct Unchanged(Arc<dyn Disk>);
-
-fn no_checkpoint() -> io::Error {
-    io::Error::new(io::ErrorKind::NotFound, "it holds no checkpoint of a store")
-}
-
-impl Disk for Unchanged {
-    fn create(&self, _: &str) -> io::Result<Arc<dyn File>> {
-        Err(no_checkpoint())
+impl Donor for Backup {
+    fn node(&self) -> Option<NodeId> {
+        Some(self.replica.id())
     }
 
-    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        self.0.open(name)
+    fn seen(&self) -> Seen {
+        Seen { marks: vec![self.replica.head()], lineage: self.replica.history().lineage(), ..Seen::default() }
     }
 
-    fn list(&self) -> io::Result<Vec<String>> {
-        self.0.list()
+    fn holdings(&self) -> Holdings {
+        Holdings::Records(Box::new(self.replica.holdings()))
     }
 
-    fn rename(&self, _: &str, _: &str) -> io::Result<()> {
-        Ok(())
-    }
-
-    fn remove(&self, _: &str) -> io::Result<()> {
-        Ok(())
-    }
-
-    fn sync_names(&self) -> io::Result<()> {
-        Ok(())
+    fn read(&mut self, lot: &Lot, cursor: &[u8]) -> Option<Parcel> {
+        let cursor = if cursor.is_empty() { Cursor::START } else { borsh::from_slice(cursor).ok()? };
+        let chunk = (lot.slots.count() > 0).then(|| self.export(lot.slots, cursor))??;
+        Some(Parcel { next: chunk.next().map(|next| encode(&next)), chunks: vec![encode(&chunk)], ..Parcel::default() })
     }
 }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_disk::Disk;
+use tallow_protocol::message::recover::{Find, Found};
 use tallow_protocol::{Mark, Peer, Pool, Position, Record, Slots};
 use tallow_runs::{Chunk, Cursor, Damage, Error, Import, Snapshot, Tally, Task};
 
@@ -44,10 +45,17 @@ pub(crate) enum Work {
         import: Box<Import>,
         chunk: Bytes,
     },
-    ImportRecords {
+    Pool {
         id: u64,
         import: Box<Import>,
+        chunks: Vec<Bytes>,
         records: Vec<Record>,
+        is_last: bool,
+    },
+    Find {
+        to: Peer,
+        find: Find,
+        snapshot: Snapshot,
     },
     Count {
         position: Position,
@@ -67,6 +75,8 @@ pub(crate) enum Outcome {
     Cold(Batch),
     Exported { to: Peer, id: u64, chunk: Result<(Mark, Bytes), Damage> },
     Imported { id: u64, import: Box<Import>, result: Result<(), Error> },
+    Pooled { id: u64, import: Box<Import>, result: Result<(), Error> },
+    Found { to: Peer, result: Result<Found, Damage> },
     Counted { position: Position, slots: Slots, result: Result<(Tally, Option<Cursor>), Damage> },
     Seen(Result<(), Error>),
     Archive(crate::exporter::Done),
@@ -122,13 +132,17 @@ impl tallow_protocol::Job for Job {
                 Outcome::Exported { to, id, chunk: scan.run().map(|chunk| (head, crate::copy::encode(&chunk))) }
             }
             Work::Import { id, mut import, chunk } => {
-                let chunk = borsh::from_slice(&chunk).map_err(|_| Error::BadChunk("it cannot be decoded"));
-                let result = chunk.and_then(|chunk| import.add(&chunk));
+                let result = decode(&chunk).and_then(|chunk| import.add(&chunk));
                 Outcome::Imported { id, import, result }
             }
-            Work::ImportRecords { id, mut import, records } => {
-                let result = import.add_records(&records);
-                Outcome::Imported { id, import, result }
+            Work::Pool { id, mut import, chunks, records, is_last } => {
+                let result = pool(&mut import, &chunks, &records, is_last);
+                Outcome::Pooled { id, import, result }
+            }
+            Work::Find { to, find: Find { id, lookups }, snapshot } => {
+                let found: Result<Vec<_>, _> = lookups.iter().map(|lookup| snapshot.find(lookup)).collect();
+                let bare = |found: Vec<Vec<_>>| found.into_iter().flatten().map(|it| Record { witness: None, ..it });
+                Outcome::Found { to, result: found.map(|found| Found { id, records: bare(found).collect() }) }
             }
             Work::Count { position, scan: Scan { snapshot, slots, cursor, bytes_max } } => {
                 Outcome::Counted { position, slots, result: snapshot.count(slots, cursor, bytes_max) }
@@ -142,4 +156,16 @@ impl tallow_protocol::Job for Job {
             Work::DiscardAside(disk) => Outcome::Deleted(tallow_runs::discard_aside(&*disk).map_err(Error::from)),
         })
     }
+}
+
+fn decode(chunk: &[u8]) -> Result<Chunk, Error> {
+    borsh::from_slice(chunk).map_err(|_| Error::BadChunk("it cannot be decoded"))
+}
+
+fn pool(import: &mut Import, chunks: &[Bytes], records: &[Record], is_last: bool) -> Result<(), Error> {
+    chunks.iter().try_for_each(|chunk| import.pool_chunk(&decode(chunk)?))?;
+    if !records.is_empty() {
+        import.pool_records(records)?;
+    }
+    if is_last { import.finish_pooling() } else { Ok(()) }
 }

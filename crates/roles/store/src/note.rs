@@ -4,7 +4,7 @@ use crate::Config;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_protocol::message::feed::Progress;
 use tallow_protocol::old::{v1, v4};
-use tallow_protocol::{Fingerprint, Generation, History, Ledger, Lot, Mark, NodeId, Position, Remnant, SlotSet};
+use tallow_protocol::{Fingerprint, Generation, History, Ledger, Mark, NodeId, Pooled, Position, SlotSet, Slots};
 
 const VERSION: u16 = 5;
 
@@ -39,19 +39,25 @@ pub(crate) struct Note {
     pub(crate) has_books: bool,
     /// The slots of which every record up to that entry was stored. Some may have been damaged since.
     pub(crate) held: SlotSet,
-    /// The slots whose records are out of use until a copy replaces them. Format version 2 did not say.
-    pub(crate) withdrawn: Vec<Remnant>,
-    /// What it has taken from other nodes for a recovery. Those records are withdrawn too.
-    pub(crate) backfilled: Vec<Lot>,
+    /// Whether some of its withdrawn records are of a history that it has left.
+    pub(crate) has_foreign_withdrawn: bool,
+    /// Present from before it takes a lot until it skips to a later generation.
+    pub(crate) pooled: Option<Pooled>,
     /// No entry after this one wrote a record. A fork that parted later has all of the store's records.
     pub(crate) written: Mark,
-    /// The last generation for which a recovery has made this disk a source. Format version 3 ended before it.
+    /// The last generation for which a recovery has read this disk, or made it a source.
     pub(crate) sealed: Generation,
+    /// Whether it has got records since, from a log that the recovery never heard.
+    pub(crate) has_outgrown_seal: bool,
 }
 
 /// Notes of format versions 2 and 3. Each version up to 4 added fields at the end.
 type V2 = (NodeId, History, v4::Ledger, bool, SlotSet);
-type V3 = (V2, Vec<Remnant>, Vec<Lot>, Mark);
+type V3 = (V2, Vec<V3Remnant>, Vec<V3Lot>, Mark);
+/// Withdrawn slots, about how much they lack, and whether they are of another history.
+type V3Remnant = (SlotSet, u128, bool);
+/// Records that an unfinished recovery had the store take. They lie among the withdrawn ones.
+type V3Lot = (NodeId, Slots, Option<Mark>, Mark);
 
 impl Note {
     /// An empty disk. At position zero there are no records, so it holds them all.
@@ -69,8 +75,9 @@ impl Note {
         Self::new(store, history, ledger.0, has_books, held)
     }
 
-    fn from_v3((head, withdrawn, backfilled, written): V3) -> Self {
-        Self { withdrawn, backfilled, written, ..Self::from_v2(head) }
+    fn from_v3((head, remnants, lots, written): V3) -> Self {
+        let has_foreign_withdrawn = remnants.iter().any(|(.., is_foreign)| *is_foreign) || !lots.is_empty();
+        Self { has_foreign_withdrawn, written, ..Self::from_v2(head) }
     }
 
     fn from_v4((head, sealed): (V3, Generation)) -> Self {
@@ -85,10 +92,11 @@ impl Note {
             ledger,
             has_books,
             held,
-            withdrawn: Vec::new(),
-            backfilled: Vec::new(),
+            has_foreign_withdrawn: false,
+            pooled: None,
             written,
             sealed: Generation::default(),
+            has_outgrown_seal: false,
         }
     }
 

@@ -15,12 +15,13 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallow_archive::Archive;
 use tallow_disk::{Disk, Sidestep};
+use tallow_protocol::message::copy::{Fetch, FetchReply};
 use tallow_protocol::message::feed::{BACKFILLING_STREAM, Item, Progress, Trimmed};
 use tallow_protocol::message::recover::{Backfill, Holdings, Inspect, Inspected, RecordHoldings};
 use tallow_protocol::message::store_admin::StoreStatus;
 use tallow_protocol::message::view::ViewQuery;
 use tallow_protocol::{
-    ChainHash, Command, Event, Halt, Machine, Mark, Message, Metrics, Peer, Position, SlotSet, Slots,
+    ChainHash, Command, Event, Generation, Halt, Machine, Mark, Message, Metrics, Peer, Position, SlotSet, Slots,
 };
 
 /// How often sequencers are told what is durable.
@@ -49,8 +50,10 @@ pub struct Store {
     ready: bool,
     /// Once it is asked to stop, the entry to save first, which spares the next start a replay.
     stop_at: Option<Mark>,
-    /// Where it stood on a branch that a recovery gave up, until it has been refilled.
+    /// Where it stood on a branch that a recovery did not go on from, until it has been refilled.
     strayed_at: Option<Position>,
+    /// The generation that it stays out of, since that lacks some of its records.
+    stays_out_of: Option<Generation>,
     applied: u64,
     skips: u64,
 }
@@ -83,6 +86,7 @@ impl Store {
             ready: false,
             stop_at: None,
             strayed_at: None,
+            stays_out_of: None,
             applied: 0,
             skips: 0,
         })
@@ -109,8 +113,9 @@ impl Store {
             self.seen.is_hung.then(|| "its disk does not answer, so it saves neither records nor marks".into()),
             self.exporter.alarm(),
             self.strayed_at.map(|at| {
-                format!("it had reached position {at} of a history that a recovery gave up, and is being refilled")
+                format!("it had reached position {at} of a history that the bank has left, and is being refilled")
             }),
+            self.awaits_recovery().map(|why| format!("{why}, so it serves nothing until you run `tallow recover`")),
         ];
         StoreStatus {
             id: 0,
@@ -121,6 +126,17 @@ impl Store {
             copied_bytes: self.fetcher.bytes(),
             disk_bytes: usage.disk(),
             alarms: alarms.into_iter().flatten().collect(),
+        }
+    }
+
+    /// Why only a recovery can bring it back, if that is so.
+    fn awaits_recovery(&self) -> Option<&'static str> {
+        if self.replica.has_pooled() {
+            Some("it has pooled records for a recovery that is not finished")
+        } else {
+            self.stays_out_of
+                .filter(|it| *it > self.replica.generation())
+                .map(|_| "it keeps records that the bank may lack")
         }
     }
 
@@ -158,31 +174,62 @@ impl Store {
             Message::Introduction(_) => {
                 cx.reply(from, ViewQuery { id: 0, edition: directory.view().edition(), seen: seen.seen() });
             }
-            Message::Fetch(fetch) => self.server.handle(from, &fetch, self.config.chunk_bytes, replica, cx),
-            Message::Backfill(Backfill { generation, lots, stale, parties, backups, seals })
-                if generation > replica.generation() =>
-            {
-                directory.meet(parties, cx);
-                if seals {
-                    replica.seal(generation);
-                }
-                // An order from a recovery that has been overtaken must not undo its successor's work.
-                if generation >= seen.current.fence && replica.drop_stale(&stale) {
-                    // A haul leaves out what the store had when it began.
-                    self.backfiller.want(Vec::new(), cx);
-                }
-                self.backfiller.want(lots, cx);
-                self.backfiller.couriers = backups.into_iter().map(|donor| (donor, from)).collect();
-            }
-            Message::FetchReply(reply) if self.backfiller.owns(reply.id) => self.backfiller.handle_chunk(reply, cx),
+            Message::Fetch(fetch) => self.serve(from, &fetch, cx),
+            Message::FetchReply(reply) if self.backfiller.awaits(reply.id) => self.backfiller.handle_chunk(reply, cx),
             Message::FetchReply(reply) => self.fetcher.handle(from.node, reply, &mut self.peers, cx),
+            Message::Backfill(backfill) if self.obeys(backfill.generation) => self.backfill(from, backfill, cx),
+            Message::Seal(seal) if self.obeys(seal.generation) => {
+                self.backfiller.stop(cx);
+                if seal.freezes {
+                    self.leave_log(cx);
+                }
+                self.replica.seal(seal);
+            }
+            Message::Delivery(delivery) => self.backfiller.handle_delivery(delivery, cx),
+            Message::Find(find) => {
+                cx.spawn(Work::Find { to: from, find, snapshot: self.replica.engine.snapshot() }.into())
+            }
             Message::StoreQuery(query) => cx.reply(from, StoreStatus { id: query.id, ..self.status() }),
             Message::Inspect(inspect) => cx.reply(from, self.inspect(inspect)),
             Message::StoreStatus(status) => self.peers.handle(from.node, status, cx.now),
-            Message::Recount(recount) => self.recounts.handle_query(from, recount, replica, cx),
+            Message::Recount(recount) => self.recounts.handle_query(from, recount, &self.replica, cx),
             Message::RecountReply(reply) => self.recounts.handle_reply(from.node, reply, cx.now),
             _ => {}
         }
+    }
+
+    /// Whether an order of this recovery still counts. It may be late, or a later recovery may have overtaken it.
+    fn obeys(&self, generation: Generation) -> bool {
+        generation > self.replica.generation().max(self.replica.sealed()) && generation >= self.seen.current.fence
+    }
+
+    fn backfill(&mut self, command: Peer, Backfill { generation, lots, bequest, parties }: Backfill, cx: &mut Context) {
+        self.directory.meet(parties, cx);
+        if !lots.is_empty() {
+            self.leave_log(cx);
+            self.replica.expect_lots(&lots, bequest);
+        }
+        self.backfiller.want(generation, lots, command, cx);
+    }
+
+    /// Ends all that adds records without comparing keys, before it pools.
+    fn leave_log(&mut self, cx: &mut Context) {
+        if !self.replica.has_pooled() {
+            self.drop_copies(cx);
+            self.feed.restart();
+            self.recounts.forget();
+        }
+    }
+
+    fn serve(&mut self, to: Peer, fetch: &Fetch, cx: &mut Context) {
+        if let Some(reply) = self.server.handle(to, fetch, self.config.chunk_bytes, &self.replica, cx) {
+            self.send_chunk(to, reply, cx);
+        }
+    }
+
+    /// A source reads its own withdrawn records as it would a peer's.
+    fn send_chunk(&mut self, to: Peer, reply: FetchReply, cx: &mut Context) {
+        if to.node == self.config.id { self.backfiller.handle_chunk(reply, cx) } else { cx.reply(to, reply) }
     }
 
     fn inspect(&mut self, Inspect { id, fence, .. }: Inspect) -> Inspected {
@@ -194,8 +241,14 @@ impl Store {
             }
         }
         let is_synced = self.replica.is_saved() && self.seen.is_synced() && self.feed.is_drained();
-        let held = self.replica.holdings(self.seen.current.fence, (self.reread.furthest(), self.backfiller.bytes()));
-        let held = RecordHoldings { refused: self.directory.revoked.clone(), ..held };
+        let held = RecordHoldings {
+            reread: self.reread.furthest(),
+            taken: self.backfiller.taken.clone(),
+            taken_bytes: self.backfiller.bytes,
+            fence: self.seen.current.fence,
+            refused: self.directory.revoked.clone(),
+            ..self.replica.holdings()
+        };
         Inspected { id, seen: self.seen.seen(), is_synced, holdings: Holdings::Records(Box::new(held)) }
     }
 
@@ -205,22 +258,25 @@ impl Store {
             Outcome::Engine(done) => replica.engine.finish(done)?,
             Outcome::Searched(pieces) => self.reads.finish_pieces(pieces, replica, cx),
             Outcome::Cold(batch) => self.reads.finish_batch(batch, replica, cx),
-            Outcome::Exported { to, id, chunk } => self.server.finish(to, id, chunk, replica, cx),
-            Outcome::Imported { id, import, result } if self.backfiller.owns(id) => {
-                result.map(|()| self.backfiller.finish(id, import, cx))?
+            Outcome::Exported { to, id, chunk } => {
+                let reply = self.server.finish(to, id, chunk, replica);
+                self.send_chunk(to, reply, cx);
             }
+            Outcome::Pooled { id, import, result } => self.backfiller.finish(id, import, result, cx)?,
+            Outcome::Found { to, result: Ok(found) } => cx.reply(to, found),
+            Outcome::Found { result: Err(damage), .. } => replica.engine.report_damage(damage),
             Outcome::Imported { id, import, result } => self.fetcher.finish(id, import, result, &mut self.peers, cx)?,
             Outcome::Counted { position, slots, result } => self.recounts.finish(position, slots, result, replica),
             Outcome::Archive(done) => self.exporter.finish(done, replica, cx.now),
             Outcome::Seen(result) => result.map(|()| self.seen.finish())?,
             Outcome::Deleted(result) => result?,
         }
-        replica.notice_damage();
+        self.replica.notice_damage();
         Ok(())
     }
 
     fn apply_log(&mut self, cx: &mut Context) {
-        while !self.replica.engine.is_backlogged() {
+        while !self.replica.engine.is_backlogged() && !self.replica.has_pooled() {
             let Some((hash, item)) = self.feed.next(&mut self.replica, cx.now) else { break };
             self.apply(hash, &item, cx);
         }
@@ -258,7 +314,7 @@ impl Store {
     /// Abandons the copies under way, in both directions, which no longer fit the entries that follow.
     fn drop_copies(&mut self, cx: &mut Context) {
         self.keep_copies_within(&SlotSet::default(), cx);
-        self.backfiller.want(Vec::new(), cx);
+        self.backfiller.stop(cx);
         self.server.forget_snapshot();
         self.directory.learn(self.replica.view(), cx);
     }
@@ -266,12 +322,26 @@ impl Store {
     /// Skips ahead if the log no longer leads on from the store. Returns the slots that it would need copies of.
     ///
     /// Skipping gives up the slots' completeness. So the store skips only once it has seen that peers or the log can make up for
-    /// them, or a recovery has named it as a source. Until then its old copy may be the best that there is.
+    /// them, or a recovery has named it as a source. Until then its old copy may be the best that there is. And it
+    /// never skips to a history that may lack any of its records.
     fn skip_if_stranded(&mut self, cx: &mut Context) -> SlotSet {
         let Some(trimmed) = self.feed.stranded(&self.replica, cx.now) else { return SlotSet::default() };
         let (Trimmed { summary, keep, orphans, .. }, to) = (trimmed, trimmed.summary.history.head());
-        let needed = self.replica.complete().clone();
+        let needed = self.replica.intact().clone();
         let is_same_generation = to.generation() == self.replica.generation();
+        if is_same_generation && self.replica.has_pooled() {
+            return SlotSet::default();
+        }
+        if !is_same_generation && keep.is_empty() && !self.replica.is_contained_in(summary) {
+            if self.stays_out_of.replace(to.generation()).is_none() {
+                tracing::error!(
+                    position = self.position(),
+                    "keeping records that the bank may lack; run `tallow recover`"
+                );
+            }
+            return SlotSet::default();
+        }
+        self.stays_out_of = None;
         let held = self.peers.held_at(to.generation(), if is_same_generation { trimmed.after_min } else { 0 });
         let has_records = !is_same_generation || self.position() > 0;
         if has_records && keep.is_empty() && !trimmed.is_whole && !needed.without(&held).is_empty() {
@@ -279,7 +349,7 @@ impl Store {
         }
         let from = self.position();
         if self.replica.has_strayed_from(summary) && !needed.without(keep).is_empty() {
-            tracing::error!(from, "a recovery gave up the history that this store is on; refilling from peers");
+            tracing::error!(from, "the bank has left the history that this store is on; refilling from peers");
             self.strayed_at = Some(from);
         } else {
             tracing::warn!(from, to = to.position, %keep, "the log does not reach back; copying the rest from peers");
@@ -297,7 +367,7 @@ impl Store {
 
     /// Drops the slots that have moved away and that a new owner holds.
     fn release_moved(&mut self, cx: &mut Context) {
-        if self.replica.leaving().is_empty() {
+        if self.replica.leaving().is_empty() || self.replica.has_pooled() {
             return;
         }
         let held = self.replica.leaving().intersection(&self.peers.held_by_heirs(&self.directory));
@@ -309,6 +379,9 @@ impl Store {
 
     /// Has slots copied again that differ from their replicas, and stops answering for them or serving them.
     fn distrust(&mut self, slots: Slots, finding: Finding, cx: &mut Context) {
+        if self.replica.has_pooled() {
+            return;
+        }
         self.replica.distrust(slots);
         self.server.forget_snapshot();
         if finding == Finding::Outvoted {
@@ -371,10 +444,13 @@ impl Machine for Store {
         self.release_moved(cx);
         let wanted = self.skip_if_stranded(cx).union(self.replica.gaps()).union(self.replica.leaving());
         self.peers.poll(self.config.id, &wanted, &self.directory, cx);
-        self.fetcher.flush(&self.config, &mut self.replica, &mut self.peers, &self.directory, cx);
-        let offered = self.peers.held_at(self.replica.generation(), 0);
-        self.reread.flush(&offered, &mut self.replica, &self.directory, cx);
-        self.backfiller.flush(&self.config, &mut self.replica, cx);
+        if !self.replica.has_pooled() {
+            self.fetcher.flush(&self.config, &mut self.replica, &mut self.peers, &self.directory, cx);
+            let offered = self.peers.held_at(self.replica.generation(), 0);
+            self.reread.flush(&offered, &mut self.replica, &self.directory, cx);
+        } else if let Some(fetch) = self.backfiller.flush(&self.config, &mut self.replica, cx) {
+            self.serve(Peer::dialled(self.config.id), &fetch, cx);
+        }
         self.server.flush(cx.now);
         for (slots, finding) in self.recounts.flush(self.config.chunk_bytes, cx) {
             self.distrust(slots, finding, cx);
@@ -400,6 +476,12 @@ impl Machine for Store {
         let durable = replica.durable();
         metrics.gauge("store_position", "The log position that the store has applied.", self.position() as f64);
         metrics.gauge("store_durable_position", "The position that would survive a power loss.", durable as f64);
+        let awaits_recovery = f64::from(u8::from(self.awaits_recovery().is_some()));
+        metrics.gauge(
+            "store_awaits_recovery",
+            "Whether it serves nothing until `tallow recover` has run.",
+            awaits_recovery,
+        );
         metrics.counter("store_records_applied", "Records taken from the log.", self.applied);
         metrics.counter("store_rebuilds", "Times that the log no longer reached back to the store.", self.skips);
         for (state, slots) in [

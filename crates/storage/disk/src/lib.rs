@@ -6,10 +6,12 @@
 mod os;
 mod sidestep;
 mod sim;
+mod untouched;
 
 pub use os::OsDisk;
 pub use sidestep::Sidestep;
 pub use sim::SimDisk;
+pub use untouched::Untouched;
 
 use std::fmt::Debug;
 use std::io;

@@ -2,13 +2,14 @@
 
 use super::{Operator, print};
 use crate::cli::Folder;
-use anyhow::{Context, Result, bail, ensure};
-use std::collections::BTreeMap;
+use anyhow::{Context, Result, ensure};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
-use tallow_admin::{Applicant, Backup, Ending, RaiseLoss, Recover, RecoverOptions};
+use tallow_admin::{Applicant, Ending, RaiseBooks, RaiseLoss, Recover, RecoverOptions};
+use tallow_cashu::amount::Typed;
 use tallow_disk::OsDisk;
+use tallow_protocol::message::recover::Donor;
 use tallow_protocol::{Fingerprint, Role};
 use tallow_runtime::{block_on, identify};
 use tallow_setup::{Kept, PlannedNode};
@@ -27,7 +28,7 @@ pub struct Options {
     /// that your core system has paid. On a running bank that has had a loss, it raises the sum of all accepted losses to
     /// this much.
     #[arg(long, value_name = "AMOUNT", value_parser = parse_amount)]
-    accept_loss: Option<u128>,
+    accept_loss: Option<Amount>,
     /// The last payout that the core system has saved. Without it, numbers jump ahead after an unknown loss
     #[arg(long, value_name = "NUMBER", requires = "accept_loss", value_parser = clap::value_parser!(u64).range(..1 << 53))]
     last_payout: Option<u64>,
@@ -36,33 +37,61 @@ pub struct Options {
     /// After a reboot of every sequencer's machine: no disk was restored from a backup, so nothing is missing
     #[arg(long)]
     disks_are_current: bool,
-    /// Keep the records in this backup of the data folder of a store that has been removed. May be given for several
+    /// Keep the records in this copy of a store's or sequencer's data folder. May be given for several
     ///
-    /// The folder is only read. Whoever could change it can mark coins as spent, so give none from a machine that was stolen.
+    /// The folder is only read. Whoever could change it can forge money, so give none from a machine that was stolen.
     #[arg(long, value_name = "FOLDER")]
     store_backup: Vec<PathBuf>,
+    /// Give up the records of this store or sequencer without reading them. May be given for several
+    ///
+    /// Payments wait while a store on another history is read whole. The spends that only that node has are then lost, and
+    /// it refills from its peers.
+    #[arg(long, value_name = "NODE")]
+    without: Vec<String>,
     /// Print JSON
     #[arg(long)]
     json: bool,
 }
 
+/// A whole number of the smallest unit, or a value with a decimal point.
+#[derive(Clone, Copy, Debug)]
+enum Amount {
+    Whole(u128),
+    Value(Typed),
+}
+
 /// A bound counts turnover, which can pass 2^64. The books add up all losses, so each leaves room for that.
-fn parse_amount(text: &str) -> Result<u128> {
+fn parse_amount(text: &str) -> Result<Amount> {
+    if text.contains('.') {
+        return Ok(Amount::Value(text.parse()?));
+    }
     let amount: u128 = text.parse()?;
     ensure!(amount < 1 << 112, "it must be below 2^112");
-    Ok(amount)
+    Ok(Amount::Whole(amount))
 }
 
 pub fn run(options: Options) -> Result<ExitCode> {
-    let Options { bank, dry_run, accept_loss, last_payout, disks_are_current, store_backup, json } = options;
-    let options = RecoverOptions { dry_run, accepted_loss: accept_loss, last_payout, disks_are_current };
+    let Options { bank, dry_run, accept_loss, last_payout, disks_are_current, store_backup, without, json } = options;
     let operator = Operator { is_dry_run: dry_run, ..Operator::open(bank.open()?)? };
-    let mut report = operator.run(prepare(&operator, options, &store_backup)?)?;
+    let accepted_loss = match accept_loss {
+        Some(Amount::Value(value)) => Some(value.in_unit(&operator.plan.unit)?.into()),
+        Some(Amount::Whole(amount)) => Some(amount),
+        None => None,
+    };
+    let options = RecoverOptions { dry_run, accepted_loss, last_payout, disks_are_current };
+    let mut recover = prepare(&operator, options, &store_backup)?;
+    without.into_iter().for_each(|name| recover.do_without(name));
+    let mut report = operator.run(recover)?;
     if let (Ending::Healthy, Some(sum)) = (report.ending, options.accepted_loss) {
         report.accepted = Some(operator.run(RaiseLoss::new(sum, dry_run))?);
     }
     if report.ending != Ending::Declined && !dry_run {
         super::mints::note_hold(&operator);
+    }
+    if report.awaits_recount && !dry_run {
+        // Payments clear by now, so nothing that goes wrong here may hide the report.
+        report.deficit = operator.run(RaiseBooks::default()).unwrap_or_default();
+        report.awaits_recount = report.deficit.is_none();
     }
     print(if json { serde_json::to_string_pretty(&report)? } else { report.to_string() })?;
     Ok(if report.ending == Ending::Declined { ExitCode::FAILURE } else { ExitCode::SUCCESS })
@@ -90,16 +119,11 @@ fn prepare(operator: &Operator, options: RecoverOptions, backups: &[PathBuf]) ->
         // It takes the place of the older view.
         view.into_iter().for_each(|view| recover.remember_view(view));
     }
-    let mut folders = BTreeMap::new();
     for folder in backups {
         let bank = settings.credentials.identity().bank;
-        let mut backup =
-            open_backup(folder, bank).with_context(|| format!("cannot use the backup {}", folder.display()))?;
-        if let Some(other) = folders.insert(backup.id(), folder) {
-            bail!("{} and {} are backups of one store; give only one of them", other.display(), folder.display());
-        }
-        recover
-            .add_backup(backup.id(), Backup { held: backup.holdings(), fetch: Box::new(move |it| backup.fetch(it)) });
+        recover.add_donor(
+            open_backup(folder, bank).with_context(|| format!("cannot use the backup {}", folder.display()))?,
+        );
     }
     // That folder may be another user's, and the bank must be recoverable without it.
     match crate::treasury_mark::kept(&operator.folder) {
@@ -118,7 +142,11 @@ fn prepare(operator: &Operator, options: RecoverOptions, backups: &[PathBuf]) ->
     Ok(recover)
 }
 
-fn open_backup(folder: &Path, bank: Fingerprint) -> Result<tallow_store::Backup> {
+fn open_backup(folder: &Path, bank: Fingerprint) -> Result<Box<dyn Donor>> {
     ensure!(folder.is_dir(), "there is no such folder");
-    Ok(tallow_store::Backup::open(Arc::new(OsDisk::new(folder)?.read_only()), bank)?)
+    let disk = Arc::new(OsDisk::new(folder)?.read_only());
+    Ok(match tallow_sequencer::Backup::is_in(&*disk)? {
+        true => Box::new(tallow_sequencer::Backup::open(disk, bank)?),
+        false => Box::new(tallow_store::Backup::open(disk, bank)?),
+    })
 }

@@ -32,6 +32,7 @@ mod old_data;
 mod old_folders;
 mod old_vaults;
 mod page;
+mod pooling;
 mod proxies;
 mod public;
 mod recover;

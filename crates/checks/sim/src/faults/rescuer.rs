@@ -42,6 +42,8 @@ struct Case {
     accepted: Option<u128>,
     /// Whether the operator says that the disks are current.
     vouches: bool,
+    /// Whether the operator gives the folders of removed nodes, once a loss is stated.
+    gives_folders: bool,
     mishaps_left: u32,
     runs_at: Duration,
 }
@@ -102,6 +104,7 @@ impl Rescuer {
             may_accept_loss,
             accepted: None,
             vouches: false,
+            gives_folders: world.random.percent(70),
             mishaps_left,
             runs_at: world.now(),
         });
@@ -119,6 +122,7 @@ impl Rescuer {
             && !world.may_have_forked_voter(outcast)
             && !world.has_fenced_voter(outcast)
             && !world.has_rivals(outcast)
+            && !world.has_unpooled_store(outcast)
         {
             self.served_at = now;
         }
@@ -172,7 +176,7 @@ impl Rescuer {
                 (has_mishap && !is_raced).then_some(Interruption::AfterFences(world.observer.fences_sent));
             world.coverage.add("recover: two commands at once", self.commands.len() as u64);
             tracing::info!("the operator runs recover at {now:?}: {options:?}");
-            let admin = world.administer_recovery(options);
+            let admin = world.administer_recovery(options, case.gives_folders && case.accepted.is_some());
             if has_mishap && world.random.percent(40) {
                 hide_leader_from(admin, world);
             }

@@ -12,14 +12,14 @@
 use super::Tree;
 use super::log::{Log, Logged, Written};
 use super::memory::{Memories, Witness};
-use super::salvage::{Inquiry, Salvage};
+use super::salvage::{Inquiry, Leniency, Salvage, Seals};
 use crate::report::require;
 use crate::{Coverage, Violation};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 use tallow_protocol::message::peer::Report;
-use tallow_protocol::{Generation, Kind, Lineage, Mark, NodeId, Position, Recovery, Role, SlotSet, Source};
+use tallow_protocol::{Generation, Kind, Lineage, Mark, NodeId, Position, Recovery, Role, Source, Term};
 
 /// A sequencer without proof waits 5 s for everyone. Whoever is there from this time on is heard, even on a bad link.
 const ROLL_CALL_GRACE: Duration = Duration::from_secs(3);
@@ -32,8 +32,9 @@ pub(crate) struct Excuses {
     image: Option<BTreeMap<Witness, Mark>>,
     /// Each run of `tallow recover`, by its machine.
     pub inquiries: BTreeMap<NodeId, Inquiry>,
-    /// Who and what was in reach of the command that planned each generation, and what that overrules.
-    planned: BTreeMap<Generation, (BTreeSet<Witness>, Vec<Salvage>, Lineage)>,
+    /// For each generation that a command has planned.
+    planned: BTreeMap<Generation, Planned>,
+    pub(super) seals: Seals,
     /// The most that the operator has agreed to lose.
     pub consent: Option<u128>,
     /// The commands whose operators have vouched for two harmed logs.
@@ -48,6 +49,9 @@ pub(crate) struct Excuses {
     forks: Vec<Fork>,
     recoveries: Vec<Recovered>,
 }
+
+/// Who and what was in reach of the command, what the generation overrules, and which terms were written twice unnoticed.
+type Planned = (BTreeSet<Witness>, Vec<Salvage>, Lineage, BTreeSet<Term>);
 
 struct Harm {
     at: Duration,
@@ -142,7 +146,8 @@ impl Excuses {
             };
             let may_have_forked = !self.forks.is_empty() || self.image.is_some();
             let missed = memories.furthest().into_keys().filter(|witness| !may_have_forked && is_missed(witness));
-            (missed.chain(present.iter().copied()).collect(), inquiry.salvage(tree), lineage.clone())
+            let salvage = inquiry.salvage(lineage.generation, &self.seals, tree);
+            (missed.chain(present.iter().copied()).collect(), salvage, lineage.clone(), inquiry.hidden_terms(tree))
         });
     }
 
@@ -237,14 +242,11 @@ impl Excuses {
         let is_unbounded = self.has_image() && recovery.sources.iter().flatten().any(is_hidden);
         let stated = if is_unbounded { Some(u128::MAX) } else { stated };
         let parent = tree.branches[branch].mark_at(position - 1).expect("it is before the recovery");
-        let (in_reach, salvage, lineage) = &self.planned[&recovery.term.generation];
-        // Nor can the command tell that such a source is not the fullest.
-        let hidden = recovery.sources.iter().flatten().filter(|source| self.has_image() && is_hidden(source));
-        let hidden = hidden.fold(SlotSet::default(), |slots, source| slots.union(&source.slots));
-        for copy in salvage {
-            let (sources, survivor) = (recovery.sources.as_deref().unwrap_or_default(), &tree.branches[branch]);
-            copy.check(survivor, position, &hidden.union(&copy.unbackfilled(sources, survivor, position, tree)), tree)?;
-        }
+        let (in_reach, salvage, lineage, hidden_terms) = &self.planned[&recovery.term.generation];
+        let is_proven = recovery.loss.as_ref().is_none_or(|loss| loss.bound.is_some());
+        let may_be_misled = is_proven && (!self.forks.is_empty() || self.has_image() || self.is_misled);
+        let leniency = Leniency { hidden_terms: hidden_terms.clone(), may_be_misled };
+        salvage.iter().try_for_each(|copy| copy.check(&tree.branches[branch], position, &leniency, tree))?;
         let (first, own) = (parent.generation(), recovery.term.generation);
         let is_ended = |other: &Generation| {
             let is_between =

@@ -4,11 +4,13 @@ use crate::report::require;
 use crate::world::true_wall_clock;
 use crate::{Breach, Coverage, Violation};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 use tallow_cashu::SpendId;
 use tallow_protocol::message::peer::{Membership, Payload};
-use tallow_protocol::{BOOKS, CANCELLED, DEPOSIT_FEED, Generation, Lot};
+use tallow_protocol::{BOOKS, CANCELLED, DEPOSIT_FEED, EpochNumber, Generation, Source, Totals};
 use tallow_protocol::{Claim, Command, Entry, EpochState, Key, Ledger, Map, Mark, Position, Record, Recovery, View};
+use tallow_runs::Tombstone;
 
 /// Where a spend is in the log, and when a leader first said that it was committed.
 #[derive(Clone, Copy, Debug)]
@@ -33,12 +35,21 @@ pub struct Log {
     /// The spends that the books count, although a recovery found no copy of some of their records.
     pub(super) unrecorded: BTreeSet<SpendId>,
     time_error_max: Duration,
-    /// For an entry of a fork at which a recovery's source stands, the last entry that the fork shares with this log.
-    pub(super) fork_points: BTreeMap<Mark, Mark>,
-    /// For each generation, the lots that its sources took whole from other nodes.
-    pub(super) backfilled: BTreeMap<Generation, Vec<Lot>>,
-    /// Where stores stood that had followed a fork, and hold its records, when a recovery refilled a range from them.
+    /// For each generation, what its sources had.
+    pub(super) kept: BTreeMap<Generation, Arc<Kept>>,
+    /// The spends of which a recovery has pooled records that no entry of this log wrote.
+    pub(super) pooled: BTreeSet<SpendId>,
+    /// By how much the books were raised to such records. The audit judges that.
+    raised: BTreeMap<EpochNumber, Totals>,
+    /// Where the sources stood, of each recovery that may have kept records of another history.
     pub(super) foreign_sources: Vec<Mark>,
+}
+
+/// What the sources of a recovery have in use, as their disks show it.
+#[derive(Debug, Default)]
+pub(super) struct Kept {
+    pub records: Vec<(Record, SpendId)>,
+    pub tombstones: BTreeSet<Tombstone>,
 }
 
 pub(super) struct Logged {
@@ -83,8 +94,9 @@ impl Log {
             records,
             spends,
             unrecorded,
-            fork_points: BTreeMap::new(),
-            backfilled: BTreeMap::new(),
+            kept: BTreeMap::new(),
+            pooled: BTreeSet::new(),
+            raised: BTreeMap::new(),
             foreign_sources: Vec::new(),
             time_error_max,
         }
@@ -98,6 +110,14 @@ impl Log {
     /// The books at the end of the log.
     pub fn ledger(&self) -> &Ledger {
         &self.ledger
+    }
+
+    /// The totals of the log's own claims.
+    pub(crate) fn claimed(&self) -> BTreeMap<EpochNumber, Totals> {
+        let own = |(epoch, all): (&EpochNumber, &Totals)| {
+            (*epoch, all.since(self.raised.get(epoch).unwrap_or(&Totals::default())))
+        };
+        self.ledger.totals.iter().map(own).collect()
     }
 
     /// The view at the end of the log.
@@ -190,8 +210,7 @@ impl Log {
     /// The log as it was at an earlier position.
     pub(super) fn up_to(&self, position: Position) -> Self {
         let mut log = Self::new(self.view_at(0).clone(), self.time_error_max);
-        log.fork_points.clone_from(&self.fork_points);
-        log.backfilled.clone_from(&self.backfilled);
+        log.kept.clone_from(&self.kept);
         for Logged { mark, payload, at, .. } in self.entries(0, position) {
             log.append(*mark, payload.clone(), *at, &mut Coverage::default()).expect("it was appended before");
         }
@@ -247,7 +266,7 @@ impl Log {
         Ok(())
     }
 
-    /// If the log restarts from the stores, a record survives only where a complete source had reached it, or has backfilled it.
+    /// If the log restarts from the stores, a record survives only if a source has it.
     fn apply_recovery(&mut self, position: Position, recovery: &Recovery) -> Result<(), Violation> {
         let owed = self.ledger.payouts.given().after(self.ledger.payouts.acknowledged());
         self.ledger.apply_recovery(position, recovery);
@@ -262,33 +281,53 @@ impl Log {
         }
         self.check_zones(&recovery.voters)?;
         let Some(sources) = &recovery.sources else { return Ok(()) };
-        let foreign: Vec<_> = sources.iter().map(|source| source.head).filter(|head| !self.holds(*head)).collect();
+        let is_mixed = recovery.loss.as_ref().is_some_and(|loss| loss.uncounted_through.is_some());
+        let foreign: Vec<_> = sources.iter().map(|it| it.head).filter(|head| is_mixed || !self.holds(*head)).collect();
         self.foreign_sources.extend(foreign);
-        let (entries, fork_points) = (&self.entries, &self.fork_points);
-        // A source that has left this history is counted on up to its fork, unless a recovery has come between.
-        let holds = |head: Mark, mark: Mark| {
-            let head =
-                fork_points.get(&head).copied().filter(|it| it.generation() == head.generation()).unwrap_or(head);
-            let is_ours = entries.get((head.position as usize).wrapping_sub(1)).is_some_and(|at| at.mark == head);
-            is_ours && head >= mark
-        };
+        let kept = self.kept[&recovery.term.generation].clone();
+        let on_disk: Map<_, _> =
+            kept.records.iter().map(|(record, _)| ((record.key, record.shelf()), record)).collect();
+        let ours = Vec::from_iter(sources.iter().filter(|source| self.holds(source.head)));
         for written in self.records.values_mut().flatten().filter(|written| written.lost_at.is_none()) {
-            let key = &written.record.key;
-            let mut copies =
-                sources.iter().filter(|source| source.slots.contains(key) && !source.orphans.contains(key));
-            let mark = entries[written.position as usize - 1].mark;
-            let brings = |lot: &Lot| {
-                let is_after = lot.after.is_none_or(|after| after.position < mark.position);
-                lot.slots.contains(key) && is_after && holds(lot.head, mark)
-            };
-            if !copies.any(|source| holds(source.head, mark))
-                && !self.backfilled[&recovery.term.generation].iter().any(brings)
-            {
+            let Written { record, position: written_at, .. } = &*written;
+            // A source may have damage that it has not found yet. It then says so when it does, and is not called wrong.
+            let is_complete = |it: &&Source| it.slots.contains(&record.key) && !it.orphans.contains(&record.key);
+            let is_owed = ours.iter().copied().filter(is_complete).any(|source| source.head.position >= *written_at);
+            let has_tombstone = record.spend.is_some() && kept.tombstones.contains(tombstone_of(&record.key));
+            let is_archived = self.ledger.view.epoch(record.epoch).is_some_and(|it| it.state == EpochState::Archived);
+            let is_gone_anyway = is_archived && (has_tombstone || record.spend.is_none());
+            if !on_disk.get(&(record.key, record.shelf())).map_or(is_owed || is_gone_anyway, |it| *it == record) {
                 written.lost_at = Some(position);
                 self.unrecorded.insert(written.spend);
             }
         }
+        for (record, spend) in kept.records.iter().cloned() {
+            let same_key = self.records.entry(record.key).or_default();
+            if !same_key.iter().any(|written| written.record == record && written.stands_at(position)) {
+                same_key.push(Written { position, record, spend, lost_at: None });
+                self.pooled.insert(spend);
+            }
+        }
         Ok(())
+    }
+
+    /// Whether every store must have some record of this one's key and shelf as of a position, or else its tombstone.
+    pub(super) fn has_key_of(&self, record: &Record, position: Position) -> bool {
+        let is_archived = self.view_at(position).epoch(record.epoch).is_some_and(|it| it.state == EpochState::Archived);
+        self.records(&record.key).iter().any(|it| it.record.shelf() == record.shelf() && it.stands_at(position))
+            || is_archived && (record.spend.is_none() || self.has_serial_of(tombstone_of(&record.key), position))
+    }
+
+    /// The same for a serial of which only the tombstone is known.
+    pub(super) fn has_serial_of(&self, tombstone: &Tombstone, position: Position) -> bool {
+        let generations = self.kept.range(..=self.view_at(position).generation);
+        let mut standing = self.records.values().flatten().filter(|written| written.stands_at(position));
+        generations.into_iter().any(|(_, kept)| kept.tombstones.contains(tombstone))
+            || standing.any(|written| written.record.key.0.starts_with(tombstone))
+    }
+
+    pub(super) fn has_changed_keys(&self) -> bool {
+        self.views.values().any(|view| view.treasury_keys != self.view().treasury_keys)
     }
 
     fn apply_claim(&mut self, position: Position, claim: &Claim, now: Duration) -> Result<(), Violation> {
@@ -328,8 +367,17 @@ impl Log {
         }
         let archived = |view: &View| view.epochs.iter().filter(|epoch| epoch.state == EpochState::Archived).count();
         let archived_before = archived(self.view());
+        let before = self.ledger.totals.clone();
         self.ledger.apply_command(position, command);
+        for (epoch, totals) in self.ledger.totals.iter().filter(|(epoch, totals)| before.get(epoch) != Some(totals)) {
+            *self.raised.entry(*epoch).or_default() += totals.since(before.get(epoch).unwrap_or(&Totals::default()));
+            coverage.hit("log: the books are raised");
+        }
         coverage.add("log: epoch archived", (archived(self.view()) - archived_before) as u64);
         Ok(())
     }
+}
+
+fn tombstone_of(key: &Key) -> &Tombstone {
+    key.0.first_chunk().expect("a tombstone is shorter than a key")
 }

@@ -17,7 +17,7 @@ mod voters;
 
 pub use log::{Committed, Log};
 pub(crate) use memory::Witness;
-pub(crate) use salvage::Inquiry;
+pub(crate) use salvage::{Inquiry, Rows, Shelved};
 pub(crate) use voters::Voters;
 
 use crate::report::require;
@@ -38,9 +38,9 @@ use tallow_protocol::message::feed::{BACKFILLING_STREAM, Follow};
 use tallow_protocol::message::operation::{Operation, Outcome};
 use tallow_protocol::message::peer::{LogEntry, LogId, Payload, Raft, Step};
 use tallow_protocol::message::read::{Answer, Lookup};
-use tallow_protocol::message::recover::{Holdings, Inspect};
+use tallow_protocol::message::recover::{Holdings, Inspect, Inspected};
 use tallow_protocol::message::sequencer_admin::{Action, Order};
-use tallow_protocol::{Claim, Generation, Key, Objection};
+use tallow_protocol::{Claim, Generation, Key, Objection, Route, Slots};
 use tallow_protocol::{Edition, Incarnation, LastSeen, Map, Mark, Message, NodeId, Position, Role, SlotSet, View};
 use tree::Tree;
 
@@ -77,6 +77,8 @@ pub(crate) struct Observer {
     pub shown: BTreeSet<(NodeId, Mark)>,
     /// The slots that each store last said it holds completely.
     pub complete: BTreeMap<NodeId, SlotSet>,
+    /// The stores that a recovery has ever had pool, or stay where they were.
+    pub pooling: BTreeSet<NodeId>,
     /// How many requests of `tallow recover` have carried a fence.
     pub fences_sent: u64,
     /// The generations whose first entry holds a loss, each with the command that ordered it.
@@ -124,6 +126,7 @@ impl Observer {
             lives_named: BTreeMap::new(),
             shown: BTreeSet::new(),
             complete: BTreeMap::new(),
+            pooling: BTreeSet::new(),
             fences_sent: 0,
             holding_mints: BTreeSet::new(),
             ordered_losses: BTreeMap::new(),
@@ -217,7 +220,7 @@ impl Observer {
 
     pub fn lost_spends(&self) -> BTreeSet<SpendId> {
         let claims = excuses::left_behind(&self.tree, &self.memories).flat_map(|logged| logged.claims());
-        let unrecorded = self.tree.branches.iter().flat_map(|branch| &branch.unrecorded);
+        let unrecorded = self.tree.branches.iter().flat_map(|branch| branch.unrecorded.iter().chain(&branch.pooled));
         claims.map(|claim| claim.spend).chain(unrecorded.copied()).collect()
     }
 
@@ -291,10 +294,11 @@ impl Observer {
                 if recovery.loss.is_some() || install.parent.ledger.mint_hold.is_some() {
                     self.holding_mints.insert(recovery.term.generation);
                 }
-                let backfilled =
-                    || self.excuses.inquiries[&from].backfilled(recovery.sources.as_deref().unwrap_or_default());
-                let is_repeat = self.tree.backfilled.contains_key(&recovery.term.generation);
-                self.tree.backfilled.entry(recovery.term.generation).or_insert_with(backfilled);
+                let is_repeat = self.tree.kept.contains_key(&recovery.term.generation);
+                if !is_repeat {
+                    let kept = salvage::kept(recovery, &self.excuses.seals, &self.tree)?;
+                    self.tree.kept.insert(recovery.term.generation, Arc::new(kept));
+                }
                 let inquiry = &self.excuses.inquiries[&from];
                 inquiry.check_unasked(&self.applied, (parent, is_repeat), &self.tree)?;
                 self.excuses.plan(from, &install.lineage, &self.tree, &self.memories);
@@ -356,6 +360,7 @@ impl Observer {
                 self.follows.entry((from, follow.attempt)).or_insert_with(|| follow.clone());
                 // Another stream reads old entries again, and says nothing of how far the store is.
                 if follow.stream == 0 {
+                    self.pooling.extend(follow.has_pooled.then_some(from));
                     self.applied.insert(from, follow.after);
                     self.tell(from, &[follow.after, follow.seen], now)?;
                 }
@@ -423,6 +428,38 @@ impl Observer {
             Message::Pong(pong) => {
                 let views = pong.catalogue.iter().map(|catalogue| Box::new(catalogue.view.clone()));
                 views.into_iter().try_for_each(|view| self.hear(from, Statement::View(Mark::default(), view)))?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Whether the sender's disk must be [read](Self::read_disk): it has saved a seal, or has joined a later generation.
+    pub fn wants_disk(&self, store: NodeId, message: &Message) -> bool {
+        match message {
+            Message::Inspected(Inspected { holdings: Holdings::Records(held), is_synced: true, .. }) => {
+                held.sealed > held.head().generation() && !self.excuses.seals.contains_key(&(store, held.sealed))
+            }
+            Message::Follow(Follow { stream: 0, after, .. }) => {
+                self.applied.get(&store).is_some_and(|before| before.generation() < after.generation())
+            }
+            _ => false,
+        }
+    }
+
+    /// A store gives up its records only for a history that has them, whether or not the recovery could reach it.
+    pub fn read_disk(&mut self, store: NodeId, message: &Message, shelved: Arc<Shelved>) -> Result<(), Violation> {
+        match message {
+            Message::Inspected(Inspected { holdings: Holdings::Records(held), .. }) => {
+                self.excuses.seals.insert((store, held.sealed), shelved);
+            }
+            Message::Follow(Follow { after, .. }) if !shelved.is_rotten && !self.tree.has_revoked(store) => {
+                let (tree, all) = (&self.tree, Slots::ALL.into());
+                let lacks = |log| {
+                    salvage::first_lacked(&shelved.all, &all, (log, after.position), &tree.rewritten_terms(), tree)
+                };
+                let lacked = tree.holding(*after).next().and_then(lacks);
+                require!(lacked.is_none(), Forgotten, "node {store} gave up {lacked:?} to join {after:?}");
             }
             _ => {}
         }
@@ -701,10 +738,13 @@ fn count(message: &Message, coverage: &mut Coverage) {
         }
         Message::Trimmed(_) => coverage.hit("wire: a store is behind the trimmed log"),
         Message::Backfill(backfill) => backfill.lots.iter().for_each(|lot| {
-            coverage.hit(
-                lot.after.map_or("wire: a source backfills from a store", |_| "wire: a source backfills from a log"),
-            )
+            coverage.hit(match lot.route {
+                Route::Store => "wire: a source pools from a store",
+                Route::Log => "wire: a source pools from a log",
+                Route::Command => "wire: a source pools from the command",
+            })
         }),
+        Message::Find(_) => coverage.hit("wire: tails are judged"),
         Message::Hello(hello) if hello.report.lost.is_some() => coverage.hit("wire: a sequencer knows it lost entries"),
         Message::Raft(Raft { step: Step::Snapshot(_), .. }) => coverage.hit("wire: snapshot"),
         Message::Raft(Raft { step: Step::Mismatch { .. }, .. }) => coverage.hit("wire: log mismatch"),

@@ -4,14 +4,16 @@
 //! committed, the whole log up to there is known, without looking inside any sequencer. A bank that is within its
 //! limits has one history. After a disaster there may be more, and the rest of the observer judges whether there may.
 
-use super::log::{Log, Logged};
+use super::log::{Kept, Log, Logged};
 use crate::report::require;
 use crate::{Breach, Coverage, Violation};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 use tallow_protocol::message::peer::{LogEntry, LogId, Payload};
-use tallow_protocol::{Command, Entry, Epoch, EpochState, Generation, Lot, Map, Mark, NodeId, Position, View};
+use tallow_protocol::{Claim, Record, Term};
+use tallow_protocol::{Command, Entry, Epoch, EpochState, Generation, Map, Mark, NodeId, Position, View};
 
 /// How many generations were planned before this one.
 pub(crate) type Era = usize;
@@ -25,8 +27,8 @@ pub(crate) struct Tree {
     pub branches: Vec<Log>,
     /// Every generation in the order in which they were planned, and when each first committed.
     generations: Vec<(Generation, Option<Duration>)>,
-    /// What the sources of each had taken whole from other nodes.
-    pub backfilled: BTreeMap<Generation, Vec<Lot>>,
+    /// What the sources of each had on their disks.
+    pub(super) kept: BTreeMap<Generation, Arc<Kept>>,
     /// The entries to which each store has been fed, each with whether it was told to skip there.
     pub fed: BTreeMap<NodeId, BTreeSet<(Mark, bool)>>,
     /// The branch that the bank is on: the last to grow, unless that was late news of a generation that has ended.
@@ -44,6 +46,14 @@ struct Sent {
     sent_at: Duration,
 }
 
+impl Sent {
+    fn claims(&self) -> impl Iterator<Item = (Mark, Claim)> {
+        let entry = if let Payload::Entry(bytes) = &self.payload { borsh::from_slice(bytes).ok() } else { None };
+        let claims = if let Some(Entry::Claims(claims)) = entry { claims } else { Vec::new() };
+        claims.into_iter().map(|claim| (self.mark, claim))
+    }
+}
+
 /// What a commit has added to the tree.
 pub(super) struct Growth {
     pub branch: usize,
@@ -57,20 +67,9 @@ pub(super) struct Growth {
 
 impl Tree {
     pub fn new(genesis: View, time_error_max: Duration) -> Self {
-        let ((sent, offered, backfilled, fed), branches) =
-            (Default::default(), vec![Log::new(genesis, time_error_max)]);
+        let ((sent, offered, kept, fed), branches) = (Default::default(), vec![Log::new(genesis, time_error_max)]);
         let generations = vec![(Generation::default(), Some(Duration::ZERO))];
-        Self {
-            sent,
-            offered,
-            branches,
-            generations,
-            backfilled,
-            fed,
-            current: 0,
-            grew_at: Duration::ZERO,
-            rewritten: None,
-        }
+        Self { sent, offered, branches, generations, kept, fed, current: 0, grew_at: Duration::ZERO, rewritten: None }
     }
 
     /// An operator's command sends the first entry of a generation.
@@ -201,6 +200,34 @@ impl Tree {
         self.sent.values().flatten().filter(is_lost).count()
     }
 
+    /// The terms in which two entries were sent for one position.
+    pub(super) fn rewritten_terms(&self) -> BTreeSet<Term> {
+        let has_twin =
+            |all: &[Sent], it: &Sent| all.iter().any(|other| other.mark.term == it.mark.term && other.mark != it.mark);
+        self.sent.values().flat_map(|all| all.iter().filter(|it| has_twin(all, it))).map(|it| it.mark.term).collect()
+    }
+
+    /// Every claim that was ever sent, with its entry.
+    pub(super) fn claims_sent(&self) -> impl Iterator<Item = (Mark, Claim)> {
+        self.sent.values().flatten().flat_map(Sent::claims)
+    }
+
+    /// The claims of the log that ends at this entry, back to a position.
+    pub(super) fn claims_through(&self, end: Mark, after: Position) -> impl Iterator<Item = (Mark, Claim)> {
+        let chain = std::iter::successors(self.find(end), |sent| self.find(sent.parent));
+        chain.take_while(move |sent| sent.mark.position > after).flat_map(Sent::claims)
+    }
+
+    /// Whether the sources of some earlier recovery had this record.
+    pub(super) fn was_kept(&self, record: &Record) -> bool {
+        self.kept.values().any(|kept| kept.records.iter().any(|(it, _)| it == record))
+    }
+
+    /// Whether some history has removed the node.
+    pub fn has_revoked(&self, node: NodeId) -> bool {
+        self.branches.iter().any(|branch| branch.view().registry.access.revoked.contains(&node))
+    }
+
     fn find(&self, mark: Mark) -> Option<&Sent> {
         self.sent.get(&mark.position)?.iter().find(|sent| sent.mark == mark)
     }
@@ -236,13 +263,6 @@ impl Tree {
         self.offered.get(&(leader, id)).copied()
     }
 
-    /// Tells a branch where the history of an entry parted from it.
-    fn note_fork_point(&mut self, branch: usize, head: Mark) {
-        let mut ancestors = std::iter::successors(Some(head), |mark| Some(self.find(*mark)?.parent));
-        let shared = ancestors.find(|mark| self.branches[branch].holds(*mark));
-        self.branches[branch].fork_points.extend(shared.map(|shared| (head, shared)));
-    }
-
     /// Notes that a leader holds an entry to be committed. Returns `None` if that was known.
     pub(super) fn commit(
         &mut self,
@@ -275,9 +295,8 @@ impl Tree {
         self.generations[era].1.get_or_insert(now);
         for (mark, payload) in fresh.into_iter().rev() {
             if let Payload::Recovery(recovery) = &payload {
-                recovery.sources.iter().flatten().for_each(|source| self.note_fork_point(branch, source.head));
                 let generation = recovery.term.generation;
-                self.branches[branch].backfilled.insert(generation, self.backfilled[&generation].clone());
+                self.branches[branch].kept.insert(generation, self.kept[&generation].clone());
             }
             self.branches[branch].append(mark, payload, now, coverage)?;
         }

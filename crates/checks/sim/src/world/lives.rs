@@ -63,12 +63,18 @@ impl World {
     }
 
     /// Runs `tallow recover`, which cannot count on the log, and so goes by the operator's own list of members.
-    pub(crate) fn administer_recovery(&mut self, options: RecoverOptions) -> NodeId {
+    pub(crate) fn administer_recovery(&mut self, options: RecoverOptions, gives_folders: bool) -> NodeId {
         let mut members: Vec<_> = self.ids(|_| true).iter().map(|id| self.nodes[id].member.clone()).collect();
         // A real roster also has the members whose machines were never started.
         members.extend(self.log().view().members.iter().filter(|it| !self.nodes.contains_key(&it.id)).cloned());
-        let id = self.run_command(Admin::new(Recover::new(options, &members), members.clone()), members);
-        self.observer.excuses.inquiries.insert(id, Inquiry::new(self.now));
+        let (mut recover, mut inquiry) = (Recover::new(options, &members), Inquiry::new(self.now));
+        for (node, folder, shelved) in if gives_folders { self.folders_of_removed() } else { Vec::new() } {
+            self.coverage.hit("recover: a removed node's folder is given");
+            inquiry.folders.push((node, folder.holdings(), shelved));
+            recover.add_donor(folder);
+        }
+        let id = self.run_command(Admin::new(recover, members.clone()), members);
+        self.observer.excuses.inquiries.insert(id, inquiry);
         id
     }
 

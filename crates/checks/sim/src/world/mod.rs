@@ -3,6 +3,7 @@
 mod archive;
 mod capacity;
 mod disks;
+mod folders;
 mod image;
 mod lives;
 mod network;

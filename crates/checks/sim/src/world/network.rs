@@ -109,6 +109,7 @@ impl World {
         if is_too_long(message, bytes.len(), self.nodes[&from].member.role) {
             return self.fail(Breach::Crashed.because(format!("node {from} sent {} bytes at once", bytes.len())));
         }
+        self.show_disk(from, message);
         // A relayed message is judged as it leaves its origin, as if it went straight to the other end.
         let role = self.nodes[&from].member.role;
         let mut unwrapped = None;

@@ -35,22 +35,18 @@ impl World {
                 self.observer.memories.note_overlooked(id, self.now);
             }
         }
-        admins.into_iter().for_each(|admin| self.note_reach_of(admin, &sequencers));
+        admins.into_iter().for_each(|admin| self.note_reach_of(admin));
     }
 
-    /// Notes whom a run of `tallow recover` cannot reach now, and which stores cannot reach which logs.
-    fn note_reach_of(&mut self, admin: NodeId, sequencers: &[NodeId]) {
+    /// Notes whom a run of `tallow recover` cannot reach now.
+    fn note_reach_of(&mut self, admin: NodeId) {
         if !self.observer.excuses.inquiries.contains_key(&admin) {
             return;
         }
         let is_absent = |id: &&NodeId| self.nodes[id].retired || !self.is_well(**id) || !self.is_linked(**id, admin);
         let absent: Vec<_> = self.nodes.keys().filter(is_absent).copied().collect();
-        let stores = self.ids(|member| member.role == Role::Store);
-        let pairs = stores.iter().flat_map(|&store| sequencers.iter().map(move |&sequencer| (store, sequencer)));
-        let parted: Vec<_> = pairs.filter(|&(store, sequencer)| !self.is_linked(store, sequencer)).collect();
         let inquiry = self.observer.excuses.inquiries.get_mut(&admin).expect("it was there above");
         inquiry.absent.extend(absent);
-        inquiry.parted.extend(parted);
     }
 
     /// Why a bank whose faults have ended may need `tallow recover`, although the zone `outcast` is still lost.
@@ -91,6 +87,8 @@ impl World {
             Some("no sequencer can vouch for the bank")
         } else if self.has_rivals(outcast) {
             Some("two generations know nothing of each other")
+        } else if self.has_unpooled_store(outcast) {
+            Some("a store keeps records that the bank may lack")
         } else if reports.iter().any(|(_, report)| report.missing.iter().any(is_of_undone_recovery)) {
             Some("the bank has gone back to before a recovery")
         } else if reports.iter().any(|(_, report)| report.missing.iter().any(|mark| observer.is_late_mark(mark))) {
@@ -169,6 +167,21 @@ impl World {
             .iter()
             .filter_map(|id| self.observer.voters.report(*id))
             .any(|report| report.fence > report.lineage.generation)
+    }
+
+    /// Whether a store says that it waits for a recovery, and may have cause: it has pooled for one, or some history or
+    /// record has been left behind.
+    pub(crate) fn has_unpooled_store(&self, outcast: Option<&str>) -> bool {
+        let tree = &self.observer.tree;
+        let has_loss = tree.branches.len() > 1 || !tree.log().ledger().losses.is_empty();
+        let awaits = |id: NodeId| {
+            let mut metrics = tallow_protocol::Metrics::default();
+            self.nodes[&id].running.iter().for_each(|running| running.process.report(&mut metrics));
+            metrics.samples.iter().any(|sample| sample.name == "store_awaits_recovery" && sample.value > 0.0)
+        };
+        let stores = self.ids(|member| member.role == Role::Store && Some(&*member.zone) != outcast);
+        let may_wait = |id: &NodeId| (has_loss || self.observer.pooling.contains(id)) && !self.is_ready(*id);
+        stores.into_iter().filter(may_wait).any(awaits)
     }
 
     /// Whether two sequencers cannot know that their disks are current.

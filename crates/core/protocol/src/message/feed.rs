@@ -43,6 +43,8 @@ pub struct Follow {
     pub seen: Mark,
     /// The last generation for which a recovery has made this very disk a [source](crate::Source).
     pub sealed: Generation,
+    /// Whether the store has [pooled](crate::Pooled) records. It can then only skip to a later generation.
+    pub has_pooled: bool,
     /// Whether the store has only the view and needs the rest of the ledger, as one of format version 1 does.
     pub wants_books: bool,
 }

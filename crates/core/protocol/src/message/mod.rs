@@ -108,7 +108,7 @@ messages! {
     30 Read(read::Read): Signer => Store;
     31 ReadReply(read::ReadReply): Store => Signer;
     32 Fetch(copy::Fetch): Store => Store;
-    33 FetchReply(copy::FetchReply): Store | Admin => Store;
+    33 FetchReply(copy::FetchReply): Store => Store;
     40 StoreQuery(store_admin::StoreQuery): Signer | Store | Admin => Store;
     41 StoreStatus(store_admin::StoreStatus): Store => Signer | Store | Admin;
     42 Recount(store_admin::Recount): Store | Admin => Store;
@@ -117,5 +117,9 @@ messages! {
     50 Inspect(recover::Inspect): Admin => Sequencer | Store | Signer;
     51 Inspected(recover::Inspected): Sequencer | Store | Signer => Admin;
     52 Backfill(recover::Backfill): Admin => Sequencer | Store;
-    53 FetchBackup(recover::FetchBackup): Store => Admin;
+    53 FetchLot(recover::FetchLot): Store => Admin;
+    54 Delivery(recover::Delivery): Admin => Store;
+    55 Seal(recover::Seal): Admin => Sequencer | Store;
+    56 Find(recover::Find): Admin => Store;
+    57 Found(recover::Found): Store => Admin;
 }

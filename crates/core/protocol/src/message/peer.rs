@@ -73,6 +73,8 @@ pub struct Report {
     pub history: History,
     /// The last entry that it knows to be committed, unless that rests on a recovery that may be unfinished.
     pub committed: Option<Mark>,
+    /// Those of the losses in its books.
+    pub cuts: Vec<crate::Cut>,
     /// Entries that it knows to be committed and that its log lacks.
     pub missing: Vec<Mark>,
     /// Of those among them that belong to later generations.

@@ -1,13 +1,12 @@
 //! Between `tallow recover` and the nodes: what each one holds of the bank's history.
 
-use super::copy::Fetch;
-use super::peer::Report;
+use super::peer::{LogEntry, LogId, Report};
+use super::read::Lookup;
 use super::view::Seen;
-use crate::{
-    EpochNumber, Generation, Incarnation, Incarnations, LastSeen, Ledger, Lot, Mark, Member, NodeId, Position, Remnant,
-    SlotSet, Source, Summary, Totals, View,
-};
+use crate::{Bequest, EpochNumber, Generation, Incarnation, Incarnations, LastSeen, Ledger, Lot, Mark, Member, NodeId};
+use crate::{Pooled, Position, Record, Records, SlotSet, Source, Summary, Totals, View};
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
 use tallow_cashu::Point;
 
@@ -21,6 +20,8 @@ pub struct Inspect {
     /// The commits that other nodes have named. A sequencer compares their hashes with its log, since those nodes may
     /// be unable to reach it.
     pub marks: Vec<Mark>,
+    /// Whether a sequencer is to send its [`Tail`].
+    pub wants_tail: bool,
 }
 
 /// Stops a node from learning anything more than the recovery can see.
@@ -32,32 +33,105 @@ pub struct Fence {
     pub incarnations: Incarnations,
 }
 
-/// Has a store take records from other nodes, and keep them aside for the recovery. Those nodes get it too, so that they
-/// let the store in. It is safe to send again.
+/// Has a source take lots, for good. Their donors get it too, so that they let the source in. It is safe to send again.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Backfill {
     /// The generation that the recovery is to begin.
     pub generation: Generation,
-    /// All that it has yet to take.
+    /// All that it has yet to take, in order.
     pub lots: Vec<Lot>,
-    /// Lots that it has taken for a history that ends elsewhere. It first drops all that it has backfilled of their slots,
-    /// but where that lies among its own withdrawn records.
-    pub stale: Vec<Lot>,
+    /// As in [`Pooled`].
+    pub bequest: Bequest,
     /// Every node that takes or gives a lot. An old disk may know nothing of the others.
     pub parties: Vec<Member>,
-    /// The donors that are only backups. The sender reads those, and answers a [`FetchBackup`].
-    pub backups: Vec<NodeId>,
-    /// Whether the store has all that it is to take, and must save that this disk is a [`Source`] of the generation.
-    pub seals: bool,
 }
 
-/// Asks the command that sent a [`Backfill`] for one chunk of a backup.
+/// Tells a node that the sources have saved all that they are to take of it, so that it may give up its data for this
+/// generation. A store saves that, and is a [`Source`] of the generation only on this very disk.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Seal {
+    /// The generation that the recovery is to begin.
+    pub generation: Generation,
+    /// The entry at which the node stood when it was read. It ignores the order if it stands elsewhere.
+    pub head: Mark,
+    /// Whether a store is to stay at that entry, as if it had pooled. More of its own history would make it no source.
+    pub freezes: bool,
+}
+
+/// Asks the command that sent a [`Backfill`] for the next part of a lot.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct FetchBackup {
-    /// The store that wrote the backup.
-    pub donor: NodeId,
-    /// What that store would be asked.
-    pub fetch: Fetch,
+pub struct FetchLot {
+    /// Comes back in the answer.
+    pub id: u64,
+    /// The lot.
+    pub lot: Lot,
+    /// From the last [`Parcel`], or empty at the start.
+    pub cursor: Bytes,
+}
+
+/// The answer to a [`FetchLot`].
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Delivery {
+    /// From the question.
+    pub id: u64,
+    /// There is none if the donor is not ready.
+    pub parcel: Option<Parcel>,
+}
+
+/// Part of a lot. It may hold records of other slots, and records that have come before.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Parcel {
+    /// Chunks in the storage engine's encoding. Those that follow on from each other make the fewest files.
+    pub chunks: Vec<Bytes>,
+    /// Records in any order.
+    pub records: Records,
+    /// Where the next parcel starts, unless this is the last.
+    pub next: Option<Bytes>,
+}
+
+/// A copy of the bank's data that no node serves, such as a stopped node's folder. The command reads it for the sources.
+///
+/// Its history may be the one that goes on, but it is never a source or a voter.
+pub trait Donor {
+    /// The node that wrote it, if one did. A recovery does not wait for that node's records.
+    fn node(&self) -> Option<NodeId>;
+
+    /// What to call it, if no node wrote it.
+    fn name(&self) -> String {
+        "a folder".into()
+    }
+
+    /// The commits that it knows of, and their lineage.
+    fn seen(&self) -> Seen;
+
+    /// What it has. A log's holdings come with its [`Tail`].
+    fn holdings(&self) -> Holdings;
+
+    /// Sees to it that nothing is added before this generation begins. It is called until it says that this is so.
+    fn close(&mut self, _: Generation) -> bool {
+        true
+    }
+
+    /// The part of a lot that starts at a cursor of its own making, or `None` if it must be asked again.
+    fn read(&mut self, lot: &Lot, cursor: &[u8]) -> Option<Parcel>;
+}
+
+/// Asks a source what it has under some keys, whether or not it is complete.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Find {
+    /// Comes back in the answer.
+    pub id: u64,
+    /// The keys.
+    pub lookups: Vec<Lookup>,
+}
+
+/// The answer to a [`Find`].
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Found {
+    /// From the question.
+    pub id: u64,
+    /// Every record that any look-up met, without its witness.
+    pub records: Vec<Record>,
 }
 
 /// The answer to an [`Inspect`].
@@ -104,7 +178,17 @@ pub struct LogHoldings {
     pub ledger: Ledger,
     /// It can supply the entries after this position.
     pub after_min: Position,
-    /// The totals as of the last entry that it knows to be committed, which is as far as it feeds stores.
+    /// The last entry that it has applied. It knows that one to be committed, or a recovery has gone on from it.
+    pub settled: Mark,
+    /// It has no claim after this entry, up to `settled`. If it has none at all, this is the mark of the empty log.
+    pub written: Mark,
+    /// Whether it has claims after `settled`.
+    pub has_unsettled_claims: bool,
+    /// Present if it was asked for.
+    pub tail: Option<Box<Tail>>,
+    /// The last generation for which this process has had a [`Seal`].
+    pub sealed: Generation,
+    /// The totals as of `settled`.
     pub committed_totals: BTreeMap<EpochNumber, Totals>,
     /// Whether it refuses a leader whose log contradicts its own.
     pub is_forked: bool,
@@ -114,6 +198,17 @@ pub struct LogHoldings {
     pub sources: Vec<Source>,
     /// That generation.
     pub sources_of: Generation,
+}
+
+/// The entries of a log that it does not know to be committed.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Tail {
+    /// As of the entry before them.
+    pub settled: Summary,
+    /// Raft's name for that entry.
+    pub after: LogId,
+    /// The entries.
+    pub entries: Vec<LogEntry>,
 }
 
 /// A store's records.
@@ -127,22 +222,67 @@ pub struct RecordHoldings {
     pub has_books: bool,
     /// The slots of which it holds every record up to that entry.
     pub complete: SlotSet,
-    /// What it has of other slots.
-    pub remnants: Vec<Remnant>,
-    /// The slots of which it may have withdrawn records of its own.
+    /// The slots of which it may have any record, in use or not.
+    pub touched: SlotSet,
+    /// The slots of which it has records that it has taken out of use.
     pub withdrawn: SlotSet,
+    /// Whether some of those are of a history that it has left.
+    pub has_foreign_withdrawn: bool,
     /// How far it has read the log again from its start, to make slots complete.
     pub reread: Position,
-    /// What it has taken from other nodes, and not yet put to use.
-    pub backfilled: Vec<Lot>,
-    /// How much this process has received of such lots.
-    pub backfilled_bytes: u64,
+    /// Present once it has set out to take a lot, until a generation begins.
+    pub pooled: Option<Pooled>,
+    /// The lots that this process has taken, and for which generation.
+    pub taken: (Generation, Vec<Lot>),
+    /// How much this process has received of lots.
+    pub taken_bytes: u64,
     /// About how many records it has, complete or not.
     pub records: u64,
     /// The highest generation that a recovery has set out to begin. A sequencer on a new disk has forgotten it.
     pub fence: Generation,
-    /// The last generation for which a recovery has made this very disk a source.
+    /// The last generation for which this very disk has had a [`Seal`].
     pub sealed: Generation,
+    /// Whether it has got records since that seal. The recovery may not have read those.
+    pub has_outgrown_seal: bool,
     /// The nodes whose certificates it refuses.
     pub refused: BTreeSet<NodeId>,
+}
+
+impl RecordHoldings {
+    /// Those of a copy that has every record of these slots, and nothing else.
+    pub fn new(summary: Summary, complete: SlotSet) -> Self {
+        Self {
+            written: summary.history.head(),
+            summary,
+            has_books: true,
+            touched: complete.clone(),
+            complete,
+            withdrawn: SlotSet::default(),
+            has_foreign_withdrawn: false,
+            reread: 0,
+            pooled: None,
+            taken: Default::default(),
+            taken_bytes: 0,
+            records: 0,
+            fence: Generation::default(),
+            sealed: Generation::default(),
+            has_outgrown_seal: false,
+            refused: BTreeSet::new(),
+        }
+    }
+
+    /// The last entry that it has applied.
+    pub fn head(&self) -> Mark {
+        self.summary.history.head()
+    }
+
+    /// The generation whose recovery has read all that it has, if any has.
+    pub fn read_for(&self) -> Generation {
+        if self.has_outgrown_seal { Generation::default() } else { self.sealed }
+    }
+
+    /// The last entries of the histories whose records it may have in use.
+    pub fn origins(&self) -> impl Iterator<Item = Mark> {
+        self.pooled.iter().flat_map(|pooled| pooled.origins.iter().copied()).chain([self.written])
+    }
 }

@@ -17,10 +17,15 @@ const COMMIT_WAIT: Duration = Duration::from_secs(1);
 /// How long the sequencers may take to produce the books of an entry that is committed.
 const BOOKS_WAIT: Duration = Duration::from_secs(5);
 
+/// How long a recovery waits for the recount that raises the books.
+const RAISE_WAIT: Duration = Duration::from_secs(30);
+
 /// How many positions to try when nodes restart or rebuild in the meantime.
 const ATTEMPTS_MAX: u32 = 3;
 
 /// Commits an audit entry, then compares the sequencers' books with every replica's recount as of that entry.
+///
+/// The first that can count every range after a recovery has pooled records also raises the books to them.
 #[derive(Debug, Default)]
 pub struct Audit {
     propose_at: Duration,
@@ -28,6 +33,18 @@ pub struct Audit {
     attempt: Option<Attempt>,
     /// What the last attempt showed, if it was incomplete.
     incomplete: Option<AuditReport>,
+    /// A report whose raise has yet to commit.
+    raising: Option<AuditReport>,
+    /// Whether one replica of each range is enough, since it is run only for the raise.
+    is_for_raise: bool,
+}
+
+/// Raises the books to the records that a recovery has pooled, if a recount is done in time. It yields the bank's deficit,
+/// or `None` if it has left the raise to the next audit.
+#[derive(Debug)]
+pub struct RaiseBooks {
+    audit: Audit,
+    ends_at: Option<Duration>,
 }
 
 /// The audit at one position.
@@ -44,6 +61,17 @@ impl Attempt {
     /// The stores that answered for some range at this position. Those that were still copying are left out.
     fn replicas(ledger: &Ledger) -> BTreeSet<NodeId> {
         ledger.view.placement.ranges.iter().flat_map(|range| range.replicas.iter().copied()).collect()
+    }
+
+    fn has_count_of_each_range(&self, ledger: &Ledger) -> bool {
+        let counts =
+            self.recounts.values().filter_map(|it| if let RecountState::Counted(all) = it { Some(all) } else { None });
+        ledger
+            .view
+            .placement
+            .ranges
+            .iter()
+            .all(|range| counts.clone().flatten().any(|count| count.slots == range.slots))
     }
 
     /// Asks for what is missing. Returns `None` if nothing is.
@@ -74,6 +102,15 @@ impl Audit {
     /// An audit of the bank as it is now.
     pub fn new() -> Self {
         Self::default()
+    }
+
+    fn conclude(&mut self, report: AuditReport, bank: &mut Survey, cx: &mut Context<NoJob>) -> Step<AuditReport> {
+        if report.verdict != Verdict::Unknown || self.attempts == ATTEMPTS_MAX {
+            return Step::Done(report);
+        }
+        (self.attempt, self.incomplete, self.propose_at) = (None, Some(report), cx.now + COMMIT_WAIT);
+        bank.take_outcome();
+        Step::waiting("starting again, as the recount was incomplete")
     }
 
     fn mark(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Step<AuditReport> {
@@ -120,6 +157,19 @@ impl Procedure for Audit {
     type Output = AuditReport;
 
     fn step(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Result<Step<AuditReport>, Error> {
+        if let Some(report) = self.raising.take() {
+            let (raise, books) =
+                (report.raise.as_ref().expect("it is raising"), bank.leader().map(|(_, it)| &it.ledger));
+            if books.is_some_and(|books| !books.awaits_recount() || books.view.generation != raise.generation) {
+                return Ok(self.conclude(report, bank, cx));
+            }
+            if cx.now >= self.propose_at {
+                self.propose_at = cx.now + COMMIT_WAIT;
+                bank.propose(Command::RaiseBooks(Box::new(raise.clone())), cx);
+            }
+            self.raising = Some(report);
+            return Ok(Step::waiting("raising the books to the records that a recovery pooled"));
+        }
         let Some(attempt) = &self.attempt else { return Ok(self.mark(bank, cx)) };
         // These orders bypass the survey, since a sequencer that has restarted may refuse and the others will do.
         for sequencer in bank.members().iter().filter(|member| member.role == Role::Sequencer) {
@@ -128,6 +178,7 @@ impl Procedure for Audit {
             }
         }
         let progress = match attempt.books.values().next() {
+            Some(ledger) if self.is_for_raise && attempt.has_count_of_each_range(ledger) => None,
             Some(ledger) => attempt.collect(bank, ledger, cx),
             None if cx.now < attempt.began + BOOKS_WAIT => return Ok(Step::waiting("fetching the books")),
             None => None,
@@ -136,12 +187,11 @@ impl Procedure for Audit {
             return Ok(Step::Working(progress));
         }
         let report = AuditReport::new(attempt, bank);
-        if report.verdict != Verdict::Unknown || self.attempts == ATTEMPTS_MAX {
-            return Ok(Step::Done(report));
+        if report.raise.is_none() {
+            return Ok(self.conclude(report, bank, cx));
         }
-        (self.attempt, self.incomplete, self.propose_at) = (None, Some(report), cx.now + COMMIT_WAIT);
-        bank.take_outcome();
-        Ok(Step::waiting("starting again, as the recount was incomplete"))
+        (self.raising, self.propose_at) = (Some(report), cx.now);
+        Ok(Step::waiting("raising the books to the records that a recovery pooled"))
     }
 
     fn handle(&mut self, from: NodeId, message: &Message) {
@@ -166,7 +216,39 @@ impl Procedure for Audit {
     }
 
     fn give_up(&mut self, bank: &Survey, progress: &Progress) -> Result<AuditReport, Error> {
-        let report = self.attempt.as_ref().map(|attempt| AuditReport::new(attempt, bank)).or(self.incomplete.take());
+        // A raise that has not committed must not show in the figures.
+        let report =
+            self.attempt.as_ref().map(|attempt| AuditReport::new(attempt, bank)).filter(|it| it.raise.is_none());
+        let report = report.or(self.incomplete.take());
         Ok(report.unwrap_or_else(|| AuditReport::unknown(None, format!("no progress while {progress}"))))
+    }
+}
+
+impl Default for RaiseBooks {
+    fn default() -> Self {
+        Self { audit: Audit { is_for_raise: true, ..Audit::default() }, ends_at: None }
+    }
+}
+
+impl Procedure for RaiseBooks {
+    type Output = Option<u128>;
+
+    fn step(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Result<Step<Option<u128>>, Error> {
+        if let Some((_, leader)) = bank.leader().filter(|(_, leader)| !leader.ledger.awaits_recount()) {
+            return Ok(Step::Done(Some(leader.ledger.deficit)));
+        }
+        let is_late = cx.now >= *self.ends_at.get_or_insert(cx.now + RAISE_WAIT);
+        Ok(match self.audit.step(bank, cx)? {
+            Step::Working(progress) if !is_late => Step::Working(progress),
+            _ => Step::Done(None),
+        })
+    }
+
+    fn handle(&mut self, from: NodeId, message: &Message) {
+        self.audit.handle(from, message);
+    }
+
+    fn give_up(&mut self, _: &Survey, _: &Progress) -> Result<Option<u128>, Error> {
+        Ok(None)
     }
 }

@@ -6,6 +6,7 @@ use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use tallow_protocol::message::store_admin::{RangeCount, RecountState};
+use tallow_protocol::{Command, NUMBERED, Raise};
 use tallow_protocol::{EpochNumber, EpochState, Ledger, Position, Range, Totals};
 use tallow_protocol::{is_keyless, is_money};
 
@@ -40,6 +41,9 @@ pub struct AuditReport {
     pub failures: Vec<String>,
     /// What could not be checked.
     pub doubts: Vec<String>,
+    /// What lifts the books to the records that a recovery pooled, if that was due. The figures above include it.
+    #[serde(skip)]
+    pub raise: Option<Raise>,
 }
 
 /// One keyset in an audit.
@@ -58,7 +62,17 @@ impl AuditReport {
 
     fn empty(position: Option<Position>) -> Self {
         let (epochs, failures, doubts) = Default::default();
-        Self { verdict: Verdict::Unknown, position, money: None, epochs, records: 0, tombstones: 0, failures, doubts }
+        Self {
+            verdict: Verdict::Unknown,
+            position,
+            money: None,
+            epochs,
+            records: 0,
+            tombstones: 0,
+            failures,
+            doubts,
+            raise: None,
+        }
     }
 
     pub(super) fn new(attempt: &Attempt, bank: &Survey) -> Self {
@@ -79,7 +93,12 @@ impl AuditReport {
                 _ => recounted = None,
             }
         }
-        report.compare_books(ledger, recounted);
+        let (mut ledger, is_due) = (ledger.clone(), ledger.awaits_recount() && report.failures.is_empty());
+        report.raise = recounted.as_ref().filter(|_| is_due).map(|recounted| raise(&ledger, recounted));
+        if let Some(raise) = &report.raise {
+            ledger.apply_command(attempt.position, &Command::RaiseBooks(Box::new(raise.clone())));
+        }
+        report.compare_books(&ledger, recounted);
 
         report.verdict = match (report.failures.is_empty(), report.doubts.is_empty()) {
             (false, _) => Verdict::Fail,
@@ -127,8 +146,10 @@ impl AuditReport {
 
     fn compare_books(&mut self, ledger: &Ledger, mut recounted: Option<BTreeMap<EpochNumber, Totals>>) {
         let mut all = Totals::default();
+        // Another history may have opened keysets that this one has yet to.
+        let is_foreign = |epoch| ledger.view.epoch(epoch).is_none() && ledger.totals.contains_key(&epoch);
         let used = ledger.totals.keys().chain(recounted.iter().flat_map(BTreeMap::keys));
-        let keyless: BTreeSet<_> = used.copied().filter(|&epoch| is_keyless(epoch)).collect();
+        let keyless: BTreeSet<_> = used.copied().filter(|&epoch| is_keyless(epoch) || is_foreign(epoch)).collect();
         for number in keyless.into_iter().chain(ledger.view.epochs.iter().map(|epoch| epoch.number)) {
             let (epoch, books) = (ledger.view.epoch(number), ledger.totals.get(&number).copied().unwrap_or_default());
             let recount = recounted.as_mut().filter(|_| epoch.is_none_or(|epoch| epoch.state != EpochState::Archived));
@@ -159,13 +180,26 @@ impl AuditReport {
     }
 }
 
+/// How the records differ from the books, in each epoch that can be recounted.
+fn raise(ledger: &Ledger, recounted: &BTreeMap<EpochNumber, Totals>) -> Raise {
+    let is_archived =
+        |epoch: &EpochNumber| ledger.view.epoch(*epoch).is_some_and(|it| it.state == EpochState::Archived);
+    let excess = |of: &BTreeMap<EpochNumber, Totals>, over: &BTreeMap<EpochNumber, Totals>| {
+        let each =
+            of.iter().map(|(epoch, totals)| (*epoch, totals.since(over.get(epoch).unwrap_or(&Totals::default()))));
+        each.filter(|(epoch, excess)| !is_archived(epoch) && *excess != Totals::default()).collect()
+    };
+    let (by, unrecorded) = (excess(recounted, &ledger.totals), excess(&ledger.totals, recounted));
+    Raise { generation: ledger.view.generation, by, unrecorded }
+}
+
 /// Whether the records of an epoch add up to its books, but for the losses that operators have accepted.
 fn is_explained(epoch: EpochNumber, recount: Totals, ledger: &Ledger) -> bool {
     let books = ledger.totals.get(&epoch).copied().unwrap_or_default();
     let mut recount_max = recount;
     ledger.losses.iter().filter_map(|loss| loss.unrecorded.get(&epoch)).for_each(|lost| recount_max += *lost);
-    let may_exceed =
-        ledger.losses.iter().any(|loss| loss.uncounted_through.is_some_and(|last| epoch <= last || is_keyless(epoch)));
+    // A feed's totals number its items, so they are never raised to those of another history.
+    let may_exceed = ledger.awaits_recount() || NUMBERED.contains(&epoch) && !ledger.losses.is_empty();
     books.since(&recount_max) == Totals::default() && (may_exceed || recount.since(&books) == Totals::default())
 }
 
@@ -192,6 +226,9 @@ impl fmt::Display for AuditReport {
             let headings = ["EPOCH", "STATE", "ISSUED", "SPENT", "EXPIRED", "OUTSTANDING", "RECOUNT"];
             table::write(f, headings, self.epochs.iter().map(row))?;
             writeln!(f)?;
+        }
+        if self.raise.as_ref().is_some_and(|raise| !raise.by.is_empty()) {
+            writeln!(f, "The books have been raised to the records that a recovery pooled.")?;
         }
         self.failures.iter().try_for_each(|failure| writeln!(f, "wrong: {failure}"))?;
         self.doubts.iter().try_for_each(|doubt| writeln!(f, "unchecked: {doubt}"))?;

@@ -37,6 +37,7 @@ impl Store {
                 slots: view.placement.owned_by(id),
                 after: Mark::default(),
                 seen: Mark::default(),
+                has_pooled: false,
                 wants_books: false,
             },
             seen: Seen::default(),

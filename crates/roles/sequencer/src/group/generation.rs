@@ -11,7 +11,7 @@ use crate::state::State;
 use crate::{Context, Error, encode};
 use tallow_protocol::message::peer::LogId;
 use tallow_protocol::message::peer::{LogEntry, Payload, Report};
-use tallow_protocol::message::recover::{Holdings, Inspect, Inspected, LogHoldings};
+use tallow_protocol::message::recover::{Holdings, Inspect, Inspected, LogHoldings, Seal};
 use tallow_protocol::message::sequencer_admin::{Install, Outcome};
 use tallow_protocol::message::view::Seen;
 use tallow_protocol::{ChainHash, Generation, History, Lineage};
@@ -26,7 +26,7 @@ pub(super) enum Entering {
 }
 
 impl Group {
-    pub fn inspect(&mut self, Inspect { id, fence, marks }: Inspect) -> Result<Inspected, Error> {
+    pub fn inspect(&mut self, Inspect { id, fence, marks, wants_tail }: Inspect) -> Result<Inspected, Error> {
         if let Some(fence) = fence {
             self.raise_fence(fence.generation);
         }
@@ -34,10 +34,7 @@ impl Group {
         // Some may be from nodes that this log does not list.
         marks.iter().for_each(|mark| _ = self.note_mark(mark));
         self.review_missing();
-        let mut end = self.state.clone();
-        for entry in self.log().entries_after(end.position()) {
-            end.apply(entry)?;
-        }
+        let end = self.state.through_end_of(self.log())?;
         // A recovery compares outlines, which cannot show that somebody saw another entry in the place of one in our tail.
         let is_tail_forked = self.missing.marks().iter().any(|mark| end.history.covers(mark) && !self.holds(mark));
         let end = if is_tail_forked { self.state.clone() } else { end };
@@ -47,22 +44,18 @@ impl Group {
         let own = self.report();
         let may_prove = has_heard_all && !is_tail_forked;
         let is_proven = own.is_proven && may_prove;
-        let report = Report { last: end.id, history: end.history, is_proven, ..own };
+        let held = self.state.holdings(self.log(), end, wants_tail);
+        let report = Report { last: held.report.last, history: held.report.history, is_proven, ..own };
         let marks = report.committed.iter().chain(&report.missing).copied().collect();
-        let after_min = self.log().unbroken_after();
-        let restart = end.restart.filter(|restart| restart.summary.history.head().position >= after_min);
         let holdings = LogHoldings {
             incarnation: self.sessions.own,
             report,
             // Release 0.3.0 trusted its marker during a hold too.
             has_marker: self.has_marker && self.vouches && may_prove,
-            ledger: end.ledger,
-            after_min,
-            committed_totals: self.state.ledger.totals.clone(),
+            sealed: self.rivals.sealed,
             is_forked: self.forked_from.is_some(),
             rivals: self.rivals.commits().collect(),
-            sources_of: restart.as_ref().map(|it| it.summary.history.head().generation()).unwrap_or_default(),
-            sources: restart.map(|restart| restart.sources).unwrap_or_default(),
+            ..held
         };
         Ok(Inspected {
             id,
@@ -77,6 +70,13 @@ impl Group {
             tracing::warn!(generation = generation.number, "leaving Raft for a recovery");
             self.fence = generation;
             self.fall_silent();
+        }
+    }
+
+    /// Takes note that a recovery has read its log, so that it may follow into that generation.
+    pub fn seal(&mut self, Seal { generation, head, .. }: Seal) {
+        if generation == self.fence && head == self.state.mark() {
+            self.rivals.sealed = generation;
         }
     }
 

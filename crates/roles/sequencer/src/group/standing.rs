@@ -30,6 +30,8 @@ pub(crate) enum Standing<'a> {
 /// Why a sequencer takes no part in the bank, where it may take a recovery to change that.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Stoppage<'a> {
+    /// The bank has gone on in a generation that may lack some of its records.
+    Unpooled,
     /// A recovery has begun and is not finished.
     Recovering,
     /// This entry was committed, and no log in reach holds it.
@@ -107,6 +109,7 @@ impl Group {
 
     pub fn stoppage(&self) -> Option<Stoppage<'_>> {
         match (self.standing(), self.lost_mark()) {
+            _ if self.keeps_log() => Some(Stoppage::Unpooled),
             _ if self.is_fenced() => Some(Stoppage::Recovering),
             (Standing::Waiting(Obstacle::HistoryLost(mark)), _) => Some(Stoppage::HistoryLost(*mark)),
             (Standing::Waiting(Obstacle::Damaged(nodes)), _) => Some(Stoppage::Damaged(nodes)),

@@ -4,6 +4,7 @@
 //! files up to it, one synced frame at a time. Entries of the newest two segments stay in memory; older ones come
 //! back through [`History`].
 
+mod folder;
 mod frame;
 mod history;
 mod marker;
@@ -15,6 +16,7 @@ mod v2;
 mod v4;
 mod writer;
 
+pub use folder::Backup;
 pub(crate) use frame::{Promises, Segment};
 pub(crate) use history::{Load, Loaded};
 pub(crate) use marker::Trust;

@@ -17,7 +17,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use tallow_disk::{Disk, Salvage, Sidestep, is_damage};
 use tallow_protocol::message::peer::LogId;
-use tallow_protocol::{NodeId, Role, View, admits};
+use tallow_protocol::{Fingerprint, NodeId, Role, View, admits};
 
 /// Writes the log of one of a new bank's first sequencers.
 ///
@@ -57,12 +57,20 @@ pub(crate) struct Recovered {
 }
 
 /// What one segment says.
-struct Replay {
-    log: Log,
-    state: State,
-    promises: Promises,
+pub(super) struct Replay {
+    pub node: NodeId,
+    pub log: Log,
+    pub state: State,
+    pub promises: Promises,
     /// The ends of the last frame but one, and of the last.
     ends: [FrameEnd; 2],
+}
+
+/// Whose log it must be. Without a node, it may be any sequencer's.
+#[derive(Clone, Copy)]
+pub(super) struct Owner {
+    pub bank: Fingerprint,
+    pub node: Option<NodeId>,
 }
 
 pub(crate) fn recover(
@@ -77,8 +85,13 @@ pub(crate) fn recover(
     // A killed process may have left changes that we can see but that a power loss would undo.
     disk.sync_names()?;
     let sequences = sequences(&*disk)?;
-    let (Replay { mut log, state, mut promises, ends }, mut lost, may_go_on) =
-        replay_newest(config, &*disk, &sequences)?;
+    let owner = Owner { bank: config.genesis.charter.bank, node: Some(config.id) };
+    let (replay, mut lost, may_go_on) = replay_newest(owner, &*disk, &sequences)?;
+    let Replay { mut log, state, mut promises, ends, .. } = replay.unwrap_or_else(|| {
+        let state = State::genesis(&config.genesis);
+        let log = Log::starting_at(&state, vec![state.id], Vec::new());
+        Replay { node: config.id, log, state, promises: Promises::default(), ends: Default::default() }
+    });
     let held = log.segments.iter().rposition(|segment| sequences.binary_search(&segment.sequence).is_err());
     log.segments.drain(..held.map_or(0, |missing| missing + 1));
 
@@ -115,7 +128,7 @@ pub(crate) fn recover(
     Ok(Recovered { log, writer, state, promises, trust })
 }
 
-fn sequences(disk: &dyn Disk) -> Result<Vec<u64>, Error> {
+pub(super) fn sequences(disk: &dyn Disk) -> Result<Vec<u64>, Error> {
     Ok(disk.list()?.iter().filter_map(|name| Segment::sequence_in(name)).collect())
 }
 
@@ -134,7 +147,7 @@ fn salvage(disk: &dyn Disk, name: &str, bytes_max: u64) -> io::Result<Salvage> {
 /// Names the spare as the next segment if it had become that, and the new name was lost or not yet given.
 ///
 /// Returns whether a read error leaves that unknown.
-fn name_used_spare(disk: &dyn Disk) -> Result<bool, Error> {
+pub(super) fn name_used_spare(disk: &dyn Disk) -> Result<bool, Error> {
     let Some(sequence) = sequences(disk)?.last().map(|last| last + 1) else { return Ok(false) };
     let head = match salvage(disk, SPARE, frame::BLOCK_BYTES as u64) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
@@ -155,7 +168,11 @@ fn name_used_spare(disk: &dyn Disk) -> Result<bool, Error> {
 
 /// Replays the newest segment whose checkpoint is whole. Also says how far entries that are now lost reached, and whether
 /// a read error may hide more.
-fn replay_newest(config: &Config, disk: &dyn Disk, sequences: &[u64]) -> Result<(Replay, Option<LogId>, bool), Error> {
+pub(super) fn replay_newest(
+    owner: Owner,
+    disk: &dyn Disk,
+    sequences: &[u64],
+) -> Result<(Option<Replay>, Option<LogId>, bool), Error> {
     let (mut lost, mut may_go_on) = (None, false);
     for &sequence in sequences.iter().rev() {
         let Salvage { bytes, unreadable } = salvage(disk, &Segment::name(sequence), u64::MAX)?;
@@ -170,21 +187,18 @@ fn replay_newest(config: &Config, disk: &dyn Disk, sequences: &[u64]) -> Result<
         }
         if let Some(mut checkpoint) = checkpoint {
             checkpoint.segments.last_mut().into_iter().for_each(|segment| segment.bytes = bytes.len() as u64);
-            return Ok((replay(config, checkpoint, scan.frames)?, lost, may_go_on));
+            return Ok((Some(replay(owner, checkpoint, scan.frames)?), lost, may_go_on));
         }
     }
-    let state = State::genesis(&config.genesis);
-    let log = Log::starting_at(&state, vec![state.id], Vec::new());
-    let empty = Replay { log, state, promises: Promises::default(), ends: Default::default() };
-    Ok((empty, lost.or(Some(LogId::MAX)), may_go_on))
+    Ok((None, lost.or(Some(LogId::MAX)), may_go_on))
 }
 
-fn replay(config: &Config, checkpoint: Checkpoint, frames: Vec<(Frame, FrameEnd)>) -> Result<Replay, Error> {
+fn replay(owner: Owner, checkpoint: Checkpoint, frames: Vec<(Frame, FrameEnd)>) -> Result<Replay, Error> {
     let mut state: State = borsh::from_slice(&checkpoint.state)?;
-    if state.view().charter.bank != config.genesis.charter.bank {
+    if state.view().charter.bank != owner.bank {
         return Err(Error::OtherBank);
     }
-    if checkpoint.node != config.id {
+    if owner.node.is_some_and(|node| node != checkpoint.node) {
         return Err(Error::OtherNode(checkpoint.node));
     }
     if !checkpoint.agrees_with(&state) {
@@ -205,7 +219,7 @@ fn replay(config: &Config, checkpoint: Checkpoint, frames: Vec<(Frame, FrameEnd)
     }
     // Format version 2 kept no lineage, but the outline shows what the generation descends from.
     promises.lineage.merge(&state.history.lineage());
-    Ok(Replay { log, state, promises, ends })
+    Ok(Replay { node: checkpoint.node, log, state, promises, ends })
 }
 
 impl Checkpoint {

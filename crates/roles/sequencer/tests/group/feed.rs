@@ -150,21 +150,14 @@ fn a_fenced_sequencer_lets_in_the_stores_that_backfill() {
         rig.post(
             CLIENT,
             1,
-            Backfill {
-                generation,
-                lots: Vec::new(),
-                stale: Vec::new(),
-                parties: vec![new.clone()],
-                backups: Vec::new(),
-                seals: false,
-            },
+            Backfill { generation, lots: Vec::new(), parties: vec![new.clone()], bequest: Default::default() },
         );
         rig.run(ms(100));
         rig.node(1).admits(20)
     };
     assert!(!admits(&mut rig));
     let fence = Some(Fence { generation, incarnations: Default::default() });
-    rig.post(CLIENT, 1, Inspect { id: 0, fence, marks: Vec::new() });
+    rig.post(CLIENT, 1, Inspect { id: 0, fence, marks: Vec::new(), wants_tail: false });
     rig.run(ms(100));
     assert!(admits(&mut rig));
 }
@@ -373,7 +366,11 @@ fn a_store_on_a_fork_does_not_keep_old_marks_from_being_checked() {
     follow.after.hash = [7; 16];
     let mut ask = |id| {
         rig.post(CLIENT, leader, Follow { attempt: id, ..follow.clone() });
-        rig.post(CLIENT, leader, Inspect { id, fence: None, marks: Vec::from_iter((id > 20).then_some(old)) });
+        rig.post(
+            CLIENT,
+            leader,
+            Inspect { id, fence: None, marks: Vec::from_iter((id > 20).then_some(old)), wants_tail: false },
+        );
         rig.run(ms(20));
         rig.receive(ms(0), |it| if let Message::Inspected(it) = it { Some(it.is_synced) } else { None }).unwrap()
     };

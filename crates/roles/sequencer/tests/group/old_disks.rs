@@ -83,7 +83,8 @@ fn what_a_zone_that_missed_a_recovery_commits_with_an_old_disk_is_not_dropped() 
     rig.node(demoted).is_paused = false;
     rig.run(ms(15_000));
     assert!(!commits(&mut rig, 2), "a committed spend was dropped with no command");
-    VOTERS.into_iter().for_each(|id| assert!(rig.status(id).alarms.concat().contains("history lost")));
+    let says = |id, what| rig.status(id).alarms.concat().contains(what);
+    assert!(says(restored, "history lost") && says(demoted, "history lost") && says(missing, "keeps spends"));
 }
 
 /// The life of a sequencer that its answer to a signer names.

@@ -295,7 +295,7 @@ fn two_old_disks_stop_the_bank_if_anyone_has_seen_more_even_after_that_node_has_
 #[test]
 fn a_roll_call_that_gave_up_on_a_signer_is_no_proof_for_a_recovery() {
     let is_proven = |rig: &mut Rig, id| {
-        rig.post(CLIENT, id, Inspect { id: 0, fence: None, marks: Vec::new() });
+        rig.post(CLIENT, id, Inspect { id: 0, fence: None, marks: Vec::new(), wants_tail: false });
         let is_proven = rig.receive(ms(100), |message| match message {
             Message::Inspected(Inspected { holdings: Holdings::Log(log), .. }) => {
                 Some(log.report.is_proven || log.has_marker)
@@ -419,7 +419,7 @@ fn a_recovery_is_not_offered_a_tail_that_a_mark_contradicts() {
     let rival = rig.status(leader).mark.unwrap().mark.next(None, [7; 16]);
     rig.observers.get_mut(&4).unwrap().marks = vec![rival];
     rig.run(ms(100));
-    rig.post(CLIENT, leader, Inspect { id: 0, fence: None, marks: Vec::new() });
+    rig.post(CLIENT, leader, Inspect { id: 0, fence: None, marks: Vec::new(), wants_tail: false });
     let seems_to_hold = rig.receive(ms(100), |message| match message {
         Message::Inspected(Inspected { holdings: Holdings::Log(log), .. }) => Some(log.report.history.covers(&rival)),
         _ => None,
@@ -434,7 +434,7 @@ fn a_recovery_is_told_of_a_fork_that_only_a_node_out_of_our_reach_has_seen() {
     let leader = rig.leader();
     let rival = rig.status(leader).mark.unwrap().mark.next(None, [7; 16]);
     rig.commit(0..2);
-    rig.post(CLIENT, leader, Inspect { id: 0, fence: None, marks: vec![rival] });
+    rig.post(CLIENT, leader, Inspect { id: 0, fence: None, marks: vec![rival], wants_tail: false });
     let marks =
         rig.receive(ms(100), |it| if let Message::Inspected(it) = it { Some(it.seen.marks.clone()) } else { None });
     assert!(marks.unwrap().contains(&rival.forked()));

@@ -520,7 +520,7 @@ impl Rig {
         let generation = lineage.generation;
         let logs = BTreeMap::from(reached.map(|node| {
             let fence = Some(Fence { generation, incarnations: Default::default() });
-            self.post(CLIENT, node, Inspect { id: 0, fence, marks: Vec::new() });
+            self.post(CLIENT, node, Inspect { id: 0, fence, marks: Vec::new(), wants_tail: false });
             let log = self.receive(ms(100), |message| match message {
                 Message::Inspected(Inspected { holdings: Holdings::Log(log), .. }) => Some(log.clone()),
                 _ => None,
@@ -568,6 +568,7 @@ impl Rig {
             after,
             seen: after,
             sealed: Default::default(),
+            has_pooled: false,
             wants_books: false,
         }
     }

@@ -2,6 +2,7 @@
 
 use crate::rig::*;
 use tallow_disk::SimDisk;
+use tallow_protocol::message::recover::Seal;
 use tallow_protocol::message::recover::{Holdings, Inspect, Inspected};
 use tallow_protocol::message::view::Seen;
 use tallow_protocol::{Generation, LastSeen, Lineage, Message, NodeId};
@@ -55,7 +56,7 @@ fn has_alarm(rig: &Rig, id: u32) -> bool {
 }
 
 #[test]
-fn a_rival_stays_out_with_its_log_until_a_recovery_has_met_it() {
+fn a_rival_stays_out_with_its_log_until_a_recovery_has_read_it() {
     for (theirs, ours) in [(2, 1), (1, 2)] {
         let (mut rig, _, seen) = parted(theirs, ours);
         let leader = rig.leader();
@@ -76,6 +77,10 @@ fn a_rival_stays_out_with_its_log_until_a_recovery_has_met_it() {
         rig.show(4, leader);
         rig.run(ms(3000));
         rig.recover_into(&lineage(3, &[1, 2]), leader, [1, 2]);
+        rig.run(ms(5000));
+        assert!(rig.status(3).last == held && rig.status(3).stoppage.is_some_and(|it| it.contains("keeps spends")));
+        let head = rig.status(3).mark.unwrap().mark;
+        rig.post(CLIENT, 3, Seal { generation: lineage(3, &[]).generation, head, freezes: false });
         rig.settle();
         assert!(VOTERS.iter().all(|&id| !has_alarm(&rig, id)));
         VOTERS.into_iter().for_each(|id| assert_eq!(rig.keys(id), [keys_of(0..1), keys_of(2..4)].concat()));
@@ -145,7 +150,7 @@ fn a_sequencer_tells_a_recovery_how_far_a_rival_reaches() {
     let (leader, mark) = (rig.leader(), *seen.marks.iter().max().unwrap());
     rig.observers.insert(6, seen);
     rig.run(ms(100));
-    rig.post(CLIENT, leader, Inspect { id: 0, fence: None, marks: Vec::new() });
+    rig.post(CLIENT, leader, Inspect { id: 0, fence: None, marks: Vec::new(), wants_tail: false });
     let rivals = rig.receive(ms(100), |message| match message {
         Message::Inspected(Inspected { holdings: Holdings::Log(log), .. }) => Some(log.rivals.clone()),
         _ => None,

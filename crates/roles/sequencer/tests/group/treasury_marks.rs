@@ -38,7 +38,7 @@ fn a_mark_of_an_earlier_generation_stops_the_bank_only_if_the_recovery_lost_it()
 /// What a sequencer tells `tallow recover`.
 fn inspect(rig: &mut Rig, id: u32) -> LogHoldings {
     let round = rig.next_id();
-    rig.post(CLIENT, id, Inspect { id: round, fence: None, marks: Vec::new() });
+    rig.post(CLIENT, id, Inspect { id: round, fence: None, marks: Vec::new(), wants_tail: false });
     let answer = rig.receive(ms(500), |it| match it {
         Message::Inspected(Inspected { id, holdings: Holdings::Log(log), .. }) if *id == round => Some(*log.clone()),
         _ => None,

@@ -198,7 +198,7 @@ impl Task {
     /// How many of the look-ups that it asks for are a spend's inputs, a record of any of which is all that it needs.
     pub fn input_count(&self) -> usize {
         match &self.state {
-            State::Spend(spend) if !spend.is_looking_up_change() => spend.input_count(),
+            State::Spend(spend) if !spend.is_looking_up_change() => spend.settling_count(),
             _ => 0,
         }
     }

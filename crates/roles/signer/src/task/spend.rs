@@ -38,6 +38,8 @@ pub(super) struct Spend {
     are_coins_genuine: bool,
     /// Whether a lock was checked after its locktime.
     relies_on_time: bool,
+    /// Whether its reads must not end at the first input that is found.
+    needs_every_input: bool,
     /// An outcome that stands unless the spend committed by this position. No later claim of it can commit.
     barred: Option<(Position, Outcome)>,
 }
@@ -68,6 +70,7 @@ impl Spend {
             other_expiries: Vec::new(),
             are_coins_genuine: false,
             relies_on_time: false,
+            needs_every_input: false,
             barred: None,
         };
         let secret = |index| Raw::Secret(Arc::clone(setting.operation), index, spend.names[index]);
@@ -160,8 +163,13 @@ impl Spend {
         self.claim.writes.iter().any(|write| write.kind == Kind::Note)
     }
 
+    /// How many of its look-ups, from the first, end the read as soon as one of them finds a record.
+    pub fn settling_count(&self) -> usize {
+        if self.needs_every_input { 0 } else { self.input_count() }
+    }
+
     /// How many of its writes are inputs.
-    pub fn input_count(&self) -> usize {
+    fn input_count(&self) -> usize {
         self.claim.writes.partition_point(|write| write.kind != Kind::Output)
     }
 
@@ -199,7 +207,11 @@ impl Spend {
             return Ok(Need::SignAgain(self.to_sign(deal)));
         }
         if records.next().is_some() {
-            return Err(deal.input_taken().into());
+            if !setting.known.may_have_lost_records() || !inputs.contains(&Answer::Unavailable) {
+                return Err(deal.input_taken().into());
+            }
+            self.needs_every_input = true;
+            return Ok(self.read(reading.found_by, deal, setting));
         }
         if inputs.iter().any(|answer| *answer != Answer::Absent) {
             return Err(Doubt::TooOld.into());

@@ -207,7 +207,7 @@ impl Rig {
 
     /// The marks that it reports to `tallow recover`.
     pub fn marks(&mut self) -> Vec<Mark> {
-        self.tell(0, Inspect { id: 0, fence: None, marks: Vec::new() });
+        self.tell(0, Inspect { id: 0, fence: None, marks: Vec::new(), wants_tail: false });
         let Some((_, Message::Inspected(inspected))) = self.cx.messages.pop() else { panic!("no answer") };
         inspected.seen.marks
     }

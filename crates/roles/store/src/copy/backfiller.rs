@@ -1,185 +1,216 @@
-//! Taking what other stores and logs have left of some slots, before a recovery makes this store their source.
+//! Taking the [lots](Lot) that a recovery has ordered, before it makes this store a source.
 //!
 //! The recovery replaces every log, and the other stores refill from this one. So a record that is not here by then is lost.
-//! What is backfilled stays out of use until the recovery begins, since it may yet go on from another history.
+//! Lots are taken one at a time, since each must see all that the last one brought: the first record of a key stands.
 
 use super::encode;
 use crate::feed::tap::Tap;
 use crate::job::Work;
 use crate::replica::Replica;
 use crate::{Config, Context};
-use std::collections::BTreeMap;
+use bytes::Bytes;
 use std::time::Duration;
 use tallow_protocol::message::copy::{Fetch, FetchReply};
 use tallow_protocol::message::feed::{BACKFILLING_STREAM, Item, Span, Unfollow};
-use tallow_protocol::message::recover::FetchBackup;
-use tallow_protocol::{Lot, NodeId, Peer, Record};
-use tallow_runs::Import;
+use tallow_protocol::message::recover::{Delivery, FetchLot, Parcel};
+use tallow_protocol::{Generation, Lot, NodeId, Peer, Record, Route};
+use tallow_runs::{Error, Import};
 
-/// Lots are taken one by one, so that each adds only what the others lacked. But none waits longer for one that stands still.
-const PATIENCE: Duration = Duration::from_secs(2);
-/// How long it goes on for a command that has fallen silent, and may be run again.
+/// How long it goes on for a command that has fallen silent.
 const WANTED_FOR: Duration = Duration::from_secs(60);
-/// How soon a peer that could not give a chunk is asked again.
+/// How soon a donor that was not ready is asked again.
 const RETRY: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(crate) struct Backfiller {
-    /// The donors that are only backups, each with the command that reads it.
-    pub(crate) couriers: BTreeMap<NodeId, Peer>,
+    /// The recovery that it works for, and the lots that it has taken for that one.
+    pub(crate) taken: (Generation, Vec<Lot>),
+    /// The command that gave the last order, and when.
+    command: Option<(Peer, Duration)>,
     wanted: Vec<Lot>,
-    wanted_at: Duration,
-    hauls: Vec<Haul>,
-    /// When a haul last began or advanced.
-    advanced_at: Duration,
-    bytes: u64,
+    haul: Option<Haul>,
+    /// How much it has received.
+    pub(crate) bytes: u64,
 }
 
 /// A lot on its way in.
 struct Haul {
     lot: Lot,
-    /// Names the chunk that is wanted next, or the job that writes.
+    /// Names the part that is wanted next, or the job that writes.
     id: u64,
     /// It is away while a job writes.
     import: Option<Box<Import>>,
     supply: Supply,
+    ask_at: Duration,
 }
 
+/// Where the rest of a lot comes from.
 enum Supply {
-    Store { ask_at: Duration },
-    Log { tap: Box<Tap>, records: Vec<Record>, bytes: usize },
+    Store,
+    Log {
+        tap: Box<Tap>,
+        records: Vec<Record>,
+        bytes: usize,
+    },
+    Command {
+        cursor: Bytes,
+    },
+    /// All has come, and the last file is to be closed.
+    Ended,
+    Closed,
 }
 
 impl Backfiller {
     /// Takes these lots from now on, and no others.
-    pub(crate) fn want(&mut self, lots: Vec<Lot>, cx: &mut Context) {
-        let imports = self.hauls.extract_if(.., |haul| !lots.contains(&haul.lot)).filter_map(|haul| haul.import);
-        imports.for_each(|import| cx.spawn(Work::Abandon(import).into()));
-        (self.wanted, self.wanted_at) = (lots, cx.now);
+    pub(crate) fn want(&mut self, generation: Generation, lots: Vec<Lot>, command: Peer, cx: &mut Context) {
+        if generation != self.taken.0 {
+            self.stop(cx);
+            self.taken = (generation, Vec::new());
+        } else if self.haul.as_ref().is_some_and(|haul| !lots.contains(&haul.lot)) {
+            self.stop(cx);
+        }
+        (self.wanted, self.command) = (lots, Some((command, cx.now)));
     }
 
-    /// How much it has received.
-    pub(crate) fn bytes(&self) -> u64 {
-        self.bytes
+    /// Takes nothing more.
+    pub(crate) fn stop(&mut self, cx: &mut Context) {
+        self.wanted.clear();
+        if let Some(import) = self.haul.take().and_then(|haul| haul.import) {
+            cx.spawn(Work::Abandon(import).into());
+        }
     }
 
-    /// Whether this is the id of one of its chunks or jobs.
-    pub(crate) fn owns(&self, id: u64) -> bool {
-        self.hauls.iter().any(|haul| haul.id == id)
+    /// Whether this is the id of the chunk that it waits for.
+    pub(crate) fn awaits(&self, id: u64) -> bool {
+        self.haul.as_ref().is_some_and(|haul| haul.id == id)
     }
 
     pub(crate) fn handle_chunk(&mut self, FetchReply { id, chunk }: FetchReply, cx: &mut Context) {
-        let Some(haul) = self.hauls.iter_mut().find(|haul| haul.id == id) else { return };
-        if let Some((_, chunk)) = chunk.filter(|(head, _)| *head == haul.lot.head)
-            && let Some(import) = haul.import.take()
-        {
-            (self.bytes, self.advanced_at) = (self.bytes + chunk.len() as u64, cx.now);
-            cx.spawn(Work::Import { id, import, chunk }.into());
-        } else if let Supply::Store { ask_at } = &mut haul.supply {
-            *ask_at = cx.now + RETRY;
+        let chunk = chunk.filter(|(head, _)| self.haul.as_ref().is_some_and(|haul| haul.lot.head == *head));
+        let parcel = chunk.map(|(_, chunk)| Parcel { chunks: vec![chunk], ..Parcel::default() });
+        self.handle_delivery(Delivery { id, parcel }, cx);
+    }
+
+    pub(crate) fn handle_delivery(&mut self, Delivery { id, parcel }: Delivery, cx: &mut Context) {
+        let Some(haul) = self.haul.as_mut().filter(|haul| haul.id == id && haul.import.is_some()) else { return };
+        let Some(Parcel { chunks, records, next }) = parcel else { return haul.ask_at = cx.now + RETRY };
+        if let Supply::Command { .. } = haul.supply {
+            haul.supply = next.map_or(Supply::Ended, |cursor| Supply::Command { cursor });
         }
+        self.bytes += (chunks.iter().map(Bytes::len).sum::<usize>() + records.bytes()) as u64;
+        haul.write(chunks, records.iter().collect(), cx);
     }
 
     pub(crate) fn handle_span(&mut self, from: NodeId, span: Span, cx: &mut Context) {
-        let tap = self.hauls.iter_mut().find_map(|haul| match &mut haul.supply {
-            Supply::Log { tap, .. } if tap.has_asked_for(from, &span) => Some(tap),
-            _ => None,
-        });
-        match tap {
-            Some(tap) => tap.handle(span, cx),
-            None => cx.send(from, Unfollow { attempt: span.attempt }),
+        match self.haul.as_mut().map(|haul| &mut haul.supply) {
+            Some(Supply::Log { tap, .. }) if tap.has_asked_for(from, &span) => tap.handle(span, cx),
+            _ => cx.send(from, Unfollow { attempt: span.attempt }),
         }
     }
 
-    /// Takes back an import from its job.
-    pub(crate) fn finish(&mut self, id: u64, import: Box<Import>, cx: &mut Context) {
-        let haul = self.hauls.iter_mut().find(|haul| haul.id == id).expect("it owns the job");
-        (haul.id, haul.import, self.advanced_at) = (cx.random.u64(..), Some(import), cx.now);
-        if let Supply::Store { ask_at } = &mut haul.supply {
-            *ask_at = cx.now;
+    /// Takes back an import from its job. Only a failure of this store's own disk is an error.
+    pub(crate) fn finish(
+        &mut self,
+        id: u64,
+        import: Box<Import>,
+        result: Result<(), Error>,
+        cx: &mut Context,
+    ) -> Result<(), Error> {
+        let Some(haul) = self.haul.as_mut().filter(|haul| haul.id == id) else {
+            cx.spawn(Work::Abandon(import).into());
+            return Ok(());
+        };
+        if matches!(haul.supply, Supply::Store) && import.cursor().is_none() {
+            haul.supply = Supply::Ended;
         }
+        (haul.id, haul.import, haul.ask_at) = (cx.random.u64(..), Some(import), cx.now);
+        let Err(error @ Error::BadChunk(_)) = result else { return result };
+        tracing::error!(donor = %haul.lot.donor, %error, "starting a lot again");
+        self.stop(cx);
+        Ok(())
     }
 
-    pub(crate) fn flush(&mut self, config: &Config, replica: &mut Replica, cx: &mut Context) {
-        if cx.now >= self.wanted_at + WANTED_FOR {
-            self.want(Vec::new(), cx);
+    /// Goes on with the lots. Returns a question for this store's own server, if the lot is its own.
+    pub(crate) fn flush(&mut self, config: &Config, replica: &mut Replica, cx: &mut Context) -> Option<Fetch> {
+        let (command, ordered_at) = self.command?;
+        if cx.now >= ordered_at + WANTED_FOR {
+            self.stop(cx);
         }
-        // Until then a checkpoint may still take records away, of its own or of those that it backfills.
-        let is_settled = !self.wanted.is_empty() && replica.is_saved();
-        for haul in self.hauls.extract_if(.., |haul| is_settled && haul.is_done()) {
-            self.wanted.retain(|lot| *lot != haul.lot);
-            replica.keep_backfilled(haul.lot, haul.import.expect("it is done").without_chunks());
+        if let Some(haul) = self.haul.take_if(|haul| matches!(haul.supply, Supply::Closed) && haul.import.is_some()) {
+            replica.pool(*haul.import.expect("it was just seen"));
+            self.taken.1.push(haul.lot);
         }
-        // A sequencer gives a store one such stream at a time.
-        let is_free =
-            |lot: &&Lot| !replica.has_backfilled(lot) && self.hauls.iter().all(|it| it.lot.donor != lot.donor);
-        if is_settled
-            && (self.hauls.is_empty() || cx.now >= self.advanced_at + PATIENCE)
-            && let Some(lot) = self.wanted.iter().find(is_free)
-        {
-            self.hauls.push(Haul::new(lot.clone(), replica, cx));
-            self.advanced_at = cx.now;
+        if self.haul.is_none() && replica.is_saved() {
+            let lot = self.wanted.iter().find(|lot| !self.taken.1.contains(lot));
+            self.haul = lot.map(|lot| Haul::new(lot.clone(), replica, cx));
         }
-        for haul in &mut self.hauls {
-            let bytes = haul.flush(config, replica, self.couriers.get(&haul.lot.donor), cx);
-            if bytes > 0 {
-                (self.bytes, self.advanced_at) = (self.bytes + bytes as u64, cx.now);
+        let haul = self.haul.as_mut()?;
+        let (id, Lot { donor, slots, head, .. }) = (haul.id, haul.lot.clone());
+        let is_due = haul.import.is_some() && cx.now >= haul.ask_at;
+        match &mut haul.supply {
+            Supply::Store if is_due => {
+                haul.ask_at = cx.now + config.fetch_timeout;
+                let (generation, position_min) = (head.generation(), head.position);
+                let cursor = encode(&haul.import.as_ref()?.cursor()?);
+                let fetch = Fetch { id, slots, generation, position_min, cursor, takes_remains: true };
+                if donor == config.id {
+                    return Some(fetch);
+                }
+                cx.send(donor, fetch);
             }
+            Supply::Command { cursor } if is_due => {
+                haul.ask_at = cx.now + config.fetch_timeout;
+                cx.reply(command, FetchLot { id, lot: haul.lot.clone(), cursor: cursor.clone() });
+            }
+            Supply::Log { tap, records, bytes } => {
+                let bytes_max = config.engine.memtable_bytes / 4;
+                while let Some(item) = (*bytes < bytes_max).then(|| tap.next()).flatten() {
+                    (*bytes, self.bytes) = (*bytes + item.weight(), self.bytes + item.weight() as u64);
+                    if let Item::Claims(new, _) = item {
+                        records.extend(new.iter());
+                    }
+                }
+                if !tap.is_done() {
+                    tap.follow(replica.view().charter.bank, cx);
+                }
+                if haul.import.is_some() && (*bytes >= bytes_max || tap.is_done()) {
+                    let records = std::mem::take(records);
+                    *bytes = 0;
+                    if tap.is_done() {
+                        haul.supply = Supply::Ended;
+                    }
+                    haul.write(Vec::new(), records, cx);
+                }
+            }
+            Supply::Ended if is_due => {
+                haul.supply = Supply::Closed;
+                haul.write(Vec::new(), Vec::new(), cx);
+            }
+            _ => {}
         }
+        None
     }
 }
 
 impl Haul {
     fn new(lot: Lot, replica: &mut Replica, cx: &mut Context) -> Self {
-        let supply = lot.after.map_or(Supply::Store { ask_at: cx.now }, |after| {
-            let tap = Tap::new(lot.donor, BACKFILLING_STREAM, lot.slots.into(), (after, lot.head), cx);
-            Supply::Log { tap: Box::new(tap), records: Vec::new(), bytes: 0 }
-        });
-        Self { id: cx.random.u64(..), import: Some(Box::new(replica.begin_backfilling(lot.slots))), lot, supply }
+        let supply = match lot.route {
+            Route::Store => Supply::Store,
+            Route::Command => Supply::Command { cursor: Bytes::new() },
+            Route::Log => {
+                let stretch = (lot.after.unwrap_or_default(), lot.head);
+                let tap = Box::new(Tap::new(lot.donor, BACKFILLING_STREAM, lot.slots.into(), stretch, cx));
+                Supply::Log { tap, records: Vec::new(), bytes: 0 }
+            }
+        };
+        let import = Some(Box::new(replica.begin_pooling(&lot)));
+        Self { id: cx.random.u64(..), import, lot, supply, ask_at: cx.now }
     }
 
-    fn is_done(&self) -> bool {
-        self.import.as_ref().is_some_and(|import| match &self.supply {
-            Supply::Store { .. } => import.cursor().is_none(),
-            Supply::Log { tap, records, .. } => tap.is_done() && records.is_empty(),
-        })
-    }
-
-    /// Asks for more. Returns how much of a log it has taken.
-    fn flush(&mut self, config: &Config, replica: &Replica, courier: Option<&Peer>, cx: &mut Context) -> usize {
-        let (id, Lot { donor, slots, head, .. }) = (self.id, &self.lot);
-        match &mut self.supply {
-            Supply::Store { ask_at } => {
-                if let Some(cursor) = self.import.as_ref().and_then(|it| it.cursor()).filter(|_| cx.now >= *ask_at) {
-                    *ask_at = cx.now + config.fetch_timeout;
-                    let (generation, position_min, cursor) = (head.generation(), head.position, encode(&cursor));
-                    let fetch = Fetch { id, slots: *slots, generation, position_min, cursor, takes_remains: true };
-                    match courier {
-                        Some(command) => cx.reply(*command, FetchBackup { donor: *donor, fetch }),
-                        None => cx.send(*donor, fetch),
-                    }
-                }
-                0
-            }
-            Supply::Log { tap, records, bytes } => {
-                let (before, bytes_max) = (*bytes, config.engine.memtable_bytes / 4);
-                while let Some(item) = (*bytes < bytes_max).then(|| tap.next()).flatten() {
-                    *bytes += item.weight();
-                    if let Item::Claims(new, _) = item {
-                        records.extend(new.iter());
-                    }
-                }
-                let taken = *bytes - before;
-                let is_due = *bytes >= bytes_max || tap.is_done() && !records.is_empty();
-                if let Some(import) = self.import.take_if(|_| is_due) {
-                    *bytes = 0;
-                    cx.spawn(Work::ImportRecords { id, import, records: std::mem::take(records) }.into());
-                }
-                if !tap.is_done() {
-                    tap.follow(replica.view().charter.bank, cx);
-                }
-                taken
-            }
-        }
+    /// Hands the import to a job.
+    fn write(&mut self, chunks: Vec<Bytes>, records: Vec<Record>, cx: &mut Context) {
+        let (id, is_last) = (self.id, matches!(self.supply, Supply::Closed));
+        let import = self.import.take().expect("one job writes at a time");
+        cx.spawn(Work::Pool { id, import, chunks, records, is_last }.into());
     }
 }

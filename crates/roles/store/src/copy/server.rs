@@ -7,7 +7,7 @@ use bytes::Bytes;
 use std::time::Duration;
 use tallow_protocol::message::copy::{Fetch, FetchReply};
 use tallow_protocol::{Mark, Metrics, Peer};
-use tallow_runs::Damage;
+use tallow_runs::{Cursor, Damage};
 
 /// How many chunks may be being read.
 const EXPORTS_MAX: usize = 16;
@@ -26,25 +26,36 @@ pub(crate) struct Server {
 }
 
 impl Server {
-    pub(crate) fn handle(&mut self, from: Peer, fetch: &Fetch, bytes_max: usize, replica: &Replica, cx: &mut Context) {
+    /// Returns the answer, unless that comes with [`Self::finish`].
+    pub(crate) fn handle(
+        &mut self,
+        from: Peer,
+        fetch: &Fetch,
+        bytes_max: usize,
+        replica: &Replica,
+        cx: &mut Context,
+    ) -> Option<FetchReply> {
         let Fetch { id, slots, generation, position_min, takes_remains, .. } = *fetch;
         if self.exports.iter().any(|(export, _)| *export == (from, id)) {
-            return;
+            return None;
         }
         let has_reached = replica.generation() == generation && replica.position() >= position_min;
         // Until it is saved, records of a history that it has left may not be withdrawn yet.
         let has_slots = if takes_remains { replica.is_saved() } else { replica.complete().covers(slots) };
         let able = has_reached && slots.count() > 0 && has_slots;
         let cursor = borsh::from_slice(&fetch.cursor).ok().filter(|_| able && self.exports.len() < EXPORTS_MAX);
-        let Some(cursor) = cursor else { return cx.reply(from, FetchReply { id, chunk: None }) };
+        let Some(cursor) = cursor else { return Some(FetchReply { id, chunk: None }) };
 
         let frozen = if takes_remains { &mut self.remains } else { &mut self.frozen };
         frozen.take_if(|(frozen, _)| frozen.head.position < position_min || !frozen.complete.covers(slots));
+        // A lot starts on all that this store has by now, which may have grown without its position.
+        frozen.take_if(|_| takes_remains && cursor == Cursor::START);
         let freeze = || if takes_remains { replica.freeze_remains(&self.unreadable) } else { replica.freeze() };
         let (frozen, _) = frozen.get_or_insert_with(|| (freeze(), cx.now + SNAPSHOT_LIFE));
         let scan = Scan { snapshot: frozen.snapshot.clone(), slots, cursor, bytes_max };
         self.exports.push(((from, id), takes_remains));
         cx.spawn(Work::Export { to: from, id, head: frozen.head, scan }.into());
+        None
     }
 
     pub(crate) fn finish(
@@ -53,8 +64,7 @@ impl Server {
         id: u64,
         chunk: Result<(Mark, Bytes), Damage>,
         replica: &mut Replica,
-        cx: &mut Context,
-    ) {
+    ) -> FetchReply {
         let is_of_remains = self.exports.contains(&((to, id), true));
         self.exports.retain(|(export, _)| *export != (to, id));
         match &chunk {
@@ -65,7 +75,7 @@ impl Server {
                 self.forget_snapshot();
             }
         }
-        cx.reply(to, FetchReply { id, chunk: chunk.map_err(|damage| replica.engine.report_damage(damage)).ok() });
+        FetchReply { id, chunk: chunk.map_err(|damage| replica.engine.report_damage(damage)).ok() }
     }
 
     /// Has the next chunk read from a new snapshot, as the last one holds something wrong.

@@ -183,7 +183,7 @@ impl Feed {
         let position = replica.position();
         let trimmed = self.trimmed.as_ref().filter(|trimmed| trimmed.summary.history.head() > replica.head())?;
         // What a recovery has decided is the same at every sequencer.
-        let is_decided = !trimmed.keep.is_empty() || replica.has_strayed_from(&trimmed.summary);
+        let is_decided = !trimmed.keep.is_empty() || replica.has_pooled() || replica.has_strayed_from(&trimmed.summary);
         (is_decided || position < trimmed.after_min && self.sources.all_lack(position, now)).then_some(trimmed)
     }
 
@@ -241,8 +241,11 @@ impl Feed {
             (stream.follow_at, stream.unacknowledged) = (now + HEARTBEAT, 0);
             let (bank, slots) = (replica.view().charter.bank, stream.slots.clone());
             let (attempt, after, seen, sealed) = (stream.attempt, replica.head(), seen.mark(), replica.sealed());
-            let wants_books = !replica.has_books();
-            cx.send(stream.source, Follow { bank, stream: 0, attempt, slots, after, seen, sealed, wants_books });
+            let (has_pooled, wants_books) = (replica.has_pooled(), !replica.has_books());
+            cx.send(
+                stream.source,
+                Follow { bank, stream: 0, attempt, slots, after, seen, sealed, has_pooled, wants_books },
+            );
         }
         let alert = self.sources.is_challenged() || now > stream.heard_at + HEARTBEAT;
         stream.follow_at.min(now + if alert { HEARTBEAT / 4 } else { HEARTBEAT })

@@ -63,7 +63,10 @@ impl Tap {
             (self.follow_at, self.unacknowledged) = (cx.now + KEEP_ALIVE, 0);
             let (stream, attempt, slots) = (self.stream, self.attempt, self.slots.clone());
             let (after, seen, sealed) = (self.taken, self.end, Default::default());
-            cx.send(self.source, Follow { bank, stream, attempt, slots, after, seen, sealed, wants_books: false });
+            cx.send(
+                self.source,
+                Follow { bank, stream, attempt, slots, after, seen, sealed, has_pooled: false, wants_books: false },
+            );
         }
     }
 }

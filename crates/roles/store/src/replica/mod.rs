@@ -1,6 +1,6 @@
 //! The records, the position that they are at, and which slots are complete. The crate's invariants live here.
 
-mod backfilled;
+mod pooling;
 
 use crate::Config;
 use crate::note::{Note, OpenError};
@@ -9,19 +9,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_disk::Disk;
+use tallow_protocol::NUMBERED;
 use tallow_protocol::message::feed::{Item, Progress};
 use tallow_protocol::message::read::Read;
-use tallow_protocol::message::recover::RecordHoldings;
 use tallow_protocol::{ChainHash, Generation, History, Ledger, Mark, NodeId, Position, SlotSet, Slots, Summary, View};
-use tallow_protocol::{DEPOSIT_FEED, Remnant, Shelf, Table};
 use tallow_runs::{Engine, Import, Search, Snapshot};
 
 /// How many entries' hashes are remembered, for checking copies. It is some tens of seconds of a busy log.
 pub(crate) const HASHES_MAX: usize = 1 << 16;
-
-/// The deposit feed's items and outputs. A deposit's output says that its item is in the feed, so it must not outlast that.
-const FEED_SHELVES: [Shelf; 2] =
-    [Shelf { epoch: DEPOSIT_FEED, table: Table::Serials }, Shelf { epoch: DEPOSIT_FEED, table: Table::Outputs }];
 
 /// The records as they were at one entry.
 #[derive(Clone)]
@@ -45,6 +40,8 @@ pub(crate) struct Replica {
     /// What the next checkpoint will empty.
     discarding: SlotSet,
     /// What is held, and neither damaged nor being emptied.
+    intact: SlotSet,
+    /// The same, unless it has pooled.
     complete: SlotSet,
     /// What is complete and owned.
     answerable: SlotSet,
@@ -86,6 +83,7 @@ impl Replica {
             leaving: SlotSet::default(),
             damaged: SlotSet::default(),
             discarding: SlotSet::default(),
+            intact: SlotSet::default(),
             complete: SlotSet::default(),
             answerable: SlotSet::default(),
             gaps: SlotSet::default(),
@@ -129,36 +127,6 @@ impl Replica {
         self.note.has_books
     }
 
-    pub(crate) fn holdings(&self, fence: Generation, (reread, backfilled_bytes): (u64, u64)) -> RecordHoldings {
-        let summary = Summary { history: self.note.history.clone(), ledger: self.note.ledger.clone() };
-        let (complete, records) = (self.complete.clone(), self.engine.usage().records);
-        RecordHoldings {
-            summary,
-            written: self.note.written,
-            has_books: self.has_books(),
-            complete,
-            remnants: self.remnants(),
-            withdrawn: self.withdrawn_slots(),
-            reread,
-            backfilled: self.note.backfilled.clone(),
-            backfilled_bytes,
-            records,
-            fence,
-            sealed: self.note.sealed,
-            refused: self.view().registry.access.revoked.clone(),
-        }
-    }
-
-    /// What it has kept of the slots that are withdrawn or damaged.
-    fn remnants(&self) -> Vec<Remnant> {
-        let (damaged, spent) = (self.damaged.intersection(&self.note.held), self.note.ledger.spent() as f64);
-        let damaged = damaged.stretches().iter().map(|&slots| {
-            let lacks = (spent * self.engine.damaged_share(slots)).ceil() as u128;
-            Remnant { slots: slots.into(), lacks, is_foreign: false }
-        });
-        self.note.withdrawn.iter().cloned().chain(damaged).collect()
-    }
-
     /// Whether a recovery has ever left some slots without records that the books count.
     pub(crate) fn has_lost_slots(&self) -> bool {
         self.note.ledger.losses.iter().any(|loss| !loss.unrecorded.is_empty())
@@ -179,6 +147,10 @@ impl Replica {
 
     pub(crate) fn complete(&self) -> &SlotSet {
         &self.complete
+    }
+
+    pub(crate) fn intact(&self) -> &SlotSet {
+        &self.intact
     }
 
     pub(crate) fn damaged(&self) -> &SlotSet {
@@ -210,6 +182,7 @@ impl Replica {
 
     /// Applies all that the next entry holds for the followed slots.
     pub(crate) fn apply(&mut self, hash: ChainHash, item: &Item) {
+        assert!(!self.has_pooled(), "the log could give a pooled key a second record");
         self.note.history.push(item.opens(), hash);
         if self.hashes.len() == HASHES_MAX {
             self.hashes.pop_front();
@@ -220,7 +193,7 @@ impl Replica {
             Item::Claims(records, turnover) => {
                 self.engine.insert_all(records);
                 self.note.ledger.apply_turnover(turnover);
-                self.note.written = self.head();
+                (self.note.written, self.note.has_outgrown_seal) = (self.head(), true);
             }
             Item::Command(command) => {
                 self.note.ledger.apply_command(position, command);
@@ -230,7 +203,6 @@ impl Replica {
             }
             Item::Recovery(recovery) => {
                 self.note.ledger.apply_recovery(position, recovery);
-                self.settle_backfilled(None);
                 self.follow_view();
                 self.save_soon();
             }
@@ -256,44 +228,27 @@ impl Replica {
     /// may yet be lost and the slots become orphans.
     pub(crate) fn skip_to(&mut self, summary: Summary, keep: &SlotSet, orphans: &SlotSet) {
         assert!(summary.history.head() > self.head(), "a store never goes back within a generation");
-        self.note.withdrawn = self.remnants_at(&summary);
+        let is_foreign = |mark| !summary.history.covers(mark) && self.generation() < summary.ledger.view.generation;
+        let has_foreign = self.origins().any(is_foreign);
+        self.note.has_foreign_withdrawn |= has_foreign;
         SlotSet::from(Slots::ALL).without(keep).stretches().iter().for_each(|slots| self.engine.withdraw(*slots));
         if keep.is_empty() {
             // Another history may have archived epochs that are still live.
             self.engine.forget_stages();
         }
         for &slots in orphans.stretches() {
-            // This comes first, since the outputs that it has backfilled have their items with them.
-            let [items, outputs] = FEED_SHELVES;
-            self.engine.spread_damage(items, outputs, slots);
-            if self.engine.reinstate(slots) {
-                self.engine.spread_damage(items, outputs, slots);
-            }
+            self.engine.give_up_feeds_with_damage(slots, &NUMBERED);
             // No peer can repair an orphan, so it does without the parts that cannot be read, and keeps the rest.
             let import = self.engine.begin_import(slots).without_chunks();
             self.engine.adopt(import);
         }
-        self.forget_backfilled(orphans);
+        self.note.pooled = None;
         self.note.held = self.note.held.intersection(keep).union(orphans);
-        self.settle_backfilled(Some(&summary.history));
         self.damaged = self.engine.damaged().into_iter().collect();
         (self.note.written, self.note.history) = (summary.history.head(), summary.history);
         self.hashes = [self.head().hash].into();
         self.adopt_books(summary.ledger);
         self.follow_view();
-    }
-
-    /// How much each of its slots would lack after a skip.
-    fn remnants_at(&self, Summary { history, ledger }: &Summary) -> Vec<Remnant> {
-        let (spent, mut remnants) = (self.note.ledger.spent(), self.remnants());
-        let unfilled = remnants.iter().fold(self.gaps.clone(), |open, remnant| open.without(&remnant.slots));
-        let rest = [(self.complete.clone(), 0), (unfilled, spent)];
-        remnants.extend(rest.map(|(slots, lacks)| Remnant { slots, lacks, is_foreign: false }));
-        for remnant in &mut remnants {
-            remnant.lacks += ledger.spent().saturating_sub(spent);
-            remnant.is_foreign |= self.generation() < history.head().generation() && !history.covers(&self.head());
-        }
-        remnants
     }
 
     /// Completes some slots with a copy that was read between the import's start and the present position.
@@ -302,7 +257,6 @@ impl Replica {
         self.engine.adopt(import);
         let slots = SlotSet::from(slots);
         self.note.held = self.note.held.union(&slots);
-        self.forget_backfilled(&slots);
         // Earlier checkpoints may list these slots, yet hold the damage that this copy repairs.
         for progress in self.saving.iter_mut().map(|(_, progress)| progress).chain([&mut self.durable]) {
             progress.complete = progress.complete.without(&slots);
@@ -341,26 +295,22 @@ impl Replica {
 
     fn follow_view(&mut self) {
         let given = self.note.ledger.view.placement.followed_by(self.id());
-        let before = std::mem::replace(&mut self.followed, given.union(&self.note.held));
+        self.followed = given.union(&self.note.held);
         self.leaving = self.note.held.without(&given);
         self.engine.set_epochs(&self.note.ledger.view.epochs);
-        // Until the next generation begins, it may yet be given slots that it has backfilled and never followed.
-        let has_begun = self.note.backfilled.iter().all(|lot| lot.head.generation() < self.generation());
-        self.forget_backfilled(&if has_begun { Slots::ALL.into() } else { before }.without(&self.followed));
         self.retain();
         self.derive();
     }
 
     fn derive(&mut self) {
         self.discarding = self.engine.discarding();
-        self.complete = self.note.held.without(&self.damaged).without(&self.discarding);
-        self.gaps = self.followed.without(&self.leaving).without(&self.complete);
+        self.intact = self.note.held.without(&self.damaged).without(&self.discarding);
+        self.complete = if self.has_pooled() { SlotSet::default() } else { self.intact.clone() };
+        self.gaps = self.followed.without(&self.leaving).without(&self.intact);
         let owned = self.note.ledger.view.placement.owned_by(self.id());
         self.answerable = self.complete.intersection(&owned);
         self.is_whole = self.answerable == owned;
-        let unheld = self.followed.without(&self.note.held);
-        self.note.withdrawn.iter_mut().for_each(|remnant| remnant.slots = remnant.slots.intersection(&unheld));
-        self.note.withdrawn.retain(|remnant| !remnant.slots.is_empty());
+        self.note.has_foreign_withdrawn &= !self.followed.without(&self.note.held).is_empty();
     }
 
     /// Makes a checkpoint due at once.

@@ -5,9 +5,12 @@ use tallow_protocol::message::feed::{BACKFILLING_STREAM, Follow, Item, Span, Tri
 use tallow_protocol::message::sequencer_admin::{Action, OrderReply, Outcome, Replica, Standing, Status};
 use tallow_protocol::message::view::{Stamp, ViewReply};
 use tallow_protocol::{ChainHash, Command, Entry, History, Key, Ledger, Mark, Message, NodeId, Position, Record};
-use tallow_protocol::{Summary, Turnover, View};
+use tallow_protocol::{Generation, Summary, Term, Turnover, View};
 
 pub const SEQUENCERS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+
+/// The generation that a test's recovery begins.
+pub const RECOVERY: Generation = Generation { number: 1, nonce: 0 };
 
 pub type Garble = fn(&mut Record);
 
@@ -37,6 +40,8 @@ pub struct Log {
     pub forked: Option<([NodeId; 2], Position)>,
     /// A store that is told, once it is behind the log, that nobody holds its slots.
     pub orphaned: Option<NodeId>,
+    /// The position of the first entry of [`RECOVERY`], once it has begun.
+    recovered_at: Option<Position>,
 }
 
 impl Log {
@@ -54,6 +59,7 @@ impl Log {
             claimed_hash: ChainHash::default(),
             forked: None,
             orphaned: None,
+            recovered_at: None,
         }
     }
 
@@ -87,6 +93,29 @@ impl Log {
         position
     }
 
+    /// Begins [`RECOVERY`], with a log that starts afresh.
+    pub fn recover(&mut self) {
+        self.recovered_at = Some(self.append(Entry::Command(Command::Audit)));
+        self.ledgers.last_mut().expect("it has books").view.generation = RECOVERY;
+        self.sequencers.values_mut().for_each(|sequencer| sequencer.stuck_at = None);
+        self.trim_all();
+    }
+
+    /// The stand-in has one history, so it needs no hashes.
+    fn history(&self, position: Position) -> History {
+        let Some(first) = self.recovered_at.filter(|first| *first <= position) else {
+            return History::before_chain(position);
+        };
+        let mut history = History::before_chain(first - 1);
+        let opens = |at| (at == first).then_some(Term { generation: RECOVERY, ..Term::default() });
+        (first..=position).for_each(|at| history.push(opens(at), ChainHash::default()));
+        history
+    }
+
+    fn stamp(&self, position: Position) -> Stamp {
+        Stamp { mark: self.history(position).head(), ..Stamp::default() }
+    }
+
     /// Puts a loss in the latest books. Only a store that skips to them hears of it.
     pub fn record_loss(&mut self, loss: tallow_protocol::Loss) {
         self.ledgers.last_mut().expect("it has the first books").losses.push(loss);
@@ -103,7 +132,8 @@ impl Log {
             Message::ViewQuery(query) => {
                 let (leads, time, version) = (id == SEQUENCERS[0], view.time, view.version);
                 let view = (view.edition() > query.edition).then(|| Box::new(view));
-                let (is_crowded, stamp, incarnations) = (leads && self.is_crowded, stamp(position), Default::default());
+                let (is_crowded, stamp, incarnations) =
+                    (leads && self.is_crowded, self.stamp(position), Default::default());
                 let is_reliable = true;
                 Some(
                     ViewReply {
@@ -123,6 +153,7 @@ impl Log {
                     .into(),
                 )
             }
+            Message::Follow(follow) if follow.has_pooled && self.recovered_at.is_none() => None,
             Message::Follow(follow) => {
                 let (sequencer, key) = (self.sequencer(id.0), (from, follow.stream));
                 if sequencer.streams.get(&key).is_none_or(|stream| stream.attempt != follow.attempt) {
@@ -178,7 +209,7 @@ impl Log {
         let Follow { stream, attempt, ref slots, after: Mark { position: after, .. }, seen, .. } = streams[&key];
         let committed = if stream == BACKFILLING_STREAM { committed.max(seen.position) } else { committed };
         if after < *trimmed {
-            let (history, ledger) = (History::before_chain(committed), self.ledgers[committed as usize].clone());
+            let (history, ledger) = (self.history(committed), self.ledgers[committed as usize].clone());
             let (summary, incarnation) = (Box::new(Summary { history, ledger }), Default::default());
             let orphans = if self.orphaned == Some(store) {
                 summary.ledger.view.placement.followed_by(store)
@@ -210,18 +241,14 @@ impl Log {
         let fork_hash =
             |position| self.forked.filter(|(on, at)| on.contains(&store) && position > *at).map(|_| [2; 16]);
         let items = (after + 1..=through).map(|at| (fork_hash(at).unwrap_or_default(), item(at))).collect();
-        let mut end = stamp(through);
+        let mut end = self.stamp(through);
+        let sent = end.mark;
         end.mark.hash = fork_hash(through).unwrap_or_default();
         let after_hash = fork_hash(after).unwrap_or(self.claimed_hash);
         let has_leader = stuck_at.is_none();
-        self.sequencer(id.0).streams.entry(key).and_modify(|follow| follow.after = stamp(through).mark);
+        self.sequencer(id.0).streams.entry(key).and_modify(|follow| follow.after = sent);
         Span { stream, attempt, after, after_hash, stamp: end, committed, has_leader, items, books: None }.into()
     }
-}
-
-/// The stand-in has one history, so it needs no hashes.
-fn stamp(position: Position) -> Stamp {
-    Stamp { mark: History::before_chain(position).head(), ..Stamp::default() }
 }
 
 fn records(entry: &Entry) -> impl Iterator<Item = Record> {

@@ -2,13 +2,13 @@
 //!
 //! Payments and random look-ups run throughout, and the rig checks every answer against the log.
 
-mod backfilling;
 mod bad_sectors;
 mod copying;
 mod following;
 mod foreign_files;
 mod log;
 mod overload;
+mod pooling;
 mod procedures;
 mod reading;
 mod remnants;

@@ -64,22 +64,9 @@ fn a_source_that_lacks_a_run_keeps_all_of_its_others() {
     assert!(finds_all(&mut rig, 10, &early));
 }
 
-#[test]
-fn a_damaged_store_tells_a_recovery_about_how_much_it_lacks() {
-    let mut rig = Rig::new(1, 1);
-    lose_the_newest_runs(&mut rig);
-    rig.log.trim_all();
-    rig.start(10);
-    let held = rig.inspect(10);
-    assert!(
-        !held.remnants.is_empty()
-            && held.remnants.iter().all(|it| (1..held.summary.ledger.spent() / 10).contains(&it.lacks))
-    );
-}
-
 /// fork-7
 #[test]
-fn a_store_that_is_refilling_remembers_how_little_it_lacks() {
+fn a_store_that_is_refilling_keeps_what_it_had_until_it_is_whole() {
     let mut rig = Rig::new(4, 1);
     rig.run(500);
     rig.paying = false;
@@ -94,11 +81,10 @@ fn a_store_that_is_refilling_remembers_how_little_it_lacks() {
     rig.run(500);
     rig.crash(10);
     rig.start(10);
-    let remnants = rig.inspect(10).remnants;
-    assert!(matches!(&remnants[..], [only] if only.slots.covers(Slots::ALL) && only.lacks == 16), "{remnants:?}");
+    assert!(rig.inspect(10).withdrawn.covers(Slots::ALL));
     rig.cut_off.clear();
     rig.run_until_whole(10);
-    assert!(rig.inspect(10).remnants.is_empty());
+    assert!(rig.inspect(10).withdrawn.is_empty());
 }
 
 #[test]

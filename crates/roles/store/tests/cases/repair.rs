@@ -144,29 +144,6 @@ fn a_store_that_the_log_has_left_behind_keeps_no_record_that_its_peers_lack() {
 }
 
 #[test]
-fn a_store_whose_peers_are_lost_while_it_copies_still_has_its_old_records() {
-    let mut rig = Rig::new(4, 1);
-    rig.run(500);
-    let spent = rig.pay_together(50);
-    rig.run(100);
-    rig.stop(10);
-    rig.run(1000);
-    rig.log.trim_all();
-    rig.start(10);
-    rig.run_until("it skips", |rig| rig.metric(10, "store_rebuilds") > 0.0);
-    [11, 12].into_iter().for_each(|peer| rig.crash(peer));
-    rig.run(1000);
-    assert!(spent.iter().all(|lookup| rig.look_up(10, *lookup) == Answer::Unavailable));
-    rig.crash(10);
-    rig.run(100);
-    rig.log.trim_all();
-    (rig.log.orphaned, rig.excused) = (Some(NodeId(10)), Some(NodeId(10)));
-    rig.start(10);
-    rig.run_until_whole(10);
-    assert!(spent.iter().all(|lookup| matches!(rig.look_up(10, *lookup), Answer::Found(_))));
-}
-
-#[test]
 fn flipped_bits_are_found_and_repaired_without_an_operator() {
     let mut repaired = 0;
     for seed in 0..12 {

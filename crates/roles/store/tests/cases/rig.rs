@@ -1,15 +1,15 @@
 //! Drives stores a millisecond at a time, with payments and checked look-ups going on.
 
-use crate::log::{Log, SEQUENCERS};
+use crate::log::{Log, RECOVERY, SEQUENCERS};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_admin::{Admin, Audit, Error, Procedure, Verdict};
 use tallow_disk::SimDisk;
 use tallow_protocol::message::read::{Answer, Lookup, Read, ReadReply, Scope};
-use tallow_protocol::message::recover::{Backfill, Holdings, Inspect, Inspected, RecordHoldings};
+use tallow_protocol::message::recover::{Backfill, Holdings, Inspect, Inspected, RecordHoldings, Seal};
 use tallow_protocol::{
-    Claim, Command, Context, Entry, EpochState, Event, Generation, Halt, Job as _, Kind, Lot, Machine, Member, Message,
-    Metrics, NodeId, Peer, Pool, Position, Role, Table, View, fixture,
+    Claim, Command, Context, Entry, EpochState, Event, Halt, Job as _, Kind, Lot, Machine, Member, Message, Metrics,
+    NodeId, Peer, Pool, Position, Role, Table, View, fixture,
 };
 use tallow_store::{Config, Job, Store};
 
@@ -262,7 +262,7 @@ impl Rig {
 
     /// What a store tells a recovery.
     pub fn inspect(&mut self, store: u32) -> RecordHoldings {
-        self.send(OPERATOR, NodeId(store), Inspect { id: 0, fence: None, marks: Vec::new() }.into());
+        self.send(OPERATOR, NodeId(store), Inspect { id: 0, fence: None, marks: Vec::new(), wants_tail: false }.into());
         self.run_until("it answers", |rig| !rig.to_operator.is_empty());
         match self.to_operator.pop() {
             Some((_, Message::Inspected(Inspected { holdings: Holdings::Records(held), .. }))) => *held,
@@ -277,23 +277,23 @@ impl Rig {
     }
 
     pub fn ask_to_backfill(&mut self, store: u32, lots: &[Lot]) {
-        self.ask_to_backfill_again(store, lots, &[]);
-    }
-
-    pub fn ask_to_backfill_again(&mut self, store: u32, lots: &[Lot], stale: &[Lot]) {
-        let (generation, lots, stale) = (Generation { number: 1, nonce: 0 }, lots.into(), stale.into());
-        self.send(
-            OPERATOR,
-            NodeId(store),
-            Backfill { generation, lots, stale, parties: Vec::new(), backups: Vec::new(), seals: false }.into(),
-        );
+        let order =
+            Backfill { generation: RECOVERY, lots: lots.into(), bequest: Default::default(), parties: Vec::new() };
+        self.send(OPERATOR, NodeId(store), order.into());
     }
 
     pub fn await_backfilled(&mut self, store: u32, lots: &[Lot]) {
         let end = self.now + 30_000;
-        while self.inspect(store).backfilled != lots {
+        while self.inspect(store).taken.1 != lots {
             assert!(self.now < end, "it never has them all");
         }
+        self.run(200);
+    }
+
+    /// Tells a store that the recovery has read it.
+    pub fn seal(&mut self, store: u32) {
+        let head = self.inspect(store).head();
+        self.send(OPERATOR, NodeId(store), Seal { generation: RECOVERY, head, freezes: false }.into());
         self.run(200);
     }
 

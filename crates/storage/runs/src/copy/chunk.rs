@@ -1,10 +1,13 @@
 //! The pieces in which records travel. They do not depend on how either side has arranged its files.
 
 use crate::format::CHUNK_VERSION;
-use crate::rows::{Place, Rows};
+use crate::rows::{Place, Rows, TOMBSTONE_BYTES};
 use crate::slots::Stretch;
 use borsh::{BorshDeserialize, BorshSerialize};
-use tallow_protocol::{EpochNumber, Shelf, Slots, Table};
+use tallow_protocol::{EpochNumber, Record, Shelf, Slots, Table};
+
+/// All that is left of a serial of an archived epoch: the first bytes of its key.
+pub type Tombstone = [u8; TOMBSTONE_BYTES];
 
 /// A point in the order of shelves and keys. It means the same on every store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -42,6 +45,18 @@ impl Chunk {
     /// Where the next chunk starts, unless this is the last.
     pub fn next(&self) -> Option<Cursor> {
         self.next
+    }
+
+    /// Its records, in order.
+    pub fn records(&self) -> impl Iterator<Item = Record> {
+        let shelves = self.batches.iter().filter_map(|Batch { rows, .. }| Some((rows, rows.place.shelf()?)));
+        shelves.flat_map(|(rows, shelf)| rows.iter().map(move |row| row.to_record(shelf)))
+    }
+
+    /// Its tombstones, in order.
+    pub fn tombstones(&self) -> impl Iterator<Item = Tombstone> {
+        let rows = self.batches.iter().filter(|batch| batch.rows.place == Place::Tombstones);
+        rows.flat_map(|batch| batch.rows.iter()).filter_map(|row| row.bytes.try_into().ok())
     }
 
     /// Checks that a chunk from elsewhere is what it says.

@@ -3,8 +3,8 @@
 use super::chunk::Batch;
 use super::{Chunk, Cursor, Snapshot, Sound};
 use crate::folder::Folder;
-use crate::format::{NewRun, RunWriter};
-use crate::rows::Place;
+use crate::format::{NewRun, Run, RunWriter};
+use crate::rows::{Place, Rows};
 use crate::slots::slot_of;
 use crate::{Config, Damage, Error, memtable};
 use std::io;
@@ -23,6 +23,8 @@ pub struct Import {
     /// While this is held, the engine leaves memory for the filter of the open run.
     _room: Arc<()>,
     sound: Sound,
+    /// If it pools, the epochs of which it takes nothing.
+    left_out: Option<Vec<EpochNumber>>,
     open: Option<OpenRun>,
     imported: Imported,
 }
@@ -31,10 +33,14 @@ pub struct Import {
 #[derive(Debug, Default)]
 pub(crate) struct Imported {
     pub runs: Vec<NewRun>,
+    /// What a pooling import has in their place. It reads them itself, so as to write no key twice.
+    pub pooled: Vec<Arc<Run>>,
     /// The epochs that came only as tombstones.
     pub archived: Vec<EpochNumber>,
     /// The damage that it makes good.
     pub repairs: Vec<Damage>,
+    /// The damage that it has found in the engine's own runs.
+    pub damage_met: Vec<Damage>,
 }
 
 #[derive(Debug)]
@@ -58,6 +64,7 @@ impl Import {
             is_broken: false,
             _room: room,
             sound: Sound::default(),
+            left_out: None,
             open: None,
             imported,
         }
@@ -66,6 +73,12 @@ impl Import {
     /// Has it leave out the rows that these parts hold.
     pub(crate) fn beside(mut self, sound: Sound) -> Self {
         self.sound = sound;
+        self
+    }
+
+    /// Makes it a pooling import.
+    pub(crate) fn pooling(mut self, left_out: &[EpochNumber]) -> Self {
+        self.left_out = Some(left_out.into());
         self
     }
 
@@ -110,11 +123,39 @@ impl Import {
         Ok(())
     }
 
-    /// Writes records that come in any order, in place of chunks. It may be called again and again. This blocks.
-    pub fn add_records(&mut self, records: &[Record]) -> Result<(), Error> {
+    /// For a pooling import: writes a chunk of any slots and any cursor, less the rows outside its own. This blocks.
+    pub fn pool_chunk(&mut self, chunk: &Chunk) -> Result<(), Error> {
+        chunk.check().map_err(Error::BadChunk)?;
+        let Some(left_out) = self.left_out.clone().filter(|_| !self.is_broken) else {
+            return Err(Error::BadChunk("is for an import that cannot pool it"));
+        };
+        self.is_broken = true;
+        if Some(chunk.from) != self.cursor {
+            self.close(self.slots.last)?;
+        }
+        let is_left_out = |batch: &&Batch| batch.rows.place.shelf().is_some_and(|it| left_out.contains(&it.epoch));
+        for Batch { rows, rows_left } in chunk.batches.iter().filter(|batch| !is_left_out(batch)) {
+            let (mut own, within) = (Rows::new(rows.place), self.slots.first..=self.slots.last);
+            rows.iter().filter(|row| within.contains(&slot_of(row.prefix()))).for_each(|row| own.push(row));
+            let own = Batch { rows: own, rows_left: *rows_left };
+            let lacking = self.sound.lacking(&own);
+            self.write(lacking.as_ref().unwrap_or(&own))?;
+        }
+        (self.cursor, self.is_broken) = (chunk.next, false);
+        Ok(())
+    }
+
+    /// For a pooling import: writes records that come in any order. This blocks.
+    pub fn pool_records(&mut self, records: &[Record]) -> Result<(), Error> {
         let snapshot = Snapshot::new(Arc::default(), Vec::new(), memtable::segments_of(records));
-        self.cursor = Some(Cursor::START);
-        self.add(&snapshot.export(self.slots, Cursor::START, usize::MAX).expect("it reads no file"))
+        self.cursor = None;
+        self.pool_chunk(&snapshot.export(self.slots, Cursor::START, usize::MAX).expect("it reads no file"))
+    }
+
+    /// Completes a pooling import. This blocks.
+    pub fn finish_pooling(&mut self) -> Result<(), Error> {
+        self.cursor = None;
+        Ok(self.close(self.slots.last)?)
     }
 
     fn write(&mut self, Batch { rows, rows_left }: &Batch) -> io::Result<()> {
@@ -152,20 +193,27 @@ impl Import {
     fn close(&mut self, last: u16) -> io::Result<()> {
         let Some(OpenRun { writer, slots, .. }) = self.open.take() else { return Ok(()) };
         // Only the engine knows which filters fit its budget, and it cannot see these yet.
-        self.imported.runs.push(NewRun { filter: None, ..writer.finish(Slots { last, ..slots })? });
+        let new = NewRun { filter: None, ..writer.finish(Slots { last, ..slots })? };
+        if self.left_out.is_some() {
+            let run = self.imported.pooled.push_mut(Arc::new(new.run));
+            self.sound.add(run, run.summary.slots);
+        } else {
+            self.imported.runs.push(new);
+        }
         Ok(())
     }
 
     pub(crate) fn into_imported(mut self) -> Imported {
-        assert!(self.cursor.is_none(), "only a complete import may be adopted");
-        std::mem::take(&mut self.imported)
+        assert!(self.cursor.is_none() && self.open.is_none(), "only a complete import may be adopted");
+        Imported { damage_met: std::mem::take(&mut self.sound.damage_met), ..std::mem::take(&mut self.imported) }
     }
 }
 
 impl Drop for Import {
     fn drop(&mut self) {
         let open = self.open.iter().map(|open| open.writer.id());
-        for id in self.imported.runs.iter().map(|new| new.run.id()).chain(open) {
+        let pooled = self.imported.pooled.iter().map(|run| run.id());
+        for id in self.imported.runs.iter().map(|new| new.run.id()).chain(pooled).chain(open) {
             // A file that stays behind is in no manifest, so the next start deletes it.
             _ = self.folder.remove_run(id);
         }

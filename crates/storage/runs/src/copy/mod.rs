@@ -6,7 +6,7 @@ mod snapshot;
 mod sound;
 mod tally;
 
-pub use chunk::{Chunk, Cursor};
+pub use chunk::{Chunk, Cursor, Tombstone};
 pub use import::Import;
 pub(crate) use import::Imported;
 pub use snapshot::Snapshot;

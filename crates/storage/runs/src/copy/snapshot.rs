@@ -6,12 +6,13 @@ use crate::Damage;
 use crate::epochs::Stages;
 use crate::format::{CHUNK_VERSION, Run};
 use crate::memtable::{self, Segment};
-use crate::rows::{Place, Rows};
+use crate::rows::{Place, Rows, prefix};
 use crate::scan::{Scan, Source};
 use crate::slots::Stretch;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
-use tallow_protocol::Slots;
+use tallow_protocol::message::read::{Lookup, Scope};
+use tallow_protocol::{Record, Slots, Table};
 
 /// The most rows that a recount holds in memory at once.
 const COUNT_CHUNK_BYTES: usize = 1 << 20;
@@ -62,6 +63,28 @@ impl Snapshot {
             }
         }
         Ok(chunk)
+    }
+
+    /// The records under a key, on every shelf in its scope. Tombstones are left out.
+    pub fn find(&self, Lookup { key, scope }: &Lookup) -> Result<Vec<Record>, Damage> {
+        let Contents { parts, segments, sorted, .. } = &*self.0;
+        let shelf_of = |place: Place| {
+            place
+                .shelf()
+                .filter(|it| *scope == Scope::Shelf(*it) || *scope == Scope::AllSerials && it.table == Table::Serials)
+        };
+        let (prefixes, mut found) = ((prefix(&key.0), prefix(&key.0)), Vec::new());
+        let runs = parts.iter().filter(|(_, slots)| slots.contains(key));
+        let of_runs = runs.filter_map(|(run, _)| Some((shelf_of(run.summary.place)?, Source::of_run(run, prefixes))));
+        let in_memory = sorted.get_or_init(|| memtable::sort(segments)).iter();
+        let of_memory = in_memory.filter_map(|rows| Some((shelf_of(rows.place)?, Source::of_rows(rows, prefixes))));
+        for (shelf, source) in of_runs.chain(of_memory) {
+            let mut scan = Scan::new(Place::Shelf(shelf), [source])?;
+            while let Some(row) = scan.next()? {
+                found.extend(row.bytes.starts_with(&key.0).then(|| row.to_record(shelf)));
+            }
+        }
+        Ok(found)
     }
 
     /// Recounts about `bytes_max` of the rows in `slots`, starting at `from`, and says where to go on.

@@ -10,7 +10,7 @@ mod locator;
 mod lookup;
 mod open;
 mod plan;
-mod remains;
+mod pooling;
 mod removal;
 mod repair;
 mod report;
@@ -58,8 +58,6 @@ pub struct Engine {
     /// Damage to cut out once this checkpoint, which saves its replacement, is flushed.
     repairs: Vec<(u64, Damage)>,
     removals: Vec<removal::Removal>,
-    /// The first checkpoint after records were last reinstated. No manifest is saved until it is flushed.
-    reinstated_in: u64,
     /// Each import under way holds a clone.
     importing: Arc<()>,
     upkeep: upkeep::Upkeep,
@@ -131,9 +129,9 @@ impl Engine {
         &self.current.held
     }
 
-    /// Whether the memtable is full, or nothing more can be saved without a new checkpoint.
+    /// Whether the memtable is full.
     pub fn wants_checkpoint(&self) -> bool {
-        self.memtable.bytes() >= self.config.memtable_bytes || self.last_checkpoint() < self.reinstated_in
+        self.memtable.bytes() >= self.config.memtable_bytes
     }
 
     /// Whether the owner must stop inserting and making checkpoints until more tasks have finished.

@@ -59,7 +59,6 @@ impl Engine {
             damage: Vec::new(),
             repairs: Vec::new(),
             removals: Vec::new(),
-            reinstated_in: 0,
             importing: Arc::default(),
             upkeep: upkeep::Upkeep::default(),
             cache_tries_to_skip: 0,

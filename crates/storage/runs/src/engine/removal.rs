@@ -3,7 +3,6 @@
 //! A removal takes effect when the next checkpoint is flushed, so that it is saved together with the owner's note.
 
 use super::Engine;
-use crate::slots::Stretch;
 use std::sync::Arc;
 use tallow_protocol::{SlotSet, Slots};
 
@@ -36,28 +35,9 @@ impl Engine {
 
     /// Like [`Self::discard`], but the records stay on the disk until an import of their slots is saved.
     ///
-    /// No look-up, snapshot or merge sees them, unless they are [reinstated](Self::reinstate).
+    /// No look-up, snapshot or merge sees them, but the [remains](Self::remains) have them.
     pub fn withdraw(&mut self, slots: Slots) {
         self.remove(slots, Kind::Withdraw);
-    }
-
-    /// Puts the withdrawn records of some slots back in use, at once. Returns whether the file of any is missing.
-    ///
-    /// That is saved with the next checkpoint, since the owner's earlier notes call them withdrawn.
-    pub fn reinstate(&mut self, slots: Slots) -> bool {
-        self.reinstated_in = self.last_checkpoint() + 1;
-        let spare = |removal: Removal| -> Vec<_> {
-            match removal.kind {
-                Kind::Withdraw => removal.slots.minus(slots).map(|slots| Removal { slots, ..removal }).collect(),
-                Kind::Discard | Kind::Replace => vec![removal],
-            }
-        };
-        self.removals = self.removals.drain(..).flat_map(spare).collect();
-        let wanted = SlotSet::from(slots).without(&self.removals.iter().map(|removal| removal.slots).collect());
-        let runs: Vec<_> = wanted.stretches().iter().flat_map(|slots| self.shelves.reinstate(*slots)).collect();
-        runs.iter().filter_map(|run| run.loss()).for_each(|damage| self.report_damage(damage));
-        self.add_runs([]);
-        runs.iter().any(|run| run.loss().is_some())
     }
 
     /// Forgets how far its epochs had got. That is the only way for a stage to go back, so every slot must be

@@ -6,7 +6,7 @@
 use super::Engine;
 use super::removal::Kind;
 use crate::copy::{Imported, Sound};
-use crate::format::{Run, RunId};
+use crate::format::RunId;
 use crate::rows::Place;
 use crate::slots::Stretch;
 use crate::{Damage, Import};
@@ -19,19 +19,8 @@ impl Engine {
         self.damage.iter().flat_map(|damage| self.live_slots(*damage)).collect::<SlotSet>().stretches().to_vec()
     }
 
-    /// About what share of the rows in these slots is in damaged parts of runs.
-    pub fn damaged_share(&self, slots: Slots) -> f64 {
-        let rows =
-            |run: &Run, within: Slots| within.overlap(slots).map_or(0.0, |it| run.density() * f64::from(it.count()));
-        let parts = self.shelves.parts().filter(|part| part.run.summary.place != Place::Locator);
-        let all: f64 = parts.map(|part| rows(&part.run, part.slots)).sum();
-        let damaged =
-            self.damage.iter().filter_map(|damage| Some(rows(&self.shelves.run(damage.run)?.run, damage.slots)));
-        (damaged.sum::<f64>() / all).min(1.0)
-    }
-
     /// Counts the runs of one shelf as damaged wherever another's are within these slots.
-    pub fn spread_damage(&mut self, from: Shelf, to: Shelf, within: Slots) {
+    pub(super) fn spread_damage(&mut self, from: Shelf, to: Shelf, within: Slots) {
         let is_from = |damage: &&Damage| self.shelves.parts_of(damage.run).any(|part| part.shelf() == Some(from));
         let damaged = self.damage.iter().filter(is_from).filter_map(|damage| damage.slots.overlap(within));
         let runs = || self.shelves.parts_in(Place::Shelf(to)).iter().map(|part| part.run.id());
@@ -92,11 +81,16 @@ impl Engine {
     /// If the import still has a [cursor](Import::cursor).
     pub fn adopt(&mut self, import: Import) {
         self.remove(import.slots(), Kind::Replace);
-        let Imported { runs, archived, repairs } = import.into_imported();
+        let Imported { runs, archived, repairs, .. } = import.into_imported();
         let since = self.last_checkpoint() + 1;
         runs.into_iter().for_each(|new| self.shelves.add(new, since));
         let stages = Arc::make_mut(&mut self.current.stages);
         archived.into_iter().for_each(|epoch| stages.advance(epoch, EpochState::Archived));
+        self.cut_out_with_checkpoint(repairs, since);
+    }
+
+    /// Stops counting this damage, and has that checkpoint delete the parts that it is in.
+    pub(super) fn cut_out_with_checkpoint(&mut self, repairs: Vec<Damage>, since: u64) {
         for repair in repairs {
             let same_run: Vec<_> = self.damage.extract_if(.., |damage| damage.run == repair.run).collect();
             let rest = same_run.into_iter().flat_map(|damage| damage.slots.minus(repair.slots));

@@ -133,21 +133,7 @@ impl Shelves {
     }
 
     pub fn cut_withdrawn(&mut self, slots: Slots) {
-        self.cut_withdrawn_if(slots, |_| true);
-    }
-
-    pub fn cut_withdrawn_if(&mut self, slots: Slots, select: impl Fn(&Part) -> bool) {
-        cut_out(&mut self.withdrawn, slots, select);
-    }
-
-    /// Makes what is withdrawn in `slots` live again, and returns its runs. The locator no longer covers those.
-    pub fn reinstate(&mut self, slots: Slots) -> Vec<Arc<Run>> {
-        let parts = cut_out(&mut self.withdrawn, slots, |_| true);
-        for part in &parts {
-            self.set_located(part.run.id(), false);
-            self.add_part(Part { filter: self.owned[&part.run.id()].filter.clone(), ..part.clone() });
-        }
-        parts.into_iter().map(|part| part.run).collect()
+        cut_out(&mut self.withdrawn, slots, |_| true);
     }
 
     /// Returns the filter that this replaces, for someone else to free.

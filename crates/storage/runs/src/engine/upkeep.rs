@@ -58,7 +58,7 @@ struct Merging {
     is_urgent: bool,
     inputs: Vec<RunId>,
     /// The slots that were emptied since it began. It must not bring their records back, nor take away any that
-    /// have been reinstated.
+    /// have been pooled since.
     emptied: SlotSet,
 }
 
@@ -181,8 +181,7 @@ impl Engine {
     }
 
     fn next_save(&mut self) -> Option<Work> {
-        let is_ahead_of_note = self.flushed_number < self.reinstated_in;
-        if self.upkeep.saving.is_some() || is_ahead_of_note || !std::mem::take(&mut self.upkeep.is_unsaved) {
+        if self.upkeep.saving.is_some() || !std::mem::take(&mut self.upkeep.is_unsaved) {
             return None;
         }
         self.upkeep.litter.filters.extend(self.shelves.take_idle_filters());

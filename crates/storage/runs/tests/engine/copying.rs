@@ -172,7 +172,7 @@ fn no_flush_or_merge_under_way_brings_back_what_is_discarded() {
 }
 
 /// Leaves flushes and merges under way, of an epoch that the locator covers.
-fn busy(seed: u64) -> Rig {
+pub fn busy(seed: u64) -> Rig {
     let mut rig = Rig::new(seed, Config::tiny());
     for n in 0..60 + seed {
         if n == 40 {
@@ -188,55 +188,6 @@ fn busy(seed: u64) -> Rig {
 }
 
 #[test]
-fn withdrawn_records_are_unseen_and_all_come_back_whenever_they_are_reinstated() {
-    for seed in 0..300 {
-        let mut rig = busy(seed);
-        rig.engine.withdraw(LOW);
-        if seed % 3 == 0 {
-            rig.save();
-            rig.disk.crash();
-            rig.reopen().unwrap();
-            assert_eq!(rig.engine.snapshot().tally(LOW).unwrap(), Tally::default());
-            rig.check(HIGH);
-        } else if !rig.engine.is_backlogged() {
-            rig.engine.checkpoint(Vec::new());
-            (0..seed % 13).for_each(|_| _ = rig.step().unwrap());
-        }
-        rig.engine.reinstate(LOW);
-        rig.check(Slots::ALL);
-        rig.save();
-        rig.disk.crash();
-        rig.reopen().unwrap();
-        rig.check(Slots::ALL);
-    }
-}
-
-/// sim-10108208
-#[test]
-fn reinstated_records_reach_the_disk_only_with_the_next_checkpoint() {
-    let mut restarts = [0, 0];
-    for seed in 0..600 {
-        let mut rig = busy(seed % 100);
-        rig.settle();
-        rig.engine.withdraw(LOW);
-        rig.save();
-        rig.engine.checkpoint(b"withdrawn".to_vec());
-        (0..seed % 7).for_each(|_| _ = rig.step().unwrap());
-        rig.engine.reinstate(LOW);
-        rig.engine.checkpoint(b"in use".to_vec());
-        (0..seed % 23).for_each(|_| _ = rig.step().unwrap());
-        rig.disk.crash();
-        rig.reopen().unwrap();
-        let is_in_use = rig.engine.note() == Some(b"in use");
-        assert_eq!(rig.engine.snapshot().tally(LOW).unwrap().records > 0, is_in_use, "seed {seed}");
-        restarts[usize::from(is_in_use)] += 1;
-        rig.engine.reinstate(LOW);
-        rig.check(Slots::ALL);
-    }
-    assert!(restarts.iter().all(|count| *count > 50), "{restarts:?}");
-}
-
-#[test]
 fn an_import_replaces_withdrawn_records_and_frees_their_files() {
     let (mut rig, source) = (busy(100), busy(20));
     rig.engine.withdraw(Slots::ALL);
@@ -245,7 +196,7 @@ fn an_import_replaces_withdrawn_records_and_frees_their_files() {
     rig::copy(&mut import, &source.engine.snapshot(), 1000).unwrap();
     rig.engine.adopt(import);
     rig.save();
-    rig.engine.reinstate(Slots::ALL);
+    assert!(rig.engine.withdrawn().is_empty());
     rig.model = source.model;
     rig.check(Slots::ALL);
     assert_eq!(rig.engine.usage().records, 80);

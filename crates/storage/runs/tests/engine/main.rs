@@ -6,6 +6,7 @@ mod damage;
 mod kin;
 mod locating;
 mod model;
+mod pooling;
 mod random;
 mod released;
 mod rig;

@@ -140,14 +140,14 @@ impl Judge<'_> {
         let (taken, paid) = (self.signatures.values().map(|it| it.amount).sum::<u64>() + melted, given + deposited);
         require!(taken <= paid, ValueCreated, "{taken} was signed or paid out for coins and deposits worth {paid}");
 
-        let epochs = || self.world.log().ledger().totals.iter();
-        let totals = || epochs().filter(|(epoch, _)| is_money(**epoch)).map(|(_, totals)| totals);
+        let claimed = self.world.log().claimed();
+        let totals = || claimed.iter().filter(|(epoch, _)| is_money(**epoch)).map(|(_, totals)| totals);
         let books = (totals().map(|it| it.spent + it.notes).sum(), totals().map(|it| it.issued).sum());
         let ours = self.committed.iter().map(|&index| self.booked(index)).fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1));
         require!(books == ours, Burned, "the books have {books:?} in and out, and the clients {ours:?}");
         let cancellations = self.committed.iter().filter(|&&index| matches!(self.spend(index).form, Form::Cancel(..)));
         let ours: u128 = cancellations.map(|&index| self.booked(index).0).sum();
-        let books = self.world.log().ledger().deposits_cancelled();
+        let books = claimed.get(&tallow_protocol::CANCELLED).map_or(0, |totals| totals.issued);
         require!(books == ours, Burned, "the books have {books} cancelled, and the core system {ours}");
         Ok(())
     }

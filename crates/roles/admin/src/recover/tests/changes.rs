@@ -29,8 +29,13 @@ impl Bank {
     }
 }
 
+/// The source and the donor of each lot.
+fn readings(plan: &Plan) -> Vec<(u32, u32)> {
+    plan.lots.iter().flat_map(|(source, lots)| lots.iter().map(|lot| (source.0, lot.donor.0))).collect()
+}
+
 fn view_after(plan: &Plan) -> View {
-    plan.parent.ledger.view.amended(plan.amendment.as_ref())
+    plan.view()
 }
 
 /// leads-5, tools-8
@@ -40,8 +45,8 @@ fn a_copy_from_before_the_machines_were_replaced_goes_on_with_the_new_ones() {
         let (mut bank, roster) = (Bank::new(20, 10), replaced(zones));
         bank.follow(&roster);
         let plan = bank.plan_for(&roster).unwrap();
-        assert_eq!((&plan.voters[..], plan.parent.history.head().position), (&voters.map(NodeId)[..], position));
-        let view = view_after(&plan);
+        assert_eq!((&plan.voters[..], plan.choice.parent.history.head().position), (&voters.map(NodeId)[..], position));
+        let view = plan.view();
         assert!(view.members.len() == roster.len() && roster.iter().all(|node| view.members.contains(node)));
         assert!(view.placement.ranges.iter().flat_map(|range| range.stores()).all(|id| view.member(id).is_some()));
         assert!(view.registry.access.revoked.contains(&NodeId(1)) && plan.exposure() == Exposure::Unknown);
@@ -66,27 +71,31 @@ fn a_move_that_was_finished_in_lost_history_gives_the_ranges_to_the_stores_that_
 }
 
 #[test]
-fn a_removed_store_stays_listed_while_it_alone_has_records() {
+fn a_removed_store_is_read_and_unlisted_though_it_alone_has_records() {
     let (mut bank, roster) = (Bank::new(20, 10), replaced(&[1]));
     bank.follow(&roster);
     bank.store(13, 10);
     [14, 15].into_iter().for_each(|id| bank.store(id, 0));
     bank.answer(5, vec![summary(1, 20, 11).history.head()], Holdings::Nothing);
-    let view = view_after(&bank.plan_for(&roster).unwrap());
-    assert_eq!([10, 13].map(|id| view.member(NodeId(id)).is_some()), [false, true]);
+    let plan = bank.plan_for(&roster).unwrap();
+    assert!(plan.view().member(NodeId(13)).is_none() && plan.unrecorded.is_empty());
+    assert_eq!((readings(&plan), plan.removed_used.contains(&NodeId(13))), (vec![(14, 13)], true));
 }
 
-/// vault-6
+/// vault-6, sift-3
 #[test]
-fn a_removed_store_is_only_copied_from_if_its_zone_has_another() {
+fn a_removed_store_is_never_a_source() {
     let (mut bank, roster) = (Bank::new(20, 10), replaced(&[1, 2, 3]));
     bank.follow(&roster);
     (10..=15).for_each(|id| bank.store(id, 10));
     bank.silence(&[32, 35]);
     let plan = bank.plan_for(&roster).unwrap();
-    let owns = |id: &u32| !view_after(&plan).placement.owned_by(NodeId(*id)).is_empty();
-    assert_eq!(Vec::from_iter((10..=35).filter(owns)), [12, 15, 30, 31, 33, 34]);
-    assert!(matches!(&plan.base, Base::Stores(sources) if sources.len() == 6) && plan.unrecorded.is_empty());
+    assert!(plan.view().members.iter().all(|node| roster.contains(node)) && plan.unrecorded.is_empty());
+    assert!(plan.sources().iter().all(|source| source.store.0 >= 30));
+    assert_eq!(
+        Vec::from_iter(readings(&plan).iter().map(|it| it.1).collect::<std::collections::BTreeSet<_>>()),
+        [10, 13]
+    );
 }
 
 /// Store 10 has been replaced, and its backup is at position 10. Those of the other stores are at 4, and the logs are lost.
@@ -100,63 +109,28 @@ fn with_the_newest_backup_replaced() -> (Bank, Vec<Member>) {
 
 /// heir-1
 #[test]
-fn a_replaced_store_whose_backup_is_the_newest_is_the_source() {
+fn a_replaced_store_whose_backup_is_the_newest_is_read() {
     let (bank, roster) = with_the_newest_backup_replaced();
     let plan = bank.plan_for(&roster).unwrap();
-    assert!(matches!(&plan.base, Base::Stores(sources) if sources.iter().any(|it| it.store == NodeId(10))));
-    assert!(plan.unrecorded.is_empty() && view_after(&plan).placement.owned_by(NodeId(10)).is_empty());
+    assert!(readings(&plan) == [(11, 10)] && plan.unrecorded.is_empty() && plan.view().member(NodeId(10)).is_none());
 }
 
 /// seal-2
 #[test]
-fn no_store_is_to_copy_from_a_removed_one_that_it_refuses() {
-    let (mut bank, roster) = (Bank::new(20, 10), replaced(&[1, 2, 3]));
-    bank.follow(&roster);
-    (10..=15).for_each(|id| bank.store(id, 10));
-    let is_copied_from = |bank: &Bank| {
-        let Ok(plan) = bank.plan_for(&roster) else { return false };
-        let owns_nothing = |store| view_after(&plan).placement.owned_by(store).is_empty();
-        matches!(&plan.base, Base::Stores(sources) if sources.iter().any(|it| owns_nothing(it.store)))
-    };
-    assert!(is_copied_from(&bank));
-    (30..=35).for_each(|id| bank.store_of(id).refused.extend((10..=15).map(NodeId)));
-    assert!(!is_copied_from(&bank), "the new stores are to copy from a store that they refuse");
-
-    // One owner of each range is enough, since the others copy from it.
-    bank.store_of(30).refused.clear();
-    assert!(matches!(bank.plan_for(&roster), Err(Blocker::Shunned(_))));
-    bank.store_of(33).refused.clear();
-    assert!(is_copied_from(&bank));
-}
-
-/// seal-2
-#[test]
-fn a_log_does_not_go_on_from_a_removed_store_that_the_new_ones_refuse() {
+fn removed_stores_that_any_store_refuses_give_only_through_their_folders() {
     let mut bank = Bank::new(20, 10);
     let roster = [&fixture::view(2).members[..9], &replaced(&[1, 2, 3])[9..]].concat();
     bank.follow(&roster);
     (10..=15).for_each(|id| bank.store(id, 10));
     (1..=3).for_each(|id| bank.log(id, 10, 10).after_min = 6);
-    assert!(matches!(bank.plan_for(&roster).unwrap().base, Base::Log(_)));
-    (30..=35).for_each(|id| bank.store_of(id).refused.extend((10..=15).map(NodeId)));
-    assert!(matches!(bank.plan_for(&roster), Err(Blocker::Shunned(_))));
-    (1..=3).for_each(|id| bank.log_of(id).after_min = 0);
-    assert!(bank.plan_for(&roster).is_ok(), "the new stores can read the log from its start");
-}
-
-#[test]
-#[ignore = "known bug: crate-1"]
-#[should_panic(expected = "the only copy of the last spends is not used")]
-fn the_spends_that_only_a_removed_sequencer_holds_are_kept_though_its_removal_is_remembered() {
-    let (mut bank, roster) = (Bank::new(20, 4), replaced(&[1, 2, 3]));
-    bank.follow(&roster);
-    (10..=15).for_each(|id| bank.store(id, 4));
-    bank.log(1, 10, 10).after_min = 6;
-    bank.answer(5, vec![summary(1, 20, 11).history.head()], Holdings::Nothing);
-    let gives = |bank: &Bank| bank.plan_for(&roster).unwrap().lots.values().flatten().any(|it| it.donor == NodeId(1));
-    assert!(gives(&bank));
-    bank.store_of(30).summary.ledger.view.registry.access.revoked.insert(NodeId(1));
-    assert!(gives(&bank), "the only copy of the last spends is not used");
+    bank.store_of(30).refused.extend((10..=15).map(NodeId));
+    let plan = bank.plan_for(&roster).unwrap();
+    assert!(readings(&plan).iter().all(|(_, donor)| *donor <= 3), "a revoked machine adds records unasked");
+    assert_eq!((plan.missed.len(), plan.is_accepted(Some(0))), (6, false));
+    [10, 13].into_iter().for_each(|id| bank.give_folder(id));
+    let plan = bank.plan_for(&roster).unwrap();
+    assert!(plan.missed.is_empty() && plan.unrecorded.is_empty() && plan.backups_used.len() == 2);
+    assert!(plan.lots.values().flatten().all(|lot| lot.route == Route::Command));
 }
 
 /// heir-3
@@ -165,43 +139,46 @@ fn replaced_stores_whose_backups_are_damaged_pool_what_they_have() {
     let (mut bank, roster) = (Bank::new(20, 10), replaced(&[1, 2, 3]));
     bank.follow(&roster);
     (10..=12).for_each(|id| bank.store(id, 10));
-    (13..=15).for_each(|id| _ = bank.remnant(id, id.into(), false));
-    let lots = bank.plan_for(&roster).unwrap().lots;
-    assert_eq!(Vec::from_iter(lots[&NodeId(13)].iter().map(|lot| lot.donor.0)), [14, 15]);
+    (13..=15).for_each(|id| _ = bank.partial(id, 5));
+    let donors = readings(&bank.plan_for(&roster).unwrap()).into_iter().map(|(_, donor)| donor);
+    assert_eq!(std::collections::BTreeSet::from_iter(donors), [10, 13, 14, 15].into());
 }
 
 /// heir-5
 #[test]
-fn a_replaced_store_that_is_the_source_backfills_the_logs() {
+fn the_heirs_of_replaced_stores_read_those_and_the_logs() {
     let (mut bank, roster) = (Bank::new(20, 4), replaced(&[1, 2, 3]));
     let roster = [&fixture::view(2).members[..9], &roster[9..]].concat();
     bank.follow(&roster);
     (10..=15).for_each(|id| bank.store(id, 4));
     bank.log(1, 10, 10).after_min = 6;
     bank.answer(5, vec![summary(1, 20, 11).history.head()], Holdings::Nothing);
-    let lots = bank.plan_for(&roster).unwrap().lots;
-    assert_eq!(Vec::from_iter(lots.iter().map(|(source, lots)| (source.0, lots[0].donor.0))), [(10, 1), (13, 1)]);
+    let donors = readings(&bank.plan_for(&roster).unwrap()).into_iter().map(|(_, donor)| donor);
+    assert_eq!(std::collections::BTreeSet::from_iter(donors), [1, 10, 13].into());
 }
 
 /// crate-1
 #[test]
-fn the_log_of_a_replaced_sequencer_is_backfilled_unless_a_node_remembers_its_removal() {
+fn the_spends_that_only_a_removed_sequencer_holds_are_kept_though_its_removal_is_remembered() {
     let (mut bank, roster) = (Bank::new(20, 4), replaced(&[1, 2, 3]));
     bank.follow(&roster);
-    (10..=15).for_each(|id| bank.store(id, 4));
+    (30..=35)
+        .for_each(|id| bank.store_holding(id, summary(1, 20, 4), fixture::view(2).placement.owned_by(NodeId(id - 20))));
     bank.log(1, 10, 10).after_min = 6;
     bank.answer(5, vec![summary(1, 20, 11).history.head()], Holdings::Nothing);
     let plan = bank.plan_for(&roster).unwrap();
-    assert_eq!(Vec::from_iter(plan.lots.iter().map(|(source, lots)| (source.0, lots[0].donor.0))), [(10, 1), (13, 1)]);
+    assert_eq!(readings(&plan), [(30, 1), (33, 1)]);
     assert!(plan.removed_used.contains(&NodeId(1)), "the operator is not told");
-    bank.store_of(10).refused.insert(NodeId(1));
+
+    bank.store_of(31).summary.ledger.view.registry.access.revoked.insert(NodeId(1));
+    let plan = bank.plan_for(&roster).unwrap();
+    assert!(plan.lots.is_empty() && plan.missed.contains(&NodeId(1)) && !plan.is_accepted(Some(0)));
+    bank.give_folder(1);
+    let plan = bank.plan_for(&roster).unwrap();
     assert_eq!(
-        Vec::from_iter(bank.plan_for(&roster).unwrap().lots.into_keys()),
-        [NodeId(13)],
-        "a lot that never comes"
+        (readings(&plan), plan.missed.contains(&NodeId(1))),
+        (vec![(30, FOLDERS + 1), (33, FOLDERS + 1)], false)
     );
-    bank.store_of(30).summary.ledger.view.registry.access.revoked.insert(NodeId(1));
-    assert!(bank.plan_for(&roster).unwrap().lots.is_empty());
 }
 
 /// sim-10110901
@@ -218,7 +195,7 @@ fn a_sequencer_whose_removal_only_an_access_file_remembers_is_named_and_gets_no_
     bank.answer(5, vec![summary(1, 20, 11).history.head()], Holdings::Nothing);
     bank.store_of(10).refused.insert(NodeId(1));
     let plan = bank.plan_for(&roster).unwrap();
-    assert_eq!((plan.origin, plan.removed_used.contains(&NodeId(1))), (NodeId(1), true));
+    assert!(plan.choice.origin != NodeId(1) && plan.missed == [NodeId(1)]);
     assert_eq!(plan.voters, [20, 2, 3].map(NodeId));
 }
 
@@ -289,13 +266,13 @@ fn a_store_that_left_in_lost_history_is_missed_though_the_backups_agree() {
         let (mut bank, mut roster) = (Bank::new(20, 10), fixture::view(2).members);
         (1..=3).filter(|_| has_logs).for_each(|id| _ = bank.log(id, 10, 10));
         bank.answer(5, vec![summary(1, 20, 15).history.head()], Holdings::Nothing);
-        let name = std::mem::replace(&mut roster[9].name, "new".into());
+        roster[9].name = "new".into();
         roster[9].id = NodeId(30);
         bank.follow(&roster);
         let verdict = |bank: &Bank| bank.plan_for(&roster).map(|plan| (plan.is_accepted(Some(0)), plan.missed));
-        assert_eq!(verdict(&bank), Ok((false, vec![name.clone()])));
+        assert_eq!(verdict(&bank), Ok((false, vec![NodeId(10)])));
         bank.store(10, 0);
-        assert_eq!(verdict(&bank), Ok((false, vec![name])), "an empty disk stands for the store's backup");
+        assert_eq!(verdict(&bank), Ok((false, vec![NodeId(10)])), "an empty disk stands for the store's backup");
         bank.store(10, 10);
         assert_eq!(verdict(&bank), Ok((true, Vec::new())));
     }
@@ -312,7 +289,7 @@ fn a_store_that_was_only_enrolled_in_the_chosen_copy_is_missed_once_it_has_left(
     bank.answer(5, vec![summary(1, 20, 15).history.head()], Holdings::Nothing);
     roster.push(Member { id: NodeId(31), name: "heir".into(), ..enrolled.clone() });
     bank.store(31, 0);
-    assert_eq!(bank.plan_for(&roster).unwrap().missed, ["enrolled"]);
+    assert_eq!(bank.plan_for(&roster).unwrap().missed, [NodeId(30)]);
     roster.push(enrolled);
     assert!(bank.plan_for(&roster).unwrap().missed.is_empty(), "it has not been removed");
 }
@@ -323,10 +300,10 @@ fn a_backup_does_not_serve_for_a_store_that_is_still_listed() {
     let mut bank = Bank::new(20, 10);
     (1..=3).for_each(|id| bank.log(id, 10, 10).after_min = 6);
     bank.silence(&[11, 12]);
-    let (log, mut known) = (bank.log_of(1).clone(), bank.known(&[]));
+    let (log, known) = (bank.log_of(1).clone(), bank.known(&[]));
     assert!(crate::recover::is_clearing(&log, &bank.inventory(&known)));
-    known.backups.insert(NodeId(10));
-    assert!(!crate::recover::is_clearing(&log, &bank.inventory(&known)));
+    bank.give_folder(10);
+    assert!(!crate::recover::is_clearing(&log, &bank.inventory(&bank.known(&[]))));
 }
 
 /// sift-4
@@ -345,16 +322,16 @@ fn ranges_whose_owners_are_removed_and_gone_get_new_ones_though_the_logs_are_who
     let plan = bank.plan_for(&roster).unwrap();
     assert_eq!((plan.exposure(), plan.missed.len()), (Exposure::AtMost(80), 6));
 
-    let mut known = bank.known(&roster);
     for id in 10..=15 {
         bank.store_on(id, listed.clone());
-        known.backups.insert(NodeId(id));
+        bank.give_folder(id);
     }
-    let plan = bank.inventory(&known).plan().unwrap();
+    let plan = bank.plan_for(&roster).unwrap();
+    assert_eq!(plan.exposure(), Exposure::Nothing);
     let Base::Stores(sources) = &plan.base else { panic!("no log can bring them") };
     assert!(sources.iter().fold(SlotSet::default(), |all, it| all.union(&it.slots)).covers(Slots::ALL));
     assert!(sources.iter().all(|it| plan.lots.contains_key(&it.store)) && plan.missed.is_empty());
-    assert!(view_after(&plan).members.iter().all(|node| roster.contains(node)));
+    assert!(plan.view().members.iter().all(|node| roster.contains(node)));
 }
 
 /// The bank whose newest backup is of a replaced store, but a sequencer's disk is from after the removal.
@@ -381,21 +358,23 @@ fn a_replaced_store_that_cannot_be_used_is_named_and_its_value_asked_for() {
 #[test]
 fn the_backup_of_a_replaced_store_is_used_though_a_log_remembers_its_removal() {
     let (mut bank, roster) = with_a_removal_remembered();
-    let mut known = bank.known(&roster);
-    known.backups.insert(NodeId(10));
-    let plan = bank.inventory(&known).plan().unwrap();
-    assert!(matches!(&plan.base, Base::Stores(sources) if sources.iter().all(|it| it.store != NodeId(10))));
-    assert!(plan.lots.values().flatten().any(|lot| lot.donor == NodeId(10)) && plan.missed.is_empty());
+    let folder = NodeId(FOLDERS + 10);
+    let plan_with = |bank: &mut Bank| {
+        bank.give_folder(10);
+        let plan = bank.plan_for(&roster).unwrap();
+        assert!(plan.lots.values().flatten().any(|lot| lot.donor == folder));
+        plan
+    };
+    let plan = plan_with(&mut bank);
+    assert!(plan.backups_used == [folder] && plan.missed.is_empty());
 
     // bolt-2
-    bank.remnant(10, 8, false);
-    let plan = bank.inventory(&known).plan().unwrap();
-    assert!(plan.lots.values().flatten().any(|lot| lot.donor == NodeId(10)));
-    assert!(plan.backups_damaged == [NodeId(10)] && plan.backups_used.is_empty() && !plan.is_accepted(Some(0)));
+    bank.partial(10, 5);
+    let plan = plan_with(&mut bank);
+    assert!(plan.backups_damaged == [folder] && plan.backups_used.is_empty() && !plan.is_accepted(Some(0)));
 
     bank.store_on(10, summary(2, 20, 10));
-    let plan = bank.inventory(&known).plan().unwrap();
-    assert!(plan.backups_used.is_empty() && plan.missed.len() == 1, "the records of another history are taken");
+    assert!(plan_with(&mut bank).are_books_short, "the records of another history pass for counted");
 }
 
 /// keep-3
@@ -403,10 +382,11 @@ fn the_backup_of_a_replaced_store_is_used_though_a_log_remembers_its_removal() {
 fn the_backup_of_a_store_that_was_still_filling_is_not_called_whole() {
     let (mut bank, roster) = with_a_removal_remembered();
     bank.store_of(10).complete = SlotSet::default();
-    let mut known = bank.known(&roster);
-    known.backups.insert(NodeId(10));
-    let plan = bank.inventory(&known).plan().unwrap();
-    assert!(plan.backups_damaged == [NodeId(10)] && plan.backups_used.is_empty() && plan.missed == ["store-10"]);
+    bank.give_folder(10);
+    let plan = bank.plan_for(&roster).unwrap();
+    assert!(
+        plan.backups_damaged == [NodeId(FOLDERS + 10)] && plan.backups_used.is_empty() && plan.missed == [NodeId(10)]
+    );
 }
 
 /// keep-2
@@ -418,7 +398,7 @@ fn machines_that_release_0_1_added_are_kept() {
     [12, 15].into_iter().for_each(|id| bank.store_on(id, old.clone()));
     let plan = bank.plan_for(&roster).unwrap();
     assert_eq!(plan.voters, [21, 22, 3].map(NodeId));
-    let view = view_after(&plan);
+    let view = plan.view();
     assert!(view.members.len() == roster.len() && roster.iter().all(|node| view.members.contains(node)));
 }
 
@@ -443,13 +423,9 @@ fn intact_after_taking(backups: &[(u32, Position)], damaged: Option<u32>) -> Pos
     let (mut bank, roster) = (Bank::new(20, 10), replaced(&[1, 2, 3]));
     bank.follow(&roster);
     backups.iter().for_each(|&(id, position)| bank.store(id, position));
-    damaged.into_iter().for_each(|id| _ = bank.remnant(id, 8, false));
-    let mut known = bank.known(&roster);
-    known.backups.extend(backups.iter().map(|(id, _)| NodeId(*id)));
-    let plan = bank.inventory(&known).plan().unwrap();
-    assert!(plan.intact == 0 && !plan.lots.is_empty(), "nothing is taken yet");
-    plan.lots.into_iter().for_each(|(source, lots)| bank.store_of(source.0).backfilled = lots);
-    bank.inventory(&known).plan().unwrap().intact
+    damaged.into_iter().for_each(|id| _ = bank.partial(id, 5));
+    backups.iter().for_each(|(id, _)| bank.give_folder(*id));
+    bank.plan_for(&roster).unwrap().intact
 }
 
 /// bolt-3
@@ -462,23 +438,29 @@ fn a_loss_gives_up_nothing_of_backups_that_make_every_range_whole() {
     assert_eq!(intact_after_taking(&[(10, 10), (13, 10), (14, 7)], Some(13)), 7);
 }
 
+/// bolt-3
 #[test]
-#[ignore = "known bug: bolt-3"]
-#[should_panic(expected = "the only copy of the records is not used")]
 fn the_newer_of_two_ranges_backups_serves_the_next_recovery() {
-    let (mut bank, roster) = with_a_removal_remembered();
-    let log = bank.log_of(1);
-    install(log, Some(None));
-    log.ledger.losses[0].intact = intact_after_taking(&[(10, 10), (13, 8)], None);
-    let head = open_term(log);
-    (log.after_min, log.report.committed) = (12, Some(head));
-    bank.answers.get_mut(&NodeId(1)).unwrap().seen.marks = vec![head];
-    (11..=12).for_each(|id| bank.store(id, 0));
-    let mut known = bank.known(&roster);
-    known.backups.insert(NodeId(10));
-    let plan = bank.inventory(&known).plan().unwrap();
-    assert!(plan.origin == NodeId(1) && matches!(plan.base, Base::Stores(_)));
-    assert!(plan.backups_used == [NodeId(10)], "the only copy of the records is not used");
+    let mut bank = Bank::new(20, 10);
+    bank.recover_with_loss(intact_after_taking(&[(10, 10), (13, 8)], None));
+    bank.store(10, 10);
+    bank.give_folder(10);
+    (10..=12).for_each(|id| bank.store(id, 0));
+    let plan = bank.plan().unwrap();
+    assert!(plan.choice.origin.0 <= 3 && plan.backups_used == [NodeId(FOLDERS + 10)]);
+}
+
+/// strand-1
+#[test]
+fn the_folder_of_a_listed_store_is_read_and_ends_the_wait_for_it() {
+    let mut bank = Bank::new(20, 10);
+    (13..=14).for_each(|id| _ = bank.partial(id, 0));
+    bank.give_folder(15);
+    assert!(readings(&bank.plan().unwrap()).contains(&(13, FOLDERS + 15)));
+    bank.store_of(FOLDERS + 15).complete = SlotSet::default();
+    assert!(bank.plan().is_ok());
+    bank.silence(&[FOLDERS + 15]);
+    assert!(matches!(bank.plan(), Err(Blocker::Slots(..))));
 }
 
 /// vault-4
@@ -498,8 +480,7 @@ fn doing_without_the_backups_of_removed_stores_takes_the_value_of_their_records(
     roster.extend(fixture::view(2).member(NodeId(15)).cloned());
     bank.follow(&roster);
     let plan = bank.plan_for(&roster).unwrap();
-    let names = [10, 11, 12, 13, 14].map(|id| fixture::view(2).member(NodeId(id)).unwrap().name.clone());
-    assert_eq!(plan.missed, names);
+    assert_eq!(plan.missed, [10, 11, 12, 13, 14].map(NodeId));
     assert_eq!([0, 79, 80].map(|amount| plan.is_accepted(Some(amount))), [false, false, true]);
     bank.store(10, 10);
     let plan = bank.plan_for(&roster).unwrap();
@@ -601,7 +582,7 @@ fn an_epoch_that_was_opened_and_frozen_after_the_backup_stays_frozen() {
     later.apply(12, &Command::Freeze { epoch: 3, frozen: true });
     let own_marks = &[LastSeen { mark: summary(1, 20, 12).history.head(), ..LastSeen::default() }];
     let plan = Inventory { own_marks, own_view: Some(&later), ..bank.inventory(&bank.known(&[])) }.plan().unwrap();
-    let mut view = view_after(&plan);
+    let mut view = plan.view();
     view.apply(12, &Command::Time(later.time));
     assert_eq!(view.epochs, later.epochs);
 }
@@ -613,5 +594,5 @@ fn epochs_that_opened_or_expired_after_the_backup_do_not_wait_for_log_time() {
     later.apply(11, &Command::Time(later.active_epoch().expires_at));
     let own_marks = &[LastSeen { mark: summary(1, 20, 12).history.head(), ..LastSeen::default() }];
     let plan = Inventory { own_marks, own_view: Some(&later), ..bank.inventory(&bank.known(&[])) }.plan().unwrap();
-    assert_eq!(view_after(&plan).epochs, later.epochs);
+    assert_eq!(plan.view().epochs, later.epochs);
 }

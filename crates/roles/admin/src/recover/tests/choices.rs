@@ -23,7 +23,7 @@ impl Bank {
         let (head, log) = (history.head(), self.log(id, 0, 0));
         log.report.last = LogId { term: head.term.number, position: head.position };
         (log.report.committed, log.report.history, log.committed_totals) = (Some(head), history, ledger.totals.clone());
-        log.ledger = ledger;
+        (log.ledger, log.settled, log.written) = (ledger, head, head);
         self.answers.get_mut(&NodeId(id)).unwrap().seen.marks = vec![head];
     }
 
@@ -115,7 +115,7 @@ fn nothing_is_called_safe_while_a_node_that_any_list_names_is_silent() {
     let bank = Bank::new(20, 10);
     let silent = |known: &Known| {
         let plan = apart_from_proof(bank.inventory(known).plan().unwrap());
-        (plan.exposure(), plan.silent.into_iter().map(|node| node.name).collect::<Vec<_>>())
+        (plan.exposure(), plan.choice.silent.into_iter().map(|node| node.name).collect::<Vec<_>>())
     };
     let unknown = (Exposure::Unknown, vec!["new-16".to_owned()]);
     assert_eq!(silent(&bank.known(&[fixture::view(2).members, vec![heir_of(4, 16)]].concat())), unknown);
@@ -159,13 +159,13 @@ fn the_generation_that_runs_goes_on_although_its_rival_has_a_store_in_as_many_zo
         [1, 2].into_iter().for_each(|zone| move_zone(&mut bank, zone, ours, 2));
         move_zone(&mut bank, 3, theirs, 5);
         bank.answers.insert(NodeId(10), bank.answers[&NodeId(12)].clone());
-        assert_eq!(bank.plan().unwrap().parent.history.head().generation(), ours.generation);
+        assert_eq!(bank.plan().unwrap().choice.parent.history.head().generation(), ours.generation);
 
         // A sequencer that is being replaced gives the rival a log in as many zones too.
         bank.answers.insert(NodeId(16), bank.answers[&NodeId(3)].clone());
         let known = bank.known(&[fixture::view(2).members, vec![heir_of(2, 16)]].concat());
         let plan = Inventory { led: Some(ours.generation), ..bank.inventory(&known) }.plan().unwrap();
-        assert_eq!(plan.parent.history.head().generation(), ours.generation);
+        assert_eq!(plan.choice.parent.history.head().generation(), ours.generation);
     }
 }
 
@@ -219,7 +219,7 @@ fn the_loss_that_an_interrupted_run_wrote_down_costs_no_store_that_has_turned_up
         let log = bank.log(id, 10, 10);
         install(log, Some(None));
         (log.after_min, log.sources, log.ledger.losses[0].intact) = (10, sources.clone(), 4);
-        log.sources_of = FIRST;
+        (log.sources_of, log.written) = (FIRST, Mark::default());
     }
     assert_ne!(bank.verdict().2, [0; 0], "disks that no recovery has sealed pass for its sources");
     sources.iter().for_each(|source| bank.store_of(source.store.0).sealed = FIRST);
@@ -251,7 +251,7 @@ fn a_rival_that_only_the_sequencers_hear_is_named_and_can_be_given_up() {
     bank.log_of(2).rivals.push((NodeId(16), LastSeen { mark, lineage: Lineage::new(generation, []) }));
     let report = bank.run_while_led(dry_run()).unwrap();
     assert!(report.ending == Ending::Declined && report.to_string().contains("node 16"), "{report}");
-    assert!(bank.plan().unwrap().overruled.contains(&generation));
+    assert!(bank.plan().unwrap().choice.overruled.contains(&generation));
 }
 
 /// treasury-17
@@ -289,7 +289,7 @@ fn deposits_get_new_numbers_only_if_a_lost_commit_may_have_taken_their_place() {
         }
         let marks = Vec::from_iter(lost.map(|term| Mark { term, position: 12, hash: [9; 16] }));
         bank.answer(4, marks, Holdings::Nothing);
-        bank.plan().unwrap().unsure_deposits
+        bank.plan().unwrap().choice.unsure_deposits
     };
     let later = Some(Term { number: 2, ..own });
     assert_eq!([7, 9, 10].map(|second_log| unsure(later, second_log)), [3, 1, 0]);
@@ -298,14 +298,16 @@ fn deposits_get_new_numbers_only_if_a_lost_commit_may_have_taken_their_place() {
 
 /// rescue-3
 #[test]
-fn a_fork_that_only_a_log_holds_is_kept_if_stores_can_read_it_from_its_start_and_is_otherwise_named_as_lost() {
+fn a_fork_that_only_a_log_holds_is_kept_whether_or_not_stores_can_read_it_from_its_start() {
     let (mut bank, mut idle) = (Bank::new(20, 10), summary(1, 20, 10));
+    let written = idle.history.head();
     idle.history.push(Some(Term { number: 2, nonce: 7, ..Term::default() }), [7; 16]);
     (1..=2).for_each(|id| bank.log_on(id, idle.clone()));
+    (1..=2).for_each(|id| bank.log_of(id).written = written);
     (10..=15).for_each(|id| bank.store_on(id, idle.clone()));
+    (10..=15).for_each(|id| bank.store_of(id).written = written);
     bank.log(3, 20, 20);
     assert_eq!(bank.verdict(), (20, Exposure::Unknown, vec![]));
     bank.log(3, 20, 20).after_min = 5;
-    let plan = bank.plan().unwrap();
-    assert_eq!((plan.parent.history.head().position, plan.forks.values().next().unwrap().position), (11, 20));
+    assert_eq!(bank.verdict(), (20, Exposure::Unknown, vec![10, 13]));
 }

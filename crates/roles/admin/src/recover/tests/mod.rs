@@ -1,24 +1,26 @@
 //! Plans for banks of two stores in each zone. Stores 10 to 12 hold the lower half of the slots, and 13 to 15 the upper.
 
-mod backfilling;
 mod changes;
 mod choices;
 mod endings;
+mod pooling;
 mod proof;
 mod sources;
+mod tails;
 
-use super::known::Known;
-use super::plan::{Base, Blocker, Doubt, Inventory, Plan};
+use super::choose::Doubt;
+use super::plan::{Base, Blocker, Plan};
+use super::survey::{Inventory, Known};
 use super::{Ending, Exposure, Recover, RecoverOptions};
 use crate::Admin;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_protocol::fixture::{self, claim, write};
 use tallow_protocol::message::peer::{LogId, Report};
-use tallow_protocol::message::recover::{Backfill, Holdings, Inspect, Inspected, LogHoldings, RecordHoldings};
+use tallow_protocol::message::recover::{Holdings, Inspect, Inspected, LogHoldings, RecordHoldings, Seal};
 use tallow_protocol::message::sequencer_admin::{Action, Install, Order};
 use tallow_protocol::message::view::Seen;
-use tallow_protocol::{Command, Context, Event, Machine, Message, NoJob, SlotSet, Slots};
+use tallow_protocol::{Command, Context, Event, Machine, Message, NoJob, Route, SlotSet, Slots};
 use tallow_protocol::{
     Generation, History, Kind, LastSeen, Ledger, Lineage, Loss, Mark, Member, NodeId, Position, Recovery, Summary, Term,
 };
@@ -52,7 +54,7 @@ fn install(log: &mut LogHoldings, loss: Option<Option<u128>>) {
     (log.report.lineage.generation, log.report.fence, log.report.is_proven) = (FIRST, FIRST, true);
     let Mark { term, position, .. } = open_term(log);
     log.ledger.apply_recovery(position, &Recovery { loss, ..Recovery::new(term, log.report.voters.clone()) });
-    log.report.committed = None;
+    (log.report.committed, log.has_unsettled_claims) = (None, false);
 }
 
 /// Adds the first entry of a term to a log, and returns its mark.
@@ -71,8 +73,17 @@ fn recover(options: RecoverOptions) -> Recover {
 
 /// Most of these banks have lost their logs, and that doubt would hide every other. [`proof`] tests it.
 fn apart_from_proof(mut plan: Plan) -> Plan {
-    plan.doubts.retain(|doubt| !matches!(doubt, Doubt::Unseen | Doubt::Outage));
+    plan.choice.doubts.retain(|doubt| !matches!(doubt, Doubt::Unseen | Doubt::Outage));
     plan
+}
+
+/// A node's folder answers under its id plus this.
+const FOLDERS: u32 = 1000;
+
+impl Inventory<'_> {
+    fn plan(&self) -> Result<Plan, Blocker> {
+        super::plan::plan(self, None)
+    }
 }
 
 struct Bank {
@@ -104,6 +115,11 @@ impl Bank {
             has_marker: false,
             ledger,
             after_min: 0,
+            settled: known.history.head(),
+            written: summary(1, self.busy, committed.min(self.busy)).history.head(),
+            has_unsettled_claims: last.position.min(self.busy) > committed,
+            tail: None,
+            sealed: Generation::default(),
             committed_totals: known.ledger.totals,
             is_forked: false,
             rivals: Vec::new(),
@@ -126,22 +142,20 @@ impl Bank {
 
     fn store_holding(&mut self, id: u32, summary: Summary, complete: SlotSet) {
         let marks = vec![summary.history.head()];
-        let held = RecordHoldings {
-            written: summary.history.head(),
-            summary,
-            has_books: true,
-            complete,
-            remnants: Vec::new(),
-            withdrawn: SlotSet::default(),
-            reread: 0,
-            backfilled: Vec::new(),
-            backfilled_bytes: 0,
-            records: 0,
-            fence: Generation::default(),
-            sealed: Generation::default(),
-            refused: Default::default(),
-        };
+        let touched = complete.union(&summary.ledger.view.placement.followed_by(NodeId(id)));
+        let held = RecordHoldings { touched, ..RecordHoldings::new(summary, complete) };
         self.answer(id, marks, Holdings::Records(Box::new(held)));
+    }
+
+    fn store_of(&mut self, id: u32) -> &mut RecordHoldings {
+        let Holdings::Records(held) = &mut self.answers.get_mut(&NodeId(id)).unwrap().holdings else { unreachable!() };
+        held
+    }
+
+    /// Stops a node, and has the operator give its folder.
+    fn give_folder(&mut self, id: u32) {
+        let answer = self.answers.remove(&NodeId(id)).unwrap();
+        self.answers.insert(NodeId(FOLDERS + id), answer);
     }
 
     fn silence(&mut self, ids: &[u32]) {
@@ -168,7 +182,11 @@ impl Bank {
 
     fn known(&self, roster: &[Member]) -> Known {
         let mut known = Known::new(roster);
-        self.answers.values().for_each(|answer| known.learn(answer));
+        self.answers
+            .keys()
+            .filter(|id| id.0 > FOLDERS)
+            .for_each(|id| known.add_folder(*id, Ok(NodeId(id.0 - FOLDERS))));
+        self.answers.iter().for_each(|(node, answer)| known.learn(*node, answer));
         known
     }
 
@@ -197,8 +215,11 @@ impl Bank {
                 admin.handle(Event::Message(to, Inspected { id, ..answer.clone() }.into()), cx);
                 None
             }
-            Message::Backfill(Backfill { generation, seals: true, .. }) => {
-                self.store_of(to.node.0).sealed = generation;
+            Message::Seal(Seal { generation, .. }) => {
+                match &mut self.answers.get_mut(&to.node)?.holdings {
+                    Holdings::Log(log) => log.sealed = generation,
+                    _ => self.store_of(to.node.0).sealed = generation,
+                }
                 None
             }
             Message::Order(Order { action: Action::Recover(install), .. }) => Some(install),
@@ -212,7 +233,7 @@ impl Bank {
         let sources = if let Base::Stores(sources) = &plan.base { &sources[..] } else { &[] };
         let mut sources: Vec<u32> = sources.iter().map(|source| source.store.0).collect();
         sources.sort_unstable();
-        (plan.parent.history.head().position, plan.exposure(), sources)
+        (plan.choice.parent.history.head().position, plan.exposure(), sources)
     }
 }
 
@@ -242,7 +263,7 @@ fn a_range_that_is_behind_the_books_costs_at_most_what_was_spent_since() {
 
     bank.log(1, 9, 9);
     assert_eq!(bank.verdict().1, Exposure::AtMost(8));
-    assert_eq!(bank.plan().unwrap().replaying, [NodeId(13)]);
+    assert_eq!(bank.plan().unwrap().replaying, [NodeId(13)].into());
     bank.log(1, 10, 10).after_min = 8;
     assert_eq!(bank.verdict().1, Exposure::AtMost(24), "a log that is trimmed past them is no help");
 }
@@ -279,7 +300,7 @@ fn a_longer_fork_that_one_store_is_on_does_not_pass_for_the_rest_of_the_log() {
     let mut bank = Bank::new(20, 10);
     bank.log(1, 10, 10);
     bank.store_on(12, summary(2, 10, 15));
-    assert_eq!(bank.verdict(), (10, Exposure::Unknown, vec![]));
+    assert_eq!(bank.verdict(), (10, Exposure::Unknown, vec![10, 13, 14, 15]));
 }
 
 #[test]
@@ -338,13 +359,22 @@ fn the_generation_that_most_zones_hold_goes_on_and_its_rival_is_stated_whatever_
         [1, 2].into_iter().for_each(|zone| move_zone(&mut bank, zone, ours, 2));
         move_zone(&mut bank, 3, theirs, 5);
         let plan = bank.plan().unwrap();
-        assert_eq!((plan.parent.history.head().generation(), plan.exposure()), (ours.generation, Exposure::Unknown));
-        let rival = &plan.rivals[&theirs.generation];
-        assert_eq!((plan.rivals.len(), rival.position, &rival.holders), (1, 15, &[3, 12, 15].map(NodeId).into()));
-        assert!([FIRST, low.generation, high.generation].iter().all(|it| plan.overruled.contains(it)));
+        assert_eq!(
+            (plan.choice.parent.history.head().generation(), plan.exposure()),
+            (ours.generation, Exposure::Unknown)
+        );
+        let rival = &plan.choice.rivals[&theirs.generation];
+        assert_eq!(
+            (plan.choice.rivals.len(), rival.position, &rival.holders),
+            (1, 15, &[3, 12, 15].map(NodeId).into())
+        );
+        assert!([FIRST, low.generation, high.generation].iter().all(|it| plan.choice.overruled.contains(it)));
 
         bank.silence(&[3, 12, 15]);
-        assert!(!bank.plan().unwrap().overruled.contains(&theirs.generation), "it gives up only what it has met");
+        assert!(
+            !bank.plan().unwrap().choice.overruled.contains(&theirs.generation),
+            "it gives up only what it has met"
+        );
     }
 }
 
@@ -355,7 +385,7 @@ fn a_generation_that_overrules_the_others_goes_on_even_from_one_zone() {
     [1, 2].into_iter().for_each(|zone| move_zone(&mut bank, zone, &first, 2));
     move_zone(&mut bank, 3, &second, 5);
     let plan = bank.plan().unwrap();
-    assert_eq!((plan.origin, plan.rivals.len()), (NodeId(3), 0));
+    assert_eq!((plan.choice.origin, plan.choice.rivals.len()), (NodeId(3), 0));
 }
 
 #[test]
@@ -363,7 +393,7 @@ fn a_generation_that_only_the_operator_remembers_is_stated() {
     let mark = Mark { term: Term { generation: FIRST, ..Term::default() }, position: 30, ..Mark::default() };
     let (bank, own) = (Bank::new(20, 10), LastSeen { mark, lineage: Lineage::new(FIRST, []) });
     let plan = Inventory { own_marks: &[own], ..bank.inventory(&bank.known(&[])) }.plan().unwrap();
-    assert_eq!((plan.exposure(), plan.rivals[&FIRST].position), (Exposure::Unknown, 30));
+    assert_eq!((plan.exposure(), plan.choice.rivals[&FIRST].position), (Exposure::Unknown, 30));
 }
 
 #[test]
@@ -403,7 +433,7 @@ fn records_may_exceed_the_books_in_every_epoch_that_a_source_on_a_fork_has_opene
     (13..=15).for_each(|id| bank.store_on(id, fork.clone()));
     let plan = bank.plan().unwrap();
     assert!(plan.are_books_short);
-    assert_eq!((plan.parent.ledger.view.epochs.len(), plan.last_epoch), (2, 3));
+    assert_eq!((plan.choice.parent.ledger.view.epochs.len(), plan.last_epoch), (2, 3));
 }
 
 #[test]
@@ -417,7 +447,7 @@ fn a_store_that_the_operator_has_removed_is_no_source_though_it_is_the_fullest()
         (plan.exposure(), sources.iter().map(|source| source.store.0).collect::<Vec<_>>())
     };
     assert_eq!(verdict(15), (Exposure::Nothing, vec![10, 13]));
-    assert_eq!(verdict(13), (Exposure::AtMost(16), vec![10, 14]));
+    assert_eq!(verdict(13), (Exposure::Nothing, vec![10, 14]), "it is only read");
 }
 
 #[test]
@@ -431,17 +461,19 @@ fn a_sequencer_that_an_interrupted_run_took_into_a_generation_proves_nothing_of_
 }
 
 #[test]
-fn a_commit_of_an_earlier_generation_is_given_up_only_under_an_unknown_loss() {
+fn a_mark_of_an_earlier_generation_is_given_up_only_under_an_unknown_loss_and_its_records_never() {
     for (loss, exposure) in [(None, Exposure::Unknown), (Some(None), Exposure::Nothing)] {
-        let mut bank = Bank::new(20, 10);
+        let mut bank = Bank::new(10, 10);
         let log = bank.log(1, 10, 10);
         install(log, loss);
         let committed = open_term(log);
         bank.answer(4, vec![committed], Holdings::Nothing);
-        // The others went back to before the recovery, and carried on from there.
+        // The others went back to before the recovery, and idled from there.
         bank.log(2, 15, 15);
-        bank.store(12, 15);
         assert_eq!(bank.verdict(), (12, exposure, vec![]));
+        bank.store(12, 15);
+        assert_eq!(bank.verdict(), (12, Exposure::Unknown, vec![10, 13, 14, 15]));
+        bank.store(12, 10);
         bank.log(3, 15, 15);
         assert_eq!(bank.verdict().1, Exposure::Unknown, "two logs may have committed more since that recovery");
     }

@@ -63,7 +63,9 @@ fn only_two_current_logs_show_that_nothing_is_lost() {
         let expected =
             if is_proven { (Exposure::Nothing, Ending::Possible) } else { (Exposure::Unknown, Ending::Declined) };
         assert_eq!((report.loss, report.ending), expected, "{disks:?}");
-        assert_eq!(report.to_string().contains("so there may be none"), !is_proven, "{report}");
+        let reassures =
+            ["so there may be none", "Nothing shows a loss"].iter().any(|it| report.to_string().contains(it));
+        assert_eq!(reassures, !is_proven, "{report}");
     }
 }
 

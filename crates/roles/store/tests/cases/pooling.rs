@@ -1,10 +1,11 @@
 //! A source takes what other nodes have left. The rig stands in for `recover`, whose choices have their own tests.
 
+use crate::log::RECOVERY;
 use crate::remnants::{files, finds_all};
 use crate::rig::Rig;
-use tallow_protocol::message::copy::Fetch;
 use tallow_protocol::message::read::{Answer, Lookup};
-use tallow_protocol::{Command, Entry, History, Lot, Mark, NodeId, Position, Slots, View};
+use tallow_protocol::message::recover::{Donor, Holdings};
+use tallow_protocol::{Command, Entry, History, Loss, Lot, Machine, NodeId, Position, Route, Slots, View};
 use tallow_store::Backup;
 
 /// The bank commits nothing more, as under a fence.
@@ -17,9 +18,7 @@ fn fence(rig: &mut Rig) {
 /// Has store 10 start again, and hear that it is the source of a new generation.
 fn begin_generation(rig: &mut Rig) {
     rig.crash(10);
-    rig.skip_seconds(1);
-    rig.log.sequencers.values_mut().for_each(|sequencer| sequencer.stuck_at = None);
-    rig.log.trim_all();
+    rig.log.recover();
     (rig.log.orphaned, rig.excused) = (Some(NodeId(10)), Some(NodeId(10)));
     rig.start(10);
     rig.run_until_whole(10);
@@ -28,7 +27,8 @@ fn begin_generation(rig: &mut Rig) {
 
 fn lot(rig: &mut Rig, donor: u32, after: Option<Position>) -> Lot {
     let head = History::before_chain(rig.log.sequencer(1).stuck_at.expect("it is fenced")).head();
-    Lot { donor: NodeId(donor), slots: Slots::ALL, after: after.map(|at| History::before_chain(at).head()), head }
+    let (route, after) = (after.map_or(Route::Store, |_| Route::Log), after.map(|at| History::before_chain(at).head()));
+    Lot { donor: NodeId(donor), route, slots: Slots::ALL, after, head, origins: vec![head], with_feeds: true }
 }
 
 /// A fenced bank with early spends and late ones, and a log that has only the late. `harm` is given a store, its runs
@@ -70,7 +70,7 @@ fn a_source_that_lacks_a_run_gets_it_from_a_peer_that_lacks_another() {
 }
 
 #[test]
-fn a_donor_passes_over_damage_that_it_had_not_found_and_one_that_is_silent_holds_up_no_other() {
+fn a_donor_passes_over_damage_that_it_had_not_found_and_a_lot_that_is_called_off_holds_up_no_other() {
     let (mut rig, spends, trimmed) = damaged(|rig, store, old, new| match store {
         11 => old.iter().for_each(|name| rig.disk(11).flip(name, 800)),
         _ => remove(rig, store, new),
@@ -81,7 +81,7 @@ fn a_donor_passes_over_damage_that_it_had_not_found_and_one_that_is_silent_holds
     rig.ask_to_backfill(10, &lots);
     rig.run(100);
     rig.deafen(10, &[]);
-    rig.await_backfilled(10, &lots[1..]);
+    rig.backfill(10, &lots[1..]);
     rig.crash(11);
     rig.cut_off.remove(&NodeId(1));
     begin_generation(&mut rig);
@@ -109,7 +109,7 @@ fn a_source_or_a_donor_that_crashes_at_any_point_of_a_haul_costs_no_record() {
             let lots = [lot(&mut rig, 11, None), lot(&mut rig, 1, Some(trimmed))];
             rig.ask_to_backfill(10, &lots);
             rig.run(*millis);
-            let is_unfinished = rig.inspect(10).backfilled.len() < lots.len();
+            let is_unfinished = rig.inspect(10).taken.1.len() < lots.len();
             rig.crash(victim);
             rig.start(victim);
             rig.backfill(10, &lots);
@@ -123,36 +123,7 @@ fn a_source_or_a_donor_that_crashes_at_any_point_of_a_haul_costs_no_record() {
 
 /// proof-1
 #[test]
-fn a_source_that_drops_a_stale_lot_keeps_none_of_its_records_and_takes_the_rest_again() {
-    let mut rig = Rig::new(1, 1);
-    rig.run(500);
-    rig.paying = false;
-    rig.run(100);
-    rig.stop(10);
-    rig.pay();
-    rig.log.trim_all();
-    let (trimmed, kept, end) = (rig.log.end(), rig.pay(), rig.log.end());
-    let tail = rig.pay();
-    (11..=12).for_each(|store| rig.crash(store));
-    fence(&mut rig);
-    rig.start(10);
-    let long = lot(&mut rig, 1, Some(trimmed));
-    let short = Lot { donor: NodeId(2), head: History::before_chain(end).head(), ..long.clone() };
-    rig.backfill(10, &[short.clone(), long.clone()]);
-    // The second order is a late copy of the first.
-    for _ in 0..2 {
-        rig.ask_to_backfill_again(10, std::slice::from_ref(&short), std::slice::from_ref(&long));
-        rig.await_backfilled(10, std::slice::from_ref(&short));
-    }
-    begin_generation(&mut rig);
-    assert!(finds_all(&mut rig, 10, &[kept]));
-    assert_eq!(rig.look_up(10, tail), Answer::Absent);
-}
-
-#[test]
-#[ignore = "known bug: proof-1"]
-#[should_panic(expected = "a spend that the history lacks is in use")]
-fn a_refilling_source_keeps_its_own_records_and_none_of_a_stale_lot() {
+fn a_refilling_source_keeps_its_own_withdrawn_records_beside_those_of_a_log() {
     let mut rig = Rig::new(4, 1);
     rig.run(500);
     rig.paying = false;
@@ -166,26 +137,53 @@ fn a_refilling_source_keeps_its_own_records_and_none_of_a_stale_lot() {
     rig.run_until("it skips", |rig| rig.metric(10, "store_rebuilds") > 0.0);
     (11..=12).for_each(|store| rig.crash(store));
     rig.run(1000);
-    rig.stop(10);
-    let (trimmed, tail) = (rig.log.end(), rig.pay());
-    fence(&mut rig);
-    let stale = [lot(&mut rig, 1, Some(trimmed))];
-    // No sequencer knows that the tail is committed, so the store gets it only as a lot.
-    rig.log.sequencers.values_mut().for_each(|sequencer| sequencer.stuck_at = Some(trimmed));
+    assert_eq!(rig.look_up(10, own), Answer::Unavailable);
+    rig.crash(10);
     rig.start(10);
-    rig.backfill(10, &stale);
-    let held = rig.inspect(10);
-    assert!(held.withdrawn.covers(Slots::ALL) && held.summary.history.head().position <= trimmed);
-    rig.ask_to_backfill_again(10, &[], &stale);
-    rig.run(1000);
+    let (trimmed, late) = (rig.log.end(), rig.pay());
+    fence(&mut rig);
+    assert!(rig.inspect(10).withdrawn.covers(Slots::ALL));
+    let lots = [lot(&mut rig, 10, None), lot(&mut rig, 1, Some(trimmed))];
+    rig.backfill(10, &lots);
     begin_generation(&mut rig);
-    assert!(finds_all(&mut rig, 10, &[own]));
-    assert_eq!(rig.look_up(10, tail), Answer::Absent, "a spend that the history lacks is in use");
+    assert!(finds_all(&mut rig, 10, &[own, late]));
 }
 
 #[test]
-#[ignore = "known bug: seal-3"]
-#[should_panic(expected = "the only copy of a spend is not given")]
+fn a_store_that_returns_with_records_that_were_given_up_keeps_them_until_a_recovery_has_read_it() {
+    for was_read in [false, true] {
+        let mut rig = Rig::new(1, 1);
+        rig.paying = false;
+        let spend = rig.pay();
+        fence(&mut rig);
+        if was_read {
+            rig.seal(11);
+        }
+        rig.stop(11);
+        rig.log.recover();
+        let (unrecorded, feed_gap) = Default::default();
+        let loss = Loss {
+            generation: RECOVERY,
+            accepted: 0,
+            bound: None,
+            intact: 0,
+            unrecorded,
+            uncounted_through: None,
+            feed_gap,
+        };
+        rig.log.record_loss(loss);
+        (rig.log.orphaned, rig.excused) = (Some(NodeId(10)), Some(NodeId(10)));
+        rig.start(11);
+        rig.run(5000);
+        let alarms = rig.store(11).status().alarms;
+        assert_eq!(alarms.iter().any(|it| it.contains("tallow recover")), !was_read, "{alarms:?}");
+        assert_eq!((rig.metric(11, "store_rebuilds") > 0.0, rig.store(11).is_ready()), (was_read, was_read));
+        assert!(matches!(rig.read(11, rig.new_read(0, vec![spend])).answers[..], [Answer::Found(_)]));
+    }
+}
+
+/// seal-3
+#[test]
 fn a_store_that_has_skipped_past_a_loss_gives_the_records_that_it_had() {
     let gives = |has_loss: bool| {
         let mut rig = Rig::new(1, 1);
@@ -229,8 +227,7 @@ fn a_new_store_keeps_what_it_backfills_of_slots_that_only_the_recovery_gives_it(
     placement.ranges.iter_mut().for_each(|range| range.replicas[0] = NodeId(20));
     rig.log.append(Entry::Command(Command::Members(members)));
     rig.log.append(Entry::Command(Command::Place(placement)));
-    rig.log.sequencers.values_mut().for_each(|sequencer| sequencer.stuck_at = None);
-    rig.log.trim_all();
+    rig.log.recover();
     rig.log.orphaned = Some(NodeId(20));
     rig.start(20);
     rig.run(1000);
@@ -238,7 +235,7 @@ fn a_new_store_keeps_what_it_backfills_of_slots_that_only_the_recovery_gives_it(
 }
 
 #[test]
-fn what_it_has_backfilled_changes_no_answer_before_the_recovery() {
+fn a_store_that_has_pooled_serves_nothing_until_a_recovery_names_it() {
     let mut rig = Rig::new(1, 1);
     rig.run(500);
     rig.paying = false;
@@ -252,7 +249,10 @@ fn what_it_has_backfilled_changes_no_answer_before_the_recovery() {
     rig.start(10);
     let lots = [lot(&mut rig, 1, Some(trimmed))];
     rig.backfill(10, &lots);
-    assert_eq!(rig.read(10, rig.new_read(0, vec![spend])).answers, [Answer::Absent]);
+    rig.crash(10);
+    rig.start(10);
+    assert_eq!(rig.read(10, rig.new_read(0, vec![spend])).answers, [Answer::Unavailable]);
+    assert!(rig.store(10).status().complete.is_empty() && rig.metric(10, "store_awaits_recovery") > 0.0);
     begin_generation(&mut rig);
     assert!(finds_all(&mut rig, 10, &[spend]));
 }
@@ -263,12 +263,11 @@ fn a_backup_shows_its_damage_and_gives_the_rest() {
     let (mut rig, ..) = damaged(|_, _, _, _| ());
     rig.stop(11);
     let (disk, bank) = (rig.disk(11).copy(), rig.log.ledger().view.charter.bank);
+    let all = lot(&mut rig, 11, None);
     let read = || {
         let mut backup = Backup::open(disk.mount(), bank).unwrap();
-        let (Mark { position, term, .. }, cursor) = (backup.holdings().written, tallow_runs::Cursor::START);
-        let (generation, cursor) = (term.generation, borsh::to_vec(&cursor).unwrap().into());
-        let fetch = Fetch { id: 0, slots: Slots::ALL, generation, position_min: position, cursor, takes_remains: true };
-        (!backup.holdings().remnants.is_empty(), backup.fetch(&fetch).chunk.expect("it gives nothing").1.len())
+        let Holdings::Records(held) = backup.holdings() else { panic!("it is a store's") };
+        (!held.complete.covers(Slots::ALL), backup.read(&all, &[]).expect("it gives nothing").chunks[0].len())
     };
     let (is_damaged, whole) = read();
     assert!(!is_damaged);

@@ -9,7 +9,7 @@ use tallow_protocol::message::recover::{Holdings, Inspected};
 use tallow_protocol::{Member, NodeId, Role, View, admits};
 
 #[derive(Debug, Default)]
-pub(super) struct Known {
+pub(in crate::recover) struct Known {
     nodes: BTreeMap<NodeId, Member>,
     /// Those that some list has as members. The rest were only enrolled, and may never have had a bundle.
     listed: BTreeSet<NodeId>,
@@ -22,13 +22,17 @@ pub(super) struct Known {
     refused: BTreeSet<NodeId>,
     /// The nodes of the operator's plan that cannot be asked, since nothing has told their ids.
     nameless: Vec<Applicant>,
-    /// The stores whose answers come from [backups](super::backups).
-    pub backups: BTreeSet<NodeId>,
+    /// For each [folder](super::folders)'s id, the node that wrote it, or else what to call it.
+    folders: BTreeMap<NodeId, Result<NodeId, String>>,
+    /// The nodes that the operator gives up unread.
+    pub without: BTreeSet<NodeId>,
+    /// Those whose removal some node that runs remembers, in its view or otherwise.
+    shunned: BTreeSet<NodeId>,
 }
 
 /// A sequencer, store or signer that has not answered.
 #[derive(Clone, Debug, PartialEq)]
-pub(super) struct Silent {
+pub(in crate::recover) struct Silent {
     pub id: Option<NodeId>,
     pub name: String,
     pub role: Role,
@@ -53,15 +57,22 @@ impl Known {
         }
     }
 
-    pub fn learn(&mut self, answer: &Inspected) {
-        match &answer.holdings {
-            Holdings::Log(log) => self.learn_view(&log.ledger.view),
-            Holdings::Records(held) => {
-                self.refused.extend(&held.refused);
-                self.learn_view(&held.summary.ledger.view);
-            }
-            Holdings::View { view, .. } => self.learn_view(view),
-            Holdings::Nothing => {}
+    /// Takes note of a folder, which this node wrote or which has this name.
+    pub fn add_folder(&mut self, id: NodeId, writer: Result<NodeId, String>) {
+        self.folders.insert(id, writer);
+    }
+
+    pub fn learn(&mut self, from: NodeId, answer: &Inspected) {
+        let (view, refused) = match &answer.holdings {
+            Holdings::Log(log) => (&log.ledger.view, None),
+            Holdings::Records(held) => (&held.summary.ledger.view, Some(&held.refused)),
+            Holdings::View { view, .. } => return self.learn_view(view),
+            Holdings::Nothing => return,
+        };
+        self.learn_view(view);
+        if !self.is_folder(from) {
+            self.refused.extend(refused.into_iter().flatten());
+            self.shunned.extend(view.registry.access.revoked.iter().chain(refused.into_iter().flatten()));
         }
     }
 
@@ -93,9 +104,38 @@ impl Known {
         &self.roster
     }
 
-    /// The names of these nodes, each once.
-    pub fn names(&self, nodes: &[NodeId]) -> Vec<String> {
-        self.nodes().filter(|node| nodes.contains(&node.id)).map(|node| node.name.clone()).collect()
+    /// What to call a node or a folder.
+    pub fn name(&self, id: NodeId) -> String {
+        match self.folders.get(&id) {
+            Some(Ok(writer)) => format!("the folder of {}", self.name(*writer)),
+            Some(Err(name)) => name.clone(),
+            None => self.nodes.get(&id).map_or_else(|| format!("node {id}"), |node| node.name.clone()),
+        }
+    }
+
+    pub fn is_folder(&self, id: NodeId) -> bool {
+        self.folders.contains_key(&id)
+    }
+
+    pub fn has_folder_of(&self, node: NodeId) -> bool {
+        self.folders.values().any(|writer| writer.as_ref() == Ok(&node))
+    }
+
+    /// The node itself, or the one that wrote a folder.
+    pub fn writer_of(&self, id: NodeId) -> Option<NodeId> {
+        self.folders.get(&id).map_or(Some(id), |writer| writer.as_ref().ok().copied())
+    }
+
+    /// Whether a sequencer or store that answers has seen the node's removal, and so refuses its certificate.
+    pub fn is_shunned(&self, node: NodeId) -> bool {
+        self.shunned.contains(&node)
+    }
+
+    /// Whether the node gives nothing unless the operator hands over its folder. It may be a thief's.
+    ///
+    /// A removal that only some view has may be another history's, so the roster or an `access` file must show it too.
+    pub fn is_withheld(&self, node: NodeId) -> bool {
+        self.is_shunned(node) && (self.is_struck_off(node) || self.is_shut_out(node))
     }
 
     pub fn zone_of(&self, node: NodeId) -> Option<&str> {
@@ -104,12 +144,18 @@ impl Known {
 
     /// Whether the node has been removed, perhaps in history that `view` lacks.
     pub fn is_removed(&self, node: NodeId, view: Option<&View>) -> bool {
-        // Ids only rise, so a roster that is merely old lacks only higher ones.
-        let is_struck_off = self.roster.iter().all(|it| it.id != node) && Some(node) <= self.last_id;
-        // A store that only some refuse may still serve the others, but a voter must reach them all.
+        self.is_struck_off(node) || self.is_shut_out(node) || self.revoked.contains(&node) && !lists(view, node)
+    }
+
+    /// Ids only rise, so a roster that is merely old lacks only higher ones.
+    fn is_struck_off(&self, node: NodeId) -> bool {
+        self.roster.iter().all(|it| it.id != node) && Some(node) <= self.last_id
+    }
+
+    /// A store that only some refuse may still serve the others, but a voter must reach them all.
+    fn is_shut_out(&self, node: NodeId) -> bool {
         let is_sequencer = self.nodes.get(&node).is_some_and(|it| it.role == Role::Sequencer);
-        let is_shut_out = is_sequencer && self.refused.contains(&node) && !self.revoked.contains(&node);
-        is_struck_off || is_shut_out || self.revoked.contains(&node) && !lists(view, node)
+        is_sequencer && self.refused.contains(&node) && !self.revoked.contains(&node)
     }
 
     /// Whether the operator still counts on this sequencer.
@@ -134,7 +180,7 @@ impl Known {
 }
 
 /// Those of this role that a recovery may have to wait for.
-pub(super) fn awaited(silent: &[Silent], role: Role) -> impl Iterator<Item = &Silent> {
+pub(in crate::recover) fn awaited(silent: &[Silent], role: Role) -> impl Iterator<Item = &Silent> {
     silent.iter().filter(move |node| node.role == role && !node.is_removed)
 }
 
@@ -144,7 +190,7 @@ fn last_id_in(view: &View) -> Option<NodeId> {
 }
 
 /// Whether the node can have become a member after this view.
-pub(super) fn may_join_after(view: &View, node: &Member) -> bool {
+pub(in crate::recover) fn may_join_after(view: &View, node: &Member) -> bool {
     view.registry.enrolled.iter().any(|it| it.is_same_node(node)) || Some(node.id) > last_id_in(view)
 }
 

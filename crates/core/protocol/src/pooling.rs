@@ -1,0 +1,134 @@
+//! Pooling: a recovery keeps the committed records of every history in reach, whichever one it goes on from.
+//!
+//! Each slot has one *source*, a store that reads what it may lack from every *donor*: any other store, log or folder.
+//! No node drops a record until the history that it joins is known to [have it](Retention).
+
+use crate::{Epoch, Generation, History, Loss, Mark, NodeId, Payouts, Position, SlotSet, Slots, Summary};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::BTreeSet;
+
+/// What one donor has of some slots. A source adds each record whose key it lacks.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Lot {
+    /// The donor.
+    pub donor: NodeId,
+    /// How the source reads it.
+    pub route: Route,
+    /// The slots.
+    pub slots: Slots,
+    /// An entry of the donor's history through which nothing need be read. For a log it is always present, and its hash
+    /// may not be known.
+    pub after: Option<Mark>,
+    /// The entry at which the donor stands.
+    pub head: Mark,
+    /// The last entries of the histories whose records it may hold.
+    pub origins: Vec<Mark>,
+    /// Whether the records of [numbered feeds](crate::NUMBERED) are taken too. Two histories give one number to
+    /// different items, so a source takes them only if both it and the donor are on the history that goes on.
+    pub with_feeds: bool,
+}
+
+/// How a source reads a [`Lot`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Route {
+    /// From a store that runs, which may be the source itself.
+    Store,
+    /// From a sequencer that runs.
+    Log,
+    /// From the command, which reads a [`Donor`](crate::message::recover::Donor).
+    Command,
+}
+
+/// What a store saves before it takes its first lot. Its records are then ahead of its position, so it serves nothing and
+/// follows no log until a recovery has named it or read it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Pooled {
+    /// The slots of the lots.
+    pub slots: SlotSet,
+    /// Their [origins](Lot::origins).
+    pub origins: BTreeSet<Mark>,
+    /// What their books said.
+    pub bequest: Bequest,
+}
+
+/// What the books of other histories say of their records. A source saves it, since the donors may be gone by the next run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Bequest {
+    /// The latest stage of each epoch. A tombstone protects no keyset that is still live.
+    pub epochs: Vec<Epoch>,
+    /// Their payout feeds. A coin that was melted there stays spent, so its payout is owed.
+    pub payouts: Vec<Payouts>,
+}
+
+/// A loss, as far as records go: of all before this generation, only those up to this position are sure to be left.
+pub type Cut = (Generation, Position);
+
+impl Loss {
+    /// What it does to records.
+    pub fn cut(&self) -> Cut {
+        (self.generation, self.intact)
+    }
+}
+
+/// Which records of other copies a complete replica of a history is sure to have.
+#[derive(Clone, Debug)]
+pub struct Retention<'a> {
+    /// The history.
+    pub history: &'a History,
+    /// Those of its losses.
+    pub cuts: Vec<Cut>,
+}
+
+impl<'a> Retention<'a> {
+    /// For a history with these losses.
+    pub fn new(history: &'a History, losses: &[Loss]) -> Self {
+        Self { history, cuts: losses.iter().map(Loss::cut).collect() }
+    }
+
+    /// Whether it has every record that was written up to this entry.
+    ///
+    /// An entry from before the terms that the outline remembers is taken to be part of the history.
+    pub fn has(&self, mark: &Mark) -> bool {
+        let is_forgotten = !self.history.remembers(mark.position) && *mark < self.history.head();
+        (self.history.covers(mark) || is_forgotten) && !self.is_cut_off(mark.generation(), mark.position)
+    }
+
+    /// Whether it has all that a node holds which stands at `head`, since the recovery that `sealed` the node had read it.
+    pub fn has_read(&self, head: &Mark, sealed: Generation) -> bool {
+        head.generation() < sealed && self.history.start_of(sealed).is_some_and(|at| !self.is_cut_off(sealed, at))
+    }
+
+    fn is_cut_off(&self, generation: Generation, position: Position) -> bool {
+        self.cuts.iter().any(|&(began, intact)| began > generation && position > intact)
+    }
+}
+
+impl Summary {
+    /// Which records of other copies a complete replica has, if it stands here.
+    pub fn retention(&self) -> Retention<'_> {
+        Retention::new(&self.history, &self.ledger.losses)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Term;
+
+    #[test]
+    fn a_loss_keeps_what_is_intact_and_what_its_recovery_read_until_the_next_loss() {
+        let (mut history, [first, second]) = (History::default(), [1, 2].map(|number| Generation { number, nonce: 0 }));
+        let [early, late, begun, _] = [Some(Generation::default()), None, Some(first), Some(second)].map(|opens| {
+            history.push(opens.map(|generation| Term { generation, ..Term::default() }), [1; 16]);
+            history.head()
+        });
+        let fork = Mark { term: Term { nonce: 9, ..early.term }, ..early };
+        let once = Retention { history: &history, cuts: vec![(first, 1)] };
+        assert_eq!([early, late, fork, begun].map(|it| once.has(&it)), [true, false, false, true]);
+        assert!(once.has_read(&fork, first) && !once.has_read(&fork, Generation { number: 1, nonce: 7 }));
+        for (intact, has_read) in [(3, true), (2, false)] {
+            let twice = Retention { history: &history, cuts: vec![(first, 1), (second, intact)] };
+            assert_eq!(twice.has_read(&fork, first), has_read);
+        }
+    }
+}

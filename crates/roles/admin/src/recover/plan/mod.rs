@@ -1,0 +1,238 @@
+//! The third stage: how the stores get to the new generation, and what may be lost on the way.
+//!
+//! If the lead is a log that has every other copy's records, and it reaches back to a complete replica of every slot, it
+//! simply goes on. Otherwise each slot has a [source](sources), which first takes the [lots](lots) that it may lack.
+
+mod amend;
+mod loss;
+mod lots;
+mod missed;
+mod sources;
+
+pub(super) use amend::{describe, later_stages};
+pub use loss::Exposure;
+pub(super) use loss::{Books, Numbering};
+
+use super::choose::{Choice, Doubt, choose};
+use super::survey::{Holder, Inventory, Silent, awaited};
+use sources::{Replica, Shares};
+use std::collections::{BTreeMap, BTreeSet};
+use tallow_protocol::message::peer::LogId;
+use tallow_protocol::{Amendment, Bequest, EpochNumber, Lot, Mark, NodeId, Payouts, Position, Role, SlotSet, Slots};
+use tallow_protocol::{Source, View};
+
+#[derive(Debug)]
+pub(super) struct Plan {
+    pub choice: Choice,
+    pub amendment: Option<Amendment>,
+    pub base: Base,
+    pub voters: Vec<NodeId>,
+    /// The stores that must replay further before it is carried out.
+    pub replaying: BTreeSet<NodeId>,
+    /// What each source must take, in order, whether or not it has by now.
+    pub lots: BTreeMap<NodeId, Vec<Lot>>,
+    /// The logs whose tails must be judged claim by claim, once the sources have every committed record.
+    pub tails: Vec<NodeId>,
+    /// What the other histories add to the books.
+    pub bequest: Bequest,
+    /// Removed nodes that are silent or cannot be used, and may have records that no source gets.
+    pub missed: Vec<NodeId>,
+    /// The whole folders from which sources take records.
+    pub backups_used: Vec<NodeId>,
+    /// The folders that lack some of their records.
+    pub backups_damaged: Vec<NodeId>,
+    /// The removed nodes that run, and whose history or records it takes.
+    pub removed_used: BTreeSet<NodeId>,
+    /// These two are as in [`tallow_protocol::Loss`].
+    pub intact: Position,
+    pub unrecorded: Books,
+    /// Whether the records can also exceed the books.
+    pub are_books_short: bool,
+    /// The last epoch that the lead or any donor has opened.
+    pub last_epoch: EpochNumber,
+}
+
+/// How the stores get to the new generation.
+#[derive(Debug, PartialEq)]
+pub(super) enum Base {
+    /// They follow the origin's log, which ends at this entry.
+    Log(LogId),
+    /// These go straight there, and the others copy from them.
+    Stores(Vec<Source>),
+}
+
+/// Why no recovery is possible yet.
+#[derive(Debug, PartialEq)]
+pub(super) enum Blocker {
+    /// Fewer than two of the new voters answer. These are silent.
+    Sequencers(Vec<Silent>),
+    /// These sequencers are silent, and may be a quorum of the old generation.
+    Quorum(Vec<Silent>),
+    /// No store that answers holds these slots, and one of these silent ones may.
+    Slots(SlotSet, Vec<Silent>),
+    /// No store holds some slots, but a log has all of their records. The stores have read so many entries of it again.
+    Rereading(u64),
+}
+
+/// What is kept of the logs' tails, once they have been judged.
+#[derive(Clone, Debug, Default)]
+pub(super) struct KeptTails {
+    /// For each log with claims that the sources lack, the entry of the last.
+    pub origins: Vec<Mark>,
+    /// The slots of those claims' inputs, and of their outputs.
+    pub slots: [SlotSet; 2],
+    /// The payout feeds of the logs, each with its whole tail applied.
+    pub payouts: Vec<Payouts>,
+}
+
+impl Plan {
+    /// The view with which the new generation begins.
+    pub fn view(&self) -> View {
+        self.choice.parent.ledger.view.amended(self.amendment.as_ref())
+    }
+
+    /// The sources, if there are any.
+    pub fn sources(&self) -> &[Source] {
+        if let Base::Stores(sources) = &self.base { sources } else { &[] }
+    }
+}
+
+/// Chooses and plans. `kept` is present once the tails have been judged.
+pub(super) fn plan(inventory: &Inventory, kept: Option<&KeptTails>) -> Result<Plan, Blocker> {
+    let plan = plan_unfenced(inventory, kept)?;
+    // Old disks do not know who votes today. But every quorum of every membership spans two zones.
+    let unfenced: Vec<Silent> = awaited(&plan.choice.silent, Role::Sequencer).cloned().collect();
+    match plan.choice.doubts.contains(&Doubt::Silence) && unfenced.iter().any(|node| node.zone != unfenced[0].zone) {
+        true => Err(Blocker::Quorum(unfenced)),
+        false => Ok(plan),
+    }
+}
+
+/// The plan, even if the silent sequencers may be a quorum. No generation may begin by it.
+pub(super) fn plan_unfenced(inventory: &Inventory, kept: Option<&KeptTails>) -> Result<Plan, Blocker> {
+    let known = inventory.known;
+    let too_few = |silent: &[Silent]| Blocker::Sequencers(awaited(silent, Role::Sequencer).cloned().collect());
+    let choice = choose(inventory).ok_or_else(|| too_few(&known.silent(None, |_| false)))?;
+    let lead = choice.lead(inventory);
+    let replicas = sources::replicas(inventory, &choice);
+    let bequest = amend::bequest(inventory, &choice, kept);
+    let amendment = amend::amendment(inventory, &choice, &bequest);
+    let view = &lead.ledger.view.amended(amendment.as_ref());
+    let voters = voters(inventory, &choice, view);
+    if voters.iter().filter(|voter| inventory.answers.contains_key(voter)).count() < 2 {
+        return Err(too_few(&choice.silent));
+    }
+
+    let unheld = replicas.iter().fold(SlotSet::from(Slots::ALL), |open, it| open.without(&it.held.complete));
+    let mut absent: Vec<Silent> = awaited(&choice.silent, Role::Store).cloned().collect();
+    absent.retain(|store| store.id.is_none_or(|id| !known.has_folder_of(id) && !known.without.contains(&id)));
+    if !unheld.is_empty() && !absent.is_empty() {
+        return Err(Blocker::Slots(unheld, absent));
+    }
+    let is_listed = |it: &&Replica| view.member(it.node).is_some() && !known.is_removed(it.node, Some(&choice.later));
+    let listed = Vec::from_iter(replicas.iter().filter(is_listed));
+    if listed.iter().any(|replica| sources::can_reread(inventory, &unheld, replica, view)) {
+        return Err(Blocker::Rereading(inventory.stores().map(|(_, held)| held.reread).sum()));
+    }
+    let (shares, unowned) = sources::shares(&listed, view, &choice.parent.ledger.totals);
+    if !unowned.is_empty() {
+        return Err(Blocker::Slots(unowned, awaited(&choice.silent, Role::Store).cloned().collect()));
+    }
+
+    let last_epoch =
+        inventory.donors().map(|copy| &copy.ledger.view).chain([view]).map(|it| it.active_epoch().number + 1);
+    let mut plan = Plan {
+        last_epoch: last_epoch.fold(0, EpochNumber::max),
+        amendment,
+        base: Base::Log(lead.last()),
+        voters,
+        replaying: shares.iter().filter(|(it, _)| it.is_replaying()).map(|(it, _)| it.node).collect(),
+        lots: BTreeMap::new(),
+        tails: Vec::new(),
+        bequest,
+        missed: Vec::new(),
+        backups_used: Vec::new(),
+        backups_damaged: Vec::new(),
+        removed_used: BTreeSet::new(),
+        intact: choice.parent.history.head().position,
+        unrecorded: Books::new(),
+        are_books_short: !lead.has_books(),
+        choice,
+    };
+    let goes_on = |log: &_| {
+        plan.voters.contains(&lead.node)
+            && has_every_record(inventory, &plan, lead)
+            && sources::reaches_every_slot(log, view, &listed)
+    };
+    let mut short = SlotSet::default();
+    if let Some(log) = lead.log.filter(|log| goes_on(log)) {
+        // Another log is to bring these within its reach, and may never do so.
+        let is_short = |it: &&&Replica| (it.held.head().position + 1..=it.position).contains(&log.after_min);
+        plan.replaying.extend(listed.iter().filter(is_short).map(|it| it.node));
+    } else {
+        short = go_on_from_stores(inventory, &mut plan, &replicas, shares, kept);
+    }
+    plan.choice.doubts.extend(plan.are_books_short.then_some(Doubt::Uncounted));
+    missed::name_donors(inventory, &mut plan, &short);
+    Ok(plan)
+}
+
+/// Whether no other copy has a record that the lead's log may lack, nor a tail that must be judged.
+fn has_every_record(inventory: &Inventory, plan: &Plan, lead: Holder) -> bool {
+    let (choice, retention) = (&plan.choice, plan.choice.parent.retention());
+    let is_unjudged = |copy: &Holder| {
+        let has_claims = copy.log.is_some_and(|log| log.has_unsettled_claims);
+        has_claims && plan.exposure() == Exposure::Unknown && !lead.history.covers(&copy.history.head())
+    };
+    !choice.written_twice.iter().any(|term| term.generation == choice.lineage.generation)
+        && inventory.donors().all(|copy| copy.beyond(&retention, &choice.lineage).is_none() && !is_unjudged(&copy))
+}
+
+/// Settles what the sources take, and what they will then lack. Returns the slots that may be short of the books.
+fn go_on_from_stores(
+    inventory: &Inventory,
+    plan: &mut Plan,
+    replicas: &[Replica],
+    shares: Shares,
+    kept: Option<&KeptTails>,
+) -> SlotSet {
+    let (choice, lead) = (&plan.choice, plan.choice.lead(inventory));
+    let (shares, lots) = lots::lots(inventory, choice, replicas, shares, kept);
+    let is_refused = |node: NodeId| shares.iter().any(|(source, _)| source.held.refused.contains(&node));
+    let is_source = |node: NodeId| shares.iter().any(|(source, _)| source.node == node);
+    let readable = Vec::from_iter(replicas.iter().filter(|it| is_source(it.node) || !is_refused(it.node)));
+    let (short, intact, unrecorded) = loss::shortfall(&readable, &choice.parent);
+
+    // A store that a recovery has read is no doubt in itself, but no books count what it gives a second time.
+    let counted = tallow_protocol::Retention::new(lead.history, &choice.finished);
+    let is_counted = |mark: &Mark| {
+        let is_exact = *mark == lead.history.head() || lead.log.is_some_and(|log| log.written == *mark);
+        counted.has(mark) && (is_exact || !choice.written_twice.contains(&mark.term))
+    };
+    let mut origins = shares.iter().flat_map(|(source, _)| source.held.origins());
+    let has_foreign =
+        !origins.all(|mark| is_counted(&mark)) || !lots.values().flatten().flat_map(|it| &it.origins).all(is_counted);
+    let tails = inventory.logs().filter(|(_, log)| log.has_unsettled_claims);
+    plan.tails = tails.map(|(node, _)| node).collect();
+    plan.are_books_short |= has_foreign;
+    // A replica that stands at the parent would otherwise follow the log, and never get what was pooled.
+    plan.intact = intact.min(choice.parent.history.head().position.saturating_sub(plan.are_books_short.into()));
+    plan.base = Base::Stores(shares.iter().map(|(replica, slots)| replica.source(slots)).collect());
+    (plan.lots, plan.unrecorded) = (lots, unrecorded);
+    short
+}
+
+/// One sequencer of each zone. A zone has two only while one is being replaced.
+///
+/// If the replacement was finished in history that is lost, the old one's certificate is revoked all the same.
+fn voters(inventory: &Inventory, choice: &Choice, view: &View) -> Vec<NodeId> {
+    let mut by_zone = BTreeMap::new();
+    for member in view.members_with(Role::Sequencer) {
+        let id = member.id;
+        let (answers, is_kept) = (inventory.answers.contains_key(&id), inventory.known.keeps_sequencer(id));
+        let claim = (is_kept, id == choice.origin, answers, inventory.old_voters(&choice.lineage).contains(&id), id);
+        let best = by_zone.entry(&member.zone).or_insert(claim);
+        *best = claim.max(*best);
+    }
+    by_zone.into_values().map(|(.., id)| id).collect()
+}

@@ -1,0 +1,252 @@
+//! What a source takes from other nodes before the new generation begins.
+
+use super::*;
+use tallow_protocol::{EpochState, Lot, Pooled};
+
+impl Bank {
+    /// Each source that has something to take, with a donor, and the positions after and through which it reads a log.
+    fn lots(&self) -> Vec<(u32, u32, Option<Position>, Position)> {
+        let after = |lot: &Lot| lot.after.filter(|_| lot.route == Route::Log).map(|it| it.position);
+        let brief = |source: NodeId, lot: Lot| (source.0, lot.donor.0, after(&lot), lot.head.position);
+        let lots = self.plan().unwrap().lots.into_iter();
+        lots.flat_map(|(source, lots)| lots.into_iter().map(move |lot| brief(source, lot))).collect()
+    }
+
+    /// Has sequencer 1 lead a later generation, which began at position 11 with an unknown loss.
+    pub(super) fn recover_with_loss(&mut self, intact: Position) -> Summary {
+        let log = self.log(1, 10, 10);
+        install(log, Some(None));
+        log.ledger.losses[0].intact = intact;
+        open_term(log);
+        let summary = Summary { history: log.report.history.clone(), ledger: log.ledger.clone() };
+        for id in 1..=3 {
+            self.log_on(id, summary.clone());
+            let log = self.log_of(id);
+            (log.report.lineage, log.report.fence, log.after_min) = (summary.history.lineage(), FIRST, 10);
+            log.written = Mark::default();
+        }
+        (10..=15).for_each(|id| self.store_on(id, summary.clone()));
+        self.prove();
+        summary
+    }
+}
+
+/// salvage-1
+#[test]
+fn no_generation_begins_until_a_damaged_source_has_what_its_peers_and_the_logs_have_left() {
+    let mut bank = Bank::new(20, 10);
+    [(13, 9), (14, 5)].into_iter().for_each(|(id, records)| _ = bank.partial(id, records));
+    bank.partial(15, 1);
+    bank.log(1, 10, 10).after_min = 6;
+    assert_eq!(bank.lots(), [(13, 14, None, 10), (13, 15, None, 10), (13, 1, Some(6), 10)]);
+
+    let command = recover(RecoverOptions { accepted_loss: Some(80), ..RecoverOptions::default() });
+    let (mut admin, mut cx) = (Admin::new(command, fixture::view(2).members), Context::new(1));
+    let mut installs = |bank: &mut Bank| {
+        (0..400).any(|_| {
+            cx.now += Duration::from_millis(25);
+            bank.serve(&mut admin, &mut cx).is_some()
+        })
+    };
+    assert!(!installs(&mut bank));
+    assert_eq!(bank.store_of(14).sealed, Generation::default(), "a donor may drop what has not been read");
+    let generation = bank.log_of(1).report.fence;
+    bank.store_of(13).taken = (generation, bank.plan().unwrap().lots[&NodeId(13)].clone());
+    assert!(installs(&mut bank));
+    assert_eq!(bank.store_of(14).sealed, generation);
+}
+
+#[test]
+fn an_ordinary_recovery_reads_nothing() {
+    let mut bank = Bank::new(20, 10);
+    [(11, 8), (12, 0), (14, 4)].into_iter().for_each(|(id, position)| bank.store(id, position));
+    bank.log(1, 9, 9).after_min = 2;
+    bank.partial(15, 7).withdrawn = fixture::view(2).placement.owned_by(NodeId(15));
+    assert_eq!((bank.verdict(), bank.lots()), ((10, Exposure::Nothing, vec![10, 13]), vec![]));
+}
+
+/// One trimmed log has 50 spends. The other nodes share the first 7, and are on a fork. That has a spend if `is_busy`.
+fn forked_beside_a_trimmed_log(is_busy: bool) -> Bank {
+    let (mut bank, mut fork) = (Bank::new(50, 50), summary(1, 50, 7));
+    let mut written = fork.history.head();
+    fork.history.push(Some(Term { number: 2, nonce: 7, ..Term::default() }), [77; 16]);
+    if is_busy {
+        fork.history.push(None, [78; 16]);
+        fork.ledger.apply_claim(&claim([write(Kind::Note, 1, 8, 8), write(Kind::Output, 1, 78, 8)]));
+        written = fork.history.head();
+    }
+    for id in 2..=3 {
+        bank.log_on(id, fork.clone());
+        bank.log_of(id).written = written;
+    }
+    for id in 10..=15 {
+        bank.store_on(id, fork.clone());
+        bank.store_of(id).written = written;
+    }
+    bank.log(1, 50, 50).after_min = 5;
+    bank
+}
+
+/// salvage-2. The stores hold every spend from before the fork, and the log holds every one since.
+#[test]
+fn a_fork_that_only_a_trimmed_log_holds_is_pooled_with_the_stores() {
+    for is_busy in [false, true] {
+        let bank = forked_beside_a_trimmed_log(is_busy);
+        assert_eq!(bank.verdict(), (50, Exposure::Unknown, vec![10, 13]));
+        assert_eq!(bank.lots(), [(10, 1, Some(5), 50), (13, 1, Some(5), 50)]);
+        let plan = bank.plan().unwrap();
+        assert_eq!(plan.are_books_short, is_busy);
+        assert!(plan.lots.values().flatten().all(|lot| lot.with_feeds != is_busy), "two feeds share a number");
+    }
+}
+
+#[test]
+fn a_fork_is_read_once_and_whole_though_a_log_leads_and_reaches_every_range() {
+    let mut bank = Bank::new(20, 10);
+    bank.log(1, 10, 10);
+    [11, 12].into_iter().for_each(|id| bank.store_on(id, summary(2, 5, 9)));
+    assert_eq!((bank.verdict(), bank.lots()), ((10, Exposure::Unknown, vec![10, 13, 14, 15]), vec![(10, 11, None, 9)]));
+    let plan = bank.plan().unwrap();
+    assert!(plan.are_books_short && plan.intact < 10 && !plan.lots[&NodeId(10)][0].with_feeds);
+
+    let mut known = bank.known(&[]);
+    known.without.extend([11, 12].map(NodeId));
+    let plan = bank.inventory(&known).plan().unwrap();
+    assert_eq!((matches!(plan.base, Base::Log(_)), plan.exposure()), (true, Exposure::Unknown));
+}
+
+#[test]
+fn a_fork_that_has_only_idled_is_not_read() {
+    let (mut bank, mut idle) = (Bank::new(20, 10), summary(1, 20, 7));
+    let written = idle.history.head();
+    idle.history.push(Some(Term { number: 2, nonce: 7, ..Term::default() }), [77; 16]);
+    bank.log(1, 10, 10);
+    bank.store_on(12, idle.clone());
+    bank.log_on(2, idle);
+    (bank.store_of(12).written, bank.log_of(2).written) = (written, written);
+    assert_eq!(bank.verdict(), (10, Exposure::Unknown, vec![]));
+}
+
+/// seal-3, bolt-3
+#[test]
+fn a_store_from_before_a_loss_is_read_unless_it_is_intact_or_that_recovery_read_it() {
+    let lots = |position, sealed| {
+        let mut bank = Bank::new(20, 10);
+        bank.recover_with_loss(7);
+        bank.store(12, position);
+        bank.store_of(12).sealed = sealed;
+        (bank.verdict().1, bank.lots())
+    };
+    assert_eq!(lots(8, Generation::default()), (Exposure::Unknown, vec![(10, 12, None, 8)]));
+    assert_eq!(
+        [lots(7, Generation::default()), lots(8, FIRST)],
+        [(Exposure::Nothing, vec![]), (Exposure::Nothing, vec![])]
+    );
+}
+
+/// proof-1
+#[test]
+fn what_an_interrupted_run_had_a_store_pool_is_kept_though_its_donor_is_gone() {
+    let (mut bank, mut fork) = (Bank::new(20, 10), summary(2, 5, 9));
+    fork.ledger.view.epochs[0].state = EpochState::Archived;
+    let (slots, origins) = (fixture::view(2).placement.owned_by(NodeId(12)), [fork.history.head()].into());
+    let bequest = tallow_protocol::Bequest { epochs: fork.ledger.view.epochs, payouts: Vec::new() };
+    bank.log(1, 10, 10);
+    bank.store_of(12).pooled = Some(Pooled { slots, origins, bequest });
+    assert_eq!((bank.verdict(), bank.lots()), ((10, Exposure::Unknown, vec![12, 13, 14, 15]), vec![]));
+    assert_eq!(bank.plan().unwrap().view().epochs[0].state, EpochState::Archived);
+
+    let pooled = bank.store_of(12).pooled.take();
+    bank.store(12, 4);
+    bank.store_of(12).pooled = pooled;
+    assert_eq!(bank.lots(), [(10, 12, None, 4)]);
+}
+
+/// pool-2
+#[test]
+fn an_epoch_that_any_donor_has_archived_is_archived() {
+    let (mut bank, mut fork) = (Bank::new(20, 10), summary(2, 5, 9));
+    let Summary { ledger: Ledger { view, .. }, .. } = &mut fork;
+    view.apply(9, &Command::Time(view.epochs[0].expires_at + view.charter.schedule.retry_window));
+    let epochs = view.epochs.clone();
+    bank.store_on(12, fork);
+    assert_eq!((epochs[0].state, bank.plan().unwrap().view().epochs), (EpochState::Archived, epochs));
+}
+
+#[test]
+fn a_source_reads_its_own_withdrawn_records() {
+    let mut bank = Bank::new(20, 10);
+    (13..=15).for_each(|id| _ = bank.partial(id, id.into()));
+    bank.store_of(15).withdrawn = fixture::view(2).placement.owned_by(NodeId(15));
+    assert_eq!(bank.lots(), [(15, 13, None, 10), (15, 14, None, 10), (15, 15, None, 10)]);
+    assert_eq!(bank.verdict().1, Exposure::AtMost(80));
+    bank.store_of(15).has_foreign_withdrawn = true;
+    assert_eq!(bank.verdict().1, Exposure::Unknown, "records of another history pass for counted");
+}
+
+/// glean-4
+#[test]
+fn every_tail_is_judged_since_it_may_reach_back_further_than_the_leads_log() {
+    let mut bank = Bank::new(20, 4);
+    bank.log(1, 9, 10).after_min = 8;
+    bank.log(2, 4, 9).after_min = 2;
+    bank.prove();
+    assert_eq!((bank.lots()[0], bank.plan().unwrap().tails), ((10, 1, Some(8), 9), [1, 2].map(NodeId).into()));
+}
+
+#[test]
+fn a_complete_source_takes_only_from_copies_that_got_further() {
+    let mut bank = Bank::new(20, 10);
+    [(13, 7), (14, 4), (15, 4)].into_iter().for_each(|(id, position)| bank.store(id, position));
+    bank.log(1, 7, 7).after_min = 2;
+    assert_eq!(bank.lots(), []);
+    bank.partial(14, 1);
+    bank.log(1, 10, 10).after_min = 8;
+    assert_eq!(bank.lots(), [(13, 14, None, 10), (13, 1, Some(8), 10)]);
+    assert_eq!(bank.verdict().1, Exposure::AtMost(24));
+}
+
+/// vault-2
+#[test]
+fn of_equal_logs_one_that_has_been_replaced_is_not_the_one_to_go_on_from() {
+    let mut bank = Bank::new(20, 9);
+    (1..=3).for_each(|id| _ = bank.log(id, 9, 10));
+    for replaced in [1, 2, 3].map(NodeId) {
+        let mut roster = fixture::view(2).members;
+        roster.iter_mut().filter(|it| it.id == replaced).for_each(|it| (it.id, it.name) = (NodeId(16), "new".into()));
+        let plan = bank.plan_for(&roster).unwrap();
+        assert!(plan.choice.origin != replaced && matches!(plan.base, Base::Log(_)));
+    }
+}
+
+/// keep-5, strand-2
+#[test]
+fn an_older_log_that_has_met_a_later_generation_gives_its_spends_whatever_its_last_entry() {
+    for has_dead_entry in [false, true] {
+        let mut bank = Bank::new(20, 0);
+        let later = bank.log(2, 12, 12);
+        install(later, None);
+        let head = open_term(later);
+        (later.after_min, later.report.committed) = (13, Some(head));
+        bank.answer(4, vec![head], Holdings::Nothing);
+        let older = bank.log(1, 9, 10);
+        if has_dead_entry {
+            open_term(older);
+        }
+        (older.report.lineage, older.report.committed) = (Lineage::new(FIRST, []), None);
+        assert_eq!(bank.lots(), [(10, 1, Some(0), 9), (13, 1, Some(0), 9)]);
+        assert_eq!(bank.plan().unwrap().tails, [NodeId(1)]);
+    }
+}
+
+/// sim-1060: the stores of one range stand in the chosen version of a term, and those of the other in another.
+#[test]
+fn after_a_term_was_written_twice_every_source_takes_the_chosen_logs_spends() {
+    let (mut bank, mut other) = (Bank::new(20, 10), summary(1, 20, 9));
+    other.history.push(None, [99; 16]);
+    bank.answer(4, vec![other.history.head().forked()], Holdings::Nothing);
+    (10..=11).for_each(|id| bank.store_on(id, other.clone()));
+    bank.store(12, 9);
+    bank.log(1, 11, 12).after_min = 6;
+    assert_eq!(bank.lots(), [(10, 12, None, 9), (10, 1, Some(6), 11), (13, 1, Some(6), 11)]);
+}

@@ -1,0 +1,109 @@
+//! The log of a sequencer that is not running, as a donor for a recovery.
+//!
+//! A removed sequencer's certificate never counts again. So `tallow recover` reads its files itself, and changes none.
+
+use super::recover::{Owner, Replay, name_used_spare, replay_newest, sequences};
+use super::{Load, Loaded, Segment};
+use crate::Error;
+use crate::packed::unpack;
+use std::sync::Arc;
+use tallow_disk::{Disk, Sidestep, Untouched};
+use tallow_protocol::message::peer::{LogEntry, Payload, Report};
+use tallow_protocol::message::recover::{Donor, Holdings, LogHoldings, Parcel};
+use tallow_protocol::message::view::Seen;
+use tallow_protocol::{Fingerprint, Key, Lot, NodeId, Position, Records};
+
+/// About how many bytes of records a parcel has.
+const PARCEL_BYTES: usize = 1 << 20;
+
+/// A sequencer's log, as that sequencer would find it at a start.
+pub struct Backup {
+    disk: Arc<dyn Disk>,
+    replay: Replay,
+    holdings: LogHoldings,
+    /// The old segment that was read last.
+    loaded: Option<Loaded>,
+}
+
+impl Backup {
+    /// Whether the folder has any file of a log.
+    pub fn is_in(disk: &dyn Disk) -> Result<bool, Error> {
+        Ok(!sequences(disk)?.is_empty())
+    }
+
+    /// Opens the folder of any sequencer of this bank, and reads all of it, so that its holdings show any damage.
+    pub fn open(disk: Arc<dyn Disk>, bank: Fingerprint) -> Result<Self, Error> {
+        let disk = Sidestep::over(Untouched::over(disk)?)?;
+        name_used_spare(&*disk)?;
+        let (replay, lost, _) = replay_newest(Owner { bank, node: None }, &*disk, &sequences(&*disk)?)?;
+        let replay = replay.ok_or(Error::NoCheckpoint)?;
+        let Replay { log, state, promises, .. } = &replay;
+        let mut holdings = state.holdings(log, state.through_end_of(log)?, true);
+        holdings.report = Report {
+            lineage: promises.lineage.clone(),
+            fence: promises.fence,
+            term: promises.term,
+            committed: state.history.is_past_recovery().then(|| state.mark()),
+            lost: lost.max(promises.lost),
+            ..holdings.report
+        };
+        let mut backup = Self { disk, replay, holdings, loaded: None };
+        let unreadable =
+            (backup.holdings.after_min + 1..=backup.replay.log.hot_after).rfind(|at| backup.entry(*at).is_none());
+        if let Some(position) = unreadable {
+            backup.holdings.after_min = position;
+            backup.holdings.report.lost = backup.holdings.report.lost.or(Some(Default::default()));
+        }
+        Ok(backup)
+    }
+
+    fn entry(&mut self, position: Position) -> Option<&LogEntry> {
+        let log = &self.replay.log;
+        if position > log.hot_after {
+            return log.entries_after(position - 1).next();
+        }
+        let next = log.segments.partition_point(|segment| segment.after < position);
+        let (segment @ Segment { sequence, .. }, through) =
+            (log.segments[next.checked_sub(1)?], log.segments.get(next)?.after);
+        self.loaded.take_if(|loaded| loaded.sequence != sequence);
+        let load = || Load { disk: self.disk.clone(), segment, through, terms: log.terms.clone() }.run();
+        self.loaded.get_or_insert_with(load).entry(position)
+    }
+}
+
+impl Donor for Backup {
+    fn node(&self) -> Option<NodeId> {
+        Some(self.replay.node)
+    }
+
+    fn seen(&self) -> Seen {
+        let report = &self.holdings.report;
+        Seen { marks: report.committed.into_iter().collect(), lineage: report.lineage.clone(), ..Seen::default() }
+    }
+
+    fn holdings(&self) -> Holdings {
+        Holdings::Log(Box::new(self.holdings.clone()))
+    }
+
+    /// It gives what can be read before a damaged file too, unless the source has got past that.
+    fn read(&mut self, lot: &Lot, cursor: &[u8]) -> Option<Parcel> {
+        let had = lot.after.map(|it| it.position).filter(|it| *it > self.holdings.after_min);
+        let mut position = match cursor {
+            [] => had.unwrap_or(self.replay.log.trimmed()),
+            _ => borsh::from_slice(cursor).ok()?,
+        };
+        let (end, mut records) = (lot.head.position.min(self.replay.log.last().position), Records::default());
+        while position < end && records.bytes() < PARCEL_BYTES {
+            position += 1;
+            if let Some(LogEntry { payload: Payload::Entry(bytes), .. }) = self.entry(position) {
+                let keep = |write: &tallow_protocol::EncodedWrite| {
+                    if lot.slots.contains(&Key(*write.key)) {
+                        records.push_encoded(write);
+                    }
+                };
+                unpack(position, bytes, keep).ok()?;
+            }
+        }
+        Some(Parcel { chunks: Vec::new(), records, next: (position < end).then(|| crate::encode(&position).into()) })
+    }
+}

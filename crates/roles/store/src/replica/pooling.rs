@@ -1,0 +1,99 @@
+//! What it [pools](tallow_protocol::Pooled) from others, and what it gives them.
+
+use super::{Frozen, Replica};
+use tallow_protocol::message::recover::{RecordHoldings, Seal};
+use tallow_protocol::{Bequest, Generation, Lot, Mark, NUMBERED, SlotSet, Slots, Summary};
+use tallow_runs::{Damage, Import};
+
+impl Replica {
+    /// What it tells a recovery.
+    pub(crate) fn holdings(&self) -> RecordHoldings {
+        let summary = Summary { history: self.note.history.clone(), ledger: self.note.ledger.clone() };
+        RecordHoldings {
+            written: self.note.written,
+            has_books: self.has_books(),
+            touched: self.engine.held().clone(),
+            withdrawn: self.engine.withdrawn(),
+            has_foreign_withdrawn: self.note.has_foreign_withdrawn,
+            pooled: self.note.pooled.clone(),
+            records: self.engine.usage().records,
+            sealed: self.note.sealed,
+            has_outgrown_seal: self.note.has_outgrown_seal,
+            refused: self.view().registry.access.revoked.clone(),
+            ..RecordHoldings::new(summary, self.intact.clone())
+        }
+    }
+
+    /// All that it can read, complete or not.
+    pub(crate) fn freeze_remains(&self, unreadable: &[Damage]) -> Frozen {
+        let snapshot = self.engine.remains(unreadable, &NUMBERED, !self.note.has_foreign_withdrawn);
+        Frozen { head: self.head(), complete: Slots::ALL.into(), snapshot }
+    }
+
+    /// Whether its records may be ahead of its position. It then serves nothing, and takes records only from lots.
+    pub(crate) fn has_pooled(&self) -> bool {
+        self.note.pooled.is_some()
+    }
+
+    /// Notes that it may take these lots. None may be imported until that is saved.
+    pub(crate) fn expect_lots(&mut self, lots: &[Lot], bequest: Bequest) {
+        let mut pooled = self.note.pooled.clone().unwrap_or_default();
+        pooled.slots = pooled.slots.union(&lots.iter().map(|lot| lot.slots).collect());
+        pooled.origins.extend(lots.iter().flat_map(|lot| &lot.origins));
+        pooled.bequest = bequest;
+        // The recovery that sealed it did not know of these records.
+        if self.note.pooled.as_ref() != Some(&pooled) || self.note.sealed != Generation::default() {
+            (self.note.pooled, self.note.sealed) = (Some(pooled), Generation::default());
+            self.retain();
+            self.derive();
+            self.save_soon();
+        }
+    }
+
+    pub(crate) fn begin_pooling(&mut self, lot: &Lot) -> Import {
+        let is_expected = self.note.pooled.as_ref().is_some_and(|pooled| pooled.slots.covers(lot.slots));
+        assert!(is_expected && self.is_saved(), "a store saves that it pools before it does");
+        // The import may delete what is damaged, and after that nothing would show that records are missing.
+        self.note.held = self.note.held.without(&self.damaged.intersection(&lot.slots.into()));
+        self.engine.begin_pooling(lot.slots, &NUMBERED, if lot.with_feeds { &[] } else { &NUMBERED })
+    }
+
+    pub(crate) fn pool(&mut self, import: Import) {
+        self.engine.pool(import);
+        self.notice_damage();
+        self.save_soon();
+    }
+
+    pub(crate) fn sealed(&self) -> Generation {
+        self.note.sealed
+    }
+
+    /// Saves that a recovery has no more need of this disk, or has made it a source.
+    pub(crate) fn seal(&mut self, Seal { generation, head, freezes }: Seal) {
+        if generation > self.note.sealed && head == self.head() {
+            if freezes && !self.has_pooled() {
+                self.expect_lots(&[], Bequest::default());
+            }
+            (self.note.sealed, self.note.has_outgrown_seal) = (generation, false);
+            self.save_soon();
+        }
+    }
+
+    /// The last entries of the histories whose records it may have in use.
+    pub(super) fn origins(&self) -> impl Iterator<Item = &Mark> {
+        self.note.pooled.iter().flat_map(|it| &it.origins).chain([&self.note.written])
+    }
+
+    /// Whether a complete replica that stands there has every record that this store has in use.
+    pub(crate) fn is_contained_in(&self, summary: &Summary) -> bool {
+        let retention = summary.retention();
+        !self.note.has_outgrown_seal && retention.has_read(&self.head(), self.note.sealed)
+            || self.origins().all(|mark| retention.has(mark))
+    }
+
+    /// Tells the engine which slots to keep. Only the recovery may be giving it those that it pools.
+    pub(super) fn retain(&mut self) {
+        let pooled = self.note.pooled.as_ref().map_or_else(SlotSet::default, |pooled| pooled.slots.clone());
+        self.engine.retain(self.followed.union(&pooled).stretches());
+    }
+}

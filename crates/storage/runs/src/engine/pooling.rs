@@ -1,0 +1,97 @@
+//! Giving and taking the records of other copies, which may be of other histories.
+//!
+//! Two histories can give one key different records. The first that an engine has stands: a pooling import leaves out
+//! every key that is in use here. So the owner must run one such import at a time for a slot, and insert nothing meanwhile.
+
+use super::Engine;
+use super::shelves::Part;
+use crate::copy::{Imported, Sound};
+use crate::format::Run;
+use crate::memtable::Memtable;
+use crate::rows::Place;
+use crate::{Damage, Import, Snapshot};
+use std::sync::Arc;
+use tallow_protocol::{EpochNumber, Shelf, SlotSet, Slots, Table};
+
+impl Engine {
+    /// All that can still be read, in use or withdrawn. It leaves out the damage that is known, and the `unreadable`.
+    ///
+    /// In an epoch of `feeds`, an output says that a serial is there. So where such serials are damaged, it leaves out the
+    /// outputs too. Withdrawn records of those epochs count only `with_withdrawn_feeds`.
+    pub fn remains(&self, unreadable: &[Damage], feeds: &[EpochNumber], with_withdrawn_feeds: bool) -> Snapshot {
+        let is_feed = |part: &Part| part.shelf().is_some_and(|shelf| feeds.contains(&shelf.epoch));
+        let withdrawn = self.shelves.withdrawn().iter().filter(|part| with_withdrawn_feeds || !is_feed(part));
+        let mut parts = self.readable(self.shelves.parts(), unreadable, feeds);
+        parts.extend(self.readable(withdrawn, unreadable, feeds));
+        Snapshot::new(self.current.stages.clone(), parts, self.memtables().flat_map(Memtable::segments).collect())
+    }
+
+    /// The same without any withdrawn record.
+    pub fn remains_in_use(&self, unreadable: &[Damage], feeds: &[EpochNumber]) -> Snapshot {
+        let parts = self.readable(self.shelves.parts(), unreadable, feeds);
+        Snapshot::new(self.current.stages.clone(), parts, self.memtables().flat_map(Memtable::segments).collect())
+    }
+
+    /// The slots of which it may have withdrawn records.
+    pub fn withdrawn(&self) -> SlotSet {
+        self.shelves.withdrawn().iter().map(|part| part.slots).collect::<SlotSet>().union(&self.discarding())
+    }
+
+    /// Starts an import that takes only the keys that are not in use here, and none of the epochs that are `left_out`.
+    ///
+    /// Once it is [pooled](Self::pool), the damage known in these slots is gone for good, with its records.
+    ///
+    /// # Panics
+    /// If some record or removal is not flushed yet.
+    pub fn begin_pooling(&mut self, slots: Slots, feeds: &[EpochNumber], left_out: &[EpochNumber]) -> Import {
+        let is_flushed = self.memtables().all(|memtable| memtable.bytes() == 0) && self.discarding().is_empty();
+        assert!(is_flushed, "a pooling import must see every key that is in use");
+        self.give_up_feeds_with_damage(slots, feeds);
+        let mut sound = Sound::by_key();
+        self.readable(self.shelves.parts(), &[], feeds).iter().for_each(|(run, slots)| sound.add(run, *slots));
+        self.begin_import(slots).beside(sound).pooling(left_out)
+    }
+
+    /// Adds a complete pooling import. It shows at once, and is saved with the next checkpoint.
+    ///
+    /// Withdrawn records stay, and no epoch changes its stage.
+    pub fn pool(&mut self, import: Import) {
+        let Imported { pooled, repairs, damage_met, .. } = import.into_imported();
+        let since = self.last_checkpoint() + 1;
+        for run in pooled {
+            self.shelves.add_part(Part { slots: run.summary.slots, filter: None, run, since });
+        }
+        self.cut_out_with_checkpoint(repairs, since);
+        damage_met.into_iter().for_each(|damage| self.report_damage(damage));
+    }
+
+    /// Counts the outputs of each feed as damaged wherever its serials are, within these slots.
+    pub fn give_up_feeds_with_damage(&mut self, slots: Slots, feeds: &[EpochNumber]) {
+        for &epoch in feeds {
+            self.spread_damage(Shelf { epoch, table: Table::Serials }, Shelf { epoch, table: Table::Outputs }, slots);
+        }
+    }
+
+    fn readable<'a>(
+        &self,
+        parts: impl Iterator<Item = &'a Part>,
+        unreadable: &[Damage],
+        feeds: &[EpochNumber],
+    ) -> Vec<(Arc<Run>, Slots)> {
+        let parts = Vec::from_iter(parts.filter(|part| part.run.summary.place != Place::Locator));
+        let damaged = |part: &Part| {
+            let all = self.known_damage().chain(unreadable).copied().chain(part.run.loss());
+            all.filter(|it| it.run == part.run.id()).filter_map(|it| it.slots.overlap(part.slots)).collect::<SlotSet>()
+        };
+        let mut readable = Vec::new();
+        for part in &parts {
+            let mut sound = SlotSet::from(part.slots).without(&damaged(part));
+            if let Some(shelf) = part.shelf().filter(|it| it.table == Table::Outputs && feeds.contains(&it.epoch)) {
+                let serials = parts.iter().filter(|it| it.shelf() == Some(Shelf { table: Table::Serials, ..shelf }));
+                sound = serials.fold(sound, |sound, serials| sound.without(&damaged(serials)));
+            }
+            readable.extend(sound.stretches().iter().map(|slots| (part.run.clone(), *slots)));
+        }
+        readable
+    }
+}

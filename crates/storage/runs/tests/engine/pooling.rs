@@ -1,0 +1,134 @@
+//! Taking the records of other histories, and an engine's own withdrawn ones.
+
+use crate::copying::busy;
+use crate::model;
+use crate::rig::Rig;
+use tallow_protocol::message::read::{Lookup, Scope};
+use tallow_protocol::{Record, Slots, Table};
+use tallow_runs::{Config, Cursor, Snapshot, Tally};
+
+const LOW: Slots = Slots { first: 0, last: 0x7fff };
+const HIGH: Slots = Slots { first: 0x8000, last: 0xffff };
+
+/// Pools these slots of a donor, whose chunks hold all slots.
+fn pool(rig: &mut Rig, slots: Slots, donor: &Snapshot, left_out: &[u32]) {
+    let (mut import, mut next) = (rig.engine.begin_pooling(slots, &[], left_out), Some(Cursor::START));
+    while let Some(cursor) = next {
+        let chunk = donor.export(Slots::ALL, cursor, 500).unwrap();
+        import.pool_chunk(&chunk).unwrap();
+        next = chunk.next();
+    }
+    import.finish_pooling().unwrap();
+    rig.engine.pool(import);
+}
+
+fn pool_own(rig: &mut Rig, slots: Slots) {
+    let remains = rig.engine.remains(&[], &[], true);
+    pool(rig, slots, &remains, &[]);
+}
+
+/// The same coin, as another history spent it.
+fn rival(n: u64, history: u8) -> Record {
+    let mut record = model::record(1, Table::Serials, n);
+    record.spend.as_mut().unwrap().0.0[0] ^= history;
+    record
+}
+
+fn expect_unless_taken(rig: &mut Rig, record: &Record) {
+    rig.model.records.entry((record.key, record.shelf())).or_insert(record.clone());
+}
+
+/// pool-1
+#[test]
+fn a_rivals_record_changes_no_answer_through_later_merges() {
+    for seed in 0..20 {
+        let (mut rig, mut donor) = (Rig::new(seed, Config::tiny()), Rig::new(seed + 100, Config::tiny()));
+        rig.fill(1, 0..200);
+        for record in (100..300).map(|n| rival(n, 1)) {
+            expect_unless_taken(&mut rig, &record);
+            donor.insert(record);
+        }
+        for round in 0..2 {
+            rig.save();
+            [LOW, HIGH].into_iter().for_each(|slots| pool(&mut rig, slots, &donor.engine.snapshot(), &[]));
+            rig.check(Slots::ALL);
+            rig.fill(1, 1000 + round * 500..1500 + round * 500);
+            rig.check(Slots::ALL);
+        }
+    }
+}
+
+#[test]
+fn one_import_takes_the_first_of_two_records_of_a_key_however_few_they_are() {
+    let mut rig = Rig::new(1, Config::tiny());
+    rig.fill(1, 0..5000);
+    rig.save();
+    let mut import = rig.engine.begin_pooling(Slots::ALL, &[], &[]);
+    for history in [1, 2] {
+        let records = [7, 6000].map(|n| rival(n, history));
+        records.iter().for_each(|record| expect_unless_taken(&mut rig, record));
+        import.pool_records(&records).unwrap();
+    }
+    import.finish_pooling().unwrap();
+    rig.engine.pool(import);
+    rig.check(Slots::ALL);
+    for record in [rival(7, 0), rival(6000, 1)] {
+        let lookup = Lookup { key: record.key, scope: Scope::AllSerials };
+        assert_eq!(rig.engine.snapshot().find(&lookup).unwrap(), [record]);
+    }
+}
+
+#[test]
+fn an_epoch_that_is_left_out_gives_nothing() {
+    let (mut rig, mut donor) = (Rig::new(1, Config::tiny()), Rig::new(2, Config::tiny()));
+    donor.fill(1, 0..50);
+    rig.model.records = donor.model.records.clone();
+    donor.fill(2, 50..100);
+    rig.save();
+    pool(&mut rig, Slots::ALL, &donor.engine.snapshot(), &[2]);
+    rig.check(Slots::ALL);
+}
+
+#[test]
+fn withdrawn_records_are_unseen_until_they_are_pooled() {
+    for seed in 0..100 {
+        let mut rig = busy(seed);
+        rig.engine.withdraw(LOW);
+        rig.save();
+        rig.disk.crash();
+        rig.reopen().unwrap();
+        assert_eq!(rig.engine.snapshot().tally(LOW).unwrap(), Tally::default());
+        rig.check(HIGH);
+        pool_own(&mut rig, LOW);
+        rig.check(Slots::ALL);
+        rig.save();
+        rig.disk.crash();
+        rig.reopen().unwrap();
+        rig.check(Slots::ALL);
+    }
+}
+
+/// sim-10108208
+#[test]
+fn pooled_records_reach_the_disk_only_with_the_next_checkpoint() {
+    let mut restarts = [0, 0];
+    for seed in 0..600 {
+        let mut rig = busy(seed % 100);
+        rig.settle();
+        rig.engine.withdraw(LOW);
+        rig.save();
+        rig.engine.checkpoint(b"withdrawn".to_vec());
+        (0..seed % 7).for_each(|_| _ = rig.step().unwrap());
+        pool_own(&mut rig, LOW);
+        rig.engine.checkpoint(b"in use".to_vec());
+        (0..seed % 23).for_each(|_| _ = rig.step().unwrap());
+        rig.disk.crash();
+        rig.reopen().unwrap();
+        let is_in_use = rig.engine.note() == Some(b"in use");
+        assert_eq!(rig.engine.snapshot().tally(LOW).unwrap().records > 0, is_in_use, "seed {seed}");
+        restarts[usize::from(is_in_use)] += 1;
+        pool_own(&mut rig, LOW);
+        rig.check(Slots::ALL);
+    }
+    assert!(restarts.iter().all(|count| *count > 50), "{restarts:?}");
+}

@@ -1,0 +1,123 @@
+//! `tallow recover` keeps the spends of every history in reach.
+
+use crate::bank::{PATIENCE, Paid, copy_folder, tallow, until, verdict};
+use crate::rig::Rig;
+use rustix::process::Signal;
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// Accepts an unknown loss, once enough nodes answer, and returns the report.
+fn recover(rig: &Rig, flags: &[&str]) -> Value {
+    let mut report = Value::Null;
+    until("a recovery", || {
+        let output = tallow(rig.dir(), &[&["recover", "--accept-loss=0", "--json"], flags].concat());
+        report = serde_json::from_slice(&output.stdout).unwrap_or_default();
+        output.status.success()
+    });
+    report
+}
+
+/// A coin is spent that only zone c knows of. The other zones go back to their backups, and are recovered while it is off.
+fn with_a_spend_in_a_lost_zone() -> (Rig, Paid) {
+    let mut rig = Rig::new(&[]);
+    let coins = rig.issue(1);
+    rig.run(&["audit"]);
+    let backup = rig.back_up("a b");
+    rig.await_health();
+    let paid = Paid::new(&rig.client(), coins);
+    rig.run(&["audit"]);
+    rig.end("c", Signal::TERM);
+    rig.power_off("c");
+    rig.put_back(&backup, "a b");
+    rig.start("a b");
+    assert_eq!(recover(&rig, &[])["loss"], "unknown");
+    (rig, paid)
+}
+
+fn await_alarms(rig: &Rig) {
+    until("both alarms", || {
+        let status = String::from_utf8_lossy(&tallow(rig.dir(), &["status"]).stdout).into_owned();
+        ["keeps records that the bank may lack", "keeps spends that the bank may lack"]
+            .iter()
+            .all(|it| status.contains(it))
+    });
+}
+
+#[test]
+fn a_zone_that_returns_with_a_spend_that_was_given_up_keeps_it_until_it_is_pooled() {
+    let (mut rig, paid) = with_a_spend_in_a_lost_zone();
+    rig.start("c");
+    await_alarms(&rig);
+    // Its data outlasts a restart too.
+    rig.end("c", Signal::KILL);
+    rig.start("c");
+    await_alarms(&rig);
+    let declined = tallow(rig.dir(), &["recover"]);
+    let said = String::from_utf8_lossy(&declined.stdout);
+    assert!(!declined.status.success() && said.starts_with("The bank is running, but"), "{said}");
+    assert!(said.contains("c-store") && said.contains("    tallow recover --accept-loss 0\n"), "{said}");
+
+    assert_eq!(recover(&rig, &[])["deficit"], 0);
+    assert_eq!(verdict(&rig.client(), &paid.spent, PATIENCE), Some(400), "a coin that was spent clears again");
+    rig.await_health();
+    paid.still_stands(&rig.gateways());
+    // The books have been raised, so its new coins overdraw nothing.
+    Paid::new(&rig.client(), paid.coins);
+    rig.run(&["audit"]);
+}
+
+#[test]
+fn a_coin_that_both_histories_honoured_shows_as_a_deficit() {
+    let (mut rig, first) = with_a_spend_in_a_lost_zone();
+    let second = Paid::new(&rig.client_of("a"), first.spent.clone());
+    rig.start("c");
+    await_alarms(&rig);
+    assert_eq!(recover(&rig, &[])["deficit"], 1);
+    rig.await_health();
+    second.still_stands(&rig.gateways());
+    [first.coins, second.coins].into_iter().for_each(|coins| _ = Paid::new(&rig.client(), coins));
+    let audit: Value = serde_json::from_str(&rig.run(&["audit", "--json"])).unwrap();
+    assert_eq!(audit["money"]["deficit"], 1);
+}
+
+#[test]
+fn nodes_that_are_given_up_unread_refill() {
+    let (mut rig, paid) = with_a_spend_in_a_lost_zone();
+    rig.start("c");
+    await_alarms(&rig);
+    recover(&rig, &["--without=c-store", "--without=c-sequencer"]);
+    rig.await_health();
+    Paid::new(&rig.client(), paid.spent);
+    rig.run(&["audit"]);
+}
+
+/// crate-1
+#[test]
+fn a_spend_that_only_a_sequencers_folder_holds_is_kept() {
+    let ((mut rig, paid), copy) = (with_a_spend_in_a_lost_zone(), TempDir::new().unwrap());
+    copy_folder(&rig.node("c-sequencer").data_dir, copy.path());
+    rig.erase("c");
+    rig.start("c");
+    rig.await_health();
+    let flag = format!("--store-backup={}", copy.path().display());
+    assert_eq!(recover(&rig, &[&flag])["backups_used"][0], "c-sequencer");
+    assert_eq!(verdict(&rig.client(), &paid.spent, PATIENCE), Some(400), "a coin that was spent clears again");
+    rig.await_health();
+    paid.still_stands(&rig.gateways());
+    rig.run(&["audit"]);
+}
+
+#[test]
+fn after_a_power_cut_it_says_what_happened_and_names_one_command() {
+    let mut rig = Rig::new(&[]);
+    rig.issue(1);
+    rig.power_off("all");
+    rig.start("all");
+    let mut said = String::new();
+    until("a verdict with every node", || {
+        said = String::from_utf8_lossy(&tallow(rig.dir(), &["recover"]).stdout).into_owned();
+        said.contains("power cut")
+    });
+    assert!(said.contains("\n    tallow recover --disks-are-current\n"), "{said}");
+    assert!(!said.contains("--accept-loss") && !said.contains("payouts") && said.lines().count() < 10, "{said}");
+}
