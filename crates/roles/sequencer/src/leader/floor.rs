@@ -16,6 +16,8 @@ const RATE_LEAST: f64 = 48e3;
 const MEMORY: f64 = 0.8;
 /// A round takes two syncs, or a little over. One that takes this many floors, and this much more, has met a queue.
 const QUEUED_AFTER: (f64, Duration) = (2.5, Duration::from_millis(100));
+/// Signers allow no queue of three floors and this long. Such a round ends at any commit, so that they hear of it sooner.
+const OVERLONG_AFTER: Duration = Duration::from_millis(400);
 /// For this long after the leader was crowded, rounds are too uneven to raise the floor.
 const UNEVEN_FOR: Duration = Duration::from_secs(2);
 
@@ -53,7 +55,10 @@ impl Floor {
             self.uneven_until = now + UNEVEN_FOR;
         }
         self.round.iter_mut().for_each(|round| round.bytes += bytes);
-        let Some(round) = self.round.take_if(|round| round.ends_with.0 <= committed) else { return };
+        let is_overlong = |round: &Round| bytes > 0 && now - round.began_at > 3 * self.time + OVERLONG_AFTER;
+        let Some(round) = self.round.take_if(|round| round.ends_with.0 <= committed || is_overlong(round)) else {
+            return;
+        };
         let length = now - round.began_at;
         let (bytes, seconds) = (round.bytes as f64, length.as_secs_f64());
         let usual_rate = RATE_LEAST.max(self.usual.0 / self.usual.1);

@@ -25,6 +25,21 @@ fn an_idle_claim_takes_two_round_trips_and_one_sync() {
     assert!(rig.now - start < ms(5));
 }
 
+/// load-2. A signer takes a late claim for lost if a later barrier is answered first, and has it judged again.
+#[test]
+fn a_barrier_is_answered_after_the_claims_that_came_before_it_in_the_same_turn() {
+    let mut rig = Rig::new(1);
+    let leader = rig.leader();
+    rig.send_claim(leader, rig.status(leader).committed, deposit(1, 0));
+    rig.post(CLIENT, leader, Barrier::default());
+    let is_verdict = |message: &Message| match message {
+        Message::Verdicts(_) => Some(true),
+        Message::BarrierReply(_) => Some(false),
+        _ => None,
+    };
+    assert_eq!([(); 2].map(|()| rig.receive(ms(100), is_verdict)), [Some(true), Some(false)]);
+}
+
 #[test]
 fn of_two_rivals_in_one_batch_the_second_reads_again() {
     let mut rig = Rig::new(2);
