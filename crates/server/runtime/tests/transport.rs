@@ -7,7 +7,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
-use tallow_protocol::message::claim::{Barrier, BarrierReply, Claims};
+use tallow_protocol::message::claim::{Barrier, BarrierReply, Claims, Verdict, VerdictRun, Verdicts};
 use tallow_protocol::message::operation::{Ping, Replies, Requests};
 use tallow_protocol::message::read::Read;
 use tallow_protocol::message::sequencer_admin::{Action, Order};
@@ -441,6 +441,73 @@ fn a_silent_path_is_given_up_and_old_messages_with_it() {
             sequencer.messages().iter().all(|message| matches!(message, Message::Barrier(Barrier { id: 1 | 4, .. })))
         );
     });
+}
+
+/// Forwards connections as a distant and lossy path does: each carries 200 KB a second, however many there are.
+#[expect(clippy::unwrap_used, reason = "a test's helper")]
+fn lossy_proxy(to: String) -> SocketAddr {
+    const ONE_WAY: Duration = Duration::from_millis(20);
+    let socket = || {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(8 << 10).unwrap();
+        socket
+    };
+    let listener = socket();
+    listener.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let (address, listener) = (listener.local_addr().unwrap(), listener.listen(1024).unwrap());
+    spawn_local(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            let (near, far) = (near.into_split(), socket().connect(to.parse().unwrap()).await.unwrap().into_split());
+            for (mut from, mut to) in [(near.0, far.1), (far.0, near.1)] {
+                spawn_local(async move {
+                    let mut bytes = [0; 4096];
+                    while let Ok(count @ 1..) = from.read(&mut bytes).await {
+                        tokio::time::sleep(ONE_WAY).await;
+                        _ = to.write_all(&bytes[..count]).await;
+                    }
+                });
+            }
+        }
+    });
+    address
+}
+
+/// loss-1. One connection would need over a minute. The side that was dialled has to ask for more.
+#[test]
+fn a_distant_link_that_is_behind_takes_more_connections_and_keeps_its_order() {
+    for is_from_dialler in [true, false] {
+        run(async move |mut bank| {
+            let (sequencer, mut settings) = (bank.start(SEQUENCER), bank.settings(bank.identity(SIGNER)));
+            let proxy = lossy_proxy(bank.member(SEQUENCER).address.clone());
+            settings.routes.insert(bank.member(SEQUENCER).name.clone(), proxy.to_string());
+            let signer = bank.start_with(settings);
+            signer.reach_sequencer(1).await;
+            assert_eq!(signer.metric("peer_connections").await, 1.0);
+
+            let back = sequencer.handle.peek(|recorder| recorder.messages.last().unwrap().0);
+            let (from, to, peer) = if is_from_dialler {
+                (&signer, &sequencer, Peer::dialled(SEQUENCER))
+            } else {
+                (&sequencer, &signer, back)
+            };
+            let message = |id| match is_from_dialler {
+                true => Message::from(Barrier { marks: vec![Mark::default(); 800], ..barrier(id) }),
+                false => Verdicts {
+                    stamp: None,
+                    runs: vec![VerdictRun::new(id, 1, Verdict::Busy); 2400],
+                    floor: Default::default(),
+                }
+                .into(),
+            };
+            let sent = Vec::from_iter((2..400).map(message));
+            from.handle.with(|_, cx| sent.iter().for_each(|message| cx.reply(peer, message.clone())));
+            let arrival = to.until(|recorder| recorder.messages.iter().any(|(_, it)| Some(it) == sent.last()));
+            let arrival = tokio::time::timeout(Duration::from_secs(30), arrival).await;
+            arrival.expect("the link stayed as slow as one connection");
+            assert!(to.messages().into_iter().filter(|message| sent.contains(message)).eq(sent.clone()));
+            assert!(signer.metric("peer_connections").await > 1.0);
+        });
+    }
 }
 
 #[test]

@@ -1,37 +1,54 @@
-//! Moves frames over one connection until it dies.
+//! Moves frames over one link until any of its connections dies.
 //!
 //! TCP can take minutes to give up on a path, and after a long cut it waits seconds before trying it again. So whoever
 //! receives data says something within a tick, and whoever sends data and hears nothing for a second hangs up.
 
-use super::handshake::{Session, Stream};
-use super::{Arrival, Link, LinkError, Transport, frame};
+use super::handshake::Session;
+use super::strands::{self, Strands};
+use super::{Arrival, Link, LinkError, Transport, dial, frame};
+use crate::Identity;
 use crate::pace::{Activity, Pace};
 use std::convert::Infallible;
 use std::future::poll_fn;
-use std::pin::{Pin, pin};
+use std::net::SocketAddr;
+use std::pin::pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tallow_protocol::Peer;
-use tokio::io::{AsyncBufRead, AsyncWrite};
+use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
 const TICK: Duration = Duration::from_millis(200);
 /// Counting ticks, not time, keeps a node that was paused from blaming its peers.
 const SILENT_TICKS_MAX: u32 = 5;
-/// How much one connection reads before the driver and the other connections get their turn.
+/// One strand of several may be silent for longer, since a link has many chances to lose a packet again and again.
+const GAP_TICKS_MAX: u32 = 25;
+/// How much one link reads before the driver and the other links get their turn.
 const READ_BYTES_MAX: usize = 512 << 10;
 /// Buffers that a burst has grown past this are given back when the link is idle.
 const IDLE_CAPACITY_MAX: usize = 256 << 10;
 
 /// Serves the link until the connection ends, and says why it did.
 pub(super) async fn serve(transport: &Transport, peer: Peer, link: &Link, session: Session) -> LinkError {
+    let (identity, pace) = (session.trust.peer, Pace::of(session.socket()));
+    let redial = session.socket().peer_addr().ok().filter(|_| peer.is_dialled()).zip(Some(session.purpose.number()));
+    let strands = match Strands::new(session) {
+        Ok(strands) => strands,
+        Err(error) => return error.into(),
+    };
     let mut connection = Connection {
         transport,
         peer,
         link,
-        pace: Pace::of(session.stream.get_ref().0.get_ref()),
+        identity,
+        pace,
         activity: Activity::default(),
-        session,
+        strands,
+        redial,
+        joining: JoinSet::new(),
+        must_ask: false,
+        backlog: None,
+        gap: (0, 0),
         incoming: Vec::new(),
         outgoing: Vec::new(),
         written: 0,
@@ -42,21 +59,21 @@ pub(super) async fn serve(transport: &Transport, peer: Peer, link: &Link, sessio
     let mut ticks = tokio::time::interval_at(transport.started, TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     let mut queued = pin!(link.queued.notified());
-    link.is_connected.set(true);
     let Err::<Infallible, _>(error) = poll_fn(|cx| {
         while queued.as_mut().poll(cx).is_ready() {
             queued.set(link.queued.notified());
         }
+        connection.take_strands(cx)?;
         _ = connection.poll_write(cx)?;
-        _ = connection.poll_read(cx)?;
+        connection.read(cx)?;
         while ticks.poll_tick(cx).is_ready() {
-            connection.tick()?;
+            connection.tick(cx)?;
             _ = connection.poll_write(cx)?;
         }
         Poll::Pending
     })
     .await;
-    link.is_connected.set(false);
+    link.strand_count.set(0);
     link.writing.set(false);
     transport.counts.borrow_mut().broken += 1;
     error
@@ -68,7 +85,17 @@ struct Connection<'a> {
     link: &'a Link,
     pace: Pace,
     activity: Activity,
-    session: Session,
+    identity: Identity,
+    strands: Strands,
+    /// If we dialled, where further strands go and under which number, and those that are being made.
+    redial: Option<(SocketAddr, u64)>,
+    joining: JoinSet<Result<Session, LinkError>>,
+    /// If not, whether we have to ask for them.
+    must_ask: bool,
+    /// How much has been sent since the last tick, if the strands have been full ever since.
+    backlog: Option<usize>,
+    /// The piece whose turn it was at the last tick, and for how many ticks others have been waiting for it.
+    gap: (u32, u32),
     incoming: Vec<u8>,
     outgoing: Vec<u8>,
     /// How much of `outgoing` TLS has taken.
@@ -80,8 +107,46 @@ struct Connection<'a> {
 }
 
 impl Connection<'_> {
+    fn take_strands(&mut self, cx: &mut Context) -> Result<(), LinkError> {
+        while let Poll::Ready(Some(ended)) = self.joining.poll_join_next(cx) {
+            // The link does without one that could not be made.
+            if let Ok(Ok(session)) = ended {
+                self.strands.add(session.checked(self.transport)?)?;
+            }
+        }
+        for session in self.link.joined.take().into_iter().take(strands::COUNT_MAX - self.strands.count()) {
+            self.strands.add(session)?;
+        }
+        self.link.strand_count.set(self.strands.count());
+        Ok(())
+    }
+
+    /// Has more strands made, unless most of the last ones are still on their way.
+    fn widen(&mut self, cx: &mut Context) {
+        let Some(redial) = self.redial else { return self.must_ask = true };
+        if self.joining.len() < self.strands.count() {
+            for _ in self.strands.count() + self.joining.len()..self.strands.count_wanted() {
+                self.joining.spawn_local(dial::join(self.transport, self.identity, redial));
+            }
+            cx.waker().wake_by_ref();
+        }
+    }
+
     fn poll_write(&mut self, cx: &mut Context) -> Poll<Result<(), LinkError>> {
-        let stream: &mut Stream = &mut self.session.stream;
+        let sent = self.poll_send(cx)?;
+        let flushed = self.strands.poll_flush(cx)?;
+        ready!(sent);
+        self.backlog = None;
+        ready!(flushed);
+        self.link.writing.set(false);
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_send(&mut self, cx: &mut Context) -> Poll<Result<(), LinkError>> {
+        if self.must_ask {
+            ready!(self.strands.poll_send(&[], cx))?;
+            self.must_ask = false;
+        }
         loop {
             if self.outgoing.is_empty()
                 && !self.link.queue.borrow().is_empty()
@@ -92,13 +157,11 @@ impl Connection<'_> {
                 self.activity.note_write();
             }
             if self.outgoing.is_empty() {
-                break;
+                return Poll::Ready(Ok(()));
             }
             self.link.writing.set(true);
-            let count = ready!(Pin::new(&mut *stream).poll_write(cx, &self.outgoing[self.written..]))?;
-            if count == 0 {
-                return Poll::Ready(Err(LinkError::Closed));
-            }
+            let count = ready!(self.strands.poll_send(&self.outgoing[self.written..], cx))?;
+            self.backlog = self.backlog.map(|sent| sent + count);
             self.transport.counts.borrow_mut().bytes_sent += count as u64;
             self.owes_answer = false;
             self.written += count;
@@ -107,35 +170,32 @@ impl Connection<'_> {
                 self.written = 0;
             }
         }
-        if self.link.writing.get() {
-            ready!(Pin::new(stream).poll_flush(cx))?;
-            self.link.writing.set(false);
-        }
-        Poll::Ready(Ok(()))
     }
 
-    fn poll_read(&mut self, cx: &mut Context) -> Poll<Result<(), LinkError>> {
-        let mut read = 0;
-        while read < READ_BYTES_MAX {
-            let bytes = ready!(Pin::new(&mut self.session.stream).poll_fill_buf(cx))?;
-            let count = bytes.len();
-            if count == 0 {
-                return Poll::Ready(Err(LinkError::Closed));
+    fn read(&mut self, cx: &mut Context) -> Result<(), LinkError> {
+        let count = self.strands.count();
+        for index in 0..count {
+            let mut read = 0;
+            while let Poll::Ready(bytes) = self.strands.poll_read(index, &mut self.incoming, cx)? {
+                self.transport.counts.borrow_mut().bytes_received += bytes as u64;
+                self.silent_ticks = None;
+                self.deliver()?;
+                read += bytes;
+                if read >= READ_BYTES_MAX / count {
+                    cx.waker().wake_by_ref();
+                    break;
+                }
             }
-            self.incoming.extend_from_slice(bytes);
-            Pin::new(&mut self.session.stream).consume(count);
-            self.transport.counts.borrow_mut().bytes_received += count as u64;
-            self.silent_ticks = None;
-            self.deliver()?;
-            read += count;
         }
-        cx.waker().wake_by_ref();
-        Poll::Pending
+        if std::mem::take(&mut self.strands.order.is_asked) && self.redial.is_some() {
+            self.widen(cx);
+        }
+        Ok(())
     }
 
     fn deliver(&mut self) -> Result<(), LinkError> {
-        let (from, to) = (self.session.trust.peer.role, self.transport.credentials.identity().role);
-        let is_witness = self.transport.directory.borrow().is_witness(self.session.trust.peer);
+        let (from, to) = (self.identity.role, self.transport.credentials.identity().role);
+        let is_witness = self.transport.directory.borrow().is_witness(self.identity);
         let used = frame::decode(&self.incoming, from, |message| {
             self.owes_answer = true;
             let Some(message) = (if is_witness { message.testimony() } else { Some(message) }) else { return };
@@ -150,12 +210,20 @@ impl Connection<'_> {
         })?;
         self.incoming.drain(..used);
         // A long message on a slow path must not pass for silence.
-        self.owes_answer |= !self.incoming.is_empty();
+        self.owes_answer |= !self.incoming.is_empty() || self.strands.order.has_gap();
         Ok(())
     }
 
-    fn tick(&mut self) -> Result<(), LinkError> {
-        self.session.trust.check(self.transport)?;
+    fn tick(&mut self, cx: &mut Context) -> Result<(), LinkError> {
+        self.strands.check(self.transport)?;
+        if self.backlog.replace(0).is_some_and(|sent| self.strands.would_gain(sent as f64 / TICK.as_secs_f64())) {
+            self.widen(cx);
+        }
+        let order = &self.strands.order;
+        self.gap = (order.next, if order.has_gap() && order.next == self.gap.0 { self.gap.1 + 1 } else { 0 });
+        if self.gap.1 > GAP_TICKS_MAX {
+            return Err(LinkError::Silent);
+        }
         self.activity.review(TICK, &self.transport.busy);
         if let Some(ticks) = &mut self.silent_ticks {
             *ticks += 1;

@@ -1,8 +1,9 @@
 //! The links that we dial, which connect whenever there is something to send.
 
-use super::handshake::{self, Session};
+use super::handshake::{self, Purpose, Session};
 use super::{Link, LinkError, Transport, connection, names};
 use crate::Identity;
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 use tallow_protocol::Peer;
@@ -58,6 +59,16 @@ pub(super) async fn keep_link(transport: Rc<Transport>, peer: Peer, link: Rc<Lin
     transport.give_up(peer, &link);
 }
 
+/// Makes one more connection for the link with this number, to the address that its first one reached.
+pub(super) fn join(
+    transport: &Transport,
+    peer: Identity,
+    (address, number): (SocketAddr, u64),
+) -> impl Future<Output = Result<Session, LinkError>> + use<> {
+    let (own, tls) = (transport.credentials.identity(), transport.credentials.current());
+    async move { handshake::dial(own, tls, peer, Purpose::Join(number), TcpStream::connect(address).await?).await }
+}
+
 #[derive(Default)]
 struct Attempts {
     tasks: JoinSet<Option<Result<Session, LinkError>>>,
@@ -88,7 +99,7 @@ async fn connect(
                 addresses.rotate_left(first);
                 let socket = TcpStream::connect(&addresses[..]).await?;
                 let _turn = turn.lock().await;
-                handshake::dial(own, tls, peer, socket).await
+                handshake::dial(own, tls, peer, Purpose::open(), socket).await
             };
             attempts.tasks.spawn_local(async { timeout(ATTEMPT_TIME_MAX, attempt).await.ok() });
         }
@@ -109,7 +120,6 @@ mod tests {
     use super::*;
     use crate::{Authority, Credentials, Remote, Settings, block_on};
     use socket2::{Domain, Socket, Type};
-    use std::net::SocketAddr;
     use tallow_protocol::message::view::ViewQuery;
     use tallow_protocol::{NodeId, Role, fixture};
 

@@ -1,6 +1,7 @@
 //! Finds out which node listens at an address, for an operator whose files do not say.
 
-use super::{LinkError, handshake, names};
+use super::handshake::{self, Purpose};
+use super::{LinkError, names};
 use crate::{Credentials, Identity};
 use rustls::CertificateError::NotValidForNameContext;
 use std::time::Duration;
@@ -25,7 +26,7 @@ pub async fn identify(credentials: Credentials, role: Role, address: String) -> 
                 break socket;
             }
         };
-        handshake::dial(credentials.identity(), credentials.current(), nobody, socket).await.err()
+        handshake::dial(credentials.identity(), credentials.current(), nobody, Purpose::open(), socket).await.err()
     };
     let LinkError::Io(error) = tokio::time::timeout(PATIENCE, dial).await.ok()?? else { return None };
     let rustls::Error::InvalidCertificate(NotValidForNameContext { presented, .. }) =

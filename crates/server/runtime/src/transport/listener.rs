@@ -1,6 +1,7 @@
 //! The links that others dial.
 
-use super::{Link, LinkError, Transport, connection, handshake};
+use super::handshake::{self, Purpose};
+use super::{Link, LinkError, Transport, connection};
 use socket2::{Domain, Socket, Type};
 use std::cell::Cell;
 use std::io;
@@ -68,9 +69,19 @@ async fn serve(
         }
     };
     drop(permit);
+    if let Purpose::Join(number) = session.purpose {
+        let links = transport.links.borrow();
+        let is_its =
+            |(peer, link): &(&Peer, &Rc<Link>)| peer.node == session.trust.peer.id && link.number == Some(number);
+        if let Some((_, link)) = links.iter().find(is_its) {
+            link.joined.borrow_mut().push(session);
+            link.queued.notify_one();
+        }
+        return;
+    }
     last_link.set(last_link.get() % (u32::MAX / 2) + 1);
     let peer = Peer { node: session.trust.peer.id, link: last_link.get() };
-    let link = Rc::new(Link::default());
+    let link = Rc::new(Link { number: Some(session.purpose.number()), ..Link::default() });
     transport.links.borrow_mut().insert(peer, link.clone());
     let error = connection::serve(&transport, peer, &link, session).await;
     tracing::debug!(peer = %peer.node, %error, "a connection ended");

@@ -12,6 +12,8 @@ mod handshake;
 mod identify;
 mod listener;
 mod names;
+mod pieces;
+mod strands;
 
 use crate::pace::Busy;
 use crate::{Credentials, Settings};
@@ -68,6 +70,8 @@ enum LinkError {
     Refused,
     #[error(transparent)]
     Frame(#[from] frame::FrameError),
+    #[error(transparent)]
+    Piece(#[from] pieces::PieceError),
 }
 
 impl From<io::Error> for LinkError {
@@ -115,7 +119,11 @@ struct Link {
     queued: Notify,
     /// Whether the task holds frames that the kernel has not taken yet.
     writing: Cell<bool>,
-    is_connected: Cell<bool>,
+    /// How many connections it has.
+    strand_count: Cell<usize>,
+    /// If the peer dialled, the number that it gave the link, and further connections that have come under that.
+    number: Option<u64>,
+    joined: RefCell<Vec<handshake::Session>>,
 }
 
 #[derive(Default)]
@@ -242,7 +250,7 @@ impl Transport {
 
     pub fn report(&self, metrics: &mut Metrics) {
         let (counts, links) = (self.counts.borrow(), self.links.borrow());
-        let open = links.values().filter(|link| link.is_connected.get()).count();
+        let open: usize = links.values().map(|link| link.strand_count.get()).sum();
         let queued: usize = links.values().map(|link| link.queue.borrow().len()).sum();
         metrics.gauge("peer_connections", "Open connections to other nodes.", open as f64);
         metrics.gauge("peer_queued_bytes", "Bytes waiting to be sent to other nodes.", queued as f64);

@@ -1,0 +1,161 @@
+//! The TCP connections of one link, which are its strands.
+//!
+//! TCP takes each lost packet for congestion. With 2% lost and 60 ms of distance a connection carries about 200 KB a
+//! second, and the log needs many times that. An unprivileged process cannot count on choosing BBR, so a distant link
+//! that falls behind gets more connections. Any other has one. See `journal/lossy-links.md`.
+
+use super::handshake::Session;
+use super::pieces::{self, Order, Partial};
+use super::{LinkError, Transport};
+use rustix::event::{PollFd, PollFlags, Timespec};
+use socket2::SockRef;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+use tokio::io::{AsyncBufRead, AsyncWrite, Interest};
+use tokio::net::TcpStream;
+
+/// They carry about 10 MB a second at that loss and distance.
+pub(super) const COUNT_MAX: usize = 64;
+/// A link that is behind asks for this many times the strands that it has.
+const GROWTH: usize = 6;
+/// A link is distant if its handshake, of two round trips, took this long. On a nearer one TCP soon makes up for a loss.
+const HANDSHAKE_DISTANT: Duration = Duration::from_millis(10);
+/// In bytes a second. Strands that carry less than this each share a narrow line, and more would only crowd it.
+const RATE_MIN: f64 = 40e3;
+/// What the kernel holds for one strand cannot move to another, and all that follows waits for it. So this little may be
+/// unsent on a distant link, and one piece once it has several strands.
+const UNSENT_BYTES_MAX: u32 = 32 << 10;
+/// Three packets.
+const PIECE_BYTES: usize = 4000;
+
+pub(super) struct Strands {
+    strands: Vec<Strand>,
+    is_distant: bool,
+    /// The number of the next piece to send.
+    number: u32,
+    pub order: Order,
+}
+
+struct Strand {
+    session: Session,
+    partial: Partial,
+    /// Whether TLS has passed all that it was given to the kernel.
+    is_flushed: bool,
+}
+
+impl Strands {
+    pub fn new(first: Session) -> io::Result<Self> {
+        let is_distant = first.handshake_time >= HANDSHAKE_DISTANT;
+        let first = Strand::new(first);
+        if is_distant {
+            SockRef::from(first.socket()).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
+        }
+        Ok(Self { strands: vec![first], is_distant, number: 0, order: Order::default() })
+    }
+
+    pub fn count(&self) -> usize {
+        self.strands.len()
+    }
+
+    /// How many it should have if it is behind.
+    pub fn count_wanted(&self) -> usize {
+        (GROWTH * self.count()).min(COUNT_MAX)
+    }
+
+    /// Whether more would help a link that is behind while it sends so many bytes a second.
+    pub fn would_gain(&self, rate: f64) -> bool {
+        self.is_distant && self.count() < COUNT_MAX && rate >= RATE_MIN * self.count() as f64
+    }
+
+    pub fn add(&mut self, session: Session) -> io::Result<()> {
+        self.strands.push(Strand::new(session));
+        let ends = [&self.strands[0], &self.strands[self.count() - 1]];
+        ends.iter().try_for_each(|strand| SockRef::from(strand.socket()).set_tcp_notsent_lowat(PIECE_BYTES as u32))
+    }
+
+    pub fn check(&mut self, transport: &Transport) -> Result<(), LinkError> {
+        self.strands.iter_mut().try_for_each(|strand| strand.session.trust.check(transport))
+    }
+
+    /// Sends some of the bytes as a piece, on the first strand that is free, and returns how many.
+    pub fn poll_send(&mut self, bytes: &[u8], cx: &mut Context) -> Poll<Result<usize, LinkError>> {
+        let is_alone = self.count() == 1;
+        let piece = &bytes[..bytes.len().min(if is_alone { pieces::BYTES_MAX / 2 } else { PIECE_BYTES })];
+        for strand in &mut self.strands {
+            if strand.poll_flush(cx)?.is_ready() && (is_alone || strand.poll_sent(cx)?.is_ready()) {
+                let header = pieces::header(self.number, piece.len());
+                let parts = [IoSlice::new(&header), IoSlice::new(piece)];
+                // TLS has room for 64 KiB once it is flushed, so it takes the whole piece whatever the socket does.
+                let taken = Pin::new(&mut strand.session.stream).poll_write_vectored(cx, &parts)?;
+                if taken != Poll::Ready(header.len() + piece.len()) {
+                    return Poll::Ready(Err(LinkError::Closed));
+                }
+                strand.is_flushed = false;
+                self.number = self.number.wrapping_add((!piece.is_empty()).into());
+                return Poll::Ready(Ok(piece.len()));
+            }
+        }
+        Poll::Pending
+    }
+
+    /// Is ready once the kernel has every piece.
+    pub fn poll_flush(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        let mut is_flushed = true;
+        for strand in &mut self.strands {
+            is_flushed &= strand.poll_flush(cx)?.is_ready();
+        }
+        if is_flushed { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    /// Reads from one strand, adds to `ordered` all whose turn has come, and returns how many bytes it read.
+    pub fn poll_read(
+        &mut self,
+        index: usize,
+        ordered: &mut Vec<u8>,
+        cx: &mut Context,
+    ) -> Poll<Result<usize, LinkError>> {
+        let Strand { session, partial, .. } = &mut self.strands[index];
+        let bytes = ready!(Pin::new(&mut session.stream).poll_fill_buf(cx))?;
+        let count = bytes.len();
+        self.order.take(partial, bytes, ordered)?;
+        Pin::new(&mut session.stream).consume(count);
+        Poll::Ready(if count == 0 { Err(LinkError::Closed) } else { Ok(count) })
+    }
+}
+
+impl Strand {
+    fn new(session: Session) -> Self {
+        Self { session, partial: Partial::default(), is_flushed: true }
+    }
+
+    fn socket(&self) -> &TcpStream {
+        self.session.socket()
+    }
+
+    fn poll_flush(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        if !self.is_flushed {
+            ready!(Pin::new(&mut self.session.stream).poll_flush(cx))?;
+            self.is_flushed = true;
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Is ready once the kernel has sent nearly all that it has. A write would succeed long before, so it has to be asked.
+    fn poll_sent(&self, cx: &mut Context) -> Poll<io::Result<()>> {
+        let socket = self.socket();
+        let ask = || match rustix::event::poll(&mut [PollFd::new(socket, PollFlags::OUT)], Some(&Timespec::default()))?
+        {
+            0 => Err(io::ErrorKind::WouldBlock.into()),
+            _ => Ok(()),
+        };
+        loop {
+            ready!(socket.poll_write_ready(cx))?;
+            match socket.try_io(Interest::WRITABLE, ask) {
+                Err(error) if matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted) => {}
+                result => return Poll::Ready(result),
+            }
+        }
+    }
+}
