@@ -9,7 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use tallow_admin::{ReadArchive, SetArchive};
 use tallow_archive::Archive;
 use tallow_protocol::{Fingerprint, Slots};
-use tallow_setup::{ArchiveAccess, Plan, PlannedArchive, Vault};
+use tallow_setup::{ArchiveAccess, Plan, PlannedArchive, Vault, admin_settings};
 
 /// How many damaged objects are named for people.
 const NAMES_MAX: usize = 20;
@@ -71,7 +71,9 @@ pub struct Change {
 
 impl Change {
     pub fn work_out(operator: &Operator, vault: &Vault) -> Result<Self> {
-        let (plan, old) = (&operator.plan, operator.run(ReadArchive)?);
+        // The vault's certificate, since admin/ may not have been written yet.
+        let (plan, credentials) = (&operator.plan, vault.admin_credentials(&vault.authorities)?);
+        let old = operator.run_as(admin_settings(plan, credentials, vault.roster.members().into()), ReadArchive)?;
         ensure!(
             old.is_none() || plan.archive.is_some() || plan.declines_archive,
             "the bank has an archive and bank.toml names none, so nothing was changed. Use the newer bank.toml, or put \
