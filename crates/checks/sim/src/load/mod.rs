@@ -53,13 +53,10 @@ pub enum Trial {
     /// A full load comes at once to one idle gateway, whose signers may all be far away.
     ColdGateway,
     /// With zones up to 100 ms apart, the leader or its zone is killed, paused or cut off.
-    #[value(skip)]
     LostLead,
     /// At the same distances, the leader is cut off from signers, stores or sequencers alone.
-    #[value(skip)]
     PartedLeader,
     /// At the same distances, each zone in turn is stopped and started again.
-    #[value(skip)]
     RollingRestart,
     /// As `StarvedSequencers`, but four times as slow. It misses its bounds (load-2), so only its marked test runs it.
     #[value(skip)]

@@ -130,9 +130,14 @@ impl Feed {
         self.sources.handle_reply(from, reply, is_busy, now);
         let Mark { term, position: committed, .. } = reply.stamp.mark;
         if let Some(stream) = self.stream.as_ref().filter(|it| it.committed.is_some_and(|known| known < committed)) {
-            // If the source has lost its leader, the other may be that leader, and the election will bring its commits.
-            let election = (term == stream.received.term).then(|| ELECTION_ROUND_TRIPS * self.sources.round_trip(from));
-            self.sources.challenge(from, position, self.patience(now) * 2 / 3, election.unwrap_or_default(), now);
+            let (grace, election) = match self.patience(now) * 2 / 3 {
+                // If the source has lost its leader, the other may be that leader, and the election will bring its commits.
+                grace if term == stream.received.term => (grace, ELECTION_ROUND_TRIPS * self.sources.round_trip(from)),
+                // An election has ended without it.
+                _ if !stream.has_leader && reply.leads => Default::default(),
+                grace => (grace, Duration::ZERO),
+            };
+            self.sources.challenge(from, position, grace, election, now);
         }
     }
 

@@ -69,7 +69,7 @@ impl Sequencer {
 pub(super) struct Sources {
     sequencers: BTreeMap<NodeId, Sequencer>,
     probed_at: Option<Duration>,
-    /// The store's position at the last probe.
+    /// What a sequencer must have reached not to count as behind: as a rule, the store's position at the last probe.
     probed_position: Position,
     challenge: Option<Challenge>,
 }
@@ -78,7 +78,7 @@ pub(super) struct Sources {
 struct Challenge {
     position: Position,
     deadline: Duration,
-    /// How much longer a source that has no leader is given.
+    /// How much longer a source that has no leader is given, unless it has been.
     election: Duration,
 }
 
@@ -141,14 +141,23 @@ impl Sources {
         now: Duration,
     ) {
         if let Some(sequencer) = self.sequencers.get(&id).filter(|it| !it.lacks(position, now)) {
-            self.challenge.get_or_insert(Challenge { position: sequencer.position, deadline: now + grace, election });
+            let challenge = Challenge { position: sequencer.position, deadline: now + grace, election };
+            if self.challenge.is_none() || grace.is_zero() {
+                self.challenge = Some(challenge);
+            }
         }
     }
 
     /// Whether the source, which knows of commits up to `committed`, has fallen behind another sequencer.
     pub(super) fn is_behind(&mut self, committed: Position, has_leader: bool, now: Duration) -> bool {
         self.challenge.take_if(|it| committed >= it.position);
-        self.challenge.take_if(|it| now >= it.deadline + it.election * u32::from(!has_leader)).is_some()
+        if let Some(challenge) = self.challenge.as_mut().filter(|_| !has_leader) {
+            challenge.deadline += std::mem::take(&mut challenge.election);
+        }
+        let Some(lost) = self.challenge.take_if(|it| now >= it.deadline) else { return false };
+        // The next source should be one that has what this one lacks.
+        self.probed_position = lost.position;
+        true
     }
 
     /// Whether the source has yet to match another sequencer.
