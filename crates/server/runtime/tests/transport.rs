@@ -11,6 +11,7 @@ use tallow_protocol::message::claim::{Barrier, BarrierReply, Claims, Verdict, Ve
 use tallow_protocol::message::operation::{Ping, Replies, Requests};
 use tallow_protocol::message::read::Read;
 use tallow_protocol::message::sequencer_admin::{Action, Order};
+use tallow_protocol::message::store_admin::StoreQuery;
 use tallow_protocol::message::view::ViewQuery;
 use tallow_protocol::{
     Context, Event, Halt, Job, Machine, Mark, Member, Message, Metrics, NodeId, Peer, Pool, Role, fixture,
@@ -538,5 +539,64 @@ fn jobs_of_every_pool_come_back_and_a_halting_machine_has_its_last_word() {
         sequencer.until(|recorder| recorder.messages.iter().any(|(_, it)| *it == barrier(2).into())).await;
         sequencer.settings.remote.stop().await;
         assert!(sequencer.settings.remote.reports().await.is_none());
+    });
+}
+
+/// Forwards each connection after the delay that is set when it comes, as if its other end were short of CPU.
+#[expect(clippy::unwrap_used, reason = "a test's helper")]
+fn slow_proxy(to: String, delay: Rc<Cell<Duration>>, accepted: Rc<Cell<u32>>) -> SocketAddr {
+    let listener = tokio::net::TcpListener::from_std(listen(([127, 0, 0, 1], 0).into()).unwrap()).unwrap();
+    let address = listener.local_addr().unwrap();
+    spawn_local(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            accepted.update(|count| count + 1);
+            let (to, delay) = (to.clone(), delay.get());
+            spawn_local(async move {
+                tokio::time::sleep(delay).await;
+                let mut far = tokio::net::TcpStream::connect(&to).await.unwrap();
+                _ = tokio::io::copy_bidirectional(&mut near, &mut far).await;
+            });
+        }
+    });
+    address
+}
+
+/// A signer that reaches these nodes through slow proxies, and how many connections it has made.
+fn slow_signer(bank: &mut Bank, peers: &[NodeId], delay: &Rc<Cell<Duration>>) -> (Node, Rc<Cell<u32>>) {
+    let (mut settings, accepted) = (bank.settings(bank.identity(SIGNER)), Rc::new(Cell::new(0)));
+    for member in peers.iter().map(|id| bank.member(*id)) {
+        let proxy = slow_proxy(member.address.clone(), delay.clone(), accepted.clone());
+        settings.routes.insert(member.name.clone(), proxy.to_string());
+    }
+    (bank.start_with(settings), accepted)
+}
+
+/// dial-1
+#[test]
+fn a_handshake_is_given_longer_while_others_are_slow_too() {
+    run(async |mut bank| {
+        let peers = [1, 2, 3, 10, 11, 12].map(NodeId);
+        let (_nodes, delay) = (peers.map(|id| bank.start(id)), Rc::new(Cell::new(Duration::from_millis(2000))));
+        let (signer, _) = slow_signer(&mut bank, &peers, &delay);
+        while signer.metric("peer_connections").await < 5.0 {
+            peers[1..].iter().for_each(|peer| signer.send(*peer, StoreQuery { id: 0 }));
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        delay.set(Duration::from_millis(3500));
+        let reached = tokio::time::timeout(Duration::from_secs(30), signer.reach_sequencer(1)).await;
+        assert!(reached.is_ok(), "every handshake was given up");
+    });
+}
+
+/// dial-1
+#[test]
+fn a_handshake_that_ends_while_nothing_is_waiting_to_be_sent_is_not_repeated() {
+    run(async |mut bank| {
+        let (_sequencer, delay) = (bank.start(SEQUENCER), Rc::new(Cell::new(Duration::from_millis(1300))));
+        let (signer, accepted) = slow_signer(&mut bank, &[SEQUENCER], &delay);
+        signer.send(SEQUENCER, barrier(1));
+        tokio::time::sleep(Duration::from_millis(3500)).await;
+        signer.reach_sequencer(2).await;
+        assert_eq!(accepted.get(), 1);
     });
 }

@@ -1,7 +1,8 @@
 //! Moves frames over one link until any of its connections dies.
 //!
 //! TCP can take minutes to give up on a path, and after a long cut it waits seconds before trying it again. So whoever
-//! receives data says something within a tick, and whoever sends data and hears nothing for a second hangs up.
+//! receives data says something within a tick, and whoever sends data and hears nothing for a second hangs up,
+//! or for longer while [everything is slow](super::patience).
 
 use super::handshake::Session;
 use super::strands::{self, Strands};
@@ -227,7 +228,7 @@ impl Connection<'_> {
         self.activity.review(TICK, &self.transport.busy);
         if let Some(ticks) = &mut self.silent_ticks {
             *ticks += 1;
-            if *ticks > SILENT_TICKS_MAX {
+            if *ticks > SILENT_TICKS_MAX && TICK * (*ticks - SILENT_TICKS_MAX) > self.transport.patience.extra() {
                 return Err(LinkError::Silent);
             }
         } else if !self.owes_answer {

@@ -10,14 +10,13 @@ use tallow_protocol::Peer;
 use tokio::net::TcpStream;
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
 /// The least time between attempts, so that a machine that resends at once cannot spin.
 const PAUSE: Duration = Duration::from_millis(50);
 /// While no attempt reaches the peer's machine, another starts this often. TCP itself would wait a second, then two.
-const STAGGER: Duration = Duration::from_millis(200);
 /// Earlier attempts carry on meanwhile, so that a slow path still connects.
-const ATTEMPT_TIME_MAX: Duration = Duration::from_secs(3);
+const STAGGER: Duration = Duration::from_millis(200);
 /// Messages are dropped after this many staggers without a connection.
 const WAITS_MAX: u32 = 5;
 
@@ -85,8 +84,12 @@ async fn connect(
     address: &str,
     attempts: &mut Attempts,
 ) -> Result<Session, LinkError> {
-    // What ended while nobody was waiting is old news.
-    while attempts.tasks.try_join_next().is_some() {}
+    // A failure while nobody was waiting is old news. A success is kept, since the next handshake may be as slow.
+    while let Some(ended) = attempts.tasks.try_join_next() {
+        if let Ok(Some(Ok(session))) = ended {
+            return Ok(session);
+        }
+    }
     for _ in 0..WAITS_MAX {
         if attempts.handshake.try_lock().is_ok() {
             let (own, tls) = (transport.credentials.identity(), transport.credentials.current());
@@ -99,9 +102,14 @@ async fn connect(
                 addresses.rotate_left(first);
                 let socket = TcpStream::connect(&addresses[..]).await?;
                 let _turn = turn.lock().await;
-                handshake::dial(own, tls, peer, Purpose::open(), socket).await
+                let began = Instant::now();
+                handshake::dial(own, tls, peer, Purpose::open(), socket).await.map(|session| (session, began))
             };
-            attempts.tasks.spawn_local(async { timeout(ATTEMPT_TIME_MAX, attempt).await.ok() });
+            let patience = transport.patience.clone();
+            attempts.tasks.spawn_local(async move {
+                let ended = patience.allow(attempt).await?;
+                Some(ended.inspect(|(_, began)| patience.note(*began)).map(|(session, _)| session))
+            });
         }
         let mut stagger = std::pin::pin!(sleep(STAGGER));
         loop {
@@ -122,6 +130,7 @@ mod tests {
     use socket2::{Domain, Socket, Type};
     use tallow_protocol::message::view::ViewQuery;
     use tallow_protocol::{NodeId, Role, fixture};
+    use tokio::time::timeout;
 
     /// vault-8: a removed sequencer's successor has its name and address, and answers in its place.
     #[test]

@@ -7,16 +7,15 @@ use std::cell::Cell;
 use std::io;
 use std::net::SocketAddr;
 use std::rc::Rc;
-use std::time::Duration;
 use tallow_protocol::Peer;
 use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 
 /// Room for a storm at a gateway's public port. The kernel lowers it to `net.core.somaxconn`.
 const BACKLOG: i32 = 65_535;
 const HANDSHAKES_MAX: usize = 512;
-const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(3);
 
 /// Binds a non-blocking socket that a restarted process can bind again at once.
 pub fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
@@ -54,12 +53,13 @@ async fn serve(
         }
         handshake::answer(&transport, socket).await
     };
-    let session = match tokio::time::timeout(HANDSHAKE_TIME_MAX, answer).await {
-        Ok(Ok(session)) => session,
+    let began = Instant::now();
+    let session = match transport.patience.allow(answer).await {
+        Some(Ok(session)) => session,
         // Diallers abandon their spare attempts, and that is no refusal.
-        Ok(Err(LinkError::Io(error))) if error.kind() != io::ErrorKind::InvalidData => return,
-        Ok(Err(LinkError::Closed)) | Err(_) => return,
-        Ok(Err(error)) => {
+        Some(Err(LinkError::Io(error))) if error.kind() != io::ErrorKind::InvalidData => return,
+        Some(Err(LinkError::Closed)) | None => return,
+        Some(Err(error)) => {
             let mut counts = transport.counts.borrow_mut();
             counts.refused += 1;
             if counts.refused.is_power_of_two() {
@@ -69,6 +69,7 @@ async fn serve(
         }
     };
     drop(permit);
+    transport.patience.note(began);
     if let Purpose::Join(number) = session.purpose {
         let links = transport.links.borrow();
         let is_its =

@@ -12,6 +12,7 @@ mod handshake;
 mod identify;
 mod listener;
 mod names;
+mod patience;
 mod pieces;
 mod strands;
 
@@ -147,6 +148,7 @@ pub(crate) struct Transport {
     tasks: RefCell<JoinSet<()>>,
     counts: RefCell<Counts>,
     busy: Busy,
+    patience: Rc<patience::Patience>,
     pub rejections: Rejections,
     started: Instant,
 }
@@ -171,6 +173,7 @@ impl Transport {
             tasks: RefCell::default(),
             counts: RefCell::default(),
             busy: Busy::default(),
+            patience: Rc::new(patience::Patience::new()),
             rejections: Rc::default(),
             started: Instant::now(),
         })
