@@ -36,6 +36,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.node }} turned away a spend that would create value. Keys may be stolen."}
 
+      - alert: TallowStoreAwaitsRecovery
+        expr: tallow_store_awaits_recovery > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.node }} has records that the bank may lack. Run `tallow recover`."}
+
       - alert: TallowReplicasDiffer
         expr: increase(tallow_store_digest_mismatches_total[1h]) > 0
         labels: {severity: critical}

@@ -1,5 +1,7 @@
 # Gleaning: a recovery pools what is left
 
+[Pooling](pooling.md) has since replaced this.
+
 A recovery from the stores names one source for each slot, replaces every log, and has the other stores refill. So whatever the source lacked
 was lost, even if another node held it. Three reports were this one fault: peers that lack different runs, a backup that has the source's missing run,
 and a trimmed log that has the newest entries. Each attempt to choose the source more cleverly had left another case.

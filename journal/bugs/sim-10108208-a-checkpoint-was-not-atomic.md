@@ -7,4 +7,4 @@
 - **Fix.** After runs come into use, no manifest is saved until the next checkpoint is flushed, and the engine asks for that checkpoint.
   With the power cut at 120 instants around that write, 33 restarts had the fault before, and none after.
 - **Cost.** None on a payment's path. Only a recovery puts runs back in use.
-- **Test.** `reinstated_records_reach_the_disk_only_with_the_next_checkpoint`.
+- **Test.** `pooled_records_reach_the_disk_only_with_the_next_checkpoint`. The imports of [pooling](../pooling.md) have since replaced `reinstate`, under the same rule.

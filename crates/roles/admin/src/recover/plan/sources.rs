@@ -77,7 +77,7 @@ fn replica<'a>(inventory: &Inventory<'a>, choice: &Choice, node: NodeId, held: &
     };
     let through_lead =
         lead.log.filter(|log| is_on_lead(&head) && head.position >= log.after_min).map(|it| (lead.node, it));
-    let reach = onward().chain(through_lead).filter(|_| !is_fed).map(is_whole).max_by_key(|it| it.0);
+    let reach = onward().chain(through_lead).map(is_whole).max_by_key(|it| it.0);
     Replica {
         node,
         held,
