@@ -62,24 +62,3 @@ fn a_seed_replays_exactly() {
     assert!(reports.iter().eq(again.iter().rev()));
     assert_ne!(reports[0].fingerprint, reports[1].fingerprint);
 }
-
-/// Asserts that `recover` brings this run to an end. A change to the bank draws other runs, which then need other seeds.
-fn recovers(seed: u64, disaster: Disaster) {
-    let report = run_with(Setup { disaster: Some(disaster), ..Setup::new(seed) }, Crowd::new);
-    let is_stuck = report.violation.is_some_and(|it| it.to_string().contains("has not recovered"));
-    assert!(!is_stuck, "recover still waits for a leader");
-}
-
-#[test]
-#[ignore = "known bug: sim-26"]
-#[should_panic(expected = "recover still waits for a leader")]
-fn recover_waits_for_no_election_that_a_disk_lost_in_mid_replacement_rules_out() {
-    recovers(26, Disaster::ThreeOldDisks);
-}
-
-#[test]
-#[ignore = "known bug: sim-9302936"]
-#[should_panic(expected = "recover still waits for a leader")]
-fn recover_sees_the_leader_of_a_bank_that_was_restored_while_it_ran() {
-    recovers(9_302_936, Disaster::EveryDiskOld);
-}

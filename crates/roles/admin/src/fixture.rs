@@ -13,6 +13,7 @@ pub(crate) fn leader_status(leader: NodeId, view: View) -> Status {
         committed: 1,
         mark: None,
         last: 1,
+        needs_leader: false,
         stoppage: None,
         held: None,
         unheard: Vec::new(),

@@ -10,6 +10,9 @@ use tallow_protocol::{Command, Context, FeedGap, Loss, NoJob};
 pub(crate) const MINTS_HELD: &str = "No deposit can be minted, since the loss may have taken its cancellation. Run `tallow \
     resume-mints` once your core system has sent its recent cancellations, rejections and reports again.";
 
+pub(crate) const UNCOVERED: &str = "The amount only limits how far keysets can be overdrawn. It does not cover lost payouts: \
+    the coins of a payout that your core system has paid can be spent again, and no total of the bank shows that.";
+
 /// Payout numbers that a recovery passed over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct LostPayouts {
@@ -46,13 +49,11 @@ impl fmt::Display for LostPayouts {
 
 /// What the amount that is accepted for an unknown loss does not cover, in words for an operator.
 pub(crate) fn describe_uncovered(lost: &[LostPayouts]) -> String {
-    let limit = "The amount only limits how far keysets can be overdrawn. It does not cover lost payouts: the coins of a \
-                 payout that your core system has paid can be spent again, and no total of the bank shows that.";
     if lost.is_empty() {
-        return format!("{limit} None that your core system had saved is lost.");
+        return format!("{UNCOVERED} None that your core system had saved is lost.");
     }
     let list = lost.iter().map(LostPayouts::to_string).collect::<Vec<_>>().join("; ");
-    format!("{limit} Lost payouts: {list}. Add them up from your own records.")
+    format!("{UNCOVERED} Lost payouts: {list}. Add them up from your own records.")
 }
 
 /// A line on the payouts that the core system may have passed over, if there are any.

@@ -21,13 +21,14 @@ pub(crate) fn is_calling_roll(bank: &Survey) -> bool {
     })
 }
 
-/// Whether most sequencers answer, and none of those knows of anything that would keep them from electing a leader.
+/// Whether most sequencers answer, some of those may stand, and none knows of anything that would prevent an election.
 /// One that is held names no stoppage, but waits for the operator.
 pub(crate) fn is_electing(bank: &Survey) -> bool {
     let sequencers = || bank.members().iter().filter(|member| member.role == Role::Sequencer);
     let answers = || sequencers().filter_map(|member| bank.sequencer(member.id));
     let is_majority = 2 * answers().count() > sequencers().count();
-    is_majority && held(bank).is_empty() && answers().all(|status| status.stoppage.is_none())
+    let has_candidate = answers().any(|status| !status.needs_leader);
+    is_majority && has_candidate && held(bank).is_empty() && answers().all(|status| status.stoppage.is_none())
 }
 
 /// Tells a bank that is held that its disks are current. It begins no recovery, whatever else is wrong.

@@ -225,6 +225,12 @@ impl Survey {
         (2 * agreeing > voters().count() && leader.committed >= end).then_some((id, leader))
     }
 
+    /// Has it believe a leader of an earlier term than one that it has seen, as it must if the disks have gone back since.
+    /// That leader still needs a majority of fresh answers.
+    pub(crate) fn forget_leaders(&mut self) {
+        self.log_end = Default::default();
+    }
+
     /// The view according to the [leader](Self::leader).
     pub(crate) fn view(&self) -> Option<&View> {
         self.leader().map(|(_, status)| &status.ledger.view)

@@ -79,6 +79,7 @@ impl Sequencer {
         let replica = |node| Replica { node, voter: voters.contains(&node), matched: group.matched(node) };
         Status {
             standing,
+            needs_leader: group.needs_leader(),
             term: group.term(),
             leader: group.leader().filter(|_| group.has_leader()),
             trimmed: group.log().trimmed(),

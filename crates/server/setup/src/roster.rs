@@ -51,6 +51,11 @@ impl Roster {
         NodeId(self.last_id)
     }
 
+    /// The version of the view that it was copied from, or zero if that is not known.
+    pub fn view_version(&self) -> Position {
+        self.view_version
+    }
+
     /// Copies a view's members and enrolled nodes, unless the view may be stale and is older than the last one.
     pub fn follow(&mut self, view: &View, is_current: bool) {
         if is_current || view.version > self.view_version {

@@ -110,7 +110,7 @@ fn prepare(operator: &Operator, options: RecoverOptions, backups: &[PathBuf]) ->
         None => (None, operator.folder.roster()?),
     };
     let mut recover = Recover::new(options, roster.members());
-    recover.remember_last_id(roster.last_id());
+    recover.remember_roster(roster.last_id(), roster.view_version());
     operator.folder.last_view()?.into_iter().for_each(|view| recover.remember_view(view));
     recover.remember_former(operator.folder.former_members()?);
     if let Some(Kept { seen, view, former }) = further {

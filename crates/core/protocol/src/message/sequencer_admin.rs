@@ -104,6 +104,8 @@ pub enum Outcome {
 pub struct Status {
     /// Its part in the group.
     pub standing: Standing,
+    /// Whether it has joined, but cannot stand for election until some leader has given it more of the log.
+    pub needs_leader: bool,
     /// Its Raft term.
     pub term: u64,
     /// The leader that it knows of.

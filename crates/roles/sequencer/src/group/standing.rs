@@ -91,6 +91,15 @@ impl Group {
         !matches!(self.standing(), Standing::CatchingUp(floor) if last < floor) && self.missing.allows(last)
     }
 
+    /// Whether it has joined, but cannot stand for election until some leader has given it more of the log.
+    pub fn needs_leader(&self) -> bool {
+        match self.standing() {
+            Standing::CatchingUp(floor) => self.last() < floor,
+            Standing::Learner => !self.may_stand(),
+            _ => false,
+        }
+    }
+
     /// Whether it may stand for election.
     pub(super) fn may_stand(&self) -> bool {
         let holds_every_commit = self.standing().is_caught_up() && self.missing.is_empty();

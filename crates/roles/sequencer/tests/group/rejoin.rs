@@ -70,6 +70,7 @@ fn below_its_floor_a_voter_elects_nobody_who_lacks_the_spend() {
     rig.start(leader);
     rig.start(holder);
     rig.until(ms(100), |rig| (rig.status(holder).standing == Standing::CatchingUp).then_some(())).unwrap();
+    assert!(rig.status(holder).needs_leader && !rig.status(leader).needs_leader);
     rig.isolate(leader);
     assert_no_leader(&mut rig);
     rig.kill(holder);

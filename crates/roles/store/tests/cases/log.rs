@@ -177,6 +177,7 @@ impl Log {
                 committed,
                 mark: None,
                 last: committed,
+                needs_leader: false,
                 stoppage: None,
                 held: None,
                 unheard: Vec::new(),

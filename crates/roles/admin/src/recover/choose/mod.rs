@@ -43,6 +43,8 @@ pub(super) struct Choice {
     pub finished: Vec<Loss>,
     /// Those that interrupted runs have written into it. They take effect with this recovery.
     pub unfinished: Vec<Loss>,
+    /// Whether the lead's history has every commit that anybody has seen, even those that a loss has given up.
+    pub has_every_mark: bool,
     /// The last payout that the parent surely shares with every other history.
     pub shared_payout: u64,
     /// How many of the parent's last deposits may have numbers that another history gave to others.
@@ -141,6 +143,7 @@ pub(super) fn choose(inventory: &Inventory) -> Option<Choice> {
     let met = rivals.keys().map(|generation| inventory.lineage(*generation)).chain([lineage.clone()]);
     Some(Choice {
         origin: lead.node,
+        has_every_mark: all_marks.iter().all(|mark| lead.history.covers(mark)),
         followers: histories::followers(inventory, lead).map(|copy| copy.node).collect(),
         overruled: met.flat_map(|lineage| Vec::from_iter(lineage.generations())).collect(),
         written_twice: all_marks.iter().filter(|mark| is_twice(mark)).map(|mark| mark.forked().term).collect(),

@@ -101,7 +101,12 @@ impl Plan {
     pub fn may_be_whole(&self) -> bool {
         let is_mere =
             |doubt: &Doubt| matches!(doubt, Doubt::Unseen | Doubt::Outage | Doubt::Silence | Doubt::Undone(_));
-        self.choice.doubts.iter().all(is_mere) && self.unrecorded.is_empty() && self.choice.unfinished.is_empty()
+        // Another run's loss hides the marks that it gave up, but may have rested on no more than such a doubt.
+        let shows_nothing =
+            |loss: &Loss| self.choice.has_every_mark && loss.unrecorded.is_empty() && loss.uncounted_through.is_none();
+        self.choice.doubts.iter().all(is_mere)
+            && self.unrecorded.is_empty()
+            && self.choice.unfinished.iter().all(shows_nothing)
     }
 
     /// The loss with which a generation begins, if the operator has accepted this much.

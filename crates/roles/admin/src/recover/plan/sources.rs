@@ -77,7 +77,9 @@ fn replica<'a>(inventory: &Inventory<'a>, choice: &Choice, node: NodeId, held: &
     };
     let through_lead =
         lead.log.filter(|log| is_on_lead(&head) && head.position >= log.after_min).map(|it| (lead.node, it));
-    let reach = onward().chain(through_lead).map(is_whole).max_by_key(|it| it.0);
+    // The source may refuse a log whose removal is remembered.
+    let readable = onward().chain(through_lead).filter(|(node, _)| !inventory.known.is_shunned(*node));
+    let reach = readable.map(is_whole).max_by_key(|it| it.0);
     Replica {
         node,
         held,

@@ -145,7 +145,7 @@ impl RecoveryReport {
             ),
         };
         let is_inherited = plan.exposure() == Exposure::Unknown && choice.doubts.is_empty();
-        let inherited = is_inherited.then(|| "a recovery that was interrupted found it so".into());
+        let inherited = is_inherited.then(|| "a recovery that is under way or was interrupted found it so".into());
         let view = &plan.view();
         let unrecorded = (!choice.doubts.is_empty() && !plan.unrecorded.is_empty()).then(|| {
             let (worth, unit) = (Totals::spent_in(&plan.unrecorded), &view.charter.unit);
@@ -178,7 +178,10 @@ impl RecoveryReport {
             position: choice.parent.history.head().position,
             time: view.time,
             written_at: choice.parent.ledger.describe_written_at(),
-            may_be_power_cut: choice.doubts == [Doubt::Outage] && plan.may_be_whole() && plan.missed.is_empty(),
+            may_be_power_cut: choice.doubts == [Doubt::Outage]
+                && choice.unfinished.is_empty()
+                && plan.may_be_whole()
+                && plan.missed.is_empty(),
             may_be_restored: choice.doubts.contains(&Doubt::Outage),
             changes_kept: describe(&choice.parent.ledger.view, view),
             unlisted: unlisted(&choice.silent),

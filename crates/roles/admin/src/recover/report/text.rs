@@ -1,7 +1,7 @@
 //! A report in words, for an operator who has just been woken: what happened, the one command to run, and then the rest.
 
 use super::{Ending, RecoveryReport, RivalHistory};
-use crate::loss;
+use crate::loss::{self, LostPayouts};
 use crate::recover::plan::Exposure;
 use std::fmt;
 use tallow_cashu::amount::show;
@@ -92,6 +92,16 @@ impl RecoveryReport {
         Some(format!("{condition}, run:\n\n    tallow recover {flags}"))
     }
 
+    /// Until the loss is accepted, the end of a jump in the payouts' numbers means nothing.
+    fn uncovered(&self) -> String {
+        match self.lost_payouts[..] {
+            [LostPayouts { first: Some(first), is_exact: false, .. }] if self.ending == Ending::Declined => {
+                format!("{} The bank may have lost any payout from number {first} on.", loss::UNCOVERED)
+            }
+            _ => loss::describe_uncovered(&self.lost_payouts),
+        }
+    }
+
     /// What may be lost.
     fn verdict(&self) -> Vec<String> {
         match self.loss {
@@ -110,9 +120,7 @@ impl RecoveryReport {
                 let none = "No node that answers knows of a spend that is missing, so there may be none.";
                 lines.extend(self.may_be_whole.then(|| none.into()));
                 lines.push("The coins of any lost spend can be spent again, and payouts that your core system has not yet read may be gone.".into());
-                lines.push(
-                    loss::describe_uncovered(&self.lost_payouts) + &loss::describe_doubtful(self.doubtful_payouts),
-                );
+                lines.push(self.uncovered() + &loss::describe_doubtful(self.doubtful_payouts));
                 let numbers = "The amount can be raised later. Add `--last-payout NUMBER`, the last that your core system has saved, or payout numbers will jump ahead.";
                 lines.extend((self.ending == Ending::Declined).then(|| numbers.into()));
                 lines

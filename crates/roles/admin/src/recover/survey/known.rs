@@ -6,7 +6,7 @@
 use crate::Applicant;
 use std::collections::{BTreeMap, BTreeSet};
 use tallow_protocol::message::recover::{Holdings, Inspected};
-use tallow_protocol::{Member, NodeId, Role, View, admits};
+use tallow_protocol::{Member, NodeId, Position, Role, View, admits};
 
 #[derive(Debug, Default)]
 pub(in crate::recover) struct Known {
@@ -17,6 +17,8 @@ pub(in crate::recover) struct Known {
     roster: Vec<Member>,
     /// The highest id that the roster has ever had.
     pub last_id: Option<NodeId>,
+    /// The version of the view from which the roster was copied, or zero if it does not say.
+    pub roster_version: Position,
     revoked: BTreeSet<NodeId>,
     /// Those that some store refuses. Its file `access` can be newer than every view.
     refused: BTreeSet<NodeId>,

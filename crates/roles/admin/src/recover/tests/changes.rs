@@ -402,20 +402,22 @@ fn machines_that_release_0_1_added_are_kept() {
     assert!(view.members.len() == roster.len() && roster.iter().all(|node| view.members.contains(node)));
 }
 
+/// sift-5
 #[test]
-#[ignore = "known bug: sift-5"]
-#[should_panic(expected = "the new store is left out")]
 fn a_machine_that_release_0_1_added_is_kept_though_none_was_removed() {
-    let is_kept = |registry| {
+    let is_kept = |registry, is_roster_later: bool| {
         let (mut bank, mut roster, mut old) = (Bank::new(20, 10), fixture::view(2).members, summary(1, 20, 10));
         roster.push(Member { id: NodeId(30), name: "new".into(), ..roster[9].clone() });
         bank.follow(&roster);
         old.ledger.view.registry = registry;
         (10..=15).for_each(|id| bank.store_on(id, old.clone()));
-        view_after(&bank.plan_for(&roster).unwrap()).member(NodeId(30)).is_some()
+        let mut known = bank.known(&roster);
+        known.roster_version = old.ledger.view.version + u64::from(is_roster_later);
+        view_after(&bank.inventory(&known).plan().unwrap()).member(NodeId(30)).is_some()
     };
-    assert!(is_kept(fixture::view(2).registry));
-    assert!(is_kept(Default::default()), "the new store is left out");
+    assert!(is_kept(fixture::view(2).registry, false));
+    assert!(is_kept(Default::default(), true), "the new store is left out");
+    assert!(!is_kept(Default::default(), false), "an old roster brings back a store that may have been removed");
 }
 
 /// The position up to which a loss calls every range intact, once empty stores have taken what they can of these backups.

@@ -169,6 +169,69 @@ fn a_bank_that_is_held_again_is_not_taken_for_a_slow_election() {
     assert!(leads_until.is_some() && has_second_word, "it still waits for a leader");
 }
 
+/// Gives a held bank the word. So many seconds later, each sequencer's status is what `change` makes of a follower's in
+/// the first term. Returns how the command ends within a minute. It counts as recovered once it orders a generation.
+fn after_the_word(change: impl Fn(u64, NodeId, &mut Status)) -> Option<Ending> {
+    let mut bank = Bank::new(20, 10);
+    (1..=3).for_each(|id| _ = bank.log(id, 10, 10));
+    let options = RecoverOptions { disks_are_current: true, ..RecoverOptions::default() };
+    let (mut admin, mut cx) = (Admin::new(recover(options), fixture::view(2).members), Context::new(1));
+    let mut word_at = None;
+    while cx.now < Duration::from_secs(60) {
+        cx.now += Duration::from_millis(50);
+        admin.flush(&mut cx);
+        let since = word_at.map(|at: Duration| (cx.now - at).as_secs());
+        for (to, message) in cx.messages.clone() {
+            let answer: Message = match message {
+                Message::Order(Order { id, action }) => {
+                    word_at = word_at.or(matches!(action, Action::ConfirmDisks(_)).then_some(cx.now));
+                    let replicas = [1, 2, 3].map(|id| Replica { node: NodeId(id), voter: true, matched: None }).into();
+                    let usual = crate::fixture::leader_status(NodeId(1), fixture::view(2));
+                    let mut status = Status { standing: Standing::Follower, term: 1, replicas, ..usual };
+                    match since {
+                        Some(since) => change(since, to.node, &mut status),
+                        None => status.held = Some(Incarnation::default()),
+                    }
+                    OrderReply { id, outcome: Outcome::Status(status.into()) }.into()
+                }
+                Message::StoreQuery(StoreQuery { id }) if since >= Some(5) => {
+                    StoreStatus { id, position: 1000, complete: Slots::ALL.into(), ..StoreStatus::default() }.into()
+                }
+                Message::Ping(Ping { id, .. }) => {
+                    Pong { id, ready: true, seeds: vec![fixture::view(2).active_epoch().seed], ..Pong::default() }
+                        .into()
+                }
+                _ => continue,
+            };
+            admin.handle(Event::Message(to, answer), &mut cx);
+        }
+        if cx.halted.is_some() {
+            return Some(admin.finish().unwrap().ending);
+        }
+        if bank.serve(&mut admin, &mut cx).is_some() {
+            return Some(Ending::Recovered);
+        }
+    }
+    None
+}
+
+/// sim-26
+#[test]
+fn recover_waits_for_no_election_in_which_nobody_can_stand() {
+    assert_eq!(after_the_word(|_, _, status| status.needs_leader = true), Some(Ending::Recovered));
+    assert_eq!(after_the_word(|_, node, status| status.needs_leader = node != NodeId(1)), None);
+}
+
+/// sim-9302936
+#[test]
+fn recover_sees_the_leader_of_a_bank_that_was_restored_while_it_ran() {
+    let ending = after_the_word(|since, node, status| {
+        status.term = if since < 2 { 5 } else { 2 };
+        status.standing = if node == NodeId(1) { Standing::Leader } else { Standing::Follower };
+    });
+    assert_eq!(ending, Some(Ending::Resumed));
+}
+
 /// slow-resume-1
 #[test]
 fn a_slow_election_after_the_operators_word_begins_no_generation() {

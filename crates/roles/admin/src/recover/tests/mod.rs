@@ -412,6 +412,16 @@ fn a_run_after_an_interrupted_one_states_the_loss_that_the_first_one_wrote() {
     }
 }
 
+/// sim-42427245722
+#[test]
+fn another_runs_unknown_loss_is_no_sign_that_a_spend_is_missing() {
+    let mut bank = Bank::new(20, 10);
+    install(bank.log(1, 10, 10), Some(None));
+    assert!(bank.plan().unwrap().may_be_whole());
+    bank.answer(4, vec![summary(1, 20, 12).history.head()], Holdings::Nothing);
+    assert!(!bank.plan().unwrap().may_be_whole(), "a signer has seen a commit that no copy holds");
+}
+
 #[test]
 fn an_interrupted_run_is_not_taken_up_again_once_a_copy_goes_further() {
     let mut bank = Bank::new(20, 10);

@@ -59,5 +59,7 @@ fn a_log_goes_on_only_once_the_complete_stores_are_within_its_reach() {
     let stalled = Inventory { expects_replay: false, ..bank.inventory(&bank.known(&[])) }.plan().unwrap();
     assert!(matches!(stalled.base, Base::Stores(_)));
     (1..=2).for_each(|id| bank.log_of(id).ledger.view.members.retain(|member| member.id != NodeId(3)));
-    assert_eq!(bank.verdict().1, Exposure::AtMost(56), "a dry run counts on a sequencer that is removed");
+    let plan = bank.plan().unwrap();
+    assert!(plan.replaying.is_empty(), "a dry run counts on a replay from a sequencer that is removed");
+    assert!(plan.lots[&NodeId(15)].iter().any(|lot| lot.donor == NodeId(3)));
 }
