@@ -10,6 +10,8 @@ pub type EpochNumber = u32;
 pub const BOOKS: EpochNumber = 0;
 /// Where payouts are filed. Like [`BOOKS`], it has no keys and never expires. Its totals count records.
 pub const PAYOUT_FEED: EpochNumber = EpochNumber::MAX - 3;
+/// Where each melt with change notes which blank outputs got it. It is like [`PAYOUT_FEED`].
+pub const CHANGE: EpochNumber = EpochNumber::MAX - 4;
 
 /// Whether the epoch has no keyset. The bank files its own records there, and never archives them.
 pub fn is_keyless(epoch: EpochNumber) -> bool {
@@ -19,7 +21,7 @@ pub fn is_keyless(epoch: EpochNumber) -> bool {
 /// Whether the epoch's totals are amounts of money. The others only count records.
 #[inline]
 pub fn is_money(epoch: EpochNumber) -> bool {
-    !matches!(epoch, DEPOSIT_FEED | PAYOUT_FEED) && !is_sales(epoch)
+    !matches!(epoch, DEPOSIT_FEED | PAYOUT_FEED | CHANGE) && !is_sales(epoch)
 }
 
 /// Seconds since 1970.

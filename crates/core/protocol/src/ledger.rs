@@ -1,7 +1,7 @@
 //! The books: how much each keyset has issued and taken back.
 
 use crate::{
-    BOOKS, CANCELLED, Claim, Command, Correction, DEPOSIT_FEED, Entry, Epoch, EpochNumber, EpochState, FeedGap,
+    BOOKS, CANCELLED, CHANGE, Claim, Command, Correction, DEPOSIT_FEED, Entry, Epoch, EpochNumber, EpochState, FeedGap,
     Fingerprint, Kind, Loss, Mark, PAYOUT_FEED, PayoutStep, Payouts, Position, Recovery, Timekeeping, Turnover, View,
     Write, is_money, is_sales,
 };
@@ -186,6 +186,9 @@ impl Ledger {
         for write in &claim.writes {
             if write.epoch == DEPOSIT_FEED {
                 self.is_next_deposit(claim).then_some(()).ok_or(Objection::Misnumbered)?;
+                continue;
+            }
+            if (write.epoch, write.kind) == (CHANGE, Kind::Coin) {
                 continue;
             }
             if write.epoch == PAYOUT_FEED {

@@ -3,7 +3,7 @@
 //! Stored records and issued coins depend on each derivation here, so none may ever change.
 
 use tallow_cashu::treasury::{MeltQuote, MintQuote, QuoteVersion};
-use tallow_cashu::{Denomination, Digest, Hex, Point, SaleId};
+use tallow_cashu::{Denomination, Digest, Hex, Point, SaleId, SpendId};
 use tallow_curve::{SigningKey, schnorr};
 use tallow_protocol::{EpochNumber, Fingerprint, Key, Kind, Table};
 use zeroize::Zeroizing;
@@ -95,6 +95,11 @@ impl Secrets {
     /// The key under which a deposit request, given by its digest, is listed.
     pub(crate) fn request_key(&self, subject: &Digest) -> Key {
         Key(truncate(blake3::keyed_hash(&self.book_hasher, &subject.0).as_bytes()))
+    }
+
+    /// The key under which a melt records which blank outputs got its change.
+    pub(crate) fn change_key(&self, melt: &SpendId) -> Key {
+        Key(truncate(blake3::keyed_hash(&self.book_hasher, &[&melt.0.0[..], b"change"].concat()).as_bytes()))
     }
 
     /// Turns a value that is unique into one that also cannot be guessed.

@@ -101,6 +101,11 @@ fn a_rejected_payout_goes_back_once_to_whoever_melted() {
     assert!(matches!(exchange(&bank.client(), &coins), Outcome::Refused(_)));
     assert_eq!([&answer, &answer, &late].map(|it| try_mint(&bank, &refund(it))), [Ok(()), Err(20002), Ok(())]);
     assert_eq!(figures(&bank, figure_names), [107, 0, 0, 1, 107]);
+
+    // A refund that nobody can claim is ended like any deposit.
+    let unclaimed: Value = bank.run(&["treasury", "reject", "3"]).parse().unwrap();
+    bank.run(&["treasury", "cancel", text(&unclaimed["request"])]);
+    assert_eq!(figures(&bank, ["deposits_owed", "deposits_cancelled"]), [0, 1]);
 }
 
 /// payout-1

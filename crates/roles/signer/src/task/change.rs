@@ -1,18 +1,19 @@
 //! A melt's change (NUT-08).
 //!
 //! The leading blank outputs get the powers of two of the change, smallest first, and are recorded like any outputs. The
-//! spend id pins the blanks but not their order. So a retry, which may have another order, takes the amounts from the
-//! records: if it gave them out afresh, one blank could be signed for two amounts.
+//! spend id pins the blanks but not their order, and if a retry gave the amounts out afresh, one blank could be signed for
+//! two. So the melt also records which blank got which amount, in the epoch [`CHANGE`], and a retry goes by that alone.
+//! The outputs' own records would not do: they can be archived before the inputs', and do not say which spend paid for them.
 
-use super::deal::Deal;
+use super::deal::{self, Deal};
 use super::survey::Survey;
 use super::{Known, Need, Progress, Stop, terms, within_limit};
 use crate::keyring::KeyName;
 use crate::work::Decoded;
-use tallow_cashu::{BlindedMessage, Code, Denomination};
+use tallow_cashu::{BlindedMessage, Code, Denomination, SpendId};
 use tallow_protocol::message::operation::Doubt;
-use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{EpochNumber, Position, Shelf, Table};
+use tallow_protocol::message::read::Answer;
+use tallow_protocol::{CHANGE, EpochNumber, Kind, Position, Write};
 
 pub(super) struct Change {
     pub amount: u64,
@@ -41,13 +42,18 @@ impl Change {
         Ok(Some(Box::new(Self { amount, epochs, paid, survey: None })))
     }
 
-    /// Starts to find which blanks a melt paid for, given that it committed by `found_by`.
-    pub fn look_up(&mut self, blanks: &[Decoded], found_by: Position) -> Need {
-        let lookup = |(blank, &epoch): (&Decoded, _)| Lookup {
-            key: blank.key,
-            scope: Scope::Shelf(Shelf { epoch, table: Table::Outputs }),
-        };
-        let (survey, need) = Survey::start(blanks.iter().zip(&self.epochs).map(lookup).collect(), Some(found_by));
+    /// The record of who gets what. Its witness has each paid blank's rank among the blanks' keys, smallest amount first.
+    pub fn allotment(&self, blanks: &[Decoded], spend: &SpendId, known: &Known) -> Write {
+        let rank =
+            |(index, _): &(usize, KeyName)| blanks.iter().filter(|it| it.key < blanks[*index].key).count() as u16;
+        let witness = Some(self.paid.iter().map(rank).flat_map(u16::to_le_bytes).collect());
+        let denomination = Denomination::of(1).expect("one is a power of two");
+        Write { epoch: CHANGE, key: known.secrets.change_key(spend), kind: Kind::Coin, denomination, witness }
+    }
+
+    /// Starts to read the allotment of a melt that committed by `found_by`.
+    pub fn look_up(&mut self, allotment: &Write, found_by: Position) -> Need {
+        let (survey, need) = Survey::start(vec![deal::lookup(allotment)], Some(found_by));
         self.survey = Some(survey);
         need
     }
@@ -56,28 +62,23 @@ impl Change {
         self.survey.is_some()
     }
 
-    /// Follows [`Change::look_up`]. Once it returns `None`, `paid` is as the records have it.
-    pub fn advance(&mut self, progress: Progress) -> Result<Option<Need>, Stop> {
-        let survey = self.survey.as_mut().expect("the blanks are being looked up");
+    /// Follows [`Change::look_up`]. Once it returns `None`, `paid` is as the allotment has it.
+    pub fn advance(&mut self, progress: Progress, blanks: &[Decoded]) -> Result<Option<Need>, Stop> {
+        let survey = self.survey.as_mut().expect("the allotment is being looked up");
         if let Some(need) = survey.advance(progress) {
             return Ok(Some(need));
         }
-        // A wallet may since have used a spare blank in another spend. No amount is given twice, so in the first request's
-        // order those come too late.
-        let mut owed = self.amount;
-        self.paid.clear();
-        for (index, answer) in survey.answers.iter().enumerate() {
-            match answer {
-                Answer::Found(record) if owed & record.denomination.amount() != 0 => {
-                    owed -= record.denomination.amount();
-                    self.paid.push((index, KeyName { epoch: record.epoch, denomination: record.denomination }));
-                }
-                Answer::Found(_) | Answer::Absent => {}
-                Answer::Archived | Answer::Tombstone => return Err(Doubt::TooOld.into()),
-                Answer::Unavailable => return Err(Doubt::Unavailable.into()),
-            }
-        }
-        // Anything still owed was lost with an accepted loss, and nothing says which blank had it.
+        // If an accepted loss took the allotment, no change is given here. Restore signs whatever outputs are left.
+        let ranks = if let [Answer::Found(record)] = &survey.answers[..] { record.witness.as_deref() } else { None };
+        let mut by_rank = Vec::from_iter(0..blanks.len());
+        by_rank.sort_unstable_by_key(|index| blanks[*index].key);
+        let paid = |(rank, denomination): (&[u8; 2], _)| {
+            let index = *by_rank.get(usize::from(u16::from_le_bytes(*rank)))?;
+            Some((index, KeyName { epoch: self.epochs[index], denomination }))
+        };
+        let all = ranks.unwrap_or_default().as_chunks().0.iter().zip(Denomination::split(self.amount)).map(paid);
+        self.paid = all.collect::<Option<_>>().ok_or(Doubt::Unavailable)?;
+        self.paid.sort_unstable_by_key(|(index, _)| *index);
         Ok(None)
     }
 

@@ -92,7 +92,9 @@ impl Spend {
                 Ok(self.read(setting.refreshed.unwrap_or(0), deal, setting))
             }
             Progress::Read(_) if let Some(change) = self.change.as_mut().filter(|change| change.is_looking_up()) => {
-                Ok(change.advance(progress)?.unwrap_or_else(|| Need::SignAgain(self.to_sign(deal))))
+                Ok(change
+                    .advance(progress, &self.points[deal.inputs().len()..])?
+                    .unwrap_or_else(|| Need::SignAgain(self.to_sign(deal))))
             }
             Progress::Read(reading) => self.judge(&reading, deal, setting),
             Progress::Checked(results) => match all_hold(&results, deal) {
@@ -152,9 +154,11 @@ impl Spend {
             self.claim.writes.push(write);
         }
         self.claim.spend = deal.id(self.points.iter().map(|y| Hex(y.point.to_bytes())), self.change.is_some());
+        let blanks = &self.points[inputs.len()..];
+        self.claim.writes.extend(self.change.as_ref().map(|it| it.allotment(blanks, &self.claim.spend, setting.known)));
     }
 
-    /// Whether it is a retry that reads only its blanks.
+    /// Whether it is a retry that reads only the allotment of its change.
     pub fn is_looking_up_change(&self) -> bool {
         self.change.as_ref().is_some_and(|change| change.is_looking_up())
     }
@@ -170,7 +174,7 @@ impl Spend {
 
     /// How many of its writes are inputs.
     fn input_count(&self) -> usize {
-        self.claim.writes.partition_point(|write| write.kind != Kind::Output)
+        self.claim.writes.iter().take_while(|write| write.kind != Kind::Output).count()
     }
 
     /// Looks up every key that it will write, then its sale under other expiries, then each secret that may have a twin
@@ -201,7 +205,9 @@ impl Spend {
             inputs.iter().filter_map(|it| if let Answer::Found(record) = it { Some(record) } else { None });
         if records.clone().any(|record| record.spend == Some(self.claim.spend)) {
             if let Some(change) = &mut self.change {
-                return Ok(change.look_up(&self.points[deal.inputs().len()..], reading.found_by));
+                return Ok(
+                    change.look_up(self.claim.writes.last().expect("the allotment comes last"), reading.found_by)
+                );
             }
             // A retry costs its sender nothing, so it must not go ahead of new work.
             return Ok(Need::SignAgain(self.to_sign(deal)));

@@ -49,12 +49,32 @@ fn the_loser_of_a_race_between_two_orders_gets_the_winners_amounts_from_a_store_
     assert_eq!(change(rig.finish(&mut task, lagging)), [first[1], first[0]]);
 }
 
+/// change-2
 #[test]
 fn a_spare_blank_can_be_used_again_and_changes_no_retry() {
     let mut rig = Rig::new();
     let first = rig.run(melt(&rig, 8, &["b", "c"]));
     assert!(matches!(rig.run(Operation::Swap(rig.swap("z", "c"))), Outcome::Swapped(_)));
-    assert_eq!(rig.run(melt(&rig, 8, &["b", "c"])), first);
+    for blanks in [["b", "c"], ["c", "b"]] {
+        assert_eq!(rig.run(melt(&rig, 8, &blanks)), first);
+    }
+}
+
+/// change-1
+#[test]
+fn a_retry_gets_its_change_after_the_blanks_keyset_is_archived() {
+    let mut rig = Rig::new();
+    let first = rig.run(melt(&rig, 11, &["b", "c", "d"]));
+    let is_blank = |shelf: tallow_protocol::Shelf| (shelf.epoch, shelf.table) == (1, tallow_protocol::Table::Outputs);
+    let (mut task, mut need) = rig.start(melt(&rig, 11, &["b", "c", "d"]));
+    while let Need::Read(lookups, _) = &need {
+        let Progress::Read(mut reading) = rig.read(&need, &[]) else { unreachable!() };
+        let answers = lookups.iter().zip(&mut reading.answers);
+        let archived = answers.filter(|(lookup, _)| matches!(lookup.scope, Scope::Shelf(shelf) if is_blank(shelf)));
+        archived.for_each(|(_, answer)| *answer = Answer::Archived);
+        need = rig.give(&mut task, Progress::Read(reading));
+    }
+    assert_eq!(rig.finish(&mut task, need), first);
 }
 
 #[test]
