@@ -1,5 +1,7 @@
 # One window, and one rule for late
 
+[Rooms](rooms.md) have since replaced the window. The rule for late stands.
+
 ## The problem
 
 In 0.2.0 there were 21 mechanisms between a gateway's queue and a store, each added for one test. Three hops had three kinds of limit, and five

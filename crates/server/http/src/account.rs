@@ -146,6 +146,7 @@ impl Account {
             Kind::Proxy => 0,
             _ => self.unsent_bytes,
         };
+        let it = if has_streams && self.kind == Kind::Proxy && it != Use::Active { Use::Carrier } else { it };
         // Honest clients hold much only briefly, and one that pays often will be back before one that has paid once.
         let credit = (rules.credits.balance(self.caller) / CREDIT_UNIT).max(1);
         let weight = own_bytes as u64 * (1 + age.as_millis() as u64) / credit;
@@ -212,9 +213,8 @@ mod tests {
         assert!(weights[0] > 0 && weights[1] == 0, "{weights:?}");
     }
 
+    /// evict-1.
     #[test]
-    #[ignore = "known bug: evict-1"]
-    #[should_panic(expected = "the proxy's connection is ended")]
     fn a_proxys_streams_go_before_its_connection_though_they_are_of_many_networks() {
         let (credits, since) = (Credits::default(), Instant::now());
         let rules = Judging { now: since + 2 * GRACE, grace: GRACE, credits: &credits };

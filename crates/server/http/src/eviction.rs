@@ -21,6 +21,8 @@ pub(crate) enum Use {
     /// It has credit and is busy, but only its client decides for how long: it is between requests or sending one more, or
     /// holds far more than its requests need.
     Kept,
+    /// It is a trusted proxy's connection, and carries the streams of its clients, which would all end with it.
+    Carrier,
     /// It has credit, and is new or waits for the bank.
     Active,
 }
@@ -50,7 +52,7 @@ pub(crate) fn choose<T>(mut holdings: Vec<(Use, Holding<T>)>, bytes_max: usize) 
     // Choosing sorts the holdings, so it frees enough not to be needed again at once.
     let (goal, mut chosen) = (full - max / 32, Vec::new());
     // Each step names the uses that it takes from, if together they hold more than so much, and of which networks.
-    let steps: [(&[Use], u64, Networks); 10] = [
+    let steps: [(&[Use], u64, Networks); 11] = [
         // No honest crowd leaves this much unfinished, and a flood that does must not close every idle connection.
         (&[Use::Slow], max / 4, Networks::All),
         // A merchant that lost its connection to a crowd's dead ones would have to get back in through that crowd. But
@@ -63,10 +65,12 @@ pub(crate) fn choose<T>(mut holdings: Vec<(Use, Holding<T>)>, bytes_max: usize) 
         (&[Use::Subscriber], max / 2, Networks::Large),
         (&[Use::Kept], 0, Networks::Large),
         (&[Use::Slow, Use::Unpaid], 0, Networks::All),
+        // Whatever a proxy has left unread must not keep newcomers out either.
+        (&[Use::Carrier], max / 4, Networks::All),
         // Subscribers must not keep payers out, nor all be lost to the payers that an outage piles up.
         (&[Use::Subscriber], max / 2, Networks::All),
         // Up to the limit, newcomers wait instead.
-        (&[Use::Subscriber, Use::Kept, Use::Active], max, Networks::All),
+        (&[Use::Subscriber, Use::Kept, Use::Carrier, Use::Active], max, Networks::All),
     ];
     let mut held: u64 = holdings.iter().map(|(_, holding)| holding.amount).sum();
     let [large, hoarding] = [&[Use::Slow, Use::Unpaid, Use::Subscriber, Use::Kept][..], &[Use::Regular]].map(|uses| {

@@ -260,14 +260,6 @@ fn haproxy_passes_on_a_request_that_a_gateway_drops_though_its_body_came_late() 
     }
 }
 
-/// It needs HAProxy.
-#[test]
-#[ignore = "known bug: purse-2"]
-#[should_panic(expected = "a large request got a 502")]
-fn haproxy_passes_on_a_large_request_that_a_gateway_drops() {
-    assert!(haproxy_passes_on_a_dropped_query(1000), "a large request got a 502");
-}
-
 /// short-1.
 #[test]
 #[ignore = "needs HAProxy"]

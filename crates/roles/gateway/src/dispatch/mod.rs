@@ -124,7 +124,7 @@ impl Dispatcher {
         })
     }
 
-    /// Takes as much work from the end of a full queue as a newcomer brings. No signer has seen it.
+    /// Takes so much work from the end of a full queue. No signer has seen it.
     fn make_room(&mut self, lane: Lane, mut work: u32, now: Duration) {
         while work > 0
             && let Some(id) = self.queues[lane as usize].excess(now)
@@ -369,7 +369,10 @@ impl Dispatcher {
     fn tick(&mut self, cx: &mut Context<NoJob>) {
         let now = cx.now;
         let (period, stalled) = (now - std::mem::replace(&mut self.ticked, now), self.is_stalled(now));
-        self.queues.iter_mut().for_each(|queue| queue.measure(period, stalled, now));
+        for lane in Lane::ALL {
+            let excess = self.queues[lane as usize].measure(period, stalled, now);
+            self.make_room(lane, excess, now);
+        }
         self.timings.iter_mut().for_each(|timing| timing.update(now));
         let is_outage = self.is_outage(now);
         let has_outage_ended = std::mem::replace(&mut self.was_outage, is_outage) && !is_outage;

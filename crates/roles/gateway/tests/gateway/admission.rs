@@ -154,6 +154,18 @@ fn a_starved_leaders_pause_does_not_excuse_an_overloads_backlog() {
     assert!(slowest <= 50, "the overload outlasted its end by over two seconds: a payment then took {slowest} ms");
 }
 
+/// A gateway is slow to trust its rate when the floor is long, and ten times the load is many seconds' work by then.
+#[test]
+fn an_overload_at_a_distance_leaves_no_more_than_four_seconds_of_work() {
+    let mut load = Load::new();
+    load.rig.signers.iter_mut().for_each(|signer| signer.intake.floor = Duration::from_millis(200));
+    let admitted = load.offer(10 * CAPACITY, 2000, |_| {});
+    load.rig.run(4000);
+    assert!(admitted.iter().all(|(_, ticket)| load.rig.responses.contains_key(ticket)), "a backlog is left");
+    let cleared = load.rig.responses.values().filter(|(_, response)| response.status == 200).count() as u64;
+    assert!(cleared >= 3000 * CAPACITY, "{cleared} cleared");
+}
+
 #[test]
 fn a_sudden_burst_at_a_quiet_bank_is_not_shed() {
     let mut load = Load::new();
