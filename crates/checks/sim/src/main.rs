@@ -28,7 +28,7 @@ struct Options {
     #[arg(long, conflicts_with = "market")]
     spread: bool,
     /// Gives the bank an archive, in a bucket that is slow, down, full, damaged or rolled back.
-    #[arg(long, conflicts_with_all = ["market", "load", "disaster"])]
+    #[arg(long, conflicts_with_all = ["market", "load"])]
     archive: bool,
     /// Times the bank under load, in these trials by turns [default: all]. Prints what each seed measured.
     #[arg(long, value_name = "TRIAL", num_args = 0.., value_delimiter = ',', conflicts_with_all = ["market", "disaster", "spread"])]

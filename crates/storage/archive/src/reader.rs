@@ -13,7 +13,10 @@ use tallow_protocol::{Entry, Mark, Records, SlotSet, Slots};
 
 /// How many objects of the log are fetched side by side.
 pub(crate) const OBJECTS_AT_ONCE: usize = 16;
-/// The same for pieces, which are larger.
+/// A reader fetches as many as make about this many bytes, within this count. A quiet bank's objects are tiny, and many.
+const BATCH_BYTES: usize = 16 << 20;
+const BATCH_MAX: usize = 128;
+/// How many pieces are fetched side by side.
 pub(crate) const PIECES_AT_ONCE: u64 = 2;
 /// A page takes no further object once its records are this large, since it travels as one message.
 const RECORDS_BYTES: usize = 4 << 20;
@@ -37,6 +40,8 @@ pub struct Reader {
     has: Option<Mark>,
     /// The objects of the log after this number have been read.
     through: u64,
+    /// How many of them to fetch next.
+    batch: u16,
     /// Those that it has yet to come to, oldest first, once they are listed.
     bases: Option<Vec<Base>>,
     current: Option<Reading>,
@@ -55,7 +60,7 @@ struct Reading {
 impl Reader {
     /// Reads `slots` as of the log's object `through`. The caller already `has` every record up to some entry, if any.
     pub fn new(slots: Slots, through: u64, has: Option<Mark>) -> Self {
-        Self { wanted: slots.into(), has, through, bases: None, current: None, is_whole: false }
+        Self { wanted: slots.into(), has, through, batch: 4, bases: None, current: None, is_whole: false }
     }
 
     /// The next page, which may be empty, or `None` at the end. After an error it can be called again.
@@ -128,8 +133,8 @@ impl Reader {
 
     /// Reads some of the objects after `floor`.
     fn read_log(&mut self, archive: &Archive, floor: u64) -> Result<Page, Error> {
-        let numbers = Vec::from_iter((floor + 1..=self.through).rev().take(OBJECTS_AT_ONCE));
-        let mut page = Page::default();
+        let numbers = Vec::from_iter((floor + 1..=self.through).rev().take(self.batch.into()));
+        let (mut page, mut count, mut bytes) = (Page::default(), 0, 0);
         for (&number, object) in numbers.iter().zip(archive.read_log(&numbers)?) {
             let Some(object) = if_sound(object)? else {
                 if !self.is_whole && !self.wanted.without(&self.based_at(number)).is_empty() {
@@ -139,12 +144,14 @@ impl Reader {
                 (self.through, self.has) = (archive.last_number(LOG, number - 1)?.unwrap_or(0), None);
                 break;
             };
-            self.through = number - 1;
+            (self.through, count) = (number - 1, count + 1);
+            bytes += borsh::object_length(&object.entries)?;
             self.take(number, &object, &mut page.records)?;
             if self.wanted.is_empty() || page.records.bytes() >= RECORDS_BYTES {
                 break;
             }
         }
+        self.batch = (BATCH_BYTES * count / bytes.max(1)).min(2 * count).clamp(1, BATCH_MAX) as u16;
         Ok(page)
     }
 

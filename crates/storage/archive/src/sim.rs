@@ -46,7 +46,12 @@ impl SimBucket {
 
     /// An archive in it, under a fixed key.
     pub fn archive(&self) -> Archive {
-        Archive::new(Arc::new(self.clone()), Key::new(&[7; 32]))
+        Archive::new(Arc::new(self.clone()), Self::key())
+    }
+
+    /// That key.
+    pub fn key() -> Key {
+        Key::new(&[7; 32])
     }
 
     /// Another bucket with the same objects, as they were written.

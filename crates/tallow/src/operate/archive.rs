@@ -1,13 +1,16 @@
-//! `tallow verify-archive`, and the part of `tallow apply` that gives a bank an archive, moves it or ends it.
+//! `tallow verify-archive`, and the archive's part in `tallow apply` and `tallow recover`.
 
 use super::{Operator, PROGRESS_EVERY, print};
 use crate::cli::Folder;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::json;
+use std::cell::RefCell;
 use std::process::ExitCode;
+use std::rc::Rc;
 use std::time::{Duration, Instant, SystemTime};
-use tallow_admin::{ReadArchive, SetArchive};
-use tallow_archive::Archive;
+use tallow_admin::{ReadArchive, RecoverOptions, SetArchive};
+use tallow_archive::{Archive, ArchiveDonor, Error};
+use tallow_protocol::message::recover::Donor;
 use tallow_protocol::{Fingerprint, Slots};
 use tallow_setup::{ArchiveAccess, Plan, PlannedArchive, Vault, admin_settings};
 
@@ -61,6 +64,61 @@ pub fn verify(VerifyOptions { bank, json }: VerifyOptions) -> Result<ExitCode> {
         print(format_args!("{url} HOLDS NOTHING that this bank's key opens; check `url` and `key_number`."))?;
     }
     Ok(if found.is_sound() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// The last failure of the archive during a recovery.
+#[derive(Clone, Default)]
+pub struct Trouble(Rc<RefCell<Option<String>>>);
+
+impl Trouble {
+    fn note(&self, error: &Error) {
+        let advice = match error {
+            Error::Damaged(_) => "put a sound copy back, or give up the spends in it with --skip-damaged-objects",
+            _ => "trying again",
+        };
+        if self.0.replace(Some(format!("the archive: {error}; {advice}"))).is_none() {
+            eprintln!("warning: the archive: {error}; {advice}");
+        }
+    }
+
+    /// Adds it to the error of a recovery that it may have held up.
+    pub fn explain(&self, error: anyhow::Error) -> anyhow::Error {
+        self.0.take().map(|trouble| anyhow!("{error:#}\n{trouble}")).unwrap_or(error)
+    }
+}
+
+/// The bank's archive, if it has one. Only a recovery that the logs prove to lose nothing goes on without it unasked.
+pub fn donor(
+    Operator { folder, plan, .. }: &Operator,
+    options: &RecoverOptions,
+    skips_damage: bool,
+    trouble: &Trouble,
+) -> Result<Option<Box<dyn Donor>>> {
+    let open = |access: ArchiveAccess| {
+        let (archive, trouble) = (access.open()?, trouble.clone());
+        let url = archive.url().to_owned();
+        let donor =
+            ArchiveDonor::open(archive, |call| _ = std::thread::spawn(call), skips_damage, move |it| trouble.note(it));
+        let donor = donor.with_context(|| format!("cannot read the archive at {url}"))?;
+        donor.with_context(|| format!("{url} holds nothing that this bank's key opens; check `url` and `key_number`"))
+    };
+    let opened = match (folder.archive()?, &plan.archive) {
+        (None, None) => return Ok(None),
+        (None, Some(_)) => Err(anyhow!("bank.toml names an archive that admin/ lacks; run `tallow bundles`")),
+        (Some(access), _) => open(access),
+    };
+    match opened {
+        Ok(donor) => Ok(Some(Box::new(donor))),
+        Err(error) if options.accepted_loss.is_some() || options.disks_are_current => {
+            bail!(
+                "{error:#}\nNothing was changed. It may have spends that no disk has; to give those up, add --without archive"
+            )
+        }
+        Err(error) => {
+            eprintln!("warning: the archive is left out: {error:#}");
+            Ok(None)
+        }
+    }
 }
 
 /// From the archive that the bank has to the one in its plan.

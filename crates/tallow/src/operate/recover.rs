@@ -1,5 +1,6 @@
 //! `tallow recover`.
 
+use super::archive::{self, Trouble};
 use super::{Operator, print};
 use crate::cli::Folder;
 use anyhow::{Context, Result, ensure};
@@ -45,9 +46,14 @@ pub struct Options {
     /// Give up the records of this store or sequencer without reading them. May be given for several
     ///
     /// Payments wait while a store on another history is read whole. The spends that only that node has are then lost, and
-    /// it refills from its peers.
+    /// it refills from its peers. `--without archive` does the same for an archive that is lost or out of reach.
     #[arg(long, value_name = "NODE")]
     without: Vec<String>,
+    // There is no gain to measure. It is off since the coins that were spent in those objects can then be spent again, so
+    // turn it on only if no sound copy of them can be put back. See journal/archive.md.
+    /// Go on although objects of the archive are missing or damaged; `tallow verify-archive` names them
+    #[arg(long, requires = "accept_loss")]
+    skip_damaged_objects: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -71,7 +77,9 @@ fn parse_amount(text: &str) -> Result<Amount> {
 }
 
 pub fn run(options: Options) -> Result<ExitCode> {
-    let Options { bank, dry_run, accept_loss, last_payout, disks_are_current, store_backup, without, json } = options;
+    let skips_damage = options.skip_damaged_objects;
+    let Options { bank, dry_run, accept_loss, last_payout, disks_are_current, store_backup, without, json, .. } =
+        options;
     let operator = Operator { is_dry_run: dry_run, ..Operator::open(bank.open()?)? };
     let accepted_loss = match accept_loss {
         Some(Amount::Value(value)) => Some(value.in_unit(&operator.plan.unit)?.into()),
@@ -80,8 +88,13 @@ pub fn run(options: Options) -> Result<ExitCode> {
     };
     let options = RecoverOptions { dry_run, accepted_loss, last_payout, disks_are_current };
     let mut recover = prepare(&operator, options, &store_backup)?;
-    without.into_iter().for_each(|name| recover.do_without(name));
-    let mut report = operator.run(recover)?;
+    let (archives, nodes): (Vec<_>, Vec<_>) = without.into_iter().partition(|name| name == "archive");
+    nodes.into_iter().for_each(|name| recover.do_without(name));
+    let trouble = Trouble::default();
+    if archives.is_empty() {
+        archive::donor(&operator, &options, skips_damage, &trouble)?.into_iter().for_each(|it| recover.add_donor(it));
+    }
+    let mut report = operator.run(recover).map_err(|error| trouble.explain(error))?;
     if let (Ending::Healthy, Some(sum)) = (report.ending, options.accepted_loss) {
         report.accepted = Some(operator.run(RaiseLoss::new(sum, dry_run))?);
     }

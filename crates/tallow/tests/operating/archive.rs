@@ -24,7 +24,7 @@ impl Place {
         self.0.path().join("the archive")
     }
 
-    fn url(&self) -> String {
+    pub fn url(&self) -> String {
         format!("file://{}", self.folder().display())
     }
 
@@ -32,13 +32,13 @@ impl Place {
         format!("--archive={}", self.url())
     }
 
-    fn set_mounted(&self, is_mounted: bool) {
+    pub fn set_mounted(&self, is_mounted: bool) {
         let (here, away) = (self.folder(), self.0.path().join("away"));
         if is_mounted { fs::rename(away, here) } else { fs::rename(here, away) }.unwrap();
     }
 
     /// The files under `log`, `pieces` or `bases`, in order.
-    fn objects(&self, kind: &str) -> Vec<PathBuf> {
+    pub fn objects(&self, kind: &str) -> Vec<PathBuf> {
         fn walk(path: PathBuf) -> Vec<PathBuf> {
             let Ok(entries) = fs::read_dir(&path) else { return Vec::from_iter(path.is_file().then_some(path)) };
             entries.flatten().flat_map(|entry| walk(entry.path())).collect()

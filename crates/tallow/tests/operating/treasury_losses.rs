@@ -1,5 +1,6 @@
 //! A core system that follows the manual through a restore and an accepted loss.
 
+use crate::archive::Place;
 use crate::bank::{Bank, PATIENCE, TALLOW, copy_folder, exchange, fail, tallow, until};
 use crate::front::put_around;
 use crate::losses::is_overdraft;
@@ -354,11 +355,11 @@ fn a_mark_that_comes_after_a_recovery_which_knew_of_no_loss_is_not_passed() {
     assert_eq!(listed(&rig, "payouts", 1)[0]["number"], 2);
 }
 
+/// treasury-known-edge-11: the core system hears of a melt only once the archive has it.
 #[test]
-#[ignore = "known bug: treasury-known-edge-11"]
-#[should_panic(expected = "more was paid out than was issued")]
 fn a_melt_that_the_core_system_has_paid_is_not_paid_again_beyond_the_accepted_loss() {
-    let mut rig = Rig::new(&[]);
+    let place = Place::new();
+    let mut rig = Rig::new(&[&place.flag()]);
     let (coins, backup) = (rig.issue(128), rig.back_up("all"));
     melt(&rig, &coins, "first");
     assert_eq!(listed(&rig, "payouts", 0).len(), 1);
@@ -366,6 +367,25 @@ fn a_melt_that_the_core_system_has_paid_is_not_paid_again_beyond_the_accepted_lo
     accept(&rig, &["--accept-loss=0", "--last-payout=1"]);
     let again = try_melt(&rig.client().with_patience(WAIT), &coins, "second");
     assert!(!matches!(again, Outcome::Cleared(_)), "more was paid out than was issued");
+}
+
+/// treasury-known-edge-12, treasury-19: the ranges come back whole, so nothing is written twice.
+#[test]
+fn with_an_archive_no_deposit_or_cancellation_is_lost_with_a_range() {
+    let place = Place::new();
+    let mut rig = Rig::new(&["--stores=2", &place.flag()]);
+    let (quotes, backup) = (Vec::from_iter((0..120).map(|_| quote(&rig, 1))), rig.back_up(FIRST_STORES));
+    let send_all = |bank: &Bank| {
+        quotes.iter().enumerate().for_each(|(index, quote)| deposit(bank, quote, &index.to_string()));
+        quotes[..60].iter().for_each(|quote| cancel(bank, quote).into_result().unwrap());
+    };
+    send_all(&rig);
+    let feed = listed(&rig, "deposits", 0);
+    lose_half(&mut rig, &backup);
+    assert_eq!((feed.len(), listed(&rig, "deposits", 0)), (120, feed));
+    send_all(&rig);
+    let books = money(&rig);
+    assert_eq!([&books["deposits_owed"], &books["deposits_cancelled"]], [60, 60], "the books are wrong");
 }
 
 /// treasury-known-edge-12, treasury-19

@@ -213,7 +213,7 @@ impl Tree {
     }
 
     /// The claims of the log that ends at this entry, back to a position.
-    pub(super) fn claims_through(&self, end: Mark, after: Position) -> impl Iterator<Item = (Mark, Claim)> {
+    pub fn claims_through(&self, end: Mark, after: Position) -> impl Iterator<Item = (Mark, Claim)> {
         let chain = std::iter::successors(self.find(end), |sent| self.find(sent.parent));
         chain.take_while(move |sent| sent.mark.position > after).flat_map(Sent::claims)
     }

@@ -2,10 +2,14 @@
 
 use super::World;
 use crate::Violation;
+use crate::observer::{Inquiry, Rows, Shelved};
 use crate::report::require;
-use tallow_archive::{Archive, SimBucket};
+use std::sync::Arc;
+use tallow_admin::Recover;
+use tallow_archive::{Archive, ArchiveDonor, Condition, SimBucket};
 use tallow_cashu::treasury::Answer;
 use tallow_protocol::message::operation::Outcome;
+use tallow_protocol::message::recover::{Donor, Holdings};
 use tallow_protocol::{Mark, Message, NodeId, Slots};
 
 #[derive(Default)]
@@ -35,6 +39,24 @@ impl World {
         archived.furthest = archived.furthest.max(tip.state.mark);
         archived.last_payout = archived.last_payout.max(summary.ledger.payouts.last());
         archived.last_deposit = archived.last_deposit.max(summary.ledger.last_deposit());
+    }
+
+    /// Gives a recovery the archive. The operator waits for a bucket that is down, so that one is always in reach.
+    pub(super) fn offer_archive(&mut self, recover: &mut Recover, inquiry: &mut Inquiry) {
+        let Some(bucket) = self.archive.as_ref().map(|archived| archived.bucket.clone()) else { return };
+        bucket.set_condition(Condition::Sound);
+        let donor = ArchiveDonor::open(bucket.archive(), |call| call(), true, |_| {}).expect("the bucket is sound");
+        let Some(donor) = donor else { return };
+        self.coverage.hit("recover: the archive is given");
+        // The judge demands of it what the wire showed of its history, if it calls itself complete and has lost nothing.
+        let holdings = donor.holdings();
+        let Holdings::Records(held) = &holdings else { unreachable!("an archive holds records") };
+        let is_whole = self.setup.disaster.is_some() && held.summary.ledger.losses.is_empty();
+        let records = self.observer.tree.claims_through(held.head(), 0).flat_map(|(_, claim)| claim.into_records());
+        let records = records.filter(|record| is_whole && held.complete.contains(&record.key)).collect();
+        let shelved = Shelved { all: Rows { records, ..Rows::default() }, ..Shelved::default() };
+        inquiry.folders.push((NodeId(0), holdings, Arc::new(shelved)));
+        recover.add_donor(Box::new(donor));
     }
 
     /// Checks an answer that a signer gives the core system.

@@ -4,8 +4,11 @@
 //! the same disks and is given the same inputs reaches the same state, down to its random numbers.
 
 use super::process::{Conclusion, Input, JobId, Process, Runner, Spawned, Turn};
+use super::tape::{Recording, Tape};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
+use tallow_archive::{Archive, SimBucket};
 use tallow_disk::SimDisk;
 use tallow_protocol::{Context, Metrics, Uptime};
 use tallow_sequencer::{Config, Error, Sequencer};
@@ -19,6 +22,8 @@ pub(crate) struct Image {
     /// The seed and the clocks of its context.
     start: (u64, Duration, Uptime),
     steps: Vec<Step>,
+    /// What its archive's bucket answered in those steps.
+    answers: Option<Recording>,
 }
 
 #[derive(Clone)]
@@ -39,29 +44,37 @@ pub(super) struct Resumed {
 }
 
 /// A process that keeps its image up to date.
-struct Recorder(Box<dyn Process>, Image);
+struct Recorder(Box<dyn Process>, Image, Option<Arc<Tape>>);
 
 impl Image {
     /// Begins with the disks as they are now.
     pub fn new(config: Config, disk: &SimDisk, memory: &SimDisk, start: (u64, Duration, Uptime)) -> Self {
-        Self { config, disks: (disk.copy(), memory.copy()), start, steps: Vec::new() }
+        Self { config, disks: (disk.copy(), memory.copy()), start, steps: Vec::new(), answers: None }
+    }
+
+    /// Has the process keep its archive in this bucket, if any.
+    pub fn with_bucket(self, bucket: Option<SimBucket>) -> Self {
+        Self { answers: bucket.map(Recording::blank), ..self }
     }
 
     /// Starts the process that this is to be an image of.
     pub fn record(self, disk: &SimDisk, memory: &SimDisk) -> Result<Box<dyn Process>, Error> {
-        Ok(Box::new(Recorder(self.open(disk, memory)?, self)))
+        let tape = self.answers.as_ref().map(Recording::play);
+        Ok(Box::new(Recorder(self.open(disk, memory, tape.clone())?, self, tape)))
     }
 
-    fn open(&self, disk: &SimDisk, memory: &SimDisk) -> Result<Box<dyn Process>, Error> {
+    fn open(&self, disk: &SimDisk, memory: &SimDisk, tape: Option<Arc<Tape>>) -> Result<Box<dyn Process>, Error> {
         let (seed, wall_clock, uptime) = self.start;
         let mut cx = Context { wall_clock, uptime, ..Context::new(seed) };
-        Ok(Runner::boxed(Sequencer::open(self.config.clone(), disk.mount(), memory.mount(), &mut cx)?, cx))
+        let config = Config { archive: tape.map(|tape| Archive::new(tape, SimBucket::key())), ..self.config.clone() };
+        Ok(Runner::boxed(Sequencer::open(config, disk.mount(), memory.mount(), &mut cx)?, cx))
     }
 
     /// The original must have met no disk fault, since the image does not hold those.
     pub(super) fn resume(&self) -> Resumed {
         let disks = (self.disks.0.copy(), self.disks.1.copy());
-        let process = self.open(&disks.0, &disks.1).expect("the original started");
+        let process =
+            self.open(&disks.0, &disks.1, self.answers.as_ref().map(Recording::play)).expect("the original started");
         let (age, waiting, finished) = Default::default();
         let mut resumed = Resumed { process, disks, age, waiting, finished };
         for step in self.steps.iter().cloned() {
@@ -109,6 +122,6 @@ impl Process for Recorder {
     }
 
     fn image(&self) -> Option<Image> {
-        Some(self.1.clone())
+        Some(Image { answers: self.2.as_deref().map(Tape::recording), ..self.1.clone() })
     }
 }

@@ -73,6 +73,7 @@ impl World {
             inquiry.folders.push((node, folder.holdings(), shelved));
             recover.add_donor(folder);
         }
+        self.offer_archive(&mut recover, &mut inquiry);
         let id = self.run_command(Admin::new(recover, members.clone()), members);
         self.observer.excuses.inquiries.insert(id, inquiry);
         id

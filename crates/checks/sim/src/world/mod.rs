@@ -12,6 +12,7 @@ mod process;
 mod public;
 mod reach;
 mod roles;
+mod tape;
 
 pub(crate) use capacity::Speed;
 pub(crate) use disks::Backup;
@@ -101,7 +102,7 @@ impl World {
             nodes: BTreeMap::new(),
             network: Network::new(setup.inside, setup.distances),
             observer: Observer::new(genesis.clone(), &setup),
-            archive: setup.has_archive.then(Default::default),
+            archive: (setup.has_archive || setup.disaster == Some(crate::Disaster::RegionLost)).then(Default::default),
             seeds: 2,
             treasury: 0,
             conclusions: BTreeMap::new(),

@@ -48,7 +48,10 @@ impl World {
             Role::Sequencer if self.setup.disaster.is_some_and(Disaster::needs_process_image) => {
                 let start = (self.random.u64(..), node.clock.wall(self.now), node.clock.uptime(self.now));
                 let (config, node) = (self.sequencer_config(id), &self.nodes[&id]);
-                Image::new(config, &node.disk, &node.memory, start).record(&node.disk, &node.memory)?
+                let bucket = self.archive.as_ref().map(|archived| archived.bucket.clone());
+                Image::new(config, &node.disk, &node.memory, start)
+                    .with_bucket(bucket)
+                    .record(&node.disk, &node.memory)?
             }
             Role::Sequencer => {
                 let mut cx = self.context(id);

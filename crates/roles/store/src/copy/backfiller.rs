@@ -94,6 +94,8 @@ impl Backfiller {
     pub(crate) fn handle_delivery(&mut self, Delivery { id, parcel }: Delivery, cx: &mut Context) {
         let Some(haul) = self.haul.as_mut().filter(|haul| haul.id == id && haul.import.is_some()) else { return };
         let Some(Parcel { chunks, records, next }) = parcel else { return haul.ask_at = cx.now + RETRY };
+        // A long stretch of an archive may hold no record, and must not look like a standstill.
+        self.bytes += next.as_ref().map_or(0, Bytes::len) as u64;
         if let Supply::Command { .. } = haul.supply {
             haul.supply = next.map_or(Supply::Ended, |cursor| Supply::Command { cursor });
         }

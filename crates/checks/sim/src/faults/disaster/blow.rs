@@ -28,6 +28,7 @@ impl Nemesis {
         world.network.news_held_until = None;
         match kind {
             LongOutage | RestoredWhole => return self.black_out(course, world),
+            RegionLost => return self.destroy_region(course, world),
             Newcomer => return self.part_from_voters(course, world),
             OlderThanNodes => return self.restore_older_nodes(course, world),
             SecondLoss => return self.begin_refill(course, world),

@@ -80,12 +80,14 @@ pub enum Disaster {
     HotBackups,
     /// A zone with a slow signer is cut off through a recovery, until the treasury's mark tells it of that.
     SleepingZone,
+    /// Every disk is destroyed, and only the archive is left.
+    RegionLost,
 }
 
 impl Disaster {
-    /// Those that a seed may draw. The last is scripted for one race, and runs only when it is asked for.
+    /// Those that a seed may draw. Of the last two, one is scripted for one race and one needs an archive.
     pub(crate) fn drawn() -> &'static [Self] {
-        <Self as clap::ValueEnum>::value_variants().split_last().expect("there are some").1
+        <Self as clap::ValueEnum>::value_variants().split_last_chunk::<2>().expect("there are some").0
     }
 
     pub(crate) fn needs_process_image(self) -> bool {
@@ -142,7 +144,7 @@ impl Nemesis {
         let now = world.now();
         match (act, &mut self.disaster) {
             // A backup from before the bank first ran cannot be told from a new bank.
-            (Act::Begin(kind @ (Disaster::LongOutage | Disaster::RestoredWhole)), _)
+            (Act::Begin(kind @ (Disaster::LongOutage | Disaster::RestoredWhole | Disaster::RegionLost)), _)
                 if world.log().spends().is_empty() =>
             {
                 self.plan(now + Duration::from_millis(100), Later::Disaster(Act::Begin(kind)));

@@ -33,6 +33,22 @@ impl Nemesis {
         self.plan(until, Later::Disaster(Act::Dawn));
     }
 
+    pub(super) fn destroy_region(&mut self, course: Course, world: &mut World) {
+        let nodes = world.nodes.iter().filter(|(_, node)| node.member.role != Role::Admin && node.running.is_some());
+        Vec::from_iter(nodes.map(|(id, _)| *id)).into_iter().for_each(|id| world.end(id, Death::PowerLoss));
+        for id in world.ids(|member| matches!(member.role, Role::Sequencer | Role::Store)) {
+            self.lose_disk(id, world.empty_disk(), world);
+        }
+        for id in world.ids(|member| member.role == Role::Signer) {
+            world.node(id).disk = world.empty_disk();
+            world.observer.memories.wipe(id);
+        }
+        world.setbacks += 1;
+        self.rescuer.alert(world);
+        self.disaster = Some(course);
+        self.plan(world.now(), Later::Disaster(Act::End(world.now() + world.random.millis(500, 5000))));
+    }
+
     /// Ordinary faults may begin again, so that the question must outlast leaders and further reboots.
     pub(super) fn dawn(&mut self, world: &mut World) {
         let now = world.now();

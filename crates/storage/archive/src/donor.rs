@@ -1,0 +1,156 @@
+//! The archive as one more donor of a recovery.
+
+use crate::{Archive, Catalogue, Error, Reader};
+use bytes::Bytes;
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
+use tallow_protocol::message::recover::{Donor, Holdings, Parcel, RecordHoldings};
+use tallow_protocol::message::view::Seen;
+use tallow_protocol::{Generation, Lot, SlotSet, Slots, Summary};
+
+/// How many parcels it keeps that are being read or wait to be fetched. Each source has about one.
+const PARCELS_MAX: usize = 64;
+
+/// Runs a call to the bucket: on another thread in a command, and at once in the simulator.
+pub type Spawn = fn(Box<dyn FnOnce() + Send>);
+
+type Pending<T> = Arc<OnceLock<Result<T, Error>>>;
+
+/// Reads an archive for `tallow recover`.
+pub struct ArchiveDonor {
+    archive: Archive,
+    spawn: Spawn,
+    contents: Contents,
+    /// The generation for which `contents` are final.
+    closed: Generation,
+    closing: Option<(Generation, Pending<Option<Contents>>)>,
+    /// By the cursor at which each starts, oldest first.
+    parcels: VecDeque<(Bytes, Pending<Parcel>)>,
+    skips_damage: bool,
+    report: Box<dyn FnMut(&Error)>,
+}
+
+#[derive(Clone)]
+struct Contents {
+    catalogue: Catalogue,
+    summary: Summary,
+}
+
+impl Contents {
+    fn read(archive: &Archive) -> Result<Option<Self>, Error> {
+        let catalogue = archive.catalogue()?;
+        Ok(archive.summary(&catalogue.tip)?.map(|summary| Self { catalogue, summary }))
+    }
+}
+
+impl ArchiveDonor {
+    /// Reads the archive's books, unless it is empty.
+    ///
+    /// Every later failure goes to `report`, and holds the recovery up. So does an object that is damaged and that no other
+    /// makes up for, unless it `skips_damage`: the coins that were spent in it could be spent again.
+    pub fn open(
+        archive: Archive,
+        spawn: Spawn,
+        skips_damage: bool,
+        report: impl FnMut(&Error) + 'static,
+    ) -> Result<Option<Self>, Error> {
+        let (closed, closing, parcels, report) = (Generation::default(), None, VecDeque::new(), Box::new(report));
+        let contents = Contents::read(&archive)?;
+        Ok(contents.map(|contents| Self { archive, spawn, contents, closed, closing, parcels, skips_damage, report }))
+    }
+
+    fn start<T: Send + Sync + 'static>(
+        &self,
+        call: impl FnOnce(&Archive) -> Result<T, Error> + Send + 'static,
+    ) -> Pending<T> {
+        let (archive, pending) = (self.archive.clone(), Pending::default());
+        let result = pending.clone();
+        (self.spawn)(Box::new(move || _ = result.set(call(&archive))));
+        pending
+    }
+
+    /// The index of the parcel at this cursor, which it begins to read if it has not.
+    fn fetch(&mut self, cursor: &[u8]) -> Option<usize> {
+        if let Some(index) = self.parcels.iter().position(|(start, _)| start == cursor) {
+            return Some(index);
+        }
+        let (mut reader, skips_damage) = (borsh::from_slice::<Reader>(cursor).ok()?, self.skips_damage);
+        if self.parcels.len() == PARCELS_MAX {
+            let oldest_done = self.parcels.iter().position(|(_, parcel)| parcel.get().is_some())?;
+            self.parcels.remove(oldest_done);
+        }
+        let parcel = self.start(move |archive| {
+            let page = reader.read(archive)?;
+            if let Some(name) = page.iter().flat_map(|page| &page.damage).next().filter(|_| !skips_damage) {
+                return Err(Error::Damaged(name.clone()));
+            }
+            let next = page.is_some().then(|| encode(&reader));
+            Ok(page.map(|page| Parcel { chunks: page.chunks, records: page.records, next }).unwrap_or_default())
+        });
+        self.parcels.push_back((Bytes::copy_from_slice(cursor), parcel));
+        Some(self.parcels.len() - 1)
+    }
+}
+
+fn encode(reader: &Reader) -> Bytes {
+    borsh::to_vec(reader).expect("our own values can be encoded").into()
+}
+
+impl Donor for ArchiveDonor {
+    fn node(&self) -> Option<tallow_protocol::NodeId> {
+        None
+    }
+
+    fn name(&self) -> String {
+        "the archive".into()
+    }
+
+    fn seen(&self) -> Seen {
+        let state = &self.contents.catalogue.tip.state;
+        Seen { lineage: state.lineage.clone(), marks: vec![state.mark], ..Seen::default() }
+    }
+
+    fn holdings(&self) -> Holdings {
+        let Contents { catalogue, summary } = &self.contents;
+        let state = &catalogue.tip.state;
+        // After damage the books may end before the records do.
+        let complete = if summary.history.head() == state.mark { catalogue.complete() } else { SlotSet::default() };
+        let held = RecordHoldings::new(summary.clone(), complete);
+        Holdings::Records(Box::new(RecordHoldings {
+            written: state.mark,
+            touched: Slots::ALL.into(),
+            fence: state.fence,
+            ..held
+        }))
+    }
+
+    fn close(&mut self, generation: Generation) -> bool {
+        if self.closed != generation && self.closing.as_ref().is_none_or(|(wanted, _)| *wanted != generation) {
+            let close =
+                move |archive: &Archive| archive.close(generation)?.map_or(Ok(None), |_| Contents::read(archive));
+            self.closing = Some((generation, self.start(close)));
+        }
+        let ended = self.closing.take_if(|(_, pending)| pending.get().is_some());
+        match ended.as_ref().and_then(|(_, pending)| pending.get()) {
+            // A bucket that has gone back meanwhile has lost the closing object.
+            Some(Ok(Some(contents))) if contents.catalogue.tip.state.fence >= generation => {
+                (self.contents, self.closed) = (contents.clone(), generation);
+            }
+            Some(Err(error)) => (self.report)(error),
+            _ => {}
+        }
+        self.closed == generation
+    }
+
+    fn read(&mut self, lot: &Lot, cursor: &[u8]) -> Option<Parcel> {
+        // For an empty store a base is less to read than all of the log.
+        let has = lot.after.filter(|mark| mark.position > 0);
+        let start = encode(&Reader::new(lot.slots, self.contents.catalogue.tip.number, has));
+        let index = self.fetch(if cursor.is_empty() { &start } else { cursor })?;
+        let parcel = self.parcels[index].1.get()?.as_ref().map_err(&mut self.report).ok().cloned();
+        self.parcels.remove(index);
+        // The next is read while the store imports this one.
+        parcel.iter().flat_map(|parcel| &parcel.next).for_each(|next| _ = self.fetch(next));
+        parcel
+    }
+}

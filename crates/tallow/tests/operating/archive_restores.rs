@@ -1,0 +1,270 @@
+//! Restores from the archive, on real processes.
+
+use crate::archive::{Place, await_archived, verification};
+use crate::archive_s3::Server;
+use crate::bank::{
+    Bank, PATIENCE, Paid, TALLOW, Turn, answer, copy_folder, fail, free_ports, read_token, succeed, tallow, until,
+    verdict,
+};
+use crate::rig::Rig;
+use crate::treasury::{money, quote, report, text};
+use crate::treasury_commands::melt;
+use rustix::process::Signal;
+use serde_json::Value;
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+use tallow::Process;
+use tallow_cashu::token::Coin;
+use tallow_setup::{BankFolder, Plan};
+use tallow_wallet::{Client, Outcome, Swap, random};
+use tempfile::TempDir;
+
+fn lose_region(rig: &mut Rig) {
+    rig.erase("all");
+    rig.start("all");
+}
+
+fn restore(dir: &Path) -> Value {
+    succeed(dir, &["recover", "--accept-loss=1000", "--json"]).parse().unwrap()
+}
+
+fn payouts(bank: &Bank) -> Vec<Value> {
+    let listed = tallow(bank.dir(), &["treasury", "payouts", "--after=0"]).stdout;
+    String::from_utf8(listed).unwrap().lines().map(|line| line.parse().unwrap()).collect()
+}
+
+/// A swap that cleared, with its request, its reply and when that came.
+struct Cleared(Vec<u8>, Vec<u8>, Instant);
+
+/// Swaps each answer's coins again, until the bank stops answering.
+fn pay_until_stopped(client: &Client, mut coins: Vec<Coin>, is_over: &AtomicBool) -> Vec<Cleared> {
+    let (keyset, mut cleared) = (client.active_keyset().into_result().unwrap(), Vec::new());
+    while !is_over.load(Ordering::Relaxed) {
+        let swap = Swap::exchange(&coins, keyset.info.id, 7, random);
+        let request = serde_json::to_vec(&swap.request()).unwrap();
+        let Ok((200, reply)) = client.attempt("/v1/swap", Some(&request), Duration::from_secs(5)) else { break };
+        cleared.push(Cleared(request, reply, Instant::now()));
+        let Outcome::Cleared(fresh) = client.swap(&swap, &keyset) else { break };
+        coins = fresh;
+    }
+    cleared
+}
+
+/// The swaps whose outputs the bank still has on record. Asking for those, unlike a retry, writes nothing.
+fn is_kept(client: &Client, Cleared(request, ..): &Cleared) -> bool {
+    let outputs = serde_json::json!({ "outputs": serde_json::from_slice::<Value>(request).unwrap()["outputs"] });
+    let mut reply = None;
+    until("an answer", || {
+        reply =
+            client.attempt("/v1/restore", Some(outputs.to_string().as_bytes()), PATIENCE).ok().filter(|it| it.0 == 200);
+        reply.is_some()
+    });
+    serde_json::from_slice::<Value>(&reply.unwrap().1).unwrap()["signatures"][0].is_object()
+}
+
+fn a_region_is_lost_under_load(mut rig: Rig) {
+    let (melted, quote) = (rig.issue(64), quote(&rig, 32));
+    melt(&rig, &melted, "Alice");
+    assert_eq!(report(rig.dir(), text(&quote["request"]), "p"), 0);
+    let (shown, is_over) = (payouts(&rig), AtomicBool::new(false));
+    let purses = [(); 4].map(|()| (rig.client().with_patience(Duration::ZERO), rig.issue(7)));
+    let (cleared, lost_at) = std::thread::scope(|scope| {
+        let payers = purses.map(|(client, coins)| {
+            let is_over = &is_over;
+            scope.spawn(move || pay_until_stopped(&client, coins, is_over))
+        });
+        std::thread::sleep(Duration::from_secs(5));
+        let lost_at = Instant::now();
+        rig.signal("all", Signal::KILL);
+        is_over.store(true, Ordering::Relaxed);
+        (Vec::from_iter(payers.into_iter().flat_map(|payer| payer.join().unwrap())), lost_at)
+    });
+    lose_region(&mut rig);
+    assert!(!tallow(rig.dir(), &["recover"]).status.success(), "a loss was not stated");
+    assert_eq!(restore(rig.dir())["origin"], "the archive");
+
+    let client = rig.client();
+    let (kept, lost): (Vec<_>, Vec<_>) = cleared.iter().partition(|swap| is_kept(&client, swap));
+    let window = lost.iter().map(|Cleared(.., at)| lost_at.saturating_duration_since(*at)).max().unwrap_or_default();
+    eprintln!("{} swaps were kept and {} lost, from the last {window:?}", kept.len(), lost.len());
+    assert!(kept.len() >= 20 && window < Duration::from_secs(1), "more than a second of payments was lost");
+    kept.iter().for_each(|Cleared(request, reply, _)| assert_eq!(answer(&client, request), *reply));
+    assert_eq!(verdict(&client, &melted, PATIENCE), Some(400));
+    assert!(shown.len() == 1 && payouts(&rig) == shown, "{shown:?} became {:?}", payouts(&rig));
+    assert_eq!(report(rig.dir(), text(&quote["request"]), "p"), 0);
+    assert_eq!(money(&rig)["deposits_owed"], 32);
+    rig.run(&["resume-mints"]);
+    rig.await_health();
+    rig.run(&["audit"]);
+
+    // The restored bank's own archive is whole again.
+    let paid = Paid::new(&client, rig.issue(1));
+    await_archived(&rig);
+    lose_region(&mut rig);
+    restore(rig.dir());
+    paid.still_stands(&rig.gateways());
+    assert!(kept.iter().all(|swap| is_kept(&client, swap)));
+    rig.run(&["audit"]);
+}
+
+#[test]
+fn a_region_that_is_lost_under_load_comes_back_from_the_log() {
+    let place = Place::new();
+    a_region_is_lost_under_load(Rig::new(&[&place.flag()]));
+}
+
+#[test]
+fn a_region_that_is_lost_under_load_comes_back_from_bases_and_a_pruned_log() {
+    let (place, bank) = (Place::new(), Bank::start(&["--stores=2", "--no-restart"]));
+    bank.edit_plan(|plan| format!("{plan}\n[archive]\nurl = {:?}\nbase_every = '1s'\n", place.url()));
+    bank.run(&["apply"]);
+    until("the log to be pruned", || !place.objects("log")[0].ends_with("000/000/001"));
+    a_region_is_lost_under_load(Rig::take_over(bank));
+}
+
+#[test]
+#[ignore = "needs SeaweedFS"]
+fn a_region_that_is_lost_under_load_comes_back_from_s3() {
+    let (server, bank) = (Server::start(), Bank::start(&["--no-restart"]));
+    server.plan_for(&bank);
+    bank.run(&["apply"]);
+    a_region_is_lost_under_load(Rig::take_over(bank));
+}
+
+#[test]
+fn a_whole_restore_from_backups_keeps_the_spends_that_only_the_archive_has() {
+    let place = Place::new();
+    let mut rig = Rig::new(&[&place.flag()]);
+    let (coins, backup) = (rig.issue(1), rig.back_up("all"));
+    let paid = Paid::new(&rig.client(), coins);
+    await_archived(&rig);
+    rig.restore(&backup);
+    restore(rig.dir());
+    paid.still_stands(&rig.gateways());
+    rig.await_health();
+    rig.run(&["audit"]);
+}
+
+#[test]
+fn no_loss_is_accepted_past_an_archive_that_is_out_of_reach_or_damaged_unless_the_operator_says_so() {
+    let place = Place::new();
+    let mut rig = Rig::new(&[&place.flag()]);
+    let paid = Paid::new(&rig.client(), rig.issue(1));
+    await_archived(&rig);
+    let count = place.objects("log").len();
+    until("more objects", || place.objects("log").len() > count + 3);
+    let victim = place.objects("log").swap_remove(count + 1);
+    lose_region(&mut rig);
+    place.set_mounted(false);
+    fail(rig.dir(), &["recover", "--accept-loss=0"], "--without archive");
+    place.set_mounted(true);
+    fs::write(&victim, "rot").unwrap();
+    assert_eq!(verification(&rig)["sound"], false);
+    fail(rig.dir(), &["recover", "--accept-loss=0"], "--skip-damaged-objects");
+    rig.run(&["recover", "--accept-loss=0", "--skip-damaged-objects"]);
+    paid.still_stands(&rig.gateways());
+}
+
+/// A bank that is not for trials, on ports of its own.
+struct Region {
+    nodes: Vec<Process>,
+    folder: TempDir,
+    /// For its sequencers' markers, since both regions are on this computer.
+    memory: TempDir,
+}
+
+impl Region {
+    fn planned(place: &Place) -> Self {
+        let folder = TempDir::new().unwrap();
+        let mut plan =
+            format!("version = 1\n[bank]\nname = 'B'\n[archive]\nurl = {:?}\n[public]\nproxy = true\n", place.url());
+        for zone in ["a", "b", "c"] {
+            plan +=
+                &format!("[[machine]]\nname = '{zone}'\nzone = '{zone}'\naddress = '127.0.0.1'\ndata = '../../data'\n");
+            for role in ["gateway", "signer", "sequencer", "store"] {
+                let [port, metrics] = free_ports();
+                plan += &format!(
+                    "[[machine.node]]\nrole = '{role}'\nport = {port}\nmetrics_port = {metrics}\nthreads = 1\n"
+                );
+            }
+        }
+        fs::write(folder.path().join("bank.toml"), plan).unwrap();
+        Self { folder, nodes: Vec::new(), memory: TempDir::new_in("/dev/shm").unwrap() }
+    }
+
+    fn dir(&self) -> &Path {
+        self.folder.path()
+    }
+
+    fn format(&self) {
+        for machine in ["machines/a", "machines/b", "machines/c"] {
+            succeed(self.dir(), &["format", machine, "--used-permits=."]);
+        }
+    }
+
+    fn start(&mut self) {
+        for bundle in BankFolder::new(self.dir()).unwrap().bundle_paths().unwrap() {
+            let (mut command, memory) = (Command::new(TALLOW), self.memory.path().join(bundle.file_name().unwrap()));
+            let log = fs::File::options().create(true).append(true).open(self.dir().join("log")).unwrap();
+            command.arg("node").arg(bundle).arg("--log=warn").arg("--memory-dir").arg(memory).stderr(log);
+            self.nodes.push(Process::spawn(&mut command).unwrap());
+        }
+    }
+
+    fn urls(&self) -> Vec<String> {
+        Plan::read(&self.dir().join("bank.toml")).unwrap().urls
+    }
+
+    fn client(&self) -> Client {
+        Client::new(&self.urls(), None).unwrap().with_patience(PATIENCE)
+    }
+}
+
+impl Drop for Region {
+    fn drop(&mut self) {
+        self.nodes.clear();
+        if std::thread::panicking() {
+            eprintln!("{}", fs::read_to_string(self.dir().join("log")).unwrap_or_default());
+        }
+    }
+}
+
+#[test]
+fn the_vault_and_the_archive_make_a_bank_at_new_addresses_and_shut_out_the_old_one() {
+    let (_turn, place) = (Turn::take(), Place::new());
+    let [mut old, mut new] = [(); 2].map(|()| Region::planned(&place));
+    succeed(old.dir(), &["init"]);
+    copy_folder(&old.dir().join("vault"), &new.dir().join("vault"));
+    old.format();
+    old.start();
+    succeed(old.dir(), &["status", "--wait=2min"]);
+    let [spent, unspent] =
+        ["1", "2"].map(|amount| read_token(&old.client(), &succeed(old.dir(), &["issue", amount])).coins);
+    let paid = Paid::new(&old.client(), spent);
+    // A change exits only once all before it is archived.
+    succeed(old.dir(), &["apply"]);
+
+    succeed(new.dir(), &["bundles"]);
+    new.start();
+    assert_eq!(restore(new.dir())["origin"], "the archive");
+    paid.still_stands(&new.urls());
+    until("the old region to stop", || {
+        !String::from_utf8_lossy(&tallow(old.dir(), &["status"]).stdout).contains("led by")
+    });
+    assert_eq!(verdict(&old.client(), &unspent, Duration::from_secs(3)), None);
+    assert_eq!(verdict(&new.client(), &unspent, PATIENCE), Some(200));
+
+    succeed(new.dir(), &["status", "--wait=2min"]);
+    succeed(new.dir(), &["apply"]);
+    succeed(new.dir(), &["rotate", "treasury"]);
+    succeed(new.dir(), &["resume-mints"]);
+    // Its bundles no longer have routes, so the nodes now find each other by the log.
+    new.nodes.clear();
+    new.start();
+    succeed(new.dir(), &["status", "--wait=2min"]);
+    succeed(new.dir(), &["issue", "4"]);
+    succeed(new.dir(), &["audit"]);
+}
