@@ -5,7 +5,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tallow_cashu::limits::{BODY_BYTES_MAX, SECRET_BYTES_MAX, WITNESS_BYTES_MAX};
-use tallow_cashu::{Backing, Proof};
+use tallow_cashu::treasury::{METHOD, MeltQuote, MeltQuoteResponse, MeltRequest};
+use tallow_cashu::treasury::{MintQuote, MintQuoteResponse, MintRequest};
+use tallow_cashu::{Backing, Proof, SaleState, SalesRequest, SalesResponse};
 use tallow_cashu::{KeysetId, Point, RestoreRequest, RestoreResponse, Spent, StatusRequest, SwapRequest, SwapResponse};
 
 /// An operation of the bank's public API.
@@ -23,6 +25,16 @@ pub enum Call {
     Status(StatusRequest),
     /// `POST /v1/restore`.
     Restore(RestoreRequest),
+    /// `POST /v1/sales`.
+    Sales(SalesRequest),
+    /// `GET /v1/mint/quote/treasury/{quote}`.
+    MintQuote(MintQuote),
+    /// `POST /v1/mint/treasury`. Its answer is [`Answer::Swap`].
+    Mint(MintRequest),
+    /// `GET /v1/melt/quote/treasury/{quote}`.
+    MeltQuote(MeltQuote),
+    /// `POST /v1/melt/treasury`. Its answer is [`Answer::MeltQuote`].
+    Melt(MeltRequest),
 }
 
 /// The reply to the [`Call`] of the same name.
@@ -51,6 +63,12 @@ pub enum Answer {
     Status(Vec<Option<Spent>>),
     /// The outputs that were signed.
     Restore(RestoreResponse),
+    /// For each name, in order.
+    Sales(Vec<SaleState>),
+    /// Where a deposit stands.
+    MintQuote(MintQuoteResponse),
+    /// Where a payout stands.
+    MeltQuote(MeltQuoteResponse),
 }
 
 impl Answer {
@@ -79,13 +97,21 @@ impl Call {
             Self::Swap(_) => "/v1/swap".into(),
             Self::Status(_) => "/v1/checkstate".into(),
             Self::Restore(_) => "/v1/restore".into(),
+            Self::Sales(_) => "/v1/sales".into(),
+            Self::MintQuote(quote) => format!("/v1/mint/quote/{METHOD}/{quote}"),
+            Self::Mint(_) => format!("/v1/mint/{METHOD}"),
+            Self::MeltQuote(quote) => format!("/v1/melt/quote/{METHOD}/{quote}"),
+            Self::Melt(_) => format!("/v1/melt/{METHOD}"),
         }
     }
 
     /// What to post, or `None` for a GET.
     pub fn body(&self) -> Option<Vec<u8>> {
         match self {
-            Self::Keysets | Self::Keys(_) | Self::Time => None,
+            Self::Keysets | Self::Keys(_) | Self::Time | Self::MintQuote(_) | Self::MeltQuote(_) => None,
+            Self::Sales(request) => Some(to_json(request)),
+            Self::Mint(request) => Some(to_json(request)),
+            Self::Melt(request) => Some(to_json(request)),
             Self::Swap(request) => Some(to_json(request)),
             Self::Status(request) => Some(to_json(request)),
             Self::Restore(request) => Some(to_json(request)),
@@ -111,6 +137,10 @@ impl Call {
             Self::Restore(request) => Outcome::from_http(status, body)
                 .unless_groundless(|| request.outputs.iter().all(|output| is_on_curve(&output.b)) && fits(request))
                 .map(Answer::Restore),
+            Self::Sales(_) => read_plain(status, body).map(|SalesResponse { states }| Answer::Sales(states)),
+            Self::MintQuote(_) => read_plain(status, body).map(Answer::MintQuote),
+            Self::Mint(_) => read_plain(status, body).map(Answer::Swap),
+            Self::MeltQuote(_) | Self::Melt(_) => read_plain(status, body).map(Answer::MeltQuote),
         }
     }
 }

@@ -86,7 +86,11 @@ impl Invoice {
     pub fn id(&self) -> Id {
         // Release 0.2.0 kept its nonce in the fragment of the URL.
         let fragment = self.mint.rsplit_once('#').map_or("", |(_, nonce)| nonce);
-        id_of(&[b"invoice", &self.outputs.0, self.nonce.as_ref().map_or(fragment.as_bytes(), |nonce| &nonce.0)])
+        Self::id_for(&self.outputs, self.nonce.as_ref().map_or(fragment.as_bytes(), |nonce| &nonce.0))
+    }
+
+    pub(crate) fn id_for(outputs: &Digest, nonce: &[u8]) -> Id {
+        id_of(&[b"invoice", &outputs.0, nonce])
     }
 
     /// The key with which its payee marks the swap that collects it. Releases up to 0.3.0 have none.

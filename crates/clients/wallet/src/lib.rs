@@ -14,6 +14,7 @@ mod forwarded;
 mod invoice;
 mod mark;
 mod online;
+pub mod orders;
 mod patience;
 mod purse;
 mod request;

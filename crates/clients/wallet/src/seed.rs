@@ -10,7 +10,7 @@ use tallow_curve::Backend;
 use tallow_curve::schnorr::SecretKey;
 
 /// The 64 bytes that a BIP-39 phrase stands for.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seed(pub Hex<64>);
 
 impl std::fmt::Debug for Seed {
@@ -73,6 +73,31 @@ impl Seed {
         self.keys_of_payment(b"Tallow_RefundKey_v1", invoice, amount)
     }
 
+    /// The nonce of the invoice of the order that its caller gave this name, from which the order's id follows.
+    pub(crate) fn order_nonce(&self, name: &str) -> Id {
+        Hex(self.part(&[b"Tallow_Order_v1", name.as_bytes()]))
+    }
+
+    /// The nonce of a deposit's or a withdrawal's quote.
+    pub(crate) fn quote_nonce(&self, id: Id) -> Hex<16> {
+        Hex(self.part(&[b"Tallow_Quote_v1", &id.0]))
+    }
+
+    /// The nonce and the blinding factor of one coin of a token that is not on counters.
+    pub(crate) fn token_secrets(&self, terms: &[u8], keyset: KeysetId, index: u8) -> [[u8; 32]; 2] {
+        [0, 1].map(|part| self.derive(&[b"Tallow_Token_v1", terms, keyset.as_bytes(), &[index, part]]))
+    }
+
+    /// Encrypts what the words need to make such a token again.
+    pub(crate) fn note_key(&self) -> [u8; 32] {
+        self.derive(&[b"Tallow_PaymentNote_v1"])
+    }
+
+    fn part<const N: usize>(&self, parts: &[&[u8]]) -> [u8; N] {
+        let bytes = self.derive(parts);
+        std::array::from_fn(|index| bytes[index])
+    }
+
     /// The key for new locks, and that of releases up to 0.3.0.
     ///
     /// A signature for a cheap coin that has a dear one's secret kills the dear one. The new key depends on the amount,
@@ -99,9 +124,9 @@ pub(crate) struct Random {
 }
 
 impl Random {
-    /// `entropy` must be new each time. The seed keeps the bytes secret even if `entropy` can be guessed.
-    pub(crate) fn new(seed: &Seed, entropy: [u8; 32]) -> Self {
-        let halves = [0, 1].map(|half| seed.derive(&[b"Tallow_Random_v1", &entropy, &[half]]));
+    /// `entropy` and `opening` together must be new each time. The seed keeps the bytes secret even if `entropy` can be guessed.
+    pub(crate) fn new(seed: &Seed, entropy: [u8; 32], opening: u64) -> Self {
+        let halves = [0, 1].map(|half| seed.derive(&[b"Tallow_Random_v1", &entropy, &opening.to_be_bytes(), &[half]]));
         Self { key: Seed(Hex(std::array::from_fn(|index| halves[index / 32][index % 32]))), draws: 0 }
     }
 

@@ -137,7 +137,7 @@ impl Wallet {
         let settings: Settings = files::read(&*disk, "settings")?.ok_or(Error::Missing)?;
         let files::Versioned { version, content: state } =
             files::read_versioned(&*disk, "state")?.ok_or_else(|| files::missing("state"))?;
-        let random = Random::new(&settings.seed, entropy);
+        let random = Random::new(&settings.seed, entropy, 0);
         let mut wallet = Self {
             disk,
             settings,

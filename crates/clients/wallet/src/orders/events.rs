@@ -1,0 +1,106 @@
+//! A shop's history. An event commits together with the change that it tells of.
+
+use super::database::Table;
+use super::{Error, Key, Order, OrderId, Shop};
+use serde::{Deserialize, Serialize};
+
+/// An event's place in its shop's history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    /// Counts up from 1.
+    pub number: u64,
+    /// Drawn each time the shop is opened. A wallet that is rolled back uses numbers again, but not with the same run.
+    pub run: u32,
+}
+
+/// Something that has happened to a shop's money.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Event {
+    /// Its place.
+    pub cursor: Cursor,
+    /// The bank's time, when the shop had last asked. Zero if that is not known.
+    pub time: u64,
+    /// Its order.
+    pub key: Key,
+    /// What the caller named that.
+    pub name: Option<OrderId>,
+    /// What happened.
+    pub kind: EventKind,
+    /// What came in, after the fee, or what the other party gets.
+    pub amount: u128,
+    /// What the bank charged, or will charge the payee. For a token that is received, its payer has borne that.
+    pub fee: u128,
+    /// That of the order's invoice.
+    pub memo: Option<String>,
+    /// Another copy of the wallet did it, or may have, and this one has only learnt of it.
+    pub by_copy: bool,
+}
+
+/// The kinds of event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EventKind {
+    /// A sale is paid. Each has this once at most.
+    Paid,
+    /// A token has cleared that pays no open sale.
+    Received,
+    /// A payment's token is made.
+    Sent,
+    /// Somebody else has spent it.
+    Collected,
+    /// Its coins have come back, since it was settled.
+    TakenBack,
+    /// The same, since nobody had collected it by its deadline.
+    Lapsed,
+    /// A deposit is minted.
+    Deposited,
+    /// A withdrawal is melted.
+    Withdrawn,
+    /// A rejected payout has come back.
+    Returned,
+    /// Coins have been swapped for new ones.
+    Refreshed,
+}
+
+/// An event's sums.
+#[derive(Clone, Copy, Default)]
+pub struct Sums {
+    pub amount: u128,
+    pub fee: u128,
+    pub by_copy: bool,
+}
+
+impl Sums {
+    pub fn new(amount: impl Into<u128>, fee: u128) -> Self {
+        Self { amount: amount.into(), fee, by_copy: false }
+    }
+
+    pub fn by_copy(amount: impl Into<u128>) -> Self {
+        Self { amount: amount.into(), fee: 0, by_copy: true }
+    }
+}
+
+impl Shop<'_> {
+    /// The first `limit` events after a cursor, or from the beginning.
+    pub fn events(&mut self, after: Option<Cursor>, limit: usize) -> Result<Vec<Event>, Error> {
+        let start = after.map_or(0, |cursor| cursor.number).to_be_bytes();
+        if self.rows.get::<Event>(Table::Events, &start)?.map(|event| event.cursor) != after {
+            return Err(Error::Cursor);
+        }
+        self.rows.list(Table::Events, &start, limit)
+    }
+
+    /// That of its latest event.
+    pub fn last_cursor(&mut self) -> Result<Option<Cursor>, Error> {
+        Ok(self.rows.last::<Event>(Table::Events)?.map(|event| event.cursor))
+    }
+
+    pub(super) fn record(&mut self, key: Key, order: &Order, kind: EventKind, sums: Sums) -> Result<(), Error> {
+        let number = self.last_cursor()?.map_or(0, |cursor| cursor.number) + 1;
+        let (cursor, Sums { amount, fee, by_copy }) = (Cursor { number, run: self.memory.run }, sums);
+        let (name, memo) = (order.name.clone(), order.invoice().and_then(|invoice| invoice.memo.clone()));
+        let time = self.memory.facts.now().max(order.began_at);
+        let event = Event { cursor, time, key, name, kind, amount, fee, memo, by_copy };
+        self.rows.put(Table::Events, &number.to_be_bytes(), &event)
+    }
+}

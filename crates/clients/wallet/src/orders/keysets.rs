@@ -1,0 +1,185 @@
+//! What a shop knows of each of the bank's keysets.
+
+use super::Error;
+use super::counters::{Counters, HIGH_START};
+use crate::{KeysetInfo, Refused};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ops::Index;
+use tallow_cashu::token::Coin;
+use tallow_cashu::{Code, KeysetId, fee};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keysets(pub BTreeMap<KeysetId, Entry>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// As it was last listed. Its `expired` also holds what refusals have said. No clock decides that.
+    pub info: KeysetInfo,
+    /// Whether the bank's latest list had it.
+    pub is_listed: bool,
+    /// The bank has refused outputs of it, whatever a lagging gateway lists.
+    pub is_retired: bool,
+    /// The bank has said that it has no such keyset, as after a recovery. It counts as expired unless it is listed again.
+    pub is_disowned: bool,
+    pub has_keys: bool,
+    pub counters: Counters,
+    /// Counters below this one are not used, and coins on them are swapped for others.
+    pub floor: u64,
+    /// The walks along its counters that are yet to end.
+    pub walks: Vec<Walk>,
+    /// A walk has begun since it stopped issuing, so no later coin of a lost copy's can be in it.
+    pub is_searched: bool,
+    /// The first counter of a swap that collided while a walk was under way.
+    #[serde(skip)]
+    pub collided: Option<u64>,
+    /// The bank has refused to refresh its coins, so the shop does not ask again until this time.
+    #[serde(skip)]
+    pub rests_until: u64,
+}
+
+/// A search for signed counters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Walk {
+    /// The [floor](Entry::floor) of the counters that it walks.
+    pub floor: u64,
+    pub next: u64,
+    /// It ends a gap after this, or after the shop's own next counter.
+    pub signed_end: u64,
+}
+
+impl Entry {
+    pub fn new(info: KeysetInfo) -> Self {
+        Self {
+            info,
+            is_listed: true,
+            is_retired: false,
+            is_disowned: false,
+            has_keys: false,
+            counters: Counters::default(),
+            floor: 0,
+            walks: Vec::new(),
+            is_searched: false,
+            collided: None,
+            rests_until: 0,
+        }
+    }
+
+    pub fn expiry(&self) -> u64 {
+        self.info.final_expiry.filter(|&expiry| expiry != 0).unwrap_or(u64::MAX)
+    }
+
+    /// Whether the bank has forgotten which spends had its coins.
+    pub fn is_archived(&self, time: u64) -> bool {
+        !self.is_listed && self.expiry() < time
+    }
+
+    /// Whether the bank will never again answer a restore of its outputs. That it is not listed is not enough: a
+    /// gateway that is cut off may leave out a keyset that is alive.
+    pub fn is_gone(&self) -> bool {
+        !self.is_listed && self.info.expired
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        self.info.frozen && !self.info.expired
+    }
+
+    pub fn disown(&mut self) {
+        (self.is_listed, self.info.expired, self.is_disowned) = (false, true, true);
+    }
+
+    pub fn go_high(&mut self) {
+        self.floor = HIGH_START;
+        self.counters.leave_below(HIGH_START);
+    }
+
+    /// Walks the counters that have this floor from `start`, or from wherever such a walk has got to if that is lower.
+    pub fn walk_from(&mut self, floor: u64, start: u64) {
+        match self.walks.iter_mut().find(|walk| walk.floor == floor) {
+            Some(walk) => walk.next = walk.next.min(start),
+            None => self.walks.push(Walk { floor, next: start, signed_end: start }),
+        }
+        self.walks.sort_by_key(|walk| std::cmp::Reverse(walk.floor));
+    }
+
+    /// Whether a walk may yet show that the next counters are signed.
+    pub fn awaits_walk(&self) -> bool {
+        self.walks.iter().any(|walk| walk.floor >= self.floor)
+    }
+}
+
+impl Index<KeysetId> for Keysets {
+    type Output = Entry;
+
+    fn index(&self, id: KeysetId) -> &Entry {
+        &self.0[&id]
+    }
+}
+
+impl Keysets {
+    pub fn entry(&mut self, id: KeysetId) -> &mut Entry {
+        self.0.get_mut(&id).expect("a shop has coins and outputs only of keysets that it knows")
+    }
+
+    /// The keyset for new outputs.
+    pub fn active(&self) -> Result<&Entry, Error> {
+        let is_usable = |it: &&Entry| it.is_listed && it.info.active && !it.is_retired && !it.info.expired;
+        self.0.values().filter(is_usable).max_by_key(|entry| entry.expiry()).ok_or(Error::NotReady)
+    }
+
+    /// Takes in what the bank's list says of the keysets that are known.
+    pub fn update(&mut self, listing: &[KeysetInfo]) {
+        for (id, entry) in &mut self.0 {
+            let listed = listing.iter().find(|info| info.id == *id);
+            entry.is_listed = listed.is_some();
+            if entry.is_listed && std::mem::take(&mut entry.is_disowned) {
+                entry.info.expired = false;
+            }
+            entry.info.active = listed.is_some_and(|info| info.active);
+            entry.info.frozen = listed.is_some_and(|info| info.frozen);
+            entry.info.expired |= listed.is_some_and(|info| info.expired);
+        }
+    }
+
+    pub fn fee(&self, inputs: &[Coin]) -> u128 {
+        fee(inputs.iter().map(|coin| self[coin.id].info.input_fee_ppk))
+    }
+
+    /// What `inputs` buy.
+    pub fn net(&self, inputs: &[Coin]) -> Result<u64, Error> {
+        u64::try_from(value(inputs).saturating_sub(self.fee(inputs))).map_err(|_| Error::Amount)
+    }
+
+    /// What a coin adds to a swap once its fee is paid, in thousandths. It is zero for one that cannot be spent now.
+    pub fn worth(&self, coin: &Coin) -> u128 {
+        let info = &self[coin.id].info;
+        let worth = (1000 * u128::from(coin.amount)).saturating_sub(info.input_fee_ppk.into());
+        if info.expired || info.frozen { 0 } else { worth }
+    }
+
+    /// Whether a coin has less than half the life of new ones.
+    pub fn is_stale(&self, coin: &Coin, time: u64) -> bool {
+        let life = |entry: &Entry| entry.expiry().saturating_sub(time);
+        self.active().is_ok_and(|active| life(&self[coin.id]) < life(active) / 2)
+    }
+
+    /// Learns what a refusal says about keysets. Returns whether the fault lay with the outputs' keyset alone.
+    pub fn learn(&mut self, refusal: &Refused, inputs: &[KeysetId], outputs: Option<KeysetId>) -> bool {
+        if refusal.is(Code::KeysetExpired) {
+            let oldest = inputs.iter().copied().chain(outputs).min_by_key(|id| self[*id].expiry());
+            oldest.inspect(|id| self.entry(*id).info.expired = true).is_some_and(|id| !inputs.contains(&id))
+        } else if let Some(id) = outputs {
+            // A look at the inputs has shown whether the keyset that the bank does not know is theirs.
+            let is_unknown = refusal.is(Code::KeysetUnknown) && !inputs.iter().any(|id| self[*id].is_disowned);
+            self.entry(id).is_listed &= !is_unknown;
+            self.entry(id).is_retired |= refusal.is(Code::KeysetInactive);
+            refusal.is(Code::KeysetInactive) || is_unknown
+        } else {
+            false
+        }
+    }
+}
+
+pub fn value<'a>(coins: impl IntoIterator<Item = &'a Coin>) -> u128 {
+    coins.into_iter().map(|coin| u128::from(coin.amount)).sum()
+}

@@ -1,0 +1,87 @@
+//! Tokens that the seed can make again.
+//!
+//! A payee sees a locked coin's nonce and blinding factor, so they cannot come from NUT-13's counters. They come from the
+//! payment's id and its [`Note`]. The swap that makes the token has the note, encrypted, in the witness of one input, where
+//! the bank keeps it as it does a [mark](crate::mark). A scan meets that input, reads the note and rebuilds the payment.
+
+use super::{Error, Note};
+use crate::{Id, Output, Seed, Source};
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use tallow_cashu::lock::{Condition, Witness, bind_nonce};
+use tallow_cashu::{Hex, KeysetId};
+
+impl Note {
+    pub(super) fn new(amount: u64, keyset: KeysetId, is_withdrawal: bool) -> Self {
+        Self { amount, keyset: std::array::from_fn(|index| keyset.as_bytes()[1 + index]), lock: None, is_withdrawal }
+    }
+
+    pub(super) fn is_of(&self, keyset: KeysetId) -> bool {
+        keyset.as_bytes()[1..].starts_with(&self.keyset)
+    }
+
+    /// The token's outputs. Those of a plain token do not depend on its amount, so a restore can tell what that was.
+    pub(super) fn outputs(&self, seed: &Seed, id: Id, keyset: KeysetId, amounts: &[u64]) -> Result<Vec<Output>, Error> {
+        let terms = Self { amount: self.lock.map_or(0, |_| self.amount), ..*self }.to_bytes(id);
+        let refund = || Hex(seed.refund_keys(id, self.amount)[0].public());
+        let lock = self.lock.map(|(payee, locktime)| Condition::to_key(payee).with_refund(locktime, refund()));
+        let output = |(&amount, index): (&u64, u8)| {
+            let [nonce, r] = seed.token_secrets(&terms, keyset, index);
+            let secret = match &lock {
+                Some(lock) => lock.to_secret(&bind_nonce(nonce, &keyset, amount))?,
+                None => Hex(nonce).to_string(),
+            };
+            Ok(Output::new(keyset, amount, secret, r).with_source(Source::Random))
+        };
+        amounts.iter().zip(0..).map(output).collect()
+    }
+
+    /// With the nonce and the tag, these 68 bytes fill a mark.
+    fn to_bytes(self, id: Id) -> Vec<u8> {
+        let (payee, locktime) = self.lock.unwrap_or((Hex([0; 33]), 0));
+        let fields = (id, self.amount, self.keyset, payee, locktime, self.is_withdrawal);
+        borsh::to_vec(&fields).expect("writing to memory cannot fail")
+    }
+
+    /// The witness that carries it. `random` must never repeat.
+    pub(super) fn seal(self, seed: &Seed, id: Id, random: [u8; 32]) -> String {
+        let (nonce, mut bytes): ([u8; NONCE_LEN], _) = (std::array::from_fn(|index| random[index]), self.to_bytes(id));
+        let sealing =
+            cipher(seed).seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut bytes);
+        sealing.expect("a note is short");
+        let (preimage, signature) = borsh::from_slice(&[&nonce[..], &bytes].concat()).expect("it has 96 bytes");
+        Witness { preimage: Some(preimage), signatures: vec![signature] }.to_json()
+    }
+
+    /// The payment and the note in a witness, if this seed sealed one there.
+    pub(super) fn open(seed: &Seed, witness: &str) -> Option<(Id, Self)> {
+        let Witness { preimage, signatures } = Witness::parse(Some(witness)).ok()?;
+        let mut bytes = [&preimage?.0[..], &signatures.first()?.0].concat();
+        let (nonce, sealed) = bytes.split_first_chunk_mut()?;
+        let fields = cipher(seed).open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::empty(), sealed).ok()?;
+        let (id, amount, keyset, payee, locktime, is_withdrawal) = borsh::from_slice(fields).ok()?;
+        Some((id, Self { amount, keyset, lock: (locktime > 0).then_some((payee, locktime)), is_withdrawal }))
+    }
+}
+
+fn cipher(seed: &Seed) -> LessSafeKey {
+    LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, &seed.note_key()).expect("the key has 32 bytes"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    proptest::proptest! {
+        #[test]
+        fn a_note_has_the_form_of_a_mark_and_only_its_seed_reads_it(
+            amount: u64, locktime in proptest::option::of(1..u64::MAX), is_withdrawal: bool, random: [u8; 32], text: String,
+        ) {
+            let (seed, id) = (Seed(Hex([1; 64])), Hex([2; 12]));
+            let note = Note { amount, keyset: [3; 6], lock: locktime.map(|it| (Hex([4; 33]), it)), is_withdrawal };
+            let witness = note.seal(&seed, id, random);
+            assert!(Witness::is_mark(&witness));
+            assert_eq!(Note::open(&seed, &witness), Some((id, note)));
+            assert_eq!((Note::open(&Seed(Hex([5; 64])), &witness), Note::open(&seed, &text)), (None, None));
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! The coins that are a shop's own, and the choice among them.
+
+use super::database::{Rows, Table};
+use super::keysets::{Keysets, value};
+use super::{Error, Key, Obstacle};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use tallow_cashu::limits::ARRAY_ITEMS_MAX;
+use tallow_cashu::token::Coin;
+use tallow_cashu::{Denomination, KeysetId, fee};
+
+/// Names a coin. One secret under two keysets is two coins.
+pub type CoinKey = (KeysetId, String);
+
+pub fn key_of(coin: &Coin) -> CoinKey {
+    (coin.id, coin.secret.clone())
+}
+
+pub fn row_key((keyset, secret): &CoinKey) -> Vec<u8> {
+    [keyset.as_bytes(), secret.as_bytes()].concat()
+}
+
+/// How sure the shop is that a coin is unspent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Belief {
+    Sure,
+    /// It counts, but a copy of the wallet may have spent it, so the bank is to be asked.
+    Doubted,
+    /// A walk has found it signed. It does not count until the bank has called it unspent.
+    Found,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Kept {
+    pub coin: Coin,
+    pub belief: Belief,
+    /// It is to be swapped at once, since a restore would miss it or a past payee may know it.
+    pub is_misplaced: bool,
+    /// The order that is spending it. Only that order's saved swap makes this last.
+    #[serde(skip)]
+    pub holder: Option<Key>,
+}
+
+/// It is held in memory whole, which refreshes keep small.
+#[derive(Default)]
+pub struct Purse {
+    coins: BTreeMap<CoinKey, Kept>,
+    changed: BTreeSet<CoinKey>,
+}
+
+impl Purse {
+    pub fn load(rows: &mut Rows) -> Result<Self, Error> {
+        let coins = rows.list::<Kept>(Table::Coins, &[], usize::MAX)?;
+        Ok(Self { coins: coins.into_iter().map(|kept| (key_of(&kept.coin), kept)).collect(), changed: BTreeSet::new() })
+    }
+
+    pub fn save(&mut self, rows: &mut Rows) -> Result<(), Error> {
+        std::mem::take(&mut self.changed).iter().try_for_each(|key| match self.coins.get(key) {
+            Some(kept) => rows.put(Table::Coins, &row_key(key), kept),
+            None => rows.remove(Table::Coins, &row_key(key)),
+        })
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Kept> + Clone {
+        self.coins.values()
+    }
+
+    pub fn get(&self, key: &CoinKey) -> Option<&Kept> {
+        self.coins.get(key)
+    }
+
+    /// A coin that is there already counts once.
+    pub fn add(&mut self, coin: Coin, belief: Belief, is_misplaced: bool) {
+        let key = key_of(&coin);
+        let kept = self.coins.entry(key.clone()).or_insert(Kept { coin, belief, is_misplaced, holder: None });
+        kept.is_misplaced |= is_misplaced;
+        if kept.belief != belief {
+            kept.belief = Belief::Doubted;
+        }
+        self.changed.insert(key);
+    }
+
+    pub fn remove(&mut self, key: &CoinKey) -> Option<Kept> {
+        self.coins.remove(key).inspect(|_| _ = self.changed.insert(key.clone()))
+    }
+
+    pub fn trust(&mut self, key: &CoinKey) {
+        if let Some(kept) = self.coins.get_mut(key).filter(|kept| kept.belief != Belief::Sure) {
+            kept.belief = Belief::Sure;
+            self.changed.insert(key.clone());
+        }
+    }
+
+    pub fn doubt_all(&mut self) {
+        for (key, kept) in self.coins.iter_mut().filter(|(_, kept)| kept.belief == Belief::Sure) {
+            kept.belief = Belief::Doubted;
+            self.changed.insert(key.clone());
+        }
+    }
+
+    pub fn hold(&mut self, coins: impl IntoIterator<Item = CoinKey>, holder: Key) {
+        for key in coins {
+            self.coins.entry(key).and_modify(|kept| kept.holder = Some(holder));
+        }
+    }
+
+    pub fn held_by(&self, holder: Key) -> Vec<Coin> {
+        self.iter().filter(|kept| kept.holder == Some(holder)).map(|kept| kept.coin.clone()).collect()
+    }
+
+    pub fn release(&mut self, holder: Key) {
+        self.coins.values_mut().for_each(|kept| _ = kept.holder.take_if(|it| *it == holder));
+    }
+
+    /// The coins that count, and that no order holds.
+    pub fn free(&self) -> impl Iterator<Item = &Coin> + Clone {
+        self.iter().filter(|kept| kept.holder.is_none() && kept.belief != Belief::Found).map(|kept| &kept.coin)
+    }
+
+    /// Chooses coins that buy at least `amount`, smallest first so that small change does not pile up. It fails only if
+    /// no choice of coins that fits in one request buys that much.
+    pub fn choose(&self, amount: u64, keysets: &Keysets) -> Result<Vec<Coin>, Obstacle> {
+        let mut coins: Vec<_> = self.free().filter(|coin| keysets.worth(coin) > 0).cloned().collect();
+        coins.sort_by_key(|coin| keysets.worth(coin));
+        let (usable, mut bought) = (&coins[coins.len().saturating_sub(ARRAY_ITEMS_MAX)..], 0);
+        let is_enough = |coin: &Coin| {
+            bought += keysets.worth(coin);
+            bought / 1000 >= u128::from(amount)
+        };
+        usable.iter().position(is_enough).map(|last| usable[..=last].to_vec()).ok_or_else(|| Obstacle::Funds {
+            needed: u128::from(amount) + keysets.fee(usable),
+            available: value(usable),
+            frozen: value(self.free().filter(|coin| keysets[coin.id].is_frozen())),
+        })
+    }
+}
+
+/// The amounts of the fewest coins that are worth `amount`, smallest first.
+pub fn fewest_coins(amount: u64) -> Vec<u64> {
+    Denomination::split(amount).map(Denomination::amount).collect()
+}
+
+/// The most coins that a token has.
+pub const TOKEN_COINS_MAX: usize = 64;
+
+/// The amounts of the fewest coins that leave exactly `amount` once their own fee is paid.
+pub fn amounts_with_fee(amount: u64, fee_ppk: u64) -> Result<Vec<u64>, Error> {
+    let total = |count: usize| u64::try_from(u128::from(amount) + fee(std::iter::repeat_n(fee_ppk, count))).ok();
+    let fits =
+        |count: usize| total(count).filter(|&total| (total.count_ones().into()..=total).contains(&(count as u64)));
+    let (count, total) = (1..=TOKEN_COINS_MAX).find_map(|count| Some((count, fits(count)?))).ok_or(Error::Amount)?;
+    let mut amounts = fewest_coins(total);
+    while let Some(largest) = amounts.last().copied().filter(|_| amounts.len() < count) {
+        amounts.splice(amounts.len() - 1.., [largest / 2; 2]);
+        amounts.sort_unstable();
+    }
+    Ok(amounts)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    proptest::proptest! {
+        #[test]
+        fn the_payee_is_left_with_exactly_the_amount(amount in 1..1u64 << 40, shift in 0..40u32, fee_ppk in 0..3000u64) {
+            let amount = (amount >> shift).max(1);
+            let amounts = amounts_with_fee(amount, fee_ppk).unwrap();
+            assert!(amounts.iter().all(|amount| amount.is_power_of_two()));
+            assert_eq!(u128::from(amounts.iter().sum::<u64>() - amount), fee(amounts.iter().map(|_| fee_ppk)));
+        }
+    }
+}

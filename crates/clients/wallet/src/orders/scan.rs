@@ -1,0 +1,241 @@
+//! Finding a seed's coins at the bank (NUT-09 and NUT-13), and bringing the purse into agreement with them.
+//!
+//! A scan walks each keyset's counters, and asks about every coin that it finds or the purse has. A shop scans from the
+//! start when it is restored or told to. When an answer shows that a copy of it has been at work, it scans only the counters
+//! that it does not know to be signed. A scan only finds money: no sale or payment is decided by what it misses.
+
+use super::counters::{GAP, HIGH_START};
+use super::database::Table;
+use super::keysets::{Entry, Walk};
+use super::purse::{Belief, key_of};
+use super::question::{Heard, Pause, Question, Step};
+use super::{Error, Key, Shop, Subject, Task};
+use crate::{Origin, Output, Source};
+use serde::{Deserialize, Serialize};
+use tallow_cashu::limits::ARRAY_ITEMS_MAX;
+use tallow_cashu::token::Coin;
+
+/// The smallest restore, of 31 outputs, costs a bank about as much as a large swap.
+const HALVINGS_MAX: u32 = 5;
+
+/// Whether past payees may know unsigned counters of the seed, and could take any coin that is made from them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Leaks {
+    /// They cannot.
+    #[default]
+    None,
+    /// They may in some keysets, where the shop has moved to counters from [`HIGH_START`].
+    Avoided,
+    /// They may in any keyset that the bank has now. The shop moves in all of them, with its coins.
+    Possible,
+}
+
+impl Leaks {
+    pub(super) fn walk_whole(self, entry: &mut Entry) {
+        entry.walks.clear();
+        entry.walk_from(0, 0);
+        if self != Self::None {
+            entry.walk_from(HIGH_START, HIGH_START);
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scan {
+    /// A walk ends after this many unsigned counters in a row.
+    gap: u64,
+    /// Whether it has had a confirmed list of keysets. A lost copy cannot have used a later one, and those may open faster
+    /// than they are walked. This is not saved, since the wallet may be a snapshot when it is next opened.
+    #[serde(skip)]
+    pub has_all_keysets: bool,
+}
+
+impl Shop<'_> {
+    /// Begins the scan of a shop that has just been made from words that were used before.
+    pub fn restore(&mut self, origin: Origin, gap: u64) -> Result<(), Error> {
+        if origin == Origin::Unknown {
+            self.note_leaks(Leaks::Possible);
+        }
+        self.rescan(gap)
+    }
+
+    pub(super) fn note_leaks(&mut self, leaks: Leaks) {
+        let stored = &mut self.memory.stored;
+        stored.leaks = stored.leaks.max(leaks);
+        if leaks == Leaks::Possible {
+            stored.keysets.0.values_mut().for_each(Entry::go_high);
+            self.relist();
+        }
+    }
+
+    /// Checks its coins and old withdrawals against the bank and looks for other coins, until `gap` counters in a row are
+    /// unsigned. A scan that is under way with a longer gap goes on with this one.
+    pub fn rescan(&mut self, gap: u64) -> Result<(), Error> {
+        if self.scan_gap().is_none_or(|longer| longer <= gap) {
+            let leaks = self.memory.stored.leaks;
+            self.memory.stored.keysets.0.values_mut().for_each(|entry| leaks.walk_whole(entry));
+        }
+        self.begin_scan(gap);
+        self.memory.exchanges.remove(&Subject::Scan);
+        self.rows.list(Table::PaidOut, &[], usize::MAX)?.into_iter().try_for_each(|key: Key| self.check(key))
+    }
+
+    /// Tells it that the wallet has been copied since it was last used, so that the original may have gone on.
+    pub fn suspect_copy(&mut self) -> Result<(), Error> {
+        for (key, job) in self.memory.jobs.iter_mut().filter(|(_, job)| job.order.swap.is_some()) {
+            if let Task::Receive(receive) = &mut job.order.task {
+                receive.may_be_copys = true;
+                self.memory.exchanges.remove(&Subject::Order(*key));
+            }
+        }
+        let changed: Vec<_> = self.working().map(|(key, order)| (key, order.clone())).collect();
+        changed.into_iter().try_for_each(|(key, order)| self.file(key, order))?;
+        self.scan_unknown();
+        Ok(())
+    }
+
+    /// Scans because an answer has shown that a copy of the wallet has been at work.
+    pub(super) fn suspect(&mut self) {
+        self.memory.was_surprised |= self.memory.stored.scan.is_none();
+        self.scan_unknown();
+    }
+
+    fn scan_unknown(&mut self) {
+        let stored = &mut self.memory.stored;
+        for entry in stored.keysets.0.values_mut() {
+            entry.walk_from(entry.floor, entry.counters.first_unsigned().max(entry.floor));
+            if stored.leaks != Leaks::None && entry.floor == 0 {
+                entry.walk_from(HIGH_START, HIGH_START);
+            }
+        }
+        match self.memory.stored.scan {
+            Some(_) => self.memory.purse.doubt_all(),
+            None => self.begin_scan(self.memory.stored.reach + 1),
+        }
+    }
+
+    fn begin_scan(&mut self, gap: u64) {
+        self.memory.stored.scan = Some(Scan { gap, has_all_keysets: false });
+        self.memory.purse.doubt_all();
+        self.relist();
+    }
+
+    /// The gap of the scan that is under way.
+    pub fn scan_gap(&self) -> Option<u64> {
+        self.memory.stored.scan.map(|scan| scan.gap)
+    }
+
+    /// Whether an answer has made it scan since it was opened.
+    pub fn was_surprised(&self) -> bool {
+        self.memory.was_surprised
+    }
+
+    pub(super) fn scan_awaits_listing(&self) -> bool {
+        self.memory.stored.scan.is_some_and(|scan| !scan.has_all_keysets)
+    }
+
+    /// Walks once along the unsigned counters of each keyset that has stopped issuing. No swap will collide there with
+    /// those of a lost copy, whose coins would otherwise expire unnoticed.
+    pub(super) fn search_retired_keysets(&mut self) -> Result<(), Error> {
+        let active = self.keysets().active()?;
+        let (id, expiry) = (active.info.id, active.expiry());
+        for entry in self.memory.stored.keysets.0.values_mut().filter(|it| it.info.id != id && it.expiry() <= expiry) {
+            if !std::mem::replace(&mut entry.is_searched, true) && !entry.info.expired {
+                entry.walk_from(entry.floor, entry.counters.first_unsigned().max(entry.floor));
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether there is something to ask for a scan, and nothing is being asked.
+    pub(super) fn is_scan_idle(&self) -> bool {
+        let has_work = || self.next_to_walk().is_some() || self.memory.purse.iter().any(|it| it.belief != Belief::Sure);
+        !self.has_asked(Subject::Scan) && has_work()
+    }
+
+    /// Swaps wait for the active keyset's walk. After it, coins that expire first are looked for first.
+    fn next_to_walk(&self) -> Option<&Entry> {
+        let due = self.keysets().0.values().filter(|it| !it.walks.is_empty() && (it.has_keys || !it.is_listed));
+        due.min_by_key(|it| (!(it.info.active && it.awaits_walk()), it.info.expired, it.expiry()))
+    }
+
+    pub(super) fn scan(&mut self, heard: &mut Heard) -> Step<()> {
+        let is_answered = |coin: &Coin| heard.states.contains_key(&key_of(coin));
+        let answered: Vec<_> = self.unchecked().filter(|coin| is_answered(coin)).cloned().collect();
+        let look = std::mem::take(heard).look(&answered, false)?;
+        look.unspent.iter().for_each(|coin| self.memory.purse.trust(&key_of(coin)));
+        self.drop_spent(&look, None)?;
+        heard.look(&self.unchecked().cloned().collect::<Vec<_>>(), false)?;
+
+        while let Some(entry) = self.next_to_walk() {
+            let (id, counters) = (entry.info.id, self.next_counters(entry, entry.walks[0]));
+            let walks = &mut self.memory.stored.keysets.entry(id).walks;
+            let Some(&first) = counters.first() else {
+                walks.remove(0);
+                continue;
+            };
+            walks[0].next = first;
+            return Err(Pause::Ask(Question::Restore(self.seed().outputs(id, counters.into_iter().map(|it| (it, 1))))));
+        }
+        let is_walked = self.keysets().0.values().all(|entry| entry.walks.is_empty());
+        self.memory.stored.scan.take_if(|scan| scan.has_all_keysets && is_walked);
+        Ok(())
+    }
+
+    fn unchecked(&self) -> impl Iterator<Item = &Coin> {
+        self.memory.purse.iter().filter(|kept| kept.belief != Belief::Sure).map(|kept| &kept.coin)
+    }
+
+    fn next_counters(&self, entry: &Entry, walk: Walk) -> Vec<u64> {
+        if entry.is_gone() || !entry.has_keys {
+            return Vec::new();
+        }
+        // Only low counters can have very long gaps, and those matter only in a keyset that has issued and is alive.
+        let has_issued = self.keysets().active().is_ok_and(|active| entry.expiry() <= active.expiry());
+        let gap = self.scan_gap().unwrap_or(self.memory.stored.reach + 1);
+        let gap = if walk.floor == 0 && has_issued && !entry.info.expired { gap } else { gap.min(GAP) };
+        let used_end = if walk.floor == entry.floor { entry.counters.next() } else { 0 };
+        // Without cause, the bank is not shown which of its signatures are one shop's.
+        let is_wanted = |counter: &u64| self.scan_gap().is_some() || entry.counters.is_unsigned(*counter);
+        let counters = walk.next..walk.signed_end.max(used_end).saturating_add(gap);
+        counters.filter(is_wanted).take(ARRAY_ITEMS_MAX >> self.memory.halvings).collect()
+    }
+
+    /// A slow bank may never answer the largest restore in time, so silence halves the size and an answer doubles it.
+    pub(super) fn ask_less(&mut self, asked: usize) {
+        self.memory.halvings = (0..HALVINGS_MAX).find(|it| ARRAY_ITEMS_MAX >> it < asked).unwrap_or(HALVINGS_MAX);
+    }
+
+    /// Takes in the answer to a walk's question: the coins that were `found`, each with its place among the `outputs`.
+    pub(super) fn take_walked(&mut self, outputs: &[Output], found: Vec<(usize, Coin)>) -> Result<(), Error> {
+        let counter = |place: usize| if let Source::Counter(counter) = outputs[place].source { counter } else { 0 };
+        let (id, first) = (outputs[0].message.id, counter(0));
+        let (is_scanning, has_floors) = (self.scan_gap().is_some(), self.memory.stored.leaks != Leaks::None);
+        let floor = if has_floors && first >= HIGH_START { HIGH_START } else { 0 };
+        self.memory.halvings = self.memory.halvings.saturating_sub(1);
+        let entry = self.memory.stored.keysets.entry(id);
+        if let Some(walk) = entry.walks.iter_mut().find(|walk| walk.floor == floor) {
+            walk.signed_end = found.last().map_or(0, |(place, _)| counter(*place) + 1).max(walk.signed_end);
+            // Otherwise it has been sent back since it asked.
+            if walk.next == first {
+                walk.next = counter(outputs.len() - 1) + 1;
+            }
+        }
+        if !found.is_empty() && floor > entry.floor {
+            entry.go_high();
+        }
+        let mut has_news = false;
+        for (place, coin) in found {
+            let entry = self.memory.stored.keysets.entry(id);
+            let (is_news, is_misplaced) = (entry.counters.is_unsigned(counter(place)), floor < entry.floor);
+            if entry.counters.find(counter(place)) && (is_scanning || is_news) {
+                has_news = true;
+                self.keep(coin, Belief::Found, is_misplaced)?;
+            }
+        }
+        if has_news && !is_scanning {
+            self.suspect();
+        }
+        Ok(())
+    }
+}

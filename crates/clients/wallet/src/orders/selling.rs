@@ -1,0 +1,177 @@
+//! Sales: the invoices that a shop writes, and whether each is paid.
+//!
+//! The bank decides that. The swap that collects a sale has a name which every copy of the wallet derives alike, and the
+//! bank lets only one swap have it.
+
+use super::counters::HIGH_START;
+use super::events::Sums;
+use super::purse::fewest_coins;
+use super::question::{Heard, Pause, Step};
+use super::shop::{Exchange, Job};
+use super::{Ending, Error, EventKind, Key, Order, OrderId, Sale, Shop, Task};
+use crate::{Id, Invoice, LOCK_SECONDS_MAX, Output};
+use tallow_cashu::{Hex, SaleId};
+
+/// Among so many of the latest counters the outputs of a recalled invoice are looked for, and so many at a time.
+const SEARCHED_MAX: u64 = 20_000;
+const SEARCHED_TOGETHER: usize = 2000;
+
+pub fn check_amount(amount: u64) -> Result<(), Error> {
+    (1..1 << 63).contains(&amount).then_some(()).ok_or(Error::Amount)
+}
+
+pub fn check_lock(seconds: Option<u32>) -> Result<(), Error> {
+    seconds.is_none_or(|it| it <= LOCK_SECONDS_MAX).then_some(()).ok_or(Error::Invoice("its lock lasts over a week"))
+}
+
+impl Shop<'_> {
+    /// The id of the order that its caller gave this name. It is that of the order's invoice, if it has one.
+    pub fn id_of(&self, name: &OrderId) -> Id {
+        let nonce = self.seed().order_nonce(name.as_str());
+        Invoice::id_for(&self.seed().digest_of_no_outputs(nonce), &nonce.0)
+    }
+
+    /// Fails if `name` is that of an order on the other side than `key`.
+    pub(super) fn check_side(&mut self, name: Option<&OrderId>, key: Key) -> Result<(), Error> {
+        let other = if matches!(key, Key::In(_)) { Key::Out(key.id()) } else { Key::In(key.id()) };
+        let is_taken = name.is_some() && self.order(other)?.is_some_and(|order| order.name.is_some());
+        (!is_taken).then_some(()).ok_or(Error::Conflict)
+    }
+
+    /// Writes an invoice. Without a name it differs from every other. With `lock_seconds`, the coins are locked to this
+    /// shop for that long.
+    pub fn invoice(
+        &mut self,
+        name: Option<&OrderId>,
+        amount: u64,
+        memo: Option<String>,
+        lock_seconds: Option<u32>,
+    ) -> Result<Invoice, Error> {
+        check_amount(amount)?;
+        check_lock(lock_seconds)?;
+        let nonce = match name {
+            Some(name) => self.seed().order_nonce(name.as_str()),
+            None => self.fresh_id(),
+        };
+        let outputs = self.seed().digest_of_no_outputs(nonce);
+        let id = Invoice::id_for(&outputs, &nonce.0);
+        self.check_side(name, Key::In(id))?;
+        let invoice = match self.sale(Some(id))?.and_then(|(_, sale)| sale.invoice) {
+            Some(it)
+                if (it.amount, &it.memo, it.lock.as_ref().map(|it| it.seconds)) == (amount, &memo, lock_seconds) =>
+            {
+                it
+            }
+            Some(_) => return Err(Error::Conflict),
+            None => {
+                self.now()?;
+                let (mint, keyset, seed) =
+                    (self.settings().mint.clone(), self.keysets().active()?.info.id, self.seed());
+                let invoice = Invoice { mint, keyset, amount, memo, outputs, lock: None, nonce: Some(nonce) };
+                let invoice = invoice.marked_by(Hex(seed.mark_key(id, amount).public()));
+                match lock_seconds {
+                    Some(it) => invoice.locked(Hex(seed.payee_keys(id, amount)[0].public()), it, &seed.identity()),
+                    None => invoice,
+                }
+            }
+        };
+        let sale = Sale { invoice: Some(invoice.clone()), outputs: Vec::new() };
+        self.file_sale(id, name, self.memory.facts.time, sale).map(|()| invoice)
+    }
+
+    /// Makes a sale, or adds a name or an invoice to one that has none.
+    pub(super) fn file_sale(&mut self, id: Id, name: Option<&OrderId>, time: u64, sale: Sale) -> Result<(), Error> {
+        let mut order = self.order(Key::In(id))?.unwrap_or(Order::new(None, time, Task::Sale(Sale::default())));
+        let Task::Sale(known) = &mut order.task else { return Err(Error::Conflict) };
+        if let (None, Some(invoice)) = (&known.invoice, &sale.invoice) {
+            let is_other = |(_, order): (Key, &Order)| matches!(&order.task, Task::Receive(it) if it.order == Some(id) && it.amount != invoice.amount);
+            let is_paid_otherwise =
+                matches!(order.ending, Some(Ending::Cleared { amount, .. }) if amount != invoice.amount);
+            if is_paid_otherwise || self.working().any(is_other) {
+                return Err(Error::Conflict);
+            }
+            *known = sale;
+        }
+        order.name = order.name.or(name.cloned());
+        self.file(Key::In(id), order)
+    }
+
+    pub(super) fn sale(&mut self, id: Option<Id>) -> Result<Option<(Order, Sale)>, Error> {
+        let order = id.map(|id| self.order(Key::In(id))).transpose()?.flatten();
+        Ok(order.and_then(|order| if let Task::Sale(sale) = order.task.clone() { Some((order, sale)) } else { None }))
+    }
+
+    /// Takes an invoice for its own again, if it has lost the record of one that bears its key.
+    pub fn recall(&mut self, invoice: &Invoice) -> Result<(), Error> {
+        let (id, seed) = (invoice.id(), self.seed());
+        let is_own = match (invoice.mark_key(), &invoice.lock) {
+            (Some(key), _) if key != Hex(seed.mark_key(id, invoice.amount).public()) => false,
+            (_, Some(lock)) => lock.payee == Hex(seed.identity().public()) && invoice.is_genuine(),
+            (key, None) => key.is_some(),
+        };
+        if !is_own || self.sale(Some(id))?.is_some_and(|(_, sale)| sale.invoice.is_some()) {
+            return Ok(());
+        }
+        let outputs = if invoice.mark_key().is_some() { Vec::new() } else { self.find_outputs(invoice)? };
+        self.file_sale(id, None, 0, Sale { invoice: Some(invoice.clone()), outputs })
+    }
+
+    /// The outputs that an invoice names, if they are on recent counters and the bank may still sign them.
+    fn find_outputs(&self, invoice: &Invoice) -> Result<Vec<Output>, Error> {
+        self.now()?;
+        let Some(entry) = self.keysets().0.get(&invoice.keyset).filter(|entry| !entry.info.expired) else {
+            return self.knows_all_keysets().then(Vec::new).ok_or(Error::NotReady);
+        };
+        let (amounts, end) = (fewest_coins(invoice.amount), entry.counters.next() + super::GAP);
+        let low = (entry.floor == HIGH_START).then_some(0..SEARCHED_MAX);
+        let ranges = [end.saturating_sub(SEARCHED_MAX).max(entry.floor)..end].into_iter().chain(low);
+        let find = |start: u64| {
+            let counters = start..start + (SEARCHED_TOGETHER + amounts.len()) as u64;
+            let all = self.seed().outputs(invoice.keyset, counters.map(|counter| (counter, 1)));
+            let place = all.windows(amounts.len()).position(|row| Output::digest_as(row, &amounts) == invoice.outputs);
+            place.map(|place| start + place as u64)
+        };
+        match ranges.flat_map(|range| range.step_by(SEARCHED_TOGETHER)).find_map(find) {
+            Some(first) => Ok(self.seed().outputs(invoice.keyset, (first..).zip(amounts))),
+            None => entry.walks.is_empty().then(Vec::new).ok_or(Error::NotReady),
+        }
+    }
+
+    /// The names under which a token of this amount may have paid a sale: that of its invoice, and that of an order that
+    /// any amount pays. A copy of the wallet may have known it as either.
+    pub(super) fn sale_names(&self, id: Id, amount: u64) -> [SaleId; 2] {
+        [amount, 0].map(|amount| self.seed().sale_id(id, amount))
+    }
+
+    /// Asks the bank whether a sale is paid. If this shop did not do that, a copy has, whose coins it then looks for.
+    pub(super) fn is_paid_at_bank(&mut self, id: Id, amount: u64, heard: &Heard) -> Step<bool> {
+        let names = self.sale_names(id, amount);
+        if !heard.is_used(&names)? {
+            return Ok(false);
+        }
+        let has_name = |(_, order): (Key, &Order)| order.swap.as_ref()?.sale.filter(|it| names.contains(it));
+        if self.working().any(|order| has_name(order).is_some()) {
+            return Err(Pause::Wait);
+        }
+        Ok(true)
+    }
+
+    pub(super) fn look_up_sale(&mut self, key: Key, job: &mut Job, exchange: &mut Exchange) -> Step<Option<Ending>> {
+        let amount = job.order.invoice().map_or(0, |invoice| invoice.amount);
+        if !self.is_paid_at_bank(key.id(), amount, &exchange.heard)? {
+            return Ok(None);
+        }
+        self.suspect();
+        self.record(key, &job.order, EventKind::Paid, Sums::by_copy(amount))?;
+        Ok(Some(Ending::Cleared { amount, by_copy: true }))
+    }
+
+    /// Ends a sale as paid, if the shop has it and it is open. Returns it then.
+    pub(super) fn close_sale(&mut self, id: Id, amount: u64, by_copy: bool) -> Result<Option<Order>, Error> {
+        let Some((mut order, _)) = self.sale(Some(id))?.filter(|(order, _)| order.ending.is_none()) else {
+            return Ok(None);
+        };
+        order.ending = Some(Ending::Cleared { amount, by_copy });
+        self.file(Key::In(id), order.clone()).map(|()| Some(order))
+    }
+}

@@ -1,0 +1,166 @@
+//! A database of shops, and the turns in which it changes.
+
+use super::database::{Database, Table};
+use super::shop::{Memory, Settings, Shop};
+use super::{Error, Request, Ticket};
+use crate::{Answer, Outcome};
+use std::collections::{BTreeMap, BTreeSet};
+use tallow_disk::Disk;
+
+/// The name of the one shop in a wallet that the commands have made.
+pub const MAIN: &str = "main";
+
+/// Any number of shops, each with its own seed, in one file.
+///
+/// Each way of opening one takes `entropy`: random bytes that are new every time, by which a copy of the wallet avoids
+/// repeating itself.
+pub struct Wallet {
+    database: Database,
+    entropy: [u8; 32],
+    /// The shops that have been opened, by number.
+    shops: BTreeMap<u32, Memory>,
+    numbers: BTreeMap<String, u32>,
+    /// How often a shop has been read into memory. Each time it draws other random bytes.
+    openings: u64,
+    requests: Vec<Request>,
+}
+
+impl std::fmt::Debug for Wallet {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Wallet").finish_non_exhaustive()
+    }
+}
+
+impl Wallet {
+    /// Whether the folder has one.
+    pub fn exists(disk: &dyn Disk) -> Result<bool, Error> {
+        Database::exists(disk)
+    }
+
+    /// Makes a wallet with what its first turn puts in it. If that fails or is cut short, the folder has no wallet.
+    pub fn create(
+        disk: &dyn Disk,
+        entropy: [u8; 32],
+        fill: impl FnOnce(&mut Turn) -> Result<(), Error>,
+    ) -> Result<Self, Error> {
+        if Self::exists(disk)? {
+            return Err(Error::Exists);
+        }
+        let mut wallet = Self::new(Database::draft(disk)?, entropy);
+        wallet.turn(fill)?;
+        Database::publish(disk).map(|()| wallet)
+    }
+
+    /// Opens a wallet. A shop carries on with whatever it was doing once a turn has [named](Turn::shop) it.
+    pub fn open(disk: &dyn Disk, entropy: [u8; 32]) -> Result<Self, Error> {
+        if !Self::exists(disk)? {
+            return Err(Error::Missing);
+        }
+        Ok(Self::new(Database::open(disk)?, entropy))
+    }
+
+    fn new(database: Database, entropy: [u8; 32]) -> Self {
+        Self { database, entropy, shops: BTreeMap::new(), numbers: BTreeMap::new(), openings: 0, requests: Vec::new() }
+    }
+
+    /// Writes a copy of the database into another folder, in place of any that is there.
+    pub fn backup(&mut self, disk: &dyn Disk) -> Result<(), Error> {
+        self.database.copy_to(disk)
+    }
+
+    /// Gives orders and answers, moves every shop that they touch as far as it can go, and commits all that at once. So
+    /// whatever this returns is on disk, and so is the cause of every [request](Self::requests).
+    pub fn turn<T>(&mut self, work: impl FnOnce(&mut Turn) -> Result<T, Error>) -> Result<T, Error> {
+        let mut turn = Turn { wallet: self, touched: BTreeSet::new() };
+        let result = match work(&mut turn) {
+            Err(error) if error.is_of_storage() => Err(error),
+            result => turn.end().and(result),
+        };
+        if result.as_ref().is_err_and(Error::is_of_storage) {
+            self.database.roll_back();
+            (self.shops, self.numbers, self.requests) = Default::default();
+        }
+        result
+    }
+
+    /// A turn that is about one shop.
+    pub fn with_shop<T>(&mut self, name: &str, work: impl FnOnce(&mut Shop) -> Result<T, Error>) -> Result<T, Error> {
+        self.turn(|turn| work(&mut turn.shop(name)?))
+    }
+
+    /// Takes the requests that turns have made since the last call. Each is to be [answered](Turn::answer).
+    pub fn requests(&mut self) -> Vec<Request> {
+        std::mem::take(&mut self.requests)
+    }
+}
+
+/// A wallet between two commits.
+pub struct Turn<'a> {
+    wallet: &'a mut Wallet,
+    touched: BTreeSet<u32>,
+}
+
+impl Turn<'_> {
+    /// Adds a shop. If its seed has been used before, [restore](Shop::restore) it in the same turn.
+    pub fn add_shop(&mut self, name: &str, settings: Settings) -> Result<Shop<'_>, Error> {
+        let mut rows = self.wallet.database.rows(0);
+        if rows.get::<(String, u32)>(Table::Shops, name.as_bytes())?.is_some() {
+            return Err(Error::Exists);
+        }
+        let number = rows.get(Table::Shop, &[])?.unwrap_or(0u32) + 1;
+        rows.put(Table::Shop, &[], &number)?;
+        rows.put(Table::Shops, name.as_bytes(), &(name, number))?;
+        Memory::create(&mut self.wallet.database.rows(number), settings)?;
+        self.shop(name)
+    }
+
+    /// The names of all shops.
+    pub fn shop_names(&mut self) -> Result<Vec<String>, Error> {
+        let shops = self.wallet.database.rows(0).list::<(String, u32)>(Table::Shops, &[], usize::MAX)?;
+        Ok(shops.into_iter().map(|(name, _)| name).collect())
+    }
+
+    /// The shop of this name.
+    pub fn shop(&mut self, name: &str) -> Result<Shop<'_>, Error> {
+        let Wallet { database, entropy, shops, numbers, openings, .. } = &mut *self.wallet;
+        if !numbers.contains_key(name) {
+            let (name, number) = database.rows(0).get(Table::Shops, name.as_bytes())?.ok_or(Error::Missing)?;
+            *openings += 1;
+            shops.insert(number, Memory::load(&mut database.rows(number), number, *entropy, *openings)?);
+            numbers.insert(name, number);
+        }
+        let number = numbers[name];
+        Ok(self.numbered(number).expect("it has just been opened"))
+    }
+
+    fn numbered(&mut self, number: u32) -> Option<Shop<'_>> {
+        let memory = self.wallet.shops.get_mut(&number)?;
+        self.touched.insert(number);
+        Some(Shop { rows: self.wallet.database.rows(number), memory })
+    }
+
+    /// Takes in the outcome of a request. If that is no answer after all, returns why: [`retry`](Self::retry) it after a
+    /// [pause](crate::backoff).
+    pub fn answer(&mut self, ticket: Ticket, outcome: Outcome<Answer>) -> Result<Option<String>, Error> {
+        self.numbered(ticket.shop).map_or(Ok(None), |mut shop| shop.answer(ticket, outcome))
+    }
+
+    /// Gives up on a request. The shop makes it again under a new ticket, or an easier one in its place.
+    pub fn retry(&mut self, ticket: Ticket) {
+        if let Some(mut shop) = self.numbered(ticket.shop) {
+            shop.retry(ticket);
+        }
+    }
+
+    fn end(mut self) -> Result<(), Error> {
+        let mut requests = Vec::new();
+        for number in self.touched.clone() {
+            let mut shop = self.numbered(number).expect("a shop stays open for the whole turn");
+            shop.plan(&mut requests)?;
+            shop.save()?;
+        }
+        self.wallet.database.commit()?;
+        self.wallet.requests.append(&mut requests);
+        Ok(())
+    }
+}
