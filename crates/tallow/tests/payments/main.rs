@@ -3,10 +3,12 @@
 
 #![cfg(test)]
 
+mod accounts;
 mod commands;
 mod files;
 mod link;
 mod nutshell;
+mod orders;
 mod routes;
 mod shortfalls;
 mod statuses;

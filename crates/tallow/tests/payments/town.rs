@@ -29,6 +29,30 @@ impl Town {
         issue(&self.path("bank"), amount)
     }
 
+    /// Runs a command on the bank's folder, and returns what it printed. It must succeed.
+    pub fn operate(&self, arguments: &[&str]) -> String {
+        let reply = Reply::from(Command::new(PROGRAM).args(arguments).current_dir(self.path("bank")).output().unwrap());
+        assert_eq!(reply.status, 0, "{reply:?}");
+        reply.out
+    }
+
+    /// A folder that cannot tell that it is old, as after a snapshot of the disk. It has the very files, and `user` goes on
+    /// with copies.
+    pub fn snapshot(&self, user: &User, name: &str) -> User {
+        let snapshot = User::new(self.path(name));
+        std::fs::rename(&user.folder, &snapshot.folder).unwrap();
+        copy_folder(&snapshot, user);
+        user.ok(&["balance"]);
+        snapshot
+    }
+
+    /// A wallet that is made from the words of the one with this name.
+    pub fn restored(&self, name: &str) -> User {
+        let reply = self.restore(name, &[]);
+        assert_eq!(reply.status, 0, "{reply:?}");
+        User::new(self.path(&format!("{name}-restored")))
+    }
+
     /// A new wallet with 100 sat, whose words are in the file `NAME.words`.
     pub fn user(&self, name: &str) -> User {
         let user = User::new(self.path(name));

@@ -70,6 +70,18 @@ impl User {
         reply.out
     }
 
+    /// The same with `--json`.
+    pub fn json(&self, arguments: &[&str]) -> serde_json::Value {
+        self.ok(&[arguments, &["--json"]].concat()).parse().unwrap()
+    }
+
+    /// The coins that its balance counts.
+    pub fn coins(&self) -> Vec<tallow_cashu::token::Coin> {
+        use tallow_wallet::orders::{MAIN, Wallet};
+        let disk = tallow_disk::OsDisk::new(&self.folder).unwrap();
+        Wallet::open(&disk, tallow_wallet::random()).unwrap().with_shop(MAIN, |shop| Ok(shop.coins())).unwrap()
+    }
+
     /// What [`User::insist`] printed.
     pub fn run(&self, arguments: &[&str]) -> String {
         self.insist(arguments).out

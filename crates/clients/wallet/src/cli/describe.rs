@@ -1,52 +1,61 @@
 //! The words in which `tallow wallet` reports to people.
 
-use crate::deal::MAY_BE_PAID;
-use crate::{Closing, Finding, Id, Invoice, Received, ShortLock};
+use crate::orders::{Ending, Obstacle, Reason, ShortLock};
+use crate::{Finding, Id, Invoice};
 use std::time::{Duration, UNIX_EPOCH};
-use tallow_cashu::Code;
+use tallow_cashu::amount::{figure, show};
 use tallow_client::quoted;
 
-/// A remark on a payment whose spend could not be the invoice's own.
-pub const KEYSET_REPLACED: &str = "The bank has replaced the invoice's keyset, after which its payee collects by a spend \
-    that the invoice does not name. Ask the payee before you pay again.";
-
-/// A remark on a payment that failed before the bank could say whether a lost wallet had made it.
-pub const MAY_HAVE_PAID: &str =
-    "Another copy of this wallet may have paid this invoice. Ask the payee before you pay it in another way.";
-
-/// One line that starts with `cleared`, `refused`, `not paid`, `untraced`, `back` or `taken`.
-pub fn closing(closing: &Closing, unit: &str) -> String {
-    match closing {
-        Closing::Cleared { amount } => format!("cleared: {amount} {unit}"),
-        Closing::Refused { refusal, evidence } if !evidence.coins.is_empty() => {
-            format!("refused for good: {refusal}; {}", finding(evidence.finding()))
+/// One line that starts with `cleared`, `refused for good`, `not paid`, `untraced`, `back` or `taken`. `found` is what the bank's
+/// receipts say, if it gave any.
+pub fn ending(ending: &Ending, found: Option<Finding>, unit: &str) -> String {
+    let who = finding(found.unwrap_or_default(), unit);
+    match ending {
+        Ending::Cleared { amount, .. } => format!("cleared: {}", show(*amount, unit)),
+        Ending::Refused(why) if found.is_some() => format!("refused for good: {}; {who}", reason(why)),
+        Ending::Refused(why) => format!("refused for good: {}", reason(why)),
+        Ending::CalledOff => "not paid: it was called off".into(),
+        Ending::NotStarted(why) => format!("not paid: {}", obstacle(why, unit)),
+        Ending::MadeByCopy => "untraced: another copy of this wallet has made the token. Ask the payee".into(),
+        Ending::Unproven => {
+            "untraced: the bank cannot say who got the token. If this wallet did, the money is in its balance. Ask the other party".into()
         }
-        Closing::Refused { refusal, evidence } => {
-            let why = match evidence.invoice {
-                Some(_) if refusal.is(Code::AlreadySigned) && refusal.detail != MAY_BE_PAID => {
-                    "; another token has paid the invoice, or this folder was an old copy when it wrote it"
-                }
-                _ => "",
-            };
-            format!("refused for good: {refusal}{why}")
-        }
-        Closing::NotPaid { reason } => format!("not paid: {reason}"),
-        Closing::Untraced => {
-            "untraced: another copy of this wallet may have paid. Ask the payee, and for a new invoice if it has not".into()
-        }
-        Closing::Unproven => {
-            "untraced: the token's keyset is archived, so the bank cannot say who got it. If this wallet did, the money is in its balance. Ask the other party".into()
-        }
-        Closing::Back { amount } => format!("back: {amount} {unit} is in the wallet, and the token is void"),
-        Closing::Taken { evidence, back: 0 } => format!("taken: {}", finding(evidence.finding())),
-        Closing::Taken { evidence, back } => {
-            format!("taken: {}; {back} {unit} came back", finding(evidence.finding()))
-        }
+        Ending::Back { amount } => format!("back: {} is in the wallet, and the token is void", show(*amount, unit)),
+        Ending::Taken { back: 0, .. } => format!("taken: {who}"),
+        Ending::Taken { back, .. } => format!("taken: {who}; {} came back", show(*back, unit)),
     }
 }
 
+fn reason(reason: &Reason) -> String {
+    match reason {
+        Reason::Spent(_) => "the coins are already spent (code 11001)".into(),
+        Reason::SalePaid => "another token has paid the invoice or order".into(),
+        Reason::InvoiceLapsed => "the invoice has lapsed, and the token stays its payer's; write a new invoice".into(),
+        Reason::OtherTerms => "this order's id has been used with other terms".into(),
+        Reason::Expired => "the coins have expired".into(),
+        Reason::Cancelled => "the bank has cancelled the deposit".into(),
+        Reason::Bank(refusal) => refusal.to_string(),
+    }
+}
+
+pub fn obstacle(obstacle: &Obstacle, unit: &str) -> String {
+    match obstacle {
+        Obstacle::Funds { needed, available, .. } => {
+            format!("this needs {}, fees included, and the wallet has {} to spend", show(*needed, unit), show(*available, unit))
+        }
+        Obstacle::Frozen => "the bank has frozen the token's coins".into(),
+        Obstacle::LockTooLong => "the invoice's lock would last until the coins were about to expire".into(),
+        Obstacle::Bank(refusal) => format!("the bank refused: {refusal}"),
+    }
+}
+
+pub fn wrong_amount(asked: u64, worth: u128, fee: u128, unit: &str) -> String {
+    let less = if fee > 0 { format!(", less a fee of {}", show(fee, unit)) } else { String::new() };
+    format!("the token cannot be received: it is worth {}{less}, and its invoice is for {}", show(worth, unit), show(asked, unit))
+}
+
 /// Who got the coins.
-pub fn finding(Finding { by_invoice, to_payee, to_payer, to_other }: Finding) -> String {
+pub fn finding(Finding { by_invoice, to_payee, to_payer, to_other }: Finding, unit: &str) -> String {
     let shares = [
         (
             to_payee,
@@ -60,58 +69,36 @@ pub fn finding(Finding { by_invoice, to_payee, to_payer, to_other }: Finding) ->
         (to_other, "went to a spend that no invoice names"),
     ];
     let shares: Vec<_> =
-        shares.iter().filter(|(amount, _)| *amount > 0).map(|(amount, fate)| format!("{amount} {fate}")).collect();
+        shares.iter().filter(|(amount, _)| *amount > 0).map(|(amount, fate)| format!("{} {fate}", figure(*amount, unit))).collect();
     if shares.is_empty() { "there is no receipt to say by which spend".into() } else { shares.join(", and ") }
 }
 
 /// The memo is a stranger's text, so it is quoted and escaped.
-pub fn invoice(invoice: &Invoice) -> String {
+pub fn invoice(invoice: &Invoice, unit: &str) -> String {
     let memo = invoice.memo.as_ref().map(|memo| format!(", {}", quoted(memo))).unwrap_or_default();
     let lock = invoice.lock.as_ref().map(|lock| format!(", locked for {} s, signed by {}", lock.seconds, lock.payee));
-    format!("invoice {} for {}{memo}{}", invoice.id(), invoice.amount, lock.unwrap_or_default())
+    format!("invoice {} for {}{memo}{}", invoice.id(), figure(invoice.amount, unit), lock.unwrap_or_default())
 }
 
-/// Remarks on a token that has cleared, one to a line.
-pub fn received(
-    Received { invoice: paid, unknown_invoice, is_repeat, may_be_second, short_lock }: &Received,
-) -> Vec<String> {
-    let lock = |ShortLock { asked, left }| {
-        format!(
-            "short lock: the invoice asked for {asked} s, and {left} s were left. The coins are yours all the same."
-        )
-    };
-    let repeat = match may_be_second {
-        true => {
-            "already received: the invoice is paid, but another token may have paid it first. If the balance has both, refund this one."
-        }
-        false => "already received: this token cleared before, and brings no new money",
-    };
-    let remarks = [
-        paid.as_ref().map(invoice),
-        unknown_invoice.map(|id| format!("The token names invoice {id}, of which this wallet has no record.")),
-        short_lock.map(lock),
-        is_repeat.then(|| repeat.into()),
-    ];
-    remarks.into_iter().flatten().collect()
+pub fn short_lock(ShortLock { asked, left }: &ShortLock) -> String {
+    format!("short lock: the invoice asked for {asked} s, and {left} s were left. The coins are yours all the same.")
 }
 
-/// Until when a token can be collected. `None` if that is too far off to have a date.
-pub fn deadline(time: u64) -> Option<String> {
+/// `None` if the time is too far off to have a date.
+pub fn date(time: u64) -> Option<String> {
     const YEAR_10000: u64 = 253_402_300_800;
-    let date =
-        (time < YEAR_10000).then(|| humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(time)))?;
-    Some(format!("The last day to collect it is {date}. After that this wallet takes it back, before it expires."))
+    (time < YEAR_10000).then(|| humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(time)).to_string())
+}
+
+/// Until when a token can be collected.
+pub fn deadline(time: u64) -> Option<String> {
+    Some(format!("The last day to collect it is {}. After that this wallet takes it back, before it expires.", date(time)?))
 }
 
 /// What became of a payment that the wallet settled by itself.
-pub fn taken_back(id: Id, ending: &Closing, unit: &str) -> String {
-    match ending {
-        Closing::Back { amount } => {
-            format!("Nobody collected payment {id}, and its coins were about to expire: {amount} {unit} taken back.")
-        }
-        Closing::Refused { refusal, .. } if refusal.is(Code::KeysetExpired) => {
-            format!("Nobody collected payment {id}, and its coins have expired.")
-        }
-        _ => format!("Payment {id} was settled, since its coins were about to expire: {}", closing(ending, unit)),
+pub fn lapsed(id: Id, back: u128, unit: &str) -> String {
+    match back {
+        0 => format!("Nobody collected payment {id}, and its coins have expired."),
+        _ => format!("Nobody collected payment {id}, and its coins were about to expire: {} taken back.", show(back, unit)),
     }
 }

@@ -1,178 +1,229 @@
-//! A wallet's folder on a real disk: making it, opening it, and noticing that it is a copy.
+//! A wallet's folder on a real disk: taking turns with it, and making, opening, importing and copying its wallet.
 
 use super::args::Line;
-use crate::wallet::Stamp;
-use crate::{Client, Error, Failure, GAP, Online, Origin, Seed, Settings, Wallet, backoff, files, random, seeded};
+use super::stamp::{self, Stamp};
+use super::unreported;
+use crate::import::{self, History, Old};
+use crate::orders::{Error, MAIN, Online, Settings, Shop, Wallet};
+use crate::{Origin, Seed};
 use anyhow::{Context, Result, bail, ensure};
 use bip39::Mnemonic;
-use std::fs::Metadata;
-use std::io::ErrorKind;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::Path;
-use std::sync::Arc;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::fs::{File, Permissions, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 use tallow_cashu::Hex;
+use tallow_client::{Client, Failure, backoff, random, seeded};
 use tallow_disk::{Disk, OsDisk};
 
-pub struct Folder<'a> {
-    pub path: &'a Path,
-    pub patience: Duration,
+const DATABASE: &str = "wallet.redb";
+/// The keys of the commands' own rows.
+const LINE: &str = "gateways";
+const RESTORED: &str = "restored";
+
+/// A folder that no other command is using.
+pub struct Folder {
+    path: PathBuf,
+    patience: Duration,
+    disk: OsDisk,
+    /// Holds the database's own lock, since a backup that is made of hard links is another folder with the same file.
+    _database: Option<File>,
 }
 
-impl Folder<'_> {
-    /// Makes a wallet with a new seed. `show` comes first, so that no crash can leave a wallet whose words are unknown.
-    pub fn init(&self, line: &Line, words: &Mnemonic, show: impl FnOnce() -> Result<()>) -> Result<()> {
-        let disk = self.disk()?;
-        ensure!(files::read::<Settings>(&*disk, "settings")?.is_none(), Error::Exists);
-        let settings = self.prepare(&*disk, line, words)?;
-        show()?;
-        self.stamp_anew(&*disk, &mut Wallet::create(Arc::clone(&disk), &settings, random())?)
-    }
-
-    /// Makes a wallet from its words. If they have made this one already, it carries on with its scan, or scans again.
-    pub fn restore(&self, line: &Line, words: &Mnemonic, origin: Origin, gap: Option<u64>) -> Result<()> {
-        let disk = self.disk()?;
-        let Some(settings) = files::read::<Settings>(&*disk, "settings")? else {
-            let (settings, gap) = (self.prepare(&*disk, line, words)?, gap.unwrap_or(origin.gap()));
-            return self.stamp_anew(&*disk, &mut Wallet::restore(Arc::clone(&disk), &settings, origin, gap, random())?);
-        };
-        ensure!(settings.seed.0.0 == words.to_seed(""), Error::Exists);
-        let mut wallet = Wallet::open(Arc::clone(&disk), random())?;
-        ensure!(wallet.is_restored(), "{}; `tallow wallet rescan` looks for its coins", Error::Exists);
-        let ca = line.ca.as_ref().map(std::path::absolute).transpose()?;
-        if files::read::<Line>(&*disk, "line")?.is_none_or(|old| old.urls != line.urls || ca.is_some() && old.ca != ca)
-        {
-            drop((wallet, disk));
-            self.change_line(line)?;
-            wallet = self.open_wallet()?.1;
-        }
-        scan_unless_scanning(&mut wallet, gap, origin.gap())
-    }
-
-    pub fn open(&self) -> Result<Online> {
-        let (_, wallet, line) = self.open_wallet()?;
-        Ok(Online::new(wallet, Client::new(&line.urls, line.ca.as_deref())?, self.patience).for_one_command())
-    }
-
-    /// Replaces the wallet's gateways. It asks each of the new ones and none of the old, which may be gone.
-    pub fn change_line(&self, line: &Line) -> Result<()> {
-        let (disk, mut wallet, _) = self.open_wallet()?;
-        let urls = Client::new(&line.urls, line.ca.as_deref())?.gateways().to_vec();
-        for (url, private) in urls.iter().zip(&line.urls) {
-            let client = Client::new(std::slice::from_ref(private), line.ca.as_deref())?.with_patience(self.patience);
-            let key = client.receipt_key().into_result();
-            let key = key.with_context(|| format!("nothing was changed, since {url} did not give its bank's key"))?;
-            let ours = wallet.settings().receipt_key;
-            ensure!(key == ours, "nothing was changed, since {url} is another bank: its key is {key}, not {ours}");
-        }
-        wallet.set_mint(&urls[0])?;
-        self.write_line(&*disk, line)
-    }
-
-    fn open_wallet(&self) -> Result<(Arc<dyn Disk>, Wallet, Line)> {
-        let hint = || format!("there is no wallet in {}; make one with `tallow wallet init`", self.path.display());
-        ensure!(self.path.is_dir(), hint());
-        let disk = self.disk()?;
-        let line: Line = files::read(&*disk, "line")?.with_context(hint)?;
-        let mut wallet = Wallet::open(Arc::clone(&disk), random())?;
-        // Releases up to 0.3.0 kept the time at which the file of gateways last changed status, in a file of its own.
-        let legacy = files::read(&*disk, "stamp")?;
-        let is_copy = match (wallet.stamp(), legacy) {
-            (Some(recorded), _) => self.stamp(&recorded.file).as_ref().ok() != Some(recorded),
-            (None, Some(recorded)) => changed_at(&self.path.join("line.json").metadata()?) != recorded,
-            // A folder of version 1 has no stamp, and is scanned anyway.
-            (None, None) => wallet.scan_gap().is_none(),
-        };
-        if is_copy {
-            eprintln!("This folder may be an old copy, so its coins will be checked against the bank.");
-            wallet.rescan_copy(GAP)?;
-        }
-        self.stamp_anew(&*disk, &mut wallet)?;
-        if legacy.is_some() {
-            // A backup from before the upgrade must not match either.
-            self.write_line(&*disk, &line)?;
-            disk.remove("stamp.json")?;
-        }
-        Ok((disk, wallet, line))
-    }
-
-    /// Commands take turns with the folder.
-    fn disk(&self) -> Result<Arc<dyn Disk>> {
+impl Folder {
+    /// Waits for its turn with the folder, which it makes if need be.
+    pub fn new(path: &Path, patience: Duration) -> Result<Self> {
         let (began, mut jitter) = (Instant::now(), seeded());
         loop {
-            match OsDisk::new(self.path) {
-                Err(busy) if busy.kind() == ErrorKind::ResourceBusy && began.elapsed() >= self.patience => {
-                    bail!(Failure::Unknown(format!("nothing was started, since {busy}")))
+            match Self::lock(path, patience) {
+                Err(error) if error.kind() == ErrorKind::ResourceBusy && began.elapsed() >= patience => {
+                    let path = path.display();
+                    bail!(Failure::Unknown(format!("nothing was started, since {path} is in use by another command")))
                 }
-                Err(busy) if busy.kind() == ErrorKind::ResourceBusy => std::thread::sleep(backoff(0, &mut jitter)),
-                disk => return Ok(Arc::new(disk.with_context(|| format!("cannot use {}", self.path.display()))?)),
+                Err(error) if error.kind() == ErrorKind::ResourceBusy => std::thread::sleep(backoff(0, &mut jitter)),
+                folder => return folder.with_context(|| format!("cannot use {}", path.display())),
             }
         }
     }
 
-    /// Asks the bank for a new wallet's settings, and writes the files that are the command line's own.
-    fn prepare(&self, disk: &dyn Disk, line: &Line, words: &Mnemonic) -> Result<Settings> {
+    /// The same, if it exists.
+    pub fn existing(path: &Path, patience: Duration) -> Result<Self> {
+        ensure!(path.is_dir(), no_wallet(path));
+        Self::new(path, patience)
+    }
+
+    fn lock(path: &Path, patience: Duration) -> io::Result<Self> {
+        let (disk, database) = (OsDisk::new(path)?, File::open(path.join(DATABASE)).ok());
+        match database.as_ref().map(File::try_lock) {
+            Some(Err(TryLockError::WouldBlock)) => Err(ErrorKind::ResourceBusy.into()),
+            Some(Err(TryLockError::Error(error))) => Err(error),
+            _ => Ok(Self { path: path.into(), patience, disk, _database: database }),
+        }
+    }
+
+    /// Makes a wallet with a new seed. `show` comes first, so that no crash can leave a wallet whose words are unknown.
+    pub fn init(&self, line: &Line, words: &Mnemonic, show: impl FnOnce() -> Result<()>) -> Result<()> {
+        ensure!(self.wallet()?.is_none(), Error::Exists);
+        let settings = self.prepare(line, words)?;
+        show()?;
+        self.create(settings, line, |_| Ok(())).map(drop)
+    }
+
+    /// Makes a wallet from its words. If they have made this one already, it carries on with its scan, or scans again.
+    pub fn restore(&self, line: &Line, words: &Mnemonic, gap: Option<u64>) -> Result<Online> {
+        let origin = Origin::of(words);
+        let Some(mut wallet) = self.wallet()? else {
+            let begin = |shop: &mut Shop| {
+                shop.restore(origin, gap.unwrap_or(origin.gap()));
+                shop.set_remark(RESTORED, &true)
+            };
+            return self.connect(self.create(self.prepare(line, words)?, line, begin)?);
+        };
+        let read = |shop: &mut Shop| Ok((shop.settings().seed.0.0, shop.remark::<bool>(RESTORED)?, line_of(shop)?));
+        let (seed, is_restored, old) = wallet.with_shop(MAIN, read)?;
+        ensure!(seed == words.to_seed(""), Error::Exists);
+        ensure!(is_restored.is_some(), "{}; `tallow wallet rescan` looks for its coins", Error::Exists);
+        if old.urls != line.urls || line.ca.is_some() && old.ca != line.absolute()?.ca {
+            self.change_line(&mut wallet, line)?;
+        }
+        wallet.with_shop(MAIN, |shop| Ok(scan_unless_scanning(shop, gap, origin.gap())))?;
+        self.connect(wallet)
+    }
+
+    pub fn open(&self) -> Result<Wallet> {
+        self.wallet()?.with_context(|| no_wallet(&self.path))
+    }
+
+    pub fn connect(&self, mut wallet: Wallet) -> Result<Online> {
+        let line = wallet.with_shop(MAIN, line_of)?;
+        Ok(Online::new(wallet, Client::new(&line.urls, line.ca.as_deref())?, self.patience).for_one_command())
+    }
+
+    /// Replaces the wallet's gateways. It asks each of the new ones and none of the old, which may be gone.
+    pub fn change_line(&self, wallet: &mut Wallet, line: &Line) -> Result<Vec<String>> {
+        let urls = Client::new(&line.urls, line.ca.as_deref())?.gateways().to_vec();
+        let ours = wallet.with_shop(MAIN, |shop| Ok(shop.settings().receipt_key))?;
+        for (url, private) in urls.iter().zip(&line.urls) {
+            let client = Client::new(std::slice::from_ref(private), line.ca.as_deref())?.with_patience(self.patience);
+            let key = client.receipt_key().into_result();
+            let key = key.with_context(|| format!("nothing was changed, since {url} did not give its bank's key"))?;
+            ensure!(key == ours, "nothing was changed, since {url} is another bank: its key is {key}, not {ours}");
+        }
+        wallet.with_shop(MAIN, |shop| {
+            shop.set_mint(&urls[0]);
+            shop.set_remark(LINE, &line.absolute()?)
+        })?;
+        Ok(urls)
+    }
+
+    /// Copies the wallet into a new folder, or over an earlier backup. It never replaces a wallet that has been used.
+    pub fn back_up(&self, path: &Path) -> Result<()> {
+        let mut wallet = self.open()?;
+        ensure!(path.canonicalize().ok() != Some(self.path.canonicalize()?), "a backup needs a folder of its own");
+        let target = Self::new(path, self.patience)?;
+        let is_backup = target.disk.list()?.iter().all(|name| name.starts_with(DATABASE));
+        ensure!(is_backup, "{} holds other files, or a wallet that has been used; name a new folder", path.display());
+        if Wallet::exists(&target.disk)? {
+            let seed = |wallet: &mut Wallet| wallet.with_shop(MAIN, |shop| Ok(shop.settings().seed.0));
+            let earlier = Wallet::open(&target.disk, random()).and_then(|mut earlier| seed(&mut earlier));
+            let earlier = earlier.with_context(|| format!("cannot tell whose backup {} is", path.display()))?;
+            ensure!(earlier == seed(&mut wallet)?, "{} is the backup of another wallet", path.display());
+        }
+        std::fs::set_permissions(path, Permissions::from_mode(0o700))?;
+        wallet.backup(&target.disk)?;
+        // The backup has this stamp, and must not fit it if it is put back.
+        self.stamp(&mut wallet, |_| Ok(()))
+    }
+
+    /// Saves a new stamp, in one turn with other changes.
+    pub fn stamp(&self, wallet: &mut Wallet, change: impl FnOnce(&mut Shop) -> Result<(), Error>) -> Result<()> {
+        Ok(wallet.with_shop(MAIN, |shop| self.stamp_in(shop, change))?.supersede(&self.disk)?)
+    }
+
+    fn stamp_in(&self, shop: &mut Shop, change: impl FnOnce(&mut Shop) -> Result<(), Error>) -> Result<Stamp, Error> {
+        let stamp = Stamp::next(Stamp::of(shop)?.as_ref(), &self.disk, &self.path)?;
+        change(shop)?;
+        stamp.save(shop).map(|()| stamp)
+    }
+
+    /// Opens the folder's wallet, if it has one.
+    fn wallet(&self) -> Result<Option<Wallet>> {
+        let warn = |error| eprintln!("warning: {error:#}; the wallet goes on without that file");
+        let mut wallet = match (import::read(&self.disk, &self.path, warn)?, Wallet::exists(&self.disk)?) {
+            (Some(old), exists) => self.import(old, exists)?,
+            (None, true) => Wallet::open(&self.disk, random())?,
+            (None, false) => return Ok(None),
+        };
+        self.stamp(&mut wallet, |shop| {
+            if Stamp::of(shop)?.is_some_and(|stamp| stamp.fits(&self.path)) {
+                return Ok(());
+            }
+            eprintln!("This folder may be an old copy, so its coins will be checked against the bank.");
+            shop.suspect_copy()?;
+            unreported::drop_ended(shop)
+        })?;
+        Ok(Some(wallet))
+    }
+
+    fn import(&self, old: Old, exists: bool) -> Result<Wallet> {
+        let Old { settings, line, rows, gap, is_restored, unreported, history } = old;
+        let add = |shop: &mut Shop| shop.import(rows).map(|()| scan_unless_scanning(shop, None, gap));
+        let wallet = if exists {
+            let mut wallet = Wallet::open(&self.disk, random())?;
+            let seed = wallet.with_shop(MAIN, |shop| Ok(shop.settings().seed.0))?;
+            let path = self.path.display();
+            ensure!(seed == settings.seed.0, "{path} holds two wallets; move its .json files to a folder of their own");
+            wallet.with_shop(MAIN, add).map(|()| wallet)?
+        } else {
+            let stamp = match history {
+                History::Original => Some(Stamp::next(None, &self.disk, &self.path)?),
+                History::Stamped(stamp) => Some(stamp),
+                History::Copy => None,
+            };
+            Wallet::create(&self.disk, random(), |turn| {
+                let shop = &mut turn.add_shop(MAIN, settings)?;
+                shop.set_remark(LINE, &line)?;
+                is_restored.then(|| shop.set_remark(RESTORED, &true)).transpose()?;
+                stamp.map(|stamp| stamp.save(shop)).transpose()?;
+                unreported::add(shop, unreported)?;
+                add(shop)
+            })?
+        };
+        import::retire(&self.disk).map(|()| wallet)
+    }
+
+    /// Asks the bank for a new wallet's settings.
+    fn prepare(&self, line: &Line, words: &Mnemonic) -> Result<Settings> {
         let client = Client::new(&line.urls, line.ca.as_deref())?.with_patience(self.patience);
-        let own = ["line.json", "stamp.json", "state.json", "settings.json"];
-        let is_ours = |name: &String| own.iter().any(|own| name.starts_with(own));
-        ensure!(disk.list()?.iter().all(is_ours), "{} holds other files; name a new folder", self.path.display());
+        let is_leftover =
+            |name: &String| name.starts_with(DATABASE) || stamp::FILES.contains(&&**name) || import::is_leftover(name);
+        ensure!(self.disk.list()?.iter().all(is_leftover), "{} holds other files; name a new folder", self.path.display());
         let unit = client.active_keyset().into_result().context("cannot reach the bank")?.info.unit;
         let receipt_key = client.receipt_key().into_result().context("cannot read the bank's key")?;
-        std::fs::set_permissions(self.path, std::fs::Permissions::from_mode(0o700))?;
-        self.write_line(disk, line)?;
         Ok(Settings { mint: client.gateways()[0].clone(), unit, receipt_key, seed: Seed(Hex(words.to_seed(""))) })
     }
 
-    fn write_line(&self, disk: &dyn Disk, line: &Line) -> Result<()> {
-        let ca = line.ca.as_ref().map(std::path::absolute).transpose()?;
-        Ok(files::write(disk, "line", &Line { ca, ..line.clone() })?)
-    }
-
-    /// Makes a backup from during the command differ from the folder. A failure must not change the command's status.
-    pub fn stamp_again(&self, wallet: &mut Wallet) {
-        if let Err(error) = self.stamp_anew(&*wallet.disk(), wallet) {
-            eprintln!("A backup from during this command might not be noticed if it is put back: {error:#}");
-        }
-    }
-
-    /// Ties the state to a file that lasts until the next command, so that an older state is noticed even if it is put
-    /// back by a tool that skips unchanged files. Two names take turns, so that no crash makes a folder look like a copy.
-    fn stamp_anew(&self, disk: &dyn Disk, wallet: &mut Wallet) -> Result<()> {
-        let [new, old] = match wallet.stamp() {
-            Some(stamp) if stamp.file == "stamp-a" => ["stamp-b", "stamp-a"],
-            _ => ["stamp-a", "stamp-b"],
-        };
-        disk.create(new)?.sync()?;
-        disk.sync_names()?;
-        wallet.set_stamp(self.stamp(new)?)?;
-        // A backup that is made of hard links has the very file, and sees this.
-        if let Ok(file) = disk.open(old) {
-            file.set_size(1)?;
-        }
-        disk.create(old)?;
-        Ok(())
-    }
-
-    /// It goes by the file's birth, which `chown` and `chmod` leave alone, if the file system keeps that.
-    fn stamp(&self, file: &str) -> Result<Stamp> {
-        let status = self.path.join(file).metadata()?;
-        ensure!(status.len() == 0, "{file} has been replaced");
-        let born = status.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        let born = born.map(|time| (time.as_secs().cast_signed(), time.subsec_nanos().into()));
-        Ok(Stamp { file: file.into(), made_at: born.unwrap_or(changed_at(&status)) })
+    fn create(&self, settings: Settings, line: &Line, begin: impl FnOnce(&mut Shop) -> Result<(), Error>) -> Result<Wallet> {
+        std::fs::set_permissions(&self.path, Permissions::from_mode(0o700))?;
+        Ok(Wallet::create(&self.disk, random(), |turn| {
+            let shop = &mut turn.add_shop(MAIN, settings)?;
+            shop.set_remark(LINE, &line.absolute()?)?;
+            self.stamp_in(shop, begin).map(drop)
+        })?)
     }
 }
 
-fn changed_at(status: &Metadata) -> (i64, i64) {
-    (status.ctime(), status.ctime_nsec())
+fn no_wallet(path: &Path) -> String {
+    format!("there is no wallet in {}; make one with `tallow wallet init`", path.display())
+}
+
+fn line_of(shop: &mut Shop) -> Result<Line, Error> {
+    shop.remark(LINE)?.ok_or(Error::Missing)
 }
 
 /// A command that is run again after a timeout must carry on with its scan, or a long one might never end. Only a
 /// gap that the user has `given` may shorten it.
-pub fn scan_unless_scanning(wallet: &mut Wallet, given: Option<u64>, usual: u64) -> Result<()> {
-    let gap = given.unwrap_or(usual);
-    if wallet.scan_gap() < Some(gap) {
-        wallet.rescan(gap)?;
-    }
-    Ok(given.map_or(Ok(()), |gap| wallet.shorten_scan(gap))?)
+pub fn scan_unless_scanning(shop: &mut Shop, given: Option<u64>, usual: u64) {
+    shop.rescan(given.unwrap_or(shop.scan_gap().unwrap_or(0).max(usual)));
 }

@@ -1,0 +1,114 @@
+//! `tallow wallet history`.
+
+use super::describe;
+use super::output::say;
+use crate::Id;
+use crate::orders::{Event, EventKind, MAIN, OrderId, Wallet};
+use anyhow::Result;
+use serde::Serialize;
+use tallow_cashu::amount::{figure, show};
+use tallow_client::quoted;
+
+/// So many events are in memory at a time.
+const PAGE: usize = 10_000;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Layout {
+    Lines,
+    Csv,
+    Json,
+}
+
+#[derive(Serialize)]
+struct Row<'a> {
+    /// Seconds since 1970, by the bank's clock.
+    time: u64,
+    kind: &'static str,
+    amount: u128,
+    fee: u128,
+    unit: &'a str,
+    id: Id,
+    order: Option<&'a str>,
+    memo: Option<&'a str>,
+}
+
+pub fn print(wallet: &mut Wallet, layout: Layout) -> Result<()> {
+    let unit = wallet.with_shop(MAIN, |shop| Ok(shop.settings().unit.clone()))?;
+    match layout {
+        Layout::Lines => {}
+        Layout::Csv => say("time,kind,amount,fee,unit,id,order,memo")?,
+        Layout::Json => say("[")?,
+    }
+    let mut after = None;
+    loop {
+        let events = wallet.with_shop(MAIN, |shop| shop.events(after, PAGE))?;
+        let Some(last) = events.last() else { break };
+        let rows = events.iter().map(|event| Row::new(event, &unit));
+        let lines: Vec<_> = match layout {
+            Layout::Lines => rows.map(|row| row.line()).collect(),
+            Layout::Csv => rows.map(|row| row.csv()).collect(),
+            Layout::Json => {
+                let commas = std::iter::once(if after.is_none() { " " } else { "," }).chain(std::iter::repeat(","));
+                rows.zip(commas).map(|(row, comma)| Ok(format!("{comma}{}", serde_json::to_string(&row)?))).collect::<Result<_>>()?
+            }
+        };
+        say(lines.join("\n"))?;
+        after = Some(last.cursor);
+    }
+    if layout == Layout::Json { say("]") } else { Ok(()) }
+}
+
+impl<'a> Row<'a> {
+    fn new(event: &'a Event, unit: &'a str) -> Self {
+        let kind = match event.kind {
+            EventKind::Paid => "paid",
+            EventKind::Received => "received",
+            EventKind::Sent => "sent",
+            EventKind::Collected => "collected",
+            EventKind::TakenBack => "taken_back",
+            EventKind::Lapsed => "lapsed",
+            EventKind::Deposited => "deposited",
+            EventKind::Withdrawn => "withdrawn",
+            EventKind::Returned => "returned",
+            EventKind::Refreshed => "refreshed",
+        };
+        let (order, memo) = (event.name.as_ref().map(OrderId::as_str), event.memo.as_deref());
+        Self { time: event.time, kind, amount: event.amount, fee: event.fee, unit, id: event.key.id(), order, memo }
+    }
+
+    fn line(&self) -> String {
+        let (date, amount) = (describe::date(self.time).unwrap_or_default(), show(self.amount, self.unit));
+        let fee = (self.fee > 0).then(|| format!("  fee {}", figure(self.fee, self.unit)));
+        let order = self.order.map(|order| format!("  order {}", quoted(order)));
+        let memo = self.memo.map(|memo| format!("  {}", quoted(memo)));
+        let rest: String = [fee, order, memo].into_iter().flatten().collect();
+        format!("{date}  {}  {:10}  {amount:>16}{rest}", self.id, self.kind)
+    }
+
+    fn csv(&self) -> String {
+        let [amount, fee] = [self.amount, self.fee].map(|amount| figure(amount, self.unit));
+        let [unit, order, memo] = [Some(self.unit), self.order, self.memo].map(|it| text_cell(it.unwrap_or_default()));
+        let date = describe::date(self.time).unwrap_or_default();
+        format!("{date},{},{amount},{fee},{unit},{},{order},{memo}", self.kind, self.id)
+    }
+}
+
+/// A quoted cell (RFC 4180). Quotes do not stop a spreadsheet from running a formula, and an apostrophe does. Text that begins
+/// with one gets a second, so a program can undo this.
+fn text_cell(text: &str) -> String {
+    let is_risky = text.starts_with(|first: char| first.is_whitespace() || first.is_control() || "=+-@'＝＋－＠".contains(first));
+    format!("\"{}{}\"", if is_risky { "'" } else { "" }, text.replace('"', "\"\""))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_cell_begins_as_a_formula() {
+        for text in ["=1+1", "+1", "-1", "@A1", "\t=1", " =1", "\r=1", "'x"] {
+            assert_eq!(text_cell(text), format!("\"'{text}\""));
+        }
+        assert_eq!(text_cell("2 teas; \"दूध\", =1"), "\"2 teas; \"\"दूध\"\", =1\"");
+    }
+}

@@ -1,0 +1,95 @@
+//! `invoice` and `receive`.
+
+use super::Session;
+use crate::cli::report::{Outcome, State};
+use crate::cli::{EXIT_ALREADY_RECEIVED, describe, unreported};
+use crate::orders::{Ending, For, Key, OrderId, Reason, Shop, Standing, Task};
+use crate::{Id, Invoice};
+use anyhow::{Result, bail};
+use std::path::Path;
+use std::process::ExitCode;
+use tallow_cashu::token::Token;
+
+/// An invoice as `--invoice` gave it.
+pub enum Given {
+    Id(Id),
+    Whole(Box<Invoice>),
+}
+
+impl Session {
+    pub fn invoice(&mut self, order: Option<&OrderId>, amount: u64, memo: Option<&str>, lock: Option<u32>) -> Result<ExitCode> {
+        self.order(
+            |shop| shop.invoice(order, amount, memo.map(String::from), lock),
+            |session, invoice| {
+                let json = session.outcome(Key::In(invoice.id()), State::Requested, Some(amount.into()))?;
+                session.format.print(&invoice, &Outcome { invoice: Some(invoice.to_string()), ..json })?;
+                Ok(ExitCode::SUCCESS)
+            },
+        )
+    }
+
+    pub fn receive(&mut self, token: &Token, order: Option<&OrderId>, invoice: Option<&Given>, evidence: Option<&Path>) -> Result<ExitCode> {
+        let start = |shop: &mut Shop| {
+            let invoice = invoice.map(|given| match given {
+                Given::Id(id) => Ok(*id),
+                Given::Whole(invoice) => shop.recall(invoice).map(|()| invoice.id()),
+            });
+            let sale = match (order, invoice.transpose()?) {
+                (None, None) => For::Anything,
+                (None, Some(invoice)) => For::Invoice(invoice),
+                (Some(order), None) => For::Order(order),
+                (Some(order), Some(invoice)) => For::Both(order, invoice),
+            };
+            let key = shop.receive(token, sale)?;
+            let is_open = shop.standing(key)? == Some(Standing::Working);
+            unreported::add(shop, is_open.then_some(key)).map(|()| key)
+        };
+        self.order(start, |session, key| {
+            // An order that was open may have had a damaged copy of the token. The token then gets its own turn.
+            match session.online.finish(key)? {
+                Standing::Working => session.still_open(key),
+                Standing::Ended(Ending::Refused(Reason::Bank(_))) => {
+                    session.order(start, |session, key| session.conclude(key, order, evidence))
+                }
+                _ => session.conclude(key, order, evidence),
+            }
+        })
+    }
+
+    fn conclude(&mut self, key: Key, order: Option<&OrderId>, evidence: Option<&Path>) -> Result<ExitCode> {
+        let status = match self.finish(key)? {
+            Err(status) => return Ok(status),
+            Ok(Standing::Ended(ending @ Ending::Cleared { by_copy, .. })) => {
+                let is_repeat = by_copy || !self.online.shop(|shop| unreported::has(shop, key))?;
+                self.report_sale(key, &ending, order, is_repeat)?;
+                if is_repeat && order.is_none() { EXIT_ALREADY_RECEIVED.into() } else { ExitCode::SUCCESS }
+            }
+            Ok(Standing::Ended(ending)) => self.report(key, &ending, evidence)?,
+            Ok(_) => bail!("the wallet has filed the token as another kind of order"),
+        };
+        // This comes last, so that a run which died before it had reported is not taken for one that had. The new stamp makes
+        // a backup from during the command differ from the folder.
+        self.folder.stamp(&mut self.online.wallet, |shop| unreported::remove(shop, key))?;
+        Ok(status)
+    }
+
+    fn report_sale(&mut self, key: Key, ending: &Ending, order: Option<&OrderId>, is_repeat: bool) -> Result<()> {
+        let (named, short_lock, paid) = self.online.shop(|shop| {
+            let Some(Task::Receive(receive)) = shop.order(key)?.map(|it| it.task) else { return Ok((None, None, None)) };
+            let sale = receive.invoice.map(|id| shop.order(Key::In(id))).transpose()?.flatten();
+            Ok((receive.invoice, receive.short_lock, sale.and_then(|sale| sale.invoice().cloned())))
+        })?;
+        match (&paid, named) {
+            (Some(invoice), _) => eprintln!("{}", describe::invoice(invoice, &self.unit)),
+            (None, Some(id)) if order.is_none() => eprintln!("The token names invoice {id}, of which this wallet has no record."),
+            (None, _) => {}
+        }
+        short_lock.inspect(|lock| eprintln!("{}", describe::short_lock(lock)));
+        if is_repeat {
+            eprintln!("already received: this token cleared before, and brings no new money");
+        }
+        let (text, json) = self.describe(key, ending, None)?;
+        let (order, invoice) = (order.cloned().or(json.order.clone()), paid.map(|invoice| invoice.to_string()));
+        self.format.print(text, &Outcome { order, invoice, repeat: Some(is_repeat), ..json })
+    }
+}

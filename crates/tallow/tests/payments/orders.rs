@@ -1,0 +1,88 @@
+//! `--order`: what a shop's program sees when it repeats itself, is killed, or goes back in time.
+
+use crate::town::Town;
+use crate::user::User;
+use serde_json::json;
+use std::fs;
+use std::process::Command;
+
+/// wallet-known-7
+#[test]
+fn a_sale_is_reported_though_its_command_is_killed_as_it_exits() {
+    let town = Town::start(&[]);
+    let (source, library) = (town.path("die.c"), town.path("die.so"));
+    fs::write(&source, "#include <signal.h>\n__attribute__((destructor)) static void die(void) { raise(SIGKILL); }")
+        .unwrap();
+    assert!(Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status().unwrap().success());
+    let (payer, shop) = (town.user("payer"), town.user("shop"));
+    let receive = ["receive", &payer.ok(&["pay", &shop.ok(&["invoice", "21", "--order=7"])]), "--order=7"];
+
+    let killed = shop.command(&receive).env("LD_PRELOAD", library).output().unwrap();
+    assert!(killed.status.code().is_none() && killed.stdout.starts_with(b"cleared"), "{killed:?}");
+    assert_eq!([(); 2].map(|()| shop.ok(&receive)), ["cleared: 21 sat"; 2]);
+    assert_eq!(shop.once(&receive[..2]).status, 5);
+}
+
+/// snapshot-1
+#[test]
+fn a_snapshot_gives_each_order_the_outcome_that_it_had() {
+    let town = Town::start(&[]);
+    let (payer, shop) = (town.user("payer"), town.user("shop"));
+    let [first, second] = [(); 2].map(|()| payer.ok(&["send", "21"]));
+    let snapshot = town.snapshot(&shop, "snapshot");
+    let invoice = shop.ok(&["invoice", "21", "--order=sold"]);
+    shop.ok(&["receive", &first, "--order=sold"]);
+    let refund = shop.ok(&["send", "5", "--order=refund"]);
+
+    for wallet in [&shop, &snapshot, &town.restored("shop")] {
+        assert_eq!(wallet.once(&["receive", &first, "--order=other"]).status, 3, "one token paid two orders");
+        assert_eq!(wallet.once(&["receive", &second, "--order=sold"]).status, 3, "two tokens paid one order");
+        assert_eq!(wallet.ok(&["invoice", "21", "--order=sold"]), invoice);
+        assert_eq!(wallet.ok(&["receive", &first, "--order=sold"]), "cleared: 21 sat");
+        assert_eq!(wallet.once(&["send", "6", "--order=refund"]).status, 3);
+        assert_eq!(wallet.ok(&["send", "5", "--order=refund"]), refund);
+        assert_eq!(wallet.json(&["balance"])["available"], 116);
+    }
+    assert_eq!([&second, &refund].map(|it| payer.ok(&["receive", it])), ["cleared: 21 sat", "cleared: 5 sat"]);
+    assert_eq!(shop.ok(&["send", "5", "--order=refund"]), refund);
+}
+
+/// text-1
+#[test]
+fn a_customers_text_is_not_read_as_the_file_that_it_names() {
+    let town = Town::start(&[]);
+    let (shop, file) = (town.user("shop"), town.path("other-customer.txt").display().to_string());
+    fs::write(&file, town.issue(21)).unwrap();
+    let misled = shop.once(&["receive", &file, "--order=1"]);
+    assert!(misled.status == 1 && misled.remarks.contains("--file"), "{misled:?}");
+    for text in [format!("--file={file}"), "--file".into(), "--json".into()] {
+        assert_ne!(shop.once(&["receive", "--order=1", "--", &text]).status, 0, "the shop was paid from its own file");
+    }
+    assert_eq!(shop.ok(&["receive", "--file", &file, "--order=2"]), "cleared: 21 sat");
+}
+
+#[test]
+fn an_order_keeps_its_terms() {
+    const ORDER: &str = "--order=-cs_test_a1B2c3D4e5F6g7H8i9J0k1L2m3N4o5P6q7R8s9T0u1V2w3X4y5Z6a7B8c9D0";
+    let town = Town::start(&[]);
+    let (payer, shop) = (town.user("payer"), town.user("shop"));
+    let invoice = shop.ok(&["invoice", "21", ORDER]);
+    assert_eq!(shop.ok(&["invoice", "21", ORDER]), invoice);
+    for other in [&["22"][..], &["21", "--memo=tea"], &["21", "--lock=1h"]] {
+        assert_eq!(shop.once(&[&["invoice", ORDER], other].concat()).status, 3, "{other:?}");
+    }
+    let short = shop.once(&["receive", &town.issue(20), ORDER]);
+    assert!(short.status != 0 && ["20 sat", "21 sat"].iter().all(|it| format!("{short:?}").contains(it)), "{short:?}");
+    let token = payer.ok(&["pay", &invoice]);
+    assert_eq!(shop.once(&["receive", &token, "--order=another"]).status, 3);
+    let sale = shop.json(&["receive", &token, ORDER]);
+    assert_eq!((&sale["state"], &sale["amount"], &sale["order"]), (&json!("cleared"), &json!(21), &json!(ORDER[8..])));
+
+    assert_eq!(shop.once(&["send", "500", ORDER]).status, 1);
+    shop.ok(&["receive", &town.issue(500)]);
+    let sent = shop.json(&["send", "500", ORDER]);
+    assert_eq!(shop.ok(&["send", "500", ORDER]), sent["token"]);
+    assert_eq!(shop.json(&["settle", sent["id"].as_str().unwrap()])["state"], "back");
+    assert_eq!(shop.once(&["send", "500", ORDER]).status, 3, "a void token was handed out");
+    assert_eq!(shop.once(&["send", "1", "--order="]).status, 2);
+}
