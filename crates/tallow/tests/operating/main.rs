@@ -10,7 +10,6 @@ mod clocks;
 mod creation;
 mod data_folders;
 mod dev;
-mod expired_coins;
 mod front;
 mod gateway_memory;
 mod health;
@@ -27,8 +26,6 @@ mod monitoring;
 mod names;
 mod narrow_links;
 mod newer_nodes;
-#[path = "../payments/nutshell.rs"]
-mod nutshell;
 mod old_data;
 mod old_folders;
 mod old_vaults;

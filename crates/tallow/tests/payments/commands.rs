@@ -103,10 +103,7 @@ fn an_uncollected_token_is_taken_back_and_expired_coins_are_not_money() {
     assert_eq!(next_balance(&sender).remarks, "");
 
     let client = tallow_wallet::Client::new(&town.bank.cluster().unwrap().gateways, None).unwrap();
-    let sleepers_keyset = {
-        let disk = std::sync::Arc::new(tallow_disk::OsDisk::new(&sleeper.folder).unwrap());
-        tallow_wallet::Wallet::open(disk, tallow_wallet::random()).unwrap().coins()[0].id
-    };
+    let sleepers_keyset = sleeper.coins()[0].id;
     while !client.keysets().into_result().unwrap().iter().any(|info| info.id == sleepers_keyset && info.expired) {
         next_balance(&sender);
     }

@@ -21,14 +21,13 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 use std::thread::{self, sleep};
 use std::time::Duration;
 use tallow::LocalBank;
 use tallow_cashu::token::Token;
 use tallow_cashu::{Point, SpendId, Spent, StatusRequest, side_digest};
-use tallow_disk::OsDisk;
-use tallow_wallet::{Client, Invoice, Wallet, random, seeded, serial};
+use tallow_wallet::{Client, Invoice, seeded, serial};
 use user::{PROGRAM, User};
 
 const FUNDS: u64 = 1_000_000;
@@ -162,8 +161,7 @@ impl Market {
 
     fn check_balance(&self, user: &User, expected: u64) {
         assert_eq!(user.run(&["balance"]), format!("{expected} sat"));
-        let wallet = Wallet::open(Arc::new(OsDisk::new(&user.folder).unwrap()), random()).unwrap();
-        let states = self.status(wallet.coins().iter().map(|coin| serial(&coin.secret)).collect());
+        let states = self.status(user.coins().iter().map(|coin| serial(&coin.secret)).collect());
         assert!(states.iter().all(Option::is_none), "a wallet counts a coin that is spent");
     }
 }

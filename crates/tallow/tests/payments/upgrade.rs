@@ -2,6 +2,7 @@
 //!
 //! `fixtures/write.py` made each archive with its release, and says what each wallet in it has done. Never remove one.
 
+use crate::town::copy_folder;
 use crate::user::{PROGRAM, User, issue};
 use serde_json::{Value, json};
 use std::fs;
@@ -15,22 +16,23 @@ use tallow_cashu::{Hex, RestoreResponse};
 use tallow_wallet::{Client, Output, Swap, random};
 use tempfile::TempDir;
 
-const RELEASES: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
+const RELEASES: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
 
 struct Fixture {
     _bank: LocalBank,
+    release: &'static str,
     client: Client,
     folder: TempDir,
 }
 
 impl Fixture {
-    fn open(release: &str) -> Self {
+    fn open(release: &'static str) -> Self {
         let folder = TempDir::new().unwrap();
         let archive = &format!("{}/tests/payments/fixtures/wallets-{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
         let tar = Command::new("tar").args(["--no-same-owner", "-xzpf", archive, "-C"]).arg(folder.path()).status();
         assert!(tar.unwrap().success());
         let bank = LocalBank::start(Path::new(PROGRAM), &folder.path().join("bank"), &[]).unwrap();
-        Self { client: Client::new(&bank.cluster().unwrap().gateways, None).unwrap(), _bank: bank, folder }
+        Self { client: Client::new(&bank.cluster().unwrap().gateways, None).unwrap(), _bank: bank, release, folder }
     }
 
     fn path(&self, name: &str) -> String {
@@ -86,10 +88,23 @@ impl Fixture {
     }
 }
 
-fn first_counter_unused(user: &User) -> u64 {
-    let state: Value = serde_json::from_slice(&fs::read(user.folder.join("state.json")).unwrap()).unwrap();
-    let keysets = state["content"]["purse"]["keysets"].as_object().unwrap();
-    keysets.values().map(|entry| entry["counter"].as_u64().unwrap()).max().unwrap()
+fn read_json(path: &Path) -> Value {
+    serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
+}
+
+/// Makes an unpacked folder's stamp fit again, so that it is not taken for a copy.
+fn make_original(user: &User) {
+    let (line, stamp) = (user.folder.join("line.json").metadata().unwrap(), user.folder.join("stamp.json"));
+    if stamp.exists() {
+        fs::write(stamp, json!({ "version": 2, "content": [line.ctime(), line.ctime_nsec()] }).to_string()).unwrap();
+    }
+    let mut state = read_json(&user.folder.join("state.json"));
+    if let Some(file) = state["content"]["stamp"]["file"].as_str() {
+        let born = user.folder.join(file).metadata().unwrap().created().unwrap();
+        let born = born.duration_since(std::time::UNIX_EPOCH).unwrap();
+        state["content"]["stamp"]["made_at"] = json!([born.as_secs(), born.subsec_nanos()]);
+        fs::write(user.folder.join("state.json"), state.to_string()).unwrap();
+    }
 }
 
 #[test]
@@ -106,7 +121,9 @@ fn carry_on(fixture: &Fixture) {
     assert_eq!(user.ok(&["receive", &token, "--invoice", &invoice]), "cleared: 5 sat");
     assert_eq!(bob.ok(&["settle", &invoice]), "taken: 5 went to the payee, by the invoice's own spend");
     assert_eq!(bob.ok(&["receive", &fixture.path("ordinary.sent")]), "cleared: 7 sat");
-    assert!(first_counter_unused(&user) < 50, "its coins should stay where any NUT-13 wallet finds them");
+    assert_eq!(user.ok(&["balance"]), "95 sat");
+    assert_eq!(fixture.restore("ordinary", &["--gap=50"]).1, "cleared: 95 sat");
+    assert_eq!(read_json(&user.folder.join("state.json"))["version"], 5, "the old program would still open it");
 }
 
 #[test]
@@ -130,12 +147,12 @@ fn a_past_payee_can_take_nothing_from_a_wallet_that_is_upgraded_restored_or_put_
 }
 
 #[test]
-fn an_upgrade_has_a_counter_signed_past_the_leaked_ones_so_that_no_other_wallets_restore_uses_them() {
+fn an_upgrade_moves_the_coins_that_0_1_0_made() {
     let fixture = Fixture::open("0.1.0");
     let saver = fixture.user("saver");
-    assert_eq!(first_counter_unused(&saver), 3);
+    let old = read_json(&saver.folder.join("state.json"))["content"]["purse"]["coins"][0]["secret"].take();
     assert!(saver.ok(&["balance"]).starts_with("64 sat\n"));
-    assert_eq!(first_counter_unused(&saver), 4);
+    assert!(old.is_string() && saver.coins().iter().all(|coin| coin.secret != old));
     assert_eq!(fixture.restore("saver", &["--gap=2"]).1, "cleared: 64 sat");
 }
 
@@ -169,18 +186,20 @@ fn run_killed_commands_again(fixture: &Fixture) {
         assert_eq!(bob.ok(&["receive", &user.ok(&["pay", &invoice])]), "cleared: 21 sat");
         assert!(user.ok(&["settle", &invoice]).ends_with("by the invoice's own spend"));
         assert_eq!(user.ok(&["balance"]), "79 sat");
-        assert!(first_counter_unused(&user) < 50, "a swap in flight was taken for a sign of an old copy");
+        assert_eq!(fixture.restore(path.rsplit('/').next().unwrap(), &["--gap=50"]).1, "cleared: 79 sat");
     }
     let mut receivers = fixture.killed_in("receive");
     let (_, not_killed) = receivers.pop().unwrap();
     assert_eq!(not_killed.ok(&["balance"]), "121 sat");
+    if fixture.release == "0.4.0" {
+        // Its last write came after it had noted that the sale was reported.
+        let (path, user) = receivers.pop().unwrap();
+        make_original(&user);
+        assert_eq!(user.once(&["receive", &format!("{path}.token")]).status, 5);
+    }
     for (path, user) in receivers {
-        // A copy could not know that the sale was never reported, so this is made the original again.
-        let (line, stamp) = (user.folder.join("line.json").metadata().unwrap(), user.folder.join("stamp.json"));
-        if stamp.exists() {
-            fs::write(stamp, json!({ "version": 2, "content": [line.ctime(), line.ctime_nsec()] }).to_string())
-                .unwrap();
-        }
+        // A copy could not know that the sale was never reported.
+        make_original(&user);
         assert_eq!(user.ok(&["receive", &format!("{path}.token")]), "cleared: 21 sat");
         assert_eq!(user.ok(&["balance"]), "121 sat");
     }
@@ -219,14 +238,19 @@ fn the_counters_of_swaps_that_were_refused_are_used_again() {
 
 #[test]
 fn a_shop_with_many_unpaid_invoices_is_paid_each_once() {
-    let fixture = Fixture::open("0.3.0");
+    ["0.3.0", "0.4.0"].into_iter().map(Fixture::open).for_each(|fixture| collect_invoices(&fixture));
+}
+
+fn collect_invoices(fixture: &Fixture) {
     let [shop, bob] = ["shop", "bob"].map(|name| fixture.user(name));
     let unpaid = fixture.path("shop.unpaid");
     let paid =
         ["plain", "locked"].map(|kind| ["invoice", "token"].map(|it| fixture.path(&format!("shop.{kind}.{it}"))));
     for [invoice, token] in paid.into_iter().chain([[unpaid.clone(), bob.ok(&["pay", &unpaid])]]) {
         assert_eq!([(); 2].map(|()| shop.once(&["receive", &token, "--invoice", &invoice]).status), [0, 5]);
-        assert!(bob.ok(&["settle", &invoice]).ends_with("by the invoice's own spend"));
+        let settled = bob.ok(&["settle", &invoice]);
+        let by_lock = fixture.release == "0.4.0" && invoice.contains("locked") && settled.ends_with("signed for it");
+        assert!(settled.ends_with("by the invoice's own spend") || by_lock, "{settled}");
     }
     assert!(shop.ok(&["balance"]).starts_with("96 sat"));
     assert_eq!(fixture.restore("shop", &[]).1, "cleared: 96 sat");
@@ -246,4 +270,111 @@ fn a_sale_waits_for_the_refusals_that_free_its_counters() {
     user.ok(&["gateways", "--url", &url]);
     fixture.fund(&user, 1000);
     assert_eq!(fixture.restore("waiting", &["--gap=300"]).1, "cleared: 1045 sat");
+}
+
+#[test]
+fn a_send_that_was_killed_at_any_write_loses_nothing() {
+    for (_, user) in Fixture::open("0.4.0").killed_in("send") {
+        for id in user.json(&["balance"])["unsettled"].as_object().unwrap().keys() {
+            assert!(user.ok(&["settle", id]).starts_with("back: 21 sat"));
+        }
+        assert_eq!(user.ok(&["balance"]), "100 sat");
+    }
+}
+
+#[test]
+fn outcomes_and_evidence_are_kept() {
+    let fixture = Fixture::open("0.4.0");
+    let [veteran, forgetful] = ["veteran", "forgetful"].map(|name| fixture.user(name));
+    let (evidence, keys) = (fixture.path("evidence.json"), veteran.json(&["keys"]));
+    let settle = |outcome: &str, more: &[&str]| {
+        let invoice = fixture.path(&format!("veteran.{outcome}.invoice"));
+        veteran.ok(&[&["settle", &invoice], more].concat())
+    };
+    let taken = "taken: 5 went to the payee, by the invoice's own spend";
+    assert_eq!([settle("unsettled", &[]), settle("taken", &["--evidence", &evidence])], [taken; 2]);
+    assert!(settle("back", &[]).starts_with("back: 5 sat"));
+    let verdict = veteran.json(&["verify", &evidence, "--bank-key", keys["bank"].as_str().unwrap()]);
+    assert_eq!((&verdict["finding"]["to_payee"], &verdict["invoice"]["memo"]), (&json!(5), &json!("taken")));
+    assert_eq!(veteran.once(&["pay", &fixture.path("veteran.back.invoice")]).status, 3);
+    assert_eq!(veteran.once(&["receive", &fixture.path("bob.funds")]).status, 3);
+    assert_eq!(veteran.ok(&["balance"]), "90 sat");
+
+    let [token, invoice] = ["forgetful.token", "forgetful.invoice"].map(|name| fixture.path(name));
+    assert_eq!(forgetful.once(&["receive", &veteran.ok(&["pay", &invoice]), "--invoice", &invoice]).status, 3);
+    assert_eq!(forgetful.once(&["receive", &token, "--invoice", &invoice]).status, 5);
+}
+
+#[test]
+fn an_import_that_is_killed_at_any_sync_is_done_again() {
+    for fixture in RELEASES.map(Fixture::open) {
+        let (source, library) = (fixture.path("fault.c"), fixture.path("fault.so"));
+        let text = "#include <signal.h>\n#include <stdlib.h>\nstatic int syncs;\n\
+            int fsync(int file) { if (++syncs == atoi(getenv(\"FATAL_SYNC\"))) raise(SIGKILL); return 0; }\n\
+            int fdatasync(int file) { return fsync(file); }";
+        fs::write(&source, text).unwrap();
+        assert!(Command::new("cc").args(["-shared", "-fPIC", "-o", &library, &source]).status().unwrap().success());
+        for step in 1.. {
+            let user = User::new(fixture.path(&format!("import-{step}")).into());
+            copy_folder(&fixture.user("ordinary"), &user);
+            let first = user.command(&["keys"]).env("LD_PRELOAD", &library).env("FATAL_SYNC", step.to_string()).output();
+            let balance = user.ok(&["balance"]);
+            assert!(balance.starts_with("90 sat\n7 sat in unsettled payment"), "{step}: {balance}");
+            assert_eq!(user.once(&["receive", &fixture.path("ordinary.funds")]).status, 5);
+            if first.unwrap().status.success() {
+                assert!(step > 5);
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn an_old_backup_that_is_copied_over_the_folder_undoes_nothing() {
+    for fixture in RELEASES.map(Fixture::open) {
+        let (user, backup) = (fixture.user("ordinary"), User::new(fixture.path("backup").into()));
+        copy_folder(&user, &backup);
+        let receive = ["receive", &fixture.path("ordinary.token")];
+        user.ok(&receive);
+        fixture.user("bob").ok(&["receive", &user.ok(&["send", "90"])]);
+        copy_folder(&User::new(backup.folder.join(".")), &user);
+        assert_eq!(user.once(&receive).status, 5);
+        assert_eq!(user.ok(&["balance"]).lines().next(), Some("5 sat"));
+    }
+}
+
+#[test]
+fn a_damaged_file_costs_only_its_own_deal_and_an_old_password_is_not_published() {
+    let fixture = Fixture::open("0.4.0");
+    let user = fixture.user("ordinary");
+    fs::write(user.folder.join(format!("deal-{}.json", "00".repeat(12))), "{").unwrap();
+    let mut settings = read_json(&user.folder.join("settings.json"));
+    settings["content"]["mint"] = json!("https://till:hunter2@bank.example");
+    fs::write(user.folder.join("settings.json"), settings.to_string()).unwrap();
+    let sent = user.once(&["send", "90"]);
+    assert!(sent.remarks.contains("deal-0000"), "{sent:?}");
+    assert_eq!(sent.out.parse::<Token>().unwrap().mint, "https://bank.example");
+}
+
+/// sale-6. The folder is a snapshot from before a sale that 0.3.0 made, on the invoice's outputs and under no name.
+#[test]
+fn a_snapshot_takes_no_second_payment_after_an_earlier_release_took_the_first() {
+    let fixture = Fixture::open("0.3.0");
+    let (shop, invoice) = (fixture.user("ordinary"), fixture.path("ordinary.invoice"));
+    make_original(&shop);
+    let id = tallow_wallet::find_invoice(&fs::read_to_string(&invoice).unwrap()).unwrap().id();
+    let outputs = read_json(&shop.folder.join(format!("invoice-{id}.json")))["content"]["outputs"].take();
+    let keyset = fixture.client.active_keyset().into_result().unwrap();
+    let mut first: Token = fs::read_to_string(fixture.path("ordinary.token")).unwrap().parse().unwrap();
+    first.resolve(&[keyset.info.id]).unwrap();
+    let sale = Swap::new(first.coins.iter().map(|it| it.to_input()).collect(), serde_json::from_value(outputs).unwrap());
+    fixture.client.swap(&sale, &keyset).into_result().unwrap();
+
+    assert!(Command::new(PROGRAM).args(["rotate", "seed", "--dir", &fixture.path("bank")]).output().unwrap().status.success());
+    while fixture.client.active_keyset().into_result().unwrap().info.id == keyset.info.id {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+    let second = issue(fixture.path("bank").as_ref(), 5);
+    assert_eq!(shop.once(&["receive", &second, "--invoice", &invoice]).status, 3, "the invoice was paid twice");
+    assert_eq!(fixture.user("bob").ok(&["receive", &second]), "cleared: 5 sat");
 }
