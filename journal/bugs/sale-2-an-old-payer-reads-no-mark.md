@@ -1,4 +1,4 @@
-# sale-2: a payer of 0.3.0 does not know a sale on other outputs (open)
+# sale-2: a payer of 0.3.0 does not know a sale on other outputs (a limit of that release)
 
 **Found by** a tester of [marks](../marks.md) (a model). Marks made it.
 
@@ -6,7 +6,7 @@
 
 **Cause.** That release knows its payee only by the invoice's outputs.
 
-**It is open, and no fix exists** but to upgrade the payer. An invoice that 0.3.0 can recognise names its outputs, which is [wallet-known-4](wallet-known-4-a-sale-that-the-words-miss.md). A new version letter
-would turn the doubtful answer into a refusal to pay at all. No money is lost: the shop refuses a second token. The manual and the steps to upgrade say so.
+**No fix exists** but to upgrade the payer. An invoice that 0.3.0 can recognise names its outputs, which is [wallet-known-4](wallet-known-4-a-sale-that-the-words-miss.md). A new version letter
+would turn the doubtful answer into a refusal to pay at all. No money is lost: the shop refuses a second token. The steps to upgrade say so. Invoices now name no outputs at all, so such a payer never recognises the payee of a plain one.
 
-**Test.** `a_payer_that_reads_no_marks_knows_the_payee_of_a_plain_invoice`, which is expected to fail. It applies that release's one rule to today's receipts, with a fresh shop as its control.
+**Test.** None. Only an old program has the fault, and the code that served it is gone.

@@ -7,7 +7,6 @@
 **Cause.** In a locked payment Nutshell gives the change random secrets too, and drops them when a connection breaks. The fault is Nutshell's, and no
 bank can mend it. Ours was the manual's assurance that a restore finds dropped outputs.
 
-**It is open, and not ours to fix.** The secrets were never anywhere but in the memory of a process that has ended. The bank saw them only blinded, so nothing that it keeps or answers can bring them back. The manual now says what is lost, and how to risk little.
+**It is a limit, and not ours to fix.** The secrets were never anywhere but in the memory of a process that has ended. The bank saw them only blinded, so nothing that it keeps or answers can bring them back. The manual now says what is lost, and how to risk little.
 
-**Test.** `nutshells_seed_restores_the_change_of_a_locked_payment`, in `crates/tallow/tests/payments/shortfalls.rs`, is marked as expected to fail. It
-loses no reply, since the seed does not restore that change in any case.
+**Test.** None, since no change to Tallow could make one pass. To see it, restore Nutshell from its seed after any locked payment with change.

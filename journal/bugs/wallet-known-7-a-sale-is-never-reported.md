@@ -7,8 +7,12 @@
 **Cause.** A process cannot save and exit in one step. Saving later would report some sales twice, which is worse. Only a separate acknowledgement by
 the caller could close it.
 
-**No fix exists.** Let the last write of a run that gives 0 be W. A run that is killed just after W leaves the same folder and the same bank as one that exits. The next run must give 5 after the one, or it reports
-a sale twice, and so gives 5 after the other. The manual has the recipe: with `--invoice`, take 0 and 5 alike as paid, and keep your own record of what is shipped.
+**Without an id, no fix exists.** Let the last write of a run that gives 0 be W. A run that is killed just after W leaves the same folder and the same bank as one that exits. The next run must give 5 after the one, or it reports
+a sale twice, and so gives 5 after the other.
 
-**Test.** `a_sale_is_reported_once_though_its_command_is_killed_as_it_exits`, in `crates/tallow/tests/payments/shortfalls.rs`, is marked as expected
-to fail. A preloaded library kills the command as it exits, so it needs no race.
+**Fix.** `receive --order ID` gives 0 for as long as that token has paid that order, so there is no last write to be killed after. Every recipe for shops uses it.
+The list of unreported tokens, which gives a plain `receive` its one 0, is the command line's own, and the core knows nothing of it.
+
+**Cost.** The caller ships once for each id, by its own record.
+
+**Test.** `a_sale_is_reported_though_its_command_is_killed_as_it_exits`. A preloaded library kills the command as it exits, so it needs no race.
