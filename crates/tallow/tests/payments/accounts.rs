@@ -130,3 +130,17 @@ fn amounts_in_dollars_are_shown_at_their_value() {
     assert!(ann.once(&["send", "2.00"]).remarks.contains("2.00 usd, fees included, and the wallet has 1.50 usd"));
     assert!(ann.ok(&["history", "--csv"]).contains(",12.50,") && ann.once(&["send", "1.005"]).status == 1);
 }
+
+#[test]
+fn the_manuals_first_example_runs_as_it_is_written() {
+    let (town, manual) = (Town::start(&[]), include_str!("../../../../docs/wallets.md"));
+    let script = manual.split("```").nth(1).unwrap().strip_prefix("sh").unwrap();
+    let script = format!("tallow() {{ \"$0\" \"$@\"; }}{}", script.replace("http://127.0.0.1:3338", &town.url));
+    let output = Command::new("sh").args(["-ec", &script, PROGRAM]).current_dir(town.path("")).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let printed = String::from_utf8(output.stdout).unwrap();
+    for said in ["100 sat", "cleared: 21 sat", "taken: 21 went to the payee, by the invoice's own spend"] {
+        assert!(script.contains(&format!("# {said}")) && printed.lines().any(|line| line == said), "{printed}");
+    }
+    assert!(printed.contains("\"DE89 3704") && printed.contains("withdrawn "), "{printed}");
+}
