@@ -7,7 +7,6 @@ use rustix::process::Signal;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tallow_admin::{Audit, Status, Verdict};
 use tallow_cashu::token::{Coin, Token};
@@ -15,7 +14,7 @@ use tallow_cashu::{Code, Hex, StatusRequest};
 use tallow_disk::OsDisk;
 use tallow_setup::BankFolder;
 use tallow_wallet::{Client, Keyset, Outcome, Swap, random, serial};
-use tallow_wallet::{Closing, Id, Online, Seed, Settings, Standing, Wallet};
+use tallow_wallet::{Ending, For, Key, MAIN, Online, Seed, Settings, Standing, Wallet};
 
 const AMOUNT: u64 = 64;
 
@@ -106,7 +105,7 @@ impl Demo {
         let (mint, unit) = (self.client.gateways()[0].clone(), self.keyset.info.unit.clone());
         let seed = Seed(Hex([random(), random()].as_flattened().try_into()?));
         let settings = Settings { mint, unit, receipt_key: self.client.receipt_key().into_result()?, seed };
-        let wallet = Wallet::create(Arc::new(OsDisk::new(folder)?), &settings, random())?;
+        let wallet = Wallet::create(&OsDisk::new(folder)?, random(), |turn| turn.add_shop(MAIN, settings).map(drop))?;
         let mut online = Online::new(wallet, Client::direct(self.client.gateways(), None)?, Duration::from_secs(60));
         ensure!(online.catch_up()?, "the bank does not answer: {}", online.doubt());
         Ok(online)
@@ -118,15 +117,16 @@ impl Demo {
         receive(&mut erin, &self.client.issue(&self.operator.folder.treasury_key()?, AMOUNT).into_result()?)?;
 
         let (payment, token) = pay(&mut erin, &mut frank)?;
-        ensure!(erin.settle(payment)? == Some(Closing::Back { amount: AMOUNT.into() }), "the coin did not come back");
+        ensure!(settle(&mut erin, payment)? == Ending::Back { amount: AMOUNT.into() }, "the coin did not come back");
         print("   Erin pays Frank's invoice, and the token vanishes on the way. She settles: the coin is back.")?;
-        ensure!(matches!(receive(&mut frank, &token)?, Closing::Refused { .. }), "a settled token was honoured");
+        ensure!(matches!(receive(&mut frank, &token)?, Ending::Refused(_)), "a settled token was honoured");
         print("   The token turns up after all, and Frank is refused for good.")?;
 
         let (payment, token) = pay(&mut erin, &mut frank)?;
-        ensure!(matches!(receive(&mut frank, &token)?, Closing::Cleared { .. }), "a payment did not clear");
-        let Some(Closing::Taken { evidence, .. }) = erin.settle(payment)? else { bail!("a spent coin came back") };
-        ensure!(evidence.verify(&erin.wallet.settings().receipt_key)?.by_invoice, "the receipt names another spend");
+        ensure!(matches!(receive(&mut frank, &token)?, Ending::Cleared { .. }), "a payment did not clear");
+        ensure!(matches!(settle(&mut erin, payment)?, Ending::Taken { .. }), "a spent coin came back");
+        let (evidence, bank) = erin.shop(|shop| Ok((shop.evidence(payment)?, shop.settings().receipt_key)))?;
+        ensure!(evidence.context("there is no receipt")?.verify(&bank)?.by_invoice, "the receipt names another spend");
         print("   She pays again, and hears nothing. She settles: a signed receipt says that Frank's swap has it.")
     }
 
@@ -143,16 +143,26 @@ impl Demo {
     }
 }
 
-fn pay(payer: &mut Online, payee: &mut Online) -> Result<(Id, Token)> {
-    let id = payer.wallet.pay(&payee.wallet.invoice(AMOUNT, None, None)?)?;
-    let Standing::Handed(token) = payer.finish(id)? else { bail!("the payer could not make a token") };
-    Ok((id, token))
+fn pay(payer: &mut Online, payee: &mut Online) -> Result<(Key, Token)> {
+    let invoice = payee.order(|shop| shop.invoice(None, AMOUNT, None, None))?;
+    let key = payer.order(|shop| shop.pay(&invoice))?;
+    let Standing::Handed(token) = payer.finish(key)? else { bail!("the payer could not make a token") };
+    Ok((key, token))
 }
 
-fn receive(payee: &mut Online, token: &Token) -> Result<Closing> {
-    let id = payee.wallet.receive(token)?;
-    let Standing::Closed(closing) = payee.finish(id)? else { bail!("the bank does not answer: {}", payee.doubt()) };
-    Ok(closing)
+fn receive(payee: &mut Online, token: &Token) -> Result<Ending> {
+    let key = payee.order(|shop| shop.receive(token, For::Anything))?;
+    ending(payee, key)
+}
+
+fn settle(payer: &mut Online, key: Key) -> Result<Ending> {
+    payer.order(|shop| shop.settle(key))?;
+    ending(payer, key)
+}
+
+fn ending(wallet: &mut Online, key: Key) -> Result<Ending> {
+    let Standing::Ended(ending) = wallet.finish(key)? else { bail!("the bank does not answer: {}", wallet.doubt()) };
+    Ok(ending)
 }
 
 /// Plays a network that delivers a swap and keeps the reply.

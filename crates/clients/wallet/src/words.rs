@@ -1,9 +1,11 @@
 //! A wallet's twelve words (BIP-39), and what they say about the wallet that made them.
 
-use crate::counters::{GAP, GAP_LEGACY};
+use crate::GAP;
 use bip39::Mnemonic;
 use sha2::{Digest as _, Sha256};
 
+/// How many unsigned counters in a row end the restore of a seed that another wallet may have used.
+const GAP_LEGACY: u64 = 100_000;
 /// How many leading zero bits of a hash mark words as [`Origin::Current`]. Other words have the mark once in a million.
 const MARK_BITS: u32 = 20;
 

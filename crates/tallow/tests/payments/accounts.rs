@@ -71,7 +71,8 @@ fn history_keeps_a_strangers_memo_as_text() {
     shop.ok(&["receive", &token, "--order=@1"]);
 
     let history = shop.json(&["history"]);
-    let kinds: Vec<_> = history.as_array().unwrap().iter().map(|it| (it["kind"].clone(), it["amount"].clone())).collect();
+    let kinds: Vec<_> =
+        history.as_array().unwrap().iter().map(|it| (it["kind"].clone(), it["amount"].clone())).collect();
     assert_eq!(kinds, [(json!("received"), json!(100)), (json!("paid"), json!(21))]);
     assert_eq!((&history[1]["memo"], &history[1]["order"]), (&json!(MEMO), &json!("@1")));
     let csv = shop.ok(&["history", "--csv"]);

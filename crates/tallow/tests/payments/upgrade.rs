@@ -317,7 +317,8 @@ fn an_import_that_is_killed_at_any_sync_is_done_again() {
         for step in 1.. {
             let user = User::new(fixture.path(&format!("import-{step}")).into());
             copy_folder(&fixture.user("ordinary"), &user);
-            let first = user.command(&["keys"]).env("LD_PRELOAD", &library).env("FATAL_SYNC", step.to_string()).output();
+            let first =
+                user.command(&["keys"]).env("LD_PRELOAD", &library).env("FATAL_SYNC", step.to_string()).output();
             let balance = user.ok(&["balance"]);
             assert!(balance.starts_with("90 sat\n7 sat in unsettled payment"), "{step}: {balance}");
             assert_eq!(user.once(&["receive", &fixture.path("ordinary.funds")]).status, 5);
@@ -367,10 +368,18 @@ fn a_snapshot_takes_no_second_payment_after_an_earlier_release_took_the_first() 
     let keyset = fixture.client.active_keyset().into_result().unwrap();
     let mut first: Token = fs::read_to_string(fixture.path("ordinary.token")).unwrap().parse().unwrap();
     first.resolve(&[keyset.info.id]).unwrap();
-    let sale = Swap::new(first.coins.iter().map(|it| it.to_input()).collect(), serde_json::from_value(outputs).unwrap());
+    let sale =
+        Swap::new(first.coins.iter().map(|it| it.to_input()).collect(), serde_json::from_value(outputs).unwrap());
     fixture.client.swap(&sale, &keyset).into_result().unwrap();
 
-    assert!(Command::new(PROGRAM).args(["rotate", "seed", "--dir", &fixture.path("bank")]).output().unwrap().status.success());
+    assert!(
+        Command::new(PROGRAM)
+            .args(["rotate", "seed", "--dir", &fixture.path("bank")])
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
     while fixture.client.active_keyset().into_result().unwrap().info.id == keyset.info.id {
         std::thread::sleep(std::time::Duration::from_millis(100));
     }

@@ -14,6 +14,7 @@ pub fn ending(ending: &Ending, found: Option<Finding>, unit: &str) -> String {
         Ending::Cleared { amount, .. } => format!("cleared: {}", show(*amount, unit)),
         Ending::Refused(why) if found.is_some() => format!("refused for good: {}; {who}", reason(why)),
         Ending::Refused(why) => format!("refused for good: {}", reason(why)),
+        Ending::PaidOut => "withdrawn: the bank has not rejected the payout".into(),
         Ending::CalledOff => "not paid: it was called off".into(),
         Ending::NotStarted(why) => format!("not paid: {}", obstacle(why, unit)),
         Ending::MadeByCopy => "untraced: another copy of this wallet has made the token. Ask the payee".into(),
@@ -41,7 +42,11 @@ fn reason(reason: &Reason) -> String {
 pub fn obstacle(obstacle: &Obstacle, unit: &str) -> String {
     match obstacle {
         Obstacle::Funds { needed, available, .. } => {
-            format!("this needs {}, fees included, and the wallet has {} to spend", show(*needed, unit), show(*available, unit))
+            format!(
+                "this needs {}, fees included, and the wallet has {} to spend",
+                show(*needed, unit),
+                show(*available, unit)
+            )
         }
         Obstacle::Frozen => "the bank has frozen the token's coins".into(),
         Obstacle::LockTooLong => "the invoice's lock would last until the coins were about to expire".into(),
@@ -51,7 +56,7 @@ pub fn obstacle(obstacle: &Obstacle, unit: &str) -> String {
 
 pub fn wrong_amount(asked: u64, worth: u128, fee: u128, unit: &str) -> String {
     let less = if fee > 0 { format!(", less a fee of {}", show(fee, unit)) } else { String::new() };
-    format!("the token cannot be received: it is worth {}{less}, and its invoice is for {}", show(worth, unit), show(asked, unit))
+    format!("the token is worth {}{less}, and its invoice is for {}", show(worth, unit), show(asked, unit))
 }
 
 /// Who got the coins.
@@ -68,8 +73,11 @@ pub fn finding(Finding { by_invoice, to_payee, to_payer, to_other }: Finding, un
         (to_payer, "went back to the payer, whose key signed for it"),
         (to_other, "went to a spend that no invoice names"),
     ];
-    let shares: Vec<_> =
-        shares.iter().filter(|(amount, _)| *amount > 0).map(|(amount, fate)| format!("{} {fate}", figure(*amount, unit))).collect();
+    let shares: Vec<_> = shares
+        .iter()
+        .filter(|(amount, _)| *amount > 0)
+        .map(|(amount, fate)| format!("{} {fate}", figure(*amount, unit)))
+        .collect();
     if shares.is_empty() { "there is no receipt to say by which spend".into() } else { shares.join(", and ") }
 }
 
@@ -92,13 +100,19 @@ pub fn date(time: u64) -> Option<String> {
 
 /// Until when a token can be collected.
 pub fn deadline(time: u64) -> Option<String> {
-    Some(format!("The last day to collect it is {}. After that this wallet takes it back, before it expires.", date(time)?))
+    Some(format!(
+        "The last day to collect it is {}. After that this wallet takes it back, before it expires.",
+        date(time)?
+    ))
 }
 
 /// What became of a payment that the wallet settled by itself.
 pub fn lapsed(id: Id, back: u128, unit: &str) -> String {
     match back {
         0 => format!("Nobody collected payment {id}, and its coins have expired."),
-        _ => format!("Nobody collected payment {id}, and its coins were about to expire: {} taken back.", show(back, unit)),
+        _ => format!(
+            "Nobody collected payment {id}, and its coins were about to expire: {} taken back.",
+            show(back, unit)
+        ),
     }
 }

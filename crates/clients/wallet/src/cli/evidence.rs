@@ -23,7 +23,8 @@ pub fn verify(path: &Path, bank_key: &Point, format: Format) -> Result<()> {
         invoice: Option<&'a crate::Invoice>,
         receipts: Vec<&'a Receipt>,
     }
-    let (_, evidence): (_, Evidence) = versioned::decode(&path.display().to_string(), read_text(path)?.as_bytes(), VERSION)?;
+    let (_, evidence): (_, Evidence) =
+        versioned::decode(&path.display().to_string(), read_text(path)?.as_bytes(), VERSION)?;
     let (finding, invoice) = (evidence.verify(bank_key)?, evidence.invoice.as_deref());
     let receipts: Vec<_> = evidence.coins.iter().map(|coin| &coin.receipt).collect();
     // A keyset's id commits to its unit, and the receipts name their keyset.

@@ -4,7 +4,7 @@ use super::args::Line;
 use super::stamp::{self, Stamp};
 use super::unreported;
 use crate::import::{self, History, Old};
-use crate::orders::{Error, MAIN, Online, Settings, Shop, Wallet};
+use crate::orders::{Error, FILE as DATABASE, MAIN, Online, Settings, Shop, Wallet};
 use crate::{Origin, Seed};
 use anyhow::{Context, Result, bail, ensure};
 use bip39::Mnemonic;
@@ -17,7 +17,6 @@ use tallow_cashu::Hex;
 use tallow_client::{Client, Failure, backoff, random, seeded};
 use tallow_disk::{Disk, OsDisk};
 
-const DATABASE: &str = "wallet.redb";
 /// The keys of the commands' own rows.
 const LINE: &str = "gateways";
 const RESTORED: &str = "restored";
@@ -75,7 +74,7 @@ impl Folder {
         let origin = Origin::of(words);
         let Some(mut wallet) = self.wallet()? else {
             let begin = |shop: &mut Shop| {
-                shop.restore(origin, gap.unwrap_or(origin.gap()));
+                shop.restore(origin, gap.unwrap_or(origin.gap()))?;
                 shop.set_remark(RESTORED, &true)
             };
             return self.connect(self.create(self.prepare(line, words)?, line, begin)?);
@@ -87,7 +86,7 @@ impl Folder {
         if old.urls != line.urls || line.ca.is_some() && old.ca != line.absolute()?.ca {
             self.change_line(&mut wallet, line)?;
         }
-        wallet.with_shop(MAIN, |shop| Ok(scan_unless_scanning(shop, gap, origin.gap())))?;
+        wallet.with_shop(MAIN, |shop| scan_unless_scanning(shop, gap, origin.gap()))?;
         self.connect(wallet)
     }
 
@@ -168,7 +167,7 @@ impl Folder {
 
     fn import(&self, old: Old, exists: bool) -> Result<Wallet> {
         let Old { settings, line, rows, gap, is_restored, unreported, history } = old;
-        let add = |shop: &mut Shop| shop.import(rows).map(|()| scan_unless_scanning(shop, None, gap));
+        let add = |shop: &mut Shop| shop.import(rows).and_then(|()| scan_unless_scanning(shop, None, gap));
         let wallet = if exists {
             let mut wallet = Wallet::open(&self.disk, random())?;
             let seed = wallet.with_shop(MAIN, |shop| Ok(shop.settings().seed.0))?;
@@ -198,13 +197,22 @@ impl Folder {
         let client = Client::new(&line.urls, line.ca.as_deref())?.with_patience(self.patience);
         let is_leftover =
             |name: &String| name.starts_with(DATABASE) || stamp::FILES.contains(&&**name) || import::is_leftover(name);
-        ensure!(self.disk.list()?.iter().all(is_leftover), "{} holds other files; name a new folder", self.path.display());
+        ensure!(
+            self.disk.list()?.iter().all(is_leftover),
+            "{} holds other files; name a new folder",
+            self.path.display()
+        );
         let unit = client.active_keyset().into_result().context("cannot reach the bank")?.info.unit;
         let receipt_key = client.receipt_key().into_result().context("cannot read the bank's key")?;
         Ok(Settings { mint: client.gateways()[0].clone(), unit, receipt_key, seed: Seed(Hex(words.to_seed(""))) })
     }
 
-    fn create(&self, settings: Settings, line: &Line, begin: impl FnOnce(&mut Shop) -> Result<(), Error>) -> Result<Wallet> {
+    fn create(
+        &self,
+        settings: Settings,
+        line: &Line,
+        begin: impl FnOnce(&mut Shop) -> Result<(), Error>,
+    ) -> Result<Wallet> {
         std::fs::set_permissions(&self.path, Permissions::from_mode(0o700))?;
         Ok(Wallet::create(&self.disk, random(), |turn| {
             let shop = &mut turn.add_shop(MAIN, settings)?;
@@ -224,6 +232,9 @@ fn line_of(shop: &mut Shop) -> Result<Line, Error> {
 
 /// A command that is run again after a timeout must carry on with its scan, or a long one might never end. Only a
 /// gap that the user has `given` may shorten it.
-pub fn scan_unless_scanning(shop: &mut Shop, given: Option<u64>, usual: u64) {
-    shop.rescan(given.unwrap_or(shop.scan_gap().unwrap_or(0).max(usual)));
+pub fn scan_unless_scanning(shop: &mut Shop, given: Option<u64>, usual: u64) -> Result<(), Error> {
+    match shop.scan_gap() {
+        Some(running) if given.map_or(running >= usual, |given| running == given) => Ok(()),
+        _ => shop.rescan(given.unwrap_or(usual)),
+    }
 }

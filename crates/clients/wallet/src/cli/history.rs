@@ -22,11 +22,13 @@ pub enum Layout {
 #[derive(Serialize)]
 struct Row<'a> {
     /// Seconds since 1970, by the bank's clock.
-    time: u64,
+    time: Option<u64>,
     kind: &'static str,
     amount: u128,
     fee: u128,
     unit: &'a str,
+    /// Another copy of the wallet did it, and this one has only learnt of it.
+    by_copy: bool,
     id: Id,
     order: Option<&'a str>,
     memo: Option<&'a str>,
@@ -36,7 +38,7 @@ pub fn print(wallet: &mut Wallet, layout: Layout) -> Result<()> {
     let unit = wallet.with_shop(MAIN, |shop| Ok(shop.settings().unit.clone()))?;
     match layout {
         Layout::Lines => {}
-        Layout::Csv => say("time,kind,amount,fee,unit,id,order,memo")?,
+        Layout::Csv => say("time,kind,amount,fee,unit,by_copy,id,order,memo")?,
         Layout::Json => say("[")?,
     }
     let mut after = None;
@@ -49,7 +51,9 @@ pub fn print(wallet: &mut Wallet, layout: Layout) -> Result<()> {
             Layout::Csv => rows.map(|row| row.csv()).collect(),
             Layout::Json => {
                 let commas = std::iter::once(if after.is_none() { " " } else { "," }).chain(std::iter::repeat(","));
-                rows.zip(commas).map(|(row, comma)| Ok(format!("{comma}{}", serde_json::to_string(&row)?))).collect::<Result<_>>()?
+                rows.zip(commas)
+                    .map(|(row, comma)| Ok(format!("{comma}{}", serde_json::to_string(&row)?)))
+                    .collect::<Result<_>>()?
             }
         };
         say(lines.join("\n"))?;
@@ -73,30 +77,33 @@ impl<'a> Row<'a> {
             EventKind::Refreshed => "refreshed",
         };
         let (order, memo) = (event.name.as_ref().map(OrderId::as_str), event.memo.as_deref());
-        Self { time: event.time, kind, amount: event.amount, fee: event.fee, unit, id: event.key.id(), order, memo }
+        let Event { time, amount, fee, by_copy, key, .. } = *event;
+        Self { time: (time > 0).then_some(time), kind, amount, fee, unit, by_copy, id: key.id(), order, memo }
     }
 
     fn line(&self) -> String {
-        let (date, amount) = (describe::date(self.time).unwrap_or_default(), show(self.amount, self.unit));
+        let (date, amount) = (self.time.and_then(describe::date).unwrap_or_default(), show(self.amount, self.unit));
         let fee = (self.fee > 0).then(|| format!("  fee {}", figure(self.fee, self.unit)));
         let order = self.order.map(|order| format!("  order {}", quoted(order)));
         let memo = self.memo.map(|memo| format!("  {}", quoted(memo)));
-        let rest: String = [fee, order, memo].into_iter().flatten().collect();
-        format!("{date}  {}  {:10}  {amount:>16}{rest}", self.id, self.kind)
+        let rest: String =
+            [fee, self.by_copy.then(|| "  by a copy".into()), order, memo].into_iter().flatten().collect();
+        format!("{date:20}  {}  {:10}  {amount:>16}{rest}", self.id, self.kind)
     }
 
     fn csv(&self) -> String {
         let [amount, fee] = [self.amount, self.fee].map(|amount| figure(amount, self.unit));
         let [unit, order, memo] = [Some(self.unit), self.order, self.memo].map(|it| text_cell(it.unwrap_or_default()));
-        let date = describe::date(self.time).unwrap_or_default();
-        format!("{date},{},{amount},{fee},{unit},{},{order},{memo}", self.kind, self.id)
+        let date = self.time.and_then(describe::date).unwrap_or_default();
+        format!("{date},{},{amount},{fee},{unit},{},{},{order},{memo}", self.kind, self.by_copy, self.id)
     }
 }
 
 /// A quoted cell (RFC 4180). Quotes do not stop a spreadsheet from running a formula, and an apostrophe does. Text that begins
 /// with one gets a second, so a program can undo this.
 fn text_cell(text: &str) -> String {
-    let is_risky = text.starts_with(|first: char| first.is_whitespace() || first.is_control() || "=+-@'＝＋－＠".contains(first));
+    let is_risky =
+        text.starts_with(|first: char| first.is_whitespace() || first.is_control() || "=+-@'＝＋－＠".contains(first));
     format!("\"{}{}\"", if is_risky { "'" } else { "" }, text.replace('"', "\"\""))
 }
 

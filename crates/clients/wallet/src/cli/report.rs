@@ -73,6 +73,9 @@ pub struct Outcome {
     pub token: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub request: Option<String>,
+    /// The quote that a rejection of the payout pays.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub refund: Option<String>,
     /// Whether a token that has cleared brings no new money.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub repeat: Option<bool>,

@@ -35,10 +35,28 @@ pub struct Converter<'a> {
 }
 
 impl<'a> Converter<'a> {
-    pub fn new(state: &'a State, keys: &'a BTreeMap<KeysetId, Keyset>, payers: &'a BTreeMap<Id, Id>, is_copy: bool) -> Self {
+    pub fn new(
+        state: &'a State,
+        keys: &'a BTreeMap<KeysetId, Keyset>,
+        payers: &'a BTreeMap<Id, Id>,
+        is_copy: bool,
+    ) -> Self {
         let (sales, in_doubt, orders, aliases, unreported, counters_held) = Default::default();
         let (coins, misplaced) = (state.purse.coins.clone(), state.purse.misplaced.clone());
-        Self { state, keys, payers, is_copy, sales, in_doubt, coins, misplaced, orders, aliases, unreported, counters_held }
+        Self {
+            state,
+            keys,
+            payers,
+            is_copy,
+            sales,
+            in_doubt,
+            coins,
+            misplaced,
+            orders,
+            aliases,
+            unreported,
+            counters_held,
+        }
     }
 
     pub fn add_deals(&mut self, filed: &BTreeMap<Id, Deal>) {
@@ -101,14 +119,23 @@ impl<'a> Converter<'a> {
         self.orders.insert(Key::Out(id), Order { swap, ..Order::new(None, 0, Task::Refresh) });
     }
 
-    fn add_payment(&mut self, id: Id, old: &files::Payment, closing: Option<&Closing>, swap: Option<&files::Swap>, file: Option<&Deal>) {
+    fn add_payment(
+        &mut self,
+        id: Id,
+        old: &files::Payment,
+        closing: Option<&Closing>,
+        swap: Option<&files::Swap>,
+        file: Option<&Deal>,
+    ) {
         let deadline = self.state.deadlines.get(&id).copied();
         let mut payment = Payment { amount: old.amount, invoice: old.invoice.clone(), deadline, ..Payment::default() };
         // Without a name, nothing would stop a second token.
         let untraced = if old.is_named { Ending::MadeByCopy } else { Ending::Unproven };
         let ending = match (closing, &old.stage) {
             (Some(Closing::Back { amount }), _) => Some(Ending::Back { amount: *amount }),
-            (Some(Closing::Taken { evidence, back }), _) => Some(Ending::Taken { spends: evidence.coins.clone(), back: *back }),
+            (Some(Closing::Taken { evidence, back }), _) => {
+                Some(Ending::Taken { spends: evidence.coins.clone(), back: *back })
+            }
             (Some(Closing::Refused { refusal, evidence }), _) => Some(Ending::Refused(reason(refusal, evidence))),
             (Some(Closing::NotPaid { reason }), _) if reason == CALLED_OFF => Some(Ending::CalledOff),
             (Some(Closing::Untraced), _) => Some(untraced),
@@ -130,8 +157,10 @@ impl<'a> Converter<'a> {
                 payment.token = file.and_then(handed).unwrap_or(&left.coins).to_vec();
                 let is_left = |secret: &String| left.coins.iter().any(|coin| coin.secret == *secret);
                 let is_taken = |secret: &String| left.receipts.iter().any(|spent| spent.secret == *secret);
-                let gone = payment.token.iter().map(|coin| coin.secret.clone()).filter(|it| !is_left(it) && !is_taken(it));
-                let (is_overdue, returned) = (self.state.overdue.contains(&id), gone.filter(|_| left.back > 0).collect());
+                let gone =
+                    payment.token.iter().map(|coin| coin.secret.clone()).filter(|it| !is_left(it) && !is_taken(it));
+                let (is_overdue, returned) =
+                    (self.state.overdue.contains(&id), gone.filter(|_| left.back > 0).collect());
                 let (back, goes_singly) = (left.back, left.goes_singly);
                 payment.settling = Some(Settling { is_overdue, returned, back, goes_singly, ..Settling::default() });
                 payment.token.is_empty().then(|| match left.taken {
@@ -140,9 +169,6 @@ impl<'a> Converter<'a> {
                 })
             }
         };
-        // Release 0.1.0 paid a later release's invoice under another id.
-        let named = old.invoice.as_ref().map(Invoice::id).filter(|named| *named != id);
-        self.aliases.extend(named.map(|named| (Key::Out(named), Key::Out(id))));
         let swap = swap.map(|swap| self.swap(swap));
         self.orders.insert(Key::Out(id), Order { swap, ending, ..Order::new(None, 0, Task::Pay(payment)) });
     }
@@ -170,7 +196,9 @@ impl<'a> Converter<'a> {
             Some(Closing::Refused { .. }) if old.named.is_some_and(|it| self.payers.get(&it) == Some(&id)) => {
                 Some(Ending::Cleared { amount, by_copy: true })
             }
-            Some(Closing::Refused { refusal, evidence }) if is_final(refusal) => Some(Ending::Refused(reason(refusal, evidence))),
+            Some(Closing::Refused { refusal, evidence }) if is_final(refusal) => {
+                Some(Ending::Refused(reason(refusal, evidence)))
+            }
             Some(Closing::Unproven) => Some(Ending::Unproven),
             Some(_) => return,
         };
@@ -210,7 +238,9 @@ fn is_later(file: &Deal, open: &Deal) -> bool {
                 _ => true,
             }
         }
-        files::Task::Receive(_) => open.swaps().next().is_none() && matches!(file.closing, Some(Closing::Cleared { .. })),
+        files::Task::Receive(_) => {
+            open.swaps().next().is_none() && matches!(file.closing, Some(Closing::Cleared { .. }))
+        }
         _ => false,
     }
 }

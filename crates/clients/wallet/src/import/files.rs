@@ -168,8 +168,13 @@ pub struct Payment {
 #[derive(Deserialize)]
 pub enum Stage {
     /// The swap's first `token_coins` outputs are the token.
-    Making { token_coins: usize, called_off: bool },
-    Sifting { called_off: bool },
+    Making {
+        token_coins: usize,
+        called_off: bool,
+    },
+    Sifting {
+        called_off: bool,
+    },
     Failed(IgnoredAny),
     Handed(Vec<Coin>),
     Settling(Reclaim),
@@ -211,7 +216,7 @@ pub struct Receive {
 
 #[derive(Deserialize)]
 pub enum Closing {
-    Cleared { amount: u128 },
+    Cleared {},
     Refused { refusal: Refused, evidence: Evidence },
     NotPaid { reason: String },
     Untraced,

@@ -62,7 +62,8 @@ pub fn read(disk: &dyn Disk, path: &Path, warn: impl Fn(anyhow::Error)) -> Resul
         return Ok(None);
     }
     let Some(files::Settings { mint, unit, receipt_key, seed }) = file(disk, "settings.json")? else { return Ok(None) };
-    let (version, state): (_, files::State) = versioned::decode(STATE, &bytes.context("state.json is missing")?, VERSION_MAX)?;
+    let (version, state): (_, files::State) =
+        versioned::decode(STATE, &bytes.context("state.json is missing")?, VERSION_MAX)?;
     let line = file(disk, "line.json")?.context("line.json is missing")?;
     let history = match (state.stamp.clone(), file::<(i64, i64)>(disk, "stamp.json")?) {
         (Some(stamp), _) => History::Stamped(stamp),

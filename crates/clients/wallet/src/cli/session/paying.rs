@@ -33,12 +33,17 @@ impl Session {
         let Some((name, Task::Pay(payment))) = order.map(|it| (it.name, it.task)) else { bail!("it is no payment") };
         let token = match (standing, token) {
             (Standing::Handed(token), _) => {
-                eprintln!("Hand this token over. `tallow wallet settle {}` tells who got it, or takes it back.", key.id());
+                eprintln!(
+                    "Hand this token over. `tallow wallet settle {}` tells who got it, or takes it back.",
+                    key.id()
+                );
                 payment.deadline.and_then(describe::deadline).inspect(|deadline| eprintln!("{deadline}"));
                 token
             }
             // That the wallet has seen it collected must not change what a repeated command gives.
-            (Standing::Ended(Ending::Taken { back: 0, .. }), Some(token)) if name.is_some() || payment.settling.is_none() => {
+            (Standing::Ended(Ending::Taken { back: 0, .. }), Some(token))
+                if name.is_some() || payment.settling.is_none() =>
+            {
                 eprintln!("This token has been collected.");
                 token
             }
@@ -56,7 +61,9 @@ impl Session {
     pub fn settle(&mut self, payment: &Given, wait: Duration, evidence: Option<&Path>) -> Result<ExitCode> {
         let key = match payment {
             Given::Id(id) => Key::Out(*id),
-            Given::Whole(invoice) => self.online.shop(|shop| shop.payment_for(invoice))?.unwrap_or(Key::Out(invoice.id())),
+            Given::Whole(invoice) => {
+                self.online.shop(|shop| shop.payment_for(invoice))?.unwrap_or(Key::Out(invoice.id()))
+            }
         };
         self.online.wait_for_payee(key, wait)?;
         self.order(

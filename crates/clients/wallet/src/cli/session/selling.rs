@@ -17,7 +17,13 @@ pub enum Given {
 }
 
 impl Session {
-    pub fn invoice(&mut self, order: Option<&OrderId>, amount: u64, memo: Option<&str>, lock: Option<u32>) -> Result<ExitCode> {
+    pub fn invoice(
+        &mut self,
+        order: Option<&OrderId>,
+        amount: u64,
+        memo: Option<&str>,
+        lock: Option<u32>,
+    ) -> Result<ExitCode> {
         self.order(
             |shop| shop.invoice(order, amount, memo.map(String::from), lock),
             |session, invoice| {
@@ -28,7 +34,14 @@ impl Session {
         )
     }
 
-    pub fn receive(&mut self, token: &Token, order: Option<&OrderId>, invoice: Option<&Given>, evidence: Option<&Path>) -> Result<ExitCode> {
+    pub fn receive(
+        &mut self,
+        token: &Token,
+        order: Option<&OrderId>,
+        invoice: Option<&Given>,
+        evidence: Option<&Path>,
+    ) -> Result<ExitCode> {
+        self.has_order = order.is_some();
         let start = |shop: &mut Shop| {
             let invoice = invoice.map(|given| match given {
                 Given::Id(id) => Ok(*id),
@@ -61,6 +74,9 @@ impl Session {
             Err(status) => return Ok(status),
             Ok(Standing::Ended(ending @ Ending::Cleared { by_copy, .. })) => {
                 let is_repeat = by_copy || !self.online.shop(|shop| unreported::has(shop, key))?;
+                if !is_repeat && self.online.shop(|shop| Ok(shop.has_coins_to_move()))? {
+                    return self.not_known_yet("the coins are in this folder, and need a second swap to be safe");
+                }
                 self.report_sale(key, &ending, order, is_repeat)?;
                 if is_repeat && order.is_none() { EXIT_ALREADY_RECEIVED.into() } else { ExitCode::SUCCESS }
             }
@@ -75,13 +91,17 @@ impl Session {
 
     fn report_sale(&mut self, key: Key, ending: &Ending, order: Option<&OrderId>, is_repeat: bool) -> Result<()> {
         let (named, short_lock, paid) = self.online.shop(|shop| {
-            let Some(Task::Receive(receive)) = shop.order(key)?.map(|it| it.task) else { return Ok((None, None, None)) };
+            let Some(Task::Receive(receive)) = shop.order(key)?.map(|it| it.task) else {
+                return Ok((None, None, None));
+            };
             let sale = receive.invoice.map(|id| shop.order(Key::In(id))).transpose()?.flatten();
             Ok((receive.invoice, receive.short_lock, sale.and_then(|sale| sale.invoice().cloned())))
         })?;
         match (&paid, named) {
             (Some(invoice), _) => eprintln!("{}", describe::invoice(invoice, &self.unit)),
-            (None, Some(id)) if order.is_none() => eprintln!("The token names invoice {id}, of which this wallet has no record."),
+            (None, Some(id)) if order.is_none() => {
+                eprintln!("The token names invoice {id}, of which this wallet has no record.")
+            }
             (None, _) => {}
         }
         short_lock.inspect(|lock| eprintln!("{}", describe::short_lock(lock)));
