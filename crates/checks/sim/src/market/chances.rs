@@ -4,11 +4,11 @@
 //! of their life before any wallet could act. At a real bank that would take a stop of months.
 
 use super::Market;
+use super::user::User;
 use crate::World;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_cashu::token::Coin;
-use tallow_wallet::Wallet;
 
 /// Log time that has stood still for longer than this is that of a stopped bank.
 const TICK_MAX: Duration = Duration::from_secs(2);
@@ -34,9 +34,10 @@ impl Market {
         let spends = self.swaps.committed(world);
         let is_lost = |coin: &Coin| is_denied(&self.expiries[&coin.id]) && spends.of(coin).is_none();
         // The coins of a wallet that is dead, or in the middle of a swap, cannot be seen.
-        let may_lose = |wallet: &Wallet| wallet.balance().tied_up > 0 || wallet.coins().iter().any(is_lost);
+        let may_lose =
+            |it: &User| it.wallet.is_none() || it.view.balance.tied_up > 0 || it.view.coins.iter().any(is_lost);
         let mut tokens = self.payments.iter().filter_map(|payment| payment.token.as_ref());
-        self.users.iter().any(|user| user.looks_after_coins && user.wallet.as_ref().is_none_or(may_lose))
+        self.users.iter().any(|user| user.looks_after_coins && may_lose(user))
             || tokens.any(|(token, _)| token.coins.iter().any(is_lost))
     }
 }

@@ -4,7 +4,7 @@ use super::errand::{Errand, Job};
 use super::plan::{Backup, USERS};
 use super::{Later, Market, judge};
 use crate::{Dice, Phase, Violation, World};
-use tallow_wallet::Wallet;
+use tallow_wallet::orders::{Key, Order, Payment, Task};
 
 /// A user's steps, in order. Trade ends for all at once. After it each goes at its own pace, since keysets change so
 /// often that sixteen wallets on bad links may never be idle together.
@@ -24,7 +24,7 @@ impl Market {
     /// What has yet to happen before trade is over.
     pub(super) fn lack(&self, world: &World) -> Option<String> {
         let open = || self.payments.iter().position(|payment| payment.is_open());
-        let is_pending = |later: &Later| matches!(later, Later::Errand(..) | Later::Loss(..));
+        let is_pending = |later: &Later| matches!(later, Later::Errand(..) | Later::Loss(..) | Later::EndTwin(_));
         (0..USERS)
             .find_map(|user| self.lack_of(user, world))
             .or_else(|| open().map(|index| format!("payment {index} is open")))
@@ -35,7 +35,8 @@ impl Market {
     /// What a user has yet to do in its present stage.
     fn lack_of(&self, user: usize, world: &World) -> Option<String> {
         let person = &self.users[user];
-        let is_asking = (person.is_refresh_due || !person.asking.is_empty()) && self.stages[user] > Stage::Trading;
+        let is_asking =
+            (person.catch_up_due.is_some() || !person.asking.is_empty()) && self.stages[user] > Stage::Trading;
         if person.wallet.is_none() || !person.errands.is_empty() || !person.losses_due.is_empty() || is_asking {
             return Some(format!("user {user} is still at {:?}, and asks {:?}", person.errands, person.asking));
         }
@@ -73,12 +74,13 @@ impl Market {
         let is_due = self.has_expiry
             && person.looks_after_coins
             && [Stage::Returning, Stage::Settling].contains(&self.stages[user]);
-        let Some(wallet) = person.wallet.as_mut().filter(|_| is_due) else { return false };
+        if !is_due || person.wallet.is_none() {
+            return false;
+        }
         let last_third = time + 1..time + world.setup.schedule.spendable / 3;
-        let is_overdue =
-            |id, wallet: &mut Wallet| matches!(wallet.deadline(id), Ok(Some(deadline)) if deadline <= time);
-        wallet.coins().iter().any(|coin| last_third.contains(&self.expiries[&coin.id]))
-            || wallet.balance().unsettled.into_keys().any(|id| is_overdue(id, wallet))
+        let is_overdue = |(_, order): &(Key, Order)| matches!(order.task, Task::Pay(Payment { deadline: Some(deadline), .. }) if deadline <= time);
+        person.view.coins.iter().any(|coin| last_third.contains(&self.expiries[&coin.id]))
+            || person.shop(|shop| shop.unsettled()).is_ok_and(|unsettled| unsettled.iter().any(is_overdue))
     }
 
     /// Whether a wallet that is about to be counted has coins that have expired since it was last run. A real `balance`
@@ -86,7 +88,7 @@ impl Market {
     pub(super) fn has_unseen_expiry(&self, user: usize, world: &World) -> bool {
         let person = &self.users[user];
         let unseen = person.caught_up_at..=world.log().view().time;
-        let mut coins = person.wallet.iter().flat_map(Wallet::coins);
+        let mut coins = person.view.coins.iter();
         [Stage::Returning, Stage::Settling].contains(&self.stages[user])
             && coins.any(|it| unseen.contains(&self.expiries[&it.id]))
     }
@@ -99,9 +101,10 @@ impl Market {
                 self.come_back(user, world);
                 Stage::Returning
             }
-            Stage::Returning | Stage::Settling if self.settle_listed(user) => Stage::Settling,
+            Stage::Returning | Stage::Settling if self.settle_listed(user)? => Stage::Settling,
             Stage::Returning | Stage::Settling => {
-                self.payable.insert(user, judge::count(self, user, world)?);
+                let events = self.read(user, |shop| shop.events(None, usize::MAX))?;
+                self.payable.insert(user, judge::count(self, user, &events, world)?);
                 self.users[user].errands.push(Errand::new(Job::SendAll));
                 self.is_payees_turn = self.payable.len() == USERS && self.ask_as_past_payees(world);
                 Stage::Proving
@@ -115,13 +118,12 @@ impl Market {
         let spends = self.swaps.committed(world);
         let person = &mut self.users[user];
         if self.has_expiry && !person.looks_after_coins && person.losses.is_empty() && world.random.percent(30) {
-            // Words do not bring back locked coins, but a user who abandons no token has none out by now.
             person.losses_due.push_back(Backup::Words);
         }
         if person.last_backup() == Some(Backup::Snapshot) {
             // A wallet must find out by itself once it uses a coin that its lost self has spent, or its keyset has been
             // replaced. If neither will happen, nothing can tell it, and the user asks for a scan.
-            let coins = person.wallet.iter().flat_map(Wallet::coins);
+            let coins = person.view.coins.iter();
             let will_collide =
                 coins.filter(|coin| coin.amount * 1000 > world.setup.fee_ppk).any(|it| spends.of(it).is_some());
             let (view, lost_at) = (world.log().view(), person.losses.last().map_or(0, |(at, _)| at.as_secs()));
@@ -129,15 +131,14 @@ impl Market {
                 .contains(&view.active_epoch().starts_at);
             person.errands.push(Errand::new(if will_collide || has_rotated { Job::SendAll } else { Job::Rescan }));
         }
-        person.catch_up(world);
+        person.catch_up(true, world);
     }
 
     /// Returns whether the wallet still listed a payment.
-    fn settle_listed(&mut self, user: usize) -> bool {
-        let person = &mut self.users[user];
-        let listed = person.wallet.iter().flat_map(|wallet| wallet.balance().unsettled.into_keys());
-        person.errands.extend(listed.map(|id| Errand::new(Job::SettleListed(id))));
-        !person.errands.is_empty()
+    fn settle_listed(&mut self, user: usize) -> Result<bool, Violation> {
+        let listed = self.read(user, |shop| shop.unsettled())?;
+        self.users[user].errands.extend(listed.iter().map(|(key, _)| Errand::new(Job::SettleListed(*key))));
+        Ok(!listed.is_empty())
     }
 
     /// Whether a user who neglects the wallet has had coins expire between the count and the proof. They need none.

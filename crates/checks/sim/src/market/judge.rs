@@ -3,22 +3,24 @@
 use super::plan::{Kind, Payment, Report, USERS};
 use super::spends::Spends;
 use super::treasurer::FUNDS;
+use super::user::User;
 use super::{Expiries, Market};
 use crate::report::require;
-use crate::{Breach, Violation, World};
+use crate::{Violation, World};
 use std::collections::BTreeSet;
+use tallow_cashu::fee;
 use tallow_cashu::token::Coin;
-use tallow_cashu::{Code, fee};
-use tallow_wallet::{Closing, Finding, Wallet};
+use tallow_wallet::Finding;
+use tallow_wallet::orders::{Ending, Event, EventKind, Key, Reason};
 
 pub fn judge(market: &Market, world: &World, complete: bool) -> Result<(), Violation> {
     let spends = market.swaps.committed(world);
     for (index, payment) in market.payments.iter().enumerate() {
         let paid = is_paid(payment, &spends);
         let is_right = |report: &Report| match report {
-            Report { is_informed: false, closing, is_payers } => is_not_false(closing, *is_payers, paid),
-            Report { is_payers: true, closing, .. } => payer_is_right(market, payment, closing, &spends, world),
-            Report { closing, .. } => payee_is_right(market, payment, closing, paid, world),
+            Report { is_informed: false, .. } => is_not_false(payment, report, paid),
+            Report { is_payers: true, .. } => payer_is_right(payment, report, &spends, world),
+            Report { .. } => payee_is_right(payment, report, paid, world),
         };
         let is_unheard = paid && complete && payment.first_report(false).is_none();
         require!(
@@ -28,6 +30,10 @@ pub fn judge(market: &Market, world: &World, complete: bool) -> Result<(), Viola
             payment.reports
         );
         if let Some((token, _)) = &payment.token {
+            // Each `send` without a name is another payment.
+            let is_one = payment.kind != Kind::Sent || payment.name.is_some();
+            let is_twice = is_one && payment.twins_token.as_ref().is_some_and(|other| other != token);
+            require!(!is_twice, DoubleSpend, "payment {index} has two tokens");
             let net = token.amount() - fee_for(token.coins.len(), world);
             require!(net == payment.amount.into(), Burned, "the token of payment {index} leaves its payee {net}");
         }
@@ -55,7 +61,7 @@ impl Payable {
 }
 
 /// Accounts for every unit of a user's, while its wallet has nothing under way. Returns the most that it can pay.
-pub fn count(market: &Market, user: usize, world: &mut World) -> Result<Payable, Violation> {
+pub fn count(market: &Market, user: usize, events: &[Event], world: &mut World) -> Result<Payable, Violation> {
     let (spends, person) = (market.swaps.committed(world), &market.users[user]);
     let fees: u128 = spends.all.iter().filter(|(sent, _)| sent.user == user).map(|(sent, _)| sent.fee).sum();
     let mut owed = i128::from(FUNDS) - fees as i128;
@@ -68,8 +74,7 @@ pub fn count(market: &Market, user: usize, world: &mut World) -> Result<Payable,
         }
     }
 
-    let wallet = person.wallet.as_ref().expect("no wallet is dead while nothing is lacking");
-    let (coins, balance) = (wallet.coins(), wallet.balance());
+    let (coins, balance) = (&person.view.coins, person.view.balance);
     let story = format!("user {user}, after {:?},", person.losses);
     let distinct: BTreeSet<_> = coins.iter().map(|coin| (coin.id, &coin.secret)).collect();
     require!(distinct.len() == coins.len(), ValueCreated, "{story} counts a coin twice");
@@ -80,11 +85,7 @@ pub fn count(market: &Market, user: usize, world: &mut World) -> Result<Payable,
         market.past_payees.was_handed_by(user, coin) && spends.of(coin).is_some_and(|sent| sent.user != user)
     };
     require!(spent.iter().all(is_collected), ValueCreated, "{story} counts coins that it has spent");
-    // A wallet rightly does not pay to move a worthless coin to where its words would find it.
-    let left_behind = person.worthless.values().filter(|coin| spends.of(coin).is_none());
-    let left_behind = value(left_behind.filter(|coin| !distinct.contains(&(coin.id, &coin.secret))));
-    world.coverage.add("market: value of worthless coins that were not restored", left_behind as u64);
-    let held = value(unspent.iter().copied()) + left_behind;
+    let held = value(unspent.iter().copied());
     require!(held as i128 == owed, Burned, "{story} holds {held}, and should hold {owed}");
 
     let expired = value(coins.iter().filter(|coin| is_expired(coin, &market.expiries, world)));
@@ -92,27 +93,41 @@ pub fn count(market: &Market, user: usize, world: &mut World) -> Result<Payable,
     let shown = (balance.available + balance.frozen, balance.expired, balance.tied_up);
     let right = (value(coins) - expired, expired, 0);
     require!(shown == right, WrongAnswer, "{story} is shown {shown:?} available, expired and tied up, not {right:?}");
-    check_taken_back(market, user, wallet, world)?;
+    check_history(market, user, events, &spends, world)?;
     world.coverage.add("market: value expired in neglected wallets", expired as u64);
     let coins: Vec<_> = unspent.into_iter().cloned().collect();
     Ok(Payable { amount: most_that_pays(coins.iter(), &market.expiries, world), coins })
 }
 
-/// If keysets expire, a wallet must say that it has taken back each token that it remembers and nobody collected.
-fn check_taken_back(market: &Market, user: usize, wallet: &Wallet, world: &mut World) -> Result<(), Violation> {
-    let news = wallet.taken_back().map_err(|error| Breach::Crashed.because(error.to_string()))?;
-    let abandoned = market.payments.iter().filter(|it| it.payer == user && it.is_abandoned && !it.is_forgotten);
-    for (_, id) in abandoned.filter_map(|payment| payment.token.as_ref()).filter(|_| market.has_expiry) {
-        let is_told = news.iter().any(|(told, closing)| told == id && matches!(closing, Closing::Back { .. }));
-        require!(is_told, Burned, "user {user} is not told that its abandoned payment {id} came back");
-        world.coverage.hit("market: abandoned token taken back before it expired");
+/// A wallet's history has each sale that is paid once, and no other. If keysets expire, it says that each token which it
+/// remembers and nobody collected has been taken back.
+fn check_history(
+    market: &Market,
+    user: usize,
+    events: &[Event],
+    spends: &Spends,
+    world: &mut World,
+) -> Result<(), Violation> {
+    let count = |key, kind| events.iter().filter(|event| (event.key, event.kind) == (key, kind)).count();
+    for (index, payment) in market.payments.iter().enumerate() {
+        if let Some(invoice) = payment.invoice.as_ref().filter(|_| payment.payee == user) {
+            let (told, due) = (count(Key::In(invoice.id()), EventKind::Paid), usize::from(is_paid(payment, spends)));
+            let is_right = told == due || payment.is_forgotten && told < due;
+            require!(is_right, WrongAnswer, "the history of user {user} has payment {index} {told} times");
+        }
+        let is_abandoned = payment.payer == user && payment.is_abandoned && !payment.is_forgotten;
+        if let Some((_, key)) = payment.token.as_ref().filter(|_| is_abandoned && market.has_expiry) {
+            let is_told = count(*key, EventKind::Lapsed) == 1;
+            require!(is_told, Burned, "user {user} is not told that its abandoned payment {index} came back");
+            world.coverage.hit("market: abandoned token taken back before it expired");
+        }
     }
     Ok(())
 }
 
 /// The most that some choice of the wallet's coins can pay, with the fees of both payer and payee.
-pub fn most_payable(wallet: &Wallet, expiries: &Expiries, world: &World) -> u64 {
-    most_that_pays(wallet.coins().iter(), expiries, world)
+pub fn most_payable(person: &User, expiries: &Expiries, world: &World) -> u64 {
+    most_that_pays(person.view.coins.iter(), expiries, world)
 }
 
 fn most_that_pays<'a>(coins: impl Iterator<Item = &'a Coin>, expiries: &Expiries, world: &World) -> u64 {
@@ -139,59 +154,47 @@ fn is_paid(payment: &Payment, spends: &Spends) -> bool {
     payment.token.as_ref().is_some_and(|(token, _)| spends.is_taken_by(payment.payee, token))
 }
 
-/// A wallet that has forgotten a payment cannot tell its own earlier spend from another's, but it never has money that
-/// the log gave to the other party.
-fn is_not_false(closing: &Closing, is_payers: bool, paid: bool) -> bool {
-    match closing {
-        Closing::Cleared { .. } | Closing::Back { .. } => is_payers != paid,
-        Closing::NotPaid { .. } => !paid,
+/// A payee that has forgotten a payment still knows exactly whether it was paid. A payer cannot always tell its own earlier
+/// spend from another's, but it never has money that the log gave to the other party.
+fn is_not_false(payment: &Payment, Report { is_payers, ending, .. }: &Report, paid: bool) -> bool {
+    match ending {
+        Ending::Cleared { amount, .. } => *is_payers != paid && *amount == payment.amount,
+        Ending::Back { .. } => *is_payers && !paid,
+        Ending::Refused(_) => *is_payers || !paid,
         // Its cause was checked when it was said.
-        Closing::Untraced => is_payers,
-        Closing::Unproven => false,
-        Closing::Refused { .. } | Closing::Taken { .. } => true,
+        Ending::MadeByCopy | Ending::Taken { .. } => *is_payers,
+        Ending::CalledOff | Ending::NotStarted(_) | Ending::PaidOut | Ending::Unproven => false,
     }
 }
 
-fn payer_is_right(market: &Market, payment: &Payment, closing: &Closing, spends: &Spends, world: &World) -> bool {
-    match closing {
-        Closing::Taken { evidence, back: 0 } if is_paid(payment, spends) => {
-            let (token, worth) = (payment.token(), payment.token().amount());
-            let outputs = spends.of(&token.coins[0]).map(|sent| sent.outputs);
-            let finding = match &payment.invoice {
-                Some(invoice) => {
-                    let by_invoice = Some(invoice.outputs) == outputs || !matches!(payment.kind, Kind::Locked(_));
-                    // Only a payee that is short of counters, or whose outputs the bank has refused, may use others.
-                    let may_differ = market.users[payment.payee].may_lack_counters()
-                        || market.swaps.inactive.contains(&invoice.outputs);
-                    if Some(invoice.outputs) != outputs && !may_differ {
-                        return false;
-                    }
-                    Finding { by_invoice, to_payee: worth, ..Finding::default() }
-                }
+fn finding(report: &Report, world: &World) -> Option<Finding> {
+    report.evidence.as_ref()?.verify(&world.genesis.charter.receipt_key).ok()
+}
+
+fn payer_is_right(payment: &Payment, report: &Report, spends: &Spends, world: &World) -> bool {
+    match report.ending {
+        Ending::Taken { back: 0, .. } if is_paid(payment, spends) => {
+            let worth = payment.token().amount();
+            let right = match payment.invoice {
+                Some(_) => Finding { by_invoice: true, to_payee: worth, ..Finding::default() },
                 None => Finding { to_other: worth, ..Finding::default() },
             };
-            evidence.verify(&world.genesis.charter.receipt_key) == Ok(finding)
+            finding(report, world) == Some(right)
         }
-        Closing::Back { amount } => {
-            spends.is_taken_by(payment.payer, payment.token()) && *amount == payment.amount.into()
+        Ending::Back { amount } => {
+            spends.is_taken_by(payment.payer, payment.token()) && amount == payment.amount.into()
         }
-        Closing::NotPaid { .. } => payment.token.is_none(),
         _ => false,
     }
 }
 
-fn payee_is_right(market: &Market, payment: &Payment, closing: &Closing, paid: bool, world: &World) -> bool {
-    match closing {
-        Closing::Cleared { amount } => paid && *amount == payment.amount.into(),
-        Closing::Refused { refusal, evidence } if refusal.is(Code::AlreadySpent) => {
+fn payee_is_right(payment: &Payment, report: &Report, paid: bool, world: &World) -> bool {
+    match report.ending {
+        Ending::Cleared { amount, by_copy } => paid && amount == payment.amount && !by_copy,
+        Ending::Refused(Reason::Spent(_)) => {
             let worth = payment.token().amount();
             let (to_payer, to_other) = if matches!(payment.kind, Kind::Locked(_)) { (worth, 0) } else { (0, worth) };
-            let finding = Finding { to_payer, to_other, ..Finding::default() };
-            !paid && evidence.verify(&world.genesis.charter.receipt_key) == Ok(finding)
-        }
-        // An old copy of a wallet may write an invoice whose outputs the lost one had used.
-        Closing::Refused { refusal, .. } if refusal.is(Code::AlreadySigned) => {
-            !paid && market.users[payment.payee].has_forgotten()
+            !paid && finding(report, world) == Some(Finding { to_payer, to_other, ..Finding::default() })
         }
         _ => false,
     }

@@ -1,11 +1,10 @@
 //! Losing a wallet, and carrying on from its words or from an old copy of its folder.
 
-use super::Market;
 use super::errand::{Errand, Job};
-use super::plan::{Backup, Kind};
-use crate::{Violation, World};
+use super::plan::Backup;
+use super::{Later, Market};
+use crate::{Dice, Violation, World};
 use std::time::Duration;
-use tallow_wallet::Wallet;
 
 impl Market {
     /// Lets the user's next loss happen, once the moment allows it.
@@ -22,15 +21,13 @@ impl Market {
         world.coverage.add("market: fire at a shop with hundreds of unpaid invoices", has_hoarded.into());
         self.users[user].losses_due.pop_front();
         self.users[user].replace_wallet(backup, self.gap, world)?;
-
-        for (index, payment) in self.payments.iter_mut().enumerate() {
-            let has_begun = payment.invoice.is_some() || payment.begun_at.is_some();
+        if backup.leaves_twin() {
+            let life = world.random.millis(500, 6000);
+            self.after(life, Later::EndTwin(user), world);
+        }
+        for payment in &mut self.payments {
+            let has_begun = payment.invoice.is_some() || payment.begun_at.is_some() || backup.leaves_twin();
             payment.is_forgotten |= has_begun && [payment.payer, payment.payee].contains(&user);
-            // No scan finds locked coins, so the manual tells the user to take them back with their token.
-            let is_out = payment.payer == user && payment.is_abandoned && payment.token.is_some();
-            if is_out && matches!(payment.kind, Kind::Locked(_)) {
-                self.users[user].errands.push(Errand::new(Job::Settle(index)));
-            }
         }
         Ok(())
     }
@@ -39,11 +36,11 @@ impl Market {
     /// destroyed wallet scan again a little later. Only those who need to do so here, lest it hide a faulty first scan.
     pub(super) fn rescan_after_late_swaps(&mut self, world: &mut World) {
         let spends = self.swaps.committed(world);
-        for (user, person) in self.users.iter_mut().enumerate() {
+        for (user, person) in self.users.iter_mut().enumerate().filter(|(_, person)| person.twin.is_none()) {
             let is_late = spends.all.iter().filter(|(sent, _)| sent.user == user).any(|(sent, committed_at)| {
                 let loss = person.losses.get(sent.losses as usize);
                 let is_unseen = |at: &Duration| *committed_at >= person.rescanned_at.max(*at);
-                loss.is_some_and(|(lost_at, backup)| *backup == Backup::WordsAfterFire && is_unseen(lost_at))
+                loss.is_some_and(|(lost_at, backup)| backup.is_sudden() && is_unseen(lost_at))
             });
             if is_late {
                 world.coverage.hit("market: a destroyed wallet's swap committed later");
@@ -53,25 +50,10 @@ impl Market {
         }
     }
 
-    /// A wallet is lost between commands, except in a fire. A fire spares the times at which the manual says that words
-    /// cannot bring the money back: while locked coins are made, and while a take-back or a swap beside a scan may have
-    /// random outputs. It spares no sale, however many invoices are unpaid, and no freeze.
-    fn may_lose(&mut self, user: usize, backup: Backup) -> bool {
-        let person = &mut self.users[user];
-        let mut under_way = person.errands.iter().filter(|errand| errand.has_begun);
-        if backup == Backup::WordsAfterFire && !(person.has_forgotten() || person.is_upgraded) {
-            let is_spared = |job: &Job| match job {
-                Job::Pay(index) => matches!(self.payments[*index].kind, Kind::Locked(_)),
-                Job::Settle(_) => person.has_hoarded,
-                _ => false,
-            };
-            let is_moving = person.has_hoarded
-                && person.wallet.as_ref().is_some_and(|it| it.has_coins_to_move() || it.awaits_thaw());
-            return person.wallet.is_some() && !is_moving && !under_way.any(|errand| is_spared(&errand.job));
-        }
-        // Coins on random outputs wait for their second swap, with no request, while their keyset is frozen.
-        let is_idle = under_way.next().is_none() && !person.wallet.as_ref().is_some_and(Wallet::awaits_thaw);
-        let requests = person.wallet.as_mut().filter(|_| is_idle).and_then(|wallet| wallet.requests().ok());
-        requests.is_some_and(|requests| requests.is_empty())
+    /// A wallet is lost between commands, or else at any moment at all.
+    fn may_lose(&self, user: usize, backup: Backup) -> bool {
+        let person = &self.users[user];
+        let is_idle = person.asking.is_empty() && !person.errands.iter().any(|errand| errand.has_begun);
+        person.wallet.is_some() && person.twin.is_none() && (is_idle || backup.is_sudden())
     }
 }

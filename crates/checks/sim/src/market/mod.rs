@@ -1,5 +1,5 @@
 //! Real wallets that pay each other, while 30% of the messages between payer, payee and bank are lost, repeated or
-//! delayed, and wallets die at any write. Their users also lose them, have wrong clocks, abandon invoices and tokens,
+//! delayed, and wallets die at any write. Their users also lose them, run two at once, abandon invoices and tokens,
 //! and cheat. In the end every wallet must agree with the committed log, and hold exactly what the log says.
 
 mod chances;
@@ -12,27 +12,27 @@ mod plan;
 mod spends;
 mod trade;
 mod treasurer;
+mod twin;
 mod user;
 
 use crate::{Breach, CallId, ClientEvent, Dice, Phase, Scenario, Setup, Violation, Weather, World};
 use chances::Chances;
 use closing::Stage;
-use errand::{Errand, Job};
+use errand::Job;
 use payees::PastPayees;
 use plan::{Backup, Kind, Payment, TRADING_TIME, USERS};
 use spends::Swaps;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tallow_cashu::{Code, KeysetId};
+use tallow_cashu::KeysetId;
 use tallow_protocol::Schedule;
-use tallow_wallet::{Answer, Call, Id, Outcome, Ticket};
+use tallow_wallet::orders::{Error, MAIN, Ticket};
+use tallow_wallet::{Answer, Call, Id, Outcome};
 use treasurer::Treasurer;
 use user::User;
 
 /// How often users look at errands that could not start.
 const GLANCE_EVERY: Duration = Duration::from_millis(250);
-/// A wallet's clock may be 20 minutes, a day or three years off, either way.
-const CLOCK_ERRORS_SECONDS: [i64; 4] = [0, 1200, 86_400, 3 * 365 * 86_400];
 /// Coins last 36 to 42 s under it, so that the last tenth of their life comes after the bank's faults.
 const SHORT_LIVED: Schedule = Schedule { active: 6, spendable: 36, retry_window: 600 };
 /// Under this one the last tenth lasts 8 s or more, which is too long for bad links alone to use up.
@@ -92,6 +92,7 @@ enum Later {
     Revive(usize),
     CopyFolder(usize),
     Loss(usize, Backup),
+    EndTwin(usize),
     Glance,
 }
 
@@ -100,6 +101,7 @@ enum Caller {
     Treasurer,
     PastPayees,
     Wallet { user: usize, life: u32, ticket: Ticket },
+    Twin { user: usize, ticket: Ticket },
 }
 
 impl Market {
@@ -126,8 +128,7 @@ impl Market {
     pub fn new(world: &mut World) -> Self {
         // A scan is slow, so most runs scale down both its gap and the number of abandoned invoices.
         let gap = if world.setup.schedule == Schedule::default() && world.random.percent(10) { 3000 } else { 300 };
-        let clock_errors = if world.random.bool() { &CLOCK_ERRORS_SECONDS[..] } else { &[0] };
-        let users: Vec<_> = (0..USERS).map(|_| User::new(clock_errors, world)).collect();
+        let users: Vec<_> = (0..USERS).map(|_| User::new(world)).collect();
         let mut market = Self {
             payments: plan::draw_payments(|user| users[user].looks_after_coins, world),
             users,
@@ -161,7 +162,7 @@ impl Market {
             market.after(at - age, Later::CopyFolder(user), world);
             market.after(at, Later::Loss(user, backup), world);
             if world.random.percent(15) {
-                // Each takes four counters, and a scan may run 500 past its gap.
+                // If each took its four counters, they would leave more than a scan crosses.
                 market.after(at / 4, Later::Errand(user, Job::Hoard(gap / 4 + 150)), world);
             }
         }
@@ -196,6 +197,7 @@ impl Market {
             (Caller::Wallet { user, life, ticket }, outcome) => {
                 self.answer_wallet(user, life, ticket, outcome, world)?
             }
+            (Caller::Twin { user, ticket }, outcome) => self.answer_twin(user, ticket, outcome, world)?,
             (Caller::PastPayees, Outcome::Cleared(Answer::Restore(reply))) => {
                 PastPayees::hear(&reply)?;
                 self.is_payees_turn = false;
@@ -209,7 +211,7 @@ impl Market {
                 for (user, token) in tokens.into_iter().enumerate() {
                     if self.users[user].is_upgraded {
                         self.past_payees.see_old_locked_coins(&self.users[user].settings.seed, token.coins[0].id);
-                        self.users[user].upgrade(self.gap, world)?;
+                        self.users[user].restore(self.gap, world)?;
                     }
                     self.after(Duration::ZERO, Later::Errand(user, Job::Fund(token)), world);
                 }
@@ -231,14 +233,10 @@ impl Market {
         outcome: Outcome<Answer>,
         world: &mut World,
     ) -> Result<(), Violation> {
-        let now = self.users[user].now(world);
         let Some(wallet) = self.users[user].wallet_in(life) else { return Ok(()) };
-        match wallet.handle(ticket, outcome, now) {
+        match wallet.turn(|turn| turn.answer(ticket, outcome)) {
             Ok(None) => _ = self.users[user].asking.remove(&ticket),
-            Ok(Some(_)) => {
-                self.repeat(Caller::Wallet { user, life, ticket }, world);
-                return Ok(());
-            }
+            Ok(Some(_)) => self.repeat(Caller::Wallet { user, life, ticket }, world),
             Err(error) => return self.fall(user, &error, world),
         }
         self.attend(user, world)
@@ -255,13 +253,20 @@ impl Market {
                 return Ok(());
             }
             Later::Repeat(Caller::Wallet { user, life, ticket }) => {
-                if self.users[user].wallet_in(life).is_some() {
-                    self.users[user].asking.remove(&ticket);
+                let Some(wallet) = self.users[user].wallet_in(life) else { return Ok(()) };
+                if let Err(error) = wallet.turn(|turn| Ok(turn.retry(ticket))) {
+                    return self.fall(user, &error, world);
                 }
+                self.users[user].asking.remove(&ticket);
+                user
+            }
+            Later::Repeat(Caller::Twin { user, ticket }) => return self.retry_as_twin(user, ticket, world),
+            Later::EndTwin(user) => {
+                self.end_twin(user, world);
                 user
             }
             Later::Errand(user, job) => {
-                self.users[user].errands.push(Errand::new(job));
+                self.add_errand(user, job, world)?;
                 user
             }
             Later::Revive(user) => {
@@ -300,12 +305,16 @@ impl Market {
         for user in 0..USERS {
             let has_cause = self.has_coins_to_look_after(user, world) || self.has_unseen_expiry(user, world);
             let person = &mut self.users[user];
-            let waits_for_thaw = person.wallet.as_ref().is_some_and(|wallet| wallet.balance().frozen > 0);
+            let waits_for_thaw = person.view.balance.frozen > 0;
             let is_turn = (self.glances + user).is_multiple_of(glances_between_commands);
             if is_turn && (self.stages[user] == Stage::Trading || waits_for_thaw || has_cause) {
-                person.catch_up(world);
-                person.is_refresh_due = person.looks_after_coins;
+                person.catch_up(person.looks_after_coins, world);
+                if let Some(twin) = &mut person.twin {
+                    let caught_up = twin.wallet.with_shop(MAIN, |shop| Ok((shop.ask_bank_again(), shop.upkeep())));
+                    caught_up.map_err(|error| Breach::Crashed.because(error.to_string()))?;
+                }
             }
+            self.attend_twin(user, world)?;
             self.attend(user, world)?;
         }
         self.after(GLANCE_EVERY, Later::Glance, world);
@@ -313,7 +322,7 @@ impl Market {
     }
 
     /// A wallet may fail only because its disk was made to.
-    fn fall(&mut self, user: usize, error: &tallow_wallet::Error, world: &mut World) -> Result<(), Violation> {
+    fn fall(&mut self, user: usize, error: &Error, world: &mut World) -> Result<(), Violation> {
         if !self.users[user].is_doomed() {
             return Err(Breach::Crashed.because(format!("wallet {user} failed: {error}")));
         }
@@ -352,12 +361,7 @@ impl Scenario for Market {
                 let outcome = response.map(|response| call.read(response.status, &response.body));
                 if let Caller::Wallet { user, ticket, .. } = caller {
                     let ending = || outcome.clone().map(|outcome| outcome.map(drop));
-                    tracing::debug!("user {user} asked {} for {:?}: {:?}", call.path(), ticket.deal, ending());
-                }
-                if let (Call::Swap(swap), Some(Outcome::Refused(refusal))) = (&call, &outcome)
-                    && refusal.is(Code::KeysetInactive)
-                {
-                    self.swaps.inactive.insert(spends::digest(&swap.outputs));
+                    tracing::debug!("user {user} asked {} for {:?}: {:?}", call.path(), ticket.subject, ending());
                 }
                 self.receive(caller, outcome.unwrap_or(Outcome::Unknown(String::new())), world)
             }

@@ -3,7 +3,8 @@
 use crate::{Dice, World};
 use std::time::Duration;
 use tallow_cashu::token::Token;
-use tallow_wallet::{Closing, Id, Invoice};
+use tallow_wallet::orders::{Ending, Key, OrderId};
+use tallow_wallet::{Evidence, Invoice};
 
 pub const USERS: usize = 16;
 /// Tokens that payers set out to make in each run. Invoices that nobody means to pay come on top.
@@ -18,6 +19,8 @@ pub struct Payment {
     pub payee: usize,
     pub amount: u64,
     pub kind: Kind,
+    /// The name under which both parties give their orders, if they name them.
+    pub name: Option<OrderId>,
     /// The token is never delivered, and its payer never thinks of it again.
     pub is_abandoned: bool,
     /// Its payer had let the coins for it expire before it could begin.
@@ -26,13 +29,14 @@ pub struct Payment {
     /// The bank's time when the payer set out to pay.
     pub begun_at: Option<u64>,
     /// The token, and what the payer's wallet calls the payment.
-    pub token: Option<(Token, Id)>,
+    pub token: Option<(Token, Key)>,
+    /// The token that a wallet beside the payer's has made, which goes to nobody.
+    pub twins_token: Option<Token>,
     /// Whether either party's wallet has been lost since the payment began. Such a wallet may say less than it once knew.
     pub is_forgotten: bool,
     pub reports: Vec<Report>,
-    /// Whether the payee has been told that it cleared, and whether the payee's wallet has then saved that.
-    pub is_shipped: bool,
-    pub is_acknowledged: bool,
+    /// The order that the payee has been told has cleared the token.
+    pub cleared_as: Option<Key>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,7 +56,8 @@ pub enum Kind {
 #[derive(Debug)]
 pub struct Report {
     pub is_payers: bool,
-    pub closing: Closing,
+    pub ending: Ending,
+    pub evidence: Option<Evidence>,
     /// Whether both wallets still remembered the whole payment.
     pub is_informed: bool,
 }
@@ -67,6 +72,25 @@ pub enum Backup {
     Copy,
     /// An old copy that nothing gives away, as when a whole machine is rolled back.
     Snapshot,
+    /// The words, while the wallet that was taken for lost goes on for a while.
+    WordsBeside,
+    /// The same with a snapshot.
+    SnapshotBeside,
+}
+
+impl Backup {
+    pub fn leaves_twin(self) -> bool {
+        matches!(self, Self::WordsBeside | Self::SnapshotBeside)
+    }
+
+    /// Whether swaps of the lost wallet may commit afterwards.
+    pub fn is_sudden(self) -> bool {
+        self == Self::WordsAfterFire || self.leaves_twin()
+    }
+
+    pub fn needs_copy(self) -> bool {
+        matches!(self, Self::Copy | Self::Snapshot | Self::SnapshotBeside)
+    }
 }
 
 impl Payment {
@@ -76,6 +100,11 @@ impl Payment {
             Kind::LockOmitted => Some(3600),
             Kind::Plain | Kind::Sent | Kind::Replayed => None,
         }
+    }
+
+    /// Whether any wallet of its payer's can make its token again.
+    pub fn is_derived(&self) -> bool {
+        matches!(self.kind, Kind::Locked(_)) || self.kind == Kind::Sent && self.name.is_some()
     }
 
     pub fn invoice(&self) -> &Invoice {
@@ -107,7 +136,7 @@ pub fn draw_payments(look_after_coins: impl Fn(usize) -> bool, world: &mut World
     let mut share = |weight| random.pick(&[0, weight, weight]);
     let kinds = [(Kind::Plain, 50), (Kind::Locked(1), 22), (Kind::Locked(3), 3), (Kind::Sent, share(10))];
     let kinds = [kinds.as_slice(), &[(Kind::LockOmitted, share(2)), (Kind::Replayed, share(15))]].concat();
-    let abandoned_percent = share(8) as u8;
+    let (abandoned_percent, named_percent) = (share(8) as u8, share(50) as u8);
 
     let (mut payments, mut tokens) = (Vec::new(), 0);
     while tokens < PAYMENTS {
@@ -124,8 +153,9 @@ pub fn draw_payments(look_after_coins: impl Fn(usize) -> bool, world: &mut World
             token: None,
             is_forgotten: false,
             reports: Vec::new(),
-            is_shipped: false,
-            is_acknowledged: false,
+            twins_token: None,
+            cleared_as: None,
+            name: random.percent(named_percent).then(|| format!("order {}", payments.len()).parse().expect("an id")),
             is_unaffordable: false,
         });
     }
@@ -135,7 +165,8 @@ pub fn draw_payments(look_after_coins: impl Fn(usize) -> bool, world: &mut World
 /// Draws who loses a wallet, when, and what is left of it.
 pub fn draw_losses(world: &mut World) -> Vec<(usize, Duration, Backup)> {
     let random = &mut world.random;
-    let backups = [Backup::Words, Backup::WordsAfterFire, Backup::Copy, Backup::Snapshot];
+    use Backup::*;
+    let backups = [Words, WordsAfterFire, Copy, Snapshot, WordsBeside, SnapshotBeside];
     let backups: Vec<_> = backups.into_iter().filter(|_| random.bool()).collect();
     let count = if backups.is_empty() { 0 } else { random.usize(1..=4) };
     let mut loss = |_| (random.usize(..USERS), TRADING_TIME * random.u32(20..100) / 100, random.pick(&backups));

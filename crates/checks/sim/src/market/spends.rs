@@ -5,16 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_cashu::token::{Coin, Token};
 use tallow_cashu::{BlindedMessage, Digest, KeysetId, SpendId, SwapRequest, side_digest};
-use tallow_wallet::{Id, serial};
+use tallow_wallet::orders::{Request, Subject};
+use tallow_wallet::{Call, serial};
 
 /// A swap that some wallet sent.
 pub struct Sent {
     pub user: usize,
     /// How many wallets the user had lost by then.
     pub losses: u32,
-    /// The deal that first sent it.
-    pub deal: Option<Id>,
-    pub outputs: Digest,
+    /// What it was sent for. Two copies of a wallet may have made one swap for different orders.
+    pub subjects: BTreeSet<(u32, Subject)>,
     /// What the inputs are worth beyond the outputs.
     pub fee: u128,
     inputs: Vec<(KeysetId, String)>,
@@ -23,8 +23,6 @@ pub struct Sent {
 #[derive(Default)]
 pub struct Swaps {
     sent: BTreeMap<SpendId, Sent>,
-    /// The digests of outputs that the bank has refused because their keyset no longer issues.
-    pub inactive: BTreeSet<Digest>,
 }
 
 /// The swaps that have committed.
@@ -34,25 +32,25 @@ pub struct Spends<'a> {
     by_coin: BTreeMap<(KeysetId, &'a str), &'a Sent>,
 }
 
-pub fn digest(outputs: &[BlindedMessage]) -> Digest {
+fn digest(outputs: &[BlindedMessage]) -> Digest {
     side_digest(outputs.iter().map(|output| (output.id, output.amount, output.b)))
 }
 
 impl Swaps {
-    pub fn record(&mut self, user: usize, losses: u32, deal: Option<Id>, swap: &SwapRequest) {
-        let SwapRequest { inputs, outputs, .. } = swap;
+    pub fn record(&mut self, user: usize, losses: u32, request: &Request) {
+        let Call::Swap(SwapRequest { inputs, outputs, .. }) = &request.call else { return };
         let input_digest = side_digest(inputs.iter().map(|input| (input.id, input.amount, serial(&input.secret))));
         let output_digest = digest(outputs);
         let given: u128 = inputs.iter().map(|input| u128::from(input.amount)).sum();
         let asked: u128 = outputs.iter().map(|output| u128::from(output.amount)).sum();
-        self.sent.entry(SpendId::new(&input_digest, &output_digest)).or_insert_with(|| Sent {
+        let sent = self.sent.entry(SpendId::new(&input_digest, &output_digest)).or_insert_with(|| Sent {
             user,
             losses,
-            deal,
-            outputs: output_digest,
+            subjects: BTreeSet::new(),
             fee: given.saturating_sub(asked),
             inputs: inputs.iter().map(|input| (input.id, input.secret.clone())).collect(),
         });
+        sent.subjects.insert((losses, request.ticket.subject));
     }
 
     pub fn committed(&self, world: &World) -> Spends<'_> {

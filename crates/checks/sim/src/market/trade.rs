@@ -1,6 +1,6 @@
 //! What users do with their wallets' answers, and the checks that they can make on the spot.
 
-use super::errand::{Errand, Job, Progress};
+use super::errand::{Job, Progress};
 use super::plan::{Kind, Report};
 use super::spends::Sent;
 use super::{Later, Market, WEATHER};
@@ -9,7 +9,8 @@ use crate::{Breach, Dice, Violation, World};
 use std::time::Duration;
 use tallow_cashu::lock::Condition;
 use tallow_cashu::token::Token;
-use tallow_wallet::{Closing, Id, Received, Standing};
+use tallow_wallet::Evidence;
+use tallow_wallet::orders::{Ending, Error, Key, Reason, Receive, Shop, Standing, Subject, Task};
 
 /// How long a payee waits before it sends a lost invoice again.
 const RESEND_AFTER: Duration = Duration::from_millis(300);
@@ -29,85 +30,81 @@ impl Market {
         world: &mut World,
     ) -> Result<(), Violation> {
         use {Progress::*, Standing::*};
-        if let Reached(id, Closed(Closing::Refused { .. })) = &progress {
-            self.check_received_by_copy(user, *id, &job, world)?;
-        }
-        if let (Job::Pay(index) | Job::Settle(index), Reached(id, Closed(Closing::Untraced))) = (&job, &progress) {
-            self.check_untraced(*index, *id, world)?;
-        }
         match (&job, progress) {
-            (Job::Fund(_) | Job::Rescan, Reached(_, Closed(Closing::Cleared { .. }))) => {}
-            // The wallet that was destroyed had cleared the token already. The final count shows whether that is so.
-            (Job::Fund(_), Reached(_, Closed(_))) if self.users[user].has_forgotten() => {}
+            (Job::Fund(_), Reached(_, Ended(Ending::Cleared { .. }))) | (Job::Rescan, Done) => {}
             (Job::Hoard(_), Done) => world.coverage.hit("market: hundreds of invoices abandoned"),
-            (Job::Pay(_), Done) | (Job::SettleListed(_), Reached(_, Closed(_))) => {}
+            (Job::Pay(_), Done) | (Job::SettleListed(_), Reached(_, Ended(_))) => {}
+            // A wallet that has taken the place of the one which listed it may never have heard of it.
+            (Job::SettleListed(_), Rejected(Error::NoSuchPayment(_))) if self.users[user].has_forgotten() => {}
             (Job::Invoice(payment), Done) => self.send_invoice(*payment, world)?,
-            (Job::Pay(payment), Reached(id, Handed(token))) => self.hand_over(*payment, id, token, world)?,
-            (Job::Pay(payment) | Job::Settle(payment), Reached(_, Closed(closing))) => {
-                self.report(*payment, true, closing, world)?;
-            }
-            (Job::Receive(payment), Reached(id, Closed(closing))) => {
-                let is_cleared = matches!(closing, Closing::Cleared { .. });
-                self.report(*payment, false, closing, world)?;
-                if is_cleared {
-                    self.ship(*payment, id, world)?;
+            (Job::Pay(payment), Reached(key, Handed(token))) => self.hand_over(*payment, key, token, world)?,
+            (&Job::Pay(index) | &Job::Settle(index), Reached(key, Ended(ending))) => {
+                if ending == Ending::MadeByCopy {
+                    self.check_made_by_copy(index, key, world)?;
                 }
+                let evidence = self.read(user, |shop| shop.evidence(key))?;
+                self.report(index, true, ending, evidence, world)?;
+            }
+            (&Job::Receive(index), Reached(key, Ended(ending))) => {
+                if matches!(ending, Ending::Cleared { .. }) {
+                    self.ship(index, key)?;
+                }
+                let evidence = self.read(user, |shop| shop.evidence(key))?;
+                self.report(index, false, ending, evidence, world)?;
             }
             (
                 &Job::ReceiveAgain { payment, earlier, names_invoice, .. },
-                Reached(id, Closed(Closing::Cleared { .. })),
+                Reached(key, Ended(Ending::Cleared { by_copy, .. })),
             ) => {
-                let Some(received) = self.received(user, id, &job, world)? else { return Ok(()) };
-                let (payment, earlier) = (&self.payments[payment], &self.payments[earlier]);
-                let is_named = names_invoice && !payment.is_forgotten;
-                let is_credited = is_named || received.invoice == payment.invoice;
+                let is_credited = names_invoice && !self.payments[payment].is_forgotten
+                    || self.sales_of(user, key)?.contains(&Some(self.payments[payment].invoice().id()));
                 require!(!is_credited, DoubleSpend, "user {user} took one token for two invoices");
-                require!(
-                    received.is_repeat || earlier.is_forgotten,
-                    DoubleSpend,
-                    "user {user} took an old token as new"
-                );
+                let earlier = &self.payments[earlier];
+                let is_repeat = by_copy || earlier.cleared_as == Some(key) || earlier.is_forgotten;
+                require!(is_repeat, DoubleSpend, "user {user} took an old token as new");
                 world.coverage.hit("market: replayed token called a repeat");
             }
-            (Job::ReceiveAgain { .. }, Rejected(_) | Reached(_, Closed(Closing::Refused { .. }))) => {
+            (Job::ReceiveAgain { .. }, Rejected(_) | Reached(_, Ended(Ending::Refused(_)))) => {
                 world.coverage.hit("market: replayed token refused");
             }
             (Job::SendAll, Done) => self.finish_sending_all(user, 0),
             (Job::SendAll, Reached(_, Handed(token))) => self.finish_sending_all(user, token.amount()),
-            // The wallet has only now learnt that some of its coins have expired, or are spent.
-            (Job::SendAll, Reached(_, Closed(Closing::NotPaid { .. })))
-                if self.excuse_neglect(user, world) || self.users[user].has_forgotten() =>
-            {
-                self.users[user].errands.push(Errand::new(job));
-            }
             (_, Reached(_, standing)) => require!(false, Burned, "user {user}: {job:?} ended as {standing:?}"),
             (_, Rejected(error)) => require!(false, Burned, "user {user}: {job:?} was rejected: {error}"),
-            (_, Waiting | Done) => unreachable!("such an errand has a deal, and waits for it"),
+            (_, Waiting | Done) => unreachable!("such an errand has an order, and waits for it"),
         }
         Ok(())
     }
 
-    /// A payer may say "untraced" only if a wallet that it has lost made a token for that payment.
-    fn check_untraced(&self, index: usize, id: Id, world: &World) -> Result<(), Violation> {
-        let (payment, spends) = (&self.payments[index], self.swaps.committed(world));
-        let losses = self.users[payment.payer].losses.len() as u32;
-        let is_lost_token = |sent: &Sent| sent.user == payment.payer && sent.deal == Some(id) && sent.losses < losses;
-        let has_cause = spends.all.iter().any(|(sent, _)| is_lost_token(sent));
-        require!(has_cause, WrongAnswer, "payment {index} is called untraced without cause");
-        Ok(())
+    /// Reads from a wallet that has just ended a turn, and so has nothing to write.
+    pub(super) fn read<T>(
+        &mut self,
+        user: usize,
+        read: impl FnOnce(&mut Shop) -> Result<T, Error>,
+    ) -> Result<T, Violation> {
+        self.users[user].shop(read).map_err(|error| Breach::Crashed.because(format!("wallet {user} failed: {error}")))
     }
 
-    /// A wallet may call a spent token its own only if it is, and credit it to no invoice but the one that it paid.
-    fn check_received_by_copy(&self, user: usize, id: Id, job: &Job, world: &mut World) -> Result<(), Violation> {
-        let (Job::Receive(index) | Job::ReceiveAgain { earlier: index, .. }) = *job else { return Ok(()) };
-        let wallet = self.users[user].wallet.as_ref().expect("it has just answered");
-        let Ok(Some((amount, received))) = wallet.received_by_copy(id) else { return Ok(()) };
-        let payment = &self.payments[index];
-        let is_right = self.swaps.committed(world).is_taken_by(user, payment.token())
-            && amount == payment.amount
-            && (received.invoice.is_none() || received.invoice == payment.invoice);
-        require!(is_right, WrongAnswer, "user {user} says of payment {index} that a copy had it: {received:?}");
-        world.coverage.hit("market: token of a lost copy called a repeat");
+    fn received(&mut self, user: usize, key: Key) -> Result<Receive, Violation> {
+        match self.read(user, |shop| shop.order(key))?.map(|order| order.task) {
+            Some(Task::Receive(receive)) => Ok(receive),
+            _ => Err(Breach::Forgotten.because(format!("user {user} has no record of {key:?}"))),
+        }
+    }
+
+    fn sales_of(&mut self, user: usize, key: Key) -> Result<[Option<tallow_wallet::Id>; 2], Violation> {
+        self.received(user, key).map(|receive| [receive.invoice, receive.order])
+    }
+
+    /// A payer may say so only if another of its wallets made a token for that payment, and one that it cannot make again.
+    fn check_made_by_copy(&self, index: usize, key: Key, world: &World) -> Result<(), Violation> {
+        let (payment, spends) = (&self.payments[index], self.swaps.committed(world));
+        let losses = self.users[payment.payer].losses.len() as u32;
+        let is_lost_token = |sent: &Sent| {
+            sent.user == payment.payer && sent.subjects.iter().any(|it| it.0 < losses && it.1 == Subject::Order(key))
+        };
+        let has_cause = spends.all.iter().any(|(sent, _)| is_lost_token(sent)) && !payment.is_derived();
+        require!(has_cause, WrongAnswer, "payment {index} is put down to a copy without cause");
         Ok(())
     }
 
@@ -129,7 +126,7 @@ impl Market {
     fn replay(&mut self, index: usize, world: &mut World) {
         let payment = &self.payments[index];
         let cleared =
-            self.payments.iter().enumerate().filter(|(_, it)| it.payee == payment.payee && it.is_acknowledged);
+            self.payments.iter().enumerate().filter(|(_, it)| it.payee == payment.payee && it.cleared_as.is_some());
         let Some((earlier, old)) = cleared.max_by_key(|(_, old)| old.amount == payment.amount) else { return };
         let mut token = old.token().clone();
         match (world.random.u8(..3), &old.invoice) {
@@ -144,7 +141,7 @@ impl Market {
         self.post(Duration::ZERO, payment.payee, job, world);
     }
 
-    fn hand_over(&mut self, index: usize, id: Id, token: Token, world: &mut World) -> Result<(), Violation> {
+    fn hand_over(&mut self, index: usize, key: Key, token: Token, world: &mut World) -> Result<(), Violation> {
         let payment = &mut self.payments[index];
         if let Some((first, _)) = &payment.token {
             require!(*first == token, DoubleSpend, "invoice {index} has two tokens");
@@ -161,7 +158,7 @@ impl Market {
                     require!(is_right, WrongAnswer, "the lock of payment {index} runs from {from:?}, not {times:?}");
                 }
             }
-            payment.token = Some((token, id));
+            payment.token = Some((token, key));
             payment.is_abandoned &= world.now() < ABANDON_UNTIL;
         }
         if !payment.is_abandoned {
@@ -175,59 +172,41 @@ impl Market {
         Ok(())
     }
 
-    fn report(&mut self, index: usize, is_payers: bool, closing: Closing, world: &mut World) -> Result<(), Violation> {
+    pub(super) fn report(
+        &mut self,
+        index: usize,
+        is_payers: bool,
+        ending: Ending,
+        evidence: Option<Evidence>,
+        world: &mut World,
+    ) -> Result<(), Violation> {
         let payment = &mut self.payments[index];
         match payment.first_report(is_payers) {
-            Some(first) if first.closing == closing => return Ok(()),
-            Some(first) => require!(payment.is_forgotten, Contradicted, "payment {index}: {first:?}, then {closing:?}"),
-            None => world.coverage.hit(&format!("market: {}", ending(is_payers, &closing))),
+            Some(first) if first.ending == ending => return Ok(()),
+            Some(first) => require!(payment.is_forgotten, Contradicted, "payment {index}: {first:?}, then {ending:?}"),
+            None => world.coverage.hit(&format!("market: {}", describe(is_payers, &ending))),
         }
-        payment.reports.push(Report { is_payers, closing, is_informed: !payment.is_forgotten });
+        payment.reports.push(Report { is_payers, ending, evidence, is_informed: !payment.is_forgotten });
         Ok(())
     }
 
-    /// The payee hands over the goods unless its wallet calls the token a repeat, and then tells the wallet so.
-    fn ship(&mut self, index: usize, id: Id, world: &mut World) -> Result<(), Violation> {
-        let payee = self.payments[index].payee;
-        let Some(received) = self.received(payee, id, &Job::Receive(index), world)? else { return Ok(()) };
+    /// The payee hands over the goods, once for each order.
+    fn ship(&mut self, index: usize, key: Key) -> Result<(), Violation> {
+        let received = self.received(self.payments[index].payee, key)?;
         let payment = &mut self.payments[index];
+        let invoice = payment.invoice.as_ref().map(|invoice| invoice.id());
+        require!(received.invoice == invoice, Contradicted, "payment {index} is credited to another invoice");
         if !payment.is_forgotten {
             require!(
-                received.invoice == payment.invoice,
-                Contradicted,
-                "payment {index} is credited to another invoice"
+                payment.cleared_as.is_none_or(|first| first == key),
+                DoubleSpend,
+                "payment {index} is shipped twice"
             );
-            let is_right = if received.is_repeat { payment.is_shipped } else { !payment.is_acknowledged };
-            require!(is_right, DoubleSpend, "payment {index} is shipped twice or never: {received:?}");
             let is_missed = payment.kind == Kind::LockOmitted && received.short_lock.is_none();
             require!(!is_missed, WrongAnswer, "payment {index} lacks its lock, and the payee is not told");
         }
-        payment.is_shipped = true;
-        match self.users[payee].wallet.as_mut().expect("it has just answered").acknowledge(id) {
-            Ok(()) => payment.is_acknowledged = true,
-            Err(error) => self.run_again(payee, Job::Receive(index), &error, world)?,
-        }
+        payment.cleared_as = Some(key);
         Ok(())
-    }
-
-    /// What the wallet says of a token that has cleared, unless it dies first.
-    fn received(&mut self, user: usize, id: Id, job: &Job, world: &mut World) -> Result<Option<Received>, Violation> {
-        match self.users[user].wallet.as_mut().expect("it has just answered").received(id) {
-            Ok(Some(received)) => Ok(Some(received)),
-            Ok(None) => Err(Breach::Forgotten.because(format!("user {user} has no record of {job:?}"))),
-            Err(error) => self.run_again(user, job.clone(), &error, world).map(|()| None),
-        }
-    }
-
-    fn run_again(
-        &mut self,
-        user: usize,
-        job: Job,
-        error: &tallow_wallet::Error,
-        world: &mut World,
-    ) -> Result<(), Violation> {
-        self.users[user].errands.push(Errand::new(job));
-        self.fall(user, error, world)
     }
 
     /// Sends a message between payer and payee. Returns whether any copy will arrive.
@@ -237,14 +216,16 @@ impl Market {
     }
 }
 
-fn ending(is_payers: bool, closing: &Closing) -> String {
-    let who = if is_payers { "payer" } else { "payee" };
-    match closing {
-        Closing::Cleared { .. } => format!("{who} says cleared"),
-        Closing::Refused { refusal, .. } => format!("{who} says refused with {}", refusal.code),
-        Closing::NotPaid { .. } => format!("{who} says not paid"),
-        Closing::Untraced | Closing::Unproven => format!("{who} says untraced"),
-        Closing::Back { .. } => format!("{who} says back"),
-        Closing::Taken { .. } => format!("{who} says taken"),
-    }
+fn describe(is_payers: bool, ending: &Ending) -> String {
+    let what = match ending {
+        Ending::Cleared { by_copy: false, .. } => "cleared",
+        Ending::Cleared { .. } => "cleared by a copy",
+        Ending::Refused(Reason::Spent(_)) => "refused as spent",
+        Ending::Refused(_) => "refused otherwise",
+        Ending::MadeByCopy => "made by a copy",
+        Ending::Back { .. } => "back",
+        Ending::Taken { .. } => "taken",
+        _ => "something else",
+    };
+    format!("{} says {what}", if is_payers { "payer" } else { "payee" })
 }

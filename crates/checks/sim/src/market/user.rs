@@ -1,20 +1,32 @@
-//! A person with a wallet on a machine that keeps dying, and whose clock may be wrong. The person's own list of errands
+//! A person with a wallet on a machine that keeps dying. The person's own list of errands
 //! survives that, and so do the invoices and tokens that the person has sent and been sent.
 
 use super::errand::Errand;
 use super::plan::Backup;
+use super::twin::Twin;
 use crate::{Breach, Dice, Violation, World};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use tallow_cashu::Hex;
 use tallow_cashu::token::Coin;
 use tallow_disk::SimDisk;
-use tallow_wallet::{Error, Origin, Seed, Settings, Ticket, Wallet};
+use tallow_wallet::orders::{Balance, Error, MAIN, Settings, Shop, Ticket, Wallet};
+use tallow_wallet::{Origin, Seed};
 
 /// A wallet dies within this many writes of starting. A payment takes about 50.
 const WRITES_MAX: u64 = 600;
 
+/// What a wallet showed when its user last looked.
+#[derive(Default)]
+pub struct View {
+    pub coins: Vec<Coin>,
+    pub balance: Balance,
+    pub is_scanning: bool,
+}
+
 pub struct User {
+    pub view: View,
+    pub twin: Option<Twin>,
     /// `None` while it is dead.
     pub wallet: Option<Wallet>,
     pub life: u32,
@@ -23,8 +35,10 @@ pub struct User {
     pub asking: BTreeSet<Ticket>,
     /// Whether the person runs the wallet often enough for it to keep its coins from expiring.
     pub looks_after_coins: bool,
-    /// Whether the wallet is due to refresh its coins, once it has heard from the bank.
-    pub is_refresh_due: bool,
+    /// Present if the wallet is to catch up with the bank: whether it is then to refresh its coins.
+    pub catch_up_due: Option<bool>,
+    /// The same of the catching up that is under way.
+    pub last_catch_up: Option<bool>,
     /// The bank's time when the person last had the wallet catch up.
     pub caught_up_at: u64,
     /// The losses that are due, and wait for the person to finish what is under way.
@@ -34,8 +48,6 @@ pub struct User {
     /// When the person last asked for a scan because of a late swap.
     pub rescanned_at: Duration,
     pub copy: Option<SimDisk>,
-    /// The coins of lost wallets that cost at least their value to swap alone, by secret.
-    pub worthless: BTreeMap<String, Coin>,
     /// Whether the person has written a great many invoices that nobody will pay.
     pub has_hoarded: bool,
     /// Whether 0.1.0 has used the same words.
@@ -43,14 +55,13 @@ pub struct User {
     /// Whether a wallet of this person's has ever been past its first scan.
     pub has_been_ready: bool,
     pub settings: Settings,
-    clock_error_seconds: i64,
     is_mortal: bool,
     has_missed_money: bool,
     disk: SimDisk,
 }
 
 impl User {
-    pub fn new(clock_errors_seconds: &[i64], world: &mut World) -> Self {
+    pub fn new(world: &mut World) -> Self {
         let mut seed = [0; 64];
         world.random.fill(&mut seed);
         let charter = &world.genesis.charter;
@@ -61,38 +72,48 @@ impl User {
             errands: Vec::new(),
             asking: BTreeSet::new(),
             looks_after_coins: world.random.percent(85),
-            is_refresh_due: false,
+            view: View::default(),
+            twin: None,
+            catch_up_due: None,
+            last_catch_up: None,
             caught_up_at: 0,
             losses_due: VecDeque::new(),
             losses: Vec::new(),
             rescanned_at: Duration::ZERO,
             copy: None,
-            worthless: BTreeMap::new(),
             has_hoarded: false,
             has_been_ready: false,
             is_upgraded: world.random.percent(2),
             settings: Settings { mint: "bank".into(), unit, receipt_key, seed: Seed(Hex(seed)) },
-            clock_error_seconds: world.random.pick(clock_errors_seconds) * world.random.pick(&[1, -1]),
             is_mortal: true,
             has_missed_money: false,
             disk: SimDisk::new(world.random.u64(..)),
         };
         if !user.is_upgraded {
-            let wallet = Wallet::create(user.disk.mount(), &user.settings, world.random.bytes());
+            let wallet = Wallet::create(&*user.disk.mount(), world.random.bytes(), |turn| {
+                turn.add_shop(MAIN, user.settings.clone()).map(drop)
+            });
             user.start(wallet, world).expect("the disk is sound");
         }
         user
     }
 
-    /// Makes the first wallet of a user who comes from 0.1.0, once the bank holds what that version did.
-    pub fn upgrade(&mut self, gap: u64, world: &mut World) -> Result<(), Violation> {
+    /// Makes a wallet from the words. A user who comes from 0.1.0 begins so, once the bank holds what that version did.
+    pub fn restore(&mut self, gap: u64, world: &mut World) -> Result<(), Violation> {
         let wallet = self.restore_from_words(gap, world);
         self.start(wallet, world)
     }
 
-    /// Unix time by the wallet's own clock.
-    pub fn now(&self, world: &World) -> u64 {
-        world.wall_clock().as_secs().saturating_add_signed(self.clock_error_seconds)
+    /// One turn of the wallet, which must be alive.
+    pub fn shop<T>(&mut self, work: impl FnOnce(&mut Shop) -> Result<T, Error>) -> Result<T, Error> {
+        self.wallet.as_mut().expect("it is alive").with_shop(MAIN, work)
+    }
+
+    pub fn look(&mut self) -> Result<(), Error> {
+        let view = |shop: &mut Shop| {
+            Ok(View { coins: shop.coins(), balance: shop.balance(), is_scanning: shop.scan_gap().is_some() })
+        };
+        self.shop(view).map(|view| self.view = view)
     }
 
     /// The wallet, unless it has died since that life.
@@ -104,18 +125,13 @@ impl User {
         !self.losses.is_empty()
     }
 
-    /// Whether its invoices, or those of a lost wallet, may have used up the counters that invoices can have.
-    pub fn may_lack_counters(&self) -> bool {
-        self.has_hoarded || self.has_forgotten() || self.is_upgraded
-    }
-
     pub fn last_backup(&self) -> Option<Backup> {
         self.losses.last().map(|(_, backup)| *backup)
     }
 
     /// Called when the wallet says that it has too little. A person who has rolled it back then scans, once.
     pub fn misses_money(&mut self) -> bool {
-        let is_idle = self.wallet.as_ref().is_some_and(|wallet| wallet.balance().tied_up == 0);
+        let is_idle = self.view.balance.tied_up == 0;
         is_idle && self.last_backup() == Some(Backup::Snapshot) && !std::mem::replace(&mut self.has_missed_money, true)
     }
 
@@ -130,79 +146,92 @@ impl User {
         }
     }
 
-    /// Does what every command begins with: asks the bank for its keysets, and then refreshes old coins.
-    pub fn catch_up(&mut self, world: &World) {
+    /// Does what every command begins with: asks the bank for its keysets, and then perhaps refreshes old coins.
+    pub fn catch_up(&mut self, refreshes: bool, world: &World) {
         self.caught_up_at = world.log().view().time;
-        self.wallet.iter_mut().for_each(Wallet::look_for_new_keysets);
-        self.is_refresh_due = true;
+        self.catch_up_due = Some(refreshes || self.catch_up_due == Some(true));
     }
 
     pub fn copy_folder(&mut self) {
         self.copy = self.wallet.as_ref().map(|_| self.disk.copy()).or(self.copy.take());
     }
 
-    /// Drops a loss that would follow one with an old copy. That copy may make a token that the person never sees, and
-    /// if its coins are locked, they would be lost with it.
+    /// Drops a loss that needs a copy, if none was made.
     pub fn expect_loss(&mut self, backup: Backup) {
-        let mut earlier = self.losses.iter().map(|(_, backup)| backup).chain(&self.losses_due);
-        let is_copy = |backup: &Backup| matches!(backup, Backup::Copy | Backup::Snapshot);
-        if !earlier.any(is_copy) && (self.copy.is_some() || !is_copy(&backup)) {
+        if self.copy.is_some() || !backup.needs_copy() {
             self.losses_due.push_back(backup);
         }
     }
 
     /// Kills the process or cuts the power. Returns whether it was alive.
     pub fn die(&mut self, world: &mut World) -> bool {
-        if self.wallet.take().is_none() {
+        if self.wallet.is_none() {
             return false;
         }
-        if world.random.bool() {
-            self.disk.crash()
-        } else {
-            self.disk.kill()
-        }
-        self.life += 1;
-        self.asking.clear();
-        self.errands.iter_mut().for_each(Errand::interrupt);
+        self.cut(world);
+        self.wallet = None;
+        self.forget_life();
         true
     }
 
-    pub fn revive(&mut self, world: &mut World) -> Result<(), Violation> {
-        self.start(Wallet::open(self.disk.mount(), world.random.bytes()), world)
+    fn cut(&self, world: &mut World) {
+        if world.random.bool() { self.disk.crash() } else { self.disk.kill() }
     }
 
-    /// Destroys the wallet, and starts another from its backup. A scan stops after `gap` unused counters.
+    fn forget_life(&mut self) {
+        self.life += 1;
+        self.asking.clear();
+        self.errands.iter_mut().for_each(Errand::interrupt);
+        // The command that was cut short is run again.
+        self.catch_up_due = self.catch_up_due.or(self.last_catch_up);
+    }
+
+    /// The wallet may die once more while its database recovers.
+    pub fn revive(&mut self, world: &mut World) -> Result<(), Violation> {
+        if self.is_mortal && world.random.percent(10) {
+            self.disk.fail_after(world.random.u64(..10));
+            let wallet = Wallet::open(&*self.disk.mount(), world.random.bytes());
+            self.cut(world);
+            drop(wallet);
+        }
+        self.start(Wallet::open(&*self.disk.mount(), world.random.bytes()), world)
+    }
+
+    /// Starts another wallet from a backup, and destroys the old one or lets it go on. A scan stops after `gap` unused counters.
     pub fn replace_wallet(&mut self, backup: Backup, gap: u64, world: &mut World) -> Result<(), Violation> {
-        let coins = self.wallet.iter().flat_map(Wallet::coins);
-        let worthless = coins.filter(|coin| coin.amount <= world.setup.fee_ppk.div_ceil(1000));
-        self.worthless.extend(worthless.map(|coin| (coin.secret.clone(), coin.clone())));
+        if backup.leaves_twin() {
+            self.disk.fail_after(u64::MAX);
+            let mut wallet = self.wallet.take().expect("only a wallet that is alive is lost");
+            let asked = std::mem::take(&mut self.asking);
+            let resumed = wallet.turn(|turn| Ok(asked.into_iter().for_each(|ticket| turn.retry(ticket))));
+            resumed.map_err(|error| Breach::Crashed.because(error.to_string()))?;
+            self.twin = Some(Twin { wallet, losses: self.losses.len() as u32, orders: Vec::new() });
+            self.forget_life();
+        }
         self.die(world);
         self.losses.push((world.now(), backup));
         // A rolled-back wallet looks for what it has missed when it refreshes, as every real command does.
         self.looks_after_coins |= backup == Backup::Snapshot;
-        let wallet = match backup {
-            Backup::Words | Backup::WordsAfterFire => self.restore_from_words(gap, world),
-            Backup::Copy | Backup::Snapshot => {
-                self.disk = self.copy.take().expect("a copy is made before each such loss");
-                let opened = Wallet::open(self.disk.mount(), world.random.bytes());
-                opened.and_then(|mut wallet| match backup {
-                    Backup::Copy => wallet.rescan_copy(gap).map(|()| wallet),
-                    _ => Ok(wallet),
-                })
-            }
-        };
-        self.start(wallet, world)
+        let Some(copy) = self.copy.as_ref().filter(|_| backup.needs_copy()) else { return self.restore(gap, world) };
+        self.disk = copy.copy();
+        let opened = Wallet::open(&*self.disk.mount(), world.random.bytes()).and_then(|mut wallet| match backup {
+            Backup::Copy => wallet.with_shop(MAIN, |shop| shop.suspect_copy()).map(|()| wallet),
+            _ => Ok(wallet),
+        });
+        self.start(opened, world)
     }
 
     fn restore_from_words(&mut self, gap: u64, world: &mut World) -> Result<Wallet, Error> {
         self.disk = SimDisk::new(world.random.u64(..));
         let origin = if self.is_upgraded { Origin::Unknown } else { Origin::Current };
-        Wallet::restore(self.disk.mount(), &self.settings, origin, gap, world.random.bytes())
+        Wallet::create(&*self.disk.mount(), world.random.bytes(), |turn| {
+            turn.add_shop(MAIN, self.settings.clone())?.restore(origin, gap)
+        })
     }
 
     fn start(&mut self, wallet: Result<Wallet, Error>, world: &mut World) -> Result<(), Violation> {
-        self.wallet =
-            Some(wallet.map_err(|error| Breach::Crashed.because(format!("a wallet does not open: {error}")))?);
+        let opened = wallet.map(|wallet| self.wallet = Some(wallet)).and_then(|()| self.look());
+        opened.map_err(|error| Breach::Crashed.because(format!("a wallet does not open: {error}")))?;
         if self.is_mortal {
             self.disk.fail_after(world.random.u64(..WRITES_MAX));
         }
