@@ -31,7 +31,7 @@ impl Market {
     ) -> Result<(), Violation> {
         use {Progress::*, Standing::*};
         match (&job, progress) {
-            (Job::Fund(_), Reached(_, Ended(Ending::Cleared { .. }))) | (Job::Rescan, Done) => {}
+            (Job::Fund(_), Reached(_, Ended(Ending::Cleared { .. }))) | (Job::FinishScan, Done) => {}
             (Job::Hoard(_), Done) => world.coverage.hit("market: hundreds of invoices abandoned"),
             (Job::Pay(_), Done) | (Job::SettleListed(_), Reached(_, Ended(_))) => {}
             // A wallet that has taken the place of the one which listed it may never have heard of it.
