@@ -104,16 +104,6 @@ impl Evidence {
         finding
     }
 
-    /// Whether the payee has signed for the coins as the payment of this very invoice, by a mark or under its lock.
-    pub(crate) fn bears_invoices_signature(&self) -> bool {
-        self.marked() == Some(true) || self.is_signed_by_payee()
-    }
-
-    /// Whether the invoice's key signed for every coin.
-    pub(crate) fn is_signed_by_payee(&self) -> bool {
-        !self.coins.is_empty() && self.coins.iter().all(|coin| self.path(coin) == Some(Path::Payee))
-    }
-
     /// Whether the coins buy no more than the invoice asks for. A wallet signs for no more, so dearer coins were spent
     /// with the signature of a cheap twin, as banks up to 0.3.0 allowed.
     fn fit_invoice<'a>(&self, coins: impl Iterator<Item = &'a SpentCoin> + Clone) -> bool {

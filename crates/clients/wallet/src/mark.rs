@@ -28,11 +28,6 @@ pub fn add(swap: &mut Swap, key: &SecretKey) {
     }
 }
 
-pub fn is_on(swap: &Swap) -> bool {
-    let outputs = Some(Output::digest(&swap.outputs));
-    swap.inputs.iter().any(|input| Witness::parse(input.witness.as_deref()).is_ok_and(|it| it.preimage == outputs))
-}
-
 /// If a receipt bears the mark of a swap of the coins with the digest `inputs`: the digest of its outputs, and whether
 /// `key` made the mark.
 pub fn read(receipt: &Receipt, inputs: &Digest, key: &Point) -> Option<(Digest, bool)> {

@@ -86,7 +86,7 @@ impl Shop<'_> {
         if let (None, Some(invoice)) = (&known.invoice, &sale.invoice) {
             let is_other = |(_, order): (Key, &Order)| matches!(&order.task, Task::Receive(it) if it.order == Some(id) && it.amount != invoice.amount);
             let is_paid_otherwise =
-                matches!(order.ending, Some(Ending::Cleared { amount, .. }) if amount != invoice.amount);
+                matches!(order.ending, Some(Ending::Cleared { amount, .. }) if ![0, invoice.amount].contains(&amount));
             if is_paid_otherwise || self.working().any(is_other) {
                 return Err(Error::Conflict);
             }
@@ -137,8 +137,8 @@ impl Shop<'_> {
         }
     }
 
-    /// The names under which a token of this amount may have paid a sale: that of its invoice, and that of an order that
-    /// any amount pays. A copy of the wallet may have known it as either.
+    /// The names under which a token of this amount may have paid a sale: that of its invoice, and that of its caller's
+    /// name, which stands for any amount. A copy of the wallet may have known it as either.
     pub(super) fn sale_names(&self, id: Id, amount: u64) -> [SaleId; 2] {
         [amount, 0].map(|amount| self.seed().sale_id(id, amount))
     }
