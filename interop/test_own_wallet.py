@@ -8,7 +8,7 @@ import pytest
 
 from bank import TALLOW
 from conftest import Wallets
-from wallets import STOCK_WALLETS, Nutshell, Wallet
+from wallets import STOCK_WALLETS, Wallet
 
 
 def tallow_wallet(folder: Path, *arguments: str, status: int = 0) -> str:
@@ -27,10 +27,13 @@ def test_exchanges_tokens_with_a_stock_wallet(wallets: Wallets, kind: type[Walle
     assert ours("receive", f"Here: https://wallet.example/#token={theirs.send(33)} thanks") == "cleared: 33 sat"
     assert ours("receive", theirs.send(21, lock_to=ours("keys").split()[1])) == "cleared: 21 sat"
 
-    theirs.receive(ours("send", "354"))
-    assert theirs.balance() == 1024
+    token = ours("send", "300")
     unsettled = ours("balance").split()[-1]
-    assert ours("settle", unsettled) == "taken: 354 went to a spend that no invoice names"
+    theirs.receive(token)
+    theirs.receive(ours("send", "54", "--order", "refund"))
+    assert theirs.balance() == 1024
+    assert ours("balance") == "0 sat"
+    assert ours("settle", unsettled) == "taken: 300 went to a spend that no invoice names"
 
 
 @pytest.mark.parametrize("kind", STOCK_WALLETS)
@@ -41,8 +44,8 @@ def test_a_stock_wallet_restores_it_from_its_words(wallets: Wallets, kind: type[
     shop("receive", wallets.bank.issue(100))
     other("receive", shop("pay", other("invoice", "40", "--lock", "10m")))
 
-    # Nutshell stops after 50 unused counters, where NUT-13 asks for 300.
-    unpaid = [shop("invoice", "31") for _ in range(5 if kind is Nutshell else 700)]
+    # Nutshell stops after 50 unused counters, so no unpaid invoice may take any.
+    unpaid = [shop("invoice", "31") for _ in range(700)]
     shop("receive", other("pay", unpaid[-1]))
     shop("receive", wallets.bank.issue(5000))
 
@@ -51,7 +54,7 @@ def test_a_stock_wallet_restores_it_from_its_words(wallets: Wallets, kind: type[
     assert theirs.balance() == 5091
 
 
-@pytest.mark.parametrize("kind", [kind for kind in STOCK_WALLETS if kind is not Nutshell])
+@pytest.mark.parametrize("kind", STOCK_WALLETS)
 def test_payments_that_were_settled_early_hide_nothing_from_a_restore(
     wallets: Wallets, kind: type[Wallet], tmp_path: Path
 ) -> None:
@@ -61,7 +64,7 @@ def test_payments_that_were_settled_early_hide_nothing_from_a_restore(
     payer("receive", wallets.bank.issue(42 * 1024))
     invoices = [payee("invoice", "1023", "--lock", "1h") for _ in range(42)]
     tokens = [payer("pay", invoice) for invoice in invoices]
-    # Each of these takes ten counters for a swap that the lock holds up, and that the payee then wins.
+    # Each of these waits for its lock, and the payee then wins. None may hold counters meanwhile.
     for invoice in invoices:
         payer("settle", invoice, "--patience", "0s", status=4)
     for token in tokens:

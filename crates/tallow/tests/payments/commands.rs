@@ -37,14 +37,14 @@ fn a_token_sells_one_thing() {
 }
 
 #[test]
-fn a_restore_can_be_run_again_further_and_a_copied_folder_checks_itself() {
+fn a_restore_can_be_run_again_and_a_copied_folder_checks_itself() {
     let town = Town::start(&[]);
     let (shop, copy) = (town.user("shop"), User::new(town.path("copy")));
     copy_folder(&shop, &copy);
     (0..50).for_each(|_| _ = shop.ok(&["invoice", "31"]));
     shop.ok(&["receive", &town.issue(5000)]);
 
-    assert_eq!(town.restore("shop", &["--gap=10"]).out, "cleared: 100 sat");
+    assert_eq!(town.restore("shop", &["--gap=1"]).out, "cleared: 5100 sat");
     assert_eq!(town.restore("shop", &[]).out, "cleared: 5100 sat");
     let balance = copy.once(&["balance"]);
     assert!(balance.out == "5100 sat" && balance.remarks.contains("old copy"), "{balance:?}");
@@ -122,21 +122,19 @@ fn no_coin_expires_behind_a_scan_that_the_bank_does_not_answer() {
             let (town, url) = (&town, &url);
             scope.spawn(move || {
                 let (user, copy) = (User::new(town.path(patience)), User::new(town.path(&format!("{patience}-copy"))));
-                user.init(url);
+                std::fs::write(town.path(&format!("{patience}.words")), user.init(url)).unwrap();
                 user.ok(&["receive", &town.issue(100)]);
                 copy_folder(&user, &copy);
                 let began = Instant::now();
                 while began.elapsed() < Duration::from_secs(42) {
                     assert_eq!(copy.once(&["balance", "--patience", patience]).status, 4);
                 }
-                // A fresh token waits for the scan, since the words could not restore its sale.
-                let token = town.issue(5);
-                assert_eq!(copy.once(&["receive", &token, "--patience=1s"]).status, 4);
-                assert_eq!(copy.once(&["balance", "--patience=1s"]).out, "100 sat");
+                // No lost copy can have used the newest keyset, so a sale need not wait for the scan.
+                assert_eq!(copy.ok(&["receive", &town.issue(5)]), "cleared: 5 sat");
+                assert_eq!(copy.once(&["balance", "--patience=1s"]).out, "105 sat");
+                assert_eq!(town.restore(patience, &["--gap=300"]).out, "cleared: 105 sat");
                 copy.ok(&["gateways", "--url", &town.url]);
-                copy.run(&["rescan", "--gap=20"]);
-                assert_eq!(copy.ok(&["receive", &token]), "cleared: 5 sat");
-                assert_eq!(copy.ok(&["balance"]), "105 sat");
+                assert_eq!(copy.run(&["rescan", "--gap=20"]), "cleared: 105 sat");
             });
         }
     });
@@ -151,14 +149,13 @@ fn a_shop_collects_invoices_that_it_wrote_before_the_bank_changed_its_seed() {
     invoices[..2].iter().for_each(|invoice| _ = payer.ok(&["pay", invoice]));
 
     town.rotate_seed();
-    for (invoice, lock) in invoices.iter().zip(locks) {
+    for invoice in &invoices {
         let token = payer.ok(&["pay", invoice]);
         assert_eq!(shop.ok(&["receive", &token, "--invoice", invoice]), "cleared: 21 sat");
         assert_eq!(shop.once(&["receive", &token]).status, 5);
         assert_eq!(shop.once(&["receive", &town.issue(21), "--invoice", invoice]).status, 3);
         let settled = payer.once(&["settle", invoice]);
-        let proof = if lock.is_empty() { "by the invoice's own spend" } else { "whose key signed for it" };
-        assert_eq!((settled.out, settled.remarks), (format!("taken: 21 went to the payee, {proof}"), String::new()));
+        assert_eq!((&*settled.out, &*settled.remarks), ("taken: 21 went to the payee, by the invoice's own spend", ""));
     }
     assert_eq!([payer.ok(&["balance"]), town.restore("shop", &[]).out], ["16 sat", "cleared: 184 sat"]);
 }

@@ -17,6 +17,7 @@ mod upgrade;
 mod user;
 
 use rustix::process::Signal;
+use sha2::{Digest as _, Sha256};
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::process::Command;
@@ -25,8 +26,10 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::{self, sleep};
 use std::time::Duration;
 use tallow::LocalBank;
+use tallow_cashu::lock::Witness;
 use tallow_cashu::token::Token;
 use tallow_cashu::{Point, SpendId, Spent, StatusRequest, side_digest};
+use tallow_curve::schnorr;
 use tallow_wallet::{Client, Invoice, seeded, serial};
 use user::{PROGRAM, User};
 
@@ -145,7 +148,7 @@ impl Market {
     }
 
     fn status(&self, ys: Vec<Point>) -> Vec<Option<Spent>> {
-        self.bank.status(&StatusRequest { ys, keyset: None, receipts: false }).into_result().unwrap()
+        self.bank.status(&StatusRequest { ys, keyset: None, receipts: true }).into_result().unwrap()
     }
 
     /// The bank's word on a settled payment, whose coins must all be spent by now.
@@ -153,10 +156,17 @@ impl Market {
         let keysets = self.bank.keysets().into_result().unwrap();
         token.resolve(&keysets.iter().map(|info| info.id).collect::<Vec<_>>()).unwrap();
         let inputs: Vec<_> = token.coins.iter().map(|coin| (coin.id, coin.amount, serial(&coin.secret))).collect();
-        let spend = SpendId::new(&side_digest(inputs.clone()), &invoice.outputs);
-        let states = self.status(inputs.iter().map(|input| input.2).collect());
-        let spenders: Vec<_> = states.into_iter().map(|spent| spent.unwrap().spent_by.unwrap()).collect();
-        inputs.iter().zip(spenders).all(|((_, _, y), spender)| spender == spend.spent_by(y))
+        let states: Vec<_> = self.status(inputs.iter().map(|input| input.2).collect()).into_iter().flatten().collect();
+        assert_eq!(states.len(), inputs.len());
+        let witnesses =
+            states.iter().filter_map(|spent| Witness::parse(spent.receipt.as_ref()?.witness.as_deref()).ok());
+        let marks =
+            witnesses.filter_map(|it| Some((SpendId::new(&side_digest(inputs.clone()), &it.preimage?), it.signatures)));
+        marks.into_iter().any(|(spend, signatures)| {
+            let signed: [u8; 32] = Sha256::new_with_prefix("Tallow_Mark_v1").chain_update(spend.0.0).finalize().into();
+            signatures.iter().any(|it| schnorr::verify(&invoice.mark_key().unwrap().0, &signed, &it.0))
+                && inputs.iter().zip(&states).all(|((_, _, y), spent)| spent.spent_by == Some(spend.spent_by(y)))
+        })
     }
 
     fn check_balance(&self, user: &User, expected: u64) {

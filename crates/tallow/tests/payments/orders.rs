@@ -29,11 +29,12 @@ fn a_snapshot_gives_each_order_the_outcome_that_it_had() {
     let town = Town::start(&[]);
     let (payer, shop) = (town.user("payer"), town.user("shop"));
     let [first, second] = [(); 2].map(|()| payer.ok(&["send", "21"]));
-    let snapshot = town.snapshot(&shop, "snapshot");
+    let [snapshot, unaware] = ["snapshot", "unaware"].map(|name| town.snapshot(&shop, name));
     let invoice = shop.ok(&["invoice", "21", "--order=sold"]);
     shop.ok(&["receive", &first, "--order=sold"]);
     let refund = shop.ok(&["send", "5", "--order=refund"]);
 
+    assert_eq!(unaware.once(&["receive", &town.issue(22), "--order=sold"]).status, 3, "two tokens paid one order");
     for wallet in [&shop, &snapshot, &town.restored("shop")] {
         assert_eq!(wallet.once(&["receive", &first, "--order=other"]).status, 3, "one token paid two orders");
         assert_eq!(wallet.once(&["receive", &second, "--order=sold"]).status, 3, "two tokens paid one order");
@@ -63,6 +64,7 @@ fn a_customers_text_is_not_read_as_the_file_that_it_names() {
 
 #[test]
 fn an_order_keeps_its_terms() {
+    const REFUND: &str = "--order=refund";
     const ORDER: &str = "--order=-cs_test_a1B2c3D4e5F6g7H8i9J0k1L2m3N4o5P6q7R8s9T0u1V2w3X4y5Z6a7B8c9D0";
     let town = Town::start(&[]);
     let (payer, shop) = (town.user("payer"), town.user("shop"));
@@ -78,11 +80,12 @@ fn an_order_keeps_its_terms() {
     let sale = shop.json(&["receive", &token, ORDER]);
     assert_eq!((&sale["state"], &sale["amount"], &sale["order"]), (&json!("cleared"), &json!(21), &json!(ORDER[8..])));
 
-    assert_eq!(shop.once(&["send", "500", ORDER]).status, 1);
+    assert_eq!(shop.once(&["send", "1", ORDER]).status, 3);
+    assert_eq!(shop.once(&["send", "500", REFUND]).status, 1);
     shop.ok(&["receive", &town.issue(500)]);
-    let sent = shop.json(&["send", "500", ORDER]);
-    assert_eq!(shop.ok(&["send", "500", ORDER]), sent["token"]);
+    let sent = shop.json(&["send", "500", REFUND]);
+    assert_eq!(shop.ok(&["send", "500", REFUND]), sent["token"]);
     assert_eq!(shop.json(&["settle", sent["id"].as_str().unwrap()])["state"], "back");
-    assert_eq!(shop.once(&["send", "500", ORDER]).status, 3, "a void token was handed out");
+    assert_eq!(shop.once(&["send", "500", REFUND]).status, 3, "a void token was handed out");
     assert_eq!(shop.once(&["send", "1", "--order="]).status, 2);
 }

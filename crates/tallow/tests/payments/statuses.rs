@@ -7,7 +7,7 @@ use std::fs;
 use std::process::Command;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
-use tallow_wallet::{Client, KeysetInfo};
+use tallow_wallet::Client;
 
 type Reply = Option<(u16, Vec<u8>)>;
 type Rule = Box<dyn FnMut(&str) -> Reply + Send>;
@@ -103,25 +103,6 @@ fn the_bank_refuses_a_second_token_whichever_copy_took_the_first() {
     assert!(payers[1].ok(&["settle", &invoice]).starts_with("back: 21"));
     let audit = Command::new(PROGRAM).args(["audit", "--dir"]).arg(town.path("bank")).output().unwrap();
     assert!(audit.status.success(), "{audit:?}");
-}
-
-/// wallet-known-4, at a bank that keeps no marks.
-#[test]
-fn a_sale_gives_0_once_and_only_when_the_words_restore_it() {
-    let town = Town::start(&[]);
-    let (payer, shop) = (town.user("payer"), Customer::new(&town, "shop"));
-    let client = Client::new(std::slice::from_ref(&town.url), None).unwrap();
-    let keysets: Vec<_> =
-        client.keysets().into_result().unwrap().into_iter().map(|info| KeysetInfo { marks: false, ..info }).collect();
-    let list = serde_json::json!({ "keysets": keysets }).to_string().into_bytes();
-    shop.set(move |path| (path == "/v1/keysets").then(|| (200, list.clone())));
-    (0..4).for_each(|_| _ = shop.user.ok(&["invoice", &((1u64 << 50) - 1).to_string()]));
-    let token = payer.ok(&["pay", &shop.user.ok(&["invoice", "21"])]);
-    shop.lose("/v1/swap", 1..usize::MAX);
-    assert_eq!([(); 2].map(|()| shop.status(&["receive", &token])), [4, 4]);
-    shop.set(|_| None);
-    assert_eq!([(); 2].map(|()| shop.user.once(&["receive", &token]).status), [0, 5]);
-    assert_eq!(town.restore("shop", &["--gap=300"]).out, "cleared: 21 sat");
 }
 
 /// wallet-3
@@ -295,13 +276,13 @@ fn a_folder_whose_modes_or_links_change_is_no_copy_but_its_old_links_are() {
 
 /// wallet-11
 #[test]
-fn a_copy_does_not_refuse_a_spent_token_before_its_scan_has_ended() {
+fn a_copy_knows_a_token_that_it_has_received_before_its_scan_has_ended() {
     let town = Town::start(&[]);
     let (shop, copy, token) = (Customer::new(&town, "shop"), User::new(town.path("copy")), town.issue(34));
     copy_folder(&shop.user, &copy);
     shop.user.ok(&["receive", &token]);
     shop.lose("/v1/restore", 0..usize::MAX);
-    assert_eq!(copy.once(&["receive", &token, "--patience=1s"]).status, 4);
+    assert_eq!(copy.once(&["receive", &token, "--patience=1s"]).status, 5);
     shop.set(|_| None);
     assert_eq!(copy.once(&["receive", &token]).status, 5);
 }

@@ -165,7 +165,9 @@ fn a_past_payee_can_rob_a_wallet_that_the_old_release_restored_until_it_is_upgra
 #[test]
 fn a_plain_restore_crosses_the_gaps_that_the_old_release_left_and_an_upgrade_closes_them() {
     let fixture = Fixture::open("0.1.0");
-    assert_eq!(fixture.restore("lost-shop", &[]).1, "cleared: 5003 sat");
+    let (lost, found) = fixture.restore("lost-shop", &["--gap=10"]);
+    let again = lost.ok(&["restore", &fixture.path("lost-shop.words"), "--url", &fixture.client.gateways()[0]]);
+    assert_eq!([found, again], ["cleared: 3 sat", "cleared: 5003 sat"]);
     let (bob, idle, busy) = (fixture.user("bob"), fixture.user("idle-shop"), fixture.user("busy-shop"));
     fixture.fund(&idle, 5000);
     for (name, shop) in [("idle-shop", idle), ("busy-shop", busy)] {

@@ -20,7 +20,7 @@ pub struct Converter<'a> {
     keys: &'a BTreeMap<KeysetId, Keyset>,
     /// The deal that paid each invoice, from the files `paid-ID.json`.
     payers: &'a BTreeMap<Id, Id>,
-    is_copy: bool,
+    may_be_copy: bool,
     /// For each invoice and amount that a token has cleared for: whether a copy of the wallet took it.
     sales: BTreeMap<(Id, u64), bool>,
     /// The deals whose swap is still to be answered.
@@ -39,7 +39,7 @@ impl<'a> Converter<'a> {
         state: &'a State,
         keys: &'a BTreeMap<KeysetId, Keyset>,
         payers: &'a BTreeMap<Id, Id>,
-        is_copy: bool,
+        may_be_copy: bool,
     ) -> Self {
         let (sales, in_doubt, orders, aliases, unreported, counters_held) = Default::default();
         let (coins, misplaced) = (state.purse.coins.clone(), state.purse.misplaced.clone());
@@ -47,7 +47,7 @@ impl<'a> Converter<'a> {
             state,
             keys,
             payers,
-            is_copy,
+            may_be_copy,
             sales,
             in_doubt,
             coins,
@@ -146,7 +146,11 @@ impl<'a> Converter<'a> {
                 if let (Stage::Making { token_coins, .. }, Some(_)) = (&old.stage, swap) {
                     payment.token_outputs = *token_coins;
                 }
-                (swap.is_none() && (old.is_copied || self.is_copy && !old.is_named)).then_some(untraced)
+                let may_be_paid = swap.is_none() && !old.is_named && (old.is_copied || self.may_be_copy);
+                if may_be_paid {
+                    payment.reserved = old.inputs.clone();
+                }
+                (may_be_paid && old.inputs.is_empty()).then_some(untraced)
             }
             (None, Stage::Handed(coins)) => {
                 payment.token = coins.clone();

@@ -77,7 +77,7 @@ pub fn read(disk: &dyn Disk, path: &Path, warn: impl Fn(anyhow::Error)) -> Resul
     let keys: BTreeMap<_, Keyset> = all(disk, &names, "keyset", &warn);
     let mut invoices: BTreeMap<Id, files::Written> = all(disk, &names, "invoice", &warn);
     let (filed, payers) = (all(disk, &names, "deal", &warn), all::<Id, Id>(disk, &names, "paid", &warn));
-    let mut converter = Converter::new(&state, &keys, &payers, matches!(history, History::Copy));
+    let mut converter = Converter::new(&state, &keys, &payers, !matches!(history, History::Original));
     converter.add_deals(&filed);
     // Version 2 also filed an invoice under the id that 0.1.0 would give it.
     invoices.retain(|id, written| *id == written.invoice.id());
