@@ -233,7 +233,8 @@ impl Online {
             .turn(|turn| Ok(turn.answer(request.ticket, outcome)?.inspect(|_| turn.retry(request.ticket))))?;
         match doubt {
             None if self.patience.note_answer(request, was_informed, request.ticket.subject == Subject::Scan) => {}
-            None => self.doubt = "the bank's answers go round in a circle".into(),
+            None if self.doubt.is_empty() => self.doubt = "the bank's answers go round in a circle".into(),
+            None => {}
             Some(doubt) => {
                 if !has_moved_on && !is_lock_or_freeze {
                     self.client.try_next_gateway();

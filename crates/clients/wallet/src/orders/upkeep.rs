@@ -2,7 +2,7 @@
 
 use super::database::Table;
 use super::events::Sums;
-use super::purse::{Belief, Kept, fewest_coins, key_of};
+use super::purse::{Belief, CoinKey, Kept, fewest_coins, key_of};
 use super::question::{Heard, Step};
 use super::shop::{Exchange, Job, bytes, lacks};
 use super::{Ending, Error, EventKind, Key, Order, Payment, Settling, Shop, Subject, Task};
@@ -68,6 +68,7 @@ impl Shop<'_> {
         let time = self.memory.facts.now();
         if !active.frozen {
             self.begin_refreshes(0, |_, kept| kept.is_misplaced);
+            self.race_frozen_payments();
         }
         if !self.memory.is_upkeep_due {
             return Ok(());
@@ -115,16 +116,41 @@ impl Shop<'_> {
                 (buys && coins.len() > tolerated).then(|| chosen.into_iter().map(|it| key_of(it)).collect::<Vec<_>>())
             };
             let Some(chosen) = usable.chunk_by(|a, b| a.id == b.id).find_map(choose) else { return };
-            let key = Key::Out(self.fresh_id());
-            self.memory.purse.hold(chosen, key);
-            let order = Order::new(None, time, Task::Refresh);
-            self.memory.start(key, order.clone(), Some(order));
+            self.begin_refresh(chosen);
+        }
+    }
+
+    fn begin_refresh(&mut self, coins: Vec<CoinKey>) {
+        let (key, order) = (Key::Out(self.fresh_id()), Order::new(None, self.memory.facts.now(), Task::Refresh));
+        self.memory.purse.hold(coins, key);
+        self.memory.start(key, order.clone(), Some(order));
+    }
+
+    /// If a freeze holds up only some inputs of a payment's unanswered swap, refreshes one of the others. Once that has
+    /// cleared the payment's swap never can, and the rest are free.
+    fn race_frozen_payments(&mut self) {
+        let is_unanswered =
+            |key: &Key| self.memory.exchanges.get(&Subject::Order(*key)).is_some_and(|it| it.failures > 0);
+        let is_making = |job: &Job| {
+            !job.has_raced
+                && job.order.swap.is_some()
+                && matches!(&job.order.task, Task::Pay(it) if it.token.is_empty())
+        };
+        let stuck = self.memory.jobs.iter().filter(|(key, job)| is_making(job) && is_unanswered(key));
+        for key in stuck.map(|(key, _)| *key).collect::<Vec<_>>() {
+            let inputs = self.memory.purse.held_by(key);
+            let rival = inputs.iter().filter(|coin| self.keysets().worth(coin) >= 1000).min_by_key(|coin| coin.amount);
+            if let Some(rival) = rival.filter(|_| inputs.iter().any(|coin| self.keysets()[coin.id].is_frozen())) {
+                self.memory.jobs.entry(key).and_modify(|job| job.has_raced = true);
+                self.begin_refresh(vec![key_of(rival)]);
+            }
         }
     }
 
     pub(super) fn refresh(&mut self, key: Key, job: &mut Job, exchange: &mut Exchange) -> Step<Option<Ending>> {
         if let Some(bought) = self.finish_swap(job, &mut exchange.heard, 0)? {
             self.record(key, &job.order, EventKind::Refreshed, Sums::new(bought.kept, bought.fee))?;
+            self.drop_rival_payments(&bought.inputs)?;
             return Ok(None);
         }
         let look = self.look_if_there_is_time(job, exchange, &self.memory.purse.held_by(key))?;

@@ -2,8 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use tallow_cashu::token::Token;
+use tallow_cashu::treasury::{MeltQuote, MeltQuoteResponse, MeltRequest, MintQuote, MintQuoteResponse, MintRequest};
+use tallow_cashu::treasury::{QuoteState, QuoteVersion};
 use tallow_cashu::{Backing, BlindSignature, BlindedMessage, Code, Dleq, Hex, KeysetId, Point, Receipt, Refusal};
 use tallow_cashu::{RestoreResponse, SpendId, Spent, SwapRequest, SwapResponse, fee, keyset_id, lock, side_digest};
+use tallow_cashu::{Sale, SaleState};
 use tallow_curve::{Backend, Blinded, Coin, SigningKey, schnorr};
 use tallow_wallet::{Answer, Call, Keyset, KeysetInfo, Outcome, Output, serial};
 
@@ -18,8 +21,10 @@ pub struct Bank {
     pub frozen: Option<usize>,
     /// Whether a locked secret can be spent once in each keyset, as up to 0.3.0.
     pub allows_locked_twins: bool,
-    /// Whether it keeps marks and records sales. Releases up to 0.3.0 do not.
-    pub keeps_marks: bool,
+    /// Each mint quote that is paid, with the outputs that it was minted for. A cancellation spends it for none.
+    pub deposits: BTreeMap<String, Option<Vec<BlindedMessage>>>,
+    pub payouts: Vec<MeltQuote>,
+    killed: BTreeSet<Point>,
     /// The fees that it has been paid.
     pub fees: u128,
     fee_ppk: u64,
@@ -28,6 +33,10 @@ pub struct Bank {
     spent: BTreeMap<(KeysetId, Point), Receipt>,
     signed: BTreeMap<Point, BlindedMessage>,
     sales: BTreeSet<Hex<32>>,
+}
+
+fn refund_of(quote: &MeltQuote) -> MintQuote {
+    MintQuote { version: QuoteVersion::Refund, amount: quote.amount, nonce: quote.nonce, pubkey: None }
 }
 
 impl Bank {
@@ -40,7 +49,9 @@ impl Bank {
             archived: 0,
             frozen: None,
             allows_locked_twins,
-            keeps_marks: true,
+            deposits: BTreeMap::new(),
+            payouts: Vec::new(),
+            killed: BTreeSet::new(),
             fees: 0,
             fee_ppk,
             receipts,
@@ -114,7 +125,7 @@ impl Bank {
             Call::Status(request) => request.keyset,
             Call::Restore(request) => request.outputs.first().map(|output| output.id),
             Call::Swap(request) => request.inputs.first().map(|input| input.id),
-            Call::Keysets | Call::Keys(_) | Call::Time => None,
+            _ => None,
         };
         if named.is_some_and(|id| self.keysets.iter().all(|(keyset, _)| keyset.info.id != id)) {
             return Outcome::Refused(Refusal::new(Code::KeysetUnknown, "no").into());
@@ -123,7 +134,6 @@ impl Bank {
             Call::Keysets => {
                 let listed = |(index, (Keyset { info, .. }, _)): (usize, &(Keyset, _))| KeysetInfo {
                     frozen: self.frozen == Some(index),
-                    marks: self.keeps_marks,
                     expired: info.final_expiry < Some(self.now),
                     ..info.clone()
                 };
@@ -131,9 +141,37 @@ impl Bank {
             }
             Call::Time => Answer::Time(Some(self.now)),
             Call::Keys(info) => Answer::Keys(self.keysets[self.index(info.id)].0.clone()),
-            Call::Swap(request) => return self.swap(request).map(Answer::Swap),
+            Call::Swap(request) => return self.swap(request, None).map(Answer::Swap),
+            Call::Sales(request) => {
+                let state =
+                    |sale: &Sale| if self.sales.contains(&sale.name) { SaleState::Used } else { SaleState::Unused };
+                Answer::Sales(request.sales.iter().map(state).collect())
+            }
+            Call::MintQuote(quote) => {
+                let outputs = self.deposits.get(&quote.to_string());
+                let state = outputs
+                    .map_or(QuoteState::Unpaid, |it| if it.is_some() { QuoteState::Issued } else { QuoteState::Paid });
+                let cancelled = outputs == Some(&Some(Vec::new()));
+                Answer::MintQuote(MintQuoteResponse { cancelled, ..MintQuoteResponse::new(*quote, "sat", state) })
+            }
+            Call::Mint(request) => return self.mint(request),
+            Call::MeltQuote(quote) => {
+                let state = if self.payouts.contains(quote) { QuoteState::Paid } else { QuoteState::Unpaid };
+                Answer::MeltQuote(MeltQuoteResponse::new(quote.clone(), "sat", state))
+            }
+            Call::Melt(MeltRequest { quote, inputs, .. }) => {
+                let swap = SwapRequest { inputs: inputs.clone(), outputs: Vec::new(), sale: None };
+                return self.swap(&swap, Some(quote)).map(|_| {
+                    let paid = MeltQuoteResponse::new(quote.clone(), "sat", QuoteState::Paid);
+                    Answer::MeltQuote(MeltQuoteResponse { refund: Some(refund_of(quote)), ..paid })
+                });
+            }
             Call::Status(request) => {
-                let spent = |receipt: &Receipt| Spent { receipt: Some(Box::new(receipt.clone())), ..Spent::default() };
+                let spent = |receipt: &Receipt| Spent {
+                    witness: receipt.witness.clone(),
+                    receipt: request.receipts.then(|| Box::new(receipt.clone())),
+                    ..Spent::default()
+                };
                 let ids = self.keysets.iter().rev().map(|(keyset, _)| keyset.info.id);
                 let ids = ids.filter(|id| request.keyset.is_none_or(|named| named == *id));
                 let newest = |y: &Point| ids.clone().find_map(|id| self.spent.get(&(id, *y)));
@@ -153,17 +191,50 @@ impl Bank {
         })
     }
 
-    fn swap(&mut self, request @ SwapRequest { inputs, outputs, sale }: &SwapRequest) -> Outcome<SwapResponse> {
+    /// Has the bank refuse a locked secret, as it does once a twin is spent.
+    pub fn kill(&mut self, secret: &str) {
+        self.killed.insert(serial(secret));
+    }
+
+    /// Does what the core system does when a transfer cites the quote's request.
+    pub fn pay_in(&mut self, quote: MintQuote) {
+        self.deposits.entry(quote.to_string()).or_default();
+    }
+
+    pub fn reject(&mut self, number: usize) {
+        self.pay_in(refund_of(&self.payouts[number]));
+    }
+
+    fn mint(&mut self, MintRequest { quote, outputs, .. }: &MintRequest) -> Outcome<Answer> {
+        let refused = |code| Outcome::Refused(Refusal::new(code, "no").into());
+        match self.deposits.get(&quote.to_string()) {
+            None => return Outcome::Unknown("unpaid".into()),
+            Some(Some(minted)) if minted != outputs => return refused(Code::QuoteIssued),
+            Some(None) if outputs.iter().any(|it| self.signed.contains_key(&it.b)) => {
+                return refused(Code::AlreadySigned);
+            }
+            Some(_) => assert_eq!(outputs.iter().map(|output| output.amount).sum::<u64>(), quote.amount),
+        }
+        self.deposits.insert(quote.to_string(), Some(outputs.clone()));
+        self.signed.extend(outputs.iter().map(|output| (output.b, *output)));
+        Outcome::Cleared(Answer::Swap(SwapResponse { signatures: outputs.iter().map(|it| self.sign(it)).collect() }))
+    }
+
+    fn swap(
+        &mut self,
+        request @ SwapRequest { inputs, outputs, sale }: &SwapRequest,
+        melt: Option<&MeltQuote>,
+    ) -> Outcome<SwapResponse> {
         if inputs.iter().any(|input| self.index(input.id) < self.archived) {
             return Outcome::Unknown("too old to tell".into());
         }
         let ys: Vec<_> = inputs.iter().map(|input| serial(&input.secret)).collect();
         let spend = SpendId::new(
             &side_digest(inputs.iter().zip(&ys).map(|(input, y)| (input.id, input.amount, *y))),
-            &side_digest(outputs.iter().map(|output| (output.id, output.amount, output.b))),
+            &melt.map_or_else(|| side_digest(outputs.iter().map(|it| (it.id, it.amount, it.b))), MeltQuote::digest),
         );
         if self.spent.get(&(inputs[0].id, ys[0])).is_none_or(|receipt| receipt.spent_by != spend.spent_by(&ys[0])) {
-            if let Some(code) = self.objection(request, &ys) {
+            if let Some(code) = self.objection(request, &ys, melt.map_or(0, |quote| quote.amount)) {
                 return Outcome::Refused(Refusal::new(code, "no").into());
             }
             if inputs.iter().any(|input| Some(self.index(input.id)) == self.frozen) {
@@ -175,22 +246,27 @@ impl Bank {
                 lock::Verdict::Refused(error) => return Outcome::Refused(Refusal::from(error).into()),
             }
             for (index, (input, y)) in inputs.iter().zip(ys).enumerate() {
-                let is_kept = self.keeps_marks || lock::is_condition(&input.secret);
-                let witness = lock::witness_to_record(inputs, index).filter(|_| is_kept).map(String::from);
+                let witness = lock::witness_to_record(inputs, index).map(String::from);
                 let spent_by = spend.spent_by(&y);
                 let mut receipt =
                     Receipt { id: input.id, amount: input.amount, y, spent_by, witness, signature: Hex([0; 64]) };
                 receipt.signature = Hex(self.receipts.sign(&receipt.digest().0));
                 self.spent.insert((input.id, y), receipt);
             }
-            self.sales.extend(sale.filter(|_| self.keeps_marks).map(|sale| sale.name));
+            self.sales.extend(sale.map(|sale| sale.name));
+            self.payouts.extend(melt.cloned());
             self.fees += fee(inputs.iter().map(|_| self.fee_ppk));
             self.signed.extend(outputs.iter().map(|output| (output.b, *output)));
         }
         Outcome::Cleared(SwapResponse { signatures: outputs.iter().map(|output| self.sign(output)).collect() })
     }
 
-    fn objection(&self, SwapRequest { inputs, outputs, sale }: &SwapRequest, ys: &[Point]) -> Option<Code> {
+    fn objection(
+        &self,
+        SwapRequest { inputs, outputs, sale }: &SwapRequest,
+        ys: &[Point],
+        melted: u64,
+    ) -> Option<Code> {
         let info = |id| &self.keysets[self.index(id)].0.info;
         let is_forged = |input: &tallow_cashu::Proof| {
             let Backing::Coin(c) = input.backing else { return true };
@@ -198,19 +274,26 @@ impl Bank {
             !Backend::library().verify(&[Coin { key: &self.keysets[self.index(input.id)].1[&input.amount], y, c: c.0 }])
                 [0]
         };
-        let owed =
-            outputs.iter().map(|output| output.amount).sum::<u64>() + fee(inputs.iter().map(|_| self.fee_ppk)) as u64;
+        let owed = outputs.iter().map(|output| output.amount).sum::<u64>()
+            + fee(inputs.iter().map(|_| self.fee_ppk)) as u64
+            + melted;
         let is_twin = |(input, y): (&tallow_cashu::Proof, &Point)| {
             lock::is_condition(&input.secret) && self.spent.keys().any(|(_, spent)| spent == y)
         };
         let objections = [
             (inputs.iter().zip(ys).any(|(input, y)| self.spent.contains_key(&(input.id, *y))), Code::AlreadySpent),
             (!self.allows_locked_twins && inputs.iter().zip(ys).any(is_twin), Code::ProofInvalid),
+            (ys.iter().any(|y| self.killed.contains(y)), Code::ProofInvalid),
             (outputs.iter().any(|output| self.signed.contains_key(&output.b)), Code::AlreadySigned),
             (sale.is_some_and(|sale| self.sales.contains(&sale.name)), Code::SaleCollected),
             (inputs.iter().any(|input| info(input.id).final_expiry < Some(self.now)), Code::KeysetExpired),
             (outputs.iter().any(|output| !info(output.id).active), Code::KeysetInactive),
-            (inputs.iter().any(|input| input.witness.as_ref().is_some_and(|text| text.len() > 1024)), Code::Malformed),
+            (
+                inputs.iter().any(|input| {
+                    input.witness.as_ref().is_some_and(|text| text.len() > tallow_cashu::limits::WITNESS_BYTES_MAX)
+                }),
+                Code::Malformed,
+            ),
             (inputs.iter().any(is_forged), Code::ProofInvalid),
             (inputs.iter().map(|input| input.amount).sum::<u64>() != owed, Code::Unbalanced),
         ];

@@ -10,24 +10,21 @@ fn at(time: u64, bank: &mut Bank, user: &mut User) {
 
 #[test]
 fn an_uncollected_token_comes_back_in_the_last_tenth_of_its_life_by_the_banks_clock() {
-    for (skew, lock) in [(0, None), (-5000, Some(60)), (5000, None)] {
+    for lock in [None, Some(60)] {
         let (mut bank, mut payer, mut payee) = world(0);
-        payer.skew = skew;
         let invoice = payee.wallet.invoice(21, None, lock).unwrap();
         payer.pay(&mut bank, &invoice).unwrap();
         let (_, collected) = payer.send(&mut bank, 9);
         payee.receive(&mut bank, &collected).unwrap();
-        assert_eq!(payer.wallet.deadline(invoice.id()).unwrap(), Some(901));
+        assert_eq!(payer.wallet.deadline(invoice.id()), Some(901));
 
         at(900, &mut bank, &mut payer);
-        assert_eq!((payer.available(), payer.wallet.balance().unsettled.len()), (970, 2));
+        assert_eq!((payer.available(), payer.wallet.unsettled().len()), (970, 2));
         at(901, &mut bank, &mut payer);
-        assert_eq!((payer.available(), payer.wallet.balance().unsettled.len()), (991, 0));
+        assert_eq!((payer.available(), payer.wallet.unsettled().len()), (991, 0));
 
         payer.restart(&mut bank);
-        assert_eq!(payer.wallet.taken_back().unwrap(), [(invoice.id(), Closing::Back { amount: 21 })]);
-        payer.wallet.acknowledge(invoice.id()).unwrap();
-        assert_eq!(payer.wallet.taken_back().unwrap(), []);
+        assert_eq!(payer.wallet.lapsed(), [(Key::Out(invoice.id()), 21)]);
     }
 }
 
@@ -39,9 +36,8 @@ fn a_wallet_that_slept_too_long_shows_its_coins_and_its_tokens_as_expired() {
         bank.archived = archived;
         at(LIFE + 2, &mut bank, &mut payer);
         let balance = payer.wallet.balance();
-        assert_eq!((balance.available, balance.expired, balance.unsettled.len()), (0, 1000, 0));
-        let told = payer.wallet.taken_back().unwrap();
-        assert!(matches!(&told[..], [(which, closing)] if *which == id && is_refused(closing, Code::KeysetExpired)));
+        assert_eq!((balance.available, balance.expired, payer.wallet.unsettled().len()), (0, 1000, 0));
+        assert_eq!(closed(payer.finish(&mut bank, id).unwrap()), Ending::Refused(Reason::Expired));
     }
 }
 
@@ -54,7 +50,6 @@ fn a_restore_does_not_count_expired_coins_as_money() {
     lost.fund(&mut bank, 7);
     bank.now = LIFE + 2;
     let mut restored = User::restore(&mut bank, 1, Origin::Current, GAP);
-    assert_eq!(closed(restored.finish(&mut bank, Wallet::restore_id()).unwrap()), Closing::Cleared { amount: 7 });
     assert_eq!((restored.available(), restored.wallet.balance().expired), (7, 1000));
 }
 
@@ -65,11 +60,11 @@ fn a_deadline_counts_the_time_that_the_bank_has_yet_to_catch_up() {
         payer.send(&mut bank, 21);
         at(800, &mut bank, &mut payer);
         payer.wallet.look_for_new_keysets();
-        for Request { ticket, call } in payer.wallet.requests().unwrap() {
+        for Request { ticket, call, .. } in payer.wallet.requests().unwrap() {
             let lagging = Outcome::Cleared(Answer::LaggingTime { time: bank.now, lag });
-            payer.wallet.handle(ticket, if call == Call::Time { lagging } else { bank.answer(&call) }, 0).unwrap();
+            payer.wallet.handle(ticket, if call == Call::Time { lagging } else { bank.answer(&call) }).unwrap();
         }
-        payer.wallet.refresh().unwrap();
+        payer.wallet.refresh();
         payer.work(&mut bank).unwrap();
         assert_eq!(payer.available(), available);
     }
@@ -82,14 +77,15 @@ fn a_scan_looks_first_for_the_coins_that_will_expire_first() {
         at(time, &mut bank, &mut payer);
     }
     let Outcome::Cleared(Answer::Keysets(mut listed)) = bank.answer(&Call::Keysets) else { panic!("no keysets") };
-    listed.rotate_left(1);
+    // Swaps wait for the active keyset, and the first has expired.
+    listed.swap(0, 5);
     payer.wallet.rescan(10).unwrap();
     let mut walked = Vec::new();
     while let Some(request) = payer.wallet.requests().unwrap().pop() {
         if let Call::Restore(restore) = &request.call {
             walked.push(restore.outputs[0].id);
         }
-        payer.wallet.handle(request.ticket, bank.answer(&request.call), bank.now).unwrap();
+        payer.wallet.handle(request.ticket, bank.answer(&request.call)).unwrap();
     }
     walked.dedup();
     assert_eq!(walked, listed.iter().map(|info| info.id).collect::<Vec<_>>());
@@ -99,16 +95,16 @@ fn a_scan_looks_first_for_the_coins_that_will_expire_first() {
 pub fn beside_a_scan(time: u64, bank: &mut Bank, user: &mut User) {
     bank.now = time;
     bank.rotate();
-    user.wallet = Wallet::open(user.disk.mount(), random()).unwrap();
+    user.wallet = Driver::open(&user.disk);
     work_beside_a_scan(bank, user);
-    assert!(matches!(user.wallet.refresh(), Err(Error::NotReady)));
+    user.wallet.refresh();
     work_beside_a_scan(bank, user);
 }
 
 pub fn work_beside_a_scan(bank: &mut Bank, user: &mut User) {
-    let is_other = |request: &Request| request.ticket.deal != Some(Wallet::restore_id());
+    let is_other = |request: &Request| request.ticket.subject != Subject::Scan;
     while let Some(request) = user.wallet.requests().unwrap().into_iter().find(is_other) {
-        assert_eq!(user.wallet.handle(request.ticket, bank.answer(&request.call), bank.now).unwrap(), None);
+        assert_eq!(user.wallet.handle(request.ticket, bank.answer(&request.call)).unwrap(), None);
     }
 }
 
@@ -120,7 +116,7 @@ fn nothing_expires_behind_a_scan_that_the_bank_does_not_answer() {
     payer.wallet.rescan(GAP).unwrap();
     beside_a_scan(400, &mut bank, &mut payer);
     beside_a_scan(901, &mut bank, &mut payer);
-    assert_eq!(payer.wallet.taken_back().unwrap(), [(out, Closing::Back { amount: 21 })]);
+    assert_eq!(payer.wallet.lapsed(), [(out, 21)]);
 
     at(LIFE + 2, &mut bank, &mut payer);
     assert!(matches!(payer.wallet.standing(waiting).unwrap(), Some(Standing::Handed(_))));
@@ -131,9 +127,9 @@ fn nothing_expires_behind_a_scan_that_the_bank_does_not_answer() {
 #[test]
 fn a_restored_wallet_takes_an_old_locked_token_back_during_its_scan() {
     let (mut bank, _, _, _, token) = paid(Some(60));
-    let (settings, disk) = (settings(&bank, 1), SimDisk::new(0));
-    let wallet = Wallet::restore(disk.mount(), &settings, Origin::Current, GAP, random()).unwrap();
-    let mut restored = User { wallet, disk, skew: 0 };
+    let disk = SimDisk::new(0);
+    let wallet = Driver::restore(&disk, &bank, 1, Origin::Current, GAP);
+    let mut restored = User { wallet, disk };
     beside_a_scan(901, &mut bank, &mut restored);
     restored.wallet.receive(&token).unwrap();
     work_beside_a_scan(&mut bank, &mut restored);
@@ -151,11 +147,11 @@ fn a_late_answer_to_a_scan_does_not_bring_back_coins_that_were_refreshed_meanwhi
         if matches!(request.call, Call::Status(_)) {
             break request;
         }
-        payer.wallet.handle(request.ticket, bank.answer(&request.call), bank.now).unwrap();
+        payer.wallet.handle(request.ticket, bank.answer(&request.call)).unwrap();
     };
     let unspent = bank.answer(&status.call);
     beside_a_scan(901, &mut bank, &mut payer);
-    payer.wallet.handle(status.ticket, unspent, bank.now).unwrap();
+    payer.wallet.handle(status.ticket, unspent).unwrap();
     assert_eq!(payer.available(), 1000);
     payer.work(&mut bank).unwrap();
     assert_eq!(payer.available(), 1000);
@@ -174,64 +170,25 @@ fn a_shop_collects_while_its_scan_is_not_answered_once_the_coins_are_stale() {
     beside_a_scan(LIFE * 6 / 10, &mut bank, &mut shop);
     assert_eq!(shop.available(), 121);
     shop.work(&mut bank).unwrap();
-    assert!(matches!(payer.settle(&mut bank, invoice).unwrap(), Closing::Taken { back: 0, .. }));
+    assert!(matches!(payer.settle(&mut bank, invoice).unwrap(), Ending::Taken { back: 0, .. }));
     assert_eq!([shop.available(), User::restore(&mut bank, 2, Origin::Current, GAP).available()], [121; 2]);
 }
 
 /// copy-4
 #[test]
 fn a_token_for_an_invoice_does_not_expire_behind_a_scan() {
-    for names_outputs in [true, false] {
-        let (mut bank, _, mut shop) = world(0);
-        if !names_outputs {
-            (0..40).for_each(|_| _ = shop.wallet.invoice(31, None, None).unwrap());
-        }
-        let invoice = shop.wallet.invoice(21, None, None).unwrap();
-        shop.wallet.rescan(GAP).unwrap();
-        let id = shop.wallet.receive_for(&bank.issue(21), invoice.id()).unwrap();
-        work_beside_a_scan(&mut bank, &mut shop);
-        assert!(matches!(shop.wallet.refresh(), Err(Error::NotReady)));
-        work_beside_a_scan(&mut bank, &mut shop);
-        for time in [LIFE * 6 / 10, 901, LIFE + 2] {
-            beside_a_scan(time, &mut bank, &mut shop);
-        }
-        let closing = closed(shop.finish(&mut bank, id).unwrap());
-        assert_eq!((closing, shop.available()), (Closing::Cleared { amount: 21 }, 21));
-        assert!(!shop.wallet.received(id).unwrap().unwrap().is_repeat);
+    let (mut bank, _, mut shop) = world(0);
+    let invoice = shop.wallet.invoice(21, None, None).unwrap();
+    shop.wallet.rescan(GAP).unwrap();
+    let id = shop.wallet.receive_for(&bank.issue(21), invoice.id()).unwrap();
+    work_beside_a_scan(&mut bank, &mut shop);
+    shop.wallet.refresh();
+    work_beside_a_scan(&mut bank, &mut shop);
+    for time in [LIFE * 6 / 10, 901, LIFE + 2] {
+        beside_a_scan(time, &mut bank, &mut shop);
     }
-}
-
-/// copy-4, sale-5, at a bank that records no sales. The lost self has gone far beyond the backup's counters.
-#[test]
-fn a_backup_saves_a_stale_token_beside_its_scan_and_only_then_says_whether_it_is_the_first() {
-    for was_paid in [false, true] {
-        let (mut bank, _, mut lost) = world(0);
-        lost.without_marks(&mut bank);
-        let (invoice, stale) = (lost.wallet.invoice(21, None, None).unwrap().id(), bank.issue(21));
-        at(LIFE * 6 / 10, &mut bank, &mut lost);
-        let [disk, other_disk] = [(); 2].map(|()| lost.copy_of_disk());
-        (0..45).for_each(|_| lost.fund(&mut bank, 1023));
-        if was_paid {
-            lost.wallet.receive_for(&bank.issue(21), invoice).unwrap();
-            lost.work(&mut bank).unwrap();
-        }
-        let mut backup = User { wallet: Wallet::open(disk.mount(), random()).unwrap(), disk, skew: 0 };
-        backup.wallet.rescan_copy(300).unwrap();
-        work_beside_a_scan(&mut bank, &mut backup);
-        assert!(matches!(backup.wallet.refresh(), Err(Error::NotReady)));
-        let id = backup.wallet.receive_for(&stale, invoice).unwrap();
-        work_beside_a_scan(&mut bank, &mut backup);
-        assert_eq!((backup.available(), backup.wallet.standing(id).unwrap()), (21, Some(Standing::Open)));
-
-        let mut other = copies::noticed_copy(&mut bank, other_disk);
-        assert_eq!(other.available(), lost.available() + 21);
-        let again = other.wallet.receive_for(&bank.issue(21), invoice).unwrap();
-        assert!(is_refused(&closed(other.finish(&mut bank, again).unwrap()), Code::AlreadySigned));
-
-        backup.restart(&mut bank);
-        let received = backup.wallet.received(id).unwrap().unwrap();
-        assert_eq!([received.is_repeat, received.may_be_second], [was_paid; 2]);
-    }
+    let closing = closed(shop.finish(&mut bank, id).unwrap());
+    assert_eq!((closing, shop.available()), (cleared(21), 21));
 }
 
 #[test]
@@ -240,7 +197,7 @@ fn a_scan_that_is_answered_costs_no_second_fee() {
     let (id, _) = payer.send(&mut bank, 21);
     let before = payer.available();
     payer.wallet.rescan(GAP).unwrap();
-    assert_eq!(payer.settle(&mut bank, id).unwrap(), Closing::Back { amount: 21 });
+    assert_eq!(payer.settle(&mut bank, id).unwrap(), Ending::Back { amount: 21 });
     assert_eq!(payer.available(), before + 21);
 }
 
@@ -253,11 +210,11 @@ fn nothing_expires_at_a_bank_that_answers_no_query_of_status() {
     bank.rotate();
     payer.wallet.look_for_new_keysets();
     for _ in 0..6 {
-        for Request { ticket, call } in payer.wallet.requests().unwrap() {
+        for Request { ticket, call, .. } in payer.wallet.requests().unwrap() {
             let outcome = if let Call::Status(_) = call { Outcome::Unknown("503".into()) } else { bank.answer(&call) };
-            payer.wallet.handle(ticket, outcome, bank.now).unwrap();
+            payer.wallet.handle(ticket, outcome).unwrap();
         }
-        assert!(matches!(payer.wallet.refresh(), Ok(()) | Err(Error::NotReady)));
+        payer.wallet.refresh();
     }
     at(LIFE + 2, &mut bank, &mut payer);
     assert!(matches!(payer.wallet.standing(waiting).unwrap(), Some(Standing::Handed(_))));
@@ -273,32 +230,9 @@ fn a_take_back_does_not_wait_for_a_new_list_of_keysets() {
     payer.wallet.look_for_new_keysets();
     let listing = payer.wallet.requests().unwrap().remove(0);
     payer.work_but_for(&mut bank, &listing);
-    assert!(matches!(payer.wallet.refresh(), Err(Error::NotReady)));
+    payer.wallet.refresh();
     payer.work_but_for(&mut bank, &listing);
     assert_eq!((listing.call, payer.available()), (Call::Keysets, 1000));
-}
-
-/// shop-1
-#[test]
-fn a_404_for_the_time_counts_only_at_a_mint_that_has_never_given_it() {
-    let (mut bank, mut known, _) = world(0);
-    known.without_marks(&mut bank);
-    known.wallet.look_for_new_keysets();
-    let mut is_taken = |wallet: &mut Wallet, keeps_marks| {
-        bank.keeps_marks = keeps_marks;
-        for _ in 0..3 {
-            // The time is answered first, before the wallet knows what kind of bank this is.
-            for Request { ticket, call } in wallet.requests().unwrap().into_iter().rev() {
-                let outcome = if call == Call::Time { call.read(404, b"") } else { bank.answer(&call) };
-                wallet.handle(ticket, outcome, bank.now).unwrap();
-            }
-        }
-        wallet.requests().unwrap().is_empty()
-    };
-    let settings = known.wallet.settings().clone();
-    let new = || Wallet::create(SimDisk::new(0).mount(), &settings, random()).unwrap();
-    let taken = [is_taken(&mut known.wallet, false), is_taken(&mut new(), true), is_taken(&mut new(), false)];
-    assert_eq!(taken, [false, false, true]);
 }
 
 /// mart-1
@@ -307,15 +241,15 @@ fn a_wallet_is_not_up_to_date_by_a_gateway_that_may_be_cut_off() {
     let (mut bank, mut user, _) = world(0);
     let is_up_to_date = [Some(Call::Time), Some(Call::Keysets), None].map(|old| {
         user.wallet.look_for_new_keysets();
-        for Request { ticket, call } in user.wallet.requests().unwrap() {
+        for Request { ticket, call, .. } in user.wallet.requests().unwrap() {
             let outcome = bank.answer(&call).map(|answer| match answer {
                 Answer::Time(Some(time)) if old == Some(Call::Time) => Answer::OldTime(time),
                 Answer::Keysets(list) if old == Some(Call::Keysets) => Answer::OldKeysets(list),
                 answer => answer,
             });
-            user.wallet.handle(ticket, outcome, bank.now).unwrap();
+            user.wallet.handle(ticket, outcome).unwrap();
         }
-        user.wallet.refresh().unwrap();
+        user.wallet.refresh();
         user.wallet.is_up_to_date()
     });
     assert_eq!(is_up_to_date, [false, false, true]);
@@ -323,13 +257,13 @@ fn a_wallet_is_not_up_to_date_by_a_gateway_that_may_be_cut_off() {
 
 /// Opens the wallet on a line that loses every swap and every status query.
 fn is_up_to_date_without_swaps(bank: &mut Bank, user: &mut User) -> bool {
-    user.wallet = Wallet::open(user.disk.mount(), random()).unwrap();
+    user.wallet = Driver::open(&user.disk);
     let arrives = |request: &Request| !matches!(request.call, Call::Swap(_) | Call::Status(_));
     for _ in 0..2 {
-        while let Some(Request { ticket, call }) = user.wallet.requests().unwrap().into_iter().find(arrives) {
-            user.wallet.handle(ticket, bank.answer(&call), bank.now).unwrap();
+        while let Some(Request { ticket, call, .. }) = user.wallet.requests().unwrap().into_iter().find(arrives) {
+            user.wallet.handle(ticket, bank.answer(&call)).unwrap();
         }
-        user.wallet.refresh().unwrap();
+        user.wallet.refresh();
     }
     user.wallet.is_up_to_date()
 }
@@ -350,8 +284,8 @@ fn a_payment_waits_for_a_thaw_only_if_it_needs_one_and_its_coins_are_fresh() {
 
 /// mart-2
 #[test]
-fn a_frozen_take_back_can_wait_only_until_its_deadline() {
-    for (now, can_wait) in [(900, true), (901, false)] {
+fn a_frozen_take_back_can_wait_only_while_its_coins_are_fresh() {
+    for (now, can_wait) in [(400, true), (901, false)] {
         let (mut bank, mut payer, _) = world(0);
         let (id, _) = payer.send(&mut bank, 1000);
         payer.wallet.settle(id).unwrap();

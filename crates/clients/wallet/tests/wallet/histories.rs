@@ -12,7 +12,7 @@ enum Loss {
     Nothing,
     Swaps,
     RepliesToSwaps,
-    /// The swaps of all deals but the command's own.
+    /// The swaps of all orders but the command's own.
     EarlierSwaps,
     Restores,
 }
@@ -21,7 +21,6 @@ enum Loss {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Return {
     Backup,
-    BackupOverTheFolder,
     SnapshotAndRescan,
     /// The wallet is not told.
     Snapshot,
@@ -32,7 +31,9 @@ struct Offer {
     invoice: usize,
     token: Token,
     is_taken_back: bool,
-    /// How often `receive` has given status 0.
+    /// Whether the shop has ever said that it paid the invoice.
+    has_cleared: bool,
+    /// How often `receive` without an order's id has called it new.
     sales: usize,
 }
 
@@ -44,6 +45,7 @@ struct History {
     payers: User,
     /// Tokens with less than half their life left.
     stale: Vec<Token>,
+    /// Every second one has an order's id.
     invoices: Vec<Invoice>,
     offers: Vec<Offer>,
     backups: Vec<SimDisk>,
@@ -55,6 +57,17 @@ struct History {
     log: Vec<String>,
 }
 
+fn order_id(invoice: usize) -> Option<tallow_wallet::orders::OrderId> {
+    (invoice % 2 == 1).then(|| name(&invoice.to_string()))
+}
+
+fn suspect_copy(shop: &mut tallow_wallet::orders::Shop) -> Result<(), Error> {
+    for event in shop.events(None, usize::MAX)? {
+        shop.set_remark(&event.key.id().to_string(), &true)?;
+    }
+    shop.suspect_copy()
+}
+
 impl History {
     fn new(seed: u64, origin: Origin) -> Self {
         let fee = u64::from(seed.is_multiple_of(3));
@@ -64,7 +77,7 @@ impl History {
         bank.rotate();
         let [payers, mut shop] = [1, 2].map(|seed| User::create(&mut bank, seed));
         if origin == Origin::Unknown {
-            paid_once::make_upgraded(&mut bank, &mut shop);
+            shop = User::restore(&mut bank, 2, origin, 300);
         }
         let (dice, backups, log) = (fastrand::Rng::with_seed(seed), vec![shop.copy_of_disk()], vec![format!("{seed}")]);
         let (invoices, offers, returns) = Default::default();
@@ -76,49 +89,55 @@ impl History {
     }
 
     /// Lets the wallet go as far as it can on such a line.
-    fn work(&mut self, loss: Loss, own: Option<Id>) {
+    fn work(&mut self, loss: Loss, own: Option<Key>) {
         let (wallet, mut lost) = (&mut self.shop.wallet, BTreeSet::new());
         for _ in 0..2 {
-            while let Some(Request { ticket, call }) = wallet.requests_but(&lost).unwrap().into_iter().next() {
+            let is_due = |request: &Request, lost: &BTreeSet<_>| !lost.contains(&request.ticket.subject);
+            while let Some(Request { ticket, call, .. }) =
+                wallet.requests().unwrap().into_iter().find(|it| is_due(it, &lost))
+            {
                 let outcome = match (loss, &call) {
                     (Loss::Swaps, Call::Swap(_)) | (Loss::Restores, Call::Restore(_)) => None,
-                    (Loss::EarlierSwaps, Call::Swap(_)) if ticket.deal != own => None,
+                    (Loss::EarlierSwaps, Call::Swap(_)) if own.map(Subject::Order) != Some(ticket.subject) => None,
                     (Loss::RepliesToSwaps, Call::Swap(_)) => Some(self.bank.answer(&call)).filter(|_| false),
                     _ => Some(self.bank.answer(&call)),
                 };
-                if outcome.is_none_or(|outcome| wallet.handle(ticket, outcome, self.bank.now).unwrap().is_some()) {
-                    lost.insert(ticket);
+                if outcome.is_none_or(|outcome| wallet.handle(ticket, outcome).unwrap().is_some()) {
+                    lost.insert(ticket.subject);
                 }
             }
-            assert!(matches!(wallet.refresh(), Ok(()) | Err(Error::NotReady)));
+            wallet.refresh();
         }
     }
 
     fn open(&mut self) {
-        self.shop.wallet = Wallet::open(self.shop.disk.mount(), random()).unwrap();
+        self.shop.disk.kill();
+        self.shop.wallet = Driver::open(&self.shop.disk);
     }
 
-    /// Does what `receive --invoice` does.
+    /// Does what `receive --invoice` or `receive --order` does.
     fn receive(&mut self, index: usize, loss: Loss) {
-        self.log.push(format!("offer {index} for invoice {}, losing {loss:?}", self.offers[index].invoice));
-        let (token, invoice) = (self.offers[index].token.clone(), self.invoices[self.offers[index].invoice].clone());
+        let Offer { invoice: number, ref token, .. } = self.offers[index];
+        self.log.push(format!("offer {index} for invoice {number}, losing {loss:?}"));
+        let (token, invoice, id) = (token.clone(), self.invoices[number].clone(), order_id(number));
         self.open();
-        self.shop.wallet.recall(&invoice).unwrap();
         self.work(loss, None);
-        let id = match self.shop.wallet.receive_for(&token, invoice.id()) {
-            Err(Error::NotReady | Error::NoSuchInvoice(_)) => return,
-            id => id.unwrap(),
-        };
-        self.work(loss, Some(id));
-        let wallet = &mut self.shop.wallet;
-        if let Some(received) = wallet.received(id).unwrap() {
-            if wallet.awaits_second_swap(id).unwrap() {
-                return assert_eq!(self.origin, Origin::Unknown, "only a move to high counters takes a second swap");
-            }
-            assert!(!received.may_be_second, "a sale is doubted in history {}", self.log.join("\n"));
-            wallet.acknowledge(id).unwrap();
-            self.offers[index].sales += usize::from(!received.is_repeat);
-            self.log.push(format!("  status {}", if received.is_repeat { 5 } else { 0 }));
+        let key = self.shop.wallet.shop(|shop| match &id {
+            Some(id) => shop.receive(&token, For::Order(id)),
+            None => shop.recall(&invoice).and_then(|()| shop.receive(&token, For::Invoice(invoice.id()))),
+        });
+        let key = key.unwrap();
+        self.work(loss, Some(key));
+        if let Some(Standing::Ended(Ending::Cleared { by_copy, .. })) = self.shop.wallet.standing(key).unwrap() {
+            // A command keeps this remark, and takes a sale that has cleared before the folder was copied for reported.
+            let report = |shop: &mut tallow_wallet::orders::Shop| {
+                let was_reported = shop.remark::<bool>(&invoice.id().to_string())?.is_some();
+                shop.set_remark(&invoice.id().to_string(), &true).map(|()| was_reported)
+            };
+            let is_repeat = self.shop.wallet.shop(report).unwrap() || by_copy;
+            self.offers[index].has_cleared = true;
+            self.offers[index].sales += usize::from(!is_repeat);
+            self.log.push(format!("  status {}", if is_repeat { 5 } else { 0 }));
         }
     }
 
@@ -127,18 +146,16 @@ impl History {
         self.log.push(format!("{how:?} {index}"));
         self.returns.push(how);
         if how == Return::Words {
-            let (disk, settings) = (SimDisk::new(0), settings(&self.bank, 2));
-            let wallet = Wallet::restore(disk.mount(), &settings, Origin::Current, 300, random()).unwrap();
-            self.shop = User { disk, wallet, skew: 0 };
+            let disk = SimDisk::new(0);
+            self.shop = User { wallet: Driver::restore(&disk, &self.bank, 2, self.origin, 300), disk };
             return;
         }
-        self.shop.disk = if how == Return::BackupOverTheFolder { self.shop.copy_of_disk() } else { SimDisk::new(0) };
-        copy_files(&self.backups[index], &self.shop.disk);
+        self.shop.disk = self.backups[index].copy();
         self.open();
         match how {
             Return::SnapshotAndRescan => self.shop.wallet.rescan(300).unwrap(),
             Return::Snapshot => {}
-            _ => self.shop.wallet.rescan_copy(300).unwrap(),
+            _ => self.shop.wallet.shop(suspect_copy).unwrap(),
         }
     }
 
@@ -150,7 +167,8 @@ impl History {
                 let (amount, lock) = (self.pick(&AMOUNTS), self.pick(&[None, Some(60)]));
                 self.open();
                 self.work(EarlierSwaps, None);
-                let Ok(invoice) = self.shop.wallet.invoice(amount, None, lock) else { return };
+                let id = order_id(self.invoices.len());
+                let invoice = self.shop.wallet.shop(|shop| shop.invoice(id.as_ref(), amount, None, lock)).unwrap();
                 self.log.push(format!("invoice {} of {amount}, locked for {lock:?}", self.invoices.len()));
                 self.invoices.push(invoice);
             }
@@ -165,7 +183,7 @@ impl History {
                 let stale = self.stale.iter().position(|it| it.amount() == amount.into()).filter(|_| self.dice.bool());
                 self.log.push(format!("a token, stale: {}", stale.is_some()));
                 let token = stale.map_or_else(|| self.bank.issue(amount), |index| self.stale.remove(index));
-                self.offers.push(Offer { invoice, token, is_taken_back: false, sales: 0 });
+                self.offers.push(Offer { invoice, token, is_taken_back: false, has_cleared: false, sales: 0 });
                 self.receive(self.offers.len() - 1, loss);
             }
             50..56 if !self.offers.is_empty() => {
@@ -199,7 +217,7 @@ impl History {
         }
     }
 
-    fn give_to_payers(&mut self, token: &Token) -> Closing {
+    fn give_to_payers(&mut self, token: &Token) -> Ending {
         let fees = self.bank.fees;
         self.payers.restart(&mut self.bank);
         let closing = self.payers.receive(&mut self.bank, token).unwrap();
@@ -209,7 +227,7 @@ impl History {
 
     fn take_back(&mut self, index: usize) {
         let closing = self.give_to_payers(&self.offers[index].token.clone());
-        self.offers[index].is_taken_back = matches!(closing, Closing::Cleared { .. });
+        self.offers[index].is_taken_back = matches!(closing, Ending::Cleared { .. });
         self.log.push(format!("offer {index} is taken back: {}", self.offers[index].is_taken_back));
     }
 
@@ -225,7 +243,7 @@ impl History {
             let Standing::Handed(token) = self.shop.finish(&mut self.bank, id).unwrap() else {
                 return assert!(self.returns.contains(&Return::Snapshot), "only a snapshot counts on spent coins");
             };
-            assert_eq!(self.give_to_payers(&token), Closing::Cleared { amount: 7 });
+            assert_eq!(self.give_to_payers(&token), cleared(7));
             self.other_income -= token.amount() as i128;
         }
     }
@@ -241,18 +259,20 @@ impl History {
         let stood: BTreeSet<_> = self.offers.iter().filter(|it| !it.is_taken_back).map(|it| it.invoice).collect();
         (0..self.offers.len()).for_each(|index| self.take_back(index));
         let log = self.log.join("\n");
-        // snapshot-1: a snapshot reports a token again that was under way when it was taken.
+        // Without an order's id, nothing can tell a snapshot that it has reported a token which was under way.
         let is_snapshot = |how: &Return| matches!(how, Return::Snapshot | Return::SnapshotAndRescan);
         let counted = if self.returns.iter().any(is_snapshot) { 1 } else { usize::MAX };
         for invoice in 0..self.invoices.len() {
             let offers = self.offers.iter().filter(|offer| offer.invoice == invoice);
             let sales: usize = offers.clone().map(|offer| offer.sales.min(counted)).sum();
-            assert!(sales <= 1, "invoice {invoice} was sold twice in history {log}");
+            let cleared = offers.clone().filter(|offer| offer.has_cleared).count();
+            assert!(sales <= 1 && cleared <= 1, "invoice {invoice} was sold twice in history {log}");
             let taken = offers.filter(|offer| !offer.is_taken_back).count();
             let due = usize::from(stood.contains(&invoice));
-            assert!(!self.returns.is_empty() || [sales, taken] == [due; 2], "invoice {invoice} in history {log}");
+            assert_eq!([cleared, taken], [due; 2], "invoice {invoice} in history {log}");
+            assert!(!self.returns.is_empty() || sales == due, "invoice {invoice} in history {log}");
         }
-        assert!(self.offers.iter().all(|offer| offer.sales == 0 || !offer.is_taken_back), "in history {log}");
+        assert!(self.offers.iter().all(|offer| offer.has_cleared != offer.is_taken_back), "in history {log}");
         let taken: u128 = self.offers.iter().filter(|it| !it.is_taken_back).map(|it| it.token.amount()).sum();
         let in_folder = self.shop.available() + self.bank.fees;
         let by_words = User::restore(&mut self.bank, 2, self.origin, 300).available() + self.bank.fees;
@@ -276,22 +296,18 @@ fn a_shop_that_was_never_copied_sells_each_invoice_that_is_paid_exactly_once() {
 /// copy-1, copy-2
 #[test]
 fn no_order_of_backups_sells_an_invoice_twice_or_loses_money() {
-    play(1000..1020, Origin::Current, &[Return::Backup, Return::BackupOverTheFolder]);
+    play(1000..1020, Origin::Current, &[Return::Backup]);
 }
 
 #[test]
 fn no_mix_of_backups_snapshots_and_words_sells_an_invoice_twice_or_loses_money() {
-    play(
-        2000..2020,
-        Origin::Current,
-        &[Return::Backup, Return::BackupOverTheFolder, Return::SnapshotAndRescan, Return::Words],
-    );
+    play(2000..2020, Origin::Current, &[Return::Backup, Return::SnapshotAndRescan, Return::Words]);
 }
 
-/// stall-1 to stall-3. Such a copy scans 100,000 counters, so these are few.
+/// stall-1 to stall-3
 #[test]
 fn no_order_of_an_upgraded_shops_backups_sells_an_invoice_twice_or_loses_money() {
-    play(3000..3001, Origin::Unknown, &[Return::Backup, Return::BackupOverTheFolder]);
+    play(3000..3020, Origin::Unknown, &[Return::Backup]);
 }
 
 /// sale-1
@@ -302,5 +318,5 @@ fn no_order_of_snapshots_sells_an_invoice_twice() {
 
 #[test]
 fn no_mix_of_unnoticed_snapshots_backups_and_words_sells_an_invoice_twice_or_loses_money() {
-    play(4000..4020, Origin::Current, &[Return::Backup, Return::BackupOverTheFolder, Return::Snapshot, Return::Words]);
+    play(4000..4020, Origin::Current, &[Return::Backup, Return::Snapshot, Return::Words]);
 }

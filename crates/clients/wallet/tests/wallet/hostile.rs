@@ -26,10 +26,10 @@ fn archived_coins_cannot_claim_the_signatures_of_an_invoice_that_another_token_p
     let unanswered = payee.next_swap(&mut bank);
     let sale = payee.wallet.receive(&token).unwrap();
     payee.work_but_for(&mut bank, &unanswered);
-    assert_eq!(payee.wallet.standing(sale).unwrap().map(closed), Some(Closing::Cleared { amount: 21 }));
+    assert_eq!(payee.wallet.standing(sale).unwrap().map(closed), Some(cleared(21)));
     (bank.now, bank.archived) = (LIFE + 2, 1);
     payee.restart(&mut bank);
-    assert!(is_refused(&payee.receive(&mut bank, &early).unwrap(), Code::AlreadySigned));
+    assert!(is_refused(&payee.receive(&mut bank, &early).unwrap(), Code::KeysetExpired));
     assert!(is_refused(&payee.receive(&mut bank, &late).unwrap(), Code::KeysetExpired));
     assert_eq!(payee.available(), 21);
 }
@@ -48,22 +48,33 @@ fn refused_tokens_of_any_kind_do_not_hide_later_coins_from_a_restore() {
 }
 
 #[test]
+fn a_coin_that_a_thief_leaves_and_that_cannot_pay_its_fee_stays_the_payers() {
+    let (mut bank, mut payer, mut thief) = world(2000);
+    let (id, mut token) = payer.send(&mut bank, 13);
+    let before = payer.available();
+    token.coins.retain(|coin| coin.amount != 1);
+    thief.receive(&mut bank, &token).unwrap();
+    assert!(matches!(payer.settle(&mut bank, id).unwrap(), Ending::Taken { back: 0, .. }));
+    assert_eq!(payer.available(), before + 1);
+}
+
+#[test]
 fn settling_ends_when_what_is_left_only_pays_its_fee() {
     let (mut bank, mut payer, mut thief) = world(100);
     let id = payer.wallet.send(16).unwrap();
     let Standing::Handed(mut token) = payer.finish(&mut bank, id).unwrap() else { panic!() };
     token.coins.retain(|coin| coin.amount != 1);
     thief.receive(&mut bank, &token).unwrap();
-    assert!(matches!(payer.settle(&mut bank, id).unwrap(), Closing::Taken { back: 0, .. }));
+    assert!(matches!(payer.settle(&mut bank, id).unwrap(), Ending::Taken { back: 0, .. }));
 }
 
 #[test]
 fn a_copy_with_an_oversized_witness_does_not_block_the_true_token() {
-    let (mut bank, _, mut payee, _, token) = paid(None);
+    let (mut bank, _, mut payee, _, token) = paid(Some(60));
     let mut copy = token.clone();
-    copy.coins[0].witness = Some("x".repeat(1025));
+    copy.coins[0].witness = Some("x".repeat(4000));
     assert!(matches!(payee.receive(&mut bank, &copy), Err(Error::Coins(_))));
-    assert_eq!(payee.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 21 });
+    assert_eq!(payee.receive(&mut bank, &token).unwrap(), cleared(21));
 }
 
 #[test]
@@ -75,7 +86,7 @@ fn coins_worth_more_than_one_swap_can_hold_are_refreshed() {
     bank.now += LIFE * 6 / 10;
     bank.rotate();
     rich.restart(&mut bank);
-    rich.wallet.refresh().unwrap();
+    rich.wallet.refresh();
     rich.work(&mut bank).unwrap();
     assert_eq!(rich.available(), 1 << 64);
 }
@@ -89,13 +100,13 @@ fn a_token_of_a_frozen_keyset_is_not_kept_and_holds_up_no_invoice() {
     bank.rotate();
     shop.restart(&mut bank);
     let id = shop.wallet.receive_for(&frozen, invoice.id()).unwrap();
-    assert!(closed(shop.finish(&mut bank, id).unwrap()).is_frozen_token());
+    assert!(closed(shop.finish(&mut bank, id).unwrap()) == Ending::NotStarted(Obstacle::Frozen));
     let id = shop.wallet.receive_for(&bank.issue(21), invoice.id()).unwrap();
-    assert_eq!(closed(shop.finish(&mut bank, id).unwrap()), Closing::Cleared { amount: 21 });
-    assert!(shop.receive(&mut bank, &frozen).unwrap().is_frozen_token());
+    assert_eq!(closed(shop.finish(&mut bank, id).unwrap()), cleared(21));
+    assert!(shop.receive(&mut bank, &frozen).unwrap() == Ending::NotStarted(Obstacle::Frozen));
     bank.frozen = None;
     shop.restart(&mut bank);
-    assert_eq!(shop.receive(&mut bank, &frozen).unwrap(), Closing::Cleared { amount: 21 });
+    assert_eq!(shop.receive(&mut bank, &frozen).unwrap(), cleared(21));
 }
 
 /// lane-2
@@ -107,5 +118,5 @@ fn a_frozen_token_that_is_spent_gets_its_answer() {
     bank.frozen = Some(0);
     bank.rotate();
     shop.restart(&mut bank);
-    assert_eq!(evidence(shop.receive(&mut bank, &token).unwrap()).finding().to_payer, 21);
+    assert_eq!(shop.evidence_of_receive(&mut bank, &token).finding().to_payer, 21);
 }

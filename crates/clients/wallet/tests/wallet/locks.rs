@@ -2,7 +2,7 @@
 
 use super::*;
 use tallow_cashu::lock::Condition;
-use tallow_wallet::ShortLock;
+use tallow_wallet::orders::ShortLock;
 
 /// What a payee can have the bank sign again, by taking each coin's nonce for the secret of a plain coin.
 fn loot(bank: &Bank, token: &Token) -> u64 {
@@ -29,18 +29,16 @@ fn a_payee_learns_nothing_of_the_coins_that_a_restored_or_copied_payer_gets_late
 }
 
 #[test]
-fn a_lock_lasts_from_the_banks_time_of_paying_whatever_the_payers_clock_says() {
-    for skew in [-1200, 100_000] {
-        let (mut bank, mut payer, mut payee) = world(0);
-        let invoice = payee.wallet.invoice(21, None, Some(600)).unwrap();
-        (bank.now, payer.skew) = (300, skew);
-        let token = payer.pay(&mut bank, &invoice).unwrap();
-        assert_eq!(locktime(&token), 900);
-        payee.restart(&mut bank);
-        let id = payee.wallet.receive(&token).unwrap();
-        payee.work(&mut bank).unwrap();
-        assert_eq!(payee.wallet.received(id).unwrap().unwrap().short_lock, None);
-    }
+fn a_lock_lasts_from_the_banks_time_of_paying() {
+    let (mut bank, mut payer, mut payee) = world(0);
+    let invoice = payee.wallet.invoice(21, None, Some(600)).unwrap();
+    bank.now = 300;
+    let token = payer.pay(&mut bank, &invoice).unwrap();
+    assert_eq!(locktime(&token), 900);
+    payee.restart(&mut bank);
+    let id = payee.wallet.receive(&token).unwrap();
+    payee.work(&mut bank).unwrap();
+    assert_eq!(payee.wallet.short_lock(id), None);
 }
 
 #[test]
@@ -53,10 +51,10 @@ fn neither_a_late_reading_nor_that_of_a_cut_off_gateway_dates_a_lock() {
     let invoice = payee.wallet.invoice(21, None, Some(600)).unwrap();
     payer.wallet.pay(&invoice).unwrap();
     let status = payer.wallet.requests().unwrap().remove(0);
-    payer.wallet.handle(status.ticket, bank.answer(&status.call), 0).unwrap();
-    payer.wallet.handle(old.ticket, Outcome::Cleared(Answer::Time(Some(1))), 0).unwrap();
+    payer.wallet.handle(status.ticket, bank.answer(&status.call)).unwrap();
+    payer.wallet.handle(old.ticket, Outcome::Cleared(Answer::Time(Some(1)))).unwrap();
     let time = payer.wallet.requests().unwrap().remove(0);
-    assert!(payer.wallet.handle(time.ticket, Outcome::Cleared(Answer::OldTime(1)), 0).unwrap().is_some());
+    assert!(payer.wallet.handle(time.ticket, Outcome::Cleared(Answer::OldTime(1))).unwrap().is_some());
     assert_eq!(locktime(&payer.pay(&mut bank, &invoice).unwrap()), 900);
 }
 
@@ -66,10 +64,10 @@ fn a_lock_is_dated_from_the_present_while_the_banks_time_catches_up() {
     let invoice = payee.wallet.invoice(21, None, Some(600)).unwrap();
     payer.wallet.pay(&invoice).unwrap();
     let status = payer.wallet.requests().unwrap().remove(0);
-    payer.wallet.handle(status.ticket, bank.answer(&status.call), 0).unwrap();
-    let Request { ticket, call } = payer.wallet.requests().unwrap().remove(0);
+    payer.wallet.handle(status.ticket, bank.answer(&status.call)).unwrap();
+    let Request { ticket, call, .. } = payer.wallet.requests().unwrap().remove(0);
     let outcome = call.read(200, br#"{"time": 0, "current": true, "lag": 200}"#);
-    payer.wallet.handle(ticket, outcome, 0).unwrap();
+    payer.wallet.handle(ticket, outcome).unwrap();
     assert_eq!(locktime(&payer.pay(&mut bank, &invoice).unwrap()), 800);
 }
 
@@ -81,8 +79,8 @@ fn a_payee_takes_coins_with_too_short_a_lock_or_none_and_reports_it() {
         let lock = asked.lock.clone().zip(seconds).map(|(lock, seconds)| tallow_wallet::Lock { seconds, ..lock });
         let token = payer.pay(&mut bank, &Invoice { lock, ..asked }).unwrap();
         let id = payee.wallet.receive(&token).unwrap();
-        assert_eq!(closed(payee.finish(&mut bank, id).unwrap()), Closing::Cleared { amount: 21 });
-        assert_eq!(payee.wallet.received(id).unwrap().unwrap().short_lock, Some(ShortLock { asked: 600, left }));
+        assert_eq!(closed(payee.finish(&mut bank, id).unwrap()), cleared(21));
+        assert_eq!(payee.wallet.short_lock(id), Some(ShortLock { asked: 600, left }));
     }
 }
 
@@ -90,7 +88,7 @@ fn a_payee_takes_coins_with_too_short_a_lock_or_none_and_reports_it() {
 fn a_payment_that_is_called_off_before_its_lock_is_made_keeps_its_coins() {
     let (mut bank, mut payer, mut payee) = world(0);
     let id = payer.wallet.pay(&payee.wallet.invoice(21, None, Some(600)).unwrap()).unwrap();
-    assert!(matches!(payer.settle(&mut bank, id).unwrap(), Closing::NotPaid { .. }));
+    assert_eq!(payer.settle(&mut bank, id).unwrap(), Ending::CalledOff);
     assert_eq!(payer.available(), 1000);
 }
 
@@ -98,9 +96,9 @@ fn a_payment_that_is_called_off_before_its_lock_is_made_keeps_its_coins() {
 fn a_gateway_that_is_cut_off_is_enough_to_write_an_invoice() {
     let (mut bank, _, mut payee) = world(0);
     payee.wallet.look_for_new_keysets();
-    for Request { ticket, call } in payee.wallet.requests().unwrap() {
+    for Request { ticket, call, .. } in payee.wallet.requests().unwrap() {
         let outcome = if call == Call::Time { Outcome::Cleared(Answer::OldTime(1)) } else { bank.answer(&call) };
-        assert_eq!(payee.wallet.handle(ticket, outcome, 0).unwrap(), None);
+        assert_eq!(payee.wallet.handle(ticket, outcome).unwrap(), None);
     }
     payee.wallet.invoice(21, None, Some(600)).unwrap();
 }
@@ -109,11 +107,8 @@ fn a_gateway_that_is_cut_off_is_enough_to_write_an_invoice() {
 #[test]
 fn a_lock_leaves_its_payer_time_to_take_the_coins_back() {
     let (mut bank, mut payer, mut payee) = world(0);
-    let expiry = bank.now + LIFE;
-    let invoice = payee.wallet.invoice(21, None, Some(LIFE as u32 - 1)).unwrap();
-    // A refund opens in the second after the locktime, and the real bank refuses coins from their expiry on.
-    match payer.pay(&mut bank, &invoice) {
-        Ok(token) => assert!(locktime(&token) + 1 < expiry, "the refund opens only as the coins expire"),
-        Err(error) => assert!(matches!(error, Error::Invoice(_)), "{error}"),
-    }
+    let key = payer.wallet.pay(&payee.wallet.invoice(21, None, Some(LIFE as u32 * 9 / 10)).unwrap()).unwrap();
+    assert_eq!(closed(payer.finish(&mut bank, key).unwrap()), Ending::NotStarted(Obstacle::LockTooLong));
+    let invoice = payee.wallet.invoice(21, None, Some(LIFE as u32 * 9 / 10 - 1)).unwrap();
+    assert_eq!(locktime(&payer.pay(&mut bank, &invoice).unwrap()), 900);
 }

@@ -23,32 +23,11 @@ fn any_wallet_finds_everything_however_many_invoices_were_abandoned() {
     assert_eq!(found_by_a_stock_wallet(&mut bank, 2), 5003);
     for invoice in [&invoices[699], &invoices[0], &invoices[350], &abandon_invoices(&mut shop, 700)[699]] {
         let token = payer.pay(&mut bank, invoice).unwrap();
-        assert_eq!(shop.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 31 });
-        assert!(evidence(payer.settle(&mut bank, invoice.id()).unwrap()).finding().by_invoice);
+        assert_eq!(shop.receive(&mut bank, &token).unwrap(), cleared(31));
+        assert!(payer.evidence_of_settle(&mut bank, invoice.id()).finding().by_invoice);
         assert_eq!(found_by_a_stock_wallet(&mut bank, 2), shop.available());
     }
     assert_eq!(shop.available(), 5003 + 4 * 31);
-}
-
-#[test]
-fn a_power_cut_while_an_out_of_reach_invoice_is_paid_leaves_nothing_out_of_reach() {
-    [false, true].into_iter().for_each(cut_the_power_during_an_out_of_reach_sale);
-}
-
-fn cut_the_power_during_an_out_of_reach_sale(keeps_marks: bool) {
-    for writes in 0.. {
-        let (mut bank, mut payer, mut shop) = world(0);
-        bank.keeps_marks = keeps_marks;
-        shop.restart(&mut bank);
-        let token = payer.pay(&mut bank, &abandon_invoices(&mut shop, 41)[40]).unwrap();
-        let mut cuts = 0;
-        shop.disk.fail_after(writes);
-        insist(&mut shop, &mut bank, &mut cuts, |shop, bank| shop.receive(bank, &token));
-        assert_eq!([shop.available(), found_by_a_stock_wallet(&mut bank, 2)], [31, 31]);
-        if cuts == 0 {
-            break;
-        }
-    }
 }
 
 #[test]
@@ -58,7 +37,7 @@ fn forged_tokens_that_are_in_flight_together_hide_nothing() {
         shop.wallet.receive(&hostile::forgery(bank.issue((1 << 15) - 1), label)).unwrap();
     }
     for status in shop.wallet.requests().unwrap() {
-        shop.wallet.handle(status.ticket, bank.answer(&status.call), bank.now).unwrap();
+        shop.wallet.handle(status.ticket, bank.answer(&status.call)).unwrap();
     }
     shop.fund(&mut bank, 21);
     assert_eq!(found_by_a_stock_wallet(&mut bank, 2), 21);
@@ -72,12 +51,11 @@ fn a_scan_counts_no_coin_that_a_token_or_a_swap_of_this_wallet_has() {
     let swap = payer.next_swap(&mut bank);
     let _lost = bank.answer(&swap.call);
     payer.wallet.rescan(GAP).unwrap();
-    assert!(matches!(payer.wallet.send(1), Err(Error::NotReady)));
     payer.work_but_for(&mut bank, &swap);
     let Standing::Handed(token) = payer.finish(&mut bank, waiting).unwrap() else { panic!() };
     assert_eq!(payer.available(), 700);
-    assert_eq!(payee.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 200 });
-    assert_eq!(payer.settle(&mut bank, out).unwrap(), Closing::Back { amount: 100 });
+    assert_eq!(payee.receive(&mut bank, &token).unwrap(), cleared(200));
+    assert_eq!(payer.settle(&mut bank, out).unwrap(), Ending::Back { amount: 100 });
     assert_eq!(payer.available(), 800);
 }
 
@@ -97,11 +75,11 @@ fn a_copy_made_in_the_middle_of_a_swap_does_not_count_what_was_spent_afterwards(
     lost.wallet.receive(&bank.issue(21)).unwrap();
     let swap = lost.next_swap(&mut bank);
     let disk = lost.copy_of_disk();
-    lost.wallet.handle(swap.ticket, bank.answer(&swap.call), bank.now).unwrap();
+    lost.wallet.handle(swap.ticket, bank.answer(&swap.call)).unwrap();
     let (_, token) = lost.send(&mut bank, 20);
     payer.receive(&mut bank, &token).unwrap();
 
-    let mut copy = User { wallet: Wallet::open(disk.mount(), random()).unwrap(), disk, skew: 0 };
+    let mut copy = User { wallet: Driver::open(&disk), disk };
     copy.wallet.rescan(GAP).unwrap();
     copy.work_but_for(&mut bank, &swap);
     copy.work(&mut bank).unwrap();
@@ -127,12 +105,9 @@ fn a_copy_that_nobody_announced_finds_later_income_at_its_next_swap_or_the_next_
 }
 
 #[test]
-fn words_of_unknown_origin_leave_the_low_counters_only_if_they_have_spent() {
+fn words_of_unknown_origin_leave_the_low_counters() {
     let (mut bank, mut lost, mut payee) = world(0);
-    let mut restored = User::restore(&mut bank, 1, Origin::Unknown, GAP);
-    restored.fund(&mut bank, 24);
-    assert_eq!(found_by_a_stock_wallet(&mut bank, 1), 1024);
-
+    lost.fund(&mut bank, 24);
     let (_, token) = lost.send(&mut bank, 24);
     payee.receive(&mut bank, &token).unwrap();
     let mut restored = User::restore(&mut bank, 1, Origin::Unknown, GAP);
@@ -153,8 +128,8 @@ fn a_power_cut_at_any_write_of_a_restore_loses_nothing() {
         let (mut bank, mut lost, _) = world(0);
         lost.send(&mut bank, 21);
         let disk = SimDisk::new(writes);
-        let wallet = Wallet::restore(disk.mount(), &settings(&bank, 1), Origin::Unknown, 10, random()).unwrap();
-        let (mut restored, mut cuts) = (User { disk, wallet, skew: 0 }, 0);
+        let wallet = Driver::restore(&disk, &bank, 1, Origin::Unknown, 10);
+        let (mut restored, mut cuts) = (User { disk, wallet }, 0);
         restored.disk.fail_after(writes);
         insist(&mut restored, &mut bank, &mut cuts, User::work);
         assert_eq!([restored.available(), found_by_a_stock_wallet(&mut bank, 1)], [1000, 0]);
@@ -162,27 +137,6 @@ fn a_power_cut_at_any_write_of_a_restore_loses_nothing() {
             break;
         }
     }
-}
-
-#[test]
-fn a_copy_made_while_a_payment_waits_for_the_time_does_not_keep_the_coins_that_were_spent_afterwards() {
-    let (mut bank, mut lost, mut payee) = world(0);
-    lost.fund(&mut bank, 7);
-    let invoice = payee.wallet.invoice(7, None, Some(60)).unwrap();
-    lost.wallet.pay(&invoice).unwrap();
-    let status = lost.wallet.requests().unwrap().remove(0);
-    lost.wallet.handle(status.ticket, bank.answer(&status.call), bank.now).unwrap();
-    let disk = lost.copy_of_disk();
-    lost.pay(&mut bank, &invoice).unwrap();
-    lost.fund(&mut bank, 7);
-
-    let mut copy = User::start(&mut bank, disk, |disk| {
-        let mut wallet = Wallet::open(disk.mount(), random())?;
-        wallet.rescan(GAP).map(|()| wallet)
-    });
-    assert_eq!(copy.wallet.standing(invoice.id()).unwrap(), Some(Standing::Closed(Closing::Untraced)));
-    assert_eq!(copy.available(), 1007);
-    copy.send(&mut bank, 1007);
 }
 
 #[test]
@@ -209,31 +163,10 @@ fn a_swap_in_flight_at_a_rotation_is_no_sign_of_a_copy() {
     bank.rotate();
     user.wallet.look_for_new_keysets();
     user.work_but_for(&mut bank, &swap);
-    user.wallet.refresh().unwrap();
+    user.wallet.refresh();
     user.work_but_for(&mut bank, &swap);
     user.work(&mut bank).unwrap();
-    assert_eq!((user.available(), user.wallet.standing(Wallet::restore_id()).unwrap()), (21, None));
-}
-
-#[test]
-fn a_list_from_a_gateway_that_is_cut_off_hides_no_keyset_from_a_restore() {
-    let (mut bank, mut lost, _) = world(0);
-    let old_list = bank.answer(&Call::Keysets);
-    bank.now += 1;
-    bank.rotate();
-    lost.restart(&mut bank);
-    lost.fund(&mut bank, 7);
-    // The old list comes first, or in place of the one that the scan asks for again.
-    for stale_turn in [0, 1] {
-        let disk = SimDisk::new(0);
-        let mut wallet = Wallet::restore(disk.mount(), &settings(&bank, 1), Origin::Current, 10, random()).unwrap();
-        let mut turns = 0..;
-        while let Some(Request { ticket, call }) = wallet.requests().unwrap().into_iter().next() {
-            let is_stale = call == Call::Keysets && turns.next() == Some(stale_turn);
-            wallet.handle(ticket, if is_stale { old_list.clone() } else { bank.answer(&call) }, bank.now).unwrap();
-        }
-        assert_eq!(wallet.balance().available, 1007);
-    }
+    assert_eq!((user.available(), user.wallet.was_surprised()), (21, false));
 }
 
 #[test]
@@ -251,7 +184,7 @@ fn a_payment_that_is_refused_for_its_outputs_does_not_keep_a_coin_that_was_spent
     bank.now += 1;
     bank.rotate();
     let inactive = tallow_cashu::Refusal::new(Code::KeysetInactive, "no");
-    restored.wallet.handle(swap.ticket, Outcome::Refused(inactive.into()), bank.now).unwrap();
+    restored.wallet.handle(swap.ticket, Outcome::Refused(inactive.into())).unwrap();
     restored.work(&mut bank).unwrap();
     assert_eq!(restored.available(), 65);
 }
@@ -266,55 +199,18 @@ fn a_payment_that_waits_for_a_scan_does_not_put_back_a_coin_that_was_spent_meanw
     restored.wallet.receive(&uncollected).unwrap();
     let swap = restored.next_swap(&mut bank);
     let payment = restored.wallet.send(3).unwrap();
-    let sift = restored.wallet.requests().unwrap().into_iter().find(|it| it.ticket.deal == Some(payment)).unwrap();
+    let sift = restored
+        .wallet
+        .requests()
+        .unwrap()
+        .into_iter()
+        .find(|it| it.ticket.subject == Subject::Order(payment))
+        .unwrap();
     for request in [sift, swap] {
-        restored.wallet.handle(request.ticket, bank.answer(&request.call), bank.now).unwrap();
+        restored.wallet.handle(request.ticket, bank.answer(&request.call)).unwrap();
     }
     restored.settle(&mut bank, payment).unwrap();
     assert_eq!(restored.available(), 2);
-}
-
-#[test]
-fn a_spent_coin_that_a_scan_has_seen_starts_no_other_scan() {
-    let (mut bank, mut lost, mut payee) = world(0);
-    let id = lost.wallet.send(5).unwrap();
-    let sift = lost.wallet.requests().unwrap().remove(0);
-    let (disk, unspent) = (lost.copy_of_disk(), bank.answer(&sift.call));
-    let Standing::Handed(token) = lost.finish(&mut bank, id).unwrap() else { panic!("no token") };
-    payee.receive(&mut bank, &token).unwrap();
-
-    // The copy takes its coin for unspent, and has yet to swap it when the scan begins.
-    let mut copy = User { wallet: Wallet::open(disk.mount(), random()).unwrap(), disk, skew: 0 };
-    copy.wallet.handle(sift.ticket, unspent, bank.now).unwrap();
-    copy.wallet = Wallet::open(copy.disk.mount(), random()).unwrap();
-    copy.wallet.rescan(GAP).unwrap();
-    let mut has_scanned = false;
-    while let Some(request) = copy.wallet.requests().unwrap().pop() {
-        copy.wallet.handle(request.ticket, bank.answer(&request.call), bank.now).unwrap();
-        let is_scanning = copy.wallet.scan_gap().is_some();
-        assert!(!(is_scanning && has_scanned), "a second scan began");
-        has_scanned |= !is_scanning;
-    }
-    assert_eq!(copy.wallet.standing(id).unwrap(), Some(Standing::Closed(Closing::Untraced)));
-    assert_eq!(copy.available(), 995);
-}
-
-#[test]
-fn a_scan_drops_spent_coins_that_have_random_outputs() {
-    let (mut bank, mut payer, mut lost) = world(0);
-    lost.without_marks(&mut bank);
-    let token = payer.pay(&mut bank, &abandon_invoices(&mut lost, 41)[40]).unwrap();
-    let mut copy = lost.copy(&mut bank);
-    lost.receive(&mut bank, &token).unwrap();
-    bank.now = LIFE / 2 + 2;
-    bank.rotate();
-    lost.catch_up(&mut bank);
-
-    // The repeated swap brings coins that the lost wallet has spent. They have expired, so no later swap shows that.
-    bank.now = LIFE + 2;
-    copy.restart(&mut bank);
-    copy.receive(&mut bank, &token).unwrap();
-    assert_eq!((copy.available(), copy.wallet.balance().expired), (31, 0));
 }
 
 #[test]
@@ -324,9 +220,9 @@ fn payments_that_are_settled_early_and_then_collected_hide_nothing() {
         payer.fund(&mut bank, 32 * 1023);
         let mut pay = |_| payer.pay(&mut bank, &payee.wallet.invoice(1023, None, Some(600)).unwrap()).unwrap();
         let tokens: Vec<_> = (0..32).map(&mut pay).collect();
-        for id in payer.wallet.balance().unsettled.into_keys() {
+        for id in payer.wallet.unsettled() {
             payer.wallet.settle(id).unwrap();
-            assert_eq!(payer.finish(&mut bank, id).unwrap(), Standing::Open);
+            assert_eq!(payer.finish(&mut bank, id).unwrap(), Standing::Working);
         }
         if is_funded_meanwhile {
             payer.fund(&mut bank, 7);
@@ -348,7 +244,7 @@ fn payments_that_are_in_flight_together_hide_nothing_if_only_the_last_reaches_th
     while let Some(request) = lost.wallet.requests().unwrap().into_iter().find(|it| !swaps.contains(it)) {
         match request.call {
             Call::Swap(_) => swaps.push(request),
-            _ => _ = lost.wallet.handle(request.ticket, bank.answer(&request.call), bank.now).unwrap(),
+            _ => _ = lost.wallet.handle(request.ticket, bank.answer(&request.call)).unwrap(),
         }
     }
     let _lost = bank.answer(&swaps[swaps.len() - 1].call);
@@ -363,61 +259,20 @@ fn a_bank_that_is_too_slow_for_large_restores_is_asked_small_ones() {
     let copy = lost.copy(&mut bank);
     lost.fund(&mut bank, 21);
     let disk = SimDisk::new(0);
-    let restored = Wallet::restore(disk.mount(), &settings(&bank, 2), Origin::Current, GAP, random()).unwrap();
+    let restored = Driver::restore(&disk, &bank, 2, Origin::Current, GAP);
     bank.now += 1;
     bank.rotate();
     for mut wallet in [restored, copy.wallet] {
         wallet.look_for_new_keysets();
         for _ in 0..1000 {
-            for Request { ticket, call } in wallet.requests().unwrap() {
+            for Request { ticket, call, .. } in wallet.requests().unwrap() {
                 let is_large = matches!(&call, Call::Restore(restore) if restore.outputs.len() > 100);
                 let outcome = if is_large { Outcome::Unknown("timeout".into()) } else { bank.answer(&call) };
-                wallet.handle(ticket, outcome, bank.now).unwrap();
+                wallet.handle(ticket, outcome).unwrap();
             }
-            _ = wallet.refresh();
+            wallet.refresh();
         }
         assert_eq!((wallet.balance().available, wallet.scan_gap()), (21, None));
-    }
-}
-
-#[test]
-fn queries_after_rotations_go_together_if_they_begin_together_and_otherwise_take_turns() {
-    let (mut bank, _, mut user) = world(0);
-    let is_restore = |request: &Request| matches!(request.call, Call::Restore(_));
-    for rotations in [3, 1, 1, 1] {
-        for _ in 0..rotations {
-            bank.now += 1;
-            bank.rotate();
-        }
-        user.wallet = Wallet::open(user.disk.mount(), random()).unwrap();
-        for _ in 0..5 {
-            for Request { ticket, call } in user.wallet.requests().unwrap().into_iter().filter(|it| !is_restore(it)) {
-                user.wallet.handle(ticket, bank.answer(&call), bank.now).unwrap();
-            }
-            _ = user.wallet.refresh();
-        }
-        assert_eq!(user.wallet.requests().unwrap().iter().filter(|it| is_restore(it)).count(), 3);
-    }
-    user.work(&mut bank).unwrap();
-    assert!(user.wallet.requests().unwrap().is_empty());
-}
-
-#[test]
-fn a_wallet_says_when_a_freeze_keeps_coins_from_where_the_words_find_them() {
-    let (mut bank, _, mut shop) = world(0);
-    let old = bank.issue(21);
-    bank.now = LIFE * 6 / 10;
-    bank.rotate();
-    shop.restart(&mut bank);
-    shop.wallet.rescan(GAP).unwrap();
-    let scan = shop.wallet.requests().unwrap().remove(0);
-    assert!(matches!(shop.wallet.refresh(), Err(Error::NotReady)));
-    shop.wallet.receive(&old).unwrap();
-    shop.work_but_for(&mut bank, &scan);
-    for (frozen, found) in [(Some(1), 0), (None, 21)] {
-        bank.frozen = frozen;
-        shop.restart(&mut bank);
-        assert_eq!((shop.wallet.awaits_thaw(), found_by_a_stock_wallet(&mut bank, 2)), (frozen.is_some(), found));
     }
 }
 
@@ -425,15 +280,14 @@ fn a_wallet_says_when_a_freeze_keeps_coins_from_where_the_words_find_them() {
 fn a_snapshot_from_the_middle_of_a_scan_finds_later_income_after_a_rotation() {
     let (mut bank, _, mut lost) = world(0);
     lost.wallet.rescan(STOCK_GAP).unwrap();
-    let walk = lost.wallet.requests().unwrap().remove(0);
-    let (disk, nothing) = (lost.copy_of_disk(), bank.answer(&walk.call));
+    lost.answer_until(&mut bank, |call| matches!(call, Call::Restore(_)));
+    let disk = lost.copy_of_disk();
     lost.work(&mut bank).unwrap();
     lost.fund(&mut bank, 21);
     bank.now += 1;
     bank.rotate();
 
-    let mut copy = User { wallet: Wallet::open(disk.mount(), random()).unwrap(), disk, skew: 0 };
-    copy.wallet.handle(walk.ticket, nothing, bank.now).unwrap();
+    let mut copy = User { wallet: Driver::open(&disk), disk };
     copy.catch_up(&mut bank);
     assert_eq!(copy.available(), 21);
 }

@@ -20,28 +20,13 @@ fn the_payer_tells_its_payee_from_a_thief() {
         let (mut bank, mut payer, payee, invoice, token) = rotated();
         let mut taker = if is_stolen { User::create(&mut bank, 3) } else { payee };
         taker.receive(&mut bank, &token).unwrap();
-        let finding = evidence(payer.settle(&mut bank, invoice.id()).unwrap()).verify(&bank.key()).unwrap();
+        let finding = payer.evidence_of_settle(&mut bank, invoice.id()).verify(&bank.key()).unwrap();
         assert_eq!(finding.to_payee + finding.to_other, 21);
         match is_stolen {
             true => assert_eq!(finding.to_other, 21),
             false => assert!(finding.to_payee == 21, "the payer cannot tell its payee from a thief"),
         }
     }
-}
-
-/// clients-4
-#[test]
-fn a_copy_knows_which_invoice_a_token_paid() {
-    let (mut bank, _, mut lost, invoice, token) = rotated();
-    let disk = lost.copy_of_disk();
-    lost.receive(&mut bank, &token).unwrap();
-    let mut copy = copies::noticed_copy(&mut bank, disk);
-    let id = copy.wallet.receive_for(&token, invoice.id()).unwrap();
-    copy.work(&mut bank).unwrap();
-    let by_copy = copy.wallet.received_by_copy(id).unwrap().map(|(_, received)| received);
-    let received = copy.wallet.received(id).unwrap().or(by_copy).unwrap();
-    assert_eq!((received.is_repeat, copy.available()), (true, 21));
-    assert!(received.invoice == Some(invoice), "the copy does not know which invoice was paid");
 }
 
 /// Whether a copy from before an invoice was paid refuses a second token for it.
@@ -51,9 +36,9 @@ fn copy_refuses_a_second_token(lock_seconds: Option<u32>) -> bool {
     bank.rotate();
     let disk = lost.copy_of_disk();
     lost.receive(&mut bank, &token).unwrap();
-    let mut copy = copies::noticed_copy(&mut bank, disk);
+    let mut copy = User::noticed_copy(&mut bank, disk);
     let id = copy.wallet.receive_for(&bank.issue(21), invoice).unwrap();
-    is_refused(&closed(copy.finish(&mut bank, id).unwrap()), Code::AlreadySigned)
+    is_refused(&closed(copy.finish(&mut bank, id).unwrap()), Code::SaleCollected)
 }
 
 /// clients-4
@@ -79,12 +64,12 @@ fn a_scan_does_not_end_on_a_list_that_may_be_old() {
     lost.restart(&mut bank);
     lost.fund(&mut bank, 7);
     let disk = SimDisk::new(0);
-    let wallet = Wallet::restore(disk.mount(), &settings(&bank, 1), Origin::Current, 10, random()).unwrap();
-    let mut restored = User { wallet, disk, skew: 0 };
+    let wallet = Driver::restore(&disk, &bank, 1, Origin::Current, 10);
+    let mut restored = User { wallet, disk };
     for _ in 0..20 {
-        for Request { ticket, call } in restored.wallet.requests().unwrap() {
+        for Request { ticket, call, .. } in restored.wallet.requests().unwrap() {
             let outcome = if call == Call::Keysets { old.clone() } else { bank.answer(&call) };
-            restored.wallet.handle(ticket, outcome, bank.now).unwrap();
+            restored.wallet.handle(ticket, outcome).unwrap();
         }
     }
     assert_eq!((restored.available(), restored.wallet.scan_gap()), (1000, Some(10)));
@@ -101,7 +86,7 @@ fn the_words_restore_a_sale_whose_reply_was_lost_after_a_rotation() {
         let swap = lost.next_swap(&mut bank);
         match bank.answer(&swap.call) {
             Outcome::Cleared(_) => break,
-            refusal => _ = lost.wallet.handle(swap.ticket, refusal, bank.now).unwrap(),
+            refusal => _ = lost.wallet.handle(swap.ticket, refusal).unwrap(),
         }
     }
     let found = User::restore(&mut bank, 2, Origin::Current, 300).available();
@@ -111,14 +96,14 @@ fn the_words_restore_a_sale_whose_reply_was_lost_after_a_rotation() {
 /// A wallet that is restored from the words of `world`'s payer, and has asked nothing yet.
 fn restoring(bank: &Bank, gap: u64) -> User {
     let disk = SimDisk::new(0);
-    let wallet = Wallet::restore(disk.mount(), &settings(bank, 1), Origin::Current, gap, random()).unwrap();
-    User { wallet, disk, skew: 0 }
+    let wallet = Driver::restore(&disk, bank, 1, Origin::Current, gap);
+    User { wallet, disk }
 }
 
 /// Answers requests up to and including the next restore. Says whether there was one.
 fn answer_one_restore(user: &mut User, bank: &mut Bank) -> bool {
-    while let Some(Request { ticket, call }) = user.wallet.requests().unwrap().into_iter().next() {
-        user.wallet.handle(ticket, bank.answer(&call), bank.now).unwrap();
+    while let Some(Request { ticket, call, .. }) = user.wallet.requests().unwrap().into_iter().next() {
+        user.wallet.handle(ticket, bank.answer(&call)).unwrap();
         if matches!(call, Call::Restore(_)) {
             return true;
         }
@@ -151,28 +136,5 @@ fn a_snapshot_from_the_middle_of_a_scan_walks_the_keysets_that_have_opened_since
     bank.rotate();
     lost.restart(&mut bank);
     lost.fund(&mut bank, 7);
-    assert_eq!(User::start(&mut bank, disk, |disk| Wallet::open(disk.mount(), random())).available(), 1007);
-}
-
-/// seed-3. Its snapshot must still probe such a keyset.
-#[test]
-fn a_wallet_probes_no_keyset_that_opened_while_it_ran() {
-    let (mut bank, mut lost, _) = world(0);
-    let is_probed = |lost: &mut User, bank: &mut Bank| {
-        bank.now += 1;
-        bank.rotate();
-        lost.wallet.look_for_new_keysets();
-        lost.work(bank).unwrap();
-        lost.wallet.refresh().unwrap();
-        let has_asked = answer_one_restore(lost, bank);
-        lost.work(bank).unwrap();
-        has_asked
-    };
-    assert!(is_probed(&mut lost, &mut bank));
-    let disk = lost.copy_of_disk();
-    lost.fund(&mut bank, 7);
-    assert!(!is_probed(&mut lost, &mut bank));
-    let mut snapshot = User::start(&mut bank, disk, |disk| Wallet::open(disk.mount(), random()));
-    snapshot.catch_up(&mut bank);
-    assert_eq!(snapshot.available(), 1007);
+    assert_eq!(User::open(&mut bank, disk).available(), 1007);
 }

@@ -38,7 +38,7 @@ fn frozen_coins_are_left_out_until_they_thaw() {
     payer.send(&mut bank, 1000);
     let balance = payer.wallet.balance();
     assert_eq!((balance.available, balance.frozen, balance.tied_up), (24, 1000, 0));
-    assert!(matches!(payer.wallet.send(25), Err(Error::Funds { needed: 25, available: 24 })));
+    assert_eq!(payer.fail_to_send(&mut bank, 25), Obstacle::Funds { needed: 25, available: 24, frozen: 1000 });
     bank.frozen = None;
     payer.catch_up(&mut bank);
     payer.send(&mut bank, 1024);
@@ -82,7 +82,7 @@ proptest::proptest! {
             (1..64).filter(|&count| (total(count).count_ones().into()..=total(count)).contains(&count)).map(total).min()
         };
         let largest = (1..=most).rev().find(|&amount| cost(amount).is_some_and(|cost| cost <= most));
-        assert!(matches!(user.wallet.send(largest.unwrap_or(0) + 1), Err(Error::Funds { .. })));
+        assert!(matches!(user.fail_to_send(&mut bank, largest.unwrap_or(0) + 1), Obstacle::Funds { .. }));
         if let Some(amount) = largest {
             user.send(&mut bank, amount);
         }

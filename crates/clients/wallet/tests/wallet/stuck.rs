@@ -1,36 +1,20 @@
-//! What could stop a wallet for good, and folders that earlier releases left so.
+//! What could stop a wallet for good.
 
 use super::*;
-use serde_json::{Value, json};
 use tallow_cashu::lock::Condition;
 use tallow_cashu::{Refusal, token::Coin};
-use tallow_wallet::Swap;
 
 const FAR_OFF: u64 = 7_258_118_400;
-
-/// Makes a file as an earlier release would have left it.
-pub fn edit_file(user: &User, name: &str, edit: impl FnOnce(&mut Value)) {
-    let disk = user.disk.mount();
-    let mut file: Value = serde_json::from_slice(&disk.open(name).unwrap().read_all().unwrap()).unwrap();
-    edit(&mut file["content"]);
-    disk.replace(name, file.to_string().as_bytes()).unwrap();
-}
-
-fn remove_files(user: &User, prefix: &str) {
-    let disk = user.disk.mount();
-    disk.list().unwrap().iter().filter(|name| name.starts_with(prefix)).for_each(|name| disk.remove(name).unwrap());
-    disk.sync_names().unwrap();
-}
 
 /// Answers all but restores, until those are as small as they get.
 fn lose_restores(user: &mut User, bank: &mut Bank) {
     for _ in 0..10 {
-        for Request { ticket, call } in user.wallet.requests().unwrap() {
+        for Request { ticket, call, .. } in user.wallet.requests().unwrap() {
             let outcome =
                 if let Call::Restore(_) = call { Outcome::Unknown("lost".into()) } else { bank.answer(&call) };
-            user.wallet.handle(ticket, outcome, bank.now).unwrap();
+            user.wallet.handle(ticket, outcome).unwrap();
         }
-        _ = user.wallet.refresh();
+        user.wallet.refresh();
     }
 }
 
@@ -94,7 +78,7 @@ fn a_swap_ends_once_the_keyset_of_its_outputs_is_archived_too() {
     (bank.now, bank.archived) = (LIFE + 2, 1);
     bank.rotate();
     payer.restart(&mut bank);
-    assert!(matches!(closed(payer.finish(&mut bank, id).unwrap()), Closing::NotPaid { .. }));
+    assert!(matches!(closed(payer.finish(&mut bank, id).unwrap()), Ending::NotStarted(_)));
     assert_eq!((payer.wallet.balance().tied_up, payer.wallet.balance().expired), (0, 1000));
 }
 
@@ -124,12 +108,11 @@ fn a_keyset_that_the_bank_does_not_know_stops_no_scan_and_no_payment() {
 #[test]
 fn a_token_that_another_bank_refused_is_tried_again() {
     let (mut bank, _, mut shop, _, token) = paid(None);
-    let id = shop.wallet.receive(&token).unwrap();
+    shop.wallet.receive(&token).unwrap();
     let swap = shop.next_swap(&mut bank);
     let refusal = Outcome::Refused(Refusal::new(Code::KeysetUnknown, "no").into());
-    shop.wallet.handle(swap.ticket, refusal, bank.now).unwrap();
-    assert!(is_refused(&closed(shop.finish(&mut bank, id).unwrap()), Code::KeysetUnknown));
-    assert_eq!(shop.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 21 });
+    shop.wallet.handle(swap.ticket, refusal).unwrap();
+    assert_eq!(shop.receive(&mut bank, &token).unwrap(), cleared(21));
 }
 
 /// wallet-7
@@ -137,15 +120,18 @@ fn a_token_that_another_bank_refused_is_tried_again() {
 fn an_invoice_whose_payment_a_freeze_stopped_is_paid_after_the_thaw() {
     let (mut bank, mut payer, mut shop) = world(0);
     let invoice = shop.wallet.invoice(21, None, None).unwrap();
-    payer.wallet.pay(&invoice).unwrap();
+    let key = payer.wallet.pay(&invoice).unwrap();
     bank.frozen = Some(0);
     payer.restart(&mut bank);
-    assert!(matches!(payer.wallet.pay(&invoice), Err(Error::Funds { .. })));
+    assert!(matches!(
+        closed(payer.finish(&mut bank, key).unwrap()),
+        Ending::NotStarted(Obstacle::Funds { frozen: 1000, .. })
+    ));
     bank.frozen = None;
     payer.restart(&mut bank);
     let token = payer.pay(&mut bank, &invoice).unwrap();
     assert_eq!(payer.pay(&mut bank, &invoice).unwrap(), token);
-    assert_eq!(shop.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 21 });
+    assert_eq!(shop.receive(&mut bank, &token).unwrap(), cleared(21));
 }
 
 /// wallet-9, wallet-15
@@ -160,118 +146,16 @@ fn a_token_that_the_bank_cannot_answer_for_is_not_kept() {
     }
 }
 
-/// wallet-9, wallet-15, wallet-22
-#[test]
-fn such_tokens_that_an_earlier_release_kept_are_dropped_and_others_are_not() {
-    let (mut bank, mut payer, mut shop) = world(0);
-    let invoice = shop.wallet.invoice(64, None, None).unwrap();
-    bank.now += 1;
-    bank.rotate();
-    shop.restart(&mut bank);
-    let strangers = [locked_to_a_stranger(&bank, 64), oversized(&mut bank, 1, &"x".repeat(2000))];
-    let ids = [
-        shop.wallet.receive_for(&bank.issue(64), invoice.id()).unwrap(),
-        shop.wallet.receive(&bank.issue(1)).unwrap(),
-        shop.wallet.receive(&bank.issue(2)).unwrap(),
-    ];
-    while let Some(look) = shop.wallet.requests().unwrap().into_iter().find(|it| matches!(it.call, Call::Status(_))) {
-        shop.wallet.handle(look.ticket, bank.answer(&look.call), bank.now).unwrap();
-    }
-    edit_file(&shop, "state.json", |state| {
-        for (place, id) in ids.iter().enumerate() {
-            let deal = &mut state["deals"][id.to_string()];
-            deal["task"]["Receive"].as_object_mut().unwrap().remove("opens_at");
-            if let Some(Token { coins, .. }) = strangers.get(place) {
-                deal["task"]["Receive"]["coins"] = json!(coins);
-                deal["task"]["Receive"]["is_redirected"] = json!(true);
-                deal["asked"][1]["Swap"]["inputs"] = json!(Swap::unlocking(coins, Vec::new(), &[]).unwrap().inputs);
-            }
-        }
-    });
-    shop.wallet = Wallet::open(shop.disk.mount(), random()).unwrap();
-    let time = shop.wallet.requests().unwrap().into_iter().find(|it| it.call == Call::Time).unwrap();
-    shop.wallet.handle(time.ticket, bank.answer(&time.call), bank.now).unwrap();
-    assert_eq!(ids.map(|id| shop.wallet.standing(id).unwrap()), [None, None, Some(Standing::Open)]);
-    shop.work(&mut bank).unwrap();
-    let honest = payer.pay(&mut bank, &invoice).unwrap();
-    assert_eq!(shop.receive(&mut bank, &honest).unwrap(), Closing::Cleared { amount: 64 });
-    assert_eq!(shop.available(), 66);
-}
-
-/// latch-4
-#[test]
-fn an_earlier_releases_swap_is_kept_if_a_late_copy_of_it_can_clear() {
-    let (mut bank, _, mut shop) = world(0);
-    let token = locked_until(&bank, 64, 900);
-    bank.now = 901;
-    shop.restart(&mut bank);
-    let id = shop.wallet.receive(&token).unwrap();
-    let late = shop.next_swap(&mut bank);
-    // That release sent the swap before the locktime.
-    edit_file(&shop, "state.json", |state| state["deals"][id.to_string()]["task"]["Receive"]["opens_at"] = Value::Null);
-    bank.now = 1;
-    shop.restart(&mut bank);
-    bank.now = 901;
-    assert!(matches!(bank.answer(&late.call), Outcome::Cleared(_)));
-    shop.restart(&mut bank);
-    assert_eq!(shop.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 64 });
-    assert!(!shop.wallet.received(id).unwrap().unwrap().is_repeat);
-}
-
-/// purse-6
-#[test]
-fn an_earlier_releases_swap_is_judged_by_the_witness_that_it_sent() {
-    let (mut bank, _, mut shop, _, token) = paid(Some(60));
-    let id = shop.wallet.receive(&token).unwrap();
-    let swap = shop.next_swap(&mut bank);
-    let _lost = bank.answer(&swap.call);
-    edit_file(&shop, "state.json", |state| {
-        let receive = &mut state["deals"][id.to_string()]["task"]["Receive"];
-        (receive["opens_at"], receive["coins"][0]["witness"]) = (Value::Null, json!("x".repeat(2000)));
-    });
-    shop.restart(&mut bank);
-    assert_eq!(shop.available(), 21);
-}
-
 #[test]
 fn a_restored_payer_keeps_its_own_locked_token_until_the_lock_opens() {
     let (mut bank, _, _, _, token) = paid(Some(60));
     let mut restored = User::restore(&mut bank, 1, Origin::Current, 300);
     let id = restored.wallet.receive(&token).unwrap();
     restored.restart(&mut bank);
-    assert!(restored.wallet.is_up_to_date() && restored.wallet.standing(id).unwrap() == Some(Standing::Open));
+    assert!(restored.wallet.is_up_to_date() && restored.wallet.standing(id).unwrap() == Some(Standing::Working));
     bank.now += 61;
     restored.restart(&mut bank);
     assert_eq!(restored.available(), 1000);
-}
-
-/// wallet-17
-#[test]
-fn a_backup_that_lacks_a_payments_file_works_past_the_day_of_its_take_back() {
-    for is_noticed in [true, false] {
-        let (mut bank, mut payer, mut payee) = world(0);
-        let (id, token) = payer.send(&mut bank, 21);
-        payee.receive(&mut bank, &token).unwrap();
-        remove_files(&payer, &format!("deal-{id}"));
-        if is_noticed {
-            payer.wallet.rescan_copy(300).unwrap();
-        }
-        bank.now = 901;
-        bank.rotate();
-        payer.catch_up(&mut bank);
-        assert_eq!((payer.available(), payer.wallet.balance().unsettled.len()), (979, 0));
-    }
-}
-
-#[test]
-fn a_backup_that_lacks_a_keysets_file_fetches_it_again() {
-    let (mut bank, mut payer, _) = world(0);
-    let id = payer.wallet.send(21).unwrap();
-    payer.next_swap(&mut bank);
-    remove_files(&payer, "keyset-");
-    payer.restart(&mut bank);
-    assert!(matches!(payer.finish(&mut bank, id).unwrap(), Standing::Handed(_)));
-    assert_eq!(payer.available(), 979);
 }
 
 /// leads-8
@@ -292,7 +176,7 @@ fn a_frozen_coin_in_an_unanswered_swap_does_not_tie_up_the_others() {
         bank.frozen = Some(0);
         payer.wallet.look_for_new_keysets();
         payer.work_but_for(&mut bank, &lost);
-        payer.wallet.handle(lost.ticket, Outcome::Unknown("frozen or lost".into()), bank.now).unwrap();
+        payer.wallet.handle(lost.ticket, Outcome::Unknown("frozen or lost".into())).unwrap();
         payer.restart(&mut bank);
         let Standing::Handed(token) = payer.finish(&mut bank, id).unwrap() else { panic!("no token") };
         bank.frozen = None;
@@ -311,11 +195,19 @@ fn payments_that_fall_due_together_are_taken_back_a_few_at_a_time() {
     bank.now = 901;
     bank.rotate();
     payer.restart(&mut bank);
-    for left in [18, 0] {
-        payer.wallet.refresh().unwrap();
-        payer.work(&mut bank).unwrap();
-        assert_eq!(payer.wallet.balance().unsettled.len(), left);
-    }
+    payer.wallet.refresh();
+    assert_eq!(
+        payer
+            .wallet
+            .requests()
+            .unwrap()
+            .iter()
+            .filter(|it| matches!(&it.call, Call::Status(it) if it.receipts))
+            .count(),
+        32
+    );
+    payer.work(&mut bank).unwrap();
+    assert_eq!((payer.wallet.unsettled().len(), payer.available()), (0, 1000));
 }
 
 /// reports-3
@@ -323,7 +215,7 @@ fn payments_that_fall_due_together_are_taken_back_a_few_at_a_time() {
 fn no_refresh_is_too_large_for_a_slow_line() {
     let (mut bank, _, mut shop) = world(0);
     (0..40).for_each(|_| shop.fund(&mut bank, 255));
-    shop.wallet.refresh().unwrap();
+    shop.wallet.refresh();
     let Call::Swap(swap) = shop.next_swap(&mut bank).call else { unreachable!() };
     assert_eq!(swap.inputs.len(), 256);
 }
@@ -335,17 +227,17 @@ fn a_refresh_that_is_refused_is_not_begun_again_at_once() {
     bank.now = LIFE * 6 / 10;
     bank.rotate();
     user.restart(&mut bank);
-    user.wallet.refresh().unwrap();
+    user.wallet.refresh();
     let swap = user.next_swap(&mut bank);
-    user.wallet.handle(swap.ticket, Outcome::Refused(Refusal::new(Code::Malformed, "no").into()), bank.now).unwrap();
+    user.wallet.handle(swap.ticket, Outcome::Refused(Refusal::new(Code::Malformed, "no").into())).unwrap();
     user.work(&mut bank).unwrap();
-    user.wallet.refresh().unwrap();
-    assert!(user.wallet.refreshes().is_empty() && !user.wallet.is_up_to_date());
+    user.wallet.refresh();
+    assert!(user.wallet.refreshes() == 0 && !user.wallet.is_up_to_date());
     bank.now += 60;
     user.wallet.look_for_new_keysets();
     user.work(&mut bank).unwrap();
-    user.wallet.refresh().unwrap();
-    assert_eq!(user.wallet.refreshes().len(), 1);
+    user.wallet.refresh();
+    assert_eq!(user.wallet.refreshes(), 1);
 }
 
 /// shop-5

@@ -49,7 +49,7 @@ fn spent_twins_do_not_make_an_old_token_new_to_a_snapshot() {
         let id = shop.wallet.receive_for(&token, invoice.id()).unwrap();
         closed(shop.finish(&mut bank, id).unwrap())
     });
-    assert_eq!(first, Closing::Cleared { amount: 32 });
+    assert_eq!(first, cleared(32));
     assert!(is_refused(&second, Code::AlreadySpent), "{second:?}");
 }
 
@@ -69,7 +69,7 @@ fn a_spent_twin_does_not_hide_that_a_coin_of_a_payment_is_spent() {
     let id = restored.wallet.send(21).unwrap();
     for _ in 0..100 {
         for request in restored.wallet.requests().unwrap() {
-            restored.wallet.handle(request.ticket, bank.answer(&request.call), bank.now).unwrap();
+            restored.wallet.handle(request.ticket, bank.answer(&request.call)).unwrap();
         }
     }
     assert!(matches!(restored.wallet.standing(id).unwrap(), Some(Standing::Handed(_))));
@@ -79,11 +79,12 @@ fn a_spent_twin_does_not_hide_that_a_coin_of_a_payment_is_spent() {
 /// wallet-13
 #[test]
 fn a_payee_that_has_forgotten_an_invoice_signs_only_for_its_amount() {
-    let (mut bank, _, _, _, token) = paid(Some(60));
+    let (mut bank, _, mut shop) = world(0);
+    let token = legacy::unbound_token(&bank, &shop.wallet.invoice(21, None, Some(60)).unwrap(), &[1, 4, 16]);
     let twin = cheap_twin(&mut bank, &token);
     let mut restored = User::restore(&mut bank, 2, Origin::Current, 300);
     assert!(matches!(restored.receive(&mut bank, &twin), Err(Error::Lock(_))));
-    assert_eq!(restored.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 21 });
+    assert_eq!(restored.receive(&mut bank, &token).unwrap(), cleared(21));
 }
 
 /// wallet-14
@@ -99,19 +100,20 @@ fn a_refund_key_signs_only_for_the_amount_of_its_payment() {
         }
         payer.restart(&mut bank);
         assert!(matches!(payer.receive(&mut bank, &twin), Err(Error::Lock(_) | Error::Coins(_))));
-        assert_eq!(payer.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 64 });
+        assert_eq!(payer.receive(&mut bank, &token).unwrap(), cleared(64));
     }
 }
 
 /// wallet-5. A bank of 0.3.0 has given such receipts.
 #[test]
 fn a_signature_is_no_evidence_for_coins_that_are_worth_more_than_the_invoice() {
-    let (mut bank, mut payer, mut shop) = world(0);
+    let (mut bank, _, mut shop) = world(0);
     bank.allows_locked_twins = true;
     let invoice = shop.wallet.invoice(1, None, Some(60)).unwrap();
-    let token = payer.pay(&mut bank, &invoice).unwrap();
+    let token = legacy::unbound_token(&bank, &invoice, &[1]);
     shop.receive(&mut bank, &token).unwrap();
-    let mut shown = evidence(payer.settle(&mut bank, invoice.id()).unwrap());
+    let coins = vec![receipt(&mut bank, &token.coins[0]).unwrap()];
+    let mut shown = Evidence { invoice: Some(Box::new(invoice)), coins, keysets: Vec::new() };
 
     bank.now += 1;
     bank.rotate();
@@ -130,8 +132,13 @@ fn evidence_proves_a_high_fee_and_is_believed_of_a_low_one() {
         payer.fund(&mut bank, 4096);
         let invoice = shop.wallet.invoice(28, None, Some(60)).unwrap();
         let token = payer.pay(&mut bank, &invoice).unwrap();
-        User::restore(&mut bank, 2, Origin::Current, 300).receive(&mut bank, &token).unwrap();
-        let mut shown = evidence(payer.settle(&mut bank, invoice.id()).unwrap());
+        // Releases up to 0.4.0 put no mark on locked coins, so only the lock's signatures tell.
+        shop.wallet.receive(&token).unwrap();
+        let Call::Swap(mut swap) = shop.next_swap(&mut bank).call else { unreachable!() };
+        let signatures = Witness::parse(swap.inputs[0].witness.as_deref()).unwrap().signatures[..1].to_vec();
+        swap.inputs[0].witness = Some(Witness { preimage: None, signatures }.to_json());
+        assert!(matches!(bank.answer(&Call::Swap(swap)), Outcome::Cleared(_)));
+        let mut shown = payer.evidence_of_settle(&mut bank, invoice.id());
         let truth = Ok(Finding { to_payee: token.amount(), ..Finding::default() });
         assert_eq!(shown.verify(&bank.key()), truth);
         // A keyset that does not match its id counts as none, which is what evidence from 0.3.0 has.
@@ -152,30 +159,27 @@ fn a_witness_for_other_outputs_opens_nothing() {
 }
 
 #[test]
-fn the_rest_of_a_token_comes_back_if_its_payee_has_killed_one_coin() {
+fn the_rest_of_an_old_token_comes_back_if_its_payee_has_killed_one_coin() {
     let (mut bank, mut payer, mut payee, id, token) = paid(Some(1));
-    let killed = token.coins.iter().find(|coin| coin.amount == 4).unwrap();
+    // Locks named no amount up to 0.4.0. This one gets the answer that such a coin would, once a twin of it is spent.
+    bank.kill(&token.coins.iter().find(|coin| coin.amount == 4).unwrap().secret);
     bank.now += 5;
-    bank.rotate();
-    let mut twin = bank.issue_with(&[(1, &killed.secret), (16, "a"), (4, "b")]);
-    twin.memo = token.memo.clone();
-    payee.restart(&mut bank);
-    assert_eq!(payee.receive(&mut bank, &twin).unwrap(), Closing::Cleared { amount: 21 });
-    assert!(matches!(payer.settle(&mut bank, id).unwrap(), Closing::Taken { back: 17, .. }));
+    assert!(matches!(payer.settle(&mut bank, id).unwrap(), Ending::Taken { back: 17, .. }));
+    assert!(is_refused(&payee.receive(&mut bank, &token).unwrap(), Code::AlreadySpent));
 }
 
+/// twin-1
 #[test]
-#[ignore = "known bug: twin-1"]
-#[should_panic(expected = "a twin killed the real coin")]
-fn a_cheap_twin_does_not_kill_a_coin_that_is_locked_to_the_lasting_key() {
-    let (mut bank, _, mut shop) = world(0);
-    let key = Hex(shop.wallet.settings().seed.identity().public());
-    let token = bank.issue_with(&[(4096, &Condition::to_key(key).to_secret(&random()).unwrap())]);
-    let twin = cheap_twin(&mut bank, &token);
-    shop.restart(&mut bank);
-    _ = shop.receive(&mut bank, &twin);
-    let closing = shop.receive(&mut bank, &token).unwrap();
-    assert!(closing == Closing::Cleared { amount: 4096 }, "a twin killed the real coin");
+fn no_twin_can_be_spent_of_a_coin_that_this_wallet_locks() {
+    let (mut bank, _, mut payee, _, token) = paid(Some(60));
+    bank.now += 1;
+    bank.rotate();
+    payee.restart(&mut bank);
+    // It has the amount of the invoice, so the payee's key would sign for it.
+    let killed = token.coins.iter().find(|coin| coin.amount == 16).unwrap();
+    let twin = Token { memo: token.memo.clone(), ..bank.issue_with(&[(1, &killed.secret), (16, "a"), (4, "b")]) };
+    assert!(matches!(payee.receive(&mut bank, &twin), Err(Error::Lock(_))));
+    assert_eq!(payee.receive(&mut bank, &token).unwrap(), cleared(21));
 }
 
 /// reports-6
@@ -184,7 +188,7 @@ fn the_witness_that_a_coin_carries_is_used() {
     use tallow_cashu::lock::Signers;
     let (mut bank, _, mut shop) = world(0);
     let other = tallow_curve::schnorr::SecretKey::new(&[9; 32]).unwrap();
-    let [own, theirs] = [shop.wallet.settings().seed.identity().public(), other.public()].map(Hex);
+    let [own, theirs] = [shop.wallet.seed().identity().public(), other.public()].map(Hex);
     let preimage = "p".repeat(32);
     let hashed = Condition::to_hash(secret_digest(&preimage), Signers::anyone());
     for condition in [
@@ -197,6 +201,6 @@ fn the_witness_that_a_coin_carries_is_used() {
         let mut token = bank.issue_with(&[(8, &secret)]);
         let witness = Witness::new(&secret_digest(&secret), &[&other], condition.hash.map(|_| Hex([b'p'; 32])));
         token.coins[0].witness = Some(witness.to_json());
-        assert_eq!(shop.receive(&mut bank, &token).unwrap(), Closing::Cleared { amount: 8 });
+        assert_eq!(shop.receive(&mut bank, &token).unwrap(), cleared(8));
     }
 }

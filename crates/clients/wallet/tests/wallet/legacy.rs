@@ -1,0 +1,97 @@
+//! Invoices of 0.3.0 and earlier, whose sales had no names, and seeds that 0.1.0 may have used.
+
+use super::expiry::beside_a_scan;
+use super::*;
+use hmac::{Hmac, KeyInit, Mac};
+use tallow_cashu::lock::Condition;
+use tallow_wallet::orders::{Import, Leaks, Order, Sale, Task};
+use tallow_wallet::{Output, Source, Swap};
+
+/// A token for a locked invoice as releases up to 0.4.0 made it, whose secrets name no amount.
+pub fn unbound_token(bank: &Bank, invoice: &Invoice, amounts: &[u64]) -> Token {
+    let refund = Hex(tallow_curve::schnorr::SecretKey::new(&[9; 32]).unwrap().public());
+    let lock = Condition::to_key(invoice.lock.as_ref().unwrap().key).with_refund(900, refund);
+    let secrets: Vec<_> = amounts.iter().map(|_| lock.to_secret(&random()).unwrap()).collect();
+    let coins: Vec<_> = amounts.iter().copied().zip(secrets.iter().map(String::as_str)).collect();
+    Token { memo: Some(format!("invoice {}", invoice.id())), ..bank.issue_with(&coins) }
+}
+
+/// An invoice for 21 on the first counters of the payee's seed, with its outputs.
+fn old_invoice(bank: &mut Bank) -> (Invoice, Vec<Output>) {
+    let keyset = bank.issue(1).coins[0].id;
+    let output = |(counter, amount): (u64, u64)| {
+        let [secret, r] = [0, 1].map(|part| {
+            let mac = Hmac::<sha2::Sha256>::new_from_slice(&[2; 64]).unwrap();
+            let message = [b"Cashu_KDF_HMAC_SHA256", keyset.as_bytes(), &counter.to_be_bytes(), &[part]].concat();
+            <[u8; 32]>::from(mac.chain_update(message).finalize().into_bytes())
+        });
+        Output::new(keyset, amount, Hex(secret).to_string(), r).with_source(Source::Counter(counter))
+    };
+    let outputs: Vec<_> = (0..).zip([1, 4, 16]).map(output).collect();
+    let (mint, nonce) = ("bank".into(), Some(Hex([7; 12])));
+    (Invoice { mint, keyset, amount: 21, memo: None, outputs: Output::digest(&outputs), lock: None, nonce }, outputs)
+}
+
+/// A shop that has imported the invoice and has yet to hear from the bank.
+fn importing(bank: &Bank, (invoice, outputs): &(Invoice, Vec<Output>), leaks: Leaks) -> User {
+    let sale = Task::Sale(Sale { invoice: Some(invoice.clone()), outputs: outputs.clone() });
+    let import =
+        Import { orders: vec![(Key::In(invoice.id()), Order::new(None, 0, sale))], leaks, ..Import::default() };
+    let disk = SimDisk::new(0);
+    User { wallet: Driver::create(&disk, bank, 2, |shop| shop.import(import).and_then(|()| shop.rescan(300))), disk }
+}
+
+fn sell(bank: &mut Bank, shop: &mut User, invoice: &Invoice) -> Ending {
+    let token = bank.issue(21);
+    shop.work(bank).unwrap();
+    closed(shop.order(bank, |shop| shop.receive(&token, For::Invoice(invoice.id()))).unwrap())
+}
+
+#[test]
+fn an_old_invoice_is_collected_on_its_own_outputs_so_that_its_payer_knows_the_spend() {
+    let (mut bank, mut payer, _) = world(0);
+    let old = old_invoice(&mut bank);
+    let (mut shop, token) = (importing(&bank, &old, Leaks::None), payer.pay(&mut bank, &old.0).unwrap());
+    shop.work(&mut bank).unwrap();
+    assert_eq!(shop.receive(&mut bank, &token).unwrap(), cleared(21));
+    assert!(payer.evidence_of_settle(&mut bank, old.0.id()).finding().by_invoice);
+    shop.fund(&mut bank, 7);
+    assert_eq!([shop.available(), User::restore(&mut bank, 2, Origin::Current, 1).available()], [28; 2]);
+}
+
+/// sale-6
+#[test]
+fn a_snapshot_takes_no_second_payment_after_an_earlier_release_took_the_first() {
+    for has_rotated in [false, true] {
+        let (mut bank, _, _) = world(0);
+        let old = old_invoice(&mut bank);
+        // That release named no sale. Once the keyset no longer issued, it used other outputs than the invoice's.
+        let mut outputs = old.1.clone();
+        if has_rotated {
+            bank.now += 1;
+            bank.rotate();
+            outputs = Output::split(bank.issue(1).coins[0].id, 21, random);
+        }
+        let first = Swap::unlocking(&bank.issue(21).coins, outputs, &[]).unwrap();
+        assert!(matches!(bank.answer(&Call::Swap(first.request())), Outcome::Cleared(_)));
+        let mut shop = importing(&bank, &old, Leaks::None);
+        let reason = if has_rotated { Reason::InvoiceLapsed } else { Reason::SalePaid };
+        assert_eq!(sell(&mut bank, &mut shop, &old.0), Ending::Refused(reason), "a snapshot took a second payment");
+    }
+}
+
+/// copy-8
+#[test]
+fn a_token_for_an_earlier_releases_invoice_does_not_expire_behind_the_first_scan() {
+    let (mut bank, _, _) = world(0);
+    let (old, token) = (old_invoice(&mut bank), bank.issue(21));
+    let mut shop = importing(&bank, &old, Leaks::Possible);
+    expiry::work_beside_a_scan(&mut bank, &mut shop);
+    let key = shop.wallet.receive_for(&token, old.0.id()).unwrap();
+    expiry::work_beside_a_scan(&mut bank, &mut shop);
+    assert_eq!(shop.wallet.standing(key).unwrap(), Some(Standing::Ended(cleared(21))));
+    // A past payee may know the invoice's outputs, and finds their coins moved.
+    assert_eq!(User::restore(&mut bank, 2, Origin::Current, 300).available(), 0);
+    [LIFE * 6 / 10, LIFE + 2].into_iter().for_each(|time| beside_a_scan(time, &mut bank, &mut shop));
+    assert_eq!(shop.available(), 21, "a token expired behind a scan");
+}

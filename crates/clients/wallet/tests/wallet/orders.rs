@@ -1,0 +1,205 @@
+//! Orders under their callers' ids, the history, and wallets of many shops and many orders.
+
+use super::copies::successors;
+use super::*;
+use tallow_wallet::orders::{Cursor, MAIN, REACH, Wallet};
+
+fn receive(bank: &mut Bank, shop: &mut User, token: &Token, order: &str) -> Result<Ending, Error> {
+    shop.order(bank, |shop| shop.receive(token, For::Order(&name(order)))).map(closed)
+}
+
+/// snapshot-1, wallet-known-7
+#[test]
+fn an_order_is_paid_by_one_token_and_a_token_pays_one_order_in_every_copy() {
+    for has_invoice in [false, true] {
+        let (mut bank, _, mut lost) = world(0);
+        let early = lost.copy_of_disk();
+        if has_invoice {
+            lost.wallet.shop(|shop| shop.invoice(Some(&name("a")), 21, None, None)).unwrap();
+        }
+        let token = bank.issue(21);
+        lost.wallet.shop(|shop| shop.receive(&token, For::Order(&name("a")))).unwrap();
+        lost.next_swap(&mut bank);
+        let late = lost.copy_of_disk();
+        assert_eq!(receive(&mut bank, &mut lost, &token, "a").unwrap(), cleared(21));
+        let copies = [early, late].map(|disk| successors(&mut bank, &disk, 2));
+        for mut shop in copies.into_iter().flatten().chain([lost]) {
+            for other in [bank.issue(22), bank.issue(21)] {
+                let ending = receive(&mut bank, &mut shop, &other, "a");
+                assert!(
+                    matches!(ending, Ok(Ending::Refused(Reason::SalePaid)) | Err(Error::WrongAmount { .. })),
+                    "{ending:?}"
+                );
+            }
+            assert!(is_refused(&receive(&mut bank, &mut shop, &token, "b").unwrap(), Code::AlreadySpent));
+            assert!(matches!(receive(&mut bank, &mut shop, &token, "a").unwrap(), Ending::Cleared { amount: 21, .. }));
+            let paid = shop.wallet.history().into_iter().filter(|event| event.0 == EventKind::Paid).count();
+            assert_eq!((paid, shop.available()), (1, 21));
+        }
+    }
+}
+
+#[test]
+fn every_copy_writes_the_same_invoice_for_an_order_and_learns_that_it_is_paid() {
+    let (mut bank, mut payer, mut lost) = world(0);
+    let disk = lost.copy_of_disk();
+    let write =
+        |shop: &mut User, amount| shop.wallet.shop(|shop| shop.invoice(Some(&name("a")), amount, None, Some(60)));
+    let invoice = write(&mut lost, 21).unwrap();
+    assert!(matches!(write(&mut lost, 22), Err(Error::Conflict)));
+    assert!(matches!(lost.wallet.shop(|shop| shop.send(Some(&name("a")), 21)), Err(Error::Conflict)));
+    let token = payer.pay(&mut bank, &invoice).unwrap();
+    assert!(matches!(receive(&mut bank, &mut lost, &token, "b"), Err(Error::OtherInvoice { .. })));
+    lost.receive(&mut bank, &token).unwrap();
+    for mut copy in successors(&mut bank, &disk, 2) {
+        assert_eq!(write(&mut copy, 21).unwrap(), invoice);
+        let key = Key::In(invoice.id());
+        let ending = closed(copy.order(&mut bank, |shop| shop.check(key).map(|()| key)).unwrap());
+        assert_eq!((ending, copy.available()), (Ending::Cleared { amount: 21, by_copy: true }, 21));
+    }
+}
+
+#[test]
+fn every_copy_gives_the_same_token_for_an_order_and_refuses_other_terms() {
+    let (mut bank, mut lost, _) = world(700);
+    let disk = lost.copy_of_disk();
+    let send =
+        |bank: &mut Bank, payer: &mut User, amount| payer.order(bank, |shop| shop.send(Some(&name("a")), amount));
+    let token = send(&mut bank, &mut lost, 900).unwrap();
+    assert!(matches!(token, Standing::Handed(_)));
+    let left = lost.available();
+    for amount in [900, 5] {
+        for mut copy in successors(&mut bank, &disk, 1) {
+            match send(&mut bank, &mut copy, amount) {
+                Ok(Standing::Ended(Ending::Refused(Reason::OtherTerms))) | Err(Error::Conflict) => {
+                    assert_eq!(amount, 5)
+                }
+                standing => assert_eq!((standing.unwrap(), amount), (token.clone(), 900)),
+            }
+            assert_eq!((send(&mut bank, &mut copy, 900).unwrap(), copy.available()), (token.clone(), left));
+        }
+    }
+}
+
+#[test]
+fn a_payment_beyond_the_balance_changes_nothing_and_can_be_made_later() {
+    let (mut bank, mut payer, _) = world(0);
+    let send = |bank: &mut Bank, payer: &mut User| payer.order(bank, |shop| shop.send(Some(&name("a")), 1001)).unwrap();
+    let funds = Obstacle::Funds { needed: 1001, available: 1000, frozen: 0 };
+    assert_eq!(closed(send(&mut bank, &mut payer)), Ending::NotStarted(funds));
+    assert!(matches!(payer.wallet.send(0), Err(Error::Amount)));
+    assert_eq!((payer.available(), payer.wallet.requests().unwrap()), (1000, Vec::new()));
+    payer.fund(&mut bank, 1);
+    assert!(matches!(send(&mut bank, &mut payer), Standing::Handed(_)));
+}
+
+/// unsettled-1
+#[test]
+fn collected_payments_leave_the_list_after_one_query_for_many() {
+    let (mut bank, mut payer, mut payee) = world(0);
+    let payments: Vec<_> = (0..250).map(|_| payer.send(&mut bank, 1)).collect();
+    payments[1..].iter().for_each(|(_, token)| _ = payee.receive(&mut bank, token).unwrap());
+    payer.wallet.shop(|shop| Ok(shop.check_all())).unwrap();
+    for _ in 0..2 {
+        let [request] = &payer.wallet.requests().unwrap()[..] else { panic!("it does not ask about many at once") };
+        payer.wallet.handle(request.ticket, bank.answer(&request.call)).unwrap();
+    }
+    assert_eq!((payer.wallet.unsettled(), payer.wallet.requests().unwrap()), (vec![payments[0].0], Vec::new()));
+    assert_eq!(payee.receive(&mut bank, &payments[0].1).unwrap(), cleared(1));
+}
+
+/// wallet-21
+#[test]
+fn unpaid_invoices_and_refused_tokens_leave_no_counter_unsigned() {
+    let (mut bank, _, mut shop) = world(0);
+    for label in 0..5 {
+        (0..20).for_each(|_| _ = shop.wallet.invoice(100, None, None).unwrap());
+        let forged = hostile::forgery(bank.issue(1023), label);
+        shop.receive(&mut bank, &forged).unwrap();
+        shop.fund(&mut bank, 100);
+    }
+    assert_eq!(User::restore(&mut bank, 2, Origin::Current, 1).available(), 500);
+}
+
+#[test]
+fn a_cursor_is_refused_after_a_rollback() {
+    let (mut bank, mut lost, _) = world(0);
+    let disk = lost.copy_of_disk();
+    let last = |user: &mut User| user.wallet.shop(|shop| shop.last_cursor()).unwrap();
+    let read =
+        |user: &mut User, after: Option<Cursor>| user.wallet.shop(|shop| shop.events(after, 9)).map(|it| it.len());
+    let common = last(&mut lost);
+    lost.fund(&mut bank, 1);
+    let mut copy = User::open(&mut bank, disk);
+    copy.fund(&mut bank, 2);
+    assert_eq!(last(&mut copy).unwrap().number, last(&mut lost).unwrap().number);
+    assert!(matches!(read(&mut copy, last(&mut lost)), Err(Error::Cursor)));
+    assert_eq!([read(&mut copy, common).unwrap(), read(&mut copy, None).unwrap()], [1, 2]);
+}
+
+#[test]
+fn many_shops_have_many_swaps_in_flight_for_one_commit_a_turn() {
+    const SALES: usize = 400;
+    let (mut bank, disk, shops) = (Bank::new(0), SimDisk::new(0), ["narrow", "wide"]);
+    let mut wallet = Wallet::create(&*disk.mount(), random(), |turn| {
+        turn.add_shop("narrow", user::settings(&bank, 1))?;
+        turn.add_shop("wide", user::settings(&bank, 2)).map(|mut shop| shop.widen_reach())
+    })
+    .unwrap();
+    // Returns the most swaps that were in flight, and how many turns it took.
+    let work = |wallet: &mut Wallet, bank: &mut Bank| {
+        let (mut most, mut turns) = (0, 0);
+        while let requests @ [_, ..] = &wallet.requests()[..] {
+            most = most.max(requests.iter().filter(|request| matches!(request.call, Call::Swap(_))).count());
+            let syncs = disk.syncs();
+            let answer = |turn: &mut tallow_wallet::orders::Turn| {
+                requests.iter().try_for_each(|it| turn.answer(it.ticket, bank.answer(&it.call)).map(drop))
+            };
+            wallet.turn(answer).unwrap();
+            assert!(disk.syncs() - syncs <= 4, "a turn committed more than once");
+            turns += 1;
+        }
+        (most, turns)
+    };
+    work(&mut wallet, &mut bank);
+    for (shop, number) in shops.into_iter().flat_map(|shop| (0..SALES).map(move |number| (shop, number))) {
+        let token = bank.issue(31);
+        wallet.with_shop(shop, |shop| shop.receive(&token, For::Order(&name(&number.to_string())))).unwrap();
+    }
+    let (most, turns) = work(&mut wallet, &mut bank);
+    assert!(most >= SALES + REACH as usize / 5 && turns < 20, "{most} in flight, {turns} turns");
+    for (shop, seed, gap) in [("narrow", 1, REACH + 1), ("wide", 2, GAP)] {
+        let held = wallet.with_shop(shop, |shop| Ok(shop.balance().available)).unwrap();
+        assert_eq!([held, User::restore(&mut bank, seed, Origin::Current, gap).available()], [31 * SALES as u128; 2]);
+    }
+}
+
+#[test]
+fn a_backup_opens_whole() {
+    let (mut bank, mut user, _) = world(0);
+    let disk = SimDisk::new(0);
+    user.wallet.wallet.backup(&*disk.mount()).unwrap();
+    disk.crash();
+    assert_eq!(User::open(&mut bank, disk).available(), 1000);
+}
+
+/// Writes that many invoices, and returns what a sale and a payment then write.
+fn cost_with_orders(count: usize) -> u64 {
+    let (mut bank, mut payer, mut shop) = world(0);
+    for _ in 0..count / 1000 {
+        shop.wallet.shop(|shop| (0..1000).try_for_each(|_| shop.invoice(None, 1, None, None).map(drop))).unwrap();
+    }
+    let before = shop.disk.bytes_written();
+    shop.catch_up(&mut bank);
+    let token = payer.pay(&mut bank, &shop.wallet.invoice(21, None, None).unwrap()).unwrap();
+    shop.receive(&mut bank, &token).unwrap();
+    shop.send(&mut bank, 5);
+    assert_eq!(shop.wallet.wallet.with_shop(MAIN, |shop| Ok(shop.working().count())).unwrap(), 0);
+    shop.disk.bytes_written() - before
+}
+
+#[test]
+fn a_sale_writes_about_as_much_in_a_wallet_of_many_orders_as_in_a_new_one() {
+    let [few, many] = [1000, 20_000].map(cost_with_orders);
+    assert!(many < 2 * few, "{few} bytes, and then {many}");
+}

@@ -1,0 +1,109 @@
+//! Deposits, withdrawals and rejected payouts.
+
+use super::copies::successors;
+use super::*;
+use tallow_wallet::orders::{Shop, Task};
+
+fn ask_for_deposit(bank: &mut Bank, user: &mut User, amount: u64) -> (Key, tallow_cashu::treasury::MintQuote) {
+    let key = user.wallet.shop(|shop| shop.deposit(None, amount)).unwrap();
+    let Task::Deposit(quote) = user.wallet.task(key) else { panic!("no deposit") };
+    assert_eq!(user.finish(bank, key).unwrap(), Standing::Requested(quote.request()));
+    (key, quote)
+}
+
+/// Does what `balance` does.
+fn check_all(user: &mut User, bank: &mut Bank) -> Result<u128, Error> {
+    user.wallet.shop(|shop| Ok((shop.ask_bank_again(), shop.check_all())))?;
+    user.work(bank).map(|()| user.available())
+}
+
+fn withdraw<'a>(amount: u64, destination: &'a str) -> impl Fn(&mut Shop) -> Result<Key, Error> + 'a {
+    move |shop| shop.withdraw(Some(&name("w")), amount, destination)
+}
+
+#[test]
+fn a_deposit_is_minted_once_it_is_paid_and_not_if_it_is_cancelled() {
+    let (mut bank, _, mut user) = world(700);
+    let [(paid, quote), (cancelled, other)] = [(); 2].map(|()| ask_for_deposit(&mut bank, &mut user, 100));
+    assert_eq!(check_all(&mut user, &mut bank).unwrap(), 0);
+    bank.pay_in(quote);
+    bank.deposits.insert(other.to_string(), Some(Vec::new()));
+    assert_eq!(check_all(&mut user, &mut bank).unwrap(), 100);
+    assert_eq!(
+        [paid, cancelled].map(|key| closed(user.finish(&mut bank, key).unwrap())),
+        [cleared(100), Ending::Refused(Reason::Cancelled)]
+    );
+    assert_eq!((user.wallet.history(), user.wallet.unsettled()), (vec![(EventKind::Deposited, paid, 100)], Vec::new()));
+}
+
+#[test]
+fn the_words_and_the_amount_find_a_deposit_that_was_paid_and_not_minted() {
+    let (mut bank, _, mut lost) = world(0);
+    for is_minted in [true, false] {
+        let (_, quote) = ask_for_deposit(&mut bank, &mut lost, 100);
+        bank.pay_in(quote);
+        if is_minted {
+            check_all(&mut lost, &mut bank).unwrap();
+        }
+    }
+    let mut user = User::restore(&mut bank, 2, Origin::Current, 300);
+    let endings = [(); 2].map(|()| closed(user.order(&mut bank, |shop| shop.deposit(None, 100)).unwrap()));
+    assert_eq!((endings, user.available()), ([Ending::Cleared { amount: 100, by_copy: true }, cleared(100)], 200));
+    ask_for_deposit(&mut bank, &mut user, 100);
+}
+
+#[test]
+fn no_copy_withdraws_twice_for_one_order_and_each_can_take_back_its_rejected_payout() {
+    for place in 0..3 {
+        let (mut bank, mut lost, _) = world(700);
+        let disk = lost.copy_of_disk();
+        assert_eq!(lost.order(&mut bank, withdraw(600, "here")).unwrap(), Standing::Melted);
+        assert!(matches!(lost.order(&mut bank, withdraw(600, "there")), Err(Error::Conflict)));
+        for (amount, destination) in [(600, "there"), (5, "here")] {
+            let result = successors(&mut bank, &disk, 1)[place].order(&mut bank, withdraw(amount, destination));
+            assert!(
+                matches!(result, Ok(Standing::Ended(Ending::Refused(Reason::OtherTerms))) | Err(Error::Conflict)),
+                "{result:?}"
+            );
+        }
+        let copy = &mut successors(&mut bank, &disk, 1)[place];
+        assert_eq!((copy.order(&mut bank, withdraw(600, "here")).unwrap(), bank.payouts.len()), (Standing::Melted, 1));
+        bank.reject(0);
+        assert_eq!([copy, &mut lost].map(|user| check_all(user, &mut bank).unwrap() + bank.fees), [1000; 2]);
+    }
+}
+
+#[test]
+fn a_rescan_takes_back_a_payout_that_is_rejected_very_late() {
+    let (mut bank, mut user, _) = world(0);
+    user.order(&mut bank, withdraw(1000, "here")).unwrap();
+    bank.now += 31 * 24 * 3600;
+    bank.rotate();
+    check_all(&mut user, &mut bank).unwrap();
+    assert_eq!(closed(user.order(&mut bank, withdraw(1000, "here")).unwrap()), Ending::PaidOut);
+    bank.reject(0);
+    user.wallet.rescan(10).unwrap();
+    assert_eq!(
+        (closed(user.order(&mut bank, withdraw(1000, "here")).unwrap()), user.available()),
+        (Ending::Back { amount: 1000 }, 1000)
+    );
+}
+
+#[test]
+fn a_power_cut_at_any_write_of_a_deposit_or_a_withdrawal_loses_nothing() {
+    for writes in 0.. {
+        let (mut bank, _, mut user) = world(0);
+        let (_, quote) = ask_for_deposit(&mut bank, &mut user, 100);
+        let mut cuts = 0;
+        bank.pay_in(quote);
+        user.disk.fail_after(writes);
+        assert_eq!(insist(&mut user, &mut bank, &mut cuts, check_all), 100);
+        insist(&mut user, &mut bank, &mut cuts, |user, bank| user.order(bank, withdraw(60, "here")));
+        assert_eq!((user.available(), bank.payouts.len()), (40, 1));
+        bank.reject(0);
+        assert_eq!(insist(&mut user, &mut bank, &mut cuts, check_all), 100);
+        if cuts == 0 {
+            break;
+        }
+    }
+}
