@@ -23,7 +23,10 @@ pub fn main() -> ExitCode {
     // Only these take free text. Anywhere else a secret would become a path or an address, and could reach any log.
     let wallet_command = matches.subcommand_matches("wallet").and_then(|wallet| wallet.subcommand_name());
     let is_deposit = matches.subcommand_matches("treasury").and_then(|it| it.subcommand_name()) == Some("deposit");
-    if has_secret && !is_deposit && !matches!(wallet_command, Some("receive" | "pay" | "settle" | "invoice")) {
+    if has_secret
+        && !is_deposit
+        && !matches!(wallet_command, Some("receive" | "pay" | "settle" | "invoice" | "withdraw"))
+    {
         eprintln!(
             "error: this command takes no token or seed words as an argument; it reads them from a file, if at all"
         );

@@ -1,6 +1,6 @@
 //! `--order`: what a shop's program sees when it repeats itself, is killed, or goes back in time.
 
-use crate::town::Town;
+use crate::town::{Town, copy_folder};
 use crate::user::User;
 use serde_json::json;
 use std::fs;
@@ -80,6 +80,7 @@ fn an_order_keeps_its_terms() {
     let sale = shop.json(&["receive", &token, ORDER]);
     assert_eq!((&sale["state"], &sale["amount"], &sale["order"]), (&json!("cleared"), &json!(21), &json!(ORDER[8..])));
 
+    assert_eq!(shop.json(&["history"])[1]["id"], sale["id"]);
     assert_eq!(shop.once(&["send", "1", ORDER]).status, 3);
     assert_eq!(shop.once(&["send", "500", REFUND]).status, 1);
     shop.ok(&["receive", &town.issue(500)]);
@@ -88,4 +89,19 @@ fn an_order_keeps_its_terms() {
     assert_eq!(shop.json(&["settle", sent["id"].as_str().unwrap()])["state"], "back");
     assert_eq!(shop.once(&["send", "500", REFUND]).status, 3, "a void token was handed out");
     assert_eq!(shop.once(&["send", "1", "--order="]).status, 2);
+}
+
+/// wallet-known-8
+#[test]
+fn an_old_token_pays_no_invoice_that_was_written_after_a_rollback() {
+    let town = Town::start(&[]);
+    let (payer, shop) = (town.user("payer"), town.user("shop"));
+    let (snapshot, token) = (town.snapshot(&shop, "snapshot"), payer.ok(&["send", "21"]));
+    shop.ok(&["receive", &token, "--invoice", &shop.ok(&["invoice", "21"])]);
+
+    let (unpaid, moved) = (snapshot.ok(&["invoice", "21"]), User::new(town.path("moved")));
+    copy_folder(&snapshot, &moved);
+    let reply = moved.once(&["receive", &token, "--invoice", &unpaid]);
+    assert!(![0, 5].contains(&reply.status), "an invoice that nobody paid is called paid: {reply:?}");
+    assert_eq!(reply.status, 3, "{reply:?}");
 }

@@ -108,8 +108,10 @@ impl Session {
         if is_repeat {
             eprintln!("already received: this token cleared before, and brings no new money");
         }
-        let (text, json) = self.describe(key, ending, None)?;
-        let (order, invoice) = (order.cloned().or(json.order.clone()), paid.map(|invoice| invoice.to_string()));
-        self.format.print(text, &Outcome { order, invoice, repeat: Some(is_repeat), ..json })
+        // The history has a sale under the id of its invoice or order.
+        let sale = self.online.shop(|shop| Ok(order.map(|name| shop.id_of(name))))?.or(paid.as_ref().map(Invoice::id));
+        let (text, json) = self.describe(sale.map_or(key, Key::In), ending, None)?;
+        let invoice = paid.map(|invoice| invoice.to_string());
+        self.format.print(text, &Outcome { invoice, repeat: Some(is_repeat), ..json })
     }
 }
