@@ -254,7 +254,7 @@ impl Market {
             }
             Later::Repeat(Caller::Wallet { user, life, ticket }) => {
                 let Some(wallet) = self.users[user].wallet_in(life) else { return Ok(()) };
-                if let Err(error) = wallet.turn(|turn| Ok(turn.retry(ticket))) {
+                if let Err(error) = wallet.turn(|turn| turn.retry(ticket)) {
                     return self.fall(user, &error, world);
                 }
                 self.users[user].asking.remove(&ticket);

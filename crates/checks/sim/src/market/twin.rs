@@ -36,7 +36,7 @@ impl Market {
 
     pub(super) fn retry_as_twin(&mut self, user: usize, ticket: Ticket, world: &mut World) -> Result<(), Violation> {
         let Some(twin) = &mut self.users[user].twin else { return Ok(()) };
-        twin.wallet.turn(|turn| Ok(turn.retry(ticket))).map_err(broken)?;
+        twin.wallet.turn(|turn| turn.retry(ticket)).map_err(broken)?;
         self.attend_twin(user, world)
     }
 

@@ -203,7 +203,7 @@ impl User {
             self.disk.fail_after(u64::MAX);
             let mut wallet = self.wallet.take().expect("only a wallet that is alive is lost");
             let asked = std::mem::take(&mut self.asking);
-            let resumed = wallet.turn(|turn| Ok(asked.into_iter().for_each(|ticket| turn.retry(ticket))));
+            let resumed = wallet.turn(|turn| asked.into_iter().try_for_each(|ticket| turn.retry(ticket)));
             resumed.map_err(|error| Breach::Crashed.because(error.to_string()))?;
             self.twin = Some(Twin { wallet, losses: self.losses.len() as u32, orders: Vec::new() });
             self.forget_life();

@@ -78,7 +78,8 @@ impl Online {
     /// Finishes every order that can end, refreshes old coins, takes back overdue payments and asks about all that is
     /// unsettled. Returns whether the shop is now [up to date](Shop::is_up_to_date).
     pub fn catch_up(&mut self) -> Result<bool, Error> {
-        self.begin(|shop| shop.check_all())?;
+        self.begin()?;
+        self.tell(|shop| shop.check_all())?;
         loop {
             self.pursue(Aim::Everything, |_| Ok(false))?;
             if !self.shop(|shop| Ok(shop.may_be_behind()))? || !self.wait_for_better_facts()? {
@@ -89,7 +90,7 @@ impl Online {
 
     /// Works on the scan, and on all that it finds to do. Returns whether that has ended, and the words restore every coin.
     pub fn finish_scan(&mut self) -> Result<bool, Error> {
-        self.begin(|_| {})?;
+        self.begin()?;
         self.pursue(Aim::Everything, |_| Ok(false))?;
         self.shop(|shop| Ok(shop.scan_gap().is_none() && !shop.has_coins_to_move()))
     }
@@ -98,7 +99,7 @@ impl Online {
     pub fn order<T>(&mut self, give: impl Fn(&mut Shop) -> Result<T, Error>) -> Result<T, Error> {
         let mut given = self.shop(&give);
         if matches!(given, Err(Error::NotReady)) {
-            self.begin(|_| {})?;
+            self.begin()?;
         }
         while matches!(given, Err(Error::NotReady)) {
             self.pursue(Aim::Upkeep, |_| Ok(false))?;
@@ -120,7 +121,7 @@ impl Online {
         self.renew();
         let is_working = |shop: &mut Shop| shop.working().any(|(other, _)| other == key);
         if self.shop(|shop| Ok(is_working(shop)))? {
-            self.shop(|shop| Ok(shop.upkeep()))?;
+            self.tell(|shop| shop.upkeep())?;
             self.pursue(Aim::Order(key), |shop| Ok(!is_working(shop)))?;
         }
         if self.shop(|shop| Ok(shop.has_coins_to_move() && !is_working(shop)))? {
@@ -154,13 +155,22 @@ impl Online {
         }
     }
 
-    fn begin(&mut self, also: impl FnOnce(&mut Shop)) -> Result<(), Error> {
+    fn begin(&mut self) -> Result<(), Error> {
         self.renew();
+        self.ask_bank_again()
+    }
+
+    fn ask_bank_again(&mut self) -> Result<(), Error> {
         self.informed_at = Instant::now();
-        self.shop(|shop| {
+        self.tell(|shop| {
             shop.ask_bank_again();
             shop.upkeep();
-            also(shop);
+        })
+    }
+
+    fn tell(&mut self, work: impl FnOnce(&mut Shop)) -> Result<(), Error> {
+        self.shop(|shop| {
+            work(shop);
             Ok(())
         })
     }
@@ -171,7 +181,7 @@ impl Online {
             self.doubt = "the gateway may be cut off, and its time or its list of keysets old".into();
         }
         let has_time = self.patience.pause();
-        self.shop(|shop| Ok(has_time.then(|| (shop.ask_bank_again(), shop.upkeep())).is_some()))
+        has_time.then(|| self.ask_bank_again()).transpose().map(|_| has_time)
     }
 
     /// The one wait. It sends requests until the shop `has_enough`, or nothing that `aim` needs is worth sending.
@@ -182,8 +192,7 @@ impl Online {
                 && !self.patience.is_over()
                 && !request.ticket.subject.is_of_bank()
             {
-                self.shop(|shop| Ok((shop.ask_bank_again(), shop.upkeep())))?;
-                self.informed_at = Instant::now();
+                self.ask_bank_again()?;
             }
             self.attempt(&request)?;
         }
@@ -228,9 +237,7 @@ impl Online {
         let has_moved_on =
             matches!(outcome, Outcome::Unknown(_)) || matches!(&outcome, Outcome::Cleared(it) if it.is_old());
         let is_lock_or_freeze = request.is_blocked && !matches!(request.call, Call::Swap(_));
-        let doubt = self
-            .wallet
-            .turn(|turn| Ok(turn.answer(request.ticket, outcome)?.inspect(|_| turn.retry(request.ticket))))?;
+        let doubt = self.wallet.turn(|turn| turn.answer_or_retry(request.ticket, outcome))?;
         match doubt {
             None if self.patience.note_answer(request, was_informed, request.ticket.subject == Subject::Scan) => {}
             None if self.doubt.is_empty() => self.doubt = "the bank's answers go round in a circle".into(),

@@ -175,7 +175,7 @@ impl Shop<'_> {
                 continue;
             };
             walks[0].next = first;
-            return Err(Pause::Ask(Question::Restore(self.seed().outputs(id, counters.into_iter().map(|it| (it, 1))))));
+            return Err(Pause::ask(Question::Restore(self.seed().outputs(id, counters.into_iter().map(|it| (it, 1))))));
         }
         let is_walked = self.keysets().0.values().all(|entry| entry.walks.is_empty());
         self.memory.stored.scan.take_if(|scan| scan.has_all_keysets && is_walked);

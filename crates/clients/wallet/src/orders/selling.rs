@@ -124,7 +124,7 @@ impl Shop<'_> {
         };
         let (amounts, end) = (fewest_coins(invoice.amount), entry.counters.next() + super::GAP);
         let low = (entry.floor == HIGH_START).then_some(0..SEARCHED_MAX);
-        let ranges = [end.saturating_sub(SEARCHED_MAX).max(entry.floor)..end].into_iter().chain(low);
+        let ranges = std::iter::once(end.saturating_sub(SEARCHED_MAX).max(entry.floor)..end).chain(low);
         let find = |start: u64| {
             let counters = start..start + (SEARCHED_TOGETHER + amounts.len()) as u64;
             let all = self.seed().outputs(invoice.keyset, counters.map(|counter| (counter, 1)));

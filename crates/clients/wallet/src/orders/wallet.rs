@@ -145,11 +145,16 @@ impl Turn<'_> {
         self.numbered(ticket.shop).map_or(Ok(None), |mut shop| shop.answer(ticket, outcome))
     }
 
+    /// The same with the retry at once, for a caller that pauses before it sends the new request.
+    pub fn answer_or_retry(&mut self, ticket: Ticket, outcome: Outcome<Answer>) -> Result<Option<String>, Error> {
+        let doubt = self.answer(ticket, outcome)?;
+        doubt.iter().try_for_each(|_| self.retry(ticket)).map(|()| doubt)
+    }
+
     /// Gives up on a request. The shop makes it again under a new ticket, or an easier one in its place.
-    pub fn retry(&mut self, ticket: Ticket) {
-        if let Some(mut shop) = self.numbered(ticket.shop) {
-            shop.retry(ticket);
-        }
+    pub fn retry(&mut self, ticket: Ticket) -> Result<(), Error> {
+        self.numbered(ticket.shop).iter_mut().for_each(|shop| shop.retry(ticket));
+        Ok(())
     }
 
     fn end(mut self) -> Result<(), Error> {

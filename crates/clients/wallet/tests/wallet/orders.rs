@@ -99,7 +99,7 @@ fn collected_payments_leave_the_list_after_one_query_for_many() {
     let (mut bank, mut payer, mut payee) = world(0);
     let payments: Vec<_> = (0..250).map(|_| payer.send(&mut bank, 1)).collect();
     payments[1..].iter().for_each(|(_, token)| _ = payee.receive(&mut bank, token).unwrap());
-    payer.wallet.shop(|shop| Ok(shop.check_all())).unwrap();
+    payer.wallet.read(|shop| shop.check_all());
     for _ in 0..2 {
         let [request] = &payer.wallet.requests().unwrap()[..] else { panic!("it does not ask about many at once") };
         payer.wallet.handle(request.ticket, bank.answer(&request.call)).unwrap();

@@ -58,7 +58,7 @@ impl Driver {
         self.wallet.with_shop(MAIN, work)
     }
 
-    fn read<T>(&mut self, read: impl FnOnce(&mut Shop) -> T) -> T {
+    pub fn read<T>(&mut self, read: impl FnOnce(&mut Shop) -> T) -> T {
         self.shop(|shop| Ok(read(shop))).unwrap()
     }
 
@@ -73,7 +73,7 @@ impl Driver {
     }
 
     pub fn handle(&mut self, ticket: Ticket, outcome: Outcome<Answer>) -> Result<Option<String>, Error> {
-        self.wallet.turn(|turn| Ok(turn.answer(ticket, outcome)?.inspect(|_| turn.retry(ticket))))
+        self.wallet.turn(|turn| turn.answer_or_retry(ticket, outcome))
     }
 
     pub fn invoice(&mut self, amount: u64, memo: Option<String>, lock: Option<u32>) -> Result<Invoice, Error> {
