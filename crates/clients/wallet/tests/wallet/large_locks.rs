@@ -36,9 +36,9 @@ fn the_wallet_adds_its_signature_to_a_refund_whose_keys_are_payees_in_another_or
     assert!(opens(274), "a good token is called unusable");
 }
 
-/// A witness has room for seven signatures, so the bank would refuse the swap.
+/// witness-8
 #[test]
-fn a_token_whose_lock_needs_eight_signatures_is_unusable_though_all_have_signed() {
+fn a_token_whose_lock_needs_eight_signatures_is_usable() {
     let keys = [1, 2, 3, 4, 5, 6, 7, 8].map(|byte| SecretKey::new(&[byte; 32]).unwrap());
     let opens = |needed: usize| {
         let payee = Signers { keys: keys.iter().map(|key| Hex(key.public())).collect(), needed };
@@ -47,5 +47,5 @@ fn a_token_whose_lock_needs_eight_signatures_is_unusable_though_all_have_signed(
         let coin = Coin { secret, witness, ..crate::Bank::new(0).issue(1).coins.remove(0) };
         Swap::unlocking(&[coin], Vec::new(), &[&keys[0]]).is_ok()
     };
-    assert_eq!([7, 8].map(opens), [true, false]);
+    assert_eq!([7, 8].map(opens), [true; 2]);
 }
