@@ -1,4 +1,4 @@
-# copy-8: a token expires behind the first scan of a seed that 0.1.0 may have used (partly open)
+# copy-8: a token expires behind the first scan of a seed that 0.1.0 may have used
 
 **Found by** the author of the [one rule](../paid-once.md) (a model), by reasoning, and then shown on the wallet's rig.
 
@@ -6,12 +6,9 @@
 
 **Cause.** A past payee may know those outputs, and only the end of the scan moves their coins. It is what is left of [stall-3](stall-3-a-token-expires-at-an-upgraded-shop.md).
 
-**Fix.** The bank now records each sale, so other outputs let no copy sell the invoice again. A stale token takes random ones during that scan.
+**Fix.** New invoices name no outputs, and a stale token takes high counters without waiting for the scan. An invoice of 0.3.0 or earlier is collected on its own outputs at once, and its coins are then moved.
 
-**What stays open.** An invoice of 0.3.0 or earlier. That release may have been paid for it with no record, and then only the invoice's own outputs make the bank refuse a second token. To collect on those and
-swap again at once was weighed: a past payee could win that race, so the payer would lose money that today it can take back.
+**Cost.** A second fee for such an invoice. A past payee who knows those outputs and is watching can win the race for the coins. We had refused that trade, since the payer could take the token back. But only a payee of 0.1.0 who
+polls the bank at that moment can do it, and waiting only put off the same race until the scan had ended.
 
-**Cost.** A second swap and its fee, before which the words do not restore those coins.
-
-**Tests.** `a_token_does_not_expire_behind_the_first_scan_of_older_words`, which failed first, and `a_stale_token_beside_the_first_scan_pays_its_invoice_once_and_not_on_its_outputs`.
-Expected to fail: `a_token_for_an_earlier_releases_invoice_does_not_expire_behind_the_first_scan`.
+**Test.** `a_token_for_an_earlier_releases_invoice_does_not_expire_behind_the_first_scan`, `a_token_for_an_invoice_does_not_expire_behind_a_scan`.

@@ -15,8 +15,8 @@ Evidence credits a signature only for coins that are worth no more than the invo
 has given. A third party does not know the fee, so evidence now carries the keysets that charged one, whose ids commit to it. Old receipts of
 wallet-14 are of exactly the token's coins, and nothing can tell them from true ones.
 
-A payee can still kill one coin of a token with its own key. The payer's take-back then gets 10001, and swaps the coins one at a time, so that the
-rest come back (`the_rest_of_a_token_comes_back_if_its_payee_has_killed_one_coin`).
+A payee can kill one coin of a token of 0.4.0 with its own key. The payer's take-back then gets 10001, and swaps the coins one at a time, so that the
+rest come back (`the_rest_of_an_old_token_comes_back_if_its_payee_has_killed_one_coin`).
 
 **A lock can name its coin.** We had held that nothing could protect the lasting key, and the argument below assumed that a lock cannot say what it is
 worth. It can. The nonce of a lock that our wallet makes now ends in a fixed sign, the keyset and the amount, and the bank refuses the coin under any
@@ -35,5 +35,4 @@ amount beforehand, which is what an invoice is: the manual has that recipe.
 files. A wallet of 0.3.0 that is given the words cannot open new locks.
 
 **Test.** At the bank, `a_twin_cannot_use_up_a_lock_that_names_its_coin` and the simulator's mutant `LockNamesItsCoin`. In the wallet, `a_payee_that_has_forgotten_an_invoice_signs_only_for_its_amount`, `a_refund_key_signs_only_for_the_amount_of_its_payment`,
-`a_signature_is_no_evidence_for_coins_that_are_worth_more_than_the_invoice`. Expected to fail:
-`a_cheap_twin_does_not_kill_a_coin_that_is_locked_to_the_lasting_key`.
+`a_signature_is_no_evidence_for_coins_that_are_worth_more_than_the_invoice`. For the locks that it makes, `no_twin_can_be_spent_of_a_coin_that_this_wallet_locks`.

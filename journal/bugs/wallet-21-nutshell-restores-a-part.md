@@ -8,9 +8,8 @@ error.
 **Cause.** Nutshell 0.21.0 counts empty batches in all, not in a row. `tallow wallet` bounds only each single gap, as NUT-13 asks, so no fixed `--to`
 is enough for every shop.
 
-**It is open.** The count is Nutshell's, and falls short of NUT-13. We could spare it by having no invoice name outputs, which [marks](../marks.md) now allow. But then the bank would guard no invoice against a second
-token, and a shop's backup would have to refuse honest payers far more often; payers of 0.3.0 would recognise no sale; and take-backs that lose their race leave gaps too. So that was not done.
-The manual now says to restore with `tallow wallet`.
+**Fix.** The count is Nutshell's, but the gaps were ours. An invoice now names no outputs, since the bank guards a sale by its name. Only a saved swap holds counters, and those of a refused swap are used next.
 
-**Test.** `nutshell_restores_a_shop_with_unpaid_invoices_between_its_sales`, in `crates/tallow/tests/payments/shortfalls.rs`, is marked as expected to
-fail. It runs the real Nutshell.
+**Cost.** A payer of 0.3.0 or earlier cannot recognise the payee of a plain invoice. Gaps that earlier releases wrote stay until the coins beyond them are spent or refreshed.
+
+**Test.** `unpaid_invoices_and_refused_tokens_leave_no_counter_unsigned`, and `test_a_stock_wallet_restores_it_from_its_words` in `interop/`, which runs the real Nutshell.
