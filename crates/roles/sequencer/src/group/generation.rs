@@ -5,8 +5,10 @@
 //! interrupted or raced either stands, or has left no trace outside the sequencers.
 
 use super::library::RaftNode;
-use super::rejoin::Phase;
-use super::{Group, Output, membership};
+use super::parts::generations::Entering;
+use super::parts::output::Output;
+use super::parts::rejoin::Phase;
+use super::{Group, membership};
 use crate::state::State;
 use crate::{Context, Error, encode};
 use tallow_protocol::message::peer::LogId;
@@ -15,15 +17,6 @@ use tallow_protocol::message::recover::{Holdings, Inspect, Inspected, LogHolding
 use tallow_protocol::message::sequencer_admin::{Install, Outcome};
 use tallow_protocol::message::view::Seen;
 use tallow_protocol::{ChainHash, Generation, History, Lineage};
-
-/// A generation to enter as soon as the disk is idle.
-#[derive(Debug)]
-pub(super) enum Entering {
-    /// An operator begins it.
-    Install(Box<Install>),
-    /// It began without us. A peer's log has this outline.
-    Follow(Lineage, History),
-}
 
 impl Group {
     pub fn inspect(&mut self, Inspect { id, fence, marks, wants_tail }: Inspect) -> Result<Inspected, Error> {
@@ -40,7 +33,7 @@ impl Group {
         let end = if is_tail_forked { self.state.clone() } else { end };
         // Joining without some node is good enough to go on, since that node can still stop the bank when it turns up.
         // It cannot after a recovery, so there it is no proof.
-        let has_heard_all = self.unheard.iter().all(|node| self.directory().member(*node).is_none());
+        let has_heard_all = self.rejoining.unheard.iter().all(|node| self.directory().member(*node).is_none());
         let own = self.report();
         let may_prove = has_heard_all && !is_tail_forked;
         let is_proven = own.is_proven && may_prove;
@@ -51,32 +44,32 @@ impl Group {
             incarnation: self.sessions.own,
             report,
             // Release 0.3.0 trusted its marker during a hold too.
-            has_marker: self.has_marker && self.vouches && may_prove,
-            sealed: self.rivals.sealed,
+            has_marker: self.rejoining.has_marker && self.rejoining.vouches && may_prove,
+            sealed: self.generations.rivals.sealed,
             is_forked: self.forked_from.is_some(),
-            rivals: self.rivals.commits().collect(),
+            rivals: self.generations.rivals.commits().collect(),
             ..held
         };
         Ok(Inspected {
             id,
-            seen: Seen { incarnations: self.sessions.known.clone(), lineage: self.lineage.clone(), marks },
-            is_synced: !self.is_syncing() && self.entering.is_none() && self.old_marks.unchecked.is_empty(),
+            seen: Seen { incarnations: self.sessions.known.clone(), lineage: self.generations.lineage.clone(), marks },
+            is_synced: !self.is_syncing() && self.generations.entering.is_none() && self.old_marks.unchecked.is_empty(),
             holdings: Holdings::Log(Box::new(holdings)),
         })
     }
 
     pub fn raise_fence(&mut self, generation: Generation) {
-        if generation > self.fence {
+        if generation > self.generations.fence {
             tracing::warn!(generation = generation.number, "leaving Raft for a recovery");
-            self.fence = generation;
+            self.generations.fence = generation;
             self.fall_silent();
         }
     }
 
     /// Takes note that a recovery has read its log, so that it may follow into that generation.
     pub fn seal(&mut self, Seal { generation, head, .. }: Seal) {
-        if generation == self.fence && head == self.state.mark() {
-            self.rivals.sealed = generation;
+        if generation == self.generations.fence && head == self.state.mark() {
+            self.generations.rivals.sealed = generation;
         }
     }
 
@@ -95,8 +88,8 @@ impl Group {
             return Outcome::Done;
         }
         let is_current = *incarnation == self.sessions.own && !self.sessions.is_superseded();
-        if self.fence == generation && self.may_leave_for(lineage) && is_current {
-            self.entering.get_or_insert(Entering::Install(install));
+        if self.generations.fence == generation && self.may_leave_for(lineage) && is_current {
+            self.generations.entering.get_or_insert(Entering::Install(install));
         }
         Outcome::Pending("it has not entered the generation".into())
     }
@@ -104,7 +97,7 @@ impl Group {
     /// Sets out for a generation in which a peer has seen a commit.
     pub(super) fn follow_into(&mut self, lineage: &Lineage, history: &History) {
         self.raise_fence(lineage.generation);
-        self.entering.get_or_insert_with(|| Entering::Follow(lineage.clone(), history.clone()));
+        self.generations.entering.get_or_insert_with(|| Entering::Follow(lineage.clone(), history.clone()));
     }
 
     /// Whether its log ends before the first entry of its generation, so that it has promised nothing in it.
@@ -116,32 +109,33 @@ impl Group {
     /// Enters its generation again with an empty log. The recovery chose the other side of a fork within one term,
     /// which the log's outline could not show.
     pub(super) fn set_log_aside(&mut self) {
-        self.entering.get_or_insert(Entering::Follow(self.lineage.clone(), History::default()));
+        self.generations.entering.get_or_insert(Entering::Follow(self.generations.lineage.clone(), History::default()));
     }
 
     /// Enters a generation if one is waiting. The library is started afresh, so no write may be under way.
     pub(super) fn enter_generation(&mut self, cx: &mut Context) -> Result<(), Error> {
         let is_idle = !self.is_syncing();
-        let Some(entering) = self.entering.take_if(|_| is_idle) else { return Ok(()) };
+        let Some(entering) = self.generations.entering.take_if(|_| is_idle) else { return Ok(()) };
         let (mut term, mut vote) = (self.term(), self.node.vote());
         match entering {
             Entering::Follow(lineage, history) => {
                 self.cut_back_to(&history);
-                self.lineage = lineage;
+                self.generations.lineage = lineage;
                 // A floor names an entry of the old generation.
-                if self.phase != Phase::CaughtUp {
-                    self.phase = Phase::Waiting(super::Obstacle::Silent(Vec::new()));
+                if self.rejoining.phase != Phase::CaughtUp {
+                    self.rejoining.phase = Phase::Waiting(super::Obstacle::Silent(Vec::new()));
                 }
             }
             // The fence has risen again, or the process has been superseded, since the order came.
-            Entering::Install(install) if self.fence != install.recovery.term.generation => return Ok(()),
+            Entering::Install(install) if self.generations.fence != install.recovery.term.generation => return Ok(()),
             Entering::Install(install) if install.incarnation != self.sessions.known.of(self.id) => return Ok(()),
             Entering::Install(install) => {
-                self.lineage.clone_from(&install.lineage);
+                self.generations.lineage.clone_from(&install.lineage);
                 (term, vote) = (term.max(install.recovery.term.number), self.id.0.into());
                 self.begin_generation(*install)?;
                 // It has promised nothing in this generation, so there is nothing that its disk could have forgotten.
-                (self.phase, self.lost, self.unheard) = (Phase::CaughtUp, None, Vec::new());
+                (self.rejoining.phase, self.rejoining.lost, self.rejoining.unheard) =
+                    (Phase::CaughtUp, None, Vec::new());
             }
         }
         tracing::warn!(generation = self.generation().number, position = self.state.position(), "entered a generation");
@@ -149,9 +143,9 @@ impl Group {
         self.node = RaftNode::new(self.id, log, &self.state, term, vote);
         self.output = Output::new(0, self.output.synced.clone());
         self.sessions.directory.clone_from(self.state.view());
-        self.missing.enter(&self.lineage);
-        (self.forked_from, self.rivals) = Default::default();
-        self.timers.look_for_leader(cx);
+        self.missing.enter(&self.generations.lineage);
+        (self.forked_from, self.generations.rivals) = Default::default();
+        self.election.look_for_leader(self.clock.awake(), &mut cx.random);
         Ok(())
     }
 

@@ -1,82 +1,9 @@
-//! Commits that other nodes have seen and that our log lacks.
-//!
-//! Usually we are only a little behind, and they arrive at once. While any is missing we neither lead nor stand, and
-//! vote for nobody who is short of it. That costs nothing if some voter has it, and stops the bank if none has.
+//! Compares the marks that others have seen with our log, and notes those that are [missing](super::parts::missing).
 
 use super::Group;
 use crate::log;
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
-use tallow_protocol::message::peer::LogId;
-use tallow_protocol::{Generation, Lineage, Mark, NodeId, Term};
-
-/// After this long without a leader they are written to the disk, so that no restart forgets them.
-const LASTING: Duration = Duration::from_secs(1);
-
-/// How many old marks are remembered as checked. Each source of each signer repeats one for as long as it is idle.
-const CHECKED_MAX: usize = 1024;
-
-/// Marks whose entries are only on the disk. The outline covers them, but cannot show a term that was written twice.
-#[derive(Debug, Default)]
-pub(super) struct OldMarks {
-    /// Their entries are being read.
-    pub unchecked: BTreeSet<Mark>,
-    checked: BTreeSet<Mark>,
-}
-
-#[derive(Debug, Default)]
-pub(super) struct Missing {
-    /// The furthest of each term.
-    marks: BTreeMap<Term, Mark>,
-    /// Of those among them that belong to later generations, which all overrule ours.
-    pub successors: Vec<Lineage>,
-    /// Since when there have been some, and no leader to supply them.
-    stuck_since: Option<Duration>,
-    is_lasting: bool,
-    /// The marks of about a second ago. Peers' reports may well be older than any later ones.
-    aged: Vec<Mark>,
-    /// Those that take their place, and when.
-    ageing: (Vec<Mark>, Duration),
-}
-
-impl Missing {
-    /// Starts from those that the disk recorded.
-    pub fn new(marks: Vec<Mark>, successors: Vec<Lineage>) -> Self {
-        let (aged, ageing) = (marks.clone(), (marks.clone(), Duration::ZERO));
-        let marks = marks.into_iter().map(|mark| (mark.term, mark)).collect();
-        Self { marks, successors, stuck_since: None, is_lasting: true, aged, ageing }
-    }
-
-    fn has_successor(&self, generation: Generation) -> bool {
-        self.successors.iter().any(|lineage| lineage.generation == generation)
-    }
-
-    /// Forgets the marks of generations that neither are the one now entered nor overrule it.
-    pub fn enter(&mut self, own: &Lineage) {
-        self.successors.retain(|lineage| lineage.overrules(own.generation));
-        let mut marks = std::mem::take(&mut self.marks);
-        marks.retain(|term, _| term.generation == own.generation || self.has_successor(term.generation));
-        self.marks = marks;
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.marks.is_empty()
-    }
-
-    pub fn marks(&self) -> Vec<Mark> {
-        self.marks.values().copied().collect()
-    }
-
-    /// Those that no leader is about to supply.
-    pub fn lasting(&self) -> Vec<Mark> {
-        if self.is_lasting { self.marks() } else { Vec::new() }
-    }
-
-    /// Whether a log that ends here could hold them all.
-    pub fn allows(&self, last: LogId) -> bool {
-        self.marks.values().all(|mark| last.position >= mark.position && last.term >= mark.term.number)
-    }
-}
+use std::collections::BTreeMap;
+use tallow_protocol::{Lineage, Mark, NodeId, Term};
 
 impl Group {
     /// Whether the entry is in our log, or was before that was trimmed.
@@ -96,7 +23,7 @@ impl Group {
 
     /// Whether a recovery has settled the entry's fate, so that it no longer matters whether we hold it.
     pub fn has_overruled(&self, mark: &Mark) -> bool {
-        self.lineage.overrules(mark.generation())
+        self.generations.lineage.overrules(mark.generation())
     }
 
     /// Like [`Self::note_mark`], for a mark that comes with the lineage of its generation.
@@ -116,15 +43,14 @@ impl Group {
     ///
     /// A mark of a generation that may be a rival is not met, and stops nothing.
     pub fn note_mark(&mut self, mark: &Mark) -> bool {
-        if !self.lineage.includes(mark.generation()) && !self.missing.has_successor(mark.generation()) {
+        if !self.generations.lineage.includes(mark.generation()) && !self.missing.has_successor(mark.generation()) {
             return false;
         }
         let is_met = self.has_overruled(mark) || self.holds(mark);
         if !is_met {
-            let furthest = self.missing.marks.entry(mark.term).or_insert(*mark);
-            *furthest = (*mark).max(*furthest);
-        } else if self.is_only_on_disk(mark) && !self.old_marks.checked.contains(mark) {
-            self.old_marks.unchecked.insert(*mark);
+            self.missing.add(*mark);
+        } else if self.is_only_on_disk(mark) {
+            self.old_marks.note(*mark);
         }
         is_met
     }
@@ -163,17 +89,14 @@ impl Group {
                 Some(Ok(hash)) if hash != mark.hash => _ = self.note_mark(&mark.forked()),
                 _ => {}
             }
-            if self.old_marks.checked.len() == CHECKED_MAX {
-                self.old_marks.checked.clear();
-            }
-            self.old_marks.checked.insert(mark);
+            self.old_marks.note_checked(mark);
         }
     }
 
     /// Forgets the marks that have arrived, and gives up the lead if any has not.
     pub(super) fn review_missing(&mut self) {
         self.check_old_marks();
-        let mut marks = std::mem::take(&mut self.missing.marks);
+        let mut marks: BTreeMap<_, _> = self.missing.marks().into_iter().map(|mark| (mark.term, mark)).collect();
         let forked: Vec<_> = marks.values().filter(|mark| self.has_rival_of(mark)).map(|mark| mark.forked()).collect();
         marks.extend(forked.into_iter().map(|mark| (mark.term, mark)));
         marks.retain(|_, mark| !self.has_overruled(mark) && !self.holds(mark));
@@ -181,21 +104,13 @@ impl Group {
             tracing::warn!(position = mark.position, "stepping down: this log lacks an entry that is committed");
             self.step_down();
         }
-        let now = self.timers.awake();
-        let stuck_since = (!marks.is_empty() && !self.has_leader()).then(|| self.missing.stuck_since.unwrap_or(now));
-        let is_lasting = stuck_since.is_some_and(|since| self.missing.is_lasting || now >= since + LASTING);
-        (self.missing.marks, self.missing.stuck_since, self.missing.is_lasting) = (marks, stuck_since, is_lasting);
-        let missing = &mut self.missing;
-        if now >= missing.ageing.1 || missing.ageing.0.is_empty() {
-            let latest = (missing.marks(), now + LASTING);
-            missing.aged = std::mem::replace(&mut missing.ageing, latest).0;
-        }
+        self.missing.review(marks, self.has_leader(), self.clock.awake());
     }
 
     /// A committed entry that no log in reach holds.
     pub fn lost_mark(&self) -> Option<Mark> {
         let is_held = |mark: &Mark| self.sessions.reports().any(|(_, report)| report.history.covers(mark));
-        let is_sure = self.missing.aged.iter().any(|mark| !self.holds(mark) && !is_held(mark));
+        let is_sure = self.missing.aged().iter().any(|mark| !self.holds(mark) && !is_held(mark));
         self.missing.lasting().into_iter().rfind(|mark| is_sure && !is_held(mark))
     }
 

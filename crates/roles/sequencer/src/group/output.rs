@@ -1,79 +1,29 @@
 //! Carries out what Raft has decided: entries to the log and the disk, commits to the state, messages to peers.
 
-use super::rejoin::Phase;
+use super::parts::output::{Outgoing, Writing, drop_superseded};
+use super::parts::rejoin::Phase;
 use super::{Group, wire};
 use crate::job::{Job, Work};
 use crate::log::{self, Log, Promises, Spares, Tail, Trust};
 use crate::{Context, Error};
-use raft::eraftpb::{Entry, Message};
-use std::collections::VecDeque;
+use raft::eraftpb::Entry;
 use std::time::Duration;
-use tallow_protocol::message::peer::{self, LogEntry, LogId, Payload, Step};
-use tallow_protocol::{ChainHash, NodeId, Position, Term};
-
-#[derive(Debug, Default)]
-pub(super) struct Output {
-    /// The number of the latest batch that Raft has handed over.
-    batch: u64,
-    /// Messages that make a promise, each waiting for its batch to be synced.
-    held: VecDeque<(u64, Outgoing)>,
-    /// Messages that can leave at the end of this turn.
-    free: Vec<Outgoing>,
-    writing: Option<Writing>,
-    /// The committed position that the disk records.
-    committed_synced: Position,
-    /// The promises that the disk records.
-    pub synced: Promises,
-    applied_bytes: u64,
-    /// How long the last write took.
-    write_time: Duration,
-}
-
-/// A message that is waiting to leave.
-#[derive(Debug)]
-struct Outgoing {
-    to: NodeId,
-    term: u64,
-    step: Step,
-    hash: Option<ChainHash>,
-}
-
-/// What the write under way will make durable.
-#[derive(Debug)]
-struct Writing {
-    batch: u64,
-    committed: LogId,
-    promises: Promises,
-    since: Duration,
-    /// When entries were first committed without it.
-    outrun_at: Option<Duration>,
-}
-
-impl Output {
-    pub fn new(committed_synced: Position, synced: Promises) -> Self {
-        Self { committed_synced, synced, ..Self::default() }
-    }
-
-    /// Drops all that is waiting for the chosen peers.
-    pub fn forget(&mut self, is_chosen: impl Fn(NodeId) -> bool) {
-        self.held.retain(|(_, message)| !is_chosen(message.to));
-        self.free.retain(|message| !is_chosen(message.to));
-    }
-}
+use tallow_protocol::message::peer::{self, LogEntry, Payload, Step};
+use tallow_protocol::{ChainHash, Position, Term};
 
 impl Group {
     /// Begins the end of a turn.
     pub fn tick(&mut self, cx: &mut Context) -> Result<(), Error> {
-        self.timers.advance(cx.now);
+        self.advance_clock(cx.now);
         self.advance()?;
         self.enter_generation(cx)?;
-        if matches!(self.phase, Phase::Waiting(_)) {
+        if matches!(self.rejoining.phase, Phase::Waiting(_)) {
             self.try_to_join(cx);
         }
         self.review_missing();
         // A rival that has fallen silent must not let a waiting sequencer in.
-        if !matches!(self.phase, Phase::Waiting(_)) {
-            self.rivals.expire(self.timers.awake());
+        if !matches!(self.rejoining.phase, Phase::Waiting(_)) {
+            self.generations.rivals.expire(self.clock.awake());
         }
         let is_outrun = self.state.position() > self.durable();
         if let Some(writing) = self.output.writing.as_mut().filter(|_| is_outrun) {
@@ -98,7 +48,7 @@ impl Group {
         }
         self.send(cx);
         self.sessions.follow_view(self.state.view());
-        let is_waiting = matches!(self.phase, Phase::Waiting(_));
+        let is_waiting = matches!(self.rejoining.phase, Phase::Waiting(_));
         let is_synced = self.output.synced.incarnations == self.sessions.known;
         let due = self.sessions.take_due(is_waiting, is_synced, cx);
         due.into_iter().for_each(|to| self.sessions.greet(to, is_synced, self.report(), self.silences(cx.now), cx));
@@ -153,7 +103,7 @@ impl Group {
     /// The log and its spare files, and whether files may be deleted: not while any could be the last good copy.
     pub fn files(&mut self) -> (&mut Log, &mut Spares, bool) {
         let log = self.node.log_mut();
-        let may_delete = self.lost.is_none() && self.writer.is_settled(log);
+        let may_delete = self.rejoining.lost.is_none() && self.writer.is_settled(log);
         (log, &mut self.writer.spares, may_delete)
     }
 
@@ -170,16 +120,19 @@ impl Group {
         let promises = Promises {
             term: self.term(),
             vote: self.node.vote(),
-            lost: self.lost,
+            lost: self.rejoining.lost,
             incarnations: self.sessions.known.clone(),
             missing: self.missing.lasting(),
             successors: self.missing.successors.clone(),
-            lineage: self.lineage.clone(),
-            fence: self.fence,
-            unheard: self.unheard.clone(),
+            lineage: self.generations.lineage.clone(),
+            fence: self.generations.fence,
+            unheard: self.rejoining.unheard.clone(),
         };
-        let trust = if self.vouches { Trust::Bank } else { Trust::Disk };
-        (promises, if self.phase == Phase::CaughtUp || self.has_marker { trust } else { Trust::None })
+        let trust = if self.rejoining.vouches { Trust::Bank } else { Trust::Disk };
+        (
+            promises,
+            if self.rejoining.phase == Phase::CaughtUp || self.rejoining.has_marker { trust } else { Trust::None },
+        )
     }
 
     fn is_unwritten(&self) -> bool {
@@ -194,12 +147,12 @@ impl Group {
                 self.take_batch();
             }
             self.apply()?;
-            if matches!(self.phase, Phase::CatchingUp(floor) if self.log().last() >= floor) {
+            if matches!(self.rejoining.phase, Phase::CatchingUp(floor) if self.log().last() >= floor) {
                 tracing::info!(position = self.log().last().position, "caught up");
-                (self.phase, self.lost) = (Phase::CaughtUp, None);
+                (self.rejoining.phase, self.rejoining.lost) = (Phase::CaughtUp, None);
             }
             // A recovery that is not finished may yet be abandoned, and the loss that it accepted with it.
-            self.vouches |= self.phase == Phase::CaughtUp && self.is_serving();
+            self.rejoining.vouches |= self.rejoining.phase == Phase::CaughtUp && self.is_serving();
             if !self.is_syncing() {
                 self.release(self.output.batch);
             }
@@ -247,7 +200,8 @@ impl Group {
         let entry = match wire::entry_from_raft(entry) {
             (payload, Some(hash)) => LogEntry { term, payload, hash },
             (payload, None) => {
-                let opening = Term { generation: self.lineage.generation, number: term, nonce: self.term_nonce };
+                let opening =
+                    Term { generation: self.generations.lineage.generation, number: term, nonce: self.term_nonce };
                 let payload = if payload == Payload::Empty { Payload::Opening(opening) } else { payload };
                 LogEntry::after(log.hash(after).expect("the end of the log is in memory"), term, payload)
             }
@@ -286,31 +240,4 @@ impl Group {
     pub(super) fn envelope(&self, term: u64, step: Step, hash: Option<ChainHash>) -> peer::Raft {
         peer::Raft { incarnations: self.sessions.known.clone(), generation: self.generation(), term, step, hash }
     }
-}
-
-impl Outgoing {
-    fn new(message: Message, log: &Log) -> Self {
-        let (to, term, step) = (wire::node(message.to), message.term, wire::step_from_raft(message, log));
-        Self { to, term, hash: step.subject().and_then(|position| log.hash(position)), step }
-    }
-}
-
-/// Drops each empty append and each acknowledgement for which a later one goes to the same peer in the same turn.
-fn drop_superseded(messages: &mut Vec<Outgoing>) {
-    let mut later = Vec::new();
-    messages.reverse();
-    messages.retain(|message| {
-        let (position, is_empty) = match &message.step {
-            Step::Append { after, entries, .. } => (after.position, entries.is_empty()),
-            Step::Appended(position) => (*position, true),
-            _ => return true,
-        };
-        let kind = (message.to, std::mem::discriminant(&message.step), message.term);
-        let Some((_, later_position)) = later.iter().find(|(other, _)| *other == kind) else {
-            later.push((kind, position));
-            return true;
-        };
-        !is_empty || position > *later_position
-    });
-    messages.reverse();
 }

@@ -1,112 +1,9 @@
-//! What pings between the voters show: how long an election must be given, and whether the leader is slow.
-//!
-//! Each follower times pings to the leader and to the other follower. If both find the leader late beside the other,
-//! they would commit sooner between themselves, and the leader hands over. When every node is slow, nobody is late.
+//! Sends and answers the [pings](super::parts::pings) between voters.
 
 use super::{Group, membership};
 use crate::Context;
-use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 use tallow_protocol::message::peer::Step;
-use tallow_protocol::{NodeId, Peer, late_after};
-
-const PERIOD: Duration = Duration::from_millis(30);
-/// A peer is judged by the median of this many round trips, so it takes 0.7 s of delays to be found slow.
-const SAMPLES: usize = 48;
-const REST: Duration = Duration::from_secs(60);
-/// How long a follower's complaint counts at the leader.
-const COMPLAINT_LIFE: Duration = Duration::from_millis(100);
-
-/// A peer whose answers have paused for this long is not expected to vote.
-const ANSWER_LIFE: Duration = Duration::from_millis(250);
-
-/// What a peer's last answer showed.
-#[derive(Clone, Copy, Debug)]
-struct Answer {
-    at: Duration,
-    round_trip: Duration,
-    write_time: Duration,
-}
-
-#[derive(Debug, Default)]
-pub(super) struct Pings {
-    term: u64,
-    due_at: Duration,
-    answers: BTreeMap<NodeId, Answer>,
-    /// The latest of this term, for each peer.
-    round_trips: BTreeMap<NodeId, VecDeque<Duration>>,
-    is_complaining: bool,
-    /// Set when a leader that it complained of is replaced. The cause may be the work of leading, which another
-    /// hand-over would only take along. So it complains no more until it sees that node slow as a follower too, or
-    /// sees a prompt leader after this time.
-    resting_until: Option<Duration>,
-    /// At the leader, when each follower last complained.
-    complaints: BTreeMap<NodeId, Duration>,
-}
-
-impl Pings {
-    fn follow_term(&mut self, term: u64, now: Duration) {
-        if self.term != term {
-            let resting_until = self.is_complaining.then(|| now + REST).or(self.resting_until);
-            *self = Self { term, resting_until, answers: std::mem::take(&mut self.answers), ..Self::default() };
-        }
-    }
-
-    pub fn note_answer(&mut self, from: NodeId, term: u64, sent_at: Duration, write_time: Duration, now: Duration) {
-        let round_trip = now.saturating_sub(sent_at);
-        self.answers.insert(from, Answer { at: now, round_trip, write_time });
-        if term == self.term {
-            let samples = self.round_trips.entry(from).or_default();
-            if samples.len() == SAMPLES {
-                samples.pop_front();
-            }
-            samples.push_back(round_trip);
-        }
-    }
-
-    pub fn round_trip(&self, peer: NodeId) -> Duration {
-        self.answers.get(&peer).map_or(Duration::ZERO, |answer| answer.round_trip)
-    }
-
-    /// How long a peer last took to answer with something that it must sync first, which may wait for another write.
-    pub fn promise_time(&self, peer: NodeId) -> Duration {
-        self.answers.get(&peer).map_or(Duration::ZERO, |answer| answer.round_trip + 2 * answer.write_time)
-    }
-
-    /// The same for the quickest peer that still answers.
-    pub fn vote_time(&self, now: Duration) -> Duration {
-        let answering = self.answers.iter().filter(|(_, answer)| now < answer.at + ANSWER_LIFE);
-        answering.map(|(peer, _)| self.promise_time(*peer)).min().unwrap_or_default()
-    }
-
-    /// The round trip to a node that so many of its samples are shorter than.
-    fn ranked(&self, node: NodeId, rank: usize) -> Option<Duration> {
-        let mut samples: Vec<_> = self.round_trips.get(&node).filter(|it| it.len() == SAMPLES)?.clone().into();
-        Some(*samples.select_nth_unstable(rank).1)
-    }
-
-    fn median(&self, node: NodeId) -> Option<Duration> {
-        self.ranked(node, SAMPLES / 2)
-    }
-
-    /// How long a node's longer turns keep a ping waiting, apart from the way there and back.
-    fn long_turn(&self, node: NodeId) -> Option<Duration> {
-        Some(self.ranked(node, SAMPLES * 7 / 8)? - self.ranked(node, 0)?)
-    }
-
-    fn judge(&mut self, leader: NodeId, peers: &[NodeId], now: Duration) {
-        let medians: Option<Vec<_>> = peers.iter().map(|&peer| self.median(peer)).collect();
-        if let Some((medians, leaders)) = medians.zip(self.median(leader)) {
-            // A leader has several times a follower's work, so under overload most pings meet a long turn of its, and few
-            // one of a follower's. That follower would do no better in its place.
-            let long_turn = peers.iter().filter_map(|&peer| self.long_turn(peer)).min().unwrap_or_default();
-            let limit = late_after(medians.iter().copied()) + long_turn;
-            let (is_late, is_anyone_late) = (leaders > limit, medians.iter().any(|&median| median > limit));
-            self.resting_until.take_if(|until| !is_late && (is_anyone_late || now >= *until));
-            self.is_complaining = is_late && self.resting_until.is_none();
-        }
-    }
-}
+use tallow_protocol::{NodeId, Peer};
 
 impl Group {
     /// The voters other than this node.
@@ -120,14 +17,13 @@ impl Group {
     /// to its heartbeats have made their way back.
     pub(super) fn ping(&mut self, cx: &mut Context) {
         self.pings.follow_term(self.term(), cx.now);
-        if cx.now < self.pings.due_at || !self.may_stand() {
+        if !self.pings.is_due(cx.now) || !self.may_stand() {
             return;
         }
         let (leader, peers) = (self.leader(), self.other_voters());
-        self.pings.due_at = cx.now + PERIOD;
-        leader.into_iter().for_each(|leader| self.pings.judge(leader, &peers, cx.now));
+        let slow = self.pings.begin_round(leader, &peers, cx.now);
         for peer in peers {
-            let complains = self.pings.is_complaining && Some(peer) == leader;
+            let complains = Some(peer) == slow;
             cx.send(
                 peer,
                 self.envelope(self.term(), Step::Ping { sent_micros: cx.now.as_micros() as u64, complains }, None),
@@ -137,46 +33,20 @@ impl Group {
 
     /// The answer goes back over the connection that the ping came on, where it waits behind no appends.
     pub(super) fn handle_ping(&mut self, from: Peer, term: u64, sent_micros: u64, complains: bool, cx: &mut Context) {
-        let [silence_millis, write_millis] = [self.longest_silence(), self.write_time(cx.now)]
-            .map(|time| time.as_millis().try_into().unwrap_or(u16::MAX));
+        let [silence_millis, write_millis] =
+            [self.election.silences.longest(self.clock.awake()), self.write_time(cx.now)]
+                .map(|time| time.as_millis().try_into().unwrap_or(u16::MAX));
         cx.reply(from, self.envelope(term, Step::Pong { sent_micros, silence_millis, write_millis }, None));
         self.pings.follow_term(self.term(), cx.now);
-        // A leader sends no pings, so it leaves the judging of the last hand-over to the follower that complained too.
-        let leads = self.leads();
-        self.pings.resting_until.take_if(|_| leads);
+        if self.leads() {
+            self.pings.note_leading();
+        }
         if !complains || term != self.term() || !self.may_append() {
             return;
         }
-        self.pings.complaints.insert(from.node, cx.now);
-        let has_complained = |voter| self.pings.complaints.get(&voter).is_some_and(|&at| cx.now < at + COMPLAINT_LIFE);
-        if self.other_voters().into_iter().all(has_complained) {
+        if self.pings.note_complaint(from.node, &self.other_voters(), cx.now) {
             tracing::warn!("the followers answer each other much sooner than this leader answers them");
             self.hand_over();
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Whether a follower complains. For the leader and for its peer: the usual round trip in milliseconds, and how many
-    /// pings also meet a turn of 100 ms.
-    fn complains(trips: [(u64, usize); 2]) -> bool {
-        let (mut pings, nodes) = (Pings::default(), [NodeId(1), NodeId(2)]);
-        for (node, (usual, held)) in nodes.into_iter().zip(trips) {
-            let sample = |index| Duration::from_millis(if index < held { usual + 100 } else { usual });
-            pings.round_trips.insert(node, (0..SAMPLES).map(sample).collect());
-        }
-        pings.judge(nodes[0], &nodes, Duration::ZERO);
-        pings.is_complaining
-    }
-
-    /// load-2
-    #[test]
-    fn a_leaders_long_turns_are_no_cause_for_complaint_if_its_followers_often_have_them_too() {
-        assert!(!complains([(2, 36), (2, 12)]), "an overload costs a hand-over");
-        assert!(complains([(2, 36), (2, 3)]));
-        assert!(complains([(82, 0), (22, 0)]));
     }
 }

@@ -3,7 +3,7 @@
 //! The other files of the group gather facts: the [`Phase`] of rejoining, the fence of a recovery, commits that the log
 //! lacks, and forks. [`Group::standing`] ranks them, and every permission and every report below follows from it.
 
-use super::rejoin::{Obstacle, Phase};
+use super::parts::rejoin::{Obstacle, Phase};
 use super::{Group, membership};
 use tallow_protocol::message::peer::LogId;
 use tallow_protocol::{Mark, NodeId};
@@ -58,7 +58,7 @@ impl Standing<'_> {
 
 impl Group {
     pub fn standing(&self) -> Standing<'_> {
-        match &self.phase {
+        match &self.rejoining.phase {
             Phase::Waiting(obstacle) => Standing::Waiting(obstacle),
             _ if self.is_fenced() => Standing::Fenced,
             Phase::CatchingUp(floor) => Standing::CatchingUp(*floor),
@@ -73,7 +73,7 @@ impl Group {
 
     /// Whether a recovery keeps it out of Raft. A node that is waiting to rejoin can be fenced as well.
     pub fn is_fenced(&self) -> bool {
-        self.fence > self.generation() || self.output.synced.lineage.generation != self.generation()
+        self.generations.fence > self.generation() || self.output.synced.lineage.generation != self.generation()
     }
 
     /// Whether it has applied the first entry of its generation, and so knows who votes in it.

@@ -6,20 +6,19 @@
 //! A follower cannot tell the leader's silences from those of its own machine's network, and an election waits for both
 //! followers. So each goes by the median of what the three sequencers have seen, and one noisy machine slows no failover.
 //!
-//! All times are on the scale of [`Timers::awake`].
-//!
-//! [`Timers::awake`]: super::election::Timers::awake
+//! All times are on the scale of the [clock](super::clock).
 
-use super::election::HEARTBEAT;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_protocol::message::peer::Step;
 use tallow_protocol::{NodeId, Waits, late_after};
 
+/// Also the longest that a sequencer asks to sleep.
+pub(in crate::group) const HEARTBEAT: Duration = Duration::from_millis(15);
 /// The time-out on the quietest machines. An election adds about 30 ms, and a payment should wait 150 at most.
 const TIMEOUT_MIN: Duration = Duration::from_millis(90);
 /// The time-out on the noisiest. A longer silence is a fault, and says nothing about the next one.
-pub(super) const TIMEOUT_MAX: Duration = Duration::from_millis(240);
+pub(in crate::group) const TIMEOUT_MAX: Duration = Duration::from_millis(240);
 /// Unless such silences keep coming, and ending. Then the machines are starved, and the next leader would do no better.
 const TIMEOUT_MAX_STARVED: Duration = Duration::from_secs(1);
 const HALF_LIFE: Duration = Duration::from_secs(30);
@@ -27,7 +26,7 @@ const HALF_LIFE: Duration = Duration::from_secs(30);
 const REPORT_LIFE: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
-pub(super) struct Silences {
+pub(in crate::group) struct Silences {
     waits: Waits,
     /// Each peer's [longest](Self::longest), and when it said so.
     reports: BTreeMap<NodeId, (Duration, Duration)>,

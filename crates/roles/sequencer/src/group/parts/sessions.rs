@@ -13,10 +13,10 @@ const GREETING_PERIOD: Duration = Duration::from_millis(250);
 /// The period while this node is waiting to rejoin.
 const GREETING_PERIOD_EAGER: Duration = Duration::from_millis(50);
 /// How long a peer counts as being in contact, and its clocks are used, after its last hello.
-pub(super) const CONTACT_LIFE: Duration = Duration::from_secs(2);
+pub(in crate::group) const CONTACT_LIFE: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
-pub(super) struct Sessions {
+pub(in crate::group) struct Sessions {
     id: NodeId,
     /// This process. It is superseded if `known` has a higher one for this node.
     pub own: Incarnation,

@@ -22,7 +22,7 @@ use tallow_protocol::message::peer::{LogId, Report};
 use tallow_protocol::{Generation, Mark, NodeId};
 
 #[derive(Clone, Debug, PartialEq)]
-pub(super) enum Phase {
+pub(in crate::group) enum Phase {
     /// It takes no part in Raft.
     Waiting(Obstacle),
     /// Its log is short of this floor.
@@ -47,7 +47,7 @@ pub(crate) enum Obstacle {
 
 /// What a starting sequencer has heard.
 #[derive(Debug)]
-pub(super) struct Evidence<'a> {
+pub(in crate::group) struct Evidence<'a> {
     pub id: NodeId,
     pub has_marker: bool,
     pub is_vouched_for: bool,
@@ -59,14 +59,14 @@ pub(super) struct Evidence<'a> {
 
 /// The terms on which a sequencer without a marker may join.
 #[derive(Debug, PartialEq)]
-pub(super) struct Admission {
+pub(in crate::group) struct Admission {
     pub term: u64,
     pub floor: LogId,
     /// An old disk may also have forgotten that a recovery fenced it.
     pub fence: Generation,
 }
 
-pub(super) fn assess(
+pub(in crate::group) fn assess(
     Evidence { id, has_marker, is_vouched_for, reports, roll }: Evidence,
 ) -> Result<Admission, Obstacle> {
     // A change of voters that had committed would be in the log of one of those that it replaced, so asking the

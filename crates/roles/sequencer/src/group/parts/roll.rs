@@ -14,7 +14,7 @@ const WAIT: Duration = Duration::from_secs(5);
 const WAIT_WITH_MARKER: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
-pub(super) struct RollCall {
+pub(in crate::group) struct RollCall {
     began_at: Duration,
     /// Each node's first answer. Later ones may name commits that are newer than the peers' reports.
     answers: BTreeMap<NodeId, Vec<Mark>>,

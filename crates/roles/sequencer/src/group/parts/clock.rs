@@ -1,0 +1,30 @@
+//! Time that passes only while this process can run, so that a node which was stalled blames nobody else for it.
+
+use std::time::Duration;
+
+/// A longer gap between turns means that we were stalled ourselves.
+const GAP_MAX: Duration = Duration::from_millis(30);
+
+#[derive(Debug)]
+pub(in crate::group) struct Clock {
+    awake: Duration,
+    turn_at: Duration,
+}
+
+impl Clock {
+    pub fn new(now: Duration) -> Self {
+        Self { awake: Duration::ZERO, turn_at: now }
+    }
+
+    /// Returns the time since the last turn, if that was a stall.
+    pub fn advance(&mut self, now: Duration) -> Option<Duration> {
+        let gap = now - std::mem::replace(&mut self.turn_at, now);
+        self.awake += gap.min(GAP_MAX);
+        (gap > GAP_MAX).then_some(gap)
+    }
+
+    /// How long this process has been able to run.
+    pub fn awake(&self) -> Duration {
+        self.awake
+    }
+}

@@ -1,0 +1,31 @@
+//! Which generation a sequencer is in, which it has promised to leave, and which it is about to enter.
+
+use super::rivals::Rivals;
+use crate::log::Promises;
+use tallow_protocol::message::sequencer_admin::Install;
+use tallow_protocol::{Generation, History, Lineage};
+
+#[derive(Debug)]
+pub(in crate::group) struct Generations {
+    /// Of the generation that it has entered.
+    pub lineage: Lineage,
+    /// It takes no part in any generation before this one.
+    pub fence: Generation,
+    pub entering: Option<Entering>,
+    pub rivals: Rivals,
+}
+
+impl Generations {
+    pub fn new(promises: &Promises) -> Self {
+        Self { lineage: promises.lineage.clone(), fence: promises.fence, entering: None, rivals: Rivals::default() }
+    }
+}
+
+/// A generation to enter as soon as the disk is idle.
+#[derive(Debug)]
+pub(in crate::group) enum Entering {
+    /// An operator begins it.
+    Install(Box<Install>),
+    /// It began without us. A peer's log has this outline.
+    Follow(Lineage, History),
+}
