@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Lists and runs the tests that are marked as expected to fail, and compares them with the README."""
+"""Lists and runs the tests that are marked as expected to fail, and compares them with the known issues."""
 
 import argparse
 import json
@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
+PAGE = "docs/known-issues.md"
 ID = r"[a-z][a-z0-9-]*-\d+[a-z]?"
 MARK = re.compile(
     rf'#\[ignore = "known bug: (?P<ids>{ID}(?:, {ID})*)"\]\s*'
@@ -68,7 +69,7 @@ def run_program(program: str, folder: Path, marks: list[Mark]) -> tuple[list[str
     for section in ran.stdout.split("\n---- ")[1:]:
         mark = by_name[paths[section.split()[0]]]
         if "test did not panic as expected" in section:
-            advice = "no longer shows. If it is fixed, take the mark off and remove it from the README's known issues"
+            advice = f"no longer shows. If it is fixed, take the mark off and remove it from {PAGE}"
         else:
             advice = "was not reached. The test failed for another reason than the marked one"
         report += f"{mark.file}: {mark.test}: {', '.join(mark.ids)} {advice}.\n"
@@ -87,9 +88,8 @@ def run(marks: list[Mark], whole: bool) -> bool:
     return not missed and all(passed for _, passed in results)
 
 
-def compare_with_readme(marks: list[Mark]) -> Iterator[str]:
-    section = re.search(r"(?ms)^## Known issues$(.*?)(?=^## |\Z)", (ROOT / "README.md").read_text())
-    items = re.split(r"(?m)^- ", section[1])[1:] if section else []
+def compare_with_page(marks: list[Mark]) -> Iterator[str]:
+    items = re.findall(r"(?ms)^- (.*?)(?=^- |^#|\Z)", (ROOT / PAGE).read_text())
     described: dict[str, str] = {}
     for item in items:
         ids = re.match(rf"\*\*({ID}(?:, {ID})*)\W?\*\*", " ".join(item.split()))
@@ -100,13 +100,13 @@ def compare_with_readme(marks: list[Mark]) -> Iterator[str]:
     for mark in marks:
         for bug in mark.ids:
             if bug not in described:
-                yield f"{bug} is marked in {mark.file}, but is not among the README's known issues."
+                yield f"{bug} is marked in {mark.file}, but is not in {PAGE}."
     for bug, item in described.items():
         tests = [mark.test for mark in marks if bug in mark.ids]
         if not tests and "No sure test" not in item:
-            yield f"{bug} is among the README's known issues, but no test is marked with it."
+            yield f"{bug} is in {PAGE}, but no test is marked with it."
         if tests and not any(f"`{test}`" in item for test in tests):
-            yield f"The README does not name the test of {bug}, `{tests[0]}`."
+            yield f"{PAGE} does not name the test of {bug}, `{tests[0]}`."
 
 
 def main() -> None:
@@ -124,7 +124,7 @@ def main() -> None:
     elif arguments.action == "run":
         sys.exit(0 if run(chosen, whole=not wanted) else 1)
     else:
-        sys.exit("\n".join(compare_with_readme(marks)) or None)
+        sys.exit("\n".join(compare_with_page(marks)) or None)
 
 
 if __name__ == "__main__":
