@@ -9,6 +9,7 @@ mod tests;
 pub use doubtful::{Doubtful, FeedGap};
 pub use numbers::Numbers;
 
+use crate::Claim;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::VecDeque;
 use tallow_cashu::treasury::MeltQuote;
@@ -129,6 +130,13 @@ impl Payouts {
     /// The highest number given out or passed over.
     pub fn last(&self) -> u64 {
         self.last
+    }
+
+    /// Takes out the payout of a claim that was applied and never commits. A list would otherwise owe it with no record.
+    pub fn strike(&mut self, claim: &Claim) {
+        if let Some(PayoutStep::Owe(struck)) = claim.payout.as_deref() {
+            self.unfiled.retain(|(_, quote)| quote != struck);
+        }
     }
 
     pub(crate) fn apply(&mut self, step: &PayoutStep) {

@@ -115,3 +115,14 @@ fn no_books_count_a_claim_that_is_dropped() {
     assert_eq!(log.ledger.totals[&1].spent, 8);
     assert_eq!(keys(&verdict, TAIL_INPUTS), [101, 103].map(fixture::key));
 }
+
+#[test]
+fn a_melt_that_is_dropped_from_an_older_releases_tail_is_not_owed() {
+    let quote = tallow_cashu::treasury::MeltQuote { amount: 8, nonce: Hex([0; 16]), destination: "x".into() };
+    let melt = Claim { payout: Some(tallow_protocol::PayoutStep::Owe(quote).into()), ..spend(&[101], 103) };
+    let owed = |stored: &[Record]| {
+        let kept = verdict(&Bank::new(20, 10), vec![tail(2, claims(&[&melt]))], stored).kept;
+        kept.payouts.iter().map(|payouts| payouts.owed_count()).sum::<u64>()
+    };
+    assert_eq!([owed(&[]), owed(&records(&spend(&[101], 104)))], [1, 0]);
+}
