@@ -39,6 +39,25 @@ fn an_order_is_paid_by_one_token_and_a_token_pays_one_order_in_every_copy() {
     }
 }
 
+/// sale-7
+#[test]
+fn a_token_that_pays_an_order_and_another_invoice_leaves_neither_open_in_any_copy() {
+    for fee in [0, 1] {
+        let (mut bank, _, mut lost) = world(fee);
+        let invoice = lost.wallet.invoice(12, None, None).unwrap();
+        let (disk, [first, second]) = (lost.copy_of_disk(), [(); 2].map(|()| bank.issue(12 + fee)));
+        let ending = lost.order(&mut bank, |shop| shop.receive(&first, For::Both(&name("d"), invoice.id())));
+        assert_eq!((closed(ending.unwrap()), lost.available()), (cleared(12), u128::from(12 - fee)));
+        for mut copy in successors(&mut bank, &disk, 2) {
+            copy.wallet.shop(|shop| shop.recall(&invoice)).unwrap();
+            for purpose in [For::Invoice(invoice.id()), For::Order(&name("d"))] {
+                let ending = closed(copy.order(&mut bank, |shop| shop.receive(&second, purpose)).unwrap());
+                assert_eq!(ending, Ending::Refused(Reason::SalePaid), "a copy took a second payment");
+            }
+        }
+    }
+}
+
 #[test]
 fn every_copy_writes_the_same_invoice_for_an_order_and_learns_that_it_is_paid() {
     let (mut bank, mut payer, mut lost) = world(0);

@@ -68,6 +68,8 @@ fn no_copy_withdraws_twice_for_one_order_and_each_can_take_back_its_rejected_pay
         }
         let copy = &mut successors(&mut bank, &disk, 1)[place];
         assert_eq!((copy.order(&mut bank, withdraw(600, "here")).unwrap(), bank.payouts.len()), (Standing::Melted, 1));
+        let withdrawals = copy.wallet.history().into_iter().filter(|event| event.2 == 600).map(|event| event.0);
+        assert_eq!(withdrawals.collect::<Vec<_>>(), [EventKind::Withdrawn]);
         bank.reject(0);
         assert_eq!([copy, &mut lost].map(|user| check_all(user, &mut bank).unwrap() + bank.fees), [1000; 2]);
     }
