@@ -50,6 +50,7 @@ pub fn obstacle(obstacle: &Obstacle, unit: &str) -> String {
         }
         Obstacle::Frozen => "the bank has frozen the token's coins".into(),
         Obstacle::LockTooLong => "the invoice's lock would last until the coins were about to expire".into(),
+        Obstacle::Unusable(why) => why.clone(),
         Obstacle::Bank(refusal) => format!("the bank refused: {refusal}"),
     }
 }

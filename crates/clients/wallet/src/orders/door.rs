@@ -2,8 +2,10 @@
 //!
 //! A swap is kept until its outcome is final. So the door lets in only coins whose swap the bank can answer.
 
+use super::purse::key_of;
 use super::{Error, Key, Order, Receive, Shop, ShortLock, Task};
 use crate::{LOCK_SECONDS_MAX, Lock, to_json};
+use std::collections::BTreeSet;
 use tallow_cashu::Hex;
 use tallow_cashu::limits::{ARRAY_ITEMS_MAX, BODY_BYTES_MAX, SECRET_BYTES_MAX, WITNESS_BYTES_MAX};
 use tallow_cashu::lock::{Condition, LOCKTIME_MARGIN, Signers, check_binding, is_condition};
@@ -31,6 +33,9 @@ fn check_sizes<'a>(mut coins: impl ExactSizeIterator<Item = (&'a String, &'a Opt
 impl Shop<'_> {
     pub(super) fn check_coins(&mut self, coins: &[Coin]) -> Result<(), Error> {
         check_sizes(coins.iter().map(|coin| (&coin.secret, &coin.witness)))?;
+        if coins.iter().map(key_of).collect::<BTreeSet<_>>().len() < coins.len() {
+            return Err(Error::Coins("it has a coin twice"));
+        }
         for coin in coins.iter().filter(|coin| !self.keysets()[coin.id].is_gone()).collect::<Vec<_>>() {
             let key = *self.keys(coin.id)?.keys.get(&coin.amount).ok_or(Error::Coins("no coin has such an amount"))?;
             let holds = |CoinDleq { e, s, r }| {

@@ -91,6 +91,25 @@ fn coins_worth_more_than_one_swap_can_hold_are_refreshed() {
     assert_eq!(rich.available(), 1 << 64);
 }
 
+#[test]
+fn an_invoice_whose_lock_cannot_be_made_stops_nothing_else() {
+    let (mut bank, mut payer, mut payee) = world(0);
+    let mut invoice = payee.wallet.invoice(21, None, Some(60)).unwrap();
+    invoice.lock.as_mut().unwrap().key = Hex([0; 33]);
+    let ending = closed(payer.order(&mut bank, |shop| shop.pay(&invoice)).unwrap());
+    assert!(matches!(ending, Ending::NotStarted(Obstacle::Unusable(_))), "{ending:?}");
+    payer.restart(&mut bank);
+    payer.send(&mut bank, 1000);
+}
+
+#[test]
+fn a_token_that_has_a_coin_twice_is_not_kept() {
+    let (mut bank, _, mut shop) = world(0);
+    let mut token = bank.issue(8);
+    token.coins.push(token.coins[0].clone());
+    assert!(matches!(shop.wallet.receive(&token), Err(Error::Coins(_))));
+}
+
 /// shop-2
 #[test]
 fn a_token_of_a_frozen_keyset_is_not_kept_and_holds_up_no_invoice() {
