@@ -39,7 +39,10 @@ struct Contents {
 impl Contents {
     fn read(archive: &Archive) -> Result<Option<Self>, Error> {
         let catalogue = archive.catalogue()?;
-        Ok(archive.summary(&catalogue.tip)?.map(|summary| Self { catalogue, summary }))
+        match archive.summary(&catalogue.tip)? {
+            None if catalogue.tip.state.mark.position > 0 => Err(Error::NoBooks),
+            summary => Ok(summary.map(|summary| Self { catalogue, summary })),
+        }
     }
 }
 

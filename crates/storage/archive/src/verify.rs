@@ -26,7 +26,12 @@ pub struct Verification {
 impl Verification {
     /// Whether a restore would get everything, and nothing is damaged.
     pub fn is_sound(&self) -> bool {
-        self.damage.is_empty() && self.restorable.covers(Slots::ALL)
+        self.damage.is_empty() && self.restorable.covers(Slots::ALL) && self.has_books()
+    }
+
+    /// Whether the books can be rebuilt as of the last entry.
+    pub fn has_books(&self) -> bool {
+        self.summary.as_ref().is_some_and(|summary| summary.history.head() == self.catalogue.tip.state.mark)
     }
 }
 
@@ -58,7 +63,10 @@ impl Archive {
         let last = found.catalogue.tip.number;
         // What is before that is being pruned, or was left by a writer that found itself shut out.
         let oldest = found.catalogue.needed().map_or(1, |(_, first)| first.max(1));
-        let Some(&first) = self.numbers(LOG, oldest..=last, End::Lowest)?.first() else { return Ok(last) };
+        let Some(&lowest) = self.numbers(LOG, oldest..=last, End::Lowest)?.first() else { return Ok(last) };
+        // Only bases allow a pruning. Without those, what is absent at the start is missing.
+        let first =
+            if found.catalogue.bases.is_empty() || found.catalogue.needed().is_some() { oldest } else { lowest };
         let (mut unbroken_after, mut before, mut books) = (first - 1, None, None);
         for start in (first..=last).step_by(OBJECTS_AT_ONCE) {
             let numbers = Vec::from_iter((start..=last).take(OBJECTS_AT_ONCE));

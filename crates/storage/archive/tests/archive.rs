@@ -4,7 +4,7 @@
 
 use proptest::prelude::*;
 use std::collections::BTreeSet;
-use tallow_archive::{Appended, Archive, Base, Chain, Condition, Error, Reader, SimBucket, Tip, TipState};
+use tallow_archive::{Appended, Archive, Base, Bucket, Chain, Condition, Error, Reader, SimBucket, Tip, TipState};
 use tallow_protocol::fixture::{self, claim, write};
 use tallow_protocol::message::peer::{LogEntry, Payload};
 use tallow_protocol::{Entry, Generation, History, Key, Kind, Ledger, Mark, NodeId, Slots, Summary, Term};
@@ -178,6 +178,20 @@ fn a_writer_that_is_resumed_after_its_next_name_was_pruned_is_told_so() {
         assert_eq!(bank.archive.append(&image, image.state.clone(), Vec::new(), None).unwrap(), Appended::Orphaned);
     }
     assert!(bank.archive.verify(|_| true, |_| {}).unwrap().is_sound());
+}
+
+#[test]
+fn verifying_names_a_missing_first_object_and_books_that_end_early() {
+    let mut bank = Bank::new();
+    bank.run(6);
+    let first = bank.bucket.names().into_iter().find(|name| name.ends_with("log/000000/000/001")).unwrap();
+    bank.bucket.remove(&first).unwrap();
+    let found = bank.archive.verify(|_| true, drop).unwrap();
+    assert_eq!((&found.damage[..], found.has_books()), (&["log/000000/000/001".to_owned()][..], true));
+    bank.base(Slots::ALL);
+    bank.damage("log/000000/000/006");
+    let found = bank.archive.verify(|_| true, drop).unwrap();
+    assert!(found.restorable.covers(Slots::ALL) && !found.has_books() && !found.is_sound());
 }
 
 #[test]

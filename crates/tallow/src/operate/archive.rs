@@ -38,30 +38,38 @@ pub fn verify(VerifyOptions { bank, json }: VerifyOptions) -> Result<ExitCode> {
     };
     let found = archive.verify(|chunk| tallow_store::is_sound_chunk(chunk), progress);
     let found = found.with_context(|| format!("cannot read {url}"))?;
-    let end = found.summary.as_ref().map(|it| (it.history.head().position, it.ledger.view.time));
+    let (state, damage) = (&found.catalogue.tip.state, &found.damage);
+    let end = (found.objects > 0 && found.catalogue.tip.number > 0).then_some((state.mark.position, state.time));
+    let books_position = found.summary.as_ref().map(|summary| summary.history.head().position);
     let restorable = 100.0 * f64::from(found.restorable.count()) / f64::from(Slots::ALL.count());
-    let (objects, bases, damage) = (found.objects, found.catalogue.bases.len(), &found.damage);
+    let (objects, bases) = (found.objects, found.catalogue.bases.len());
     if json {
         let (position, time) = end.unzip();
         print(json!({
-            "url": url, "sound": found.is_sound(), "position": position, "time": time, "objects": objects, "bases": bases,
-            "restorable_percent": restorable, "damage": damage,
+            "url": url, "sound": found.is_sound(), "position": position, "time": time, "books_position": books_position,
+            "objects": objects, "bases": bases, "restorable_percent": restorable, "damage": damage,
         }))?;
-    } else if let Some((position, time)) = end {
-        let time = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(time));
-        print(format_args!(
-            "{url} ends at position {position}, of {time}. It has {objects} sound objects, and {bases} bases."
-        ))?;
+    } else if end.is_none() && damage.is_empty() {
+        print(format_args!("{url} HOLDS NO LOG under this bank's key; check `url` and `key_number`."))?;
+    } else {
+        if let Some((position, time)) = end {
+            let time = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(time));
+            print(format_args!(
+                "{url} ends at position {position}, of {time}. It has {objects} sound objects, and {bases} bases."
+            ))?;
+        }
         damage.iter().take(NAMES_MAX).try_for_each(|name| print(format_args!("MISSING OR DAMAGED: {name}")))?;
         if damage.len() > NAMES_MAX {
             print(format_args!("So are {} more.", damage.len() - NAMES_MAX))?;
         }
-        print(match found.restorable.covers(Slots::ALL) {
-            true => "A restore would get every record up to there.".into(),
-            false => format!("A RESTORE COULD LACK RECORDS: only {restorable:.1}% of the keys have all of theirs."),
+        print(match (books_position, found.restorable.covers(Slots::ALL)) {
+            (None, _) => "NO RESTORE IS POSSIBLE, since no copy of the books is left.".into(),
+            (_, false) => format!(
+                "A RESTORE COULD LACK RECORDS: only {restorable:.1}% of the keys are sure to have all of theirs."
+            ),
+            (Some(at), _) if !found.has_books() => format!("A RESTORE WOULD HAVE THE BOOKS ONLY AS OF POSITION {at}."),
+            _ => "A restore would get the books and every record up to there.".into(),
         })?;
-    } else {
-        print(format_args!("{url} HOLDS NOTHING that this bank's key opens; check `url` and `key_number`."))?;
     }
     Ok(if found.is_sound() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
