@@ -47,7 +47,7 @@ pub use money::{EpochStatus, Money};
 pub use outage::ConfirmDisks;
 pub use permit::{Founder, FounderDisk, Permit, Refusal};
 pub use read_view::{ReadAnyView, ReadView};
-pub use recover::{Ending, Exposure, Recover, RecoverOptions, RecoveryReport, RivalHistory};
+pub use recover::{Ending, Exposure, LostKeyset, Recover, RecoverOptions, RecoveryReport, RivalHistory};
 pub use replace_sequencer::ReplaceSequencer;
 pub use resume_mints::{ReadHold, ResumeMints};
 pub use status::{ArchiveReport, Health, NodeStatus, Status, StatusReport, ZoneStatus};

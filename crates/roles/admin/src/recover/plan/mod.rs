@@ -9,6 +9,7 @@ mod lots;
 mod missed;
 mod sources;
 
+pub use amend::LostKeyset;
 pub(super) use amend::{describe, later_stages};
 pub use loss::Exposure;
 pub(super) use loss::{Books, Numbering};
@@ -35,6 +36,7 @@ pub(super) struct Plan {
     pub tails: Vec<NodeId>,
     /// What the other histories add to the books.
     pub bequest: Bequest,
+    pub lost_keysets: Vec<LostKeyset>,
     /// Removed nodes that are silent or cannot be used, and may have records that no source gets.
     pub missed: Vec<NodeId>,
     /// The whole folders from which sources take records.
@@ -150,6 +152,7 @@ pub(super) fn plan_unfenced(inventory: &Inventory, kept: Option<&KeptTails>) -> 
         lots: BTreeMap::new(),
         tails: Vec::new(),
         bequest,
+        lost_keysets: amend::lost_keysets(inventory, view),
         missed: Vec::new(),
         backups_used: Vec::new(),
         backups_damaged: Vec::new(),

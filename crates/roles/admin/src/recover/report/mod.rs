@@ -5,7 +5,7 @@ mod text;
 pub(super) use text::describe_unlisted;
 
 use super::choose::{Doubt, Rival};
-use super::plan::{Base, Exposure, Numbering, Plan, describe};
+use super::plan::{Base, Exposure, LostKeyset, Numbering, Plan, describe};
 use super::survey::{Known, Silent};
 use crate::{LostPayouts, Raised};
 use serde::Serialize;
@@ -61,6 +61,8 @@ pub struct RecoveryReport {
     pub is_running: bool,
     /// The other histories. The records that their holders have are kept.
     pub rivals: Vec<RivalHistory>,
+    /// Their keysets that cannot be kept, and whose coins the bank will refuse.
+    pub lost_keysets: Vec<LostKeyset>,
     /// The node that holds the end of the history that is kept.
     pub origin: String,
     /// The nodes that hold that history, or the start of it.
@@ -173,6 +175,7 @@ impl RecoveryReport {
             may_be_whole: plan.may_be_whole(),
             is_running: false,
             rivals: choice.others().map(rival).collect(),
+            lost_keysets: plan.lost_keysets.clone(),
             origin: known.name(choice.origin),
             followers: names(&mut choice.followers.iter()),
             position: choice.parent.history.head().position,
@@ -218,6 +221,7 @@ impl RecoveryReport {
         self.last_payout = self.last_payout.max(earlier.last_payout);
         add(&mut self.reasons, earlier.reasons);
         add(&mut self.rivals, earlier.rivals);
+        add(&mut self.lost_keysets, earlier.lost_keysets);
         add(&mut self.changes_kept, earlier.changes_kept);
         add(&mut self.missed, earlier.missed);
         add(&mut self.lost_payouts, earlier.lost_payouts);
@@ -232,6 +236,7 @@ impl RecoveryReport {
             may_be_whole: true,
             is_running: true,
             rivals: Vec::new(),
+            lost_keysets: Vec::new(),
             origin: leader,
             followers: Vec::new(),
             position: status.committed,

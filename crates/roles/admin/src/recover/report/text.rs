@@ -2,7 +2,7 @@
 
 use super::{Ending, RecoveryReport, RivalHistory};
 use crate::loss::{self, LostPayouts};
-use crate::recover::plan::Exposure;
+use crate::recover::plan::{Exposure, LostKeyset};
 use std::fmt;
 use tallow_cashu::amount::show;
 
@@ -64,6 +64,18 @@ impl RecoveryReport {
             _ if !self.rivals.is_empty() => "The bank is stopped, because its nodes hold more than one history.".into(),
             _ => "The bank is stopped, and some spends may be lost.".into(),
         }
+    }
+
+    /// The coins that a recovery strands.
+    fn warnings(&self) -> impl Iterator<Item = String> {
+        self.lost_keysets.iter().map(|LostKeyset { epoch, unspent }| {
+            format!(
+                "Another history opened a different keyset as epoch {epoch}, and only one can be kept. The recovered bank \
+                 refuses that keyset's coins, worth {}, so you must repay their holders yourself. Keep a copy of that \
+                 history's disks from before the recovery.",
+                show(*unspent, &self.unit)
+            )
+        })
     }
 
     /// The one thing to do next, if there is any.
@@ -176,7 +188,8 @@ impl fmt::Display for RecoveryReport {
             }
             _ => self.verdict().into_iter().chain(self.findings()).collect::<Vec<_>>(),
         };
-        let paragraphs = [self.opening()].into_iter().chain(self.advice()).chain([details.join("\n")]);
+        let paragraphs =
+            [self.opening()].into_iter().chain(self.warnings()).chain(self.advice()).chain([details.join("\n")]);
         f.write_str(&paragraphs.filter(|it| !it.is_empty()).collect::<Vec<_>>().join("\n\n"))
     }
 }

@@ -1,7 +1,8 @@
 //! What a source takes from other nodes before the new generation begins.
 
 use super::*;
-use tallow_protocol::{EpochState, Lot, Pooled};
+use crate::LostKeyset;
+use tallow_protocol::{Epoch, EpochState, Lot, Pooled};
 
 impl Bank {
     /// Each source that has something to take, with a donor, and the positions after and through which it reads a log.
@@ -171,6 +172,34 @@ fn an_epoch_that_any_donor_has_archived_is_archived() {
     let epochs = view.epochs.clone();
     bank.store_on(12, fork);
     assert_eq!((epochs[0].state, bank.plan().unwrap().view().epochs), (EpochState::Archived, epochs));
+}
+
+/// A bank in which one store's fork has coins worth 5 of its first epoch, under another seed.
+fn bank_with_a_foreign_keyset() -> (Bank, Epoch) {
+    let (mut bank, mut fork) = (Bank::new(20, 10), summary(2, 5, 9));
+    let epoch = &mut fork.ledger.view.epochs[0];
+    epoch.seed.0[0] ^= 1;
+    let epoch = *epoch;
+    let totals = fork.ledger.totals.entry(epoch.number).or_default();
+    totals.issued = totals.spent + 5;
+    bank.store_on(12, fork);
+    (bank, epoch)
+}
+
+/// pool-4
+#[test]
+fn a_keyset_that_cannot_be_kept_is_named_with_its_coins() {
+    let (bank, epoch) = bank_with_a_foreign_keyset();
+    assert_eq!(bank.plan().unwrap().lost_keysets, [LostKeyset { epoch: epoch.number, unspent: 5 }]);
+    assert_eq!(Bank::new(20, 10).plan().unwrap().lost_keysets, []);
+}
+
+#[test]
+#[ignore = "known bug: pool-4"]
+#[should_panic(expected = "its coins are stranded")]
+fn a_keyset_that_only_another_history_opened_is_kept() {
+    let (bank, epoch) = bank_with_a_foreign_keyset();
+    assert!(bank.plan().unwrap().view().epochs.iter().any(|it| it.seed == epoch.seed), "its coins are stranded");
 }
 
 #[test]
