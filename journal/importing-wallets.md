@@ -41,4 +41,4 @@ was moved to a new machine is a copy. The fixture `killed-pay-2` failed: a `pay`
 ## Tests
 
 `crates/tallow/tests/payments/upgrade.rs` opens wallets that each release wrote, killed at each write of `pay`, `receive`, `settle` and `restore`, and of `send` for 0.4.0. It also kills the import at each sync, and copies an old backup over an imported folder.
-No fixture has a swap that a freeze had shelved, or a take-back that was partly done, so those two conversions have been read and not run.
+No fixture has a swap that a freeze had shelved, or a take-back that was partly done, so those were tried once by hand: 0.4.0 was left in each state behind a proxy that dropped the swap, and again behind one that lost its reply. All four folders ended with the right outcome and balance.

@@ -19,3 +19,17 @@ A flag on every cleared token was the other way. The set needs no row for each s
 | A memo in CSV that begins as a formula | An apostrophe before it | Quotes alone do not stop a spreadsheet. Guarding every memo would spoil ordinary ones for programs. |
 
 A backup that is made of hard links now shares the database itself, so a command locks that file as well as the folder.
+
+## A long history
+
+`examples/fill.rs` gave a wallet a million paid sales, which is two million orders and 1,976 MiB. Commands on it and on a new wallet then took turns, 21 times each, against `tallow dev`. These are medians, from a development build on a 32-core machine
+with a load average over 100, so only the ratio means anything. redb's debug assertions were off.
+
+| Command | New: wall, CPU | A million sales: wall, CPU |
+|---|--:|--:|
+| `invoice --order` | 76 ms, 13.5 ms | 69 ms, 14.6 ms |
+| `receive --order` | 164 ms, 33.2 ms | 161 ms, 35.3 ms |
+| `send` | 131 ms, 29.4 ms | 131 ms, 31.7 ms |
+| `balance` | 74 ms, 14.4 ms | 72 ms, 15.5 ms |
+
+`history --csv` took 4.0 s. The first command after the filling took 2.3 s, since it read every new event for news to tell, as the first after an import does.
