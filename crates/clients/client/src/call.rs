@@ -46,8 +46,8 @@ pub enum Answer {
     OldKeysets(Vec<KeysetInfo>),
     /// One keyset.
     Keys(Keyset),
-    /// The time by which the bank opens locks, in seconds since 1970. `None` from a mint that has no such call.
-    Time(Option<u64>),
+    /// The time by which the bank opens locks, in seconds since 1970.
+    Time(u64),
     /// The same from a bank whose time is catching up, as it does after an outage.
     LaggingTime {
         /// The time by which it opens locks.
@@ -72,15 +72,6 @@ pub enum Answer {
 }
 
 impl Answer {
-    /// Whether it can only be from a bank that gives its time.
-    pub fn shows_a_clock(&self) -> bool {
-        match self {
-            Self::Time(Some(_)) | Self::LaggingTime { .. } | Self::OldTime(_) => true,
-            Self::Keysets(list) | Self::OldKeysets(list) => list.iter().any(|info| info.marks),
-            _ => false,
-        }
-    }
-
     /// Whether its gateway says that it may be cut off from the rest of the bank.
     pub fn is_old(&self) -> bool {
         matches!(self, Self::OldTime(_) | Self::OldKeysets(_))
@@ -126,11 +117,10 @@ impl Call {
                 _ => Answer::Keysets(keysets),
             }),
             Self::Keys(info) => read_keys(info, status, body).map(Answer::Keys),
-            Self::Time if status == 404 => Outcome::Cleared(Answer::Time(None)),
             Self::Time => read_plain(status, body).map(|clock| match clock {
                 Clock { time, current: false, .. } => Answer::OldTime(time),
                 Clock { time, lag: Some(lag), .. } => Answer::LaggingTime { time, lag },
-                Clock { time, .. } => Answer::Time(Some(time)),
+                Clock { time, .. } => Answer::Time(time),
             }),
             Self::Swap(request) => read_swap(request, status, body).map(Answer::Swap),
             Self::Status(request) => read_status(request, status, body).map(Answer::Status),

@@ -24,9 +24,6 @@ pub struct KeysetInfo {
     /// Whether the bank's time has passed `final_expiry`.
     #[serde(default)]
     pub expired: bool,
-    /// Whether the bank keeps a payee's mark on a plain coin. Releases up to 0.3.0 drop it.
-    #[serde(default)]
-    pub marks: bool,
 }
 
 /// A keyset with its public keys.

@@ -75,16 +75,7 @@ impl Bank {
         let final_expiry = Some(self.now + LIFE);
         let id = keyset_id(keys.clone(), "sat", self.fee_ppk, final_expiry);
         let (unit, input_fee_ppk) = ("sat".into(), self.fee_ppk);
-        let info = KeysetInfo {
-            id,
-            unit,
-            active: true,
-            input_fee_ppk,
-            final_expiry,
-            frozen: false,
-            expired: false,
-            marks: true,
-        };
+        let info = KeysetInfo { id, unit, active: true, input_fee_ppk, final_expiry, frozen: false, expired: false };
         self.keysets.iter_mut().for_each(|(keyset, _)| keyset.info.active = false);
         self.keysets.push((Keyset { info, keys }, secret));
     }
@@ -139,7 +130,7 @@ impl Bank {
                 };
                 Answer::Keysets(self.keysets.iter().enumerate().skip(self.archived).map(listed).collect())
             }
-            Call::Time => Answer::Time(Some(self.now)),
+            Call::Time => Answer::Time(self.now),
             Call::Keys(info) => Answer::Keys(self.keysets[self.index(info.id)].0.clone()),
             Call::Swap(request) => return self.swap(request, None).map(Answer::Swap),
             Call::Sales(request) => {

@@ -243,7 +243,7 @@ fn a_wallet_is_not_up_to_date_by_a_gateway_that_may_be_cut_off() {
         user.wallet.look_for_new_keysets();
         for Request { ticket, call, .. } in user.wallet.requests().unwrap() {
             let outcome = bank.answer(&call).map(|answer| match answer {
-                Answer::Time(Some(time)) if old == Some(Call::Time) => Answer::OldTime(time),
+                Answer::Time(time) if old == Some(Call::Time) => Answer::OldTime(time),
                 Answer::Keysets(list) if old == Some(Call::Keysets) => Answer::OldKeysets(list),
                 answer => answer,
             });

@@ -52,7 +52,7 @@ fn neither_a_late_reading_nor_that_of_a_cut_off_gateway_dates_a_lock() {
     payer.wallet.pay(&invoice).unwrap();
     let status = payer.wallet.requests().unwrap().remove(0);
     payer.wallet.handle(status.ticket, bank.answer(&status.call)).unwrap();
-    payer.wallet.handle(old.ticket, Outcome::Cleared(Answer::Time(Some(1)))).unwrap();
+    payer.wallet.handle(old.ticket, Outcome::Cleared(Answer::Time(1))).unwrap();
     let time = payer.wallet.requests().unwrap().remove(0);
     assert!(payer.wallet.handle(time.ticket, Outcome::Cleared(Answer::OldTime(1))).unwrap().is_some());
     assert_eq!(locktime(&payer.pay(&mut bank, &invoice).unwrap()), 900);
