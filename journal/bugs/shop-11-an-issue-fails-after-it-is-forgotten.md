@@ -13,10 +13,10 @@ Leaving the sync out would shorten that moment. But a power cut could then bring
 
 | Choice | Why |
 |---|---|
-| The name is keyed by a secret, in `treasury/naming.json` | Anybody can give a swap any name, so a plain hash of the id would let a stranger block an order. A secret taken from the treasury key each time would change with that key. |
-| The swap's secrets come from the present treasury key | A copy repeats the swap and gets the same token. Taken from the lasting secret, they would give a thief of the folder every later token. |
+| The name is a hash of the id, in a range that only the treasury may use | It must depend on nothing that a copy lacks: see [issue-2](issue-2-a-copy-with-a-new-key-issues-again.md). |
+| The swap's secrets come from the present treasury key | A copy repeats the swap and gets the same token. Taken from a lasting secret, they would give a thief of the folder every later token. |
 | The amount is not in the name | Another amount must be refused, not issued. |
 
-**Cost.** A file for each order, for ever. A copy that lacks the record, after the treasury key is replaced or the keyset archived, gives 3 and no token. A `treasury/` that is made anew has other names.
+**Cost.** A file for each order, for ever. A copy that lacks the record, after the treasury key is replaced or the keyset archived, gives 3 and no token.
 
 **Tests.** `an_order_is_issued_once_though_its_run_is_killed_at_any_sync_or_as_it_exits`, `an_order_keeps_its_token_and_its_amount_in_a_folder_that_has_gone_back`, `an_issue_whose_last_sync_fails_makes_its_money_once`.

@@ -3,6 +3,10 @@
 use crate::Hex;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest as _, Sha256};
+
+/// Only a swap of the treasury's notes may have a name that begins so. Such a name need not be secret.
+const TREASURY_PREFIX: &[u8; 12] = b"Tallow_Issue";
 
 /// Whoever knows it can use it up, so a payee derives it from a secret and tells only the bank.
 pub type SaleId = Hex<32>;
@@ -23,6 +27,17 @@ impl Sale {
     /// A name that never expires, and that the bank never forgets.
     pub fn lasting(name: SaleId) -> Self {
         Self { name, expiry: None }
+    }
+
+    /// The name under which the treasury issues the order with this id.
+    pub fn of_treasury(order: &str) -> Self {
+        let name = [&TREASURY_PREFIX[..], &Sha256::digest(order)].concat();
+        Self::lasting(Hex(*name.first_chunk().expect("a hash fills the rest")))
+    }
+
+    /// Whether only the treasury may use the name.
+    pub fn is_treasurys(&self) -> bool {
+        self.name.0.starts_with(TREASURY_PREFIX)
     }
 
     /// Whether it is too late at this time for a new swap.

@@ -1,6 +1,6 @@
 //! `tallow issue --order`: one token for each of the caller's ids, however often it is asked and whichever run dies.
 //!
-//! The swap has a name that follows from the id, and the bank lets only one swap have a name. So the money is made once even by
+//! The swap has a name that follows from the id alone, and the bank lets only one swap have a name. So the money is made once even by
 //! copies of `treasury/`. The swap's secrets follow from the id too, so such a copy repeats it and gets the same token.
 
 use super::{Issued, insist, issued_path, read, take_turn};
@@ -13,7 +13,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use tallow_cashu::amount::{Typed, show};
 use tallow_cashu::token::Coin;
-use tallow_cashu::{Code, Digest, Hex, SaleId};
+use tallow_cashu::{Code, Digest, Hex, Sale, SaleId};
 use tallow_client::{Failure, Keyset, Swap};
 use tallow_curve::schnorr::SecretKey;
 use tallow_setup::{BankFolder, write_atomically};
@@ -47,7 +47,7 @@ pub fn run(folder: &BankFolder, id: &str, amount: Typed) -> Result<ExitCode> {
     let unit = folder.plan()?.unit;
     let (amount, treasury, key) = (amount.in_unit(&unit)?, Treasury::open(folder)?, folder.treasury_key()?);
     let turn = take_turn(folder)?;
-    let name = hash(&[b"Tallow_IssueName_v1", &naming_secret(folder, &key)?.0, id.as_bytes()]);
+    let name = Sale::of_treasury(id).name;
     let path = folder.treasury_key_path().with_file_name("orders").join(format!("{name}.json"));
     let order = Order { folder, treasury, key, name, amount, path };
     let issued = match read::<Record>(&order.path)? {
@@ -131,18 +131,6 @@ impl Order<'_> {
         };
         Swap { sale: Some(self.name), ..Swap::issue(&self.key, id, self.amount, draw) }
     }
-}
-
-/// Anybody can give a swap any name, so a stranger must not be able to work one out from an order's id. The secret has a file,
-/// to outlast the treasury key, and starts from that key, so that copies from before the first order agree.
-fn naming_secret(folder: &BankFolder, key: &SecretKey) -> Result<Digest> {
-    let path = folder.treasury_key_path().with_file_name("naming.json");
-    if let Some(secret) = read(&path)? {
-        return Ok(secret);
-    }
-    let secret = secret_of(key, &hash(&[b"Tallow_IssueNaming_v1"]));
-    write_atomically(&path, &serde_json::to_vec(&secret)?)?;
-    Ok(secret)
 }
 
 /// Signing is deterministic, and nothing else has the key sign for these purposes.

@@ -4,6 +4,8 @@ use crate::bank::{Bank, TALLOW, copy_folder, exchange, read_token, tallow, until
 use crate::treasury::money;
 use std::fs;
 use std::process::Command;
+use tallow_cashu::{Code, Sale};
+use tallow_client::{Outcome, Swap, random};
 
 fn issue(bank: &Bank, amount: &str, order: &str) -> (Option<i32>, String) {
     let output = tallow(bank.dir(), &["issue", amount, "--order", order]);
@@ -62,8 +64,20 @@ fn an_order_keeps_its_token_and_its_amount_in_a_folder_that_has_gone_back() {
     check();
     bank.run(&["rotate", "treasury"]);
     check();
-    fs::remove_dir_all(treasury.join("orders")).unwrap();
-    assert_eq!(issue(&bank, "7", ORDER).0, Some(3));
+    // issue-2
+    fs::copy(treasury.join("key.json"), backup.join("key.json")).unwrap();
+    go_back();
+    assert_eq!(issue(&bank, "7", ORDER).0, Some(3), "the money was made twice");
     assert_eq!(money(&bank)["outstanding"], 7);
     assert_eq!(issue(&bank, "7", "").0, Some(2));
+}
+
+#[test]
+fn only_the_treasury_can_use_the_name_of_an_order() {
+    let bank = Bank::start(&[]);
+    let (client, keyset) = (bank.client(), bank.client().active_keyset().into_result().unwrap());
+    let swap = Swap::exchange(&bank.issue(1), keyset.info.id, 1, random);
+    let request = Swap { sale: Some(Sale::of_treasury("1001").name), ..swap }.request();
+    assert!(matches!(client.post::<()>("/v1/swap", &request), Outcome::Refused(it) if it.is(Code::Malformed)));
+    assert_eq!(issue(&bank, "7", "1001").0, Some(0));
 }

@@ -1,11 +1,23 @@
 //! The records of sales' names, and the query that looks them up.
 
+use super::deal::Deal;
 use super::survey::Survey;
 use super::{Known, Need, Progress, Setting, Stop, within_limit};
-use tallow_cashu::{Code, Denomination, Sale, SaleState, SalesRequest, SalesResponse};
+use tallow_cashu::{Backing, Code, Denomination, Refusal, Sale, SaleState, SalesRequest, SalesResponse};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
 use tallow_protocol::{Kind, SALE_LOOKUPS, Shelf, Table, Timestamp, Write, sale_epoch, sale_epochs};
+
+/// A stranger who guessed the id of one of the treasury's orders could otherwise use its name up.
+pub(super) fn check_name(deal: Deal) -> Result<(), Refusal> {
+    let has_note = || deal.inputs().iter().any(|input| matches!(input.backing, Backing::Note(_)));
+    match deal.sale() {
+        Some(sale) if sale.is_treasurys() && !has_note() => {
+            Err(Refusal::new(Code::Malformed, "only the treasury may give a swap this name"))
+        }
+        _ => Ok(()),
+    }
+}
 
 /// The record that says that the name is used.
 pub(super) fn write(sale: &Sale, known: &Known) -> Write {

@@ -53,6 +53,7 @@ enum Verified {
 
 impl Spend {
     pub fn start(deal: Deal, setting: &Setting) -> Result<(Self, Need), Stop> {
+        sales::check_name(deal)?;
         let (change, inputs) = (Change::of(deal, setting.known)?, deal.inputs());
         let mut names = terms::key_names(deal, change.as_ref().map_or(0, |change| change.amount), setting.known)?;
         names.extend(change.iter().flat_map(|change| &change.paid).map(|(_, name)| *name));
