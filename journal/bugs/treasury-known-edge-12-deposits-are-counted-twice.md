@@ -17,7 +17,7 @@ An archive keeps the records from being lost at all.
 
 **Two guards,** since an operator can resume before everything is sent. The correction goes no lower than the books were at the loss. And one that lowers what is owed changes only the figure: the leader's limit on mints stays as loose as it was, so a mistake holds up no honest mint.
 
-**Cost.** `resume-mints` reads the whole feed, 250 deposits a request, after it has ended the hold. A cancellation meanwhile makes it start again. Operators' certificates may now send requests to signers.
+**Cost.** `resume-mints` reads the whole feed, 250 deposits a request, after it has ended the hold. A cancellation meanwhile makes it start again. Operators' certificates may now ask signers for those sums, and for no other operation.
 
 **Limits.** Deposits of 0.1.0 are in no feed, so in a bank that it created the sum of deposits is never lowered. A hold that 0.4.0 made recorded no floor, and is not corrected.
 

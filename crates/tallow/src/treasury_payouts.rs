@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::PathBuf;
-use tallow_cashu::Code;
 use tallow_cashu::treasury::{DepositRequest, Gap, MeltQuote, Payout, PayoutPage};
+use tallow_cashu::{Code, Digest};
 use tallow_setup::{BankFolder, write_atomically};
 use tallow_wallet::{Failure, Refused};
 
@@ -71,7 +71,7 @@ impl<'a> Payouts<'a> {
 
     /// Prints a payout to be paid, unless this folder rejected it and the bank has lost that.
     fn print(&self, payout: &Payout) -> Result<()> {
-        if !self.is_noted(&payout.quote)? {
+        if !self.quote_path(&payout.quote).try_exists()? {
             return print_item(payout);
         }
         self.treasury.ask(|core| core.reject(payout.number, &payout.quote, true))?;
@@ -81,9 +81,10 @@ impl<'a> Payouts<'a> {
 
     pub fn reject(&self, number: u64, quote: Option<&MeltQuote>, again: bool) -> Result<()> {
         let quote = quote.cloned().map_or_else(|| self.quote_of(number), Ok)?;
-        let again = again || self.is_noted(&quote)?;
+        let numbered = self.notes.join(number.to_string()).join(quote.digest().to_string());
+        let again = again || numbered.try_exists()?;
         let request: DepositRequest = self.treasury.ask(|core| core.reject(number, &quote, again))?;
-        let paths = [self.quote_path(&quote), self.notes.join(number.to_string())];
+        let paths = [self.quote_path(&quote), numbered];
         paths.iter().try_for_each(|path| write_atomically(path, quote.to_string().as_bytes())).map_err(|error| {
             Failure::Unknown(format!("it is rejected, but that cannot be noted: {:#}", anyhow::Error::new(error)))
         })?;
@@ -101,9 +102,16 @@ impl<'a> Payouts<'a> {
         let listed = pages.flat_map(|page| [page.payouts, page.rejected]).flatten().filter(|it| it.number == number);
         let mut quotes: BTreeSet<_> = listed.map(|payout| payout.quote.to_string()).collect();
         let path = self.notes.join(number.to_string());
-        match fs::read_to_string(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            text => _ = quotes.insert(text.with_context(|| format!("cannot read {}", path.display()))?),
+        let notes = match fs::read_dir(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            notes => Some(notes.with_context(|| format!("cannot read {}", path.display()))?),
+        };
+        for note in notes.into_iter().flatten() {
+            let note = note?;
+            // Any other name is a write that is under way, or was interrupted.
+            if note.file_name().to_str().is_some_and(|name| name.parse::<Digest>().is_ok()) {
+                quotes.insert(fs::read_to_string(note.path())?);
+            }
         }
         match &Vec::from_iter(quotes)[..] {
             [] => Err(refusal(format!("no payout {number} is on file; if you have its quote, give it with --quote"))),
@@ -113,10 +121,6 @@ impl<'a> Payouts<'a> {
                 quotes.join("\n")
             ),
         }
-    }
-
-    fn is_noted(&self, quote: &MeltQuote) -> Result<bool> {
-        Ok(self.quote_path(quote).try_exists()?)
     }
 
     /// A quote can be too long for a file's name.

@@ -86,6 +86,7 @@ fn a_rejected_payout_goes_back_once_to_whoever_melted() {
     });
     assert!(printed.iter().all(|it| it.parse::<Value>().unwrap()["request"] == state["request"]), "{printed:?}");
     assert_eq!(figures(&bank, figure_names), [0, 100, 8, 0, 100]);
+    assert_eq!(status(&["2", "--quote", text(&request["quote"])]), Some(4), "another number passed for a retry");
     // Another copy of the folder has no note of it.
     std::fs::remove_dir_all(dir.join("treasury/rejected")).unwrap();
     assert_eq!(column(&listed(&bank, "payouts", 0), "number"), json!([2, 3]));
@@ -129,6 +130,8 @@ fn a_rejection_that_a_loss_took_is_sent_again_and_its_payout_is_never_offered() 
         "the hold",
         || matches!(send_mint(&rig, &refund(&kept), Duration::ZERO), Outcome::Unknown(why) if why.contains("books")),
     );
+    let mixed = tallow(rig.dir(), &["treasury", "reject", "2", "--quote", text(&kept["quote"])]);
+    assert_eq!(mixed.status.code(), Some(4), "another number passed for a retry");
     rig.run(&["resume-mints"]);
     assert_eq!([&kept, &lost, &kept].map(|it| try_mint(&rig, &refund(it))), [Ok(()), Ok(()), Err(20002)]);
     assert_eq!(get(&rig, "mint", &other["payment_preimage"])["state"], "UNPAID");

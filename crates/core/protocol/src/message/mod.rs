@@ -51,6 +51,8 @@ macro_rules! messages {
                 match self {
                     // A gateway faces the public, so it must not be able to stop the bank by making up a commit.
                     Self::ViewQuery(query) if from == Role::Gateway && query.seen != view::Seen::default() => false,
+                    // The sums of deposits are all that an operator asks of a signer this way.
+                    Self::Requests(requests) if from == Role::Admin && !requests.asks_only_sums() => false,
                     $(Self::$name(_) => matches!(from, $(Role::$from)|+) && matches!(to, $(Role::$to)|+),)*
                 }
             }

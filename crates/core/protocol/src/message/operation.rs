@@ -31,6 +31,14 @@ pub struct Requests {
     pub sent_after: Moment,
 }
 
+impl Requests {
+    /// Whether it asks for sums of deposits, and for nothing else.
+    pub(crate) fn asks_only_sums(&self) -> bool {
+        let is_sum = |it: &Operation| matches!(it, Operation::Treasury(call) if matches!(**call, treasury::Call::SumDeposits { .. }));
+        !self.start.is_empty() && self.start.iter().all(|(.., operation)| is_sum(operation))
+    }
+}
+
 /// When a signer sent a [`Pong`], by its own clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Moment {

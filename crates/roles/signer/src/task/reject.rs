@@ -15,41 +15,65 @@ use tallow_cashu::treasury::{self as api, DepositRequest, Rejected, Rejection};
 use tallow_protocol::message::operation::Doubt;
 use tallow_protocol::message::payouts::PayoutNumbers;
 use tallow_protocol::message::read::Answer;
+use tallow_protocol::payout_file::FiledPayout;
 use tallow_protocol::{Claim, PayoutStep, Position, deposits};
 
 pub(super) struct Reject {
     refund: DepositRequest,
     confirmed: Position,
-    /// Looks up the refund's [`Traces`], and then the melt's outputs in the books.
+    search: Option<(Box<PayoutNumbers>, PayoutSearch)>,
+    filing: Filing,
+    /// Follows the search. It looks up the refund's [`Traces`], and then the melt's outputs in the books.
     survey: Survey,
     trace_count: usize,
     /// The position of the view under whose treasury keys the signature was checked.
     checked_at: Position,
-    search: Option<(PayoutNumbers, PayoutSearch)>,
+}
+
+/// What the payouts on file say of an order's number and quote.
+#[derive(Clone, Copy, PartialEq)]
+enum Filing {
+    /// This history gave that payout that number.
+    Own,
+    /// Another history did, or the sender repeats a rejection after a loss, and is believed.
+    Elsewhere,
+    /// The payout with that number is not on file, so any record of the melt or of its refund will do.
+    Lacking,
+    Wrong,
 }
 
 impl Reject {
     pub fn start(order: &Rejection, setting: &Setting) -> Result<(Self, Need), Stop> {
         terms::positive(order.quote.amount)?;
-        let (known, confirmed) = (setting.known, setting.refreshed.expect("a rejection begins with a refresh"));
-        let refund = known.secrets.refund(&order.quote).request();
-        let mut lookups = Traces::lookups(&refund, known);
-        let trace_count = lookups.len();
-        lookups.extend(Booking::payout(&order.quote).lookups(known));
-        let (survey, need) = Survey::start(lookups, Some(confirmed));
-        Ok((Self { refund, confirmed, survey, trace_count, checked_at: 0, search: None }, need))
+        let confirmed = setting.refreshed.expect("a rejection begins with a refresh");
+        let refund = setting.known.secrets.refund(&order.quote).request();
+        let (search, survey, trace_count, checked_at) = Default::default();
+        let task = Self { refund, confirmed, search, filing: Filing::Wrong, survey, trace_count, checked_at };
+        Ok((task, Need::Feeds(confirmed)))
     }
 
     pub fn advance(&mut self, progress: Progress, order: &Rejection, setting: &Setting) -> Result<Need, Stop> {
         let known = setting.known;
         let attest = Need::Attest(smallvec![order.answer_digest(&self.refund)]);
         match progress {
-            Progress::Checked(results) => treasury::authorized(&results).map(|()| Need::Feeds(self.confirmed)),
             Progress::Feeds { payouts: feed, .. } => {
                 let (search, need) = PayoutSearch::start(&[order.number], &feed);
-                self.search = Some((*feed, search));
+                self.search = Some((feed, search));
                 Ok(need)
             }
+            progress if let Some((feed, search)) = &mut self.search => {
+                if let Some(need) = search.advance(progress)? {
+                    return Ok(need);
+                }
+                (self.filing, self.search) = (Filing::of(order, &search.finish(feed), feed), None);
+                let mut lookups = Traces::lookups(&self.refund, known);
+                self.trace_count = lookups.len();
+                lookups.extend(Booking::payout(&order.quote).lookups(known));
+                let need;
+                (self.survey, need) = Survey::start(lookups, Some(self.confirmed));
+                Ok(need)
+            }
+            Progress::Checked(results) => treasury::authorized(&results).and_then(|()| self.claim(order, known)),
             Progress::Claimed(Claimed::Committed) => Ok(attest),
             Progress::Claimed(Claimed::ReadAgain(_)) => Ok(Need::Refresh),
             Progress::Refreshed(position) => {
@@ -61,20 +85,10 @@ impl Reject {
             Progress::Attested(signatures) => {
                 Ok(treasury::reply(api::Answer::Rejected(Rejected { request: self.refund, signature: signatures[0] })))
             }
-            progress if let Some((feed, search)) = &mut self.search => {
-                if let Some(need) = search.advance(progress)? {
-                    return Ok(need);
-                }
-                let is_own = search.finish(feed).into_iter().find(|(it, _)| it.quote == order.quote).map(|(_, it)| it);
-                let may_lack_file = feed.has_loss() || order.number <= feed.forgotten;
-                let is_booked = self.survey.answers[self.trace_count..].iter().any(|it| matches!(it, Answer::Found(_)));
-                let is_melted = is_own.is_some() || may_lack_file && is_booked || order.again && feed.has_loss();
-                self.claim(order, is_melted, if is_own == Some(true) { order.number } else { 0 }, known)
-            }
             progress => {
                 let need = self.survey.advance(progress);
                 // A retry is recognised first, since it may have expired or its key may have been replaced.
-                if self.traces().is_listed {
+                if self.is_melted() && self.traces().is_listed {
                     return Ok(attest);
                 }
                 self.checked_at = known.position;
@@ -84,14 +98,23 @@ impl Reject {
         }
     }
 
+    /// Whether the order names a payout. A 200 says so of its number too.
+    fn is_melted(&self) -> bool {
+        match self.filing {
+            Filing::Own | Filing::Elsewhere => true,
+            Filing::Lacking => self.survey.answers.iter().any(|answer| matches!(answer, Answer::Found(_))),
+            Filing::Wrong => false,
+        }
+    }
+
     fn traces(&self) -> Traces {
         Traces::read(&self.refund, &self.survey.answers[..self.trace_count])
     }
 
-    fn claim(&self, order: &Rejection, is_melted: bool, number: u64, known: &Known) -> Result<Need, Stop> {
-        let is_paid = self.traces().is_paid;
+    fn claim(&self, order: &Rejection, known: &Known) -> Result<Need, Stop> {
+        let (is_paid, number) = (self.traces().is_paid, if self.filing == Filing::Own { order.number } else { 0 });
         // A refusal would have to be final, but another copy of this order could still meet the payout.
-        if !is_melted && !is_paid {
+        if !self.is_melted() {
             return Err(Doubt::NotPaid.into());
         }
         let [payment, request] = [order.quote.digest(), self.refund.digest()].map(|it| known.secrets.request_key(&it));
@@ -101,5 +124,19 @@ impl Reject {
         // Dating the claim no later than the check makes the leader send it back if the key has been replaced.
         let read_at = self.survey.absent_at.min(self.checked_at);
         Ok(Need::Claim(read_at, Claim { spend: Rejection::spend_id(&order.quote), writes, payout }))
+    }
+}
+
+impl Filing {
+    /// `filed` has the payouts of the order's number, and whether each is this history's.
+    fn of(order: &Rejection, filed: &[(FiledPayout, bool)], feed: &PayoutNumbers) -> Self {
+        let may_lack = order.number <= if feed.has_loss() { feed.last } else { feed.forgotten };
+        match filed.iter().find(|(payout, _)| payout.quote == order.quote) {
+            Some((_, true)) => Self::Own,
+            Some((_, false)) => Self::Elsewhere,
+            None if order.again && feed.has_loss() => Self::Elsewhere,
+            None if may_lack && filed.iter().all(|(_, is_own)| !is_own) => Self::Lacking,
+            None => Self::Wrong,
+        }
     }
 }
