@@ -13,6 +13,9 @@ Five rules, which `crates/clients/wallet/src/orders/mod.rs` states. The work on 
 time, and stops where it lacks an answer. So the only progress that is stored is a saved swap, and a restart needs no code of its own.
 Strays, probes, branching serials, claims, redirection, four of five kinds of counter, random outputs and their second swap are gone.
 
+It has as many lines as the files that it replaced, about 5,100, and also holds the database, shops, the history, deposits and withdrawals.
+The tests of the old guesses went with them, so earlier entries of this journal name some that are only in release 0.4.0.
+
 ## Choices
 
 | Question | Options | Chosen, and why |

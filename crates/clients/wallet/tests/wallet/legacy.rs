@@ -59,6 +59,23 @@ fn an_old_invoice_is_collected_on_its_own_outputs_so_that_its_payer_knows_the_sp
     assert_eq!([shop.available(), User::restore(&mut bank, 2, Origin::Current, 1).available()], [28; 2]);
 }
 
+/// stall-5
+#[test]
+fn a_restored_shop_finds_the_outputs_of_an_old_locked_invoice_and_is_paid_once() {
+    let (mut bank, _, mut lost) = world(0);
+    let (mut invoice, _) = old_invoice(&mut bank);
+    let (identity, key, seconds) = (lost.wallet.seed().identity(), bank.key(), 60u32);
+    let terms = (&invoice.mint, invoice.keyset, invoice.amount, &invoice.memo, invoice.outputs, key, seconds);
+    let signed = [&b"Tallow_Invoice_v1"[..], &borsh::to_vec(&terms).unwrap(), &invoice.nonce.unwrap().0].concat();
+    let signature = Hex(identity.sign(&<sha2::Sha256 as sha2::Digest>::digest(signed).into()));
+    invoice.lock = Some(tallow_wallet::Lock { key, seconds, payee: Hex(identity.public()), signature });
+    for ending in [cleared(21), Ending::Refused(Reason::SalePaid)] {
+        let mut shop = User::restore(&mut bank, 2, Origin::Current, 300);
+        shop.wallet.shop(|shop| shop.recall(&invoice)).unwrap();
+        assert_eq!((sell(&mut bank, &mut shop, &invoice), shop.available()), (ending, 21));
+    }
+}
+
 /// sale-6
 #[test]
 fn a_snapshot_takes_no_second_payment_after_an_earlier_release_took_the_first() {
