@@ -366,7 +366,13 @@ impl Observer {
                 }
             }
             Message::Span(span) if !span.items.is_empty() => {
-                let follow = &self.follows[&(to, span.attempt)];
+                let (follow, mut span) = (&self.follows[&(to, span.attempt)], span.clone());
+                // A log that an unfinished recovery took into its generation counts all that it kept as committed.
+                let has_begun = self.tree.branches.iter().any(|it| it.head().generation() == follow.seen.generation());
+                if follow.stream == BACKFILLING_STREAM && !has_begun && self.tree.holding(follow.seen).next().is_none()
+                {
+                    span.committed = span.after;
+                }
                 // A store that backfills knows only where its lot ends, which may be in a tail that never commits.
                 let known = match follow.stream {
                     BACKFILLING_STREAM if follow.seen.position > span.committed => span.stamp.mark,
