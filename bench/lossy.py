@@ -2,7 +2,7 @@
 """Loses packets between distant zones, or slows every disk's syncs, and reports how much of a steady load clears.
 
 It makes a network namespace of its own, so it needs root, `ip` and /dev/net/tun. Packets between zones pass a relay
-there. The fault begins in the sixth second of the load. It exits with 1 if under 90% clears from then on.
+there. The fault begins after 5 s of load. It exits with 1 if under 90% clears from 5 s after that.
 """
 
 import argparse
@@ -32,6 +32,7 @@ NEAR, FAR = "10.0.0.1", "10.1.0.1"
 TUNSETIFF, TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
 IPV4 = 0x45
 CALM_SECONDS = 5
+SETTLING_SECONDS = 5
 SHARE_MIN = 0.9
 
 
@@ -56,7 +57,7 @@ def start_relay(args: argparse.Namespace) -> Any:
     tun = os.open("/dev/net/tun", os.O_RDWR)
     fcntl.ioctl(tun, TUNSETIFF, struct.pack("16sH22x", b"far", TUN_WITHOUT_HEADER))
     setup = ["link set lo up", "link set far up txqueuelen 20000", f"address add {NEAR}/32 dev far"]
-    for line in [*setup, f"route add {FAR} dev far congctl {args.congestion}"]:
+    for line in [*setup, f"route add {FAR} dev far congctl lock {args.congestion}"]:
         subprocess.run(["ip", *line.split()], check=True)
     processes = multiprocessing.get_context("fork")
     loss = processes.RawValue("d", 0.0)
@@ -126,7 +127,7 @@ def main() -> int:
     parser.add_argument("--round-trip", type=float, default=60, help="between zones, in ms")
     parser.add_argument("--loss", type=float, default=2, help="the percentage of packets that is lost, each way")
     parser.add_argument("--sync", type=int, default=0, help="what is added to each sync, in ms")
-    parser.add_argument("--congestion", default="cubic", help="TCP's congestion control between zones")
+    parser.add_argument("--congestion", default="cubic", help="the only congestion control that is allowed between zones")
     parser.add_argument("--rate", type=int, default=10_000, help="wallet-shaped payments a second")
     parser.add_argument("--seconds", type=int, default=20, help="how long the fault lasts")
     args = parser.parse_args()
@@ -134,12 +135,13 @@ def main() -> int:
         return subprocess.call(["unshare", "--net", sys.executable, *sys.argv], env={**os.environ, "LOSSY_NAMESPACE": ""})
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
         seconds = measure(args, Path(folder))
-    faulty = seconds[CALM_SECONDS:]
-    share = sum(second["cleared"] for second in faulty) / sum(second["due"] for second in faulty)
+    # While the waits grow, more falls due than clears even if the bank keeps up.
+    settled = seconds[CALM_SECONDS + SETTLING_SECONDS :]
+    share = sum(second["cleared"] for second in settled) / sum(second["due"] for second in settled)
     print("cleared:", *(second["cleared"] for second in seconds))
     print("median, ms:", *(round(second["latency"]["p50_ms"]) for second in seconds))
     print("longest, ms:", *(round(second["latency"]["max_ms"]) for second in seconds))
-    print(f"{share:.0%} cleared, with {sum(second['failed'] for second in faulty)} errors")
+    print(f"{share:.0%} cleared, with {sum(second['failed'] for second in seconds)} errors")
     return int(share < SHARE_MIN)
 
 

@@ -30,6 +30,8 @@ pub(super) struct Floor {
     /// The bytes and the seconds of recent rounds.
     usual: (f64, f64),
     uneven_until: Duration,
+    /// The quickest commit of the term.
+    least: Option<Duration>,
 }
 
 #[derive(Debug)]
@@ -69,7 +71,11 @@ impl Floor {
             // While the queue lasts, no round is short enough to correct a floor that is too high.
             self.time /= 2;
         }
-        self.time = self.time.min(now - round.ends_with.1);
+        let took = now - round.ends_with.1;
+        if round.ends_with.0 <= committed {
+            self.least = Some(self.least.map_or(took, |least| least.min(took)));
+        }
+        self.time = self.time.max(self.least.unwrap_or_default()).min(took).min(FLOOR_MAX);
         self.usual = (MEMORY * self.usual.0 + bytes, MEMORY * self.usual.1 + seconds);
     }
 }
@@ -105,7 +111,7 @@ mod tests {
         let rounds = [(15, 5), (15, 1000), (3000, 1000), (6000, 2000), (600, 200), (15, 5)];
         assert_eq!(
             rounds.map(|(kilobytes, millis)| log.after(kilobytes, millis, false)),
-            [0, 1000, 1000, 1000, 200, 5]
+            [5, 1000, 1000, 1000, 200, 5]
         );
     }
 
@@ -114,8 +120,8 @@ mod tests {
         let mut log = Log::default();
         // The disk falls to a tenth of its rate, and its queue grows.
         let rounds = [(15, 5), (15, 50), (75, 250)];
-        assert_eq!(rounds.map(|(kilobytes, millis)| log.after(kilobytes, millis, false)), [0, 50, 0]);
-        assert_eq!(log.after(1, 1000, true), 0, "a leader that is short of processor time has no say");
+        assert_eq!(rounds.map(|(kilobytes, millis)| log.after(kilobytes, millis, false)), [5, 50, 5]);
+        assert_eq!(log.after(1, 1000, true), 5, "a leader that is short of processor time has no say");
     }
 
     #[test]

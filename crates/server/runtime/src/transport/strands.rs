@@ -1,8 +1,9 @@
 //! The TCP connections of one link, which are its strands.
 //!
 //! TCP takes each lost packet for congestion. With 2% lost and 60 ms of distance a connection carries about 200 KB a
-//! second, and the log needs many times that. An unprivileged process cannot count on choosing BBR, so a distant link
-//! that falls behind gets more connections. Any other has one. See `journal/lossy-links.md`.
+//! second, and the log needs many times that. BBR does not, and a distant link asks for it. But most hosts have not
+//! loaded it, and an unprivileged process cannot. So a distant link that falls behind gets more connections.
+//! Any other has one. See `journal/lossy-links.md`.
 
 use super::handshake::Session;
 use super::pieces::{self, Order, Partial};
@@ -51,6 +52,7 @@ impl Strands {
         let first = Strand::new(first);
         if is_distant {
             SockRef::from(first.socket()).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
+            _ = SockRef::from(first.socket()).set_tcp_congestion(b"bbr");
         }
         Ok(Self { strands: vec![first], is_distant, number: 0, order: Order::default() })
     }
