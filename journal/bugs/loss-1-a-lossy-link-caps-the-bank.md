@@ -6,7 +6,7 @@
 
 **Cause.** Each link was one TCP connection, under the host's congestion control. CUBIC takes every loss for congestion.
 
-**Fix.** A distant link that falls behind [takes more connections](../lossy-links.md), up to 64, and its bytes travel in numbered pieces.
+**Fix.** A distant link asks for BBR. One that still falls behind [takes more connections](../lossy-links.md), up to 64, and its bytes travel in numbered pieces.
 
 **Cost.** Eight bytes for each write. A widened link keeps its connections until it breaks, at about 100 KB of memory each, and takes more than one connection's share of a path that is really congested.
 
