@@ -127,12 +127,16 @@ def main() -> int:
     parser.add_argument("--round-trip", type=float, default=60, help="between zones, in ms")
     parser.add_argument("--loss", type=float, default=2, help="the percentage of packets that is lost, each way")
     parser.add_argument("--sync", type=int, default=0, help="what is added to each sync, in ms")
-    parser.add_argument("--congestion", default="cubic", help="the only congestion control that is allowed between zones")
+    parser.add_argument(
+        "--congestion", default="cubic", help="the only congestion control that is allowed between zones"
+    )
     parser.add_argument("--rate", type=int, default=10_000, help="wallet-shaped payments a second")
     parser.add_argument("--seconds", type=int, default=20, help="how long the fault lasts")
     args = parser.parse_args()
     if "LOSSY_NAMESPACE" not in os.environ:
-        return subprocess.call(["unshare", "--net", sys.executable, *sys.argv], env={**os.environ, "LOSSY_NAMESPACE": ""})
+        return subprocess.call(
+            ["unshare", "--net", sys.executable, *sys.argv], env={**os.environ, "LOSSY_NAMESPACE": ""}
+        )
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
         seconds = measure(args, Path(folder))
     # While the waits grow, more falls due than clears even if the bank keeps up.

@@ -61,7 +61,7 @@ Each row is the first run after the change, with the rows above it.
 | Fault | Cause | Change | Gain |
 |---|---|---|---|
 | Starved disks paused for 0.6 to 1 s | A whole batch counted, however long it had taken, so each was larger than the last | Work that took longer than the horizon counts in part | 1 s to 315 ms |
-| A starved leader got three times its room | When no gateway held anything, each was offered all that was spare | Shares go by the gateways that have lately had work | With the next, slow sequencers' worst share from 27 to 22%, but the median from 59 to 82 |
+| A starved leader got three times its room | When no gateway held anything, each was offered all that was spare | Shares go by the gateways that have lately had work | With the rows above and below, slow sequencers' median share from 59 to 82% |
 | Claims were judged twice | A barrier overtook the claims of its turn, and the signer took them for lost. 0.4.0 does this too. | Barriers follow claims | |
 | A cold start on 1 s syncs cleared 12 to 22% | Doubling once in two seconds is too slow | Until its work meets a queue, a signer trusts 3,000 payments for each second of floor | All cleared |
 | A false floor, with that trust, flooded a slow leader | A leader that is short of processor time has uneven rounds | It raises no floor, and a round is compared with the usual rate and not the last | Worst share from 22 to 61% |
