@@ -123,3 +123,13 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - What became of the leads about [sequencers](leads-sequencers.md), [vouching](leads-vouching.md), [recovery](leads-recovery.md), [the treasury](leads-treasury.md), [wallets](leads-wallet.md) and [overload](leads-overload.md)
 - [Checking the fixes, and the tests that changed for 0.4.0](checking-the-fixes.md)
 - [Where the documents of 0.3.0 disagreed](contradictions.md)
+
+## Towards 0.5.0
+
+- [Pooled recovery](pooling.md)
+- [The archive](archive.md)
+- [Payouts on file](payouts-on-file.md), [rejected payouts](rejected-payouts.md) and [change for melts](change-for-melts.md)
+- [Sales that expire](sales-that-expire.md)
+- The wallet's [core](wallet-core.md), its [commands](wallet-commands.md), and [importing old folders](importing-wallets.md)
+- [Elections at a distance](elections-at-a-distance.md)
+- [The seeds that failed after 0.4.0 was frozen](lost-seeds.md)
