@@ -8,6 +8,7 @@ there. The fault begins after 5 s of load. It exits with 1 if under 90% clears f
 import argparse
 import collections
 import contextlib
+import ctypes
 import fcntl
 import json
 import multiprocessing
@@ -36,7 +37,7 @@ SETTLING_SECONDS = 5
 SHARE_MIN = 0.9
 
 
-def relay(tun: int, delay: float, loss: Any) -> None:
+def relay(tun: int, delay: float, loss: ctypes.c_double) -> None:
     """Returns each packet after the delay with its addresses swapped, so that the far address leads back here."""
     os.set_blocking(tun, False)
     queue: collections.deque[tuple[float, bytes]] = collections.deque()
@@ -52,7 +53,7 @@ def relay(tun: int, delay: float, loss: Any) -> None:
             os.write(tun, queue.popleft()[1])
 
 
-def start_relay(args: argparse.Namespace) -> Any:
+def start_relay(args: argparse.Namespace) -> ctypes.c_double:
     """Returns the share of packets that it loses, which can be set."""
     tun = os.open("/dev/net/tun", os.O_RDWR)
     fcntl.ioctl(tun, TUNSETIFF, struct.pack("16sH22x", b"far", TUN_WITHOUT_HEADER))
@@ -60,7 +61,7 @@ def start_relay(args: argparse.Namespace) -> Any:
     for line in [*setup, f"route add {FAR} dev far congctl lock {args.congestion}"]:
         subprocess.run(["ip", *line.split()], check=True)
     processes = multiprocessing.get_context("fork")
-    loss = processes.RawValue("d", 0.0)
+    loss = processes.RawValue(ctypes.c_double, 0.0)
     processes.Process(target=relay, args=(tun, args.round_trip / 2000, loss), daemon=True).start()
     return loss
 

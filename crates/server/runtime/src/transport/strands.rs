@@ -9,7 +9,6 @@ use super::handshake::Session;
 use super::pieces::{self, Order, Partial};
 use super::{LinkError, Transport};
 use rustix::event::{PollFd, PollFlags, Timespec};
-use socket2::SockRef;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -51,8 +50,7 @@ impl Strands {
         let is_distant = first.handshake_time >= HANDSHAKE_DISTANT;
         let first = Strand::new(first);
         if is_distant {
-            SockRef::from(first.socket()).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
-            _ = SockRef::from(first.socket()).set_tcp_congestion(b"bbr");
+            first.tune(UNSENT_BYTES_MAX)?;
         }
         Ok(Self { strands: vec![first], is_distant, number: 0, order: Order::default() })
     }
@@ -74,7 +72,7 @@ impl Strands {
     pub fn add(&mut self, session: Session) -> io::Result<()> {
         self.strands.push(Strand::new(session));
         let ends = [&self.strands[0], &self.strands[self.count() - 1]];
-        ends.iter().try_for_each(|strand| SockRef::from(strand.socket()).set_tcp_notsent_lowat(PIECE_BYTES as u32))
+        ends.iter().try_for_each(|strand| strand.tune(PIECE_BYTES as u32))
     }
 
     pub fn check(&mut self, transport: &Transport) -> Result<(), LinkError> {
@@ -134,6 +132,19 @@ impl Strand {
 
     fn socket(&self) -> &TcpStream {
         self.session.socket()
+    }
+
+    /// Asks for BBR, which the host may not allow, and limits what the kernel holds unsent.
+    #[cfg(target_os = "linux")]
+    fn tune(&self, unsent_bytes_max: u32) -> io::Result<()> {
+        let socket = socket2::SockRef::from(self.socket());
+        _ = socket.set_tcp_congestion(b"bbr");
+        socket.set_tcp_notsent_lowat(unsent_bytes_max)
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn tune(&self, _: u32) -> io::Result<()> {
+        Ok(())
     }
 
     fn poll_flush(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
