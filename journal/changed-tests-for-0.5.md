@@ -1,0 +1,55 @@
+# Checking the tests that changed for 0.5
+
+A model that had written none of these changes reviewed them up to commit `36f82c5f`, **by reading alone**: it built and ran nothing. It read
+the diffs of the simulator's judges and of the market's errands, and those of the other tests named here. It compared the wallet's tests with the manual by
+their names and by searches. [The last such check](changed-tests.md) says why this is done.
+
+## Looser, and not justified
+
+| Change | Why | What would restore it |
+|---|---|---|
+| In the market, an interrupted `send` without a name is seen through, three times in four (`9b85c0f5`). | It was changed after six seeds got stuck. 0.4.0 passed with a user who just sent again. No command prints the token of such a payment, so a real user must settle it and send again, and the version before that commit did just that. | Drop the branch on `% 4`. If seeds then stick only because a commit takes more writes, scale `WRITES_MAX` by the measured writes of a payment, so that wallets die as often for each payment as in 0.4.0. Or give the wallet that command. |
+| A payer may say "back" of a token that was never handed over. | Seed 40's case is right, but the judge does not ask for its cause. A wallet that took new tokens back at once would pass. The final count still shows any lost money. | Accept it only if keysets expire in the run, and the payment's deadline has come by log time. |
+| No test reaches `Ending::Unproven`. | Five assertions of it went with `paid_once.rs`. Four paths still end so, and the manual promises "untraced" for a swap that had no answer until its keyset was archived. The market only forbids it. | A test each for a sale, a payment, a take-back and a withdrawal. |
+
+Smaller gaps: the mutant `StoreWindow` was refitted and not run, so nothing shows that it is still caught. No test was found for the wallet's `--ca` or `deposit --quote`.
+
+## Looser, because the promise changed
+
+| Change | Why it is right |
+|---|---|
+| The salvage judge asks nothing of a running node that is revoked or refused. Before, only such a log's records were excused. | [Its folder is read instead](../docs/recovery.md#folders-and-removed-nodes), and the judge holds a recovery to the folders that it was given. |
+| It excuses records of a term that was written twice unnoticed, a rotten disk's incomplete slots, and a tail that has a rival or a false proof against it. | Each is tied to that state. Otherwise it is stricter: it reads disks and not reports, demands the records of every history, and forbids invented outputs. |
+| Pooled spends count as lost for the crowd's judge, and a recovery that mixed histories counts as having foreign records. | They came from another history. The books are still exact for the log's own claims, and raises are left to the audit. |
+| The operator may recover for a store that keeps unpooled records. | A stop by design. It needs a loss, a fork or an earlier pooling, and the store's own alarm. |
+| A node whose syncs take over 16 ms is not well. | Slow jobs have the same bound, and ordinary seeds have no such syncs. But many spread seeds have them throughout, and so say little of whom a recovery must hear. |
+| Two clock tests allow log time to be 52 s behind, not 2. | It now [keeps to one slow clock](../docs/operating.md#time), so that no lock opens early. The allowance is that clock's error, and one test mends it and demands the old bound. |
+| An old release's melt is compared without `method` and `payment_preimage`. | Both are new. Every other byte is compared, and all bytes if the old answer had them. |
+| The tests of a resumed image and of a melt paid twice have an archive. | Both were expected failures. They show the fix only with an archive, and the first only for a spend that has reached it. Without one, both remain limits. |
+| The unit tests of flow no longer bound a visible queue at 30 ms. | The window that steered by it is gone. The bound on an unseen queue fell from 400 to 280 ms, and the store's test keeps its mean of 35 ms. |
+| A stalled signer gets 1 to 128 payments, not exactly 128. | The upper bound is the same, and the count may not grow. |
+
+## As strict
+
+- **A rescan carries on after a crash.** The command did so in 0.4.0 too, so the old user was wrong.
+- **An order that could not start is given again after 1 s.** It must still end, and a refusal by the bank fails the run. The rest of the market is stricter.
+- **The load's first fetch of keysets waits 2 s.** It comes before anything is measured, and 100 ms is one round trip now.
+- **The distance trials start at their distances.** They are new, and no bound moved. No trial now judges zones that move apart under load.
+- **The gateway's model signer and the store's test use the real flow control,** with the same bounds.
+- **The crowd's judge** gains checks of sales and rejections, and loses an excuse.
+
+## A new leader's inheritance
+
+A new leader used to send back every claim that was read before its term. It now rebuilds its predecessor's table from the log (`leader/inheritance.rs`).
+We found no double spend that this adds.
+
+| Attempt | What stops it |
+|---|---|
+| A rival committed under the old leader, or in a tail that the new one commits | The leader's whole log is committed before it starts. Every write after the floor is in the table, and earlier reads are sent back. |
+| A read from before a change of treasury keys, a rewind or a recovery | The floor stops there, as at every command but a step of time. |
+| A read on a generation that was given up | The signer's tasks die with their generation, and the leader refuses overruled marks. |
+| A read on a rolled-back or cloned history of the same generation | The claim carries a mark for each store, and the leader compares its hash. The floor is never below the first hash in memory. |
+
+The last now rests on marks alone, where a new term used to be a second guard. A signer keeps only each source's furthest mark. So a fork's mark is lost if its store
+is itself put back, and passes that mark on the other history while the claim waits, and no other source still shows the fork. A standing leader always had that gap, and it
+needs two histories that both commit unnoticed, which is [a stated limit](../docs/promises.md#what-cannot-be-detected). We saw no test that sends a fork's read to a leader that was elected after it.
