@@ -39,4 +39,7 @@ It costs a poll of each sequencer four times a commit, while commits take over 1
 **What is left.** In the one trace that we read afterwards, both signers had found the new leader within about 50 ms. It then committed only every 100 to 150 ms, and went on sending to the paused sequencer. We did not
 measure what that cost it. A bank that waits 300 ms without a fault has little room for an election and for a second judging of every claim in flight.
 
+**With [elections that follow measurement](../elections-at-a-distance.md),** seeds `0..16` had three misses at 3af9e717: 5, 7 and 15, with waits of 0.53 to 0.65 s. In the two traces that we read, there was a leader 10 and 48 ms
+after the first request for a pre-vote. Its first commits came 150 to 180 ms later, and then every 100 to 240 ms. So what is left is the leader's batches, and a time-out that its long turns have raised.
+
 `near_peak_the_loss_of_the_leaders_zone_costs_half_a_second_at_most`, in `crates/checks/sim/tests/starved.rs`, tries up to 80 seeds, and is expected to fail.
