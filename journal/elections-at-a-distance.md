@@ -62,3 +62,21 @@ source for a nearer one that had never answered.
 | Afterwards | As fast as before | The leader's own zone takes 3R, and others 2R as before |
 
 We built only the second. A signer changes its way only when a relayed poll is answered while the straight ones are not, so a leader that is merely slow is not sent its claims twice.
+
+## Results
+
+In the simulator, 300 fresh seeds of the three trials kept the bound: [the manual](../docs/sequencers.md#by-distance) has the table. The nearest came within 3% of it, at 100 ms, so there is no round trip to spare.
+
+Of the ordinary seeds with `--spread`, 7 of `0..200` were stuck on the old code at 064efb35: 27, 31, 45, 96, 97, 140 and 198. Three more failed only because the observer expected a quick sync of a slow disk. Afterwards
+one of `0..700` failed, 398, where the observer took the log of an unfinished recovery for committed. That is mended, but those conditions are not yet drawn without the flag.
+
+On real processes, killing the leader cost one election in 8 tries of 8 at 60 ms, and again at 100. Then twelve processes ran behind a delaying proxy at 120 payments a second, with five tries of each of eight faults. The machine's load
+average was 160 on 32 cores, and they had the lowest priority, so these figures neither show the bound nor refute it. A cell is the longest wait in ms: the median try, and the worst.
+
+| Round trip | Bound | No fault | Leader killed | Paused | Cut off | Cut from signers | From sequencers | Tries over the bound |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 2 | 162 | 156, 262 | 201, 487 | 252, 379 | 234, 422 | 553, 848 | 557, 811 | 32 of 40 |
+| 30 | 330 | 201, 301 | 410, 553 | 342, 668 | 565, 598 | 451, 639 | 578, 1,016 | 36 of 40 |
+| 100 | 750 | 348, 455 | 918, 1,147 | 852, 1,106 | 786, 1,139 | 831, 1,004 | 999, 1,450 | 28 of 39 |
+
+The faults of the leader's whole zone cost no more. The two partial cuts stand out at 2 ms, and should be timed again on a quiet machine.

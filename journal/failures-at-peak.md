@@ -94,3 +94,81 @@ A time-out below the silences would meet the bound only by deposing healthy lead
 
 Two designs are untried. A new leader could tell signers, who now poll for it, which would save about 7. Followers could keep the table of recent
 writes, so that a new leader need not have every claim read again, for perhaps 20. Neither closes the gap on these machines.
+
+## The tables of those runs
+
+`bench/faults.py` runs a bank's nodes on any hosts, strikes them on a timetable, and prints tables like these. Its `--help` has the steps. The load is
+wallet-shaped, with a status poll for every five payments. Every signature was checked, and the status of a hundredth of the coins.
+
+```sh
+tallow load soak --dir bank --shape wallet --polls 0.2 --audit 0.01 --http2 --connections 24 --streams 170 \
+    --rate 4166 --duration 370s --start-at "$START" --json g1.json    # twelve of these; then tallow load merge
+```
+
+A cell is the longest wait of any payment, in ms: the median of ten tries, and the worst. No payment went unanswered in any run with a fault.
+
+### The leader or its zone
+
+The machines were AMD EPYC virtual machines with IFMA, in three zones 2 ms apart. In each zone a sequencer had 2 cores, a store 4, a gateway 5, and two
+signers 6 and 5. The load was 50,000 a second, with a median wait of about 32 ms. Each fault lasted 2 s, and the next came 2 s later.
+
+| Fault | As it strikes | In 0.2.0 | Beside a store | As it ends | In 0.2.0 | Beside a store |
+|---|--:|--:|--:|--:|--:|--:|
+| None | 85, 103 | 126, 762 | 76, 242 | | | |
+| The leader is killed | 141, 190 | 230, 426 | 123, 170 | 108, 232 | 239, 2,073 | 92, 218 |
+| Paused | 220, 348 | 815, 2,425 | 288, 401 | 102, 135 | 269, 1,573 | 104, 167 |
+| Cut off | 232, 399 | 768, 1,073 | 262, 424 | 100, 133 | 305, 1,049 | 110, 166 |
+| Deaf | 221, 350 | 1,012, 1,311 | 263, 373 | 85, 144 | 420, 1,368 | 97, 145 |
+| Its zone is killed | 143, 194 | 273, 514 | 134, 196 | 135, 223 | 202, 373 | 134, 183 |
+| Paused | 285, 467 | 1,081, 1,335 * | 616, 1,114 * | 99, 336 | 723, 905 * | 359, 1,147 * |
+| Cut off | 303, 356 | 1,020, 2,376 * | 376, 717 * | 106, 173 | 311, 549 * | 188, 451 * |
+| Deaf | 449, 561 | 1,051, 2,359 | 390, 463 | 135, 272 | 471, 1,425 | 136, 354 |
+
+\* These came so soon after a killed zone that most clients were on one gateway. Under that timetable the first column was 555, 958 and 316, 627.
+
+Where the machines add little, the target is met. On 8 cores of one Xeon, with each host in a network namespace and 4,000 payments a second:
+
+| | Leader paused | Cut off | Deaf | Zone paused | Cut off |
+|---|--:|--:|--:|--:|--:|
+| As it strikes | 112, 116 | 113, 118 | 117, 126 | 124, 130 | 130, 135 |
+| As it ends | 20, 83 | 23, 36 | 14, 23 | 31, 44 | 22, 29 |
+
+### Any other node
+
+These had the same virtual machines and load, with one signer in each zone. Each fault lasted 1 s. 0.2.0 was not run.
+
+| As it strikes; as it ends | Killed | Paused | Cut off | Deaf |
+|---|--:|--:|--:|--:|
+| A follower | 75, 114; 90, 115 | 125, 234; 164, 299 | 125, 187; 120, 183 | 86, 201; 87, 146 |
+| A store | 76, 234; 83, 132 | 76, 101; 84, 139 | 91, 136; 114, 138 | 83, 156; 84, 132 |
+| A signer | 94, 143; 106, 154 | 129, 164; 98, 127 | 136, 145; 109, 145 | 117, 170; 91, 241 |
+| A gateway, whose clients ask another after 100 ms | 99, 134; 111, 266 | 187, 225; 109, 190 | 188, 225; 145, 234 | 184, 221; 115, 134 |
+
+| On that bank | Result |
+|---|---|
+| 90 faults in a row, drawn at random from all of the above | Every node caught up within 1.7 s of each fault's end. The longest wait was 799 ms. |
+| A zone and one more store are down for 75 s, and a sequencer is killed or rebooted | In four tries there was a leader 0.09 to 0.17 s after its start, and payments resumed. The backlog of its 1 s away took about 6 s to clear, with waits of up to 3.1 s. |
+
+### Slow nodes
+
+A cell is p99 in ms, for each second from 2 s after the node became slow: the median, and the worst. The target is to be within 10 ms of p99 with that
+node dead, and under 250 with slow syncs. On the virtual machines the generator did not hedge.
+
+| | 4,000 a second on one machine, three tries | With it dead | 50,000 a second on virtual machines, one try | With it dead |
+|---|--:|--:|--:|--:|
+| The leader runs a tenth of the time | 9, 15 | 10, 14 | 39, 54 | 48, 48 |
+| A follower does | 9, 13 | 10, 17 | 49, 52 | 37, 57 |
+| A store does | 9, 18 | 9, 16 | 44, 54 | 45, 84 |
+| A signer does | 9, 17 | 9, 15 | 61, 102 | 61, 69 |
+| Syncs take 100 ms more at both followers | 185, 202 | | **583, 1,024** | |
+| At the leader and a follower | 181, **420** | | 245, **578** | |
+
+Those runs of slow syncs predate today's [flow control](storms.md#slow-syncs-and-lossy-links), which has not been timed on these machines. A leader whose machine was
+given 60 ms of delay handed over after 1.2 to 1.3 s, in three tries at 5,000 a second.
+
+### Saturation
+
+Two banks shared six machines of 2 to 4 cores for ten minutes, one with its sequencers apart and one with them beside the stores and signers. Each was
+offered 10,000 a second, which was about all that the machines could do: p99 was 1.3 and 0.9 s, and the first left 1% unanswered for over its
+clients' 1 s of patience. Neither held an election. That build's followers each went by their own silences, not by the median. With the median, a bank on 8
+cores of one machine was offered about twice what it could clear for 200 s, and held none.
