@@ -359,21 +359,16 @@ fn a_damaged_file_costs_only_its_own_deal_and_an_old_password_is_not_published()
     assert_eq!(sent.out.parse::<Token>().unwrap().mint, "https://bank.example");
 }
 
-/// sale-6. The folder is a snapshot from before a sale that 0.3.0 made, on the invoice's outputs and under no name.
+/// sale-6. The folder is a snapshot from before a sale that 0.3.0 made under no name, and on other outputs than the
+/// invoice's, since their keyset had stopped issuing.
 #[test]
 fn a_snapshot_takes_no_second_payment_after_an_earlier_release_took_the_first() {
     let fixture = Fixture::open("0.3.0");
     let (shop, invoice) = (fixture.user("ordinary"), fixture.path("ordinary.invoice"));
     make_original(&shop);
-    let id = tallow_wallet::find_invoice(&fs::read_to_string(&invoice).unwrap()).unwrap().id();
-    let outputs = read_json(&shop.folder.join(format!("invoice-{id}.json")))["content"]["outputs"].take();
     let keyset = fixture.client.active_keyset().into_result().unwrap();
     let mut first: Token = fs::read_to_string(fixture.path("ordinary.token")).unwrap().parse().unwrap();
     first.resolve(&[keyset.info.id]).unwrap();
-    let sale =
-        Swap::new(first.coins.iter().map(|it| it.to_input()).collect(), serde_json::from_value(outputs).unwrap());
-    fixture.client.swap(&sale, &keyset).into_result().unwrap();
-
     assert!(
         Command::new(PROGRAM)
             .args(["rotate", "seed", "--dir", &fixture.path("bank")])
@@ -385,6 +380,9 @@ fn a_snapshot_takes_no_second_payment_after_an_earlier_release_took_the_first() 
     while fixture.client.active_keyset().into_result().unwrap().info.id == keyset.info.id {
         std::thread::sleep(std::time::Duration::from_millis(100));
     }
+    let keyset = fixture.client.active_keyset().into_result().unwrap();
+    fixture.client.swap(&Swap::exchange(&first.coins, keyset.info.id, 5, random), &keyset).into_result().unwrap();
+
     let second = issue(fixture.path("bank").as_ref(), 5);
     assert_eq!(shop.once(&["receive", &second, "--invoice", &invoice]).status, 3, "the invoice was paid twice");
     assert_eq!(fixture.user("bob").ok(&["receive", &second]), "cleared: 5 sat");
