@@ -38,6 +38,8 @@ These are the simulator's trials. A seed draws another run on each build, so onl
 | Starved sequencers: % of the best, and the longest pause | 89 to 98; 316 ms, in 6 seeds | 92 to 100; 401 ms, in 12 |
 | Sequencers four times as slow again (load-2): seeds that miss | 7 of 16 | **6 of 8**, on an earlier build. Its best was higher, and under overload both cleared about 220 a second. |
 
+The search went on to 282 trials of every kind, and **one missed**: in `tallow-sim 267 --load` at a23dc10a, starved stores cleared 89% of their best. It is not traced. The windows missed 2 of 30 starved trials.
+
 Rooms won on the first two rows. **They lose on pauses:** a full bank answers in larger batches, so the longest pause is up to twice as long.
 
 On real processes without IFMA, at 4,000 wallet-shaped payments a second with every sync at 1 s, 0.4.0 cleared about 100 a second in three runs. Rooms cleared all, with no 503, and the longest waits were 3.4, 3.3 and 4.3 s.
@@ -52,7 +54,7 @@ about **70%** of that.
 | 10,000 | 5.8, 5.4, 6.0 | 5.7, 5.9, 6.7 | 17, 9.2, 10 | 10, 10, 11 |
 | 20,000 | 9.0, 8.5, 8.6 | **9.3, 9.5, 10.3** | 39, 17, 17 | 18, 18, 19 |
 
-We have not found where that goes, nor timed the two changes apart.
+We have not found where that goes, nor timed the two changes apart. In one profile at 10,000 a second the new functions had under 1% of the samples.
 
 ## What went wrong on the way
 
