@@ -33,8 +33,9 @@ and that the core system must wait. This entry is about where the built design l
   synced (seed 9 with `--archive`). They now have a pool of their own.
 - **That a chain's first object shows that nothing was pruned.** A resumed writer can take that name again. A test of the orphaned writer found it.
 - **That records show a restore's progress.** A quiet bank writes an object a second with none in it, so `recover` would have given up on a long stretch of those.
-- **That the books could be repeated every 64 objects.** A tester (a model) removed one object of a young archive, and the books could be replayed only up to it. They are
-  now repeated every 4 objects unless they are large, and `verify-archive` says when they end early.
+- **That the books could be repeated every 64 objects.** A tester (a model) removed one object of a young archive, and the books could be replayed only up to it. Every 4
+  was no better ([hole-1](bugs/hole-1-records-past-the-books.md)), so every object now has them.
+- **That an archive could simply be left behind** ([keynum-1](bugs/keynum-1-an-abandoned-archive-is-restored.md)).
 - **That `SetArchive` could leave the view's version alone.** It conflicts with other changes of configuration, which would then have been stale for ever.
 
 ## What is assumed of S3

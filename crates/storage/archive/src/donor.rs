@@ -34,14 +34,17 @@ pub struct ArchiveDonor {
 struct Contents {
     catalogue: Catalogue,
     summary: Summary,
+    /// The last object that the summary accounts for. No record is taken from a later one: a melt would be spent, and its
+    /// payout in no books.
+    through: u64,
 }
 
 impl Contents {
     fn read(archive: &Archive) -> Result<Option<Self>, Error> {
         let catalogue = archive.catalogue()?;
-        match archive.summary(&catalogue.tip)? {
+        match archive.last_summary(&catalogue.tip)? {
             None if catalogue.tip.state.mark.position > 0 => Err(Error::NoBooks),
-            summary => Ok(summary.map(|summary| Self { catalogue, summary })),
+            summary => Ok(summary.map(|(through, summary)| Self { catalogue, summary, through })),
         }
     }
 }
@@ -50,7 +53,8 @@ impl ArchiveDonor {
     /// Reads the archive's books, unless it is empty.
     ///
     /// Every later failure goes to `report`, and holds the recovery up. So does an object that is damaged and that no other
-    /// makes up for, unless it `skips_damage`: the coins that were spent in it could be spent again.
+    /// makes up for, unless it `skips_damage`: the coins that were spent in it could be spent again. The
+    /// same goes for an archive that the bank has abandoned.
     pub fn open(
         archive: Archive,
         spawn: Spawn,
@@ -59,6 +63,9 @@ impl ArchiveDonor {
     ) -> Result<Option<Self>, Error> {
         let (closed, closing, parcels, report) = (Generation::default(), None, VecDeque::new(), Box::new(report));
         let contents = Contents::read(&archive)?;
+        if !skips_damage && contents.as_ref().is_some_and(|it| it.catalogue.tip.state.is_abandoned) {
+            return Err(Error::Abandoned);
+        }
         Ok(contents.map(|contents| Self { archive, spawn, contents, closed, closing, parcels, skips_damage, report }))
     }
 
@@ -114,17 +121,12 @@ impl Donor for ArchiveDonor {
     }
 
     fn holdings(&self) -> Holdings {
-        let Contents { catalogue, summary } = &self.contents;
+        let Contents { catalogue, summary, .. } = &self.contents;
         let state = &catalogue.tip.state;
         // After damage the books may end before the records do.
         let complete = if summary.history.head() == state.mark { catalogue.complete() } else { SlotSet::default() };
         let held = RecordHoldings::new(summary.clone(), complete);
-        Holdings::Records(Box::new(RecordHoldings {
-            written: state.mark,
-            touched: Slots::ALL.into(),
-            fence: state.fence,
-            ..held
-        }))
+        Holdings::Records(Box::new(RecordHoldings { touched: Slots::ALL.into(), fence: state.fence, ..held }))
     }
 
     fn close(&mut self, generation: Generation) -> bool {
@@ -146,9 +148,14 @@ impl Donor for ArchiveDonor {
     }
 
     fn read(&mut self, lot: &Lot, cursor: &[u8]) -> Option<Parcel> {
+        let Contents { catalogue, through, summary } = &self.contents;
+        if summary.history.head() != catalogue.tip.state.mark && !self.skips_damage {
+            (self.report)(&Error::Damaged(crate::log::name(through + 1)));
+            return None;
+        }
         // For an empty store a base is less to read than all of the log.
         let has = lot.after.filter(|mark| mark.position > 0);
-        let start = encode(&Reader::new(lot.slots, self.contents.catalogue.tip.number, has));
+        let start = encode(&Reader::new(lot.slots, self.contents.through, has));
         let index = self.fetch(if cursor.is_empty() { &start } else { cursor })?;
         let parcel = self.parcels[index].1.get()?.as_ref().map_err(&mut self.report).ok().cloned();
         self.parcels.remove(index);

@@ -40,6 +40,8 @@ pub struct TipState {
     pub fence: Generation,
     /// The chain that the next object may continue. There is none after damage, or before the first entry.
     pub chain: Option<Chain>,
+    /// Whether the bank has gone on without this archive. Any later object of the bank's takes that back.
+    pub is_abandoned: bool,
 }
 
 /// One object of the log.
@@ -53,7 +55,7 @@ pub struct LogObject {
     pub after: Mark,
     /// All are committed.
     pub entries: Vec<LogEntry>,
-    /// As of its last entry. Only some objects have one.
+    /// As of its last entry. Those that a leader writes while it catches up have none.
     pub summary: Option<Summary>,
 }
 
@@ -169,27 +171,44 @@ impl Archive {
         })
     }
 
+    /// Notes that the bank has gone on without this archive, so that no restore takes its end for the bank's.
+    pub fn abandon(&self) -> Result<(), Error> {
+        loop {
+            let tip = self.tip()?;
+            let state = TipState { is_abandoned: true, ..tip.state.clone() };
+            if tip.state.is_abandoned || matches!(self.append(&tip, state, Vec::new(), None)?, Appended::Done(_)) {
+                return Ok(());
+            }
+        }
+    }
+
     /// The outline and the books as of `tip`, or as near to it as damage allows. An empty archive has none.
     pub fn summary(&self, tip: &Tip) -> Result<Option<Summary>, Error> {
+        Ok(self.last_summary(tip)?.map(|(_, summary)| summary))
+    }
+
+    /// The same, with the last object that it accounts for.
+    pub(crate) fn last_summary(&self, tip: &Tip) -> Result<Option<(u64, Summary)>, Error> {
         let mut limit = tip.number;
-        let (from, mut summary) = loop {
+        let (mut through, mut summary) = loop {
             let Some((number, object)) = self.last_sound(limit)? else { return Ok(None) };
             match object.summary {
                 Some(summary) => break (number, summary),
                 None => limit = object.state.chain.map_or(number, |chain| chain.last_summary).min(number - 1),
             }
         };
-        let numbers = Vec::from_iter(from + 1..=tip.number);
+        let numbers = Vec::from_iter(through + 1..=tip.number);
         for numbers in numbers.chunks(crate::reader::OBJECTS_AT_ONCE) {
             for (&number, object) in numbers.iter().zip(self.read_log(numbers)?) {
                 match if_sound(object)? {
                     Some(LogObject { summary: Some(later), .. }) => summary = later,
                     Some(object) if object.after == summary.history.head() => object.apply_to(number, &mut summary)?,
-                    _ => {}
+                    _ => continue,
                 }
+                through = number;
             }
         }
-        Ok(Some(summary))
+        Ok(Some((through, summary)))
     }
 
     pub(crate) fn read_log(&self, numbers: &[u64]) -> Result<Vec<Result<LogObject, Error>>, Error> {

@@ -26,7 +26,10 @@ pub struct Verification {
 impl Verification {
     /// Whether a restore would get everything, and nothing is damaged.
     pub fn is_sound(&self) -> bool {
-        self.damage.is_empty() && self.restorable.covers(Slots::ALL) && self.has_books()
+        self.damage.is_empty()
+            && self.restorable.covers(Slots::ALL)
+            && self.has_books()
+            && !self.catalogue.tip.state.is_abandoned
     }
 
     /// Whether the books can be rebuilt as of the last entry.

@@ -4,10 +4,14 @@
 
 use proptest::prelude::*;
 use std::collections::BTreeSet;
-use tallow_archive::{Appended, Archive, Base, Bucket, Chain, Condition, Error, Reader, SimBucket, Tip, TipState};
+use tallow_archive::{
+    Appended, Archive, ArchiveDonor, Base, Bucket, Chain, Condition, Error, Reader, SimBucket, Tip, TipState,
+};
 use tallow_protocol::fixture::{self, claim, write};
 use tallow_protocol::message::peer::{LogEntry, Payload};
+use tallow_protocol::message::recover::{Donor, Parcel};
 use tallow_protocol::{Entry, Generation, History, Key, Kind, Ledger, Mark, NodeId, Slots, Summary, Term};
+use tallow_protocol::{Lot, Route};
 
 const HALVES: [Slots; 2] = [Slots { first: 0, last: 0x7fff }, Slots { first: 0x8000, last: 0xffff }];
 
@@ -192,6 +196,37 @@ fn verifying_names_a_missing_first_object_and_books_that_end_early() {
     bank.damage("log/000000/000/006");
     let found = bank.archive.verify(|_| true, drop).unwrap();
     assert!(found.restorable.covers(Slots::ALL) && !found.has_books() && !found.is_sound());
+}
+
+/// hole-1
+#[test]
+fn a_restore_takes_no_record_that_its_books_cannot_account_for() {
+    let mut bank = Bank::new();
+    bank.run(3);
+    let counted = bank.keys.clone();
+    bank.run(3);
+    bank.damage("log/000000/000/006");
+    let restored = |skips_damage| {
+        let mut donor = ArchiveDonor::open(bank.archive.clone(), |call| call(), skips_damage, |_| {}).unwrap().unwrap();
+        let (donor_id, head, origins) = (NodeId(0), Mark::default(), Vec::new());
+        let lot = Lot {
+            donor: donor_id,
+            route: Route::Command,
+            slots: Slots::ALL,
+            after: None,
+            head,
+            origins,
+            with_feeds: true,
+        };
+        let (mut keys, mut next) = (BTreeSet::new(), Some(bytes::Bytes::new()));
+        while let Some(cursor) = next.as_deref() {
+            let Parcel { records, next: following, .. } = donor.read(&lot, cursor)?;
+            keys.extend(records.iter().map(|record| record.key));
+            next = following;
+        }
+        Some(keys)
+    };
+    assert_eq!([false, true].map(restored), [None, Some(counted)]);
 }
 
 #[test]

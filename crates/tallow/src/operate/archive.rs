@@ -63,6 +63,7 @@ pub fn verify(VerifyOptions { bank, json }: VerifyOptions) -> Result<ExitCode> {
             print(format_args!("So are {} more.", damage.len() - NAMES_MAX))?;
         }
         print(match (books_position, found.restorable.covers(Slots::ALL)) {
+            _ if state.is_abandoned => format!("IT IS OUT OF DATE: {}.", Error::Abandoned),
             (None, _) => "NO RESTORE IS POSSIBLE, since no copy of the books is left.".into(),
             (_, false) => format!(
                 "A RESTORE COULD LACK RECORDS: only {restorable:.1}% of the keys are sure to have all of theirs."
@@ -81,7 +82,9 @@ pub struct Trouble(Rc<RefCell<Option<String>>>);
 impl Trouble {
     fn note(&self, error: &Error) {
         let advice = match error {
-            Error::Damaged(_) => "put a sound copy back, or give up the spends in it with --skip-damaged-objects",
+            Error::Damaged(_) => {
+                "put a sound copy back, or give up the spends that depend on it with --skip-damaged-objects"
+            }
             _ => "trying again",
         };
         if self.0.replace(Some(format!("the archive: {error}; {advice}"))).is_none() {
@@ -179,6 +182,15 @@ impl Change {
         if self.is_needed() {
             print("Now copy machines/ to the machines; each node takes up the change of archive by itself.")?;
             operator.run(SetArchive(self.new.as_ref().map(Archive::fingerprint)))?;
+        }
+        if let Err(error) = operator.folder.abandon_former_archive() {
+            eprintln!(
+                "warning: the old archive does not say that the bank has left it: {error}\nA restore from an old bank.toml would \
+                 lose all that follows. Run this again, or delete that archive and that file."
+            );
+        }
+        if self.is_needed() {
+            print("Back up bank.toml again, since a restore finds the archive by it.")?;
         }
         Ok(())
     }

@@ -51,7 +51,7 @@ pub struct Options {
     without: Vec<String>,
     // There is no gain to measure. It is off since the coins that were spent in those objects can then be spent again, so
     // turn it on only if no sound copy of them can be put back. See journal/archive.md.
-    /// Go on although objects of the archive are missing or damaged; `tallow verify-archive` names them
+    /// Go on although objects of the archive are missing or damaged, or the bank has abandoned it; see `tallow verify-archive`
     #[arg(long, requires = "accept_loss")]
     skip_damaged_objects: bool,
     /// Print JSON

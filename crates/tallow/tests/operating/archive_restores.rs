@@ -168,6 +168,31 @@ fn no_loss_is_accepted_past_an_archive_that_is_out_of_reach_or_damaged_unless_th
     paid.still_stands(&rig.gateways());
 }
 
+/// keynum-1
+#[test]
+fn a_restore_from_an_old_plan_refuses_the_archive_that_the_bank_has_left() {
+    let (place, bank) = (Place::new(), Bank::start(&["--no-restart"]));
+    bank.edit_plan(|plan| format!("{plan}\n[archive]\nurl = {:?}\n", place.url()));
+    bank.run(&["apply"]);
+    bank.edit_plan(|plan| plan + "key_number = 2\n");
+    bank.run(&["apply"]);
+    let mut rig = Rig::take_over(bank);
+    let paid = Paid::new(&rig.client(), rig.issue(1));
+    await_archived(&rig);
+    rig.erase("all");
+    rig.edit_plan(|plan| plan.replace("key_number = 2", "key_number = 1"));
+    rig.run(&["bundles"]);
+    rig.start("all");
+    fail(rig.dir(), &["recover", "--accept-loss=0"], "the bank went on without this archive");
+    assert_eq!(verification(&rig)["sound"], false);
+    rig.end("all", Signal::KILL);
+    rig.edit_plan(|plan| plan.replace("key_number = 1", "key_number = 2"));
+    rig.run(&["bundles"]);
+    rig.start("all");
+    restore(rig.dir());
+    paid.still_stands(&rig.gateways());
+}
+
 /// A bank that is not for trials, on ports of its own.
 struct Region {
     nodes: Vec<Process>,

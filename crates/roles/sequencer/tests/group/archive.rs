@@ -166,6 +166,19 @@ fn after_damage_to_its_last_object_the_archive_begins_again() {
     assert!(bucket.archive().verify(|_| true, |_| {}).unwrap().restorable.covers(Slots::ALL));
 }
 
+/// hole-1
+#[test]
+fn damage_to_one_object_leaves_the_books_as_of_the_last() {
+    let (mut rig, bucket) = bank(13);
+    for n in 0..8 {
+        rig.commit(n..n + 1);
+        assert_eq!(is_archived(&mut rig, 500), Some(true));
+        let damaged = bucket.undamaged();
+        damaged.damage(bucket.names().iter().filter(|name| name.contains("/log/")).nth_back(1).unwrap(), 30);
+        assert!(damaged.archive().verify(|_| true, drop).unwrap().has_books(), "after deposit {n}");
+    }
+}
+
 #[test]
 fn a_leader_whose_bundle_lacks_the_archive_keeps_the_core_system_waiting() {
     let (mut rig, _) = bank(8);
