@@ -181,7 +181,7 @@ fn payer_is_right(payment: &Payment, report: &Report, spends: &Spends, world: &W
             };
             finding(report, world) == Some(right)
         }
-        // A token that is past its deadline when the bank's answer comes is taken back before anybody sees it.
+        // If it has no token, its deadline was checked when this was said.
         Ending::Back { amount } => {
             let is_back = |(token, _): &(_, _)| spends.is_taken_by(payment.payer, token);
             payment.token.as_ref().is_none_or(is_back) && amount == payment.amount.into()

@@ -42,6 +42,9 @@ impl Market {
                 if ending == Ending::MadeByCopy {
                     self.check_made_by_copy(index, key, world)?;
                 }
+                if matches!(ending, Ending::Back { .. }) {
+                    self.check_unseen_token(index, key, world)?;
+                }
                 let evidence = self.read(user, |shop| shop.evidence(key))?;
                 self.report(index, true, ending, evidence, world)?;
             }
@@ -94,6 +97,19 @@ impl Market {
 
     fn sales_of(&mut self, user: usize, key: Key) -> Result<[Option<tallow_wallet::Id>; 2], Violation> {
         self.received(user, key).map(|receive| [receive.invoice, receive.order])
+    }
+
+    /// A token may come back before its payer has seen it only if the last tenth of its life has begun.
+    fn check_unseen_token(&mut self, index: usize, key: Key, world: &World) -> Result<(), Violation> {
+        if self.payments[index].token.is_some() || self.payments[index].is_forgotten {
+            return Ok(());
+        }
+        let token = self.read(self.payments[index].payer, |shop| shop.token(key))?;
+        let (schedule, now) = (world.setup.schedule, world.log().view().time.max(world.wall_clock().as_secs()));
+        let tenth = (schedule.active + schedule.spendable).div_ceil(10);
+        let is_overdue = self.has_expiry && token.is_some_and(|token| self.expiries[&token.coins[0].id] <= now + tenth);
+        require!(is_overdue, WrongAnswer, "payment {index} is back before its deadline, and its token was never shown");
+        Ok(())
     }
 
     /// A payer may say so only if another of its wallets made a token for that payment, and one that it cannot make again.

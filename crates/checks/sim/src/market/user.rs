@@ -13,8 +13,8 @@ use tallow_disk::SimDisk;
 use tallow_wallet::orders::{Balance, Error, MAIN, Settings, Shop, Ticket, Wallet};
 use tallow_wallet::{Origin, Seed};
 
-/// A wallet dies within this many writes of starting. A payment takes about 50.
-const WRITES_MAX: u64 = 600;
+/// A wallet dies within this many writes of starting. A payment takes about 75.
+const WRITES_MAX: u64 = 900;
 
 /// What a wallet showed when its user last looked.
 #[derive(Default)]

@@ -34,6 +34,9 @@ fn reason(reason: &Reason) -> String {
         Reason::InvoiceLapsed => "the invoice has lapsed, and the token stays its payer's; write a new invoice".into(),
         Reason::OtherTerms => "this order's id has been used with other terms".into(),
         Reason::Expired => "the coins have expired".into(),
+        Reason::Minted => {
+            "its quote has been minted already, by a copy of this wallet or by somebody else who knew it".into()
+        }
         Reason::Cancelled => "the bank has cancelled the deposit".into(),
         Reason::Bank(refusal) => refusal.to_string(),
     }

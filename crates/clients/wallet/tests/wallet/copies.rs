@@ -209,6 +209,34 @@ fn a_snapshot_does_not_take_other_moneys_signatures_for_a_sale() {
     );
 }
 
+/// stub-1: here the lost self has bought the very outputs, under the sale's name, with another token.
+#[test]
+fn signed_outputs_prove_nothing_of_a_token_whose_keyset_is_archived() {
+    for is_settling in [false, true] {
+        let (mut bank, mut lost, _) = world(0);
+        let (payment, own) = lost.send(&mut bank, 21);
+        let token = bank.issue(21);
+        bank.now += LIFE / 3;
+        bank.rotate();
+        lost.restart(&mut bank);
+        let (invoice, mut snapshot) = (lost.wallet.invoice(21, None, None).unwrap(), lost.copy(&mut bank));
+        let key = match is_settling {
+            true => snapshot.wallet.settle(payment).map(|()| payment),
+            false => snapshot.wallet.receive_for(&token, invoice.id()),
+        };
+        snapshot.next_swap(&mut bank);
+        lost.wallet.receive_for(&bank.issue(21), invoice.id()).unwrap();
+        lost.work(&mut bank).unwrap();
+        User::create(&mut bank, 3).receive(&mut bank, &own).unwrap();
+        (bank.now, bank.archived) = (LIFE + 2, 1);
+        snapshot.restart(&mut bank);
+        assert_eq!(
+            (closed(snapshot.finish(&mut bank, key.unwrap()).unwrap()), snapshot.available()),
+            (Ending::Unproven, 21)
+        );
+    }
+}
+
 /// till-5
 #[test]
 fn a_thief_gains_nothing_by_a_mark_that_it_has_seen() {

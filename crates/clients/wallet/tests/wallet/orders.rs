@@ -59,6 +59,58 @@ fn a_token_that_pays_an_order_and_another_invoice_leaves_neither_open_in_any_cop
 }
 
 #[test]
+#[ignore = "known bug: sale-8"]
+#[should_panic(expected = "two copies each took a token for one order")]
+fn copies_that_know_a_sale_by_different_names_do_not_both_take_a_token_at_once() {
+    let (mut bank, _, mut shop) = world(0);
+    let mut snapshot = shop.copy(&mut bank);
+    let invoice = shop.wallet.shop(|shop| shop.invoice(Some(&name("a")), 21, None, None)).unwrap();
+    let [first, second] = [(); 2].map(|()| Token { memo: Some(format!("invoice {}", invoice.id())), ..bank.issue(21) });
+    // The two then use different counters, and so do not collide.
+    shop.wallet.receive(&hostile::forgery(bank.issue(1023), 0)).unwrap();
+    let held_up = shop.next_swap(&mut bank);
+    let key = snapshot.wallet.receive(&second).unwrap();
+    snapshot.next_swap(&mut bank);
+    let sale = shop.wallet.receive(&first).unwrap();
+    shop.work_but_for(&mut bank, &held_up);
+    assert_eq!(shop.wallet.standing(sale).unwrap(), Some(Standing::Ended(cleared(21))));
+    assert!(
+        closed(snapshot.finish(&mut bank, key).unwrap()) != cleared(21),
+        "two copies each took a token for one order"
+    );
+}
+
+#[test]
+#[ignore = "known bug: sale-8"]
+#[should_panic(expected = "an order was paid again with another amount")]
+fn an_order_that_a_copy_knew_only_by_a_memo_is_not_paid_again_with_another_amount() {
+    let (mut bank, _, mut lost) = world(0);
+    let invoice = lost.wallet.shop(|shop| shop.invoice(Some(&name("a")), 21, None, None)).unwrap();
+    let [first, second] = [Token { memo: Some(format!("invoice {}", invoice.id())), ..bank.issue(21) }, bank.issue(22)];
+    assert_eq!(User::restore(&mut bank, 2, Origin::Current, 300).receive(&mut bank, &first).unwrap(), cleared(21));
+    let mut shop = User::restore(&mut bank, 2, Origin::Current, 300);
+    assert!(
+        receive(&mut bank, &mut shop, &second, "a").unwrap() != cleared(22),
+        "an order was paid again with another amount"
+    );
+}
+
+#[test]
+#[ignore = "known bug: sale-9"]
+#[should_panic(expected = "the invoice was paid again")]
+fn an_invoice_is_guarded_though_the_folder_is_lost_before_the_swap_that_names_it() {
+    let (mut bank, _, mut lost) = world(0);
+    let invoice = lost.wallet.invoice(12, None, None).unwrap();
+    let (disk, [first, second]) = (lost.copy_of_disk(), [(); 2].map(|()| bank.issue(12)));
+    lost.wallet.shop(|shop| shop.receive(&first, For::Both(&name("d"), invoice.id()))).unwrap();
+    let swap = lost.next_swap(&mut bank);
+    assert!(matches!(bank.answer(&swap.call), Outcome::Cleared(_)));
+    let standing =
+        User::open(&mut bank, disk).order(&mut bank, |shop| shop.receive(&second, For::Invoice(invoice.id())));
+    assert!(closed(standing.unwrap()) != cleared(12), "the invoice was paid again");
+}
+
+#[test]
 fn every_copy_writes_the_same_invoice_for_an_order_and_learns_that_it_is_paid() {
     let (mut bank, mut payer, mut lost) = world(0);
     let disk = lost.copy_of_disk();

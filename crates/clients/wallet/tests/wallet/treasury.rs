@@ -75,6 +75,42 @@ fn no_copy_withdraws_twice_for_one_order_and_each_can_take_back_its_rejected_pay
     }
 }
 
+/// withdraw-1
+#[test]
+fn a_destination_that_the_bank_would_refuse_starts_nothing() {
+    let (mut bank, mut user, _) = world(0);
+    for destination in ["", "IBAN\r", "a\u{85}b", &"x".repeat(141)] {
+        assert!(matches!(user.order(&mut bank, withdraw(5, destination)), Err(Error::Destination)));
+    }
+    assert_eq!((user.available(), user.wallet.history().len()), (1000, 1));
+}
+
+/// quote-1
+#[test]
+fn a_refund_is_reported_only_by_the_wallet_that_mints_it() {
+    for is_stranger_first in [true, false] {
+        let (mut bank, mut owner, mut stranger) = world(0);
+        let key = owner.wallet.shop(withdraw(60, "here")).unwrap();
+        owner.work(&mut bank).unwrap();
+        let Task::Pay(payment) = owner.wallet.task(key) else { panic!("no withdrawal") };
+        let refund = payment.payout.unwrap().refund.unwrap();
+        bank.reject(0);
+        if !is_stranger_first {
+            check_all(&mut owner, &mut bank).unwrap();
+        }
+        let claimed = closed(stranger.order(&mut bank, |shop| shop.claim(refund)).unwrap());
+        check_all(&mut owner, &mut bank).unwrap();
+        let (endings, minted) =
+            ([closed(owner.finish(&mut bank, key).unwrap()), claimed], Ending::Refused(Reason::Minted));
+        let has_returned = owner.wallet.history().iter().any(|event| event.0 == EventKind::Returned);
+        assert_eq!(
+            endings,
+            if is_stranger_first { [minted, cleared(60)] } else { [Ending::Back { amount: 60 }, minted] }
+        );
+        assert_eq!([!has_returned, !stranger.wallet.history().is_empty()], [is_stranger_first; 2]);
+    }
+}
+
 #[test]
 fn a_rescan_takes_back_a_payout_that_is_rejected_very_late() {
     let (mut bank, mut user, _) = world(0);

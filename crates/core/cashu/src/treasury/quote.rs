@@ -85,6 +85,11 @@ impl MintQuote {
 }
 
 impl MeltQuote {
+    /// Whether the bank pays out to this. The core system reads it, so it may hold nothing that could pass for a line's end.
+    pub fn is_destination(text: &str) -> bool {
+        (1..=DESTINATION_BYTES_MAX).contains(&text.len()) && !text.contains(char::is_control)
+    }
+
     /// Stands for the outputs in the spend id of its melt.
     pub fn digest(&self) -> Digest {
         digest("Tallow_MeltQuote_v1", self)

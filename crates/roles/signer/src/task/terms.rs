@@ -6,7 +6,7 @@ use crate::compact::Few;
 use crate::keyring::KeyName;
 use smallvec::SmallVec;
 use tallow_cashu::limits::SECRET_BYTES_MAX;
-use tallow_cashu::treasury::DESTINATION_BYTES_MAX;
+use tallow_cashu::treasury::{DESTINATION_BYTES_MAX, MeltQuote};
 use tallow_cashu::{Backing, BlindedMessage, Code, Denomination, KeysetId, Refusal, fee};
 
 /// Checks sizes, repeats, amounts and keysets, and names the key of each input and then of each output.
@@ -32,9 +32,8 @@ pub(super) fn positive(amount: u64) -> Result<(), Refusal> {
     Ok(())
 }
 
-/// The core system reads a destination, so it may hold nothing that could pass for the end of a line.
 pub(super) fn destination(text: &str) -> Result<(), Refusal> {
-    if text.is_empty() || text.len() > DESTINATION_BYTES_MAX || text.chars().any(char::is_control) {
+    if !MeltQuote::is_destination(text) {
         let detail = format!("a destination must have 1 to {DESTINATION_BYTES_MAX} bytes and no control characters");
         return Err(Refusal::new(Code::Malformed, detail));
     }
