@@ -255,7 +255,10 @@ fn a_bank_that_is_restored_whole_clears_nothing_until_the_loss_is_accepted() {
     let text = String::from_utf8(declined.stdout).unwrap();
     assert_eq!(declined.status.code(), Some(1));
     assert!(newest.any(|time| text.contains(&format!("is of {time}"))), "{text}");
-    assert!(["--disks-are-current", "--accept-loss"].iter().all(|it| text.contains(it)), "{text}");
+    assert!(
+        ["--disks-are-current", "do not run that", "Disks were restored"].iter().all(|it| text.contains(it)),
+        "{text}"
+    );
     let report: serde_json::Value = serde_json::from_str(&bank.run(&["recover", "--accept-loss=1", "--json"])).unwrap();
     assert!(report["last_payout"].as_u64() >= Some(1_000_000_000), "{report}");
     Paid::new(&bank.client(), bank.issue(1));
