@@ -13,6 +13,9 @@ const ROLL_CALL_TIME: Duration = Duration::from_secs(8);
 /// What the operator agrees to bear when the loss is unknown. It is more than the wallets move.
 const UNKNOWN_LOSS: u64 = 1 << 40;
 
+/// What `tallow recover` says if its only doubt is whether the disks are backups.
+const POWER_CUT: &str = "as after a power cut";
+
 /// What `tallow recover` says that it would lose.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Finding {
@@ -27,7 +30,7 @@ impl Finding {
         if output.status.success() {
             return Ok(Self::Nothing);
         }
-        ensure!(text.contains("--accept-loss"), "`tallow recover` failed:\n{text}");
+        ensure!(text.contains("--accept-loss") || text.contains(POWER_CUT), "`tallow recover` failed:\n{text}");
         match number_after("at most ", &text) {
             Some(amount) => Ok(Self::AtMost(amount)),
             None if text.contains("unknown") => Ok(Self::Unknown),
@@ -160,7 +163,7 @@ pub fn is_only_in_doubt(stage: &Stage, flags: &[&str]) -> Result<bool> {
         Finding::of(&output)? == Finding::Unknown,
         "two logs are lost, but the loss is not called unknown:\n{said}"
     );
-    Ok(said.contains("so there may be none"))
+    Ok(said.contains("so there may be none") || said.contains(POWER_CUT))
 }
 
 pub fn expect_only_doubt(stage: &Stage, flags: &[&str]) -> Result<()> {

@@ -174,6 +174,19 @@ fn an_epoch_that_any_donor_has_archived_is_archived() {
     assert_eq!((epochs[0].state, bank.plan().unwrap().view().epochs), (EpochState::Archived, epochs));
 }
 
+/// sim-1916
+#[test]
+fn a_shared_epoch_is_archived_though_the_histories_opened_different_ones_after_it() {
+    let own = fixture::view(2).epochs;
+    let mut later = own.clone();
+    later[0].state = EpochState::Archived;
+    later.last_mut().unwrap().seed.0[0] ^= 1;
+    let merged = crate::recover::plan::later_stages(&own, &later, EpochState::Archived);
+    assert_eq!((merged[0].state, &merged[1..]), (EpochState::Archived, &own[1..]));
+    later[0].state = EpochState::Retired;
+    assert_eq!(crate::recover::plan::later_stages(&own, &later, EpochState::Archived), own, "nothing could be issued");
+}
+
 /// A bank in which one store's fork has coins worth 5 of its first epoch, under another seed.
 fn bank_with_a_foreign_keyset() -> (Bank, Epoch) {
     let (mut bank, mut fork) = (Bank::new(20, 10), summary(2, 5, 9));
