@@ -132,6 +132,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Sales that expire](sales-that-expire.md)
 - The wallet's [core](wallet-core.md), its [commands](wallet-commands.md), and [importing old folders](importing-wallets.md)
 - [Elections at a distance](elections-at-a-distance.md)
+- [Signers say how much they can take](rooms.md), and [lossy links](lossy-links.md)
 - [Checking the tests that changed for 0.5](changed-tests-for-0.5.md)
 - [The first outside test of pooling, the archive and orders](first-test-of-0.5.md)
 - [The seeds that failed after 0.4.0 was frozen](lost-seeds.md)
