@@ -2,9 +2,10 @@
 
 A model that had written none of these changes reviewed them up to commit `36f82c5f`, **by reading alone**: it built and ran nothing. It read
 the diffs of the simulator's judges and of the market's errands, and those of the other tests named here. It compared the wallet's tests with the manual by
-their names and by searches. [The last such check](changed-tests.md) says why this is done.
+their names and by searches. A second model, which had written none of them either, read `addf2734` and the later changes up to `cabc5b70` in the same way.
+[The last such check](changed-tests.md) says why this is done.
 
-## Looser, and not justified
+## Looser, and not justified, at the first reading
 
 | Change | Why | What would restore it |
 |---|---|---|
@@ -13,6 +14,22 @@ their names and by searches. [The last such check](changed-tests.md) says why th
 | No test reaches `Ending::Unproven`. | Five assertions of it went with `paid_once.rs`. Four paths still end so, and the manual promises "untraced" for a swap that had no answer until its keyset was archived. The market only forbids it. | A test each for a sale, a payment, a take-back and a withdrawal. |
 
 Smaller gaps: the mutant `StoreWindow` was refitted and not run, so nothing shows that it is still caught. No test was found for the wallet's `--ca` or `deposit --quote`.
+
+## At the second reading
+
+| Change | Verdict |
+|---|---|
+| The branch on `% 4` is gone (`80426c80`). | Restored. The user settles the earlier payment and sends again. |
+| `WRITES_MAX` rose from 600 to 900. | **Not shown to be as strict.** The ratio is right: 600 / 50 is 12 payments a life, and 900 / 76 is 11.8. But the 50 is a comment from the market's first commit (`2ddf8814`), and we found no measurement of 0.4.0. If a payment took more there, wallets now die less often. Counting 0.4.0's writes would settle it. |
+| "Back" with no token shown needs the last tenth of the token's life. | Mostly restored: a wallet that took new tokens back at once now fails. It goes by the later of log time and the true time, though the wallet reads no clock, and it skips forgotten payments. |
+| `Ending::Unproven` | **Half restored.** `signed_outputs_prove_nothing_of_a_token_whose_keyset_is_archived` reaches it for a sale and a take-back. No test does for a payment (`paying.rs`) or a withdrawal (`treasury.rs`). |
+| A lot from an unfinished recovery's log is judged as a tail (`addf2734`). | **Right for its case, but wider.** It applies only to a backfill whose last mark no history holds, and the lot is still checked if one comes to hold it. But "has begun" asks only whether the generation is at some branch's *head*. One that ran, and that a later recovery continued, counts as never begun, so its log could call an uncommitted entry committed in a lot and not fail `LogsDisagree`. Asking whether any branch has an entry of that generation would close that. No test stays. |
+| `clocks.rs` expects "do not run that" and "Disks were restored" in place of `--accept-loss` (`c91391ad`). | As strict. The text changed on purpose, and the checklist that it names leads to `--accept-loss`. The exit code, the time, the refusal to clear and the recovery are asserted as before. |
+| `chaos` takes "as after a power cut" for a declined recovery (`9167e19c`). | Follows the same change of text, and it must still call the loss unknown. It was not run. |
+| sale-6's first sale is on other outputs (`c150d81f`). | Stricter: the old form could not fail. |
+| The mutant `ReadPastLoss` is hunted by a unit test, and no longer by seeds (`c91391ad`). | It states a gap: no seed that was tried reaches that rule. |
+
+`StoreWindow` has still not been run since it was refitted.
 
 ## Looser, because the promise changed
 
