@@ -136,3 +136,4 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Checking the tests that changed for 0.5](changed-tests-for-0.5.md)
 - [The first outside test of pooling, the archive and orders](first-test-of-0.5.md)
 - [The seeds that failed after 0.4.0 was frozen](lost-seeds.md)
+- [Measurements of earlier releases](past-measurements.md)

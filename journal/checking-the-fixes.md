@@ -29,7 +29,7 @@ work there. The worst p99 at 6,000 a second was 12.9 ms against 12.4. That was m
 The second was of `eeaf74cd`: 59,694, 57,267 and 59,793 a second against 49,823, 59,568 and 59,712, with one p99 of 112 ms. Its CPU totals were again within 1%. The gateway's share was 54, 52 and 51 µs against 51, 50 and 49, so it may do 4% more.
 The third was of `32f94a8c`, on a noisier host: 42,244, 48,627 and 44,634 a second against 38,550, 47,369 and 49,847, with the gateway's share 5% higher in the median.
 The fourth was of `e359dfa1`: 54,818, 64,731 and 54,684 a second against 43,708, 52,424 and 57,080. A wallet-shaped payment took 2% more CPU in the median, and the gateway's share of a plain one 3% more.
-[The manual](../docs/performance.md#against-release-030) has the fifth, of `d159566e`, with the lane for large locks, the hold on mints and the new windows. Its medians are within 2% of 0.3.0's, but for a lower p99.
+[Another entry](past-measurements.md#against-release-030) has the fifth, of `d159566e`, with the lane for large locks, the hold on mints and the new windows. Its medians are within 2% of 0.3.0's, but for a lower p99.
 Locked payments, marked sales and failovers at peak were not timed.
 
 ## Verdicts on changed tests
@@ -188,7 +188,7 @@ The testers read the tests that these fixes changed. These are weaker than befor
 | Two take-backs in `paid_once.rs` | They make only tokens without a name, since a second named one is impossible. |
 | bolt-3's marked test | It covers only what is left of that bug. |
 
-On `6a2b88d0`, one of 3,800 new seeds with a forced disaster failed (sim-9101988), and one of 660 of the market (coin-1). [The manual](../docs/testing.md#results) has the later searches, which fell short of the
+On `6a2b88d0`, one of 3,800 new seeds with a forced disaster failed (sim-9101988), and one of 660 of the market (coin-1). [Another entry](past-measurements.md#the-simulators-searches-for-040-and-030) has the later searches, which fell short of the
 20,000 plain, 5,000 market and 25,000 forced seeds that we had aimed for.
 
 The market's judge now wants a cause for each "untraced", though nobody has seen it catch a planted fault. The simulator never checks which stores `recover` names as missed.

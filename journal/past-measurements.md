@@ -1,0 +1,144 @@
+# Measurements of earlier releases
+
+These runs were in the manual until 0.5.0. [Performance](../docs/performance.md) has their methods and machines, and sums them up. "Today" is the day of the run.
+
+## Against release 0.3.0
+
+A whole bank ran on 8 cores of an AMD EPYC without AVX-512, and the generator on the other 24. The two builds took turns, three times each, through
+`bench/machine.py`. Each CPU figure is from a `run` of 6 s, and each rate from a `search` with tries of 4 s. No input was locked or marked, and no swap named a sale.
+Rates vary by a fifth. In the run with a p99 of 32 ms, the generator itself sent up to 18 ms late.
+
+| | 0.3.0 | Commit `d159566e` |
+|---|--:|--:|
+| One-coin payments a second, p99 within 50 ms | 43,540, 47,288, 54,576 | 45,825, 47,226, 52,179 |
+| CPU µs for a one-coin payment, at 25,000 a second | 271, 264, 265 | 264, 265, 267 |
+| The gateway's share of that | 55, 54, 55 | 55, 54, 54 |
+| CPU µs for the same over HTTP/2 | 266, 268, 265 | 269, 266, 266 |
+| CPU µs for a wallet-shaped payment, at 6,000 a second | 1,050, 1,057, 1,046 | 1,039, 1,037, 1,054 |
+| p99 in ms for one coin, at 25,000 a second | 32, 15, 14 | 14, 13, 13 |
+
+## Against release 0.2.0
+
+The best rate with p99 within 50 ms, for a whole bank on 8 cores of an AMD EPYC **without AVX-512**. The generator had the other 24. Each figure is one
+`tallow load search` through `bench/machine.py`, with tries of 4 s, and the two builds took turns.
+
+| Payments a second | 0.2.0 | Commit `bf56e0f` | Ratio of medians |
+|---|--:|--:|--:|
+| One-coin | 10,464, 11,745, 10,474 | 52,360, 57,606, 50,335 | 5.0 |
+| Wallet-shaped | 2,494, 2,344, 2,232 | 13,382, 13,447, 12,359 | 5.7 |
+
+0.2.0 signs with the library on such a processor. **With IFMA** the gain is far smaller. These are one-coin payments, by the same method on another EPYC:
+
+| Bank | Payments a second | Median, against 0.2.0 |
+|---|--:|--:|
+| 0.1.0 | 108,672, 99,698, 99,685 | 1.06 |
+| 0.2.0 | 94,330, 94,497, 99,650 | 1 |
+| `bf56e0f` | 136,555, 143,386, 133,073 | 1.45 |
+| The same, with `--gateway-threads 2` | 136,950, 143,678, 143,663 | 1.52 |
+
+`bench/held.py` makes the stricter comparison, in which a rate must hold for a minute in three runs of three.
+
+## On 24 cores, against the baseline
+
+Xeon, otherwise idle. Each figure is one run, of 8 s (15 s at 250,000 and 10 s at 50,000). Runs of 2 s on the baseline, offered
+more than it could clear, alternated with three of each shape. Near the ceiling p99 varies more between runs than between rates.
+
+| Shape | Version | Offered a second | Cleared | p50, ms | p99, ms |
+|---|---|--:|--:|--:|--:|
+| One-coin | baseline | 50,000 | 34,900, 27,800, 32,400 | overloaded | |
+| | 0.1.0 | 300,000 | 282,400 | overloaded | |
+| | | 260,000 | all | 22 | 55 |
+| | | 250,000 | all | 16 | 44 |
+| | | 230,000 | all | 12, 11 | 48, 55 |
+| | | 50,000 | all | 2.1, 2.0, 1.9 | 6.1, 5.1, 4.2 |
+| Wallet | baseline | 10,000 | 6,850, 7,320, 6,830 | overloaded | |
+| | 0.1.0 | 80,000 | all | 27 | 84 |
+| | | 70,000 | all | 14, 9.2 | 31, 23 |
+
+## Commands, with the old wallet
+
+| Command (Zen 5, one run of the case `commands`) | ms |
+|---|--:|
+| `tallow wallet init`, `receive`, `send` (medians of 30 or more runs instead, on a busy machine) | 67, 22, 19 |
+| `tallow wallet restore`, with words of this release and of 0.1.0 (medians of 9 runs, likewise) | 66, 881 |
+| `tallow issue` | 38 |
+| `tallow audit` of a new bank, and after a million payments | 316, 366 |
+
+## Three signing machines, against 0.1.0
+
+| Payments a second | Seconds | p99, ms | In 0.1.0 | p99 after the first 2 s | In 0.1.0 |
+|---|--:|---|---|---|---|
+| 170,000 one-coin | 12 | 124, 63, 63 | 102, 56, 80 | 55, 44, 49 | 101, 54, 81 |
+| The same, with two signers on each machine | 12 | 50, 55, 55 | | 41, 45, 52 | |
+| 45,000 wallet-shaped | 10 | 63, 60, 54 | 48, 47, 48 | 38, 38, 39 | 49, 42, 42 |
+| 120,000 one-coin | 60 | 49 | | 48 | |
+
+At 90,000 a second the leader's zone was killed for 10 s. From 2 s after that, 13 of 28 seconds had p99 over 50 ms, and the worst 118. In 0.1.0 they were 15, and 155.
+That is one run each. [The journal](tail.md) says where the slowest payments wait.
+
+## Every run of 0.1.0 across machines
+
+The builds differ in how often a busy connection [may write](scaling-out.md): at any time, each millisecond, each
+2 ms, or, in the **final** build, each 2 ms on nodes with over 24 links and otherwise each millisecond. A bank of 3 signing
+machines has fewer links than that. Each pair below is one run: thousands of payments a second, and p99 in ms.
+
+| Signing machines | Build | Seconds | Stolen | One-coin | Wallet-shaped |
+|--:|---|--:|--:|---|---|
+| 3 | any time | 6 | 1–4% | 200: 33, 230: 50, 270: 786 | 90: 146 |
+| 3 | 1 ms | 10 | 2–6% | 200: 31, **230: 42** | **60: 36** |
+| 6 | 1 ms | 10 | 3–7% | 380: 74, 440: 71 | 120: 96, 140: 132 |
+| 6 | final | 5–10 | 6–13% | 200: 82, 330: 129, 340: 107, 400: 963 | 60: 135, 90: 110, 110: 128 |
+| 12 | any time | 6 | 1% | **500: 39**, 1,000: 440 | |
+| 12 | 1 ms | 10 | 5–8% | 680: 89, 780: 84 | 200: 90, 250: 134 |
+| 12 | final | 5–10 | 6–17% | 350: 91, 560: 150, 600: 167, 740: 221 | 110: 100, 160: 136, 200: 131 |
+| 18 | 1 ms | 12 | 7% | 1,000: 89 | |
+| 18 | 2 ms | 12 | 3% | 1,000: 63 | |
+| 18 | 2 ms | **60** | 5% | | 250: 55 |
+| 24 | any time | 6 | 3–5% | 500: 48, 1,000: 83 to 223 in four runs | 250: 56 |
+| 24 | 1 ms | 6–12 | 3–8% | 1,000: **47** to 223 in seven runs | |
+| 24 | 2 ms, on some or all connections | 6–12 | 4–6% | 1,000: **44** to 397 in four runs | |
+| 24 | 1 ms | **60** | 5–8% | 1,000: 155, 1,000: 262 | |
+| 24 | 2 ms | **60** | 4–6% | 1,000: 53, 1,000: 68 | |
+| 24 | final | 5–10 | 9–17% | 500: 131, 750: 155, 1,000: 151 | 150: 168, 250: 121, 250: 2,441 |
+| 24 | final | **60** | a third of the leader's | 1,000 offered and 783 cleared; stopped before its checks | |
+
+## Losing a zone at 500,000 a second, in 0.1.0
+
+| Seconds | p99 of each second, ms |
+|---|---|
+| 0 to 10 | 115, 86, 61, 54, 62, 63, 94, 83, 86, 78, 96 |
+| 11 and 12: the kill | 264, 257 |
+| 13 to 26: two zones | 95, 108, 121, 89, 118, 108, 93, 101, 123, 106, 140, 102, 90, 101 |
+| 27 to 39: the zone catches up | 142, 151, 117, 98, 84, 47, 71, 52, 49, 59, 77, 62, 65 |
+
+## The simulator's searches for 0.4.0 and 0.3.0
+
+These were new seeds, and none gave a wrong answer. Both failures were bugs of 0.4.0,
+in which `recover` waits in vain.
+
+| Seeds | Commit | Run | Failed |
+|---|---|--:|---|
+| Plain, from 10000000 | `360dbfc0`, which has 0.4.0's code | 7,000 | 10000493 |
+| Market, from 10200000 | The same | 830 | None |
+| With a forced disaster, from 9300000 | `509cef29`, before the last fixes of `recover`'s report and `resume-mints` | 3,650 | 9302936 |
+
+The longer runs below are of release 0.3.0. They missed many [bugs](bugs) that
+testers then found on real processes, and a seed draws another run today.
+
+At commit `bf56e0f`, all of the seeds `0..100000` pass, with 13.7 million spends and 1.8 million faults. That takes about 22 core-hours.
+Commit `40d29fc` has the same bank, and a judge that excuses less after a disaster. The 39,975 of those seeds that draw one pass there too.
+
+Rarer failures probably remain. The last search with a disaster forced on every seed failed 5 of 25,900, three of them through the bank's fault. Those are
+mended, and the [journal](forks-within-a-term.md#the-searches) has their causes.
+
+## Kept TLS connections, against 0.2.0
+
+Ordinary payments on kept TLS connections wait about as long as in 0.2.0. The two took turns on 8 cores of a busy AMD EPYC virtual machine, with
+`bench/ordinary.py --tls --seconds 6`. These are medians of the runs in ms, with their ranges. The last p99 is **higher**, though the ranges overlap widely.
+
+| A second | HTTP | Runs | Median | In 0.2.0 | p99 | In 0.2.0 |
+|--:|---|--:|---|---|---|---|
+| 100 | 1.1 | 3 | 1.8 (1.8 to 2.0) | 1.9 (1.9 to 2.2) | 3.1 (2.7 to 3.7) | 3.6 (3.2 to 3.7) |
+| 100 | 2 | 3 | 1.9 (1.8 to 2.0) | 2.1 (2.0 to 2.1) | 3.5 (2.8 to 3.9) | 3.9 (3.1 to 4.9) |
+| 20,000 | 1.1 | 3 | 3.4 (3.4 to 3.7) | 3.5 (3.5 to 3.5) | 8.6 (8.4 to 10.4) | 9.7 (9.5 to 10.7) |
+| 20,000 | 2 | 17 | 4.1 (3.3 to 5.3) | 4.1 (3.2 to 5.3) | **19** (8 to 104) | 14 (7 to 59) |
