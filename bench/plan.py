@@ -54,7 +54,18 @@ def main() -> None:
         ]
     except ValueError as error:
         parser.error(f"cannot read the list of hosts: {error}")
-    print("version = 1", "", "[bank]", 'name = "Benchmark"', 'archive = "none"', "", "[public]", *public, *machines, sep="\n")
+    print(
+        "version = 1",
+        "",
+        "[bank]",
+        'name = "Benchmark"',
+        'archive = "none"',
+        "",
+        "[public]",
+        *public,
+        *machines,
+        sep="\n",
+    )
 
 
 if __name__ == "__main__":

@@ -46,7 +46,7 @@ impl Machine for Signer {
                         may_lack_keysets: false,
                         threads: 1,
                         rooms: Rooms { work: [u32::MAX; _], ..Rooms::default() },
-stall_micros: 0,
+                        stall_micros: 0,
                         seeds,
                         catalogue: None,
                     },
