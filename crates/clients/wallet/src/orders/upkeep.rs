@@ -179,8 +179,10 @@ impl Shop<'_> {
             settling.is_overdue && !self.is_blocked(*key)
         };
         let mut room = TAKE_BACKS_MAX.saturating_sub(self.working().filter(is_moving).count());
+        // Payments that have no deadline yet are filed under zero, and get one once the shop knows the present.
+        let after = if self.knows_the_present() { &[][..] } else { &1u64.to_be_bytes() };
         while room > 0 {
-            let Some(key) = self.rows.list(Table::Deadlines, &[], 1)?.pop() else { return Ok(false) };
+            let Some(key) = self.rows.list(Table::Deadlines, after, 1)?.pop() else { return Ok(false) };
             let mut order = self.order(key)?.ok_or_else(|| lacks("an order"))?;
             let Task::Pay(payment) = &mut order.task else { return Err(lacks("a payment")) };
             match payment.deadline {
@@ -196,10 +198,14 @@ impl Shop<'_> {
         Ok(true)
     }
 
-    /// When the last tenth of a token's life begins. That life is taken to be that of coins made now.
+    /// When the last tenth of a token's life begins. That life is taken to be that of coins made now, which an old
+    /// time would overstate, and an old list of keysets understate.
     pub(super) fn deadline_for(&self, token: &[Coin]) -> Result<u64, Error> {
+        if !self.knows_the_present() {
+            return Err(Error::NotReady);
+        }
         let expiry = token.iter().map(|coin| self.keysets()[coin.id].expiry()).min().unwrap_or(u64::MAX);
-        let life = self.keysets().active()?.expiry().saturating_sub(self.memory.facts.time);
+        let life = self.keysets().active()?.expiry().saturating_sub(self.memory.facts.now());
         Ok(if expiry == u64::MAX { expiry } else { expiry.saturating_sub(life.div_ceil(10)) })
     }
 

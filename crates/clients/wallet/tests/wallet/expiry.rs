@@ -70,6 +70,26 @@ fn a_deadline_counts_the_time_that_the_bank_has_yet_to_catch_up() {
     }
 }
 
+/// lapse-1
+#[test]
+fn a_token_that_is_made_while_the_banks_time_is_behind_is_not_taken_back_early() {
+    for behind in [Answer::OldTime(1), Answer::LaggingTime { time: 1, lag: 50 * LIFE - 1 }] {
+        let mut bank = Bank::new(0);
+        bank.now = 50 * LIFE;
+        bank.rotate();
+        let mut payer = User::create(&mut bank, 1);
+        payer.fund(&mut bank, 21);
+        payer.wallet = Driver::open(&payer.disk);
+        let time = payer.answer_until(&mut bank, |call| *call == Call::Time);
+        payer.wallet.handle(time.ticket, Outcome::Cleared(behind)).unwrap();
+        let (key, _) = payer.send(&mut bank, 21);
+        at(50 * LIFE + 899, &mut bank, &mut payer);
+        assert_eq!(payer.wallet.unsettled(), [key], "a token was taken back early");
+        at(50 * LIFE + 900, &mut bank, &mut payer);
+        assert_eq!(payer.wallet.lapsed(), [(key, 21)]);
+    }
+}
+
 #[test]
 fn a_scan_looks_first_for_the_coins_that_will_expire_first() {
     let (mut bank, mut payer, _) = world(0);
