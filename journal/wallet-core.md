@@ -48,6 +48,7 @@ exactly whether it was paid.
 | 56 | A user held 1 too little | A copy had spent all of a token but a coin worth less than its fee. The bank refused to swap that, and the wallet dropped it. It now keeps it. |
 | 13 | Stuck | The user began a rescan again after every crash. It now carries on. |
 | 1, 19, 89, 96, 101, 129 | Stuck | The user ran `send` again after every crash, and a commit takes more writes than it did, so each crash left more work for the next. One user made 101 tokens and spent all on fees. The user now settles the earlier payment, as the manual says. A payment takes its payer 76 writes where it took about 50, so a wallet lives for up to 900 writes in place of 600, which is as many payments. |
+| 103 | A user held 1 too much | A recovery had pooled the records of a sale whose entry was in no log that survived. Bank and wallets agreed, and the judge, which read only entries, now counts such spends too. |
 | 40 | The judge panicked | A token was past its deadline when its swap's answer came, and was taken back before anybody saw it. We took that for right, and excused it. Once the excuse held only in the last tenth of the token's life, seeds 43, 84, 100 and 125 showed [lapse-1](bugs/lapse-1-a-fresh-token-is-taken-back.md). |
 
 Seed 2 took 9.6 s of CPU, against 3.9 s with 0.4.0. The profile is flat, and we have not worked on it.

@@ -54,8 +54,7 @@ impl Swaps {
     }
 
     pub fn committed(&self, world: &World) -> Spends<'_> {
-        let log = world.log().spends();
-        let all: Vec<_> = self.sent.iter().filter_map(|(id, sent)| Some((sent, log.get(id)?.at))).collect();
+        let all: Vec<_> = self.sent.iter().filter_map(|(id, sent)| Some((sent, world.log().spent_at(id)?))).collect();
         let coins = all.iter().flat_map(|(sent, _)| sent.inputs.iter().map(|(id, secret)| ((*id, &**secret), *sent)));
         Spends { by_coin: coins.collect(), all }
     }

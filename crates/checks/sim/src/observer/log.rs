@@ -130,6 +130,16 @@ impl Log {
         &self.spends
     }
 
+    /// When a spend came to stand: at its own entry, or at the recovery that pooled its records without that entry.
+    pub(crate) fn spent_at(&self, spend: &SpendId) -> Option<Duration> {
+        let pooled_at = || {
+            let written = self.records.values().flatten().filter(|written| written.spend == *spend);
+            let position = written.map(|written| written.position).min()?;
+            Some(self.entries(position - 1, position)[0].at)
+        };
+        self.spends.get(spend).map(|it| it.at).or_else(|| self.pooled.contains(spend).then(pooled_at)?)
+    }
+
     /// The view as of a position, apart from its time.
     pub fn view_at(&self, position: Position) -> &View {
         self.views.range(..=position).next_back().expect("the genesis is at zero").1
