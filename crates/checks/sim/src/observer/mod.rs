@@ -368,7 +368,7 @@ impl Observer {
             Message::Span(span) if !span.items.is_empty() => {
                 let (follow, mut span) = (&self.follows[&(to, span.attempt)], span.clone());
                 // A log that an unfinished recovery took into its generation counts all that it kept as committed.
-                let has_begun = self.tree.branches.iter().any(|it| it.head().generation() == follow.seen.generation());
+                let has_begun = self.tree.has_committed(self.tree.era(follow.seen.generation()));
                 if follow.stream == BACKFILLING_STREAM && !has_begun && self.tree.holding(follow.seen).next().is_none()
                 {
                     span.committed = span.after;
