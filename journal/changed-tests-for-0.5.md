@@ -23,7 +23,7 @@ Smaller gaps: the mutant `StoreWindow` was refitted and not run, so nothing show
 | `WRITES_MAX` rose from 600 to 900. | **Not shown to be as strict.** The ratio is right: 600 / 50 is 12 payments a life, and 900 / 76 is 11.8. But the 50 is a comment from the market's first commit (`2ddf8814`), and we found no measurement of 0.4.0. If a payment took more there, wallets now die less often. Counting 0.4.0's writes would settle it. |
 | "Back" with no token shown needs the last tenth of the token's life. | Mostly restored: a wallet that took new tokens back at once now fails. It goes by the later of log time and the true time, though the wallet reads no clock, and it skips forgotten payments. |
 | `Ending::Unproven` | **Half restored.** `signed_outputs_prove_nothing_of_a_token_whose_keyset_is_archived` reaches it for a sale and a take-back. No test does for a payment (`paying.rs`) or a withdrawal (`treasury.rs`). |
-| A lot from an unfinished recovery's log is judged as a tail (`addf2734`). | **Right for its case, but wider.** It applies only to a backfill whose last mark no history holds, and the lot is still checked if one comes to hold it. But "has begun" asks only whether the generation is at some branch's *head*. One that ran, and that a later recovery continued, counts as never begun, so its log could call an uncommitted entry committed in a lot and not fail `LogsDisagree`. Asking whether any branch has an entry of that generation would close that. No test stays. |
+| A lot from an unfinished recovery's log is judged as a tail (`addf2734`). | **Right for its case, but wider.** It applies only to a backfill whose last mark no history holds, and the lot is still checked if one comes to hold it. But "has begun" asks only whether the generation is at some branch's *head*. One that ran, and that a later recovery continued, counts as never begun, so its log could call an uncommitted entry committed in a lot and not fail `LogsDisagree`. It now asks whether that generation ever committed, which closes that. No test stays. |
 | `clocks.rs` expects "do not run that" and "Disks were restored" in place of `--accept-loss` (`c91391ad`). | As strict. The text changed on purpose, and the checklist that it names leads to `--accept-loss`. The exit code, the time, the refusal to clear and the recovery are asserted as before. |
 | `chaos` takes "as after a power cut" for a declined recovery (`9167e19c`). | Follows the same change of text, and it must still call the loss unknown. It was not run. |
 | sale-6's first sale is on other outputs (`c150d81f`). | Stricter: the old form could not fail. |
@@ -70,3 +70,6 @@ We found no double spend that this adds.
 The last now rests on marks alone, where a new term used to be a second guard. A signer keeps only each source's furthest mark. So a fork's mark is lost if its store
 is itself put back, and passes that mark on the other history while the claim waits, and no other source still shows the fork. A standing leader always had that gap, and it
 needs two histories that both commit unnoticed, which is [a stated limit](../docs/promises.md#what-cannot-be-detected). We saw no test that sends a fork's read to a leader that was elected after it.
+
+One change came after both readings, and nobody else has checked it. The market's judge now counts a swap that a recovery pooled as made. In `103 --market`, a
+recovery kept a payee's swap from another history, both wallets rightly called it paid, and the judge, which read only the lead's log, found a coin too many.

@@ -19,3 +19,13 @@ seed, so they were hunted for an hour with the simulator of d7ca816a.
 The market's block `10203400..10203450` had not ended after 18 minutes, where others took one or two, and was stopped. Its seed is not known.
 
 None of these shows a wrong answer of the bank.
+
+## Seeds that failed on the way to 0.5.0, and were not replayed
+
+They ran on 25c90b33 with pooling not yet committed, so no commit replays them. A search of forced disasters should look for their like.
+
+| Seed | Failure |
+|---|---|
+| `1007 --disaster two-old-disks` | A retry was "too old to tell" before its window had ended, with no recovery in the run. Not traced. |
+| `1222 --disaster two-zones-back` | `FalseReport`: the loss was overstated. Fixed by reading. |
+| `1303 --disaster second-loss` | Probably the judge, which counted payouts' records as money. |
