@@ -71,5 +71,5 @@ The last now rests on marks alone, where a new term used to be a second guard. A
 is itself put back, and passes that mark on the other history while the claim waits, and no other source still shows the fork. A standing leader always had that gap, and it
 needs two histories that both commit unnoticed, which is [a stated limit](../docs/promises.md#what-cannot-be-detected). We saw no test that sends a fork's read to a leader that was elected after it.
 
-One change came after both readings, and nobody else has checked it. The market's judge now counts a swap that a recovery pooled as made. In `103 --market`, a
+One change came after both readings. Two models traced its seed separately, and wrote the same fix. The market's judge now counts a swap that a recovery pooled as made. In `103 --market`, a
 recovery kept a payee's swap from another history, both wallets rightly called it paid, and the judge, which read only the lead's log, found a coin too many.
