@@ -73,3 +73,6 @@ needs two histories that both commit unnoticed, which is [a stated limit](../doc
 
 One change came after both readings. Two models traced its seed separately, and wrote the same fix. The market's judge now counts a swap that a recovery pooled as made. In `103 --market`, a
 recovery kept a payee's swap from another history, both wallets rightly called it paid, and the judge, which read only the lead's log, found a coin too many.
+
+The chaos scenarios `stray` and `frozen-stray` expected a returning zone to drop its spends and refill by itself. The promise is now the opposite, so they demand that
+`status` fails and names `tallow recover`, run it, and only then expect health. Their record still allows no loss. Nobody else has checked this change.

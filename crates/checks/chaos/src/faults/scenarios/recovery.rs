@@ -177,6 +177,10 @@ pub fn stray(stage: &mut Stage, signal: Signal) -> Result<()> {
     stage.bank.lift_faults()?;
     stage.recorder.keep_spending(&[early, late].concat());
     stage.linger();
+    // It keeps those records, and says so, until a recovery has pooled them. Nothing of this record is lost by that.
+    operator::expect_advice(stage, "a stray zone")?;
+    operator::recover_in_doubt(stage)?;
+    stage.linger();
     stage.heal(Service::Some)?;
 
     // It must have refilled, so that the bank can lose another zone.
