@@ -20,4 +20,4 @@ pub use invoice::{Id, Invoice, InvoiceError, LOCK_SECONDS_MAX, Lock};
 pub use orders::*;
 pub use seed::Seed;
 pub use tallow_client::*;
-pub use words::Origin;
+pub use words::{Origin, generate as generate_words};

@@ -35,5 +35,6 @@ pub use credentials::{Credentials, CredentialsError};
 pub use driver::{Driver, Handle, Settings, block_on, new_context};
 pub use gather::Gather;
 pub use pace::Pace;
+pub use prometheus::Exposition;
 pub use remote::{Remote, Report};
 pub use transport::{Rejection, VersionConflict, has_only_ipv6, identify, listen};

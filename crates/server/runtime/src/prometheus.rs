@@ -4,7 +4,8 @@ use std::fmt::{self, Write};
 use tallow_protocol::{Sample, SampleKind};
 
 /// Displays samples, with those of one name together.
-pub(crate) struct Exposition(pub Vec<Sample>);
+#[derive(Debug)]
+pub struct Exposition(pub Vec<Sample>);
 
 impl fmt::Display for Exposition {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

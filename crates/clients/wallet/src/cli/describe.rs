@@ -27,7 +27,8 @@ pub fn ending(ending: &Ending, found: Option<Finding>, unit: &str) -> String {
     }
 }
 
-fn reason(reason: &Reason) -> String {
+/// Why an order was refused.
+pub fn reason(reason: &Reason) -> String {
     match reason {
         Reason::Spent(_) => "the coins are already spent (code 11001)".into(),
         Reason::SalePaid => "another token has paid the invoice or order".into(),
@@ -42,6 +43,7 @@ fn reason(reason: &Reason) -> String {
     }
 }
 
+/// Why an order was not started.
 pub fn obstacle(obstacle: &Obstacle, unit: &str) -> String {
     match obstacle {
         Obstacle::Funds { needed, available, .. } => {
@@ -58,6 +60,7 @@ pub fn obstacle(obstacle: &Obstacle, unit: &str) -> String {
     }
 }
 
+/// How a token misses the amount of its invoice.
 pub fn wrong_amount(asked: u64, worth: u128, fee: u128, unit: &str) -> String {
     let less = if fee > 0 { format!(", less a fee of {}", show(fee, unit)) } else { String::new() };
     format!("the token is worth {}{less}, and its invoice is for {}", show(worth, unit), show(asked, unit))
@@ -92,7 +95,7 @@ pub fn invoice(invoice: &Invoice, unit: &str) -> String {
     format!("invoice {} for {}{memo}{}", invoice.id(), figure(invoice.amount, unit), lock.unwrap_or_default())
 }
 
-pub fn short_lock(ShortLock { asked, left }: &ShortLock) -> String {
+pub(super) fn short_lock(ShortLock { asked, left }: &ShortLock) -> String {
     format!("short lock: the invoice asked for {asked} s, and {left} s were left. The coins are yours all the same.")
 }
 

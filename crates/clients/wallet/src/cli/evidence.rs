@@ -12,8 +12,13 @@ use tallow_client::read_text;
 /// Each version has only added fields.
 const VERSION: u32 = 3;
 
+/// What a file of evidence holds, as `tallow wallet verify` reads it.
+pub fn file_text(evidence: &Evidence) -> String {
+    versioned::encode(VERSION, evidence)
+}
+
 pub fn save(path: &Path, evidence: &Evidence) -> Result<()> {
-    output::save(path, &versioned::encode(VERSION, evidence))
+    output::save(path, &file_text(evidence))
 }
 
 pub fn verify(path: &Path, bank_key: &Point, format: Format) -> Result<()> {

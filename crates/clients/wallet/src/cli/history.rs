@@ -11,6 +11,8 @@ use tallow_client::quoted;
 
 /// So many events are in memory at a time.
 const PAGE: usize = 10_000;
+/// The first line of a history in CSV.
+pub const CSV_HEADING: &str = "time,kind,amount,fee,unit,by_copy,id,order,memo";
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Layout {
@@ -38,7 +40,7 @@ pub fn print(wallet: &mut Wallet, layout: Layout) -> Result<()> {
     let unit = wallet.with_shop(MAIN, |shop| Ok(shop.settings().unit.clone()))?;
     match layout {
         Layout::Lines => {}
-        Layout::Csv => say("time,kind,amount,fee,unit,by_copy,id,order,memo")?,
+        Layout::Csv => say(CSV_HEADING)?,
         Layout::Json => say("[")?,
     }
     let mut after = None;
@@ -60,6 +62,11 @@ pub fn print(wallet: &mut Wallet, layout: Layout) -> Result<()> {
         after = Some(last.cursor);
     }
     if layout == Layout::Json { say("]") } else { Ok(()) }
+}
+
+/// An event as a line of CSV.
+pub fn csv_line(event: &Event, unit: &str) -> String {
+    Row::new(event, unit).csv()
 }
 
 impl<'a> Row<'a> {

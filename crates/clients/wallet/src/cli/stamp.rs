@@ -16,6 +16,7 @@ const REMARK: &str = "stamp";
 /// Two names take turns, so that no crash makes a folder look like a copy.
 pub const FILES: [&str; 2] = ["stamp-a", "stamp-b"];
 
+/// An empty file of a folder, and when it was made. A copy of the folder does not fit it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     file: String,
@@ -28,10 +29,12 @@ impl Stamp {
         shop.remark(REMARK)
     }
 
+    /// Puts it among a shop's rows.
     pub fn save(&self, shop: &mut Shop) -> Result<(), Error> {
         shop.set_remark(REMARK, self)
     }
 
+    /// Whether the folder has that very file.
     pub fn fits(&self, folder: &Path) -> bool {
         Self::read(folder, &self.file).is_ok_and(|found| found == *self)
     }
