@@ -174,6 +174,18 @@ fn an_epoch_that_any_donor_has_archived_is_archived() {
     assert_eq!((epochs[0].state, bank.plan().unwrap().view().epochs), (EpochState::Archived, epochs));
 }
 
+/// pool-6
+#[test]
+fn a_keyset_is_active_though_a_fork_with_another_seed_has_archived_the_leads() {
+    let (mut bank, mut fork) = (Bank::new(20, 10), summary(2, 5, 9));
+    let view = &mut fork.ledger.view;
+    view.epochs.last_mut().unwrap().seed.0[0] ^= 1;
+    view.apply(9, &Command::Time(view.epochs[0].expires_at + view.charter.schedule.retry_window));
+    bank.store_on(12, fork);
+    let view = bank.plan().unwrap().view();
+    assert_eq!((view.epochs[0].state, view.active_epoch().state), (EpochState::Archived, EpochState::Issuing));
+}
+
 /// sim-1916
 #[test]
 fn a_shared_epoch_is_archived_though_the_histories_opened_different_ones_after_it() {
