@@ -26,6 +26,6 @@ They ran on 25c90b33 with pooling not yet committed, so no commit replays them. 
 
 | Seed | Failure |
 |---|---|
-| `1007 --disaster two-old-disks` | A retry was "too old to tell" before its window had ended, with no recovery in the run. Not traced. |
+| `1007 --disaster two-old-disks` | A retry was "too old to tell" before its window had ended, with no recovery in the run. It does replay, on 27dd5736 without the change that 3f770cb4 made to the signer. It is [change-1](bugs/change-1-a-retry-outlived-its-blanks.md): a melt of a coin of epoch 4 had a blank of epoch 3, which was archived first. |
 | `1222 --disaster two-zones-back` | `FalseReport`: the loss was overstated. Fixed by reading. |
 | `1303 --disaster second-loss` | Probably the judge, which counted payouts' records as money. |

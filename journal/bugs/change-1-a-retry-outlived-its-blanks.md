@@ -1,6 +1,6 @@
 # change-1: a melt's retry got a 503 once its blanks' keyset was archived
 
-- **Found by** a tester on real processes (a model), before any release had change.
+- **Found by** a tester on real processes (a model), before any release had change. The simulator met it too, as [seed 1007](../lost-seeds.md).
 - **How it showed.** The inputs were of one keyset and the blanks of the one before. Once that was archived, the retry got 503 `archived`, though the inputs had not expired. The refund quote went with that answer.
 - **Cause.** A retry read the amounts of its change from the outputs' records.
 - **Fix.** The melt records which blank got which amount, in an epoch that is never archived, and a retry reads only that. It ends [change-2](change-2-a-spare-blank-took-the-change.md) too.

@@ -46,7 +46,7 @@ impl<'a> Payouts<'a> {
             let page = self.treasury.ask(|core| core.doubtful_payouts(through))?;
             // A quote that was melted in two histories has a number in each.
             page.payouts.iter().filter(|it| known.insert(it.quote.digest())).try_for_each(|it| self.print(it))?;
-            name_the_rest(&page);
+            self.name_the_rest(&page)?;
             let Some(lowest) = page.numbers().min() else { return Ok(()) };
             through = lowest - 1;
         }
@@ -60,7 +60,7 @@ impl<'a> Payouts<'a> {
                 return Err(refusal(format!("there is no payout {after}: the last is number {}", page.last)));
             }
             page.payouts.iter().try_for_each(&mut take)?;
-            name_the_rest(&page);
+            self.name_the_rest(&page)?;
             // After an unknown loss, the last number can be one that was skipped.
             match page.numbers().max() {
                 Some(end) if end < page.last => after = end,
@@ -71,11 +71,24 @@ impl<'a> Payouts<'a> {
 
     /// Prints a payout to be paid, unless this folder rejected it and the bank has lost that.
     fn print(&self, payout: &Payout) -> Result<()> {
-        if !self.quote_path(&payout.quote).try_exists()? {
-            return print_item(payout);
+        if self.quote_path(&payout.quote).try_exists()? { self.name_rejected(payout) } else { print_item(payout) }
+    }
+
+    /// Repeats the rejection if it was this folder's. A loss can take all of it, or only its item in the deposit feed.
+    fn name_rejected(&self, payout: &Payout) -> Result<()> {
+        if self.quote_path(&payout.quote).try_exists()? {
+            self.treasury.ask(|core| core.reject(payout.number, &payout.quote, true))?;
         }
-        self.treasury.ask(|core| core.reject(payout.number, &payout.quote, true))?;
         eprintln!("payout {} was rejected", payout.number);
+        Ok(())
+    }
+
+    /// Says on standard error what became of the page's other numbers.
+    fn name_the_rest(&self, page: &PayoutPage) -> Result<()> {
+        page.rejected.iter().try_for_each(|payout| self.name_rejected(payout))?;
+        for Gap { first, last } in &page.missing {
+            eprintln!("the payouts {first} to {last} are missing, since the bank lost data");
+        }
         Ok(())
     }
 
@@ -126,14 +139,6 @@ impl<'a> Payouts<'a> {
     /// A quote can be too long for a file's name.
     fn quote_path(&self, quote: &MeltQuote) -> PathBuf {
         self.notes.join(quote.digest().to_string())
-    }
-}
-
-/// Says on standard error what became of the page's other numbers.
-fn name_the_rest(page: &PayoutPage) {
-    page.rejected.iter().for_each(|payout| eprintln!("payout {} was rejected", payout.number));
-    for Gap { first, last } in &page.missing {
-        eprintln!("the payouts {first} to {last} are missing, since the bank lost data");
     }
 }
 

@@ -7,7 +7,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 /// Accepts an unknown loss, once enough nodes answer, and returns the report.
-fn recover(rig: &Rig, flags: &[&str]) -> Value {
+pub fn recover(rig: &Rig, flags: &[&str]) -> Value {
     let mut report = Value::Null;
     until("a recovery", || {
         let output = tallow(rig.dir(), &[&["recover", "--accept-loss=0", "--json"], flags].concat());
@@ -34,7 +34,7 @@ fn with_a_spend_in_a_lost_zone() -> (Rig, Paid) {
     (rig, paid)
 }
 
-fn await_alarms(rig: &Rig) {
+pub fn await_alarms(rig: &Rig) {
     until("both alarms", || {
         let status = String::from_utf8_lossy(&tallow(rig.dir(), &["status"]).stdout).into_owned();
         ["keeps records that the bank may lack", "keeps spends that the bank may lack"]

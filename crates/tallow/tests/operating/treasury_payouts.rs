@@ -1,9 +1,11 @@
 //! Payouts stay on file, and one that cannot be paid goes back to whoever melted.
 
 use crate::bank::{Bank, exchange, fail, tallow, until};
+use crate::pooling::{await_alarms, recover};
 use crate::rig::Rig;
 use crate::treasury::{money, report, send_mint, text, try_mint};
 use crate::treasury_losses::{accept, listed, restore};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::path::Path;
 use std::process::Command;
@@ -136,6 +138,36 @@ fn a_rejection_that_a_loss_took_is_sent_again_and_its_payout_is_never_offered() 
     assert_eq!([&kept, &lost, &kept].map(|it| try_mint(&rig, &refund(it))), [Ok(()), Ok(()), Err(20002)]);
     assert_eq!(get(&rig, "mint", &other["payment_preimage"])["state"], "UNPAID");
     assert_eq!(figures(&rig, ["payouts_owed", "payouts_rejected"]), [16, 96]);
+}
+
+/// pool-5
+#[test]
+fn a_refund_that_only_a_pooled_history_made_is_listed_and_counted() {
+    let mut rig = Rig::new(&[]);
+    let [[_, answer], _] = [64, 16].map(|amount| melt(&rig, &rig.issue(amount), "Alice"));
+    rig.run(&["audit"]);
+    let backup = rig.back_up("a b");
+    rig.await_health();
+    rig.run(&["treasury", "reject", "1"]);
+    rig.run(&["audit"]);
+    rig.end("c", Signal::TERM);
+    rig.power_off("c");
+    rig.put_back(&backup, "a b");
+    rig.start("a b");
+    recover(&rig, &[]);
+    rig.start("c");
+    await_alarms(&rig);
+    recover(&rig, &[]);
+    rig.await_health();
+
+    assert_eq!(column(&listed(&rig, "doubtful", 2), "amount"), json!([16]));
+    assert_eq!(column(&listed(&rig, "deposits", 0), "amount"), json!([64]), "the feed lacks the refund");
+    for _ in 0..2 {
+        assert_eq!(figures(&rig, ["deposits_owed", "payouts_owed", "payouts_rejected"]), [64, 16, 64]);
+        rig.run(&["treasury", "reject", "1"]);
+        rig.run(&["resume-mints"]);
+    }
+    assert_eq!([(); 2].map(|()| try_mint(&rig, &refund(&answer))), [Ok(()), Err(20002)]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Between a signer and the leader: which numbers the two feeds have given out. The stores hold their items.
 
 use super::view::Stamp;
-use crate::{Doubtful, History, Ledger, Numbers, Position};
+use crate::{DEPOSIT_FEED, Doubtful, History, Ledger, Numbers, Position};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::ops::RangeInclusive;
 use tallow_cashu::treasury::{Gap, PAGE_ITEMS_MAX};
@@ -43,6 +43,8 @@ pub struct PayoutNumbers {
     pub doubtful: Doubtful,
     /// Whether any has been rejected.
     pub has_rejections: bool,
+    /// Whether the books may count a refund that the deposit feed has lost.
+    pub may_count_unlisted: bool,
     /// Present once an operator has accepted a loss, since the stores may then hold payouts of other histories too.
     pub history: Option<History>,
 }
@@ -59,6 +61,7 @@ impl PayoutNumbers {
             given: payouts.given(),
             doubtful: payouts.doubtful.clone(),
             has_rejections: payouts.rejected_value() > 0,
+            may_count_unlisted: ledger.losses.iter().any(|loss| loss.unrecorded.contains_key(&DEPOSIT_FEED)),
             history: (!ledger.losses.is_empty()).then(|| history.clone()),
         })
     }

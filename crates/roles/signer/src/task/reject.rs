@@ -23,6 +23,8 @@ pub(super) struct Reject {
     confirmed: Position,
     search: Option<(Box<PayoutNumbers>, PayoutSearch)>,
     filing: Filing,
+    /// From the [leader](PayoutNumbers::may_count_unlisted).
+    may_count_unlisted: bool,
     /// Follows the search. It looks up the refund's [`Traces`], and then the melt's outputs in the books.
     survey: Survey,
     trace_count: usize,
@@ -47,8 +49,17 @@ impl Reject {
         terms::positive(order.quote.amount)?;
         let confirmed = setting.refreshed.expect("a rejection begins with a refresh");
         let refund = setting.known.secrets.refund(&order.quote).request();
-        let (search, survey, trace_count, checked_at) = Default::default();
-        let task = Self { refund, confirmed, search, filing: Filing::Wrong, survey, trace_count, checked_at };
+        let (search, may_count_unlisted, survey, trace_count, checked_at) = Default::default();
+        let task = Self {
+            refund,
+            confirmed,
+            search,
+            filing: Filing::Wrong,
+            may_count_unlisted,
+            survey,
+            trace_count,
+            checked_at,
+        };
         Ok((task, Need::Feeds(confirmed)))
     }
 
@@ -58,6 +69,7 @@ impl Reject {
         match progress {
             Progress::Feeds { payouts: feed, .. } => {
                 let (search, need) = PayoutSearch::start(&[order.number], &feed);
+                self.may_count_unlisted = feed.may_count_unlisted;
                 self.search = Some((feed, search));
                 Ok(need)
             }
@@ -120,7 +132,9 @@ impl Reject {
         let [payment, request] = [order.quote.digest(), self.refund.digest()].map(|it| known.secrets.request_key(&it));
         let listing = deposits::listing(&self.refund, &format!("rejected {}", order.quote), payment, request);
         let writes = listing.into_iter().chain(money(&self.refund, known).filter(|_| !is_paid)).collect();
-        let payout = (!is_paid).then(|| Box::new(PayoutStep::Reject { number, amount: order.quote.amount }));
+        // Pooling keeps the money of another history's refund, but neither its listing nor what it did to that ledger.
+        let is_counted = is_paid && self.may_count_unlisted;
+        let payout = (!is_counted).then(|| Box::new(PayoutStep::Reject { number, amount: order.quote.amount }));
         // Dating the claim no later than the check makes the leader send it back if the key has been replaced.
         let read_at = self.survey.absent_at.min(self.checked_at);
         Ok(Need::Claim(read_at, Claim { spend: Rejection::spend_id(&order.quote), writes, payout }))
