@@ -75,4 +75,6 @@ One change came after both readings. Two models traced its seed separately, and 
 recovery kept a payee's swap from another history, both wallets rightly called it paid, and the judge, which read only the lead's log, found a coin too many.
 
 The chaos scenarios `stray` and `frozen-stray` expected a returning zone to drop its spends and refill by itself. The promise is now the opposite, so they demand that
-`status` fails and names `tallow recover`, run it, and only then expect health. Their record still allows no loss. Nobody else has checked this change.
+`status` fails and names `tallow recover`, run it, and only then expect health. Their record still allows no loss. A second reader found that looser: no service
+was demanded after the recovery, and every lost coin had been spent again, so a recovery that pooled nothing would have passed. As it advised, they now demand service,
+hold 30 lost coins back that must read unspent before pooling and spent after it, check the alarm's cause, and demand the exact deficit.

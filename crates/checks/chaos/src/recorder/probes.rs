@@ -6,6 +6,7 @@ use super::wallet::Wallet;
 use super::{FULL_PATIENCE, Recorder};
 use crate::{parallel, seed};
 use anyhow::{Context, Result, ensure};
+use serde_json::json;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -53,6 +54,17 @@ impl Recorder {
             let replies = [client.send_as(deal, deal.body()), client.status(&[deal.inputs[0].item.point], None, true)];
             replies.iter().all(|reply| reply.status == Some(200))
         })
+    }
+
+    /// How many of these coins are spent. The call is not recorded, since their spends may be in an earlier record.
+    pub fn count_spent(&self, coins: &[Coin]) -> Result<usize> {
+        let request = json!({ "Ys": coins.iter().map(|coin| coin.item.point).collect::<Vec<_>>() }).to_string();
+        let ask = |gateway: &String| {
+            let (_, body) = self.shared.http.call(&format!("{gateway}/v1/checkstate"), &request, FULL_PATIENCE).ok()?;
+            let page: serde_json::Value = serde_json::from_str(&body).ok()?;
+            Some(page["states"].as_array()?.iter().filter(|it| it["state"] == "SPENT").count())
+        };
+        self.shared.gateways.iter().find_map(ask).context("no gateway answers a status query")
     }
 
     /// Whether a new payment clears at its first attempt through some gateway.

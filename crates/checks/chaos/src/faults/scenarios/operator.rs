@@ -184,6 +184,12 @@ pub fn known_loss(stage: &Stage) -> Result<u64> {
     number_after("worth up to ", &said).with_context(|| format!("the books show a loss, but it says:\n{said}"))
 }
 
+/// The value that the books show as honoured twice.
+pub fn deficit(stage: &Stage) -> Result<u64> {
+    let status: serde_json::Value = serde_json::from_slice(&stage.bank.output(&["status", "--json"])?.stdout)?;
+    status["deficit"].as_u64().with_context(|| format!("`tallow status` shows no deficit:\n{status}"))
+}
+
 /// Stops the wallets. Ending the gateways withdraws the requests that they still hold.
 pub fn stop_wallets(stage: &mut Stage) -> Result<()> {
     let holders = stage.bank.names(|node| node.is_running() && node.role == "gateway");

@@ -3,16 +3,20 @@
 use super::operator::{self, Finding, expect_stop};
 use super::rollback::{roll_back_every_log, spend_without};
 use super::steps::{
-    KEYSET_LIFE, any, back_up, drain_and_kill, new_stores, power_cut, restore, spend_at_risk, swap_disk, zone_of,
+    COINS_AT_RISK, KEYSET_LIFE, any, back_up, drain_and_kill, new_stores, power_cut, restore, spend_at_risk, swap_disk,
+    zone_of,
 };
 use crate::faults::Stage;
-use crate::faults::bank::text;
+use crate::faults::bank::{text, wait_for};
 use crate::record::Service;
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
 use std::slice::from_ref;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
+
+/// What a store says while it keeps records that the bank gave up.
+const UNPOOLED: &str = "that the bank may lack";
 
 pub fn killed(stage: &mut Stage) -> Result<()> {
     // A whole run is timed first, so that the kills fall within a run on a machine of any speed.
@@ -155,6 +159,9 @@ pub fn stray(stage: &mut Stage, signal: Signal) -> Result<()> {
     back_up(stage, &restored)?;
     stage.phase("kill a zone, and spend", Service::Some);
     stage.bank.kill(&zone_of(stage, &third))?;
+    // Nobody spends these again, so only pooling can make them spent.
+    let held_back = stage.recorder.notes(COINS_AT_RISK);
+    stage.recorder.spend(&held_back)?;
     let lost = spend_at_risk(stage)?;
 
     stage.phase("lose a second zone, and restore the third", Service::None);
@@ -177,11 +184,23 @@ pub fn stray(stage: &mut Stage, signal: Signal) -> Result<()> {
     stage.bank.lift_faults()?;
     stage.recorder.keep_spending(&[early, late].concat());
     stage.linger();
+    wait_for("every lost coin to be spent again", || {
+        Ok((stage.recorder.count_spent(&lost)? == lost.len()).then_some(()))
+    })?;
     // It keeps those records, and says so, until a recovery has pooled them. Nothing of this record is lost by that.
     operator::expect_advice(stage, "a stray zone")?;
+    wait_for("`tallow status` to blame the stray's records", || {
+        Ok(text(&stage.bank.output(&["status"])?).contains(UNPOOLED).then_some(()))
+    })?;
+    ensure!(stage.recorder.count_spent(&held_back)? == 0, "the first recovery lost nothing, so nothing is pooled");
     operator::recover_in_doubt(stage)?;
+    let pooled = stage.recorder.count_spent(&held_back)?;
+    ensure!(pooled == held_back.len(), "only {pooled} of the stray zone's {} spends were pooled", held_back.len());
+    stage.phase("the stray's records are pooled", Service::Some);
     stage.linger();
     stage.heal(Service::Some)?;
+    let (twice, deficit) = (lost.len(), operator::deficit(stage)?);
+    ensure!(deficit == twice as u64, "coins worth {twice} were honoured twice, but the books show {deficit}");
 
     // It must have refilled, so that the bank can lose another zone.
     spend_without(stage, &third)?;
