@@ -24,7 +24,7 @@ The tests of the old guesses went with them, so earlier entries of this journal 
 | Which tokens are derived from their payment's id | All, or only those that need it | Locked ones, those with an order's id, and withdrawals. Deriving all is one path less, but other wallets would no longer restore an uncollected token, and its note is kept only until the input's keyset is archived. |
 | A withdrawal | Melt with change (NUT-08), or make an exact token and melt that | The token. A melt has no name, so a restored wallet could withdraw twice for one id with another destination. It costs one more fee. |
 | The name of a sale with an order's id | With its amount, or without | Without. We began with the amount, as an invoice's has, and a test of the commands paid one order twice: 21 in the wallet, 22 in its snapshot. |
-| A token that names an invoice of which the wallet has no record | The same | With its amount, or a token of 1 would use up the sale. So a sale can have two names, and a wallet that may not know which asks for both. Two copies that take different tokens under different names in the same instant can both succeed. |
+| A token that names an invoice of which the wallet has no record | The same | With its amount, or a token of 1 would use up the sale. So a sale can have two names, and a wallet that may not know which asks for both. That was not atomic: see [sale-8](bugs/sale-8-one-sale-under-two-names.md). |
 | A deposit without an id | A random quote, or one numbered by amount | Numbered. The words and the amount then find a deposit that was paid and not minted. |
 
 ## Wrong guesses

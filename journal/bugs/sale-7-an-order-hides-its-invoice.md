@@ -12,6 +12,6 @@
 
 **Not changed.** A token that has cleared without an order's id gets 3 when it comes again with one. The shop may have shipped on the first answer, and a 0 would have it ship again.
 
-**Cost.** One more fee for such a token, and none if the invoice was written with the same `--order`. If the folder is lost between the two swaps, only the order is guarded. A second name in one swap would end both.
+**Cost.** One more fee for such a token, and none if the invoice was written with the same `--order`. If the folder is lost between the two swaps, only the order is guarded. [A second name in one swap](sale-9-a-folder-lost-between-two-swaps.md) has since ended both.
 
 **Test.** `a_token_that_pays_an_order_and_another_invoice_leaves_neither_open_in_any_copy`.

@@ -4,7 +4,7 @@ use crate::Keyset;
 use serde::{Deserialize, Serialize};
 use tallow_cashu::token::{Coin, CoinDleq};
 use tallow_cashu::{Backing, BlindSignature, BlindedMessage, Denomination, Digest, Hex, KeysetId, Point, Proof};
-use tallow_cashu::{SaleId, SpendId, SwapRequest, lock, note_digest, side_digest};
+use tallow_cashu::{SaleNames, SpendId, SwapRequest, lock, note_digest, side_digest};
 use tallow_curve::{Signed, schnorr, wallet};
 
 /// The point Y by which the bank knows the coin with this secret.
@@ -124,8 +124,8 @@ pub struct Swap {
     /// What is asked for, all of one keyset.
     pub outputs: Vec<Output>,
     /// The sale that it collects, or the payment whose token it makes, which the bank lets only one swap do.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub sale: Option<SaleId>,
+    #[serde(flatten)]
+    pub sale: Option<SaleNames>,
 }
 
 impl Swap {
@@ -185,7 +185,7 @@ impl Swap {
     /// What to send.
     pub fn request(&self) -> SwapRequest {
         let outputs = self.outputs.iter().map(|output| output.message).collect();
-        SwapRequest { inputs: self.inputs.clone(), outputs, sale: self.sale.map(tallow_cashu::Sale::lasting) }
+        SwapRequest { inputs: self.inputs.clone(), outputs, sale: self.sale.clone() }
     }
 
     /// The name under which the bank records it.

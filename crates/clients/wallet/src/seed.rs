@@ -58,6 +58,11 @@ impl Seed {
         Hex(self.derive(&[b"Tallow_Sale_v1", &invoice.0, &amount.to_be_bytes()]))
     }
 
+    /// The name which says that a token was taken for a sale by a wallet that did not know its price.
+    pub(crate) fn unpriced_name(&self, sale: Id) -> SaleId {
+        Hex(self.derive(&[b"Tallow_Unpriced_v1", &sale.0]))
+    }
+
     /// What the bank knows the making of one payment's token by. It takes that for a sale's name, and lets one swap have it.
     pub(crate) fn payment_name(&self, payment: Id, amount: u64) -> SaleId {
         Hex(self.derive(&[b"Tallow_Payment_v1", &payment.0, &amount.to_be_bytes()]))

@@ -1,6 +1,6 @@
 //! Coins, blinded outputs, and the requests that exchange them (NUT-00, 03, 09 and 12).
 
-use crate::{Hex, KeysetId, Point, Sale, Signature};
+use crate::{Hex, KeysetId, Point, SaleNames, Signature};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -83,7 +83,7 @@ pub struct SwapRequest {
     pub outputs: Vec<BlindedMessage>,
     /// Names the sale that it collects. Of all swaps with one such name, the bank makes only the first.
     #[serde(flatten)]
-    pub sale: Option<Sale>,
+    pub sale: Option<SaleNames>,
 }
 
 /// The answer to a swap.

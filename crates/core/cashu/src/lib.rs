@@ -22,6 +22,6 @@ pub use coin::{RestoreRequest, RestoreResponse, SwapRequest, SwapResponse};
 pub use error::{Code, Reason, Refusal, Unanswered};
 pub use hex::{Digest, Hex, Point, Signature};
 pub use keyset::{DENOMINATIONS, Denomination, KeysetId, keyset_id};
-pub use sale::{Sale, SaleId, SaleState, SalesRequest, SalesResponse};
+pub use sale::{Sale, SaleId, SaleNames, SaleState, SalesRequest, SalesResponse};
 pub use spend::{SpendId, fee, note_digest, side_digest};
 pub use status::{Receipt, Spent, StatusRequest};

@@ -4,6 +4,8 @@
 pub const BODY_BYTES_MAX: usize = 4 << 20;
 /// Inputs, outputs or serials in one request.
 pub const ARRAY_ITEMS_MAX: usize = 1000;
+/// Names of sales on one swap.
+pub const SALE_NAMES_MAX: usize = 4;
 /// Bytes in a coin's secret.
 pub const SECRET_BYTES_MAX: usize = 1024;
 /// Bytes in a coin's witness. A signature takes under twice the room of its key, so every key in a secret can sign.

@@ -46,6 +46,36 @@ impl Sale {
     }
 }
 
+/// All the names of one swap. It clears only if none is used, and then uses them all.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct SaleNames {
+    /// One of them, and the expiry of all.
+    #[serde(flatten)]
+    pub first: Sale,
+    /// The rest.
+    #[serde(rename = "more_sales", default, skip_serializing_if = "Vec::is_empty")]
+    pub more: Vec<SaleId>,
+}
+
+impl SaleNames {
+    /// Each name, with the expiry.
+    pub fn iter(&self) -> impl Iterator<Item = Sale> + Clone {
+        std::iter::once(self.first).chain(self.more.iter().map(|&name| Sale { name, ..self.first }))
+    }
+}
+
+impl From<Sale> for SaleNames {
+    fn from(first: Sale) -> Self {
+        Self { first, more: Vec::new() }
+    }
+}
+
+impl From<SaleId> for SaleNames {
+    fn from(name: SaleId) -> Self {
+        Sale::lasting(name).into()
+    }
+}
+
 /// The body of `POST /v1/sales`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct SalesRequest {

@@ -129,7 +129,7 @@ impl Order<'_> {
             draws += 1;
             hash(&[&seed.0, &draws.to_be_bytes()]).0
         };
-        Swap { sale: Some(self.name), ..Swap::issue(&self.key, id, self.amount, draw) }
+        Swap { sale: Some(self.name.into()), ..Swap::issue(&self.key, id, self.amount, draw) }
     }
 }
 

@@ -77,7 +77,7 @@ fn only_the_treasury_can_use_the_name_of_an_order() {
     let bank = Bank::start(&[]);
     let (client, keyset) = (bank.client(), bank.client().active_keyset().into_result().unwrap());
     let swap = Swap::exchange(&bank.issue(1), keyset.info.id, 1, random);
-    let request = Swap { sale: Some(Sale::of_treasury("1001").name), ..swap }.request();
+    let request = Swap { sale: Some(Sale::of_treasury("1001").into()), ..swap }.request();
     assert!(matches!(client.post::<()>("/v1/swap", &request), Outcome::Refused(it) if it.is(Code::Malformed)));
     assert_eq!(issue(&bank, "7", "1001").0, Some(0));
 }

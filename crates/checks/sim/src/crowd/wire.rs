@@ -49,7 +49,7 @@ fn spend_call(spend: &Spend, spoiled: bool, sent: &mut Vec<BlindedMessage>, worl
     }
     sent.clone_from(&outputs);
     match spend.form.clone() {
-        Form::Swap => Call::post("/v1/swap", &SwapRequest { inputs, outputs, sale: spend.sale }),
+        Form::Swap => Call::post("/v1/swap", &SwapRequest { inputs, outputs, sale: spend.sale.map(Into::into) }),
         Form::Deposit { order, .. } => Call::post("/v1/treasury/deposit", &order),
         Form::Cancel(_, order) => Call::post("/v1/treasury/cancel", &order),
         Form::Reject { order, .. } => Call::post("/v1/treasury/reject", &order),

@@ -55,6 +55,9 @@ pub fn obstacle(obstacle: &Obstacle, unit: &str) -> String {
         }
         Obstacle::Frozen => "the bank has frozen the token's coins".into(),
         Obstacle::LockTooLong => "the invoice's lock would last until the coins were about to expire".into(),
+        Obstacle::Unpriced => {
+            "a token of another amount may have paid this order, so write its invoice again first".into()
+        }
         Obstacle::Unusable(why) => why.clone(),
         Obstacle::Bank(refusal) => format!("the bank refused: {refusal}"),
     }

@@ -95,7 +95,7 @@ impl<'a> Converter<'a> {
     }
 
     fn swap(&mut self, swap: &files::Swap) -> Swap {
-        Swap { sale: swap.sale, ..Swap::new(swap.inputs.clone(), self.outputs(&swap.outputs)) }
+        Swap { sale: swap.sale.map(Into::into), ..Swap::new(swap.inputs.clone(), self.outputs(&swap.outputs)) }
     }
 
     /// `file` is what the deal's own file holds, if the state has the deal too.

@@ -19,6 +19,7 @@ mod events;
 mod facts;
 mod import;
 mod keysets;
+mod names;
 mod note;
 mod online;
 mod order;

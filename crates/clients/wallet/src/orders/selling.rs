@@ -1,16 +1,16 @@
 //! Sales: the invoices that a shop writes, and whether each is paid.
 //!
-//! The bank decides that. The swap that collects a sale has a name which every copy of the wallet derives alike, and the
-//! bank lets only one swap have it.
+//! The bank decides that. The swap that collects a sale has [names](super::names) which every copy of the wallet derives
+//! alike, and the bank lets only one swap have each.
 
 use super::counters::HIGH_START;
 use super::events::Sums;
 use super::purse::fewest_coins;
-use super::question::{Heard, Pause, Step};
+use super::question::Step;
 use super::shop::{Exchange, Job};
 use super::{Ending, Error, EventKind, Key, Order, OrderId, Sale, Shop, Task};
 use crate::{Id, Invoice, LOCK_SECONDS_MAX, Output};
-use tallow_cashu::{Hex, SaleId};
+use tallow_cashu::Hex;
 
 /// Among so many of the latest counters the outputs of a recalled invoice are looked for, and so many at a time.
 const SEARCHED_MAX: u64 = 20_000;
@@ -135,25 +135,6 @@ impl Shop<'_> {
             Some(first) => Ok(self.seed().outputs(invoice.keyset, (first..).zip(amounts))),
             None => entry.walks.is_empty().then(Vec::new).ok_or(Error::NotReady),
         }
-    }
-
-    /// The names under which a token of this amount may have paid a sale: that of its invoice, and that of its caller's
-    /// name, which stands for any amount. A copy of the wallet may have known it as either.
-    pub(super) fn sale_names(&self, id: Id, amount: u64) -> [SaleId; 2] {
-        [amount, 0].map(|amount| self.seed().sale_id(id, amount))
-    }
-
-    /// Asks the bank whether a sale is paid. If this shop did not do that, a copy has, whose coins it then looks for.
-    pub(super) fn is_paid_at_bank(&mut self, id: Id, amount: u64, heard: &Heard) -> Step<bool> {
-        let names = self.sale_names(id, amount);
-        if !heard.is_used(&names)? {
-            return Ok(false);
-        }
-        let has_name = |(_, order): (Key, &Order)| order.swap.as_ref()?.sale.filter(|it| names.contains(it));
-        if self.working().any(|order| has_name(order).is_some()) {
-            return Err(Pause::Wait);
-        }
-        Ok(true)
     }
 
     pub(super) fn look_up_sale(&mut self, key: Key, job: &mut Job, exchange: &mut Exchange) -> Step<Option<Ending>> {

@@ -6,7 +6,7 @@ use tallow_cashu::treasury::{MeltQuote, MeltQuoteResponse, MeltRequest, MintQuot
 use tallow_cashu::treasury::{QuoteState, QuoteVersion};
 use tallow_cashu::{Backing, BlindSignature, BlindedMessage, Code, Dleq, Hex, KeysetId, Point, Receipt, Refusal};
 use tallow_cashu::{RestoreResponse, SpendId, Spent, SwapRequest, SwapResponse, fee, keyset_id, lock, side_digest};
-use tallow_cashu::{Sale, SaleState};
+use tallow_cashu::{Sale, SaleNames, SaleState};
 use tallow_curve::{Backend, Blinded, Coin, SigningKey, schnorr};
 use tallow_wallet::{Answer, Call, Keyset, KeysetInfo, Outcome, Output, serial};
 
@@ -244,7 +244,7 @@ impl Bank {
                 receipt.signature = Hex(self.receipts.sign(&receipt.digest().0));
                 self.spent.insert((input.id, y), receipt);
             }
-            self.sales.extend(sale.map(|sale| sale.name));
+            self.sales.extend(sale.iter().flat_map(SaleNames::iter).map(|sale| sale.name));
             self.payouts.extend(melt.cloned());
             self.fees += fee(inputs.iter().map(|_| self.fee_ppk));
             self.signed.extend(outputs.iter().map(|output| (output.b, *output)));
@@ -276,7 +276,7 @@ impl Bank {
             (!self.allows_locked_twins && inputs.iter().zip(ys).any(is_twin), Code::ProofInvalid),
             (ys.iter().any(|y| self.killed.contains(y)), Code::ProofInvalid),
             (outputs.iter().any(|output| self.signed.contains_key(&output.b)), Code::AlreadySigned),
-            (sale.is_some_and(|sale| self.sales.contains(&sale.name)), Code::SaleCollected),
+            (sale.iter().flat_map(SaleNames::iter).any(|sale| self.sales.contains(&sale.name)), Code::SaleCollected),
             (inputs.iter().any(|input| info(input.id).final_expiry < Some(self.now)), Code::KeysetExpired),
             (outputs.iter().any(|output| !info(output.id).active), Code::KeysetInactive),
             (

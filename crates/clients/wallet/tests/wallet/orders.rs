@@ -47,7 +47,7 @@ fn a_token_that_pays_an_order_and_another_invoice_leaves_neither_open_in_any_cop
         let invoice = lost.wallet.invoice(12, None, None).unwrap();
         let (disk, [first, second]) = (lost.copy_of_disk(), [(); 2].map(|()| bank.issue(12 + fee)));
         let ending = lost.order(&mut bank, |shop| shop.receive(&first, For::Both(&name("d"), invoice.id())));
-        assert_eq!((closed(ending.unwrap()), lost.available()), (cleared(12), u128::from(12 - fee)));
+        assert_eq!((closed(ending.unwrap()), lost.available()), (cleared(12), 12));
         for mut copy in successors(&mut bank, &disk, 2) {
             copy.wallet.shop(|shop| shop.recall(&invoice)).unwrap();
             for purpose in [For::Invoice(invoice.id()), For::Order(&name("d"))] {
@@ -58,9 +58,8 @@ fn a_token_that_pays_an_order_and_another_invoice_leaves_neither_open_in_any_cop
     }
 }
 
+/// sale-8
 #[test]
-#[ignore = "known bug: sale-8"]
-#[should_panic(expected = "two copies each took a token for one order")]
 fn copies_that_know_a_sale_by_different_names_do_not_both_take_a_token_at_once() {
     let (mut bank, _, mut shop) = world(0);
     let mut snapshot = shop.copy(&mut bank);
@@ -80,9 +79,8 @@ fn copies_that_know_a_sale_by_different_names_do_not_both_take_a_token_at_once()
     );
 }
 
+/// sale-8
 #[test]
-#[ignore = "known bug: sale-8"]
-#[should_panic(expected = "an order was paid again with another amount")]
 fn an_order_that_a_copy_knew_only_by_a_memo_is_not_paid_again_with_another_amount() {
     let (mut bank, _, mut lost) = world(0);
     let invoice = lost.wallet.shop(|shop| shop.invoice(Some(&name("a")), 21, None, None)).unwrap();
@@ -96,8 +94,46 @@ fn an_order_that_a_copy_knew_only_by_a_memo_is_not_paid_again_with_another_amoun
 }
 
 #[test]
-#[ignore = "known bug: sale-9"]
-#[should_panic(expected = "the invoice was paid again")]
+fn a_cheap_token_with_an_orders_memo_neither_pays_it_nor_keeps_it_from_being_paid() {
+    let (mut bank, _, mut lost) = world(0);
+    let write = |shop: &mut User| shop.wallet.shop(|shop| shop.invoice(Some(&name("a")), 21, None, None)).unwrap();
+    let (id, token) = (write(&mut lost).id(), bank.issue(21));
+    let (cheap, mut shop) = (bank.issue(1), User::restore(&mut bank, 2, Origin::Current, 300));
+    shop.receive(&mut bank, &Token { memo: Some(format!("invoice {id}")), ..cheap }).unwrap();
+    assert_eq!(receive(&mut bank, &mut shop, &token, "a").unwrap(), Ending::NotStarted(Obstacle::Unpriced));
+    assert_eq!(shop.wallet.standing(Key::In(id)).unwrap(), Some(Standing::Unpaid));
+    write(&mut shop);
+    assert_eq!(receive(&mut bank, &mut shop, &token, "a").unwrap(), cleared(21));
+}
+
+/// sale-8
+#[test]
+fn of_two_copies_that_take_a_token_at_once_one_is_paid_whatever_each_knows() {
+    for ways in (0..9).map(|ways| [ways / 3, ways % 3]) {
+        let (mut bank, _, first) = world(0);
+        let mut shops = [first.copy(&mut bank), first];
+        // The two then use different counters, and so do not collide.
+        shops[0].wallet.receive(&hostile::forgery(bank.issue(1023), 0)).unwrap();
+        let held_up = shops[0].next_swap(&mut bank);
+        let keys = [0, 1].map(|index| {
+            let give = |shop: &mut tallow_wallet::Shop| {
+                let token = Token { memo: Some(format!("invoice {}", shop.id_of(&name("a")))), ..bank.issue(21) };
+                if ways[index] == 0 {
+                    shop.invoice(Some(&name("a")), 21, None, None)?;
+                }
+                shop.receive(&token, [For::Order(&name("a")), For::Anything][ways[index] / 2])
+            };
+            shops[index].wallet.shop(give).unwrap()
+        });
+        shops[1].next_swap(&mut bank);
+        shops[0].work_but_for(&mut bank, &held_up);
+        assert_eq!(shops[0].wallet.standing(keys[0]).unwrap(), Some(Standing::Ended(cleared(21))));
+        assert_eq!(closed(shops[1].finish(&mut bank, keys[1]).unwrap()), Ending::Refused(Reason::SalePaid), "{ways:?}");
+    }
+}
+
+/// sale-9
+#[test]
 fn an_invoice_is_guarded_though_the_folder_is_lost_before_the_swap_that_names_it() {
     let (mut bank, _, mut lost) = world(0);
     let invoice = lost.wallet.invoice(12, None, None).unwrap();

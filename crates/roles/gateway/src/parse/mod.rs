@@ -12,7 +12,7 @@ use std::fmt;
 use std::marker::PhantomData;
 use tallow_cashu::limits::{ARRAY_ITEMS_MAX, SECRET_BYTES_MAX, WITNESS_BYTES_MAX};
 use tallow_cashu::{Backing, BlindedMessage, Code, Hex, KeysetId, Proof, Refusal};
-use tallow_cashu::{RestoreRequest, Sale, SalesRequest, StatusRequest, SwapRequest};
+use tallow_cashu::{RestoreRequest, Sale, SaleNames, SalesRequest, StatusRequest, SwapRequest};
 use tallow_protocol::message::operation::Operation;
 
 /// The JSON library quotes the input in its errors, and the input may be megabytes long.
@@ -40,13 +40,15 @@ pub(crate) fn swap(body: &[u8]) -> Result<Parsed, Refusal> {
         outputs: Items<Output<'a, Amount>>,
         sale: Option<Text<'a>>,
         sale_expiry: Option<u64>,
+        more_sales: Option<Items<Text<'a>>>,
     }
 
-    let Body { inputs, outputs, sale, sale_expiry } = json(body)?;
-    let sale = match (sale, sale_expiry) {
-        (Some(sale), sale_expiry) => Some(Name { sale, sale_expiry }.convert()?),
-        (None, Some(_)) => return Err(malformed("sale_expiry needs a sale")),
-        (None, None) => None,
+    let Body { inputs, outputs, sale, sale_expiry, more_sales } = json(body)?;
+    let more = more_sales.map(|names| names.convert(Code::Malformed, "more_sales", |name| hex(&name.0, "sale")));
+    let sale = match (sale, more.transpose()?.unwrap_or_default()) {
+        (Some(sale), more) => Some(SaleNames { first: Name { sale, sale_expiry }.convert()?, more }),
+        (None, more) if sale_expiry.is_none() && more.is_empty() => None,
+        (None, _) => return Err(malformed("sale_expiry and more_sales need a sale")),
     };
     let inputs = inputs.convert(Code::TooManyInputs, "inputs", Input::convert)?;
     Ok(Operation::Swap(SwapRequest { inputs, outputs: outputs.outputs()?, sale }).into())

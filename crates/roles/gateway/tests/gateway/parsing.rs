@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tallow_cashu::limits::BODY_BYTES_MAX;
 use tallow_cashu::treasury::{Call, MeltQuoteRequest};
 use tallow_cashu::{Backing, BlindedMessage, Hex, KeysetId, Proof, RestoreRequest, StatusRequest, SwapRequest};
-use tallow_cashu::{Sale, SalesRequest};
+use tallow_cashu::{Sale, SaleNames, SalesRequest};
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
 
 fn mint_quote(amount: Value, pubkey: Value) -> (&'static str, String) {
@@ -137,7 +137,9 @@ fn request() -> impl Strategy<Value = (&'static str, String, Operation)> {
         let request = SalesRequest { sales };
         ("/v1/sales", json!(request).to_string(), Operation::Sales(request))
     });
-    let swap = (vec(input, 0..4), outputs(), proptest::option::of(sale())).prop_map(|(inputs, outputs, sale)| {
+    let names =
+        (sale(), vec(any::<[u8; 32]>().prop_map(Hex), 0..4)).prop_map(|(first, more)| SaleNames { first, more });
+    let swap = (vec(input, 0..4), outputs(), proptest::option::of(names)).prop_map(|(inputs, outputs, sale)| {
         let request = SwapRequest { inputs, outputs, sale };
         ("/v1/swap", format!("{:#}", json!(request)), Operation::Swap(request))
     });

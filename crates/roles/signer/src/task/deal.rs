@@ -14,7 +14,7 @@ use tallow_cashu::treasury::{
     Answer, Call, DepositRequest, MeltQuote, MeltQuoteResponse, MeltRequest, MintRequest, QuoteState,
 };
 use tallow_cashu::{BlindSignature, BlindedMessage, Code, Denomination, Digest, Proof, Refusal, SpendId};
-use tallow_cashu::{Sale, SwapRequest, SwapResponse, lock, side_digest};
+use tallow_cashu::{SaleNames, SwapRequest, SwapResponse, lock, side_digest};
 use tallow_protocol::message::operation::{Operation, Outcome};
 use tallow_protocol::message::read::{Lookup, Scope};
 use tallow_protocol::{BOOKS, CANCELLED, EpochNumber, Kind, PayoutStep, Write, is_sales};
@@ -119,7 +119,7 @@ impl<'a> Deal<'a> {
     }
 
     /// The sale that it collects.
-    pub(super) fn sale(self) -> Option<&'a Sale> {
+    pub(super) fn sale(self) -> Option<&'a SaleNames> {
         let Self::Swap(swap) = self else { return None };
         swap.sale.as_ref()
     }

@@ -205,7 +205,7 @@ impl Task {
 
     /// The last second of log time in which its claim may be appended, if there is one.
     pub fn deadline(&self) -> Option<Timestamp> {
-        Deal::of(&self.operation)?.sale()?.expiry
+        Deal::of(&self.operation)?.sale()?.first.expiry
     }
 
     /// Takes the answer to the last need, and gives the next.

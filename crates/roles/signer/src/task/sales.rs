@@ -3,19 +3,23 @@
 use super::deal::Deal;
 use super::survey::Survey;
 use super::{Known, Need, Progress, Setting, Stop, within_limit};
+use tallow_cashu::limits::SALE_NAMES_MAX;
 use tallow_cashu::{Backing, Code, Denomination, Refusal, Sale, SaleState, SalesRequest, SalesResponse};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
 use tallow_protocol::{Kind, SALE_LOOKUPS, Shelf, Table, Timestamp, Write, sale_epoch, sale_epochs};
 
-/// A stranger who guessed the id of one of the treasury's orders could otherwise use its name up.
-pub(super) fn check_name(deal: Deal) -> Result<(), Refusal> {
+pub(super) fn check_names(deal: Deal) -> Result<(), Refusal> {
+    let Some(names) = deal.sale() else { return Ok(()) };
     let has_note = || deal.inputs().iter().any(|input| matches!(input.backing, Backing::Note(_)));
-    match deal.sale() {
-        Some(sale) if sale.is_treasurys() && !has_note() => {
-            Err(Refusal::new(Code::Malformed, "only the treasury may give a swap this name"))
-        }
-        _ => Ok(()),
+    let is_repeated = |(place, sale): (usize, Sale)| names.more[place..].contains(&sale.name);
+    if names.more.len() >= SALE_NAMES_MAX || names.iter().enumerate().any(is_repeated) {
+        Err(Refusal::new(Code::Malformed, format!("a swap has up to {SALE_NAMES_MAX} names, which must differ")))
+    } else if names.iter().any(|sale| sale.is_treasurys()) && !has_note() {
+        // A stranger who guessed the id of one of the treasury's orders could otherwise use its name up.
+        Err(Refusal::new(Code::Malformed, "only the treasury may give a swap this name"))
+    } else {
+        Ok(())
     }
 }
 

@@ -12,7 +12,7 @@ use crate::work::{Check, Checked, Decoded, Raw};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use tallow_cashu::limits::WITNESS_BYTES_MAX;
-use tallow_cashu::{Backing, Code, Hex, Refusal, SpendId, lock, note_digest};
+use tallow_cashu::{Backing, Code, Hex, Refusal, SaleNames, SpendId, lock, note_digest};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
 use tallow_protocol::{Claim, EpochState, Kind, Position, Table, View, Write};
@@ -53,7 +53,7 @@ enum Verified {
 
 impl Spend {
     pub fn start(deal: Deal, setting: &Setting) -> Result<(Self, Need), Stop> {
-        sales::check_name(deal)?;
+        sales::check_names(deal)?;
         let (change, inputs) = (Change::of(deal, setting.known)?, deal.inputs());
         let mut names = terms::key_names(deal, change.as_ref().map_or(0, |change| change.amount), setting.known)?;
         names.extend(change.iter().flat_map(|change| &change.paid).map(|(_, name)| *name));
@@ -148,10 +148,9 @@ impl Spend {
         witnesses::share(&mut self.claim.writes);
         self.claim.writes.extend(booked(deal.booked_output()));
         // It comes last, so that a wallet hears of signed outputs first.
-        if let Some(sale) = deal.sale() {
-            let write = sales::write(sale, setting.known);
-            self.other_expiries =
-                sales::lookups(sale, setting.known).filter(|it| *it != deal::lookup(&write)).collect();
+        for sale in deal.sale().into_iter().flat_map(SaleNames::iter) {
+            let write = sales::write(&sale, setting.known);
+            self.other_expiries.extend(sales::lookups(&sale, setting.known).filter(|it| *it != deal::lookup(&write)));
             self.claim.writes.push(write);
         }
         self.claim.spend = deal.id(self.points.iter().map(|y| Hex(y.point.to_bytes())), self.change.is_some());
@@ -234,7 +233,7 @@ impl Spend {
                 Some((reading.found_by, Outcome::Refused(twin)))
             } else if let Some(epoch) = outputs.iter().find_map(epoch_found) {
                 Some((reading.found_by, Outcome::Refused(deal.output_taken(epoch))))
-            } else if deal.sale().is_some_and(|sale| sale.has_expired(view.time)) {
+            } else if deal.sale().is_some_and(|sale| sale.first.has_expired(view.time)) {
                 // The leader appends no claim past its deadline.
                 let late = Refusal::new(Code::SaleExpired, "the sale has expired");
                 Some((setting.known.position, Outcome::Refused(late)))

@@ -2,7 +2,7 @@
 
 use super::*;
 use tallow_cashu::SaleState::{TooOld, Unused, Used};
-use tallow_cashu::{Sale, SaleState, SalesRequest};
+use tallow_cashu::{Sale, SaleNames, SaleState, SalesRequest};
 
 const YEAR: u64 = 365 * 24 * 3600;
 
@@ -12,7 +12,7 @@ fn sale(name: u8, expiry: Option<u64>) -> Sale {
 }
 
 fn swap(rig: &Rig, coin: &str, sale: Sale) -> Operation {
-    Operation::Swap(SwapRequest { sale: Some(sale), ..rig.swap(coin, &format!("for {coin}")) })
+    Operation::Swap(SwapRequest { sale: Some(sale.into()), ..rig.swap(coin, &format!("for {coin}")) })
 }
 
 fn query(sales: &[Sale]) -> Operation {
@@ -40,6 +40,22 @@ fn a_used_name_is_refused_with_every_other_expiry() {
         rig.view.time += YEAR;
         assert_eq!(code(rig.run(swap(&rig, "b", sale(Some(YEAR + 1))))), Code::SaleCollected);
     }
+}
+
+#[test]
+fn a_swap_uses_all_its_names_or_none() {
+    let mut rig = Rig::new();
+    let named = |rig: &Rig, coin: &str, first, more: &[Sale]| {
+        let names = SaleNames { first, more: more.iter().map(|sale| sale.name).collect() };
+        Operation::Swap(SwapRequest { sale: Some(names), ..rig.swap(coin, &format!("for {coin}")) })
+    };
+    let [a, b, c, d, e] = [1, 2, 3, 4, 5].map(|name| sale(name, None));
+    for more in [&[a][..], &[b, b], &[b, c, d, e], &[Sale::of_treasury("1")]] {
+        assert_eq!(code(rig.run(named(&rig, "x", a, more))), Code::Malformed);
+    }
+    assert!(matches!(rig.run(named(&rig, "x", sale(1, Some(9)), &[b])), Outcome::Swapped(_)));
+    assert_eq!(code(rig.run(named(&rig, "y", c, &[d, b]))), Code::SaleCollected);
+    assert_eq!(states(rig.run(query(&[a, b, c, d]))), [Used, Used, Unused, Unused]);
 }
 
 #[test]

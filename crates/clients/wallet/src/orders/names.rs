@@ -1,0 +1,70 @@
+//! The names by which the bank lets only one token pay a sale, whatever each copy of the wallet knows of it.
+//!
+//! | The wallet knows | Its swap has | So it is refused after |
+//! |---|---|---|
+//! | The invoice | `exact`, `whole` | A token for the sale, or one of this amount with its memo |
+//! | The order's id, and no price | `whole`, `unpriced` | A token for the sale, or any with its memo |
+//! | Only the token's memo | `exact`, and `unpriced` if that is unused | A token for the sale, or one of this amount with its memo |
+//!
+//! A token of another amount with the sale's memo thus never stops the true one, once the wallet is shown the price.
+
+use super::question::{Heard, Pause, Step};
+use super::{Receive, Shop};
+use crate::Id;
+use tallow_cashu::SaleId;
+
+pub struct Names {
+    /// A token of this amount has been taken.
+    exact: SaleId,
+    /// The sale is paid.
+    whole: SaleId,
+    /// A token has been taken by a wallet that did not know the price.
+    unpriced: SaleId,
+}
+
+impl Names {
+    /// Those which say that the sale is paid, if this amount is its price.
+    pub fn of_payment(&self) -> [SaleId; 2] {
+        [self.exact, self.whole]
+    }
+}
+
+impl Shop<'_> {
+    pub(super) fn sale_names(&self, id: Id, amount: u64) -> Names {
+        let seed = self.seed();
+        Names { exact: seed.sale_id(id, amount), whole: seed.sale_id(id, 0), unpriced: seed.unpriced_name(id) }
+    }
+
+    /// The names for a token's swap. `None` if only its price could tell whether one of its sales is paid.
+    pub(super) fn names_for(&mut self, receive: &Receive, heard: &Heard) -> Step<Option<Vec<SaleId>>> {
+        let mut names = Vec::new();
+        for id in receive.order.into_iter().chain(receive.invoice) {
+            let Names { exact, whole, unpriced } = self.sale_names(id, receive.amount);
+            match self.sale(Some(id))?.map(|(order, sale)| (order, sale.invoice.is_some())) {
+                // The shop remembers writing it for no order, so no copy can know it by one.
+                Some((order, true)) if order.name.is_none() && order.began_at > 0 => names.push(exact),
+                Some((_, true)) => names.extend([exact, whole]),
+                Some((_, false)) if heard.is_used(&[unpriced])? => return Ok(None),
+                Some((_, false)) => names.extend([whole, unpriced]),
+                None if heard.is_used(&[unpriced])? => names.push(exact),
+                None => names.extend([exact, unpriced]),
+            }
+        }
+        Ok(Some(names))
+    }
+
+    /// Asks the bank whether a sale is paid. If this shop did not do that, a copy has.
+    pub(super) fn is_paid_at_bank(&mut self, id: Id, amount: u64, heard: &Heard) -> Step<bool> {
+        let names = self.sale_names(id, amount);
+        // One answer never shows a swap by halves, so all three are asked about together.
+        heard.is_used(&[names.exact, names.whole, names.unpriced])?;
+        if !heard.is_used(&names.of_payment())? {
+            return Ok(false);
+        }
+        let mut own = self.working().filter_map(|(_, order)| order.swap.as_ref()?.sale.as_ref());
+        if own.any(|own| own.iter().any(|sale| names.of_payment().contains(&sale.name))) {
+            return Err(Pause::Wait);
+        }
+        Ok(true)
+    }
+}
