@@ -68,4 +68,6 @@ pub enum Command {
     SetArchive(Option<Fingerprint>),
     /// Replaces the correction of the totals of deposits. The view stays as it is.
     CorrectDeposits(Box<Correction>),
+    /// Limits what the inputs of commits that the archive lacks may be worth, or lifts that limit.
+    SetAtRisk(Option<u64>),
 }

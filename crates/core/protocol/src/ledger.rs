@@ -117,6 +117,8 @@ pub struct Ledger {
     pub correction: Correction,
     /// The archive to which the bank must ship its log, if it has one.
     pub archive: Option<Fingerprint>,
+    /// The most that the inputs of commits which the archive lacks may be worth. At zero it lacks no commit of any kind.
+    pub at_risk: Option<u64>,
 }
 
 impl Ledger {
@@ -136,6 +138,7 @@ impl Ledger {
             deposit_floor: None,
             correction: Correction::default(),
             archive: None,
+            at_risk: None,
         }
     }
 
@@ -310,6 +313,7 @@ impl Ledger {
                 self.correction = **correction;
             }
             Command::SetArchive(archive) => self.archive = *archive,
+            Command::SetAtRisk(at_risk) => self.at_risk = *at_risk,
             _ => {}
         }
     }

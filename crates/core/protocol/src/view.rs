@@ -169,7 +169,7 @@ impl View {
             Command::Enrol(enrolment) => self.registry.enrol(enrolment, &self.members),
             Command::Authorities(authorities) => self.registry.access.authorities.clone_from(authorities),
             // It is kept in the ledger. The new version makes a late copy of it stale.
-            Command::SetArchive(_) => {}
+            Command::SetArchive(_) | Command::SetAtRisk(_) => {}
             Command::Place(placement) => self.placement.clone_from(placement),
         }
         self.version = position;

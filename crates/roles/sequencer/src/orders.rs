@@ -78,6 +78,7 @@ fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), 
         | Command::RaiseBooks(_)
         | Command::CorrectDeposits(_)
         | Command::SetArchive(_)
+        | Command::SetAtRisk(_)
         | Command::ResumeMints(_) => Ok(()),
     }
 }
