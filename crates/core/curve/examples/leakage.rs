@@ -6,6 +6,8 @@
 //! dependence. A small t is evidence and not proof. The first row is a routine known to leak, so that a run too noisy
 //! to see anything fails too.
 
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it runs on the real machine")]
+
 use std::hint::black_box;
 use std::process::ExitCode;
 use std::time::Instant;

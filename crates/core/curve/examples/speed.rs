@@ -4,6 +4,8 @@
 //!
 //! Each figure is the median of 15 passes over 1,024 different items of 16 keys, and every answer is checked.
 
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it runs on the real machine")]
+
 use std::time::Instant;
 
 use sha2::{Digest, Sha256};

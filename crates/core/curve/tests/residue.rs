@@ -1,5 +1,6 @@
 //! After a call, the stack that it used must hold no piece of a key or of a coin's right signature.
 
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it runs on the real machine")]
 #![cfg(target_os = "linux")]
 
 use std::fs::File;

@@ -1,5 +1,6 @@
 //! A caller wipes [`Engine::STACK_BYTES`] after each call, so no call may go deeper. Run it with `--release` too.
 
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it runs on the real machine")]
 #![cfg(target_os = "linux")]
 
 use secp256k1::{PublicKey, SecretKey};

@@ -3,6 +3,8 @@
 //! `local` runs everything on this machine. Across machines, copy one `keygen` file to each, and run a `sequencer`
 //! in each zone, any number of `store`s and some `signer`s, all with the same `--key`, `--sequencers` and `--stores`.
 
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it runs on the real machine")]
+
 mod bank;
 mod local;
 mod signer;

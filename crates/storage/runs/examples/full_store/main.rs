@@ -1,5 +1,7 @@
 //! Measures the engine with hundreds of millions of records, on a real disk. `docs/sizing.md` has the results.
 
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it runs on the real machine")]
+
 mod driver;
 mod gauges;
 mod payments;

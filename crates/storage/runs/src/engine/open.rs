@@ -82,6 +82,7 @@ impl Engine {
 }
 
 /// The results come in no particular order. With one thread, it starts none.
+#[expect(clippy::disallowed_methods, reason = "the simulator asks for one thread")]
 fn map_on_threads<T: Sync, R: Send>(threads: usize, items: &[T], map: impl Fn(&T) -> R + Sync) -> Vec<R> {
     // Neighbours are alike in size, so each thread takes every so many.
     let share = &|first| items.iter().skip(first).step_by(threads).map(&map).collect::<Vec<_>>();

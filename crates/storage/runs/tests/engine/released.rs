@@ -1,5 +1,7 @@
 //! Files that an earlier release wrote must go on opening, with the same answers and the same digest.
 
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it runs on the real machine")]
+
 use crate::model::{self, Model};
 use crate::rig::Rig;
 use std::fs;
