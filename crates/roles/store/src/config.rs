@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tallow_archive::Archive;
-use tallow_protocol::{Member, NodeId, View};
+use tallow_protocol::{Member, NodeId, Position, View};
 
 /// A store's identity and tunables.
 #[derive(Clone, Debug)]
@@ -36,6 +36,8 @@ pub struct Config {
     pub copy_pieces: u32,
     /// But a piece writes a file for each shelf, so it should bring at least about this much for each.
     pub piece_shelf_bytes: u64,
+    /// How many entries after another replica's last known checkpoint it can vouch for. Each takes four bytes.
+    pub trail_entries: Position,
     /// How long to wait for a chunk before asking again.
     pub fetch_timeout: Duration,
     /// The archive that it starts with, and the seconds of log time after which each range gets a new base there.
@@ -62,6 +64,7 @@ impl Config {
             chunk_bytes: 1 << 20,
             copy_pieces: 16,
             piece_shelf_bytes: 1 << 20,
+            trail_entries: 1 << 17,
             fetch_timeout: Duration::from_secs(2),
             archive: None,
             base_patience: Duration::from_secs(10),
@@ -88,6 +91,7 @@ impl Config {
             chunk_bytes: 1024,
             copy_pieces: 3,
             piece_shelf_bytes: 0,
+            trail_entries: 512,
             fetch_timeout: Duration::from_millis(300),
             base_patience: Duration::from_secs(2),
             ..Self::new(id, genesis)

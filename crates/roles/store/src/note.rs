@@ -1,10 +1,13 @@
 //! What a store saves with each checkpoint, so that its files say what they are.
 
 use crate::Config;
+use crate::replica::Trail;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_protocol::message::feed::Progress;
 use tallow_protocol::old::{v1, v4};
-use tallow_protocol::{Fingerprint, Generation, History, Ledger, Mark, NodeId, Pooled, Position, SlotSet, Slots};
+use tallow_protocol::{
+    Fingerprint, Generation, History, Ledger, Mark, NodeId, Pooled, Position, Positions, SlotSet, Slots,
+};
 
 const VERSION: u16 = 5;
 
@@ -49,6 +52,9 @@ pub(crate) struct Note {
     pub(crate) sealed: Generation,
     /// Whether it has got records since, from a log that the recovery never heard.
     pub(crate) has_outgrown_seal: bool,
+    /// Slots that would be `held` but for the records of some entries, which it has skipped.
+    pub(crate) missed: Vec<(Positions, SlotSet)>,
+    pub(crate) trail: Trail,
 }
 
 /// Notes of format versions 2 and 3. Each version up to 4 added fields at the end.
@@ -97,6 +103,8 @@ impl Note {
             written,
             sealed: Generation::default(),
             has_outgrown_seal: false,
+            missed: Vec::new(),
+            trail: Trail::default(),
         }
     }
 

@@ -1,6 +1,6 @@
 //! The store as a machine: routes events to its parts, and orders their work within a turn.
 
-use crate::copy::{Backfiller, Fetcher, Peers, Server};
+use crate::copy::{Backfiller, Fetcher, Peers, Rejoin, Server, Verdict};
 use crate::directory::Directory;
 use crate::exporter::Exporter;
 use crate::feed::Feed;
@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallow_archive::Archive;
 use tallow_disk::{Disk, Sidestep};
-use tallow_protocol::message::copy::{Fetch, FetchReply};
+use tallow_protocol::message::copy::{DescentReply, Fetch, FetchReply};
 use tallow_protocol::message::feed::{BACKFILLING_STREAM, Item, Progress, Trimmed};
 use tallow_protocol::message::recover::{Backfill, Holdings, Inspect, Inspected, RecordHoldings};
 use tallow_protocol::message::store_admin::StoreStatus;
@@ -37,6 +37,7 @@ pub struct Store {
     reread: Reread,
     reads: Reads,
     peers: Peers,
+    rejoin: Option<Rejoin>,
     fetcher: Fetcher,
     backfiller: Backfiller,
     server: Server,
@@ -56,6 +57,7 @@ pub struct Store {
     stays_out_of: Option<Generation>,
     applied: u64,
     skips: u64,
+    catch_ups: u64,
 }
 
 impl Store {
@@ -77,6 +79,7 @@ impl Store {
             reread: Reread::default(),
             reads: Reads::default(),
             peers: Peers::default(),
+            rejoin: None,
             fetcher: Fetcher::default(),
             backfiller: Backfiller::default(),
             server: Server::default(),
@@ -89,6 +92,7 @@ impl Store {
             stays_out_of: None,
             applied: 0,
             skips: 0,
+            catch_ups: 0,
         })
     }
 
@@ -177,6 +181,12 @@ impl Store {
             Message::Fetch(fetch) => self.serve(from, &fetch, cx),
             Message::FetchReply(reply) if self.backfiller.awaits(reply.id) => self.backfiller.handle_chunk(reply, cx),
             Message::FetchReply(reply) => self.fetcher.handle(from.node, reply, &mut self.peers, cx),
+            Message::Bookmark(bookmark) => replica.keep_bookmark(from.node, bookmark),
+            Message::Descent(descent) => {
+                let reply = replica.vouches_for(&descent).map(|is_confirmed| DescentReply { descent, is_confirmed });
+                reply.into_iter().for_each(|reply| cx.reply(from, reply));
+            }
+            Message::DescentReply(reply) => self.rejoin.iter_mut().for_each(|it| it.handle(from.node, reply)),
             Message::Backfill(backfill) if self.obeys(backfill.generation) => self.backfill(from, backfill, cx),
             Message::Seal(seal) if self.obeys(seal.generation) => {
                 self.backfiller.stop(cx);
@@ -347,7 +357,19 @@ impl Store {
         if has_records && keep.is_empty() && !trimmed.is_whole && !needed.without(&held).is_empty() {
             return needed;
         }
-        let from = self.position();
+        let (from, keepable) = (self.position(), needed.union(&self.replica.behind()));
+        if is_same_generation && from > 0 && keep.is_empty() && !trimmed.is_whole && !keepable.is_empty() {
+            match Rejoin::ask(&mut self.rejoin, summary, &self.replica, self.config.fetch_timeout, cx) {
+                None => return needed,
+                Some(Verdict::Descends(summary)) => {
+                    tracing::warn!(from, to = to.position, "the log does not reach back; copying what was missed");
+                    self.replica.resume_at(*summary);
+                    self.catch_ups += 1;
+                    return self.finish_skip(cx);
+                }
+                Some(Verdict::Unproven) => tracing::warn!(from, "no replica vouches for this store's last entry"),
+            }
+        }
         if self.replica.has_strayed_from(summary) && !needed.without(keep).is_empty() {
             tracing::error!(from, "the bank has left the history that this store is on; refilling from peers");
             self.strayed_at = Some(from);
@@ -355,11 +377,16 @@ impl Store {
             tracing::warn!(from, to = to.position, %keep, "the log does not reach back; copying the rest from peers");
         }
         self.replica.skip_to((**summary).clone(), keep, orphans);
-        self.seen.raise_to_end_of(self.replica.history());
-        self.drop_copies(cx);
         if !is_same_generation {
             self.recounts.forget();
         }
+        self.finish_skip(cx)
+    }
+
+    fn finish_skip(&mut self, cx: &mut Context) -> SlotSet {
+        self.seen.raise_to_end_of(self.replica.history());
+        self.drop_copies(cx);
+        self.reported.1 = cx.now;
         self.feed.restart();
         self.skips += 1;
         SlotSet::default()
@@ -396,6 +423,7 @@ impl Store {
             let progress = self.replica.progress();
             self.reported = (progress.durable, cx.now + PROGRESS_INTERVAL);
             self.directory.sequencers().for_each(|sequencer| cx.send(sequencer, progress.clone()));
+            self.replica.partners().into_iter().for_each(|store| cx.send(store, self.replica.bookmark()));
             let rebuilt = self.ready && progress.durable > 0 && progress.complete == *self.replica.followed();
             // An accepted loss makes slots complete without replacing their records.
             let rebuilt = rebuilt && !self.replica.has_lost_slots();
@@ -484,6 +512,7 @@ impl Machine for Store {
         );
         metrics.counter("store_records_applied", "Records taken from the log.", self.applied);
         metrics.counter("store_rebuilds", "Times that the log no longer reached back to the store.", self.skips);
+        metrics.counter("store_catch_ups", "Those of them in which it kept its records.", self.catch_ups);
         for (state, slots) in [
             ("complete", replica.complete()),
             ("missing", replica.gaps()),

@@ -3,7 +3,7 @@
 //! The store that copies already follows the log for those slots. So any chunk read at or after the position at
 //! which it began will do, and each may come from a different peer. The peer keeps no state for the copy.
 
-use crate::{Generation, Mark, Position, Slots};
+use crate::{Generation, Mark, Position, Positions, Slots};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
@@ -14,6 +14,8 @@ pub struct Fetch {
     pub id: u64,
     /// The keys being copied. The peer must hold them completely, unless the asker `takes_remains`.
     pub slots: Slots,
+    /// The entries whose records are wanted. Others may come too.
+    pub written: Positions,
     /// The chunk must be read in this generation.
     pub generation: Generation,
     /// The chunk must be read at or after this position.
@@ -33,4 +35,33 @@ pub struct FetchReply {
     ///
     /// There is none if the peer is behind, is busy, or does not hold all of the slots.
     pub chunk: Option<(Mark, Bytes)>,
+}
+
+/// Tells the other replicas of a store's ranges what it would lack, were it to fall silent now.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Bookmark {
+    /// The generation of its last checkpoint.
+    pub generation: Generation,
+    /// The position of that checkpoint.
+    pub saved: Position,
+    /// The entries that it has skipped, and whose records it has yet to copy.
+    pub missed: Vec<Positions>,
+}
+
+/// Asks a store whether it has applied both of these entries, so that one leads to the other.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Descent {
+    /// The asker's last entry.
+    pub from: Mark,
+    /// Where it would take up the log again.
+    pub to: Mark,
+}
+
+/// The answer to a [`Descent`].
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct DescentReply {
+    /// The question.
+    pub descent: Descent,
+    /// If it is not, the store has other entries there, or does not remember the first.
+    pub is_confirmed: bool,
 }

@@ -111,6 +111,9 @@ messages! {
     31 ReadReply(read::ReadReply): Store => Signer;
     32 Fetch(copy::Fetch): Store => Store;
     33 FetchReply(copy::FetchReply): Store => Store;
+    34 Bookmark(copy::Bookmark): Store => Store;
+    35 Descent(copy::Descent): Store => Store;
+    36 DescentReply(copy::DescentReply): Store => Store;
     40 StoreQuery(store_admin::StoreQuery): Signer | Store | Admin => Store;
     41 StoreStatus(store_admin::StoreStatus): Store => Signer | Store | Admin;
     42 Recount(store_admin::Recount): Store | Admin => Store;

@@ -13,7 +13,7 @@ use std::time::Duration;
 use tallow_protocol::message::copy::{Fetch, FetchReply};
 use tallow_protocol::message::feed::{BACKFILLING_STREAM, Item, Span, Unfollow};
 use tallow_protocol::message::recover::{Delivery, FetchLot, Parcel};
-use tallow_protocol::{Generation, Lot, NodeId, Peer, Record, Route};
+use tallow_protocol::{Generation, Lot, NodeId, Peer, Positions, Record, Route};
 use tallow_runs::{Error, Import};
 
 /// How long it goes on for a command that has fallen silent.
@@ -154,7 +154,8 @@ impl Backfiller {
                 haul.ask_at = cx.now + config.fetch_timeout;
                 let (generation, position_min) = (head.generation(), head.position);
                 let cursor = encode(&haul.import.as_ref()?.cursor()?);
-                let fetch = Fetch { id, slots, generation, position_min, cursor, takes_remains: true };
+                let fetch =
+                    Fetch { id, slots, written: Positions::ALL, generation, position_min, cursor, takes_remains: true };
                 if donor == config.id {
                     return Some(fetch);
                 }

@@ -11,7 +11,7 @@ use crate::replica::{HASHES_MAX, Replica};
 use crate::{Config, Context};
 use std::time::Duration;
 use tallow_protocol::message::copy::{Fetch, FetchReply};
-use tallow_protocol::{EpochState, Mark, Metrics, NodeId, Position, SlotSet, Slots};
+use tallow_protocol::{EpochState, Mark, Metrics, NodeId, Position, Positions, SlotSet, Slots};
 use tallow_runs::{Error, Import};
 
 /// How many pieces are copied at one time.
@@ -20,6 +20,8 @@ const PIECES_MAX: usize = 4;
 /// Some slots that are being copied, with one chunk on its way or being written.
 struct Piece {
     slots: Slots,
+    /// The entries whose records it brings. The store has those of all others.
+    written: Positions,
     /// The store's position when the piece was begun, and then that of its last chunk. The next may not be older.
     position: Position,
     /// The entries at which its chunks were read, until the store has applied them itself.
@@ -115,6 +117,7 @@ impl Fetcher {
             tracing::warn!(slots = %piece.slots, "a copy was not read on this store's history, and begins again");
         }
         self.abandon(is_foreign, cx);
+        self.abandon(|it| it.written != Positions::ALL && replica.lacking(it.slots) != (it.written, it.slots), cx);
         for piece in self.pieces.extract_if(.., |piece| piece.is_fetched() && piece.position <= position) {
             replica.adopt(piece.slots, *piece.import.expect("a fetched piece has its import"));
             tracing::info!(slots = %piece.slots, position, left = replica.gaps().count(), "copied slots from a peer");
@@ -131,10 +134,12 @@ impl Fetcher {
         self.abandon(torn, cx);
 
         while let Some(slots) = self.next_piece(config, replica, peers) {
+            let (written, slots) = replica.lacking(slots);
             let import = Some(Box::new(replica.engine.begin_import(slots)));
             let (id, choose_at) = (cx.random.u64(..), cx.now + 2 * Peers::POLL);
             self.pieces.push(Piece {
                 slots,
+                written,
                 position,
                 unconfirmed: Vec::new(),
                 id,
@@ -172,9 +177,9 @@ impl Fetcher {
         piece.position = piece.position.max(position.saturating_sub(HASHES_MAX as Position / 2));
         let piece = &self.pieces[index];
         let Some(peer) = piece.peer.or_else(|| self.best_peer(piece, peers, directory)) else { return };
-        let Piece { id, slots, position: position_min, .. } = *piece;
+        let Piece { id, slots, written, position: position_min, .. } = *piece;
         let (generation, cursor) = (peers.generation, encode(&cursor));
-        cx.send(peer, Fetch { id, slots, generation, position_min, cursor, takes_remains: false });
+        cx.send(peer, Fetch { id, slots, written, generation, position_min, cursor, takes_remains: false });
         let piece = &mut self.pieces[index];
         (piece.peer, piece.deadline) = (Some(peer), Some(cx.now + config.fetch_timeout));
     }

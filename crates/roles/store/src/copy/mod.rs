@@ -3,11 +3,13 @@
 mod backfiller;
 mod fetcher;
 mod peers;
+mod rejoin;
 mod server;
 
 pub(crate) use backfiller::Backfiller;
 pub(crate) use fetcher::Fetcher;
 pub(crate) use peers::Peers;
+pub(crate) use rejoin::{Rejoin, Verdict};
 pub(crate) use server::Server;
 
 pub(crate) fn encode(value: &impl borsh::BorshSerialize) -> bytes::Bytes {

@@ -4,9 +4,10 @@ use crate::Context;
 use crate::job::{Scan, Work};
 use crate::replica::{Frozen, Replica};
 use bytes::Bytes;
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_protocol::message::copy::{Fetch, FetchReply};
-use tallow_protocol::{Mark, Metrics, Peer};
+use tallow_protocol::{Mark, Metrics, Peer, Positions};
 use tallow_runs::{Cursor, Damage};
 
 /// How many chunks may be being read.
@@ -16,9 +17,9 @@ const SNAPSHOT_LIFE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Server {
-    frozen: Option<(Frozen, Duration)>,
-    /// The same for those who take whatever can be read, and the damage that their chunks have met.
-    remains: Option<(Frozen, Duration)>,
+    /// Snapshots and when they expire, by the entries that they are of, and by whether they are of the remains.
+    frozen: BTreeMap<(Positions, bool), (Frozen, Duration)>,
+    /// The damage that chunks of the remains have met.
     unreadable: Vec<Damage>,
     /// The fetches that are being read, so that one sent again is not read twice, and whether each is of the remains.
     exports: Vec<((Peer, u64), bool)>,
@@ -35,7 +36,7 @@ impl Server {
         replica: &Replica,
         cx: &mut Context,
     ) -> Option<FetchReply> {
-        let Fetch { id, slots, generation, position_min, takes_remains, .. } = *fetch;
+        let Fetch { id, slots, written, generation, position_min, takes_remains, .. } = *fetch;
         if self.exports.iter().any(|(export, _)| *export == (from, id)) {
             return None;
         }
@@ -46,12 +47,14 @@ impl Server {
         let cursor = borsh::from_slice(&fetch.cursor).ok().filter(|_| able && self.exports.len() < EXPORTS_MAX);
         let Some(cursor) = cursor else { return Some(FetchReply { id, chunk: None }) };
 
-        let frozen = if takes_remains { &mut self.remains } else { &mut self.frozen };
+        let mut frozen = self.frozen.remove(&(written, takes_remains));
         frozen.take_if(|(frozen, _)| frozen.head.position < position_min || !frozen.complete.covers(slots));
         // A lot starts on all that this store has by now, which may have grown without its position.
         frozen.take_if(|_| takes_remains && cursor == Cursor::START);
-        let freeze = || if takes_remains { replica.freeze_remains(&self.unreadable) } else { replica.freeze() };
-        let (frozen, _) = frozen.get_or_insert_with(|| (freeze(), cx.now + SNAPSHOT_LIFE));
+        let freeze =
+            || if takes_remains { replica.freeze_remains(&self.unreadable) } else { replica.freeze_only(written) };
+        let frozen = frozen.unwrap_or_else(|| (freeze(), cx.now + SNAPSHOT_LIFE));
+        let (frozen, _) = self.frozen.entry((written, takes_remains)).or_insert(frozen);
         let scan = Scan { snapshot: frozen.snapshot.clone(), slots, cursor, bytes_max };
         self.exports.push(((from, id), takes_remains));
         cx.spawn(Work::Export { to: from, id, head: frozen.head, scan }.into());
@@ -80,13 +83,11 @@ impl Server {
 
     /// Has the next chunk read from a new snapshot, as the last one holds something wrong.
     pub(crate) fn forget_snapshot(&mut self) {
-        (self.frozen, self.remains) = (None, None);
+        self.frozen.clear();
     }
 
     pub(crate) fn flush(&mut self, now: Duration) {
-        for frozen in [&mut self.frozen, &mut self.remains] {
-            frozen.take_if(|(_, expires_at)| now >= *expires_at);
-        }
+        self.frozen.retain(|_, (_, expires_at)| now < *expires_at);
     }
 
     pub(crate) fn report(&self, metrics: &mut Metrics) {

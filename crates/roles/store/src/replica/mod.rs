@@ -1,6 +1,10 @@
 //! The records, the position that they are at, and which slots are complete. The crate's invariants live here.
 
+mod absence;
 mod pooling;
+mod trail;
+
+pub(crate) use trail::Trail;
 
 use crate::Config;
 use crate::note::{Note, OpenError};
@@ -12,7 +16,9 @@ use tallow_disk::Disk;
 use tallow_protocol::NUMBERED;
 use tallow_protocol::message::feed::{Item, Progress};
 use tallow_protocol::message::read::Read;
-use tallow_protocol::{ChainHash, Generation, History, Ledger, Mark, NodeId, Position, SlotSet, Slots, Summary, View};
+use tallow_protocol::{
+    ChainHash, Generation, History, Ledger, Mark, NodeId, Position, Positions, SlotSet, Slots, Summary, View,
+};
 use tallow_runs::{Engine, Import, Search, Snapshot};
 
 /// How many entries' hashes are remembered, for checking copies. It is some tens of seconds of a busy log.
@@ -31,6 +37,8 @@ pub(crate) struct Replica {
     note: Note,
     /// The hashes of the latest entries, ending with the head's.
     hashes: VecDeque<ChainHash>,
+    /// See [`Config::trail_entries`].
+    trail_entries: Position,
     /// What the placement gives it, and what is `leaving`.
     followed: SlotSet,
     /// What has moved away. It is kept up to date until a new owner is seen to hold it, because a store that replays
@@ -69,7 +77,7 @@ impl Replica {
             opened => opened?,
         };
         let note = engine.note().map_or_else(|| Ok(Note::genesis(config)), |bytes| Note::decode(bytes, config))?;
-        Ok(Self::new(engine, note))
+        Ok(Self { trail_entries: config.trail_entries, ..Self::new(engine, note) })
     }
 
     pub(crate) fn new(engine: Engine, note: Note) -> Self {
@@ -79,6 +87,7 @@ impl Replica {
             saved_head: note.history.head(),
             hashes: [note.history.head().hash].into(),
             note,
+            trail_entries: 0,
             followed: SlotSet::default(),
             leaving: SlotSet::default(),
             damaged: SlotSet::default(),
@@ -91,6 +100,7 @@ impl Replica {
             saving: VecDeque::new(),
             save_at: None,
         };
+        replica.engine.reach(replica.position());
         replica.follow_view();
         replica.notice_damage();
         replica
@@ -177,7 +187,12 @@ impl Replica {
     }
 
     pub(crate) fn freeze(&self) -> Frozen {
-        Frozen { head: self.head(), complete: self.complete.clone(), snapshot: self.engine.snapshot() }
+        self.freeze_only(Positions::ALL)
+    }
+
+    /// It has the records that these entries wrote, and perhaps others.
+    pub(crate) fn freeze_only(&self, written: Positions) -> Frozen {
+        Frozen { head: self.head(), complete: self.complete.clone(), snapshot: self.engine.snapshot_of(written) }
     }
 
     /// Applies all that the next entry holds for the followed slots.
@@ -188,10 +203,12 @@ impl Replica {
             self.hashes.pop_front();
         }
         self.hashes.push_back(self.head().hash);
+        self.note.trail.push(&self.head(), self.trail_entries);
         let position = self.position();
+        self.engine.reach(position);
         match item {
             Item::Claims(records, turnover) => {
-                self.engine.insert_all(records);
+                self.engine.insert_all(records, position);
                 self.note.ledger.apply_turnover(turnover);
                 (self.note.written, self.note.has_outgrown_seal) = (self.head(), true);
             }
@@ -203,6 +220,8 @@ impl Replica {
             }
             Item::Recovery(recovery) => {
                 self.note.ledger.apply_recovery(position, recovery);
+                // The recovery may have pooled records, which no entry wrote.
+                self.note.missed.clear();
                 self.follow_view();
                 self.save_soon();
             }
@@ -245,8 +264,15 @@ impl Replica {
         self.note.pooled = None;
         self.note.held = self.note.held.intersection(keep).union(orphans);
         self.damaged = self.engine.damaged().into_iter().collect();
+        (self.note.missed, self.note.trail) = Default::default();
+        self.land_on(summary);
+    }
+
+    fn land_on(&mut self, summary: Summary) {
         (self.note.written, self.note.history) = (summary.history.head(), summary.history);
         self.hashes = [self.head().hash].into();
+        self.note.trail.push(&self.head(), self.trail_entries);
+        self.engine.reach(self.position());
         self.adopt_books(summary.ledger);
         self.follow_view();
     }
@@ -257,6 +283,7 @@ impl Replica {
         self.engine.adopt(import);
         let slots = SlotSet::from(slots);
         self.note.held = self.note.held.union(&slots);
+        self.forget_missed(&slots);
         // Earlier checkpoints may list these slots, yet hold the damage that this copy repairs.
         for progress in self.saving.iter_mut().map(|(_, progress)| progress).chain([&mut self.durable]) {
             progress.complete = progress.complete.without(&slots);
@@ -269,6 +296,7 @@ impl Replica {
     /// Stops answering for slots that differ from their replicas, until they have been copied again.
     pub(crate) fn distrust(&mut self, slots: Slots) {
         self.note.held = self.note.held.without(&slots.into());
+        self.forget_missed(&slots.into());
         self.derive();
         self.save_soon();
     }
@@ -297,6 +325,8 @@ impl Replica {
         let given = self.note.ledger.view.placement.followed_by(self.id());
         self.followed = given.union(&self.note.held);
         self.leaving = self.note.held.without(&given);
+        self.forget_missed(&self.behind().without(&given));
+        self.follow_bookmarks();
         self.engine.set_epochs(&self.note.ledger.view.epochs);
         self.retain();
         self.derive();
@@ -329,6 +359,7 @@ impl Replica {
         }
         let is_due = self.saving.is_empty() && self.save_at.is_some_and(|at| now >= at);
         if (is_due || self.engine.wants_checkpoint()) && !self.engine.is_backlogged() {
+            self.note.trail.prune(self.trail_entries);
             self.saving.push_back((self.engine.checkpoint(self.note.encode()), self.note.progress()));
             (self.save_at, self.saved_head) = (None, self.head());
         }

@@ -13,5 +13,6 @@ mod procedures;
 mod reading;
 mod remnants;
 mod repair;
+mod returning;
 mod rig;
 mod thrift;

@@ -129,7 +129,7 @@ fn a_refilling_source_keeps_its_own_withdrawn_records_beside_those_of_a_log() {
     rig.paying = false;
     let own = rig.pay();
     rig.run(100);
-    rig.stop(10);
+    rig.stop_on_a_fork(10);
     rig.pay();
     rig.run(100);
     rig.log.trim_all();
@@ -144,6 +144,27 @@ fn a_refilling_source_keeps_its_own_withdrawn_records_beside_those_of_a_log() {
     fence(&mut rig);
     assert!(rig.inspect(10).withdrawn.covers(Slots::ALL));
     let lots = [lot(&mut rig, 10, None), lot(&mut rig, 1, Some(trimmed))];
+    rig.backfill(10, &lots);
+    begin_generation(&mut rig);
+    assert!(finds_all(&mut rig, 10, &[own, late]));
+}
+
+#[test]
+fn a_source_that_was_catching_up_keeps_its_old_records_beside_those_of_a_log() {
+    let mut rig = Rig::new(1, 1);
+    rig.paying = false;
+    let own = rig.pay();
+    rig.run(100);
+    rig.stop(10);
+    rig.pay();
+    rig.run(100);
+    rig.log.trim_all();
+    rig.start(10);
+    rig.run_until("it skips", |rig| rig.metric(10, "store_catch_ups") > 0.0);
+    (11..=12).for_each(|store| rig.crash(store));
+    let (trimmed, late) = (rig.log.end(), rig.pay());
+    fence(&mut rig);
+    let lots = [lot(&mut rig, 1, Some(trimmed))];
     rig.backfill(10, &lots);
     begin_generation(&mut rig);
     assert!(finds_all(&mut rig, 10, &[own, late]));

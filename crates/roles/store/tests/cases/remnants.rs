@@ -71,7 +71,7 @@ fn a_store_that_is_refilling_keeps_what_it_had_until_it_is_whole() {
     rig.run(500);
     rig.paying = false;
     rig.run(100);
-    rig.stop(10);
+    rig.stop_on_a_fork(10);
     rig.pay_together(2);
     rig.run(100);
     rig.log.trim_all();

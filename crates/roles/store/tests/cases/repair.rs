@@ -133,7 +133,7 @@ fn a_store_that_the_log_has_left_behind_keeps_no_record_that_its_peers_lack() {
     forked.key.0[9] ^= 1;
     rig.run(100);
     assert!(matches!(rig.look_up(10, forked), Answer::Found(_)));
-    rig.stop(10);
+    rig.stop_on_a_fork(10);
     rig.run(1000);
     rig.log.trim_all();
     rig.start(10);

@@ -119,6 +119,16 @@ impl Rig {
         self.run_until("the store stops", |rig| rig.halted.contains_key(&NodeId(id)));
     }
 
+    /// Stops a store once it has applied an entry of the other side of a fork, for which no peer will vouch.
+    pub fn stop_on_a_fork(&mut self, id: u32) {
+        self.log.forked = Some(([NodeId(id); 2], self.log.end()));
+        self.skip_seconds(0);
+        let end = self.log.end();
+        self.run_until("it has that entry", |rig| rig.store(id).position() >= end);
+        self.stop(id);
+        self.log.forked = None;
+    }
+
     /// Lets a store hear from all but these nodes.
     pub fn deafen(&mut self, store: u32, to: &[u32]) {
         self.deaf.retain(|(node, _)| *node != NodeId(store));

@@ -1,5 +1,6 @@
 //! The engine's state, and how it is written to and checkpointed.
 
+mod ages;
 #[cfg(test)]
 mod bad_memory;
 mod budget;
@@ -33,7 +34,7 @@ use budget::MEMTABLES;
 use report::Counters;
 use shelves::Shelves;
 use std::sync::Arc;
-use tallow_protocol::{Epoch, Kind, Record, Records, SlotSet, Slots};
+use tallow_protocol::{Epoch, Kind, Position, Positions, Record, Records, SlotSet, Slots};
 
 /// Each waiting checkpoint has a memtable that every look-up must search.
 const PENDING_MAX: usize = 4;
@@ -54,6 +55,10 @@ pub struct Engine {
     flushed_number: u64,
     durable: u64,
     shelves: Shelves,
+    /// No record was written after this.
+    position: Position,
+    /// In order. See [`Self::set_fences`].
+    fences: Vec<Position>,
     damage: Vec<Damage>,
     /// Damage to cut out once this checkpoint, which saves its replacement, is flushed.
     repairs: Vec<(u64, Damage)>,
@@ -92,18 +97,24 @@ impl Engine {
     /// # Panics
     /// If an output has a spend id, or a serial has none.
     pub fn insert(&mut self, record: Record) {
+        self.memtable.date(self.any_age());
+        self.insert_undated(record);
+    }
+
+    fn insert_undated(&mut self, record: Record) {
         assert_eq!(record.spend.is_none(), record.kind == Kind::Output, "exactly the serials have a spend id");
         self.memtable.insert(record, self.config.memtable_bytes);
     }
 
-    /// Adds the records of a log entry.
+    /// Adds the records of the log entry at this position.
     ///
     /// # Panics
     /// If one has changed since its sequencer read it from the log. Nothing has been answered or saved from it yet.
-    pub fn insert_all(&mut self, records: &Records) {
+    pub fn insert_all(&mut self, records: &Records, position: Position) {
+        self.memtable.date(Positions { first: position, last: position });
         let mut expected = self.memtable.sum();
         expected += records.sum();
-        records.iter().for_each(|record| self.insert(record));
+        records.iter().for_each(|record| self.insert_undated(record));
         assert!(self.memtable.sum() == expected, "a record changed in memory on its way from the log");
     }
 
@@ -175,9 +186,15 @@ impl Engine {
 
     /// Everything as of now, including what no checkpoint covers yet.
     pub fn snapshot(&self) -> Snapshot {
+        self.snapshot_of(Positions::ALL)
+    }
+
+    /// The same, less the runs and memtables in which these entries wrote nothing.
+    pub fn snapshot_of(&self, written: Positions) -> Snapshot {
         let parts = self.shelves.parts().filter(|part| part.run.summary.place != Place::Locator);
-        let parts = parts.map(|part| (part.run.clone(), part.slots)).collect();
-        Snapshot::new(self.current.stages.clone(), parts, self.memtables().flat_map(Memtable::segments).collect())
+        let parts = parts.filter(|part| part.written.meets(written)).map(|part| (part.run.clone(), part.slots));
+        let memtables = self.memtables().filter(|memtable| memtable.written.is_some_and(|it| it.meets(written)));
+        Snapshot::new(self.current.stages.clone(), parts.collect(), memtables.flat_map(Memtable::segments).collect())
     }
 
     fn last_checkpoint(&self) -> u64 {

@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::{io, panic, thread};
 use tallow_disk::Disk;
+use tallow_protocol::{Position, Positions};
 
 impl Engine {
     /// Opens the engine as of its last durable checkpoint, or a new one. This blocks.
@@ -21,7 +22,7 @@ impl Engine {
         if !config.is_valid() {
             return Err(Error::Config);
         }
-        let Manifest { settled, next_run, parts, coverage, withdrawn } = Manifest::open(&*disk)?;
+        let Manifest { settled, next_run, parts, coverage, withdrawn, written } = Manifest::open(&*disk)?;
         // After a mere kill that manifest may not be durable yet, and the one before it needs the files deleted below.
         disk.sync_names()?;
         let mut summaries: Vec<_> = parts.iter().chain(&withdrawn).map(|(summary, _)| *summary).collect();
@@ -32,8 +33,10 @@ impl Engine {
         });
         let runs = runs.into_iter().collect::<io::Result<BTreeMap<_, _>>>()?;
         let mut shelves = Shelves::new(coverage);
-        let part =
-            |(summary, slots): (Summary, _)| Part { slots, filter: None, run: runs[&summary.id].clone(), since: 0 };
+        let part = |(Summary { id, .. }, slots)| {
+            let written = written.get(&id).copied().unwrap_or(Positions::ALL);
+            Part { slots, filter: None, run: runs[&id].clone(), since: 0, written }
+        };
         parts.into_iter().for_each(|listed| shelves.add_part(part(listed)));
         withdrawn.into_iter().for_each(|listed| shelves.add_withdrawn(part(listed)));
         let losses: Vec<_> = shelves.runs().filter_map(|owned| owned.run.loss()).collect();
@@ -56,6 +59,8 @@ impl Engine {
             flushed_number: 0,
             durable: 0,
             shelves,
+            position: Position::MAX,
+            fences: Vec::new(),
             damage: Vec::new(),
             repairs: Vec::new(),
             removals: Vec::new(),

@@ -82,8 +82,8 @@ impl Engine {
     pub fn adopt(&mut self, import: Import) {
         self.remove(import.slots(), Kind::Replace);
         let Imported { runs, archived, repairs, .. } = import.into_imported();
-        let since = self.last_checkpoint() + 1;
-        runs.into_iter().for_each(|new| self.shelves.add(new, since));
+        let (since, written) = (self.last_checkpoint() + 1, self.any_age());
+        runs.into_iter().for_each(|new| self.shelves.add(new, since, written));
         let stages = Arc::make_mut(&mut self.current.stages);
         archived.into_iter().for_each(|epoch| stages.advance(epoch, EpochState::Archived));
         self.cut_out_with_checkpoint(repairs, since);

@@ -10,7 +10,7 @@ use crate::rows::Place;
 use crate::slots::Stretch;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use tallow_protocol::{Shelf, Slots};
+use tallow_protocol::{Position, Positions, Shelf, Slots};
 
 /// A stretch of slots in which a run is live.
 #[derive(Clone, Debug)]
@@ -20,6 +20,8 @@ pub(super) struct Part {
     pub run: Arc<Run>,
     /// For a part imported since the start, the checkpoint that saves it. Otherwise zero.
     pub since: u64,
+    /// These entries wrote all of its records.
+    pub written: Positions,
 }
 
 impl Part {
@@ -60,10 +62,10 @@ impl Shelves {
         self.layout.insert(layout)
     }
 
-    pub fn add(&mut self, NewRun { run, filter, census }: NewRun, since: u64) {
+    pub fn add(&mut self, NewRun { run, filter, census }: NewRun, since: u64, written: Positions) {
         self.coverage.censuses.extend((!census.is_empty()).then_some((run.id(), census)));
         let slots = run.summary.slots;
-        self.add_part(Part { slots, filter: filter.map(Arc::new), run: Arc::new(run), since });
+        self.add_part(Part { slots, filter: filter.map(Arc::new), run: Arc::new(run), since, written });
     }
 
     pub fn add_part(&mut self, part: Part) {
@@ -84,7 +86,7 @@ impl Shelves {
         self.places.iter().map(|(place, parts)| (*place, parts.as_slice()))
     }
 
-    pub fn parts(&self) -> impl Iterator<Item = &Part> {
+    pub fn parts(&self) -> impl Iterator<Item = &Part> + Clone {
         self.places.values().flatten()
     }
 
@@ -143,6 +145,13 @@ impl Shelves {
         let parts = self.places.get_mut(&owned.run.summary.place).into_iter().flatten();
         parts.filter(|part| part.run.id() == id).for_each(|part| part.filter.clone_from(&filter));
         std::mem::replace(&mut owned.filter, filter)
+    }
+
+    /// Takes note that no record was written after this position.
+    pub fn bound_ages(&mut self, position: Position) {
+        for Part { written, .. } in self.places.values_mut().flatten() {
+            *written = Positions { first: written.first.min(position), last: written.last.min(position) };
+        }
     }
 
     pub fn coverage(&self) -> &Coverage {

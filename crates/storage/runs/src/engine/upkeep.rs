@@ -11,7 +11,7 @@ use crate::{Damage, Error};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
-use tallow_protocol::{SlotSet, Slots};
+use tallow_protocol::{Positions, SlotSet, Slots};
 
 /// With two, small merges go on while a large one runs.
 pub(super) const MERGES_MAX: usize = 2;
@@ -57,6 +57,8 @@ struct Merging {
     is_open: bool,
     is_urgent: bool,
     inputs: Vec<RunId>,
+    /// The entries that wrote their records.
+    written: Positions,
     /// The slots that were emptied since it began. It must not bring their records back, nor take away any that
     /// have been pooled since.
     emptied: SlotSet,
@@ -131,7 +133,7 @@ impl Engine {
                     }
                 }
                 let id = new.as_ref().map(|new| new.run.id());
-                self.add_runs(new.map(|new| (new, is_located)));
+                self.add_runs(new.map(|new| (new, is_located)), merging.written);
                 if let Some(id) = id {
                     merging.emptied.stretches().iter().for_each(|slots| self.shelves.cut_run(*slots, id));
                 }
@@ -151,6 +153,8 @@ impl Engine {
 
     fn finish_flush(&mut self, checkpoint: u64, runs: Vec<(NewRun, bool)>) {
         (self.upkeep.is_flushing, self.flushed_number) = (false, checkpoint);
+        let flushed = self.pending.iter().filter(|pending| pending.number <= checkpoint);
+        let written = flushed.filter_map(|pending| pending.memtable.written).reduce(Positions::join);
         for pending in self.pending.extract_if(.., |pending| pending.number <= checkpoint) {
             self.flushed = pending.settled;
             self.upkeep.litter.memtables.push(pending.memtable);
@@ -158,16 +162,16 @@ impl Engine {
         for (_, repair) in self.repairs.extract_if(.., |(since, _)| *since <= checkpoint) {
             self.shelves.cut_run(repair.slots, repair.run);
         }
-        self.add_runs(runs);
+        self.add_runs(runs, written.unwrap_or(Positions::ALL));
         self.finish_removals();
     }
 
     /// Adds runs, each with whether the locator covers it, and then takes away whatever the last flushed checkpoint says is no longer kept.
-    pub(super) fn add_runs(&mut self, runs: impl IntoIterator<Item = (NewRun, bool)>) {
+    pub(super) fn add_runs(&mut self, runs: impl IntoIterator<Item = (NewRun, bool)>, written: Positions) {
         for (new, is_located) in runs {
             self.shelves.set_located(new.run.id(), is_located);
             self.counters.bytes_written += new.run.disk_bytes();
-            self.shelves.add(new, 0);
+            self.shelves.add(new, 0, written);
         }
         let is_flushed = |part: &Part| part.since <= self.flushed_number;
         let unheld = SlotSet::from(Slots::ALL).without(&self.flushed.held);
@@ -187,11 +191,12 @@ impl Engine {
         self.upkeep.litter.filters.extend(self.shelves.take_idle_filters());
         self.upkeep.saving = Some(self.shelves.take_dead());
         let flushed = self.shelves.parts().filter(|part| part.since <= self.flushed_number);
+        let written = flushed.clone().map(|part| (part.run.id(), part.written)).collect();
         let list = |part: &Part| (part.run.summary, part.slots);
         let withdrawn = self.shelves.withdrawn().iter().filter(|part| part.since <= self.flushed_number);
         let (parts, withdrawn) = (flushed.map(list).collect(), withdrawn.map(list).collect());
         let (next_run, coverage) = (self.folder.next_run(), self.shelves.coverage().clone());
-        let manifest = Manifest { settled: self.flushed.clone(), next_run, parts, coverage, withdrawn };
+        let manifest = Manifest { settled: self.flushed.clone(), next_run, parts, coverage, withdrawn, written };
         Some(Work::Save { checkpoint: self.flushed_number, manifest })
     }
 
@@ -244,7 +249,8 @@ impl Engine {
             }
         }
         let open = self.shelves.places().filter(|(place, _)| self.flushed.stages.is_open(*place));
-        let depths = open.map(|(_, parts)| plan::depth(parts.iter().filter(|part| self.is_mergeable(part))));
+        let groups = open.flat_map(|(_, parts)| self.between_fences(parts.iter().filter(|it| self.is_mergeable(it))));
+        let depths = groups.map(|(parts, _)| plan::depth(parts.into_iter()));
         self.upkeep.depth = depths.max().unwrap_or(0);
         // A stack passes its usual depth by one in the ordinary course of things.
         let is_behind = self.upkeep.depth > self.config.depth + 1;
@@ -255,7 +261,9 @@ impl Engine {
                 let inputs = merge.inputs.iter().map(|(run, _)| run.id()).collect();
                 let stages = self.flushed.stages.clone();
                 let is_open = stages.is_open(merge.place) && merge.inputs[0].0.summary.place == merge.place;
-                self.upkeep.merges.push(Merging { is_open, is_urgent, inputs, emptied: SlotSet::default() });
+                let parts = merge.inputs.iter().flat_map(|(run, _)| self.shelves.parts_of(run.id()));
+                let written = parts.map(|part| part.written).reduce(Positions::join).expect("a merge has an input");
+                self.upkeep.merges.push(Merging { is_open, is_urgent, inputs, written, emptied: SlotSet::default() });
                 self.upkeep.planned.push(Work::Merge { merge, is_urgent, stages });
             }
         }
@@ -280,10 +288,11 @@ impl Engine {
         let only_open = is_urgent || merges.iter().any(|merging| !merging.is_open);
         let for_locator = if only_open { None } else { self.locator_merge(&families) };
         let due = families.into_iter().filter(|(place, _)| !only_open || stages.is_open(*place));
-        let due = due.filter_map(|(place, parts)| {
+        let due = due.flat_map(|(place, parts)| self.between_fences(parts).map(move |group| (place, group)));
+        let due = due.filter_map(|(place, (parts, config))| {
             let (family, all) = (Family::new(place, stages.is_open(place), parts), self.shelves.parts_in(place));
             let join = || family.join_slivers(all, &self.flushed.held, &self.config).filter(|_| !is_urgent);
-            family.best_merge(&self.config).or_else(|| join().map(|merge| (0, merge)))
+            family.best_merge(&config).or_else(|| join().map(|merge| (0, merge)))
         });
         for_locator.into_iter().chain(due).max_by_key(|(depth, _)| *depth).map(|(_, merge)| merge)
     }

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use tallow_disk::{Disk, is_damage};
-use tallow_protocol::{EpochNumber, SlotSet, Slots};
+use tallow_protocol::{EpochNumber, Positions, SlotSet, Slots};
 
 pub(crate) const MANIFEST: &str = "manifest";
 const MAGIC: [u8; 8] = *b"TallowMf";
@@ -53,6 +53,8 @@ pub(crate) struct Manifest {
     pub coverage: Coverage,
     /// The same for the stretches that are kept only until an import replaces them.
     pub withdrawn: Vec<(Summary, Slots)>,
+    /// The entries that wrote the records of each live run. Those of a run that is left out are of any age.
+    pub written: BTreeMap<RunId, Positions>,
 }
 
 impl Manifest {
@@ -97,9 +99,11 @@ impl Manifest {
         let mut body = sound.ok_or(Error::DamagedManifest)?.0;
         let from_v1 = |(settled, next_run, parts)| Self { settled, next_run, parts, ..Self::default() };
         let from_v2 = |(v1, coverage)| Self { coverage, ..from_v1(v1) };
+        let from_v3 = |(v2, withdrawn)| Self { withdrawn, ..from_v2(v2) };
         let manifest = match BorshDeserialize::deserialize(&mut body) {
             Ok((MAGIC, 1)) => borsh::from_slice(body).map(from_v1).ok(),
             Ok((MAGIC, 2)) => borsh::from_slice(body).map(from_v2).ok(),
+            Ok((MAGIC, 3)) => borsh::from_slice(body).map(from_v3).ok(),
             Ok((MAGIC, MANIFEST_VERSION)) => borsh::from_slice(body).ok(),
             Ok((MAGIC, version)) => return Err(Error::Version(version)),
             _ => None,

@@ -13,5 +13,5 @@ pub(crate) use run::{Blocks, Run, RunId, Summary};
 pub(crate) use writer::{NewRun, RunWriter};
 
 /// The version of the manifest, and of the runs that it lists.
-pub(crate) const MANIFEST_VERSION: u32 = 3;
+pub(crate) const MANIFEST_VERSION: u32 = 4;
 pub(crate) const CHUNK_VERSION: u32 = 1;

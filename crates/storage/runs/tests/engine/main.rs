@@ -1,6 +1,7 @@
 //! The engine on a simulated disk, against a model.
 #![cfg(test)]
 
+mod ages;
 mod copying;
 mod damage;
 mod kin;
