@@ -11,6 +11,7 @@ mod hex;
 mod keyset;
 pub mod limits;
 pub mod lock;
+pub mod request;
 mod sale;
 mod spend;
 mod status;

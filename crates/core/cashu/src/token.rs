@@ -11,7 +11,7 @@ use serde_bytes::{ByteArray, ByteBuf};
 use std::fmt;
 use std::str::FromStr;
 
-const BASE64: GeneralPurpose = GeneralPurpose::new(
+pub(crate) const BASE64: GeneralPurpose = GeneralPurpose::new(
     &base64::alphabet::URL_SAFE,
     GeneralPurposeConfig::new().with_encode_padding(false).with_decode_padding_mode(DecodePaddingMode::Indifferent),
 );
@@ -166,11 +166,29 @@ impl FromStr for Token {
         if !matches!(version, 'A' | 'B') {
             return Err(TokenError::Version(version));
         }
-        // Some wallets use the standard alphabet.
-        let bytes = BASE64.decode(letters.as_str().replace('+', "-").replace('/', "_")).map_err(|_| UNDECODABLE)?;
+        let bytes = decode_base64(letters.as_str()).ok_or(UNDECODABLE)?;
         let mut rest = &bytes[..];
         let token = Self::read(version, &mut rest)?;
         if rest.is_empty() { Ok(token) } else { Err(Damaged("more text follows it")) }
+    }
+}
+
+/// Some wallets use the standard alphabet.
+pub(crate) fn decode_base64(text: &str) -> Option<Vec<u8>> {
+    BASE64.decode(text.replace('+', "-").replace('/', "_")).ok()
+}
+
+/// A coin in JSON.
+#[derive(Deserialize)]
+pub(crate) struct CoinA {
+    id: Value,
+    #[serde(flatten)]
+    rest: Written,
+}
+
+impl CoinA {
+    pub(crate) fn into_coin(self) -> Result<Coin, TokenError> {
+        self.rest.into_coin(&self.id)
     }
 }
 
@@ -186,12 +204,6 @@ fn read_a(json: &mut &[u8]) -> Result<Token, TokenError> {
         mint: String,
         proofs: Vec<CoinA>,
     }
-    #[derive(Deserialize)]
-    struct CoinA {
-        id: Value,
-        #[serde(flatten)]
-        rest: Written,
-    }
     let mut values = serde_json::Deserializer::from_slice(json).into_iter();
     let TokenA { token: groups, unit, memo } = values.next().and_then(Result::ok).ok_or(UNDECODABLE)?;
     *json = json[values.byte_offset()..].trim_ascii_start();
@@ -199,7 +211,7 @@ fn read_a(json: &mut &[u8]) -> Result<Token, TokenError> {
     if groups.iter().any(|group| group.mint != mint) {
         return Err(Damaged("it mixes coins of several banks"));
     }
-    let coins = groups.into_iter().flat_map(|group| group.proofs).map(|CoinA { id, rest }| rest.into_coin(&id));
+    let coins = groups.into_iter().flat_map(|group| group.proofs).map(CoinA::into_coin);
     Ok(Token { mint, unit: unit_or_sat(unit), memo: text(memo), coins: coins.collect::<Result<_, _>>()? })
 }
 
