@@ -68,6 +68,11 @@ impl Seed {
         Hex(self.derive(&[b"Tallow_Payment_v1", &payment.0, &amount.to_be_bytes()]))
     }
 
+    /// The name which says that a sale has had this many refunds and one more.
+    pub(crate) fn refund_name(&self, sale: Id, number: u64) -> SaleId {
+        Hex(self.derive(&[b"Tallow_RefundNumber_v1", &sale.0, &number.to_be_bytes()]))
+    }
+
     /// What an invoice has in place of a digest if it names no outputs. Only its payee can tell, and is spared a search.
     pub(crate) fn digest_of_no_outputs(&self, nonce: Id) -> Digest {
         Hex(self.derive(&[b"Tallow_NoOutputs_v1", &nonce.0]))

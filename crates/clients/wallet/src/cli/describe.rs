@@ -32,6 +32,7 @@ pub fn reason(reason: &Reason) -> String {
     match reason {
         Reason::Spent(_) => "the coins are already spent (code 11001)".into(),
         Reason::SalePaid => "another token has paid the invoice or order".into(),
+        Reason::TooLate => "the order has expired unpaid, and a token for it stays its payer's".into(),
         Reason::InvoiceLapsed => "the invoice has lapsed, and the token stays its payer's; write a new invoice".into(),
         Reason::OtherTerms => "this order's id has been used with other terms".into(),
         Reason::Expired => "the coins have expired".into(),
@@ -57,6 +58,9 @@ pub fn obstacle(obstacle: &Obstacle, unit: &str) -> String {
         Obstacle::LockTooLong => "the invoice's lock would last until the coins were about to expire".into(),
         Obstacle::Unpriced => {
             "a token of another amount may have paid this order, so write its invoice again first".into()
+        }
+        Obstacle::ForgottenRefund => {
+            "this order had another refund before the wallet was restored, so ask for that one again first".into()
         }
         Obstacle::Unusable(why) => why.clone(),
         Obstacle::Bank(refusal) => format!("the bank refused: {refusal}"),

@@ -73,6 +73,7 @@ impl<'a> Row<'a> {
     fn new(event: &'a Event, unit: &'a str) -> Self {
         let kind = match event.kind {
             EventKind::Paid => "paid",
+            EventKind::Expired => "expired",
             EventKind::Received => "received",
             EventKind::Sent => "sent",
             EventKind::Collected => "collected",

@@ -118,7 +118,7 @@ fn add_sale(converter: &mut Converter, files::Written { invoice, outputs, time, 
     // With a mark key its sale has a name, by which the bank refuses a second token.
     let needs_outputs = invoice.mark_key().is_none() && ending.is_none();
     let outputs = if needs_outputs { converter.outputs(outputs) } else { Vec::new() };
-    let sale = Task::Sale(Sale { invoice: Some(invoice.clone()), outputs });
+    let sale = Task::Sale(Sale { invoice: Some(invoice.clone()), outputs, ..Sale::default() });
     converter.orders.insert(Key::In(id), Order { ending, ..Order::new(None, *time, sale) });
     converter.aliases.extend(invoice.legacy_id().filter(|old| *old != id).map(|old| (Key::In(old), Key::In(id))));
 }

@@ -67,7 +67,7 @@ impl Shop<'_> {
         }
         let opens_at = swap.opens_at()?;
         let is_own = |id| {
-            let own = self.seed().refund_keys(id, receive.amount).map(|key| Signers::one(Hex(key.public())));
+            let own = self.seed().refund_keys(id, receive.price()).map(|key| Signers::one(Hex(key.public())));
             receive
                 .coins
                 .iter()

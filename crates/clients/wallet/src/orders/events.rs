@@ -1,7 +1,7 @@
 //! A shop's history. An event commits together with the change that it tells of.
 
 use super::database::Table;
-use super::{Error, Key, Order, OrderId, Shop};
+use super::{Error, Key, Order, OrderId, Shop, Task};
 use serde::{Deserialize, Serialize};
 
 /// An event's place in its shop's history.
@@ -24,6 +24,9 @@ pub struct Event {
     pub key: Key,
     /// What the caller named that.
     pub name: Option<OrderId>,
+    /// What the caller named the refund, if it tells of one. `name` is then that of the sale.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub refund: Option<OrderId>,
     /// What happened.
     pub kind: EventKind,
     /// What came in, after the fee, or what the other party gets.
@@ -42,6 +45,8 @@ pub struct Event {
 pub enum EventKind {
     /// A sale is paid. Each has this once at most.
     Paid,
+    /// An offer has expired, and no copy of the wallet was paid for it.
+    Expired,
     /// A token has cleared that pays no open sale.
     Received,
     /// A payment's token is made.
@@ -100,7 +105,9 @@ impl Shop<'_> {
         let (cursor, Sums { amount, fee, by_copy }) = (Cursor { number, run: self.memory.run }, sums);
         let (name, memo) = (order.name.clone(), order.invoice().and_then(|invoice| invoice.memo.clone()));
         let time = self.memory.facts.now().max(order.began_at);
-        let event = Event { cursor, time, key, name, kind, amount, fee, memo, by_copy };
+        let refund = if let Task::Pay(payment) = &order.task { payment.refund.clone() } else { None };
+        self.memory.changes.insert(key);
+        let event = Event { cursor, time, key, name, refund, kind, amount, fee, memo, by_copy };
         self.rows.put(Table::Events, &number.to_be_bytes(), &event)
     }
 }

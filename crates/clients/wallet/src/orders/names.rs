@@ -11,7 +11,7 @@
 use super::question::{Heard, Pause, Step};
 use super::{Receive, Shop};
 use crate::Id;
-use tallow_cashu::SaleId;
+use tallow_cashu::{Sale, SaleId, SaleState};
 
 pub struct Names {
     /// A token of this amount has been taken.
@@ -39,7 +39,7 @@ impl Shop<'_> {
     pub(super) fn names_for(&mut self, receive: &Receive, heard: &Heard) -> Step<Option<Vec<SaleId>>> {
         let mut names = Vec::new();
         for id in receive.order.into_iter().chain(receive.invoice) {
-            let Names { exact, whole, unpriced } = self.sale_names(id, receive.amount);
+            let Names { exact, whole, unpriced } = self.sale_names(id, receive.price());
             match self.sale(Some(id))?.map(|(order, sale)| (order, sale.invoice.is_some())) {
                 // The shop remembers writing it for no order, so no copy can know it by one.
                 Some((order, true)) if order.name.is_none() && order.began_at > 0 => names.push(exact),
@@ -53,18 +53,20 @@ impl Shop<'_> {
         Ok(Some(names))
     }
 
-    /// Asks the bank whether a sale is paid. If this shop did not do that, a copy has.
+    /// Asks the bank whether a sale is paid, if that is its price. If this shop did not do that, a copy has.
     pub(super) fn is_paid_at_bank(&mut self, id: Id, amount: u64, heard: &Heard) -> Step<bool> {
         let names = self.sale_names(id, amount);
         // One answer never shows a swap by halves, so all three are asked about together.
         heard.is_used(&[names.exact, names.whole, names.unpriced])?;
-        if !heard.is_used(&names.of_payment())? {
-            return Ok(false);
-        }
+        Ok(self.state_at_bank(&names.of_payment(), None, heard)? == SaleState::Used)
+    }
+
+    /// Whether any of the names is used, or all are too old. It waits for a swap of the shop's own that could alter that.
+    pub(super) fn state_at_bank(&self, names: &[SaleId], expiry: Option<u64>, heard: &Heard) -> Step<SaleState> {
+        let states = heard.sales(names.iter().map(|&name| Sale { name, expiry }))?;
+        let state = if states.contains(&SaleState::Used) { SaleState::Used } else { states[0] };
+        let is_rival = |sale: Sale| names.contains(&sale.name) && (state == SaleState::Used || sale.expiry != expiry);
         let mut own = self.working().filter_map(|(_, order)| order.swap.as_ref()?.sale.as_ref());
-        if own.any(|own| own.iter().any(|sale| names.of_payment().contains(&sale.name))) {
-            return Err(Pause::Wait);
-        }
-        Ok(true)
+        if state != SaleState::Unused && own.any(|own| own.iter().any(is_rival)) { Err(Pause::Wait) } else { Ok(state) }
     }
 }

@@ -8,13 +8,15 @@ use super::events::Sums;
 use super::purse::fewest_coins;
 use super::question::Step;
 use super::shop::{Exchange, Job};
-use super::{Ending, Error, EventKind, Key, Order, OrderId, Sale, Shop, Task};
+use super::{Ending, Error, EventKind, Key, Offer, Order, OrderId, Reason, Sale, Shop, Task};
 use crate::{Id, Invoice, LOCK_SECONDS_MAX, Output};
-use tallow_cashu::Hex;
+use tallow_cashu::{Hex, SaleState};
 
 /// Among so many of the latest counters the outputs of a recalled invoice are looked for, and so many at a time.
 const SEARCHED_MAX: u64 = 20_000;
 const SEARCHED_TOGETHER: usize = 2000;
+/// For so long after its expiry the bank is sure to remember a name.
+const REMEMBERED_SECONDS: u64 = 365 * 24 * 3600;
 
 pub fn check_amount(amount: u64) -> Result<(), Error> {
     (1..1 << 63).contains(&amount).then_some(()).ok_or(Error::Amount)
@@ -47,6 +49,17 @@ impl Shop<'_> {
         memo: Option<String>,
         lock_seconds: Option<u32>,
     ) -> Result<Invoice, Error> {
+        self.write_invoice(name, amount, memo, lock_seconds, None)
+    }
+
+    pub(super) fn write_invoice(
+        &mut self,
+        name: Option<&OrderId>,
+        amount: u64,
+        memo: Option<String>,
+        lock_seconds: Option<u32>,
+        offer: Option<Offer>,
+    ) -> Result<Invoice, Error> {
         check_amount(amount)?;
         check_lock(lock_seconds)?;
         let nonce = match name {
@@ -75,7 +88,7 @@ impl Shop<'_> {
                 }
             }
         };
-        let sale = Sale { invoice: Some(invoice.clone()), outputs: Vec::new() };
+        let sale = Sale { invoice: Some(invoice.clone()), offer, ..Sale::default() };
         self.file_sale(id, name, self.memory.facts.time, sale).map(|()| invoice)
     }
 
@@ -90,8 +103,10 @@ impl Shop<'_> {
             if is_paid_otherwise || self.working().any(is_other) {
                 return Err(Error::Conflict);
             }
-            *known = sale;
+            (known.invoice, known.outputs) = (sale.invoice, sale.outputs);
         }
+        known.offer = known.offer.or(sale.offer);
+        self.memory.wake_after(known.expires_at());
         order.name = order.name.or(name.cloned());
         self.file(Key::In(id), order)
     }
@@ -113,7 +128,7 @@ impl Shop<'_> {
             return Ok(());
         }
         let outputs = if invoice.mark_key().is_some() { Vec::new() } else { self.find_outputs(invoice)? };
-        self.file_sale(id, None, 0, Sale { invoice: Some(invoice.clone()), outputs })
+        self.file_sale(id, None, 0, Sale { invoice: Some(invoice.clone()), outputs, ..Sale::default() })
     }
 
     /// The outputs that an invoice names, if they are on recent counters and the bank may still sign them.
@@ -139,8 +154,20 @@ impl Shop<'_> {
 
     pub(super) fn look_up_sale(&mut self, key: Key, job: &mut Job, exchange: &mut Exchange) -> Step<Option<Ending>> {
         let amount = job.order.invoice().map_or(0, |invoice| invoice.amount);
-        if !self.is_paid_at_bank(key.id(), amount, &exchange.heard)? {
-            return Ok(None);
+        let expiry = if let Task::Sale(sale) = &job.order.task { sale.expires_at() } else { None };
+        let names = self.sale_names(key.id(), amount).of_payment();
+        match self.state_at_bank(&names, expiry, &exchange.heard)? {
+            SaleState::Unused => return Ok(None),
+            SaleState::TooOld
+                if expiry.is_some_and(|it| self.memory.facts.now().saturating_sub(it) > REMEMBERED_SECONDS) =>
+            {
+                return Ok(Some(Ending::Unproven));
+            }
+            SaleState::TooOld => {
+                self.record(key, &job.order, EventKind::Expired, Sums::default())?;
+                return Ok(Some(Ending::Refused(Reason::TooLate)));
+            }
+            SaleState::Used => {}
         }
         self.suspect();
         self.record(key, &job.order, EventKind::Paid, Sums::by_copy(amount))?;
@@ -148,11 +175,17 @@ impl Shop<'_> {
     }
 
     /// Ends a sale as paid, if the shop has it and it is open. Returns it then.
-    pub(super) fn close_sale(&mut self, id: Id, amount: u64, by_copy: bool) -> Result<Option<Order>, Error> {
-        let Some((mut order, _)) = self.sale(Some(id))?.filter(|(order, _)| order.ending.is_none()) else {
+    pub(super) fn close_sale(
+        &mut self,
+        id: Id,
+        amount: u64,
+        by_copy: bool,
+        paid_by: Option<Key>,
+    ) -> Result<Option<Order>, Error> {
+        let Some((mut order, sale)) = self.sale(Some(id))?.filter(|(order, _)| order.ending.is_none()) else {
             return Ok(None);
         };
-        order.ending = Some(Ending::Cleared { amount, by_copy });
+        (order.task, order.ending) = (Task::Sale(Sale { paid_by, ..sale }), Some(Ending::Cleared { amount, by_copy }));
         self.file(Key::In(id), order.clone()).map(|()| Some(order))
     }
 }

@@ -24,7 +24,7 @@ impl Shop<'_> {
     /// Has it exchange coins that have used up half their life, or are too many, for new ones, and take back the payments
     /// that are past their deadline. It goes on until it has heard from the bank and none is left.
     pub fn upkeep(&mut self) {
-        self.memory.is_upkeep_due = true;
+        (self.memory.is_upkeep_due, self.memory.are_offers_due) = (true, true);
     }
 
     /// Has it [check](Self::check) all its [unsettled](Self::unsettled) orders, many in one request.

@@ -2,7 +2,7 @@
 
 use super::database::{Database, Table};
 use super::shop::{Memory, Settings, Shop};
-use super::{Error, Request, Ticket};
+use super::{Error, Key, Request, Ticket};
 use crate::{Answer, Outcome};
 use std::collections::{BTreeMap, BTreeSet};
 use tallow_disk::Disk;
@@ -23,6 +23,7 @@ pub struct Wallet {
     /// How often a shop has been read into memory. Each time it draws other random bytes.
     openings: u64,
     requests: Vec<Request>,
+    changes: Vec<(String, Key)>,
 }
 
 impl std::fmt::Debug for Wallet {
@@ -60,7 +61,15 @@ impl Wallet {
     }
 
     fn new(database: Database, entropy: [u8; 32]) -> Self {
-        Self { database, entropy, shops: BTreeMap::new(), numbers: BTreeMap::new(), openings: 0, requests: Vec::new() }
+        Self {
+            database,
+            entropy,
+            shops: BTreeMap::new(),
+            numbers: BTreeMap::new(),
+            openings: 0,
+            requests: Vec::new(),
+            changes: Vec::new(),
+        }
     }
 
     /// Writes a copy of the database into another folder, in place of any that is there.
@@ -78,7 +87,7 @@ impl Wallet {
         };
         if result.as_ref().is_err_and(Error::is_of_storage) {
             self.database.roll_back();
-            (self.shops, self.numbers, self.requests) = Default::default();
+            (self.shops, self.numbers, self.requests, self.changes) = Default::default();
         }
         result
     }
@@ -86,6 +95,19 @@ impl Wallet {
     /// A turn that is about one shop.
     pub fn with_shop<T>(&mut self, name: &str, work: impl FnOnce(&mut Shop) -> Result<T, Error>) -> Result<T, Error> {
         self.turn(|turn| work(&mut turn.shop(name)?))
+    }
+
+    /// Reads a shop, with no work and no commit unless it must be opened first.
+    pub fn peek<T>(&mut self, name: &str, read: impl FnOnce(&mut Shop) -> Result<T, Error>) -> Result<T, Error> {
+        match self.numbers.get(name).and_then(|number| self.shops.get_mut(number)) {
+            Some(memory) => read(&mut Shop { rows: self.database.rows(memory.number), memory }),
+            None => self.with_shop(name, read),
+        }
+    }
+
+    /// Takes the orders that have stopped working, ended or had an event since the last call, with their shops' names.
+    pub fn changes(&mut self) -> Vec<(String, Key)> {
+        std::mem::take(&mut self.changes)
     }
 
     /// Takes the requests that turns have made since the last call. Each is to be [answered](Turn::answer).
@@ -124,9 +146,10 @@ impl Turn<'_> {
     pub fn shop(&mut self, name: &str) -> Result<Shop<'_>, Error> {
         let Wallet { database, entropy, shops, numbers, openings, .. } = &mut *self.wallet;
         if !numbers.contains_key(name) {
-            let (name, number) = database.rows(0).get(Table::Shops, name.as_bytes())?.ok_or(Error::Missing)?;
+            let (name, number): (String, _) =
+                database.rows(0).get(Table::Shops, name.as_bytes())?.ok_or(Error::Missing)?;
             *openings += 1;
-            shops.insert(number, Memory::load(&mut database.rows(number), number, *entropy, *openings)?);
+            shops.insert(number, Memory::load(&mut database.rows(number), name.clone(), number, *entropy, *openings)?);
             numbers.insert(name, number);
         }
         let number = numbers[name];
@@ -158,14 +181,18 @@ impl Turn<'_> {
     }
 
     fn end(mut self) -> Result<(), Error> {
-        let mut requests = Vec::new();
+        let (mut requests, mut changes) = (Vec::new(), Vec::new());
         for number in self.touched.clone() {
             let mut shop = self.numbered(number).expect("a shop stays open for the whole turn");
             shop.plan(&mut requests)?;
             shop.save()?;
+            changes.extend(
+                std::mem::take(&mut shop.memory.changes).into_iter().map(|key| (shop.memory.name.clone(), key)),
+            );
         }
         self.wallet.database.commit()?;
         self.wallet.requests.append(&mut requests);
+        self.wallet.changes.append(&mut changes);
         Ok(())
     }
 }

@@ -134,8 +134,15 @@ impl Bank {
             Call::Keys(info) => Answer::Keys(self.keysets[self.index(info.id)].0.clone()),
             Call::Swap(request) => return self.swap(request, None).map(Answer::Swap),
             Call::Sales(request) => {
-                let state =
-                    |sale: &Sale| if self.sales.contains(&sale.name) { SaleState::Used } else { SaleState::Unused };
+                let state = |sale: &Sale| {
+                    if self.sales.contains(&sale.name) {
+                        SaleState::Used
+                    } else if sale.has_expired(self.now) {
+                        SaleState::TooOld
+                    } else {
+                        SaleState::Unused
+                    }
+                };
                 Answer::Sales(request.sales.iter().map(state).collect())
             }
             Call::MintQuote(quote) => {
@@ -277,6 +284,7 @@ impl Bank {
             (ys.iter().any(|y| self.killed.contains(y)), Code::ProofInvalid),
             (outputs.iter().any(|output| self.signed.contains_key(&output.b)), Code::AlreadySigned),
             (sale.iter().flat_map(SaleNames::iter).any(|sale| self.sales.contains(&sale.name)), Code::SaleCollected),
+            (sale.as_ref().is_some_and(|sale| sale.first.has_expired(self.now)), Code::SaleExpired),
             (inputs.iter().any(|input| info(input.id).final_expiry < Some(self.now)), Code::KeysetExpired),
             (outputs.iter().any(|output| !info(output.id).active), Code::KeysetInactive),
             (

@@ -34,7 +34,7 @@ fn old_invoice(bank: &mut Bank) -> (Invoice, Vec<Output>) {
 
 /// A shop that has imported the invoice and has yet to hear from the bank.
 fn importing(bank: &Bank, (invoice, outputs): &(Invoice, Vec<Output>), leaks: Leaks) -> User {
-    let sale = Task::Sale(Sale { invoice: Some(invoice.clone()), outputs: outputs.clone() });
+    let sale = Task::Sale(Sale { invoice: Some(invoice.clone()), outputs: outputs.clone(), ..Sale::default() });
     let import =
         Import { orders: vec![(Key::In(invoice.id()), Order::new(None, 0, sale))], leaks, ..Import::default() };
     let disk = SimDisk::new(0);

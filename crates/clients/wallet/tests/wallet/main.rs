@@ -10,6 +10,7 @@ mod hostile;
 mod large_locks;
 mod legacy;
 mod locks;
+mod offers;
 mod orders;
 mod proxies;
 mod restoring;

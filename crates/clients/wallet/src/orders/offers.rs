@@ -1,0 +1,169 @@
+//! Sales that are offered to any Cashu wallet: they have a payment request (NUT-18), may be overpaid, and may expire.
+//!
+//! An offer's expiry is on the swap that collects it, so the bank decides whether a token was in time.
+
+use super::database::Table;
+use super::shop::{bytes, lacks};
+use super::{Error, Key, Offer, OrderId, Shop};
+use crate::invoice::id_of;
+use crate::{Id, Invoice};
+use sha2::{Digest as _, Sha256};
+use tallow_cashu::request::{PaymentRequest, RequestedLock, Transport, tag};
+use tallow_cashu::treasury::METHOD;
+use tallow_cashu::{Hex, Point};
+use tallow_curve::schnorr::SecretKey;
+
+/// So many open offers are asked about at a time.
+const SWEPT_TOGETHER: usize = 200;
+/// A shop that nothing else wakes does its upkeep this often.
+const IDLE_SECONDS_MAX: u64 = 60;
+/// Tags of the transport: the start of a keyset's id, which tells the bank under any URL, and the invoice's mark key.
+const KEYSET_TAG: &str = "keyset";
+const MARK_TAG: &str = "mark";
+const KEYSET_LETTERS: usize = 16;
+
+/// What an offer asks for.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Terms {
+    /// What the shop gets, at least.
+    pub amount: u64,
+    /// A note for the payer.
+    pub memo: Option<String>,
+    /// For how long the coins are to be locked to the shop.
+    pub lock_seconds: Option<u32>,
+    /// For how many seconds it can be paid.
+    pub lifetime: Option<u64>,
+}
+
+/// How far the asking about open offers has got. They are filed by expiry.
+pub struct OfferSweep {
+    after: Vec<u8>,
+    /// Otherwise it stops at the first that is not due to expire.
+    is_whole: bool,
+    asked: Vec<Key>,
+}
+
+pub fn offer_row(key: Key, offer: &Offer) -> Vec<u8> {
+    [&offer.expires_at.unwrap_or(u64::MAX).to_be_bytes()[..], &bytes(key)].concat()
+}
+
+impl Shop<'_> {
+    /// Offers a sale, and returns its invoice. Once its time is up, [upkeep](Self::upkeep) ends it.
+    pub fn sell(&mut self, name: &OrderId, terms: Terms) -> Result<Invoice, Error> {
+        let (Terms { amount, memo, lock_seconds, lifetime }, id) = (terms, self.id_of(name));
+        let offer = match self.sale(Some(id))?.and_then(|(_, sale)| sale.offer) {
+            Some(offer) if offer.lifetime != lifetime => return Err(Error::Conflict),
+            Some(offer) => offer,
+            None => self.now().map(|now| Offer { lifetime, expires_at: lifetime.map(|it| it.saturating_add(now)) })?,
+        };
+        self.write_invoice(Some(name), amount, memo, lock_seconds, Some(offer))
+    }
+
+    /// The payment request for one of its invoices, whose token is to be posted to `url`.
+    pub fn request(&mut self, invoice: &Invoice, url: &str) -> Result<PaymentRequest, Error> {
+        let (id, pair) = (invoice.id(), |key: &str, value: String| vec![key.into(), value]);
+        let mut lock = None;
+        if let Some(asked) = &invoice.lock {
+            let (order, sale) = self.sale(Some(id))?.ok_or(Error::NoSuchInvoice(id))?;
+            // A request has no place for the payer's refund key, so only a locktime lets it have a refused token back.
+            let last = sale.expires_at().unwrap_or(order.began_at).saturating_add(asked.seconds.into());
+            let tags = vec![pair("locktime", last.to_string())];
+            lock = Some(RequestedLock { kind: "P2PK".into(), data: asked.key.to_string(), tags });
+        }
+        let keyset = pair(KEYSET_TAG, invoice.keyset.to_string()[..KEYSET_LETTERS].into());
+        let tags = [keyset].into_iter().chain(invoice.mark_key().map(|key| pair(MARK_TAG, key.to_string())));
+        Ok(PaymentRequest {
+            id: Some(id.to_string()),
+            amount: Some(invoice.amount),
+            unit: Some(self.settings().unit.clone()),
+            single_use: Some(true),
+            mints: vec![self.settings().mint.clone()],
+            description: invoice.memo.clone(),
+            transports: vec![Transport::post(url, tags.collect())],
+            lock,
+            ..PaymentRequest::default()
+        })
+    }
+
+    /// The invoice by which it would [pay](Self::pay) a request. The same request gives the same payment.
+    /// `urls` are those by which the caller knows the bank.
+    pub fn invoice_for(&mut self, request: &PaymentRequest, urls: &[String]) -> Result<Invoice, Error> {
+        // Both encodings of a request give this, and so does a payee that has written it again after a restore.
+        let terms = (&request.id, request.amount, &request.description, request.post().map(|post| &post.target));
+        let outputs = Hex(Sha256::digest(crate::to_json(&(terms, request.lock.as_ref().map(|it| &it.data)))).into());
+        let nonce: Id = id_of(&[b"request"]);
+        let earlier = self.order(Key::Out(Invoice::id_for(&outputs, &nonce.0)))?;
+        let has_started = |order: &&super::Order| !matches!(order.ending, Some(super::Ending::NotStarted(_)));
+        if let Some(invoice) = earlier.as_ref().filter(has_started).and_then(|order| order.invoice()) {
+            return Ok(invoice.clone());
+        }
+        let (now, keyset) = (self.now()?, self.keysets().active()?.info.id);
+        let (mint, amount, memo) =
+            (self.settings().mint.clone(), self.price_of(request, urls)?, request.description.clone());
+        let mut invoice = Invoice { mint, keyset, amount, memo, outputs, lock: None, nonce: Some(nonce) };
+        if let Some(key) = request.post().and_then(|post| tag(&post.tags, MARK_TAG)?.parse().ok()) {
+            invoice = invoice.marked_by(key);
+        }
+        let Some(lock) = &request.lock else { return Ok(invoice) };
+        let (key, locktime) = key_and_locktime(lock)
+            .ok_or(Error::Invoice("this wallet locks coins only to one key, and only until a locktime"))?;
+        // A request is not signed, so the key that signs its invoice is one that anybody can work out.
+        let nobody = SecretKey::new(&outputs.0).expect("uniform bytes are a scalar");
+        Ok(invoice.locked(key, locktime.saturating_sub(now).try_into().unwrap_or(u32::MAX), &nobody))
+    }
+
+    /// What a request's payee is to get in this bank's coins, if it takes them.
+    fn price_of(&self, request: &PaymentRequest, urls: &[String]) -> Result<u64, Error> {
+        let amount = request.amount.ok_or(Error::Invoice("it names no amount, so make a token with `send`"))?;
+        if request.unit.as_ref() != Some(&self.settings().unit) {
+            return Err(Error::Invoice("it is in another currency"));
+        }
+        let keyset = request.post().and_then(|post| tag(&post.tags, KEYSET_TAG));
+        let is_listed = request.mints.iter().any(|mint| urls.iter().any(|url| url == mint.trim_end_matches('/')))
+            || self.keysets().0.keys().any(|id| keyset == Some(&id.to_string()[..KEYSET_LETTERS]));
+        if !is_listed && !request.mints.is_empty() && request.takes_other_mints != Some(true) {
+            return Err(Error::Invoice("it is for another bank"));
+        }
+        let fees = request.methods.iter().filter(|method| method.name == METHOD).map(|it| it.fee.unwrap_or(0));
+        let fee = fees.min().or(request.methods.is_empty().then_some(0));
+        let fee = fee.ok_or(Error::Invoice("its payee wants a way to withdraw that this bank lacks"))?;
+        amount.checked_add(if is_listed { 0 } else { fee }).ok_or(Error::Amount)
+    }
+
+    /// Has it [check](Self::check) all its open offers, as a shop should that may have been put back from a backup.
+    pub fn check_sales(&mut self) {
+        self.memory.offer_sweep = Some(OfferSweep { after: Vec::new(), is_whole: true, asked: Vec::new() });
+    }
+
+    pub(super) fn sweep_offers(&mut self) -> Result<(), Error> {
+        if self.memory.are_offers_due && self.memory.offer_sweep.is_none() && self.is_informed() {
+            self.memory.offer_sweep = Some(OfferSweep { after: Vec::new(), is_whole: false, asked: Vec::new() });
+            (self.memory.are_offers_due, self.memory.idle_until) = (false, self.memory.facts.time + IDLE_SECONDS_MAX);
+        }
+        let jobs = &self.memory.jobs;
+        let is_answered = |sweep: &mut OfferSweep| !sweep.asked.iter().any(|key| jobs.contains_key(key));
+        let Some(mut sweep) = self.memory.offer_sweep.take_if(is_answered) else { return Ok(()) };
+        sweep.asked.clear();
+        while sweep.asked.len() < SWEPT_TOGETHER
+            && let Some(key) = self.rows.list::<Key>(Table::Offers, &sweep.after, 1)?.pop()
+        {
+            let offer = self.sale(Some(key.id()))?.and_then(|(_, sale)| sale.offer).ok_or_else(|| lacks("a sale"))?;
+            self.memory.wake_after(offer.expires_at);
+            if !sweep.is_whole && offer.expires_at.is_none_or(|last| last >= self.memory.facts.time) {
+                break;
+            }
+            self.check(key)?;
+            sweep.after = offer_row(key, &offer);
+            sweep.asked.push(key);
+        }
+        self.memory.offer_sweep = (!sweep.asked.is_empty()).then_some(sweep);
+        Ok(())
+    }
+}
+
+fn key_and_locktime(lock: &RequestedLock) -> Option<(Point, u64)> {
+    let is_plain =
+        |tag: &Vec<String>| tag.first().is_some_and(|key| key == "locktime") || *tag == ["sigflag", "SIG_INPUTS"];
+    (lock.kind == "P2PK" && lock.tags.iter().all(is_plain)).then_some(())?;
+    Some((lock.data.parse().ok()?, tag(&lock.tags, "locktime")?.parse().ok()?))
+}
