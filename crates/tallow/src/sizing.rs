@@ -18,6 +18,9 @@ const FILTER_BYTES: f64 = 2.0;
 /// What a store needs whatever it holds: disk for merges, and memory for recent records, queues and the program.
 const STORE_DISK_BYTES: f64 = 2e9;
 const STORE_MEMORY_BYTES: f64 = 860e6;
+/// In the log: a claim's own, and those of a serial and an output.
+const CLAIM_BYTES: f64 = 34.0;
+const CLAIM_COIN_BYTES: f64 = 44.0;
 
 #[derive(Debug, clap::Args)]
 pub struct Traffic {
@@ -111,8 +114,22 @@ impl Traffic {
             let shortfall = if (least as f64) < memory { &shortfall } else { "" };
             print(format_args!("In zone {zone}, {stores} {disk} of disk and {} of memory{shortfall}.", size(memory)))?;
         }
-        Ok(())
+        print(log_advice(plan, f64::from(rate) * CLAIM_BYTES + serials * CLAIM_COIN_BYTES))
     }
+}
+
+/// How long the smallest of the sequencers' budgets lasts.
+fn log_advice(plan: &Plan, bytes_a_second: f64) -> String {
+    let sequencers = plan.nodes.iter().filter(|node| node.role == Role::Sequencer);
+    let budgets = sequencers.map(|node| node.log_budget_bytes.unwrap_or(tallow_sequencer::Config::BUDGET_BYTES));
+    let budget = budgets.fold(u64::MAX, u64::min) as f64;
+    format!(
+        "A sequencer's `log_budget` of {} lasts {:.0} minutes while a store or the archive is away; a day takes {}.\n\
+         After that a store copies what it missed from its peers, and the archive needs all records written again.",
+        size(budget),
+        budget / bytes_a_second / 60.0,
+        size(bytes_a_second * DAY),
+    )
 }
 
 #[cfg(test)]

@@ -30,6 +30,9 @@ pub struct Config {
 }
 
 impl Config {
+    /// The usual [budget](Self::budget_bytes).
+    pub const BUDGET_BYTES: u64 = 16 << 30;
+
     /// The sizes for a real bank. The table then covers ten seconds at 50,000 one-coin payments a second.
     pub fn new(id: NodeId, genesis: View) -> Self {
         Self {
@@ -38,7 +41,7 @@ impl Config {
             archive: None,
             segment_bytes: 32 << 20,
             slack_bytes: 256 << 20,
-            budget_bytes: 16 << 30,
+            budget_bytes: Self::BUDGET_BYTES,
             recent_bytes: 32 << 20,
             uncommitted_bytes_max: 16 << 20,
             demote_after: Duration::from_secs(60),

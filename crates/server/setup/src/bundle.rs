@@ -40,6 +40,9 @@ pub struct NodeSettings {
     pub machine_nodes: usize,
     /// A store's memory budget.
     pub memory_bytes: u64,
+    /// How much log a sequencer keeps for a store or an archive that is away, if the plan says.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub log_budget_bytes: Option<u64>,
     /// What a gateway shows to the public, unless a proxy is in front.
     pub public_tls: Option<PublicTls>,
     /// The peers that a gateway believes about whose request they forward.

@@ -167,6 +167,7 @@ impl BankFolder {
                 threads: node.threads,
                 machine_nodes: plan.nodes.iter().filter(|other| other.machine == node.machine).count(),
                 memory_bytes: node.memory_bytes,
+                log_budget_bytes: node.log_budget_bytes,
                 trusted_proxies: if member.role == Role::Gateway { plan.trusted_proxies.clone() } else { Vec::new() },
                 public_tls: plan.public_tls.clone().filter(|_| member.role == Role::Gateway),
                 is_demo: plan.dev && member.role == Role::Gateway,

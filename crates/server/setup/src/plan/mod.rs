@@ -91,6 +91,8 @@ pub struct PlannedNode {
     pub threads: Option<usize>,
     /// A store's memory budget.
     pub memory_bytes: u64,
+    /// How much log a sequencer keeps for a store or an archive that is away, if the plan says.
+    pub log_budget_bytes: Option<u64>,
     span: Range<usize>,
 }
 

@@ -16,7 +16,7 @@ const DATA: &str = "/var/lib/tallow";
 const BUNDLES: &str = "/etc/tallow";
 const THREADS_MAX: usize = 1024;
 const MEMORY_BYTES: u64 = GIB;
-const MEMORY_BYTES_MIN: u64 = 16 * MIB;
+const BUDGET_BYTES_MIN: u64 = 16 * MIB;
 
 impl Checker<'_> {
     pub(super) fn nodes(&mut self, machines: &[syntax::Machine], public_tls: bool) -> Vec<PlannedNode> {
@@ -42,7 +42,11 @@ impl Checker<'_> {
             self.refuse(node.role.span(), cause);
             return None;
         };
-        for (key, given, owner) in [("url", &node.url, Role::Gateway), ("memory", &node.memory, Role::Store)] {
+        for (key, given, owner) in [
+            ("url", &node.url, Role::Gateway),
+            ("memory", &node.memory, Role::Store),
+            ("log_budget", &node.log_budget, Role::Sequencer),
+        ] {
             if let Some(given) = given.as_ref().filter(|_| role != owner) {
                 self.refuse(given.span(), format!("only a {} has a `{key}`", owner.name()));
             }
@@ -75,7 +79,8 @@ impl Checker<'_> {
             url: (role == Role::Gateway).then(|| node.url.as_ref().map_or(usual_url, |url| self.url(url))),
             data_dir: self.data_dir(node.data.as_ref().or(machine.data.as_ref()), &name),
             threads: node.threads.as_ref().map(|threads| *threads.get_ref()),
-            memory_bytes: node.memory.as_ref().map_or(MEMORY_BYTES, |memory| self.memory(memory)),
+            memory_bytes: node.memory.as_ref().map_or(MEMORY_BYTES, |memory| self.size(memory)),
+            log_budget_bytes: node.log_budget.as_ref().map(|budget| self.size(budget)),
             span: node.role.span(),
             name,
             address,
@@ -122,10 +127,10 @@ impl Checker<'_> {
         address.clone()
     }
 
-    fn memory(&mut self, given: &Spanned<String>) -> u64 {
+    fn size(&mut self, given: &Spanned<String>) -> u64 {
         let bytes = given.get_ref().parse().map_or(0, |size: ByteSize| size.as_u64());
-        if bytes < MEMORY_BYTES_MIN {
-            let (given_text, least) = (given.get_ref(), ByteSize(MEMORY_BYTES_MIN));
+        if bytes < BUDGET_BYTES_MIN {
+            let (given_text, least) = (given.get_ref(), ByteSize(BUDGET_BYTES_MIN));
             self.refuse(given.span(), format!("{given_text:?} is not a size of at least {least}, such as \"8 GiB\""));
         }
         bytes

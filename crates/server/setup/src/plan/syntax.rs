@@ -146,4 +146,5 @@ pub struct Node {
     pub data: Option<Spanned<PathBuf>>,
     pub threads: Option<Spanned<usize>>,
     pub memory: Option<Spanned<String>>,
+    pub log_budget: Option<Spanned<String>>,
 }
