@@ -24,8 +24,8 @@ pub enum Entry {
 pub enum Command {
     /// Advances log time, and with it every epoch that is due for its next step.
     Time(Timestamp),
-    /// Retires every issuing epoch, and opens new ones under the seed with this fingerprint.
-    Reseed(Fingerprint),
+    /// Like [`Command::Reseed`], but the new epochs take the next numbers. Old logs have it.
+    ReseedInOrder(Fingerprint),
     /// Stops or resumes new spends and outputs in an epoch. Retries are still answered.
     Freeze {
         /// The epoch.
@@ -70,4 +70,7 @@ pub enum Command {
     CorrectDeposits(Box<Correction>),
     /// Limits what the inputs of commits that the archive lacks may be worth, or lifts that limit.
     SetAtRisk(Option<u64>),
+    /// Retires every issuing epoch, and opens new ones under the seed with this fingerprint. Their numbers
+    /// [jump](crate::View::number_after_reseed).
+    Reseed(Fingerprint),
 }

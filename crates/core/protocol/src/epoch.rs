@@ -3,7 +3,7 @@
 use crate::{CANCELLED, DEPOSIT_FEED, Fingerprint, is_sales};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// Epochs count up from one.
+/// Epochs count up from one, and [jump](crate::View::number_after_reseed) at each new seed.
 pub type EpochNumber = u32;
 /// Where deposits and payouts are filed. It has no keys and never expires, but its records and totals are like any
 /// epoch's: a deposit is issued into it and spent from it by minting, and a payout is issued into it for good.

@@ -5,7 +5,14 @@ use crate::{
     Timestamp,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::ops::Range;
 use tallow_cashu::{Hex, Point};
+use twox_hash::XxHash64;
+
+/// How far the epochs' numbers jump at a new seed. Logs are replayed, so this never changes.
+const JUMP: Range<EpochNumber> = 10_000..1_000_000;
+/// No jump goes this far, since keyless epochs begin at 2^31. That leaves room for about 4,000 seeds.
+const JUMP_END: EpochNumber = 2_000_000_000;
 
 /// Identifies a secret without revealing it.
 pub type Fingerprint = Hex<16>;
@@ -62,7 +69,8 @@ pub struct View {
     pub charter: Charter,
     /// The keys that may sign treasury notes.
     pub treasury_keys: Vec<Point>,
-    /// Every epoch so far, in order. The last has not started yet.
+    /// Every epoch so far. The last has not started yet, and the one before it is active. They are in order of number,
+    /// unless a recovery has added another history's.
     pub epochs: Vec<Epoch>,
     /// Every node.
     pub members: Vec<Member>,
@@ -94,7 +102,7 @@ impl View {
             placement,
             registry,
         };
-        view.open_epoch(seed, time);
+        view.open_epoch(1, seed, time);
         view.advance_epochs();
         view
     }
@@ -105,8 +113,38 @@ impl View {
     }
 
     /// The epoch with this number, if it has been opened.
+    #[inline]
     pub fn epoch(&self, number: EpochNumber) -> Option<&Epoch> {
-        self.epochs.get(number.checked_sub(1)? as usize)
+        // Nearly always it is of the latest seed, whose numbers are consecutive.
+        let age = self.epochs.last()?.number.wrapping_sub(number) as usize;
+        let is_it = |epoch: &&Epoch| epoch.number == number;
+        self.epochs.iter().nth_back(age).filter(is_it).or_else(|| self.epochs.iter().rfind(is_it))
+    }
+
+    /// The number of the first epoch that a [`Command::Reseed`] would open now.
+    ///
+    /// Records and books are filed by number, and a recovery pools those of rival histories. So two histories must not give
+    /// one number to different keysets. They part only at a new seed, and there the numbers jump by a hash of all that
+    /// makes the keyset differ.
+    pub fn number_after_reseed(&self, seed: Fingerprint) -> EpochNumber {
+        let hash = XxHash64::oneshot(self.start_of_reseed(), &seed.0);
+        let jump = JUMP.start + (hash % u64::from(JUMP.end - JUMP.start)) as EpochNumber;
+        self.highest_epoch() + jump
+    }
+
+    /// Whether the numbers have room for another seed, and for ages of epochs after it.
+    pub fn has_numbers_for(&self, seed: Fingerprint) -> bool {
+        self.number_after_reseed(seed) < JUMP_END
+    }
+
+    /// The highest number of any epoch.
+    pub fn highest_epoch(&self) -> EpochNumber {
+        self.epochs.iter().map(|epoch| epoch.number).fold(0, EpochNumber::max)
+    }
+
+    /// Log time may have gone back with wrong clocks, and coins dated by it would expire when they are mended.
+    fn start_of_reseed(&self) -> Timestamp {
+        self.time.max(self.active_epoch().starts_at)
     }
 
     /// The one epoch that is listed as active. Those after it are still to come.
@@ -149,15 +187,8 @@ impl View {
                     return;
                 }
             }
-            Command::Reseed(seed) => {
-                for epoch in &mut self.epochs {
-                    epoch.state = epoch.state.max(EpochState::Retired);
-                }
-                // Log time may have gone back with wrong clocks, and coins dated by it would expire when they are mended.
-                self.open_epoch(*seed, self.time.max(self.active_epoch().starts_at));
-                self.open_epoch(*seed, self.epochs[self.epochs.len() - 1].ends_at);
-                self.advance_epochs();
-            }
+            Command::ReseedInOrder(seed) => self.reseed(self.highest_epoch() + 1, *seed),
+            Command::Reseed(seed) => self.reseed(self.number_after_reseed(*seed), *seed),
             Command::Freeze { epoch, frozen } => {
                 self.epochs.iter_mut().filter(|each| each.number == *epoch).for_each(|each| each.frozen = *frozen);
             }
@@ -179,7 +210,7 @@ impl View {
     fn advance_epochs(&mut self) -> bool {
         let mut changed = false;
         while let Some(&last) = self.epochs.last().filter(|last| last.starts_at <= self.time) {
-            self.open_epoch(last.seed, last.ends_at);
+            self.open_epoch(last.number + 1, last.seed, last.ends_at);
             changed = true;
         }
         for epoch in &mut self.epochs {
@@ -190,10 +221,23 @@ impl View {
         changed
     }
 
-    fn open_epoch(&mut self, seed: Fingerprint, starts_at: Timestamp) {
+    fn reseed(&mut self, number: EpochNumber, seed: Fingerprint) {
+        for epoch in &mut self.epochs {
+            epoch.state = epoch.state.max(EpochState::Retired);
+        }
+        self.open_epoch(number, seed, self.start_of_reseed());
+        self.open_epoch(number + 1, seed, self.epochs[self.epochs.len() - 1].ends_at);
+        self.advance_epochs();
+    }
+
+    fn open_epoch(&mut self, mut number: EpochNumber, seed: Fingerprint, starts_at: Timestamp) {
+        // A recovery may have added another history's epoch of that number.
+        while self.epoch(number).is_some() {
+            number += 1;
+        }
         let ends_at = starts_at + self.charter.schedule.active;
         self.epochs.push(Epoch {
-            number: self.epochs.len() as EpochNumber + 1,
+            number,
             seed,
             starts_at,
             ends_at,
@@ -257,6 +301,33 @@ mod tests {
         view.apply(1, &Command::Reseed(Hex([9; 16])));
         view.apply(2, &Command::Time(START + 1));
         assert_eq!(states(&view), [Retired, Retired, Issuing, Issuing]);
-        assert_eq!((view.active_epoch().number, view.active_epoch().seed), (3, Hex([9; 16])));
+        assert_eq!((view.active_epoch(), view.active_epoch().seed), (&view.epochs[2], Hex([9; 16])));
+    }
+
+    /// pool-4
+    #[test]
+    fn rival_histories_give_no_number_to_two_keysets() {
+        let mut keysets = std::collections::BTreeMap::new();
+        for (seed, second) in [(None, 0), (Some(8), 0), (Some(9), 0), (Some(9), 1)] {
+            let mut view = fixture::view(1);
+            view.apply(1, &Command::Time(START + second));
+            seed.into_iter().for_each(|seed| view.apply(2, &Command::Reseed(Hex([seed; 16]))));
+            view.apply(3, &Command::Time(START + 100));
+            for epoch in &view.epochs {
+                let keyset = (epoch.seed, epoch.starts_at);
+                assert_eq!(*keysets.entry(epoch.number).or_insert(keyset), keyset);
+                assert_eq!(view.epoch(epoch.number), Some(epoch));
+            }
+            assert_eq!([0, 13, EpochNumber::MAX].map(|number| view.epoch(number)), [None; 3]);
+        }
+    }
+
+    #[test]
+    fn each_kind_of_reseed_in_a_log_keeps_its_numbers() {
+        for (tag, number) in [(1u8, 3), (19, 405_403)] {
+            let mut view = fixture::view(1);
+            view.apply(1, &borsh::from_slice(&[&[tag][..], &[9; 16]].concat()).unwrap());
+            assert_eq!(view.active_epoch().number, number);
+        }
     }
 }

@@ -28,7 +28,7 @@ pub(crate) fn propose(
     if let Err(reason) = check(&command, leader.view(), &group.state().membership) {
         return Some(Outcome::Refused(reason));
     }
-    // A new seed takes the next epoch's number, and coins that lost history issued under that number would be dead.
+    // After a new seed no epoch of the old one is opened again, so coins that lost history issued in one would be dead.
     if matches!(command, Command::Reseed(_)) && time::may_lack_epochs(leader.view(), group, cx) {
         let reason = "log time is behind by a keyset that lost history may have used; run `tallow confirm-time` first";
         return Some(Outcome::Refused(reason.into()));
@@ -64,6 +64,8 @@ fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), 
             Err("only the voters' clocks move log time".into())
         }
         Command::RaiseLoss(_) => Err("a loss cannot be accepted without a hold on mints".into()),
+        Command::ReseedInOrder(_) => Err("a new seed needs numbers of its own".into()),
+        Command::Reseed(seed) if !view.has_numbers_for(*seed) => Err("the bank has had too many seeds".into()),
         Command::Overdrawn(_) => Err("only the leader notes an overdraft".into()),
         Command::Freeze { epoch, .. } if view.epoch(*epoch).is_none() => Err(format!("there is no epoch {epoch}")),
         Command::Members(members) => check_members(members, view, membership),

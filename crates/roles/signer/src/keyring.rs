@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tallow_cashu::{Denomination, Hex, KeysetId, keyset_id};
 use tallow_curve::SigningKey;
 use tallow_protocol::message::operation::{Catalogue, Keyset};
-use tallow_protocol::{Charter, Epoch, EpochNumber, EpochState, Lineage, View};
+use tallow_protocol::{Charter, Epoch, EpochNumber, EpochState, Lineage, Map, View};
 
 /// Picks one key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,10 +21,10 @@ struct EpochKeys {
     secret: Vec<SigningKey>,
 }
 
-/// The keys of epochs 1 to N. Archived ones stay, since a retry can have its outputs in an older epoch than its inputs.
+/// The keys of a view's first epochs. Archived ones stay, since a retry can have its outputs in an older epoch than its inputs.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Keyring {
-    epochs: Vec<Arc<EpochKeys>>,
+    epochs: Map<EpochNumber, Arc<EpochKeys>>,
     by_id: BTreeMap<KeysetId, EpochNumber>,
 }
 
@@ -37,7 +37,7 @@ impl Keyring {
                 return;
             };
             self.by_id.insert(keys.public.id, epoch.number);
-            self.epochs.push(Arc::new(keys));
+            self.epochs.insert(epoch.number, Arc::new(keys));
         }
     }
 
@@ -51,21 +51,20 @@ impl Keyring {
     }
 
     pub fn id_of(&self, epoch: EpochNumber) -> Option<KeysetId> {
-        self.epochs.get(epoch.checked_sub(1)? as usize).map(|keys| keys.public.id)
+        self.epochs.get(&epoch).map(|keys| keys.public.id)
     }
 
     /// The epoch must have come from [`Keyring::epoch_of`].
     pub fn key(&self, name: KeyName) -> &SigningKey {
-        &self.epochs[name.epoch as usize - 1].secret[usize::from(name.denomination.exponent())]
+        &self.epochs[&name.epoch].secret[usize::from(name.denomination.exponent())]
     }
 
     /// What gateways publish for `view`.
     pub fn catalogue(&self, view: &View, lineage: &Lineage, is_v1_bank: bool) -> Option<Catalogue> {
-        let listed = view.epochs.iter().zip(&self.epochs).filter(|(epoch, _)| epoch.state != EpochState::Archived);
-        let keysets = listed.map(|(_, keys)| keys.public.clone()).collect();
+        let listed = view.epochs.iter().filter(|epoch| epoch.state != EpochState::Archived);
         self.covers(view).then(|| Catalogue {
             view: view.clone(),
-            keysets,
+            keysets: listed.map(|epoch| self.epochs[&epoch.number].public.clone()).collect(),
             lineage: lineage.clone(),
             is_v1_bank,
             is_borrowed: false,

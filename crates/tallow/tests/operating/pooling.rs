@@ -121,3 +121,38 @@ fn after_a_power_cut_it_says_what_happened_and_names_one_command() {
     assert!(said.contains("\n    tallow recover --disks-are-current\n"), "{said}");
     assert!(!said.contains("--accept-loss") && !said.contains("payouts") && said.lines().count() < 10, "{said}");
 }
+
+/// pool-4
+#[test]
+fn the_coins_of_two_histories_that_each_rotated_the_seed_all_clear() {
+    let mut rig = Rig::new(&[]);
+    rig.run(&["audit"]);
+    let marks = ["admin", "vault", "treasury"].map(|folder| rig.dir().join(folder).join("seen.json"));
+    let backup = rig.back_up("a b");
+    let rotate_and_pay = |rig: &Rig| {
+        rig.run(&["rotate", "seed"]);
+        Paid::new(&rig.client(), rig.issue(1))
+    };
+    rig.await_health();
+    let first = rotate_and_pay(&rig);
+    rig.run(&["audit"]);
+    let lost = rig.back_up("c-store");
+    rig.erase("c");
+    rig.put_back(&backup, "a b");
+    marks.iter().for_each(|mark| _ = std::fs::remove_file(mark));
+    rig.start("all");
+    recover(&rig, &[]);
+    rig.await_health();
+    assert_eq!(verdict(&rig.client(), &first.coins, PATIENCE), Some(400), "the first rotation was not lost");
+    let second = rotate_and_pay(&rig);
+
+    let flag = format!("--store-backup={}", lost.folder.path().join("c-store").display());
+    let report = recover(&rig, &[&flag]);
+    rig.await_health();
+    for paid in [first, second] {
+        paid.still_stands(&rig.gateways());
+        Paid::new(&rig.client(), paid.coins);
+    }
+    assert_eq!((&report["lost_keysets"], &report["deficit"]), (&Value::Array(Vec::new()), &0.into()));
+    rig.run(&["audit"]);
+}

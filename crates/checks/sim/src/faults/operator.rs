@@ -114,6 +114,13 @@ impl Operator {
         }
     }
 
+    /// Begins to rotate the seed, unless it is busy.
+    pub fn reseed(&mut self, world: &mut World) {
+        if self.tasks.is_empty() {
+            self.take_on(Wish::Reseed, world);
+        }
+    }
+
     /// Sets out to bring in a store, and perhaps to make one change of each other kind, unless it is busy.
     pub fn replace_several(&mut self, world: &mut World) {
         if self.tasks.is_empty() {
@@ -166,8 +173,9 @@ impl Operator {
                 Task::Reseed(self.reseeds)
             }
             Wish::Freeze => {
-                let epoch = world.log().view().active_epoch().number;
-                let epoch = (epoch - world.random.u32(..=1)).max(1);
+                let age = world.random.u32(..=1) as usize;
+                let epochs = &world.log().view().epochs;
+                let epoch = epochs[epochs.len().saturating_sub(2 + age)].number;
                 self.tasks.push_back(Task::Freeze(epoch, true));
                 Task::Freeze(epoch, false)
             }

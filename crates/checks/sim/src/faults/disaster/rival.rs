@@ -15,7 +15,15 @@ impl Nemesis {
     /// The first blow has struck, and an operator is about to recover the bank.
     pub(super) fn await_first_recovery(&mut self, world: &mut World) {
         self.rescuer.hurry();
+        self.perhaps_reseed(world);
         self.plan(world.now(), Later::Disaster(Act::Relapse(world.now() + RECOVERY_TIME_MAX)));
+    }
+
+    /// Lets a generation open keysets that its rival lacks.
+    fn perhaps_reseed(&mut self, world: &mut World) {
+        if world.random.percent(40) {
+            self.operator.reseed(world);
+        }
     }
 
     pub(super) fn relapse(&mut self, deadline: Duration, world: &mut World) {
@@ -44,6 +52,7 @@ impl Nemesis {
             world.node(id).down_until = back_at;
         }
         world.setbacks += 1;
+        self.perhaps_reseed(world);
         self.plan(now, Later::Disaster(Act::End(now + RECOVERY_TIME_MAX)));
     }
 }

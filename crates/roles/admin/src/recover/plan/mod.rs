@@ -141,8 +141,7 @@ pub(super) fn plan_unfenced(inventory: &Inventory, kept: Option<&KeptTails>) -> 
         return Err(Blocker::Slots(unowned, awaited(&choice.silent, Role::Store).cloned().collect()));
     }
 
-    let last_epoch =
-        inventory.donors().map(|copy| &copy.ledger.view).chain([view]).map(|it| it.active_epoch().number + 1);
+    let last_epoch = inventory.donors().map(|copy| &copy.ledger.view).chain([view]).map(View::highest_epoch);
     let mut plan = Plan {
         last_epoch: last_epoch.fold(0, EpochNumber::max),
         amendment,

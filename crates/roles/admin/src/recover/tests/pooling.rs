@@ -219,12 +219,29 @@ fn a_keyset_that_cannot_be_kept_is_named_with_its_coins() {
     assert_eq!(Bank::new(20, 10).plan().unwrap().lost_keysets, []);
 }
 
+/// pool-4
 #[test]
-#[ignore = "known bug: pool-4"]
-#[should_panic(expected = "its coins are stranded")]
 fn a_keyset_that_only_another_history_opened_is_kept() {
-    let (bank, epoch) = bank_with_a_foreign_keyset();
-    assert!(bank.plan().unwrap().view().epochs.iter().any(|it| it.seed == epoch.seed), "its coins are stranded");
+    let next_epoch = Command::Time(fixture::view(2).active_epoch().ends_at);
+    let [first, second] = [7, 8].map(|seed| Command::Reseed(tallow_cashu::Hex([seed; 16])));
+    for (in_lead, in_fork, seed) in [(&next_epoch, &first, 7), (&first, &next_epoch, 7), (&second, &first, 8)] {
+        let (mut bank, mut lead, mut fork) = (Bank::new(20, 10), summary(1, 20, 10), summary(2, 5, 9));
+        lead.ledger.apply_command(9, in_lead);
+        fork.ledger.apply_command(9, in_fork);
+        fork.ledger.totals.entry(fork.ledger.view.highest_epoch()).or_default().issued += 5;
+        (10..=15).for_each(|id| bank.store_on(id, lead.clone()));
+        bank.store_on(12, fork.clone());
+        let plan = bank.plan().unwrap();
+        let view = plan.view();
+        assert_eq!(plan.choice.parent.ledger.view.epochs, lead.ledger.view.epochs);
+        for epoch in lead.ledger.view.epochs.iter().chain(&fork.ledger.view.epochs) {
+            let kept = view.epoch(epoch.number).filter(|it| it.state <= EpochState::Retired);
+            assert_eq!(kept.map(|it| Epoch { state: epoch.state, ..*it }), Some(*epoch), "its coins are stranded");
+        }
+        assert_eq!((view.active_epoch().seed.0[0], view.active_epoch().state), (seed, EpochState::Issuing));
+        let mut of_old_seed = view.epochs.iter().filter(|it| it.seed == view.epochs[0].seed);
+        assert!(of_old_seed.all(|it| it.state == EpochState::Retired) && plan.lost_keysets.is_empty());
+    }
 }
 
 #[test]
