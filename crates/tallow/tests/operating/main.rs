@@ -5,6 +5,8 @@ mod archive;
 mod archive_restores;
 mod archive_s3;
 mod bank;
+#[path = "../shared/browser.rs"]
+mod browser;
 mod changes;
 mod clocks;
 mod creation;
