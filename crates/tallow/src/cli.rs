@@ -50,6 +50,8 @@ enum Command {
     },
     /// Hold, pay and receive coins
     Wallet(tallow_wallet::cli::Args),
+    /// Take payments for shops, over HTTP
+    Merchant(tallow_merchant::cli::Args),
     /// Send payments to a Cashu mint, time them, and check every answer
     Load(Box<tallow_load::Args>),
     /// Put a bank through faults, and check each promise from the outside
@@ -160,6 +162,10 @@ impl Cli {
                 return Ok(status);
             }
             Command::Wallet(args) => return tallow_wallet::cli::run(&args),
+            Command::Merchant(args) => {
+                crate::logs::start("merchant", tracing::level_filters::LevelFilter::INFO);
+                tallow_merchant::cli::run(args)?;
+            }
             Command::Load(args) => operate::load(&args)?,
             Command::Chaos(args) => return tallow_chaos::run(args),
             Command::Example => operate::print(tallow_setup::EXAMPLE.trim_end())?,

@@ -1,0 +1,47 @@
+import { ask, element, onCopy, onSubmit, show, sleep, write } from "./page.js";
+
+const CONFIRMING = "Confirming the payment with the bank. Do not pay again.";
+let order;
+
+function display(news) {
+  // An answer that was overtaken must not open the order again.
+  if (order && order.state !== "open") return;
+  order = news;
+  const expiry = new Date(1000 * order.expires_at).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+  write({
+    shop: order.shop,
+    price: order.price,
+    memo: order.memo,
+    status: order.pending ? CONFIRMING : "",
+    expiry: order.expires_at && `Valid until ${expiry}.`,
+  });
+  document.title = `${order.price} to ${order.shop}`;
+  element("wallet").href = `cashu:${order.request}`;
+  if (order.state === "open") element("qr").src ||= `${location.pathname}/qr.svg`;
+  Object.assign(element("back"), { href: order.return_url, hidden: !order.return_url || order.state === "open" });
+  show(order.state);
+}
+
+onCopy("copy", () => order.request);
+element("qr").addEventListener("error", () => element("qr").removeAttribute("src"));
+
+onSubmit("paste", async () => {
+  try {
+    display(await ask("", { token: element("token").value }, () => write({ status: CONFIRMING })));
+  } catch (refusal) {
+    // If somebody else has just paid, the form is about to be hidden, and "Paid" alone would mislead.
+    display(await ask("/state"));
+    if (order.state !== "open") write({ unused: `Your token was not taken: ${refusal.message}.` });
+    throw refusal;
+  }
+});
+
+try {
+  do {
+    display(await ask("/state", null, () => write({ status: "Reconnecting…" })));
+    await sleep(1);
+  } while (order.state === "open");
+  write({ status: "" });
+} catch {
+  show("missing");
+}

@@ -1,0 +1,116 @@
+//! `/shops/NAME/orders/ID/refunds/ID`.
+
+use super::orders::{CHECK_PATIENCE, Named, parse_id};
+use super::payments::payment;
+use crate::extract::{Input, Path};
+use crate::problem::{Problem, Reply};
+use crate::sales::{check_room, no_order, respond};
+use crate::serve::Server;
+use crate::shop::{PATIENCE, Seen, ShopHandle};
+use axum::Json;
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use axum::response::Response;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::time::Duration;
+use tallow_wallet::{Ending, Key, OrderId, Shop, Standing};
+
+/// The refund in the path, which may not exist yet.
+#[derive(Clone)]
+pub struct Refund {
+    pub shop: Arc<ShopHandle>,
+    order: OrderId,
+    id: OrderId,
+}
+
+impl FromRequestParts<Arc<Server>> for Refund {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, server: &Arc<Server>) -> Reply<Self> {
+        #[derive(Deserialize)]
+        struct InPath {
+            refund: String,
+        }
+        let Named(sale, order) = Named::from_request_parts(parts, server).await?;
+        let Path(InPath { refund }) = Path::from_request_parts(parts, server).await?;
+        Ok(Self { shop: sale.shop, order, id: parse_id(&refund)? })
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewRefund {
+    amount: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum State {
+    Pending,
+    Ready,
+    Collected,
+    Returned,
+}
+
+#[derive(Serialize)]
+pub struct RefundView {
+    id: OrderId,
+    order: OrderId,
+    state: State,
+    amount: u64,
+    token: Option<String>,
+    created_at: u64,
+}
+
+impl Refund {
+    pub fn key(&self, shop: &Shop) -> Key {
+        shop.refund_key(&self.order, &self.id)
+    }
+
+    fn look(&self, shop: &mut Shop, key: Key) -> Reply<Seen<RefundView>> {
+        let (payment, created_at, standing) = payment(shop, key)?;
+        let state = match standing {
+            Standing::Ended(Ending::Taken { .. }) => State::Collected,
+            Standing::Ended(_) => State::Returned,
+            _ if payment.token.is_empty() || payment.settling.is_some() => State::Pending,
+            _ => State::Ready,
+        };
+        let token = shop.token(key)?.filter(|_| matches!(state, State::Ready | State::Collected));
+        let (id, order, token) = (self.id.clone(), self.order.clone(), token.map(|token| token.to_string()));
+        let view = RefundView { id, order, state, amount: payment.amount, token, created_at };
+        Ok(Seen::new(standing != Standing::Working, view))
+    }
+
+    /// Does something to it, and waits until it has come to rest.
+    async fn after(
+        &self,
+        wait: Duration,
+        act: impl Fn(&Self, &mut Shop, Key) -> Reply<()> + Send + Sync + 'static,
+    ) -> Reply<RefundView> {
+        let (giver, watcher) = (self.clone(), self.clone());
+        let give = move |shop: &mut Shop| {
+            let key = giver.key(shop);
+            act(&giver, shop, key).map(|()| key)
+        };
+        self.shop.order(give, wait, move |shop, key| watcher.look(shop, key)).await
+    }
+}
+
+pub async fn put(refund: Refund, Input(NewRefund { amount }): Input<NewRefund>) -> Reply<Response> {
+    let make = move |refund: &Refund, shop: &mut Shop, _| {
+        check_room(shop)?;
+        shop.order(Key::In(shop.id_of(&refund.order)))?.ok_or_else(no_order)?;
+        Ok(shop.refund(&refund.order, &refund.id, amount).map(drop)?)
+    };
+    refund.after(PATIENCE, make).await.map(|view| respond(view.state != State::Pending, view))
+}
+
+pub async fn get(refund: Refund) -> Reply<Json<RefundView>> {
+    refund.after(CHECK_PATIENCE, |_, shop, key| Ok(shop.check(key)?)).await.map(Json)
+}
+
+pub async fn delete(refund: Refund) -> Reply<Response> {
+    let take_back = |_: &Refund, shop: &mut Shop, key| payment(shop, key).and_then(|_| Ok(shop.settle(key)?));
+    refund.after(PATIENCE, take_back).await.map(|view| respond(view.state != State::Pending, view))
+}

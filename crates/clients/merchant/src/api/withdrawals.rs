@@ -1,0 +1,92 @@
+//! `/shops/NAME/withdrawals/ID`.
+
+use super::Caller;
+use super::orders::{CHECK_PATIENCE, parse_id};
+use super::payments::payment;
+use crate::extract::{Input, Path};
+use crate::feed::WITHDRAWAL_PREFIX;
+use crate::problem::Reply;
+use crate::sales::{check_room, respond};
+use crate::shop::{PATIENCE, Seen};
+use axum::Json;
+use axum::response::Response;
+use serde::{Deserialize, Serialize};
+use tallow_wallet::{Ending, Key, OrderId, Payment, Shop, Standing};
+
+#[derive(Deserialize)]
+pub struct WithdrawalPath {
+    withdrawal: String,
+}
+
+impl WithdrawalPath {
+    fn name(&self) -> Reply<OrderId> {
+        parse_id(&format!("{WITHDRAWAL_PREFIX}{}", self.withdrawal))
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewWithdrawal {
+    amount: u64,
+    destination: String,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum WithdrawalState {
+    Pending,
+    Sent,
+    Returned,
+}
+
+#[derive(Serialize)]
+pub struct WithdrawalView {
+    id: String,
+    state: WithdrawalState,
+    amount: u64,
+    destination: Option<String>,
+    created_at: u64,
+}
+
+fn look_at_withdrawal(id: &str, shop: &mut Shop, key: Key) -> Reply<Seen<WithdrawalView>> {
+    let (Payment { amount, payout, .. }, created_at, standing) = payment(shop, key)?;
+    let state = match standing {
+        Standing::Ended(Ending::PaidOut | Ending::Taken { .. }) => WithdrawalState::Sent,
+        Standing::Ended(_) => WithdrawalState::Returned,
+        _ if payout.as_ref().is_some_and(|payout| payout.refund.is_some()) => WithdrawalState::Sent,
+        _ => WithdrawalState::Pending,
+    };
+    let destination = payout.map(|payout| payout.quote.destination);
+    Ok(Seen::new(
+        standing != Standing::Working,
+        WithdrawalView { id: id.into(), state, amount, destination, created_at },
+    ))
+}
+
+pub async fn put(
+    caller: Caller,
+    Path(path): Path<WithdrawalPath>,
+    Input(terms): Input<NewWithdrawal>,
+) -> Reply<Response> {
+    let name = path.name()?;
+    let give = move |shop: &mut Shop| {
+        check_room(shop)?;
+        Ok(shop.withdraw(Some(&name), terms.amount, &terms.destination)?)
+    };
+    let view =
+        caller.shop.order(give, PATIENCE, move |shop, key| look_at_withdrawal(&path.withdrawal, shop, key)).await?;
+    Ok(respond(view.state != WithdrawalState::Pending, view))
+}
+
+pub async fn get(caller: Caller, Path(path): Path<WithdrawalPath>) -> Reply<Json<WithdrawalView>> {
+    let name = path.name()?;
+    let check = move |shop: &mut Shop| {
+        let key = Key::Out(shop.id_of(&name));
+        Ok(shop.check(key).map(|()| key)?)
+    };
+    caller
+        .shop
+        .order(check, CHECK_PATIENCE, move |shop, key| look_at_withdrawal(&path.withdrawal, shop, key))
+        .await
+        .map(Json)
+}

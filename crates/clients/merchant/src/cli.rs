@@ -1,0 +1,125 @@
+//! The commands of `tallow merchant`. Results go to standard output as JSON, and remarks to standard error.
+
+use crate::command::{Changes, Command, Words};
+use crate::merchant::Merchant;
+use crate::profile::{Profile, key_digest, new_key, parse_name};
+use crate::{bank, control, serve};
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+use std::io::Write;
+use std::path::{Path, PathBuf, absolute};
+use std::time::Duration;
+use tallow_cashu::{Hex, Point};
+use tallow_wallet::cli::{Line, read_words};
+use tallow_wallet::{Origin, Seed, Settings, generate_words, random, read_text};
+
+/// How long a command waits for the bank.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+/// The command line.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The merchant's folder, which holds the shops' money
+    #[arg(long, default_value = "merchant", global = true)]
+    dir: PathBuf,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Action {
+    /// Add a shop, and print its key and its words. It creates the folder if need be
+    AddShop {
+        /// Its name in URLs
+        #[arg(value_parser = parse_name)]
+        name: String,
+        #[command(flatten)]
+        line: Line,
+        /// Restore a shop from the words in this file, or - to type them
+        #[arg(long, value_name = "FILE")]
+        words: Option<PathBuf>,
+    },
+    /// Serve the shops' API on one port, and their payers on another
+    Serve(serve::Options),
+    /// Change a shop's webhook, teller or key, and print its settings
+    Configure {
+        /// The shop
+        name: String,
+        #[command(flatten)]
+        changes: Changes,
+    },
+    /// List the shops
+    Shops,
+    /// Replace the gateways of every shop that uses their bank
+    Gateways(Line),
+    /// Copy all shops into a new folder, which `serve` can run from
+    Backup {
+        /// The new folder
+        folder: PathBuf,
+    },
+}
+
+/// Does what the command line says. It changes the working folder.
+pub fn run(args: Args) -> Result<()> {
+    tallow_runtime::process::abort_on_panic();
+    let dir = absolute(&args.dir)?;
+    ensure!(
+        Merchant::exists(&dir) || matches!(args.action, Action::AddShop { .. }),
+        "there is no shop in {}; add one with `tallow merchant add-shop`",
+        args.dir.display()
+    );
+    let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
+    let carry_out = |command| runtime.block_on(async { control::enter(&dir).await?.carry_out(command).await });
+    let result = match args.action {
+        Action::Serve(options) => {
+            let served = runtime.block_on(serve::run(&dir, options));
+            // A request that is still at the bank is sent again after the next start.
+            runtime.shutdown_background();
+            return served;
+        }
+        Action::AddShop { name, line, words } => {
+            let (command, secrets) = new_shop(name, line.absolute()?, words.as_deref())?;
+            carry_out(command)?;
+            eprintln!("Keep both, since they are shown only once. Whoever has the key or the words has the money.");
+            secrets
+        }
+        Action::Configure { name, changes } => carry_out(Command::Configure { name, changes })?,
+        Action::Shops => carry_out(Command::Shops)?,
+        Action::Gateways(line) => carry_out(Command::Gateways { bank: bank_key(&line)?, line: line.absolute()? })?,
+        Action::Backup { folder } => carry_out(Command::Backup { target: absolute(folder)? })?,
+    };
+    Ok(writeln!(std::io::stdout(), "{result}")?)
+}
+
+/// The command that adds a shop, and what to print once it is done.
+fn new_shop(name: String, line: Line, words_file: Option<&Path>) -> Result<(Command, Value)> {
+    let (phrase, words) = match words_file {
+        None => (generate_words(random()[..16].try_into()?), Words::Unused),
+        Some(file) => {
+            let phrase = read_words(&read_text(file)?).context("these are not a shop's words")?;
+            let is_own = Origin::of(&phrase) == Origin::Current;
+            (phrase, if is_own { Words::OfThisWallet } else { Words::OfAnyWallet })
+        }
+    };
+    let client = bank::connect(&line, PATIENCE)?;
+    let settings = Box::new(Settings {
+        mint: client.gateways()[0].clone(),
+        unit: client.active_keyset().into_result().context("cannot reach the bank")?.info.unit,
+        receipt_key: client.receipt_key().into_result().context("cannot read the bank's key")?,
+        seed: Seed(Hex(phrase.to_seed(""))),
+    });
+    let key = new_key();
+    let profile = Box::new(Profile { line, key_digest: key_digest(&key), webhook: None, teller: None });
+    Ok((Command::AddShop { name, settings, profile, words }, json!({ "key": key, "words": phrase.to_string() })))
+}
+
+/// The key of the one bank that all these gateways belong to.
+fn bank_key(line: &Line) -> Result<Point> {
+    let ask = |url: &String| {
+        let client = bank::connect(&Line { urls: vec![url.clone()], ca: line.ca.clone() }, PATIENCE)?;
+        client.receipt_key().into_result().context("nothing was changed, since a gateway did not give its bank's key")
+    };
+    let keys = line.urls.iter().map(ask).collect::<Result<Vec<_>>>()?;
+    ensure!(keys.iter().all(|key| *key == keys[0]), "nothing was changed, since these are gateways of several banks");
+    Ok(keys[0])
+}

@@ -1,0 +1,133 @@
+//! What an operator can have done to a folder. A server that has the folder carries it out, and otherwise the command does.
+
+use crate::merchant::Merchant;
+use crate::profile::{Profile, Webhook, key_digest, new_key};
+use crate::{lock, webhooks};
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use std::path::PathBuf;
+use tallow_cashu::{Hex, Point};
+use tallow_wallet::cli::Line;
+use tallow_wallet::{Origin, Settings, Shop, random};
+use url::Url;
+
+#[derive(Serialize, Deserialize)]
+pub enum Command {
+    AddShop { name: String, settings: Box<Settings>, profile: Box<Profile>, words: Words },
+    Configure { name: String, changes: Changes },
+    Shops,
+    Gateways { bank: Point, line: Line },
+    Backup { target: PathBuf },
+}
+
+/// Who may have used a new shop's words before.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Words {
+    Unused,
+    OfThisWallet,
+    OfAnyWallet,
+}
+
+#[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
+pub struct Changes {
+    /// Post the shop's events to this URL
+    #[arg(long, value_name = "URL", value_parser = web_url)]
+    webhook: Option<Url>,
+    /// Post them nowhere, and forget the secret that signs them
+    #[arg(long, conflicts_with = "webhook")]
+    no_webhook: bool,
+    /// Serve a teller page. TEXT tells customers where to send their transfers
+    #[arg(long, value_name = "TEXT", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    teller: Option<String>,
+    /// Serve none
+    #[arg(long, conflicts_with = "teller")]
+    no_teller: bool,
+    /// Replace the shop's key, and print the new one
+    #[arg(long)]
+    new_key: bool,
+}
+
+pub fn web_url(text: &str) -> Result<Url, &'static str> {
+    Url::parse(text)
+        .ok()
+        .filter(|url| ["http", "https"].contains(&url.scheme()))
+        .ok_or("it is not an http:// or https:// URL")
+}
+
+impl Command {
+    /// Returns what to print. Calls must not overlap.
+    pub async fn carry_out(self, merchant: &Merchant) -> Result<Value> {
+        match self {
+            Self::AddShop { name, settings, profile, words } => {
+                let origin = match words {
+                    Words::Unused => None,
+                    Words::OfThisWallet => Some(Origin::Current),
+                    Words::OfAnyWallet => Some(Origin::Unknown),
+                };
+                let begin = move |shop: &mut Shop| origin.map_or(Ok(()), |origin| shop.restore(origin, origin.gap()));
+                merchant.add(&name, *settings, *profile, begin).await.map(|()| Value::Null)
+            }
+            Self::Configure { name, changes } => configure(merchant, &name, changes).await,
+            Self::Shops => Ok(merchant.shops().iter().map(|it| describe(&it.name, &lock(&it.profile))).collect()),
+            Self::Gateways { bank, line } => change_gateways(merchant, bank, line).await,
+            Self::Backup { target } => {
+                merchant.back_up(&target).await.map(|()| json!({ "folder": target.to_string_lossy() }))
+            }
+        }
+    }
+}
+
+fn describe(name: &str, profile: &Profile) -> Value {
+    let gateways: Vec<_> = profile.line.urls.iter().map(|url| tallow_client::public_url(url)).collect();
+    let webhook = profile.webhook.as_ref().map(|it| tallow_client::public_url(it.url.as_str()));
+    json!({ "name": name, "gateways": gateways, "webhook": webhook, "teller": profile.teller })
+}
+
+async fn configure(merchant: &Merchant, name: &str, changes: Changes) -> Result<Value> {
+    let shop = merchant.shop(name).with_context(|| format!("there is no shop named {name}"))?;
+    let (mut profile, key) = (lock(&shop.profile).clone(), changes.new_key.then(new_key));
+    let secret = profile.webhook.as_ref().map(|it| it.secret);
+    let webhook = changes.webhook.map(|url| Webhook { url, secret: secret.unwrap_or(Hex(random())) });
+    profile.webhook = webhook.or(profile.webhook).filter(|_| !changes.no_webhook);
+    profile.teller = changes.teller.or(profile.teller).filter(|_| !changes.no_teller);
+    profile.key_digest = key.as_deref().map_or(profile.key_digest, key_digest);
+
+    let saved = profile.clone();
+    shop.write(move |shop| {
+        secret.is_none().then(|| webhooks::skip_the_past(shop)).transpose()?;
+        saved.save(shop)
+    })
+    .await?;
+    let mut shown = describe(name, &profile);
+    shown["webhook_secret"] = profile.webhook.as_ref().map(Webhook::shown_secret).into();
+    if let Some(key) = key {
+        shown["key"] = key.into();
+    }
+    let old = std::mem::replace(&mut *lock(&shop.profile), profile.clone());
+    if old.webhook != profile.webhook {
+        merchant.restart_webhook(&shop);
+    }
+    Ok(shown)
+}
+
+async fn change_gateways(merchant: &Merchant, bank: Point, line: Line) -> Result<Value> {
+    let mut changed = Vec::new();
+    for partition in merchant.partitions().iter().filter(|it| it.bank.key == bank) {
+        partition.bank.set_line(&line)?;
+        let (saved, mint) = (line.clone(), partition.bank.client().gateways()[0].clone());
+        let change = move |turn: &mut tallow_wallet::Turn| {
+            let names = turn.shop_names()?;
+            for name in &names {
+                let shop = &mut turn.shop(name)?;
+                shop.set_mint(&mint);
+                Profile { line: saved.clone(), ..Profile::of(shop)? }.save(shop)?;
+            }
+            Ok(names)
+        };
+        changed.extend(partition.errand(|store| store.wallet.turn(change)).await?);
+    }
+    ensure!(!changed.is_empty(), "nothing was changed, since no shop uses that bank, whose key is {bank}");
+    changed.iter().filter_map(|name| merchant.shop(name)).for_each(|shop| lock(&shop.profile).line = line.clone());
+    Ok(json!({ "shops": changed }))
+}

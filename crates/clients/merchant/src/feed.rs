@@ -1,0 +1,129 @@
+//! A shop's events, a page at a time. The feed's reply and a webhook's body are the same page.
+
+use crate::problem::{Code, Reply};
+use crate::shop::{Seen, ShopHandle};
+use serde::{Serialize, Serializer};
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+use tallow_wallet::{Cursor, Event, EventKind, Shop};
+
+/// The wallet has one set of names for all kinds of order. This keeps the ids of withdrawals apart from those of sales.
+pub const WITHDRAWAL_PREFIX: &str = "withdrawal:";
+
+/// A place in a feed. `None` is before the first event.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Place(pub Option<Cursor>);
+
+impl fmt::Display for Place {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            Some(Cursor { number, run }) => write!(f, "{number}-{run:08x}"),
+            None => f.write_str("0"),
+        }
+    }
+}
+
+impl FromStr for Place {
+    type Err = crate::problem::Problem;
+
+    fn from_str(text: &str) -> Reply<Self> {
+        let cursor = |(number, run): (&str, &str)| {
+            Some(Self(Some(Cursor { number: number.parse().ok()?, run: u32::from_str_radix(run, 16).ok()? })))
+        };
+        let place = if matches!(text, "" | "0") { Some(Self(None)) } else { text.split_once('-').and_then(cursor) };
+        place.ok_or_else(|| Code::InvalidRequest.because("`after` is not a cursor that the feed has given"))
+    }
+}
+
+impl Serialize for Place {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+#[derive(Serialize)]
+pub struct Page {
+    shop: String,
+    pub events: Vec<Item>,
+    pub cursor: Place,
+}
+
+#[derive(Serialize)]
+pub struct Item {
+    id: Place,
+    kind: Kind,
+    time: u64,
+    order: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    refund: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    withdrawal: Option<String>,
+    amount: u128,
+    fee: u128,
+    /// The shop has learnt of it from the bank, after a restore.
+    recovered: bool,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Kind {
+    Renamed(&'static str),
+    AsInTheWallet(EventKind),
+}
+
+impl From<Event> for Item {
+    fn from(event: Event) -> Self {
+        let name = event.name.map(|name| name.to_string());
+        let withdrawal = name.as_ref().and_then(|name| name.strip_prefix(WITHDRAWAL_PREFIX)).map(String::from);
+        // The only tokens that a shop hands out are refunds.
+        let kind = match event.kind {
+            EventKind::Sent => Kind::Renamed("refunded"),
+            EventKind::Collected => Kind::Renamed("refund_collected"),
+            EventKind::TakenBack | EventKind::Lapsed if withdrawal.is_none() => Kind::Renamed("refund_returned"),
+            EventKind::TakenBack | EventKind::Lapsed | EventKind::Returned => Kind::Renamed("withdrawal_returned"),
+            kind => Kind::AsInTheWallet(kind),
+        };
+        Self {
+            id: Place(Some(event.cursor)),
+            kind,
+            time: event.time,
+            order: name.filter(|_| withdrawal.is_none()),
+            refund: event.refund.map(|name| name.to_string()),
+            withdrawal,
+            amount: event.amount,
+            fee: event.fee,
+            recovered: event.by_copy,
+        }
+    }
+}
+
+/// Up to `limit` events. While there are none, it waits.
+pub async fn page(handle: &ShopHandle, after: Place, limit: usize, wait: Duration) -> Reply<Page> {
+    let name = handle.name.clone();
+    let look = move |shop: &mut Shop| {
+        let mut page = Page { shop: name.to_string(), events: Vec::new(), cursor: after };
+        while page.events.is_empty() {
+            let events = shop.events(page.cursor.0, limit)?;
+            let Some(last) = events.last() else { return Ok(Seen::SoFar(page)) };
+            page.cursor = Place(Some(last.cursor));
+            let is_news = |event: &Event| event.kind != EventKind::Refreshed || event.fee > 0;
+            page.events.extend(events.into_iter().filter(is_news).map(Item::from));
+        }
+        Ok(Seen::Settled(page))
+    };
+    handle.watch(None, wait, look).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    proptest::proptest! {
+        #[test]
+        fn a_cursor_is_read_as_it_was_written(cursor: Option<(u64, u32)>) {
+            let place = Place(cursor.map(|(number, run)| Cursor { number, run }));
+            assert_eq!(place.to_string().parse::<Place>().unwrap(), place);
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! A port's connections. When it has its fill, a new one displaces the oldest that has shown no key or link, so
+//! connections that are merely held open keep nobody out.
+
+use crate::lock;
+use crate::metrics::METRICS;
+use crate::problem::Code;
+use anyhow::{Context, Result};
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, Once};
+use std::time::Duration;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::oneshot;
+
+const CONNECTIONS_MAX: usize = 4096;
+const HEAD_BYTES_MAX: usize = 16 << 10;
+/// How long a connection may take to send the head of its next request.
+const HEAD_PATIENCE: Duration = Duration::from_secs(75);
+
+/// The open connections, by whether each is trusted and then by age. Dropping a sender closes its connection.
+type Open = Mutex<BTreeMap<(bool, u64), oneshot::Sender<()>>>;
+
+/// A request's connection. It is among the request's extensions.
+pub struct Connection {
+    open: Arc<Open>,
+    number: u64,
+    trusted: Once,
+}
+
+impl Connection {
+    /// Notes that it has shown a shop's key or an order's link.
+    pub fn trust(&self) {
+        self.trusted.call_once(|| {
+            let mut open = lock(&self.open);
+            let keeper = open.remove(&(false, self.number));
+            open.extend(keeper.map(|keeper| ((true, self.number), keeper)));
+        });
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        lock(&self.open).remove(&(self.trusted.is_completed(), self.number));
+    }
+}
+
+pub async fn bind(address: &str) -> Result<TcpListener> {
+    let bind = async {
+        let address = tokio::net::lookup_host(address).await?.next().context("it has no address")?;
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        anyhow::Ok(socket.listen(CONNECTIONS_MAX as u32)?)
+    };
+    bind.await.with_context(|| format!("cannot listen on {address}"))
+}
+
+/// Errors, such as having no descriptors left, pass with time.
+pub async fn rest_after(error: &std::io::Error) {
+    tracing::warn!(%error, "cannot accept a connection");
+    tokio::time::sleep(Duration::from_millis(100)).await;
+}
+
+/// Answers unknown paths and methods in the form of every other refusal.
+pub fn with_fallbacks(routes: Router) -> Router {
+    routes
+        .fallback(async || Code::NotFound.because("there is nothing at this path"))
+        .method_not_allowed_fallback(async || Code::MethodNotAllowed.because("this path takes other methods"))
+}
+
+pub async fn serve(listener: TcpListener, routes: Router) {
+    let (open, routes) = (Arc::<Open>::default(), TowerToHyperService::new(routes));
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(HEAD_PATIENCE).max_buf_size(HEAD_BYTES_MAX);
+    for number in 0.. {
+        let socket = match listener.accept().await {
+            Ok((socket, _)) => socket,
+            Err(error) => {
+                lock(&open).pop_first();
+                rest_after(&error).await;
+                continue;
+            }
+        };
+        _ = socket.set_nodelay(true);
+        if lock(&open).len() >= CONNECTIONS_MAX {
+            lock(&open).pop_first();
+            METRICS.displaced.add(1);
+        }
+        let (keeper, displaced) = oneshot::channel();
+        lock(&open).insert((false, number), keeper);
+        let (connection, routes) =
+            (Arc::new(Connection { open: open.clone(), number, trusted: Once::new() }), routes.clone());
+        let service = service_fn(move |mut request: hyper::Request<_>| {
+            request.extensions_mut().insert(connection.clone());
+            routes.call(request)
+        });
+        let served = http.serve_connection(TokioIo::new(socket), service);
+        tokio::spawn(async {
+            tokio::select! {
+                _ = served => {}
+                _ = displaced => {}
+            }
+        });
+    }
+}

@@ -1,0 +1,153 @@
+//! A merchant's folder, with its partitions and their shops.
+
+use crate::bank::Bank;
+use crate::lock;
+use crate::partition::{Message, Partition, Store};
+use crate::profile::Profile;
+use crate::shop::ShopHandle;
+use crate::webhooks::Webhooks;
+use anyhow::{Context, Result, ensure};
+use std::collections::BTreeMap;
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, OnceLock};
+use tallow_disk::OsDisk;
+use tallow_wallet::{Error, Settings, Shop, Turn};
+
+/// The folder that has one for each partition.
+const WALLETS: &str = "wallets";
+/// How many partitions the shops of one bank are spread over. A shop never moves.
+const PARTITIONS_PER_BANK: usize = 4;
+
+pub struct Merchant {
+    path: PathBuf,
+    partitions: Mutex<Vec<Partition>>,
+    shops: Mutex<BTreeMap<Arc<str>, Arc<ShopHandle>>>,
+    /// Present once it is online.
+    webhooks: OnceLock<Webhooks>,
+    _lock: OsDisk,
+}
+
+impl Merchant {
+    pub fn exists(path: &Path) -> bool {
+        path.join(WALLETS).is_dir()
+    }
+
+    /// Opens the folder that `disk` has locked, or sets it up if it is empty.
+    pub fn open(path: &Path, disk: OsDisk) -> Result<Self> {
+        if !Self::exists(path) {
+            let is_empty = path.read_dir()?.all(|entry| entry.is_ok_and(|it| it.file_name() == "lost+found"));
+            ensure!(is_empty, "{} holds other files; name a new folder", path.display());
+        }
+        std::fs::set_permissions(path, Permissions::from_mode(0o700))?;
+        OsDisk::new(path.join(WALLETS))?;
+        let (partitions, shops, webhooks) = Default::default();
+        let merchant = Self { path: path.into(), partitions, shops, webhooks, _lock: disk };
+        for entry in path.join(WALLETS).read_dir()? {
+            let path = entry?.path();
+            if let Some(number) = path.file_name().and_then(|name| name.to_str()?.parse().ok())
+                && let Some(store) = Store::open(&path).with_context(|| format!("cannot open {}", path.display()))?
+            {
+                merchant.adopt(number, store)?;
+            }
+        }
+        Ok(merchant)
+    }
+
+    fn adopt(&self, number: u32, mut store: Store) -> Result<()> {
+        let shops = store.shops()?;
+        let (_, settings, profile) = shops.first().context("a wallet has no shop")?;
+        let partition = Partition::start(number, store, Bank::new(settings.receipt_key, &profile.line)?.into())?;
+        if self.webhooks.get().is_some() {
+            partition.send(Message::GoOnline);
+        }
+        for (name, settings, profile) in shops {
+            self.list(ShopHandle::new(&name, &settings, profile, partition.clone()));
+        }
+        lock(&self.partitions).push(partition);
+        Ok(())
+    }
+
+    fn list(&self, shop: ShopHandle) {
+        lock(&self.shops).insert(shop.name.clone(), shop.into());
+    }
+
+    /// Has the shops carry on with their orders and their webhooks.
+    pub fn go_online(&self) -> Result<()> {
+        _ = self.webhooks.set(Webhooks::new()?);
+        self.partitions().iter().for_each(|partition| partition.send(Message::GoOnline));
+        self.shops().iter().for_each(|shop| self.restart_webhook(shop));
+        Ok(())
+    }
+
+    pub fn restart_webhook(&self, shop: &Arc<ShopHandle>) {
+        self.webhooks.get().inspect(|webhooks| webhooks.restart(shop));
+    }
+
+    pub fn shop(&self, name: &str) -> Option<Arc<ShopHandle>> {
+        lock(&self.shops).get(name).cloned()
+    }
+
+    pub fn shops(&self) -> Vec<Arc<ShopHandle>> {
+        lock(&self.shops).values().cloned().collect()
+    }
+
+    pub fn partitions(&self) -> Vec<Partition> {
+        lock(&self.partitions).clone()
+    }
+
+    /// Puts a shop in a new partition, or in that one of its bank's which has fewest. Calls must not overlap.
+    pub async fn add(
+        &self,
+        name: &str,
+        settings: Settings,
+        profile: Profile,
+        begin: impl FnOnce(&mut Shop) -> Result<(), Error> + Send + 'static,
+    ) -> Result<()> {
+        ensure!(self.shop(name).is_none(), "there is a shop named {name} already");
+        let (all, shops) = (self.partitions(), self.shops());
+        if let Some(twin) = shops.iter().find(|shop| shop.has_seed_of(&settings)) {
+            anyhow::bail!("the shop {} has these words already", twin.name);
+        }
+        let rows = (name.to_owned(), settings.clone(), profile.clone());
+        let add = move |turn: &mut Turn| {
+            let shop = &mut turn.add_shop(&rows.0, rows.1)?;
+            shop.widen_reach();
+            rows.2.save(shop).and_then(|()| begin(shop))
+        };
+        let of_bank = all.iter().filter(|it| it.bank.is(settings.receipt_key, &profile.line));
+        let size = |partition: &&Partition| shops.iter().filter(|it| it.partition.number == partition.number).count();
+        match of_bank.clone().min_by_key(size).filter(|_| of_bank.count() >= PARTITIONS_PER_BANK) {
+            Some(partition) => {
+                partition.errand(|store| store.wallet.turn(add)).await?;
+                self.list(ShopHandle::new(name, &settings, profile, partition.clone()));
+                Ok(())
+            }
+            None => {
+                let number = all.iter().map(|it| it.number + 1).max().unwrap_or(0);
+                self.adopt(number, Store::create(&self.path.join(WALLETS).join(number.to_string()), name, add)?)
+            }
+        }
+    }
+
+    /// Copies every partition into a new folder, which gets its name only once it is whole.
+    pub async fn back_up(&self, target: &Path) -> Result<()> {
+        let is_free = target.read_dir().map_or(!target.exists(), |mut entries| entries.next().is_none());
+        ensure!(is_free, "{} exists; a backup needs a new folder", target.display());
+        let parent = target.parent().context("a backup needs a new folder")?;
+        std::fs::create_dir_all(parent).with_context(|| format!("cannot create {}", parent.display()))?;
+        let draft = tempfile::Builder::new().prefix("unfinished-backup-").tempdir_in(parent)?;
+        OsDisk::new(draft.path().join(WALLETS))?;
+        for partition in self.partitions() {
+            let disk = OsDisk::new(draft.path().join(WALLETS).join(partition.number.to_string()))?;
+            partition.errand(move |store| store.back_up(&disk)).await??;
+        }
+        std::fs::rename(draft.path(), target).with_context(|| format!("cannot create {}", target.display()))?;
+        Ok(std::fs::File::open(parent)?.sync_all()?)
+    }
+
+    pub async fn close(&self) {
+        futures_util::future::join_all(self.partitions().iter().map(Partition::stop)).await;
+    }
+}

@@ -1,0 +1,229 @@
+//! A partition: one wallet of several shops, and the thread that drives it.
+//!
+//! Whatever arrives while a turn commits goes into the next, so a busy server syncs once for many sales.
+
+use crate::bank::{Bank, Courier};
+use crate::metrics::METRICS;
+use crate::profile::Profile;
+use crate::watchers::{Watcher, Watchers};
+use anyhow::{Context, Result};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::{Duration, Instant};
+use tallow_disk::OsDisk;
+use tallow_wallet::cli::Stamp;
+use tallow_wallet::{Answer, Error, Outcome, Settings, Ticket, Turn, Wallet, random};
+use tokio::sync::oneshot;
+
+/// A turn takes no more messages once it has worked for this long, since all of them wait for its commit.
+const TURN_TIME: Duration = Duration::from_millis(5);
+/// How often each shop refreshes its coins, and asks after its refunds and withdrawals.
+const UPKEEP_EVERY: Duration = Duration::from_secs(10);
+
+/// Runs in a turn. Its watcher first looks once that turn is on disk.
+pub type Work = Box<dyn FnOnce(&mut Turn) -> Result<Watcher, Error> + Send>;
+/// Runs between two turns.
+type Errand = Box<dyn FnOnce(&mut Store) -> Result<(), Error> + Send>;
+
+pub enum Message {
+    Work(Work),
+    Watch(Watcher),
+    Answers(Vec<(Ticket, Outcome<Answer>)>),
+    Retry(Ticket),
+    Errand(Errand),
+    /// Until this comes, the partition sends nothing to the bank.
+    GoOnline,
+    /// The sender is dropped once the wallet is closed.
+    Stop(oneshot::Sender<()>),
+}
+
+/// A wallet and its folder.
+pub struct Store {
+    pub wallet: Wallet,
+    disk: OsDisk,
+    path: PathBuf,
+}
+
+impl Store {
+    pub fn create(path: &Path, name: &str, add: impl FnOnce(&mut Turn) -> Result<(), Error>) -> Result<Self> {
+        let disk = OsDisk::new(path)?;
+        let stamp = Stamp::next(None, &disk, path)?;
+        let wallet =
+            Wallet::create(&disk, random(), |turn| add(turn).and_then(|()| stamp.save(&mut turn.shop(name)?)))?;
+        Ok(Self { wallet, disk, path: path.into() })
+    }
+
+    /// Returns `None` for a folder whose creation was cut short.
+    pub fn open(path: &Path) -> Result<Option<Self>> {
+        let disk = OsDisk::new(path)?;
+        if !Wallet::exists(&disk)? {
+            return Ok(None);
+        }
+        let mut store = Self { wallet: Wallet::open(&disk, random())?, disk, path: path.into() };
+        store.stamp()?;
+        Ok(Some(store))
+    }
+
+    /// Replaces the folder's stamp. If the last does not fit, the folder is a copy, and its shops are told so.
+    fn stamp(&mut self) -> Result<(), Error> {
+        let stamp = self.wallet.turn(|turn| {
+            let (names, mut last) = (turn.shop_names()?, None);
+            for name in &names {
+                last = last.or(Stamp::of(&mut turn.shop(name)?)?);
+            }
+            let is_copy = !last.as_ref().is_some_and(|last| last.fits(&self.path));
+            if is_copy {
+                eprintln!("{} may be an old copy, so its coins will be checked against the bank.", self.path.display());
+            }
+            let stamp = Stamp::next(last.as_ref(), &self.disk, &self.path)?;
+            for name in &names {
+                let shop = &mut turn.shop(name)?;
+                is_copy.then(|| shop.suspect_copy()).transpose()?;
+                stamp.save(shop)?;
+            }
+            Ok(stamp)
+        })?;
+        Ok(stamp.supersede(&self.disk)?)
+    }
+
+    /// The outer error is this wallet's, and the inner one the target's.
+    pub fn back_up(&mut self, target: &OsDisk) -> Result<Result<(), Error>, Error> {
+        let copied = self.wallet.backup(target);
+        // The backup has the present stamp, and must not fit it if it is put back.
+        self.stamp().map(|()| copied)
+    }
+
+    pub fn shops(&mut self) -> Result<Vec<(String, Settings, Profile)>, Error> {
+        let names = self.wallet.turn(|turn| turn.shop_names())?;
+        let read =
+            |name: String| self.wallet.peek(&name, |it| Ok((name.clone(), it.settings().clone(), Profile::of(it)?)));
+        names.into_iter().map(read).collect()
+    }
+}
+
+/// The way to a partition's thread.
+#[derive(Clone)]
+pub struct Partition {
+    /// The name of its folder.
+    pub number: u32,
+    pub bank: Arc<Bank>,
+    inbox: Sender<Message>,
+}
+
+impl Partition {
+    pub fn start(number: u32, store: Store, bank: Arc<Bank>) -> Result<Self> {
+        let (inbox, messages) = channel();
+        let (path, courier) = (store.path.clone(), Courier::new(bank.clone(), inbox.clone()));
+        let driver =
+            Driver { store, courier, watchers: Watchers::default(), upkeep_at: None, round: Vec::new(), shops: 1 };
+        let run = move || {
+            // What is in memory may be ahead of the disk, and only a restart reads that again.
+            if let Err(error) = driver.run(&messages) {
+                eprintln!("error: {}: {error}", path.display());
+                std::process::exit(1);
+            }
+        };
+        std::thread::Builder::new().name(format!("partition-{number}")).spawn(run).context("cannot start a thread")?;
+        Ok(Self { number, bank, inbox })
+    }
+
+    /// A partition that has stopped drops the message, and so its sender for the reply.
+    pub fn send(&self, message: Message) {
+        _ = self.inbox.send(message);
+    }
+
+    pub async fn errand<T: Send + 'static>(
+        &self,
+        errand: impl FnOnce(&mut Store) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T> {
+        let (reply, result) = oneshot::channel();
+        self.send(Message::Errand(Box::new(|store| errand(store).map(|value| _ = reply.send(value)))));
+        result.await.context("the server is stopping")
+    }
+
+    pub async fn stop(&self) {
+        let (closing, closed) = oneshot::channel();
+        self.send(Message::Stop(closing));
+        _ = closed.await;
+    }
+}
+
+struct Driver {
+    store: Store,
+    courier: Courier,
+    watchers: Watchers,
+    /// When the next shop has its upkeep. `None` until the partition is online.
+    upkeep_at: Option<Instant>,
+    /// The shops that have yet to have it in this round, and how many the round began with.
+    round: Vec<String>,
+    shops: u32,
+}
+
+impl Driver {
+    fn run(mut self, messages: &Receiver<Message>) -> Result<oneshot::Sender<()>, Error> {
+        loop {
+            let wake_at = self.watchers.next_deadline().into_iter().chain(self.upkeep_at).min();
+            let wait = wake_at.map_or(Duration::MAX, |it| it.saturating_duration_since(Instant::now()));
+            let first = messages.recv_timeout(wait).ok();
+            for message in self.turn(first.into_iter().chain(messages.try_iter()))? {
+                match message {
+                    Message::Watch(watcher) => self.watchers.offer(&mut self.store.wallet, watcher)?,
+                    Message::Errand(errand) => errand(&mut self.store)?,
+                    Message::Stop(closing) => return Ok(closing),
+                    _ => unreachable!("a turn takes the others"),
+                }
+            }
+            self.pass_on()?;
+        }
+    }
+
+    /// Returns what is to be done now that the turn is on disk.
+    fn turn(&mut self, messages: impl Iterator<Item = Message>) -> Result<Vec<Message>, Error> {
+        let (began, mut afterwards) = (Instant::now(), Vec::new());
+        self.store.wallet.turn(|turn| {
+            for message in messages {
+                match message {
+                    Message::Work(work) => afterwards.push(Message::Watch(work(turn)?)),
+                    Message::Answers(answers) => self.courier.deliver(turn, answers)?,
+                    Message::Retry(ticket) => turn.retry(ticket)?,
+                    Message::GoOnline => {
+                        self.upkeep_at = Some(began);
+                        // The folder may be a snapshot, which no stamp shows, and its lost self may have been paid.
+                        for name in turn.shop_names()? {
+                            turn.shop(&name)?.check_sales();
+                        }
+                    }
+                    other => afterwards.push(other),
+                }
+                if began.elapsed() > TURN_TIME {
+                    break;
+                }
+            }
+            if self.upkeep_at.is_some_and(|due| due <= began) {
+                if self.round.is_empty() {
+                    self.round = turn.shop_names()?;
+                    self.shops = self.round.len() as u32;
+                }
+                let mut shop = turn.shop(&self.round.pop().expect("a partition is made with a shop"))?;
+                shop.ask_bank_again();
+                shop.upkeep();
+                shop.check_all();
+                self.upkeep_at = Some(began + UPKEEP_EVERY / self.shops);
+            }
+            Ok(())
+        })?;
+        METRICS.turns.add(1);
+        self.pass_on().map(|()| afterwards)
+    }
+
+    /// Sends the wallet's requests to the bank, and its news to those who wait for them.
+    fn pass_on(&mut self) -> Result<(), Error> {
+        let wallet = &mut self.store.wallet;
+        if self.upkeep_at.is_some() {
+            self.courier.send(wallet.requests());
+        }
+        let changes = wallet.changes();
+        self.watchers.wake(wallet, changes)
+    }
+}

@@ -1,0 +1,155 @@
+//! The one form in which both ports say that they have not done something.
+
+use axum::Json;
+use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+use serde_json::Value;
+use tallow_wallet::cli::describe;
+use tallow_wallet::{Error, Obstacle, Reason};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    InvalidRequest,
+    InvalidToken,
+    UnknownKeyset,
+    WrongAmount,
+    WrongOrder,
+    Unauthorized,
+    NotFound,
+    MethodNotAllowed,
+    TooSlow,
+    OtherTerms,
+    AlreadyPaid,
+    OrderExpired,
+    TokenSpent,
+    Frozen,
+    Untraced,
+    InsufficientFunds,
+    NotRefundable,
+    NoEvidence,
+    UnknownCursor,
+    TooLarge,
+    TooManyTokens,
+    Storage,
+    Busy,
+    BankUnavailable,
+}
+
+impl Code {
+    fn status(self) -> StatusCode {
+        use Code::*;
+        match self {
+            InvalidRequest | InvalidToken | UnknownKeyset | WrongAmount | WrongOrder => StatusCode::BAD_REQUEST,
+            Unauthorized => StatusCode::UNAUTHORIZED,
+            NotFound => StatusCode::NOT_FOUND,
+            MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
+            TooSlow => StatusCode::REQUEST_TIMEOUT,
+            OtherTerms | AlreadyPaid | OrderExpired | TokenSpent | Frozen | Untraced | InsufficientFunds
+            | NotRefundable | NoEvidence => StatusCode::CONFLICT,
+            UnknownCursor => StatusCode::GONE,
+            TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            TooManyTokens => StatusCode::TOO_MANY_REQUESTS,
+            Storage => StatusCode::INTERNAL_SERVER_ERROR,
+            Busy | BankUnavailable => StatusCode::SERVICE_UNAVAILABLE,
+        }
+    }
+
+    pub fn because(self, detail: impl ToString) -> Problem {
+        Problem { code: self, detail: detail.to_string(), evidence: None }
+    }
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Problem {
+    pub code: Code,
+    pub detail: String,
+    /// The bank's receipts, for a token that is spent.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub evidence: Option<Box<Value>>,
+}
+
+pub type Reply<T> = Result<T, Problem>;
+
+impl Problem {
+    pub fn busy() -> Self {
+        Code::Busy.because("the server is busy and has started nothing, so send the same request again")
+    }
+
+    pub fn stopping() -> Self {
+        Code::Busy.because("the server is stopping, so send the same request again")
+    }
+
+    /// Whether the request was at fault, and not the server or the bank.
+    pub fn is_refusal(&self) -> bool {
+        self.code.status().is_client_error()
+    }
+
+    pub fn of_obstacle(obstacle: &Obstacle, unit: &str) -> Self {
+        let code = match obstacle {
+            Obstacle::Funds { .. } => Code::InsufficientFunds,
+            Obstacle::Frozen => Code::Frozen,
+            Obstacle::ForgottenRefund => Code::NotRefundable,
+            _ => Code::InvalidRequest,
+        };
+        code.because(describe::obstacle(obstacle, unit))
+    }
+}
+
+impl std::fmt::Display for Problem {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.detail)
+    }
+}
+
+impl std::error::Error for Problem {}
+
+impl From<Error> for Problem {
+    fn from(error: Error) -> Self {
+        let code = match error {
+            Error::NotReady => {
+                return Code::BankUnavailable
+                    .because("the bank has not answered and nothing was started, so send the same request again");
+            }
+            Error::Disk(_) | Error::Damaged(_) => Code::Storage,
+            Error::Conflict => Code::OtherTerms,
+            Error::Missing | Error::NoSuchPayment(_) | Error::NoSuchInvoice(_) => Code::NotFound,
+            Error::OtherInvoice { .. } => Code::WrongOrder,
+            Error::WrongAmount { .. } => Code::WrongAmount,
+            Error::Token(_) => Code::UnknownKeyset,
+            Error::Coins(_) | Error::Lock(_) | Error::LockedUntil(_) => Code::InvalidToken,
+            Error::Refund { .. } => Code::NotRefundable,
+            Error::Cursor => Code::UnknownCursor,
+            _ => Code::InvalidRequest,
+        };
+        code.because(error)
+    }
+}
+
+impl From<&Reason> for Problem {
+    fn from(reason: &Reason) -> Self {
+        let code = match reason {
+            Reason::Spent(_) => Code::TokenSpent,
+            Reason::SalePaid => Code::AlreadyPaid,
+            Reason::TooLate => Code::OrderExpired,
+            Reason::OtherTerms => Code::OtherTerms,
+            _ => Code::InvalidToken,
+        };
+        code.because(describe::reason(reason))
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let mut response = (self.code.status(), Json(&self)).into_response();
+        let header = match self.code {
+            Code::Busy | Code::BankUnavailable | Code::TooManyTokens => Some((RETRY_AFTER, "1")),
+            Code::Unauthorized => Some((WWW_AUTHENTICATE, "Bearer")),
+            _ => None,
+        };
+        response.headers_mut().extend(header.map(|(name, value)| (name, HeaderValue::from_static(value))));
+        response
+    }
+}

@@ -1,0 +1,141 @@
+//! How much of a wallet's and the bank's time strangers can have.
+//!
+//! A forged token cannot be told from a true one without the bank. So an order has one token tried at a time, and once one
+//! has been refused, its further tokens share a slow lane with those of all such orders. Other orders' tokens pass them.
+
+use crate::lock;
+use crate::metrics::METRICS;
+use crate::problem::{Code, Problem, Reply};
+use crate::shop::PATIENCE;
+use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+use tallow_cashu::token::Token;
+use tallow_wallet::Id;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Between so many and twice as many orders are remembered to have had a token refused.
+const SUSPECTS_KEPT: usize = 100_000;
+
+/// So many at a time, with so many more in line.
+pub struct Lane {
+    places: Arc<Semaphore>,
+    line: Semaphore,
+    refusal: fn() -> Problem,
+}
+
+impl Lane {
+    fn new(places: usize, line: usize, refusal: fn() -> Problem) -> Self {
+        Self { places: Semaphore::new(places).into(), line: Semaphore::new(line), refusal }
+    }
+
+    pub async fn enter(&self) -> Reply<OwnedSemaphorePermit> {
+        let place = async {
+            let _in_line = self.line.try_acquire().ok()?;
+            tokio::time::timeout(PATIENCE, self.places.clone().acquire_owned()).await.ok()?.ok()
+        };
+        place.await.ok_or_else(self.refusal).inspect_err(|_| METRICS.shed.add(1))
+    }
+
+    /// Does blocking work, which keeps its place even if the client goes away.
+    pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> Reply<T> + Send + 'static) -> Reply<T> {
+        let place = self.enter().await?;
+        let done = tokio::task::spawn_blocking(move || (work(), place).0).await;
+        done.unwrap_or_else(|_| Err(Problem::stopping()))
+    }
+}
+
+pub struct Admission {
+    /// For looks at an order's state.
+    pub reads: Lane,
+    /// For QR codes, which take milliseconds each.
+    pub pictures: Lane,
+    pub teller: Lane,
+    first_tokens: Lane,
+    further_tokens: Lane,
+    orders: Mutex<Orders>,
+}
+
+#[derive(Default)]
+struct Orders {
+    lanes: HashMap<Id, Weak<OrderLane>>,
+    /// How many lanes were in use when the others were last dropped.
+    lanes_in_use: usize,
+    /// The newer set first.
+    suspects: [HashSet<Id>; 2],
+}
+
+struct OrderLane {
+    lane: Lane,
+    /// The token that has the place, once that is saved and the bank is slow to answer.
+    pending: Mutex<Weak<Token>>,
+}
+
+/// Leave to try a token for an order.
+pub struct Pass {
+    _places: [OwnedSemaphorePermit; 2],
+    order: Arc<OrderLane>,
+}
+
+impl Pass {
+    pub fn note_pending(&self, token: &Arc<Token>) {
+        *lock(&self.order.pending) = Arc::downgrade(token);
+    }
+}
+
+fn too_many_tokens() -> Problem {
+    Code::TooManyTokens.because("other tokens for this order are ahead of this one, so send the same request again")
+}
+
+impl Admission {
+    pub fn new() -> Self {
+        Self {
+            reads: Lane::new(32, 2048, Problem::busy),
+            pictures: Lane::new(1, 256, Problem::busy),
+            teller: Lane::new(4, 256, Problem::busy),
+            first_tokens: Lane::new(1024, 1024, Problem::busy),
+            further_tokens: Lane::new(4, 256, Problem::busy),
+            orders: Mutex::default(),
+        }
+    }
+
+    /// Gives `None` if what is in the way is the very same token, which the bank has yet to answer.
+    pub async fn admit(&self, id: Id, token: &Token) -> Reply<Option<Pass>> {
+        let order = lock(&self.orders).lane(id);
+        let own_place = match order.lane.enter().await {
+            Err(_) if lock(&order.pending).upgrade().is_some_and(|pending| *pending == *token) => return Ok(None),
+            place => place?,
+        };
+        let is_suspect = lock(&self.orders).suspects.iter().any(|set| set.contains(&id));
+        let lane = if is_suspect { &self.further_tokens } else { &self.first_tokens };
+        Ok(Some(Pass { _places: [own_place, lane.enter().await?], order }))
+    }
+
+    /// Keeps the pass of a refused token for longer than its coins took to check, which is what makes its lane slow.
+    pub async fn punish(&self, id: Id, coins: usize, pass: Pass) {
+        lock(&self.orders).suspect(id);
+        tokio::time::sleep(Duration::from_millis(20 + 5 * coins as u64)).await;
+        drop(pass);
+    }
+}
+
+impl Orders {
+    fn lane(&mut self, id: Id) -> Arc<OrderLane> {
+        if self.lanes.len() > 2 * self.lanes_in_use + 1024 {
+            self.lanes.retain(|_, lane| lane.strong_count() > 0);
+            self.lanes_in_use = self.lanes.len();
+        }
+        self.lanes.get(&id).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let lane = Arc::new(OrderLane { lane: Lane::new(1, 128, too_many_tokens), pending: Mutex::default() });
+            self.lanes.insert(id, Arc::downgrade(&lane));
+            lane
+        })
+    }
+
+    fn suspect(&mut self, id: Id) {
+        if self.suspects[0].len() == SUSPECTS_KEPT {
+            self.suspects = [HashSet::new(), std::mem::take(&mut self.suspects[0])];
+        }
+        self.suspects[0].insert(id);
+    }
+}

@@ -1,0 +1,126 @@
+//! `/pay/SHOP/LINK`: an order's checkout page, and where its payment request has wallets post (NUT-18).
+
+use super::{Public, pages};
+use crate::extract::{self, Path, trust};
+use crate::problem::{Code, Problem, Reply};
+use crate::sales::{Naming, OrderRef, Snapshot, State as OrderState, check_size, no_order, respond};
+use crate::shop::PATIENCE;
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{FromRequestParts, State};
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::request::Parts;
+use axum::response::{Html, IntoResponse, Response};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use tallow_cashu::amount::show;
+use tallow_cashu::request::PaymentPayload;
+use tallow_cashu::token::{Token, TokenError};
+use tallow_wallet::{Id, find_token};
+use tokio::sync::oneshot;
+
+/// The order whose link is in the path.
+pub struct Linked(OrderRef, Id);
+
+impl FromRequestParts<Arc<Public>> for Linked {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, public: &Arc<Public>) -> Reply<Self> {
+        let Path((shop, link)): Path<(String, String)> = Path::from_request_parts(parts, public).await?;
+        let shop = public.server.merchant.shop(&shop).ok_or_else(no_order)?;
+        let id = shop.follow(&link).ok_or_else(no_order)?;
+        trust(parts);
+        Ok(Self(OrderRef { shop, public_url: public.server.public_url.clone(), name: Naming::ByLink(id) }, id))
+    }
+}
+
+/// What a payer may know of an order. That leaves out the shop's id for it.
+#[derive(Serialize)]
+pub struct Checkout {
+    shop: String,
+    state: OrderState,
+    pending: bool,
+    amount: u64,
+    /// The amount at its value, with its unit.
+    price: String,
+    memo: Option<String>,
+    expires_at: Option<u64>,
+    return_url: Option<String>,
+    request: String,
+}
+
+fn view(order: &OrderRef, snapshot: Snapshot) -> Checkout {
+    Checkout {
+        shop: order.shop.name.to_string(),
+        state: snapshot.state,
+        pending: snapshot.is_pending,
+        amount: snapshot.invoice.amount,
+        price: show(snapshot.invoice.amount, &order.shop.unit),
+        memo: snapshot.invoice.memo,
+        expires_at: snapshot.expires_at,
+        return_url: snapshot.return_url,
+        request: snapshot.request.to_string(),
+    }
+}
+
+/// The page itself tells a person that a link is wrong.
+pub async fn page(linked: Reply<Linked>) -> impl IntoResponse {
+    (linked.map_or(StatusCode::NOT_FOUND, |_| StatusCode::OK), Html(pages::CHECKOUT))
+}
+
+async fn read(public: &Public, order: &OrderRef) -> Reply<Snapshot> {
+    let (place, this) = (public.admission.reads.enter().await?, order.clone());
+    // The place goes with the work, so that a client cannot queue more of that by going away.
+    order.shop.read(move |shop| (this.snapshot(shop), &place).0).await
+}
+
+pub async fn state(State(public): State<Arc<Public>>, Linked(order, _): Linked) -> Reply<Json<Checkout>> {
+    Ok(Json(view(&order, read(&public, &order).await?)))
+}
+
+pub async fn qr(State(public): State<Arc<Public>>, Linked(order, _): Linked) -> Reply<impl IntoResponse> {
+    let request = read(&public, &order).await?.request;
+    let draw = move || {
+        pages::qr(&request.to_compact().unwrap_or_else(|| request.to_string()))
+            .ok_or_else(|| Code::TooLarge.because("it fits no QR code"))
+    };
+    Ok(([(CONTENT_TYPE, "image/svg+xml")], public.admission.pictures.run(draw).await?))
+}
+
+/// A wallet's payload, or whatever a person has pasted with a token in it.
+fn read_payment(body: &[u8]) -> Result<Token, TokenError> {
+    #[derive(Deserialize)]
+    struct Pasted {
+        token: String,
+    }
+    let find = |error| find_token(&serde_json::from_slice::<Pasted>(body).map_err(|_| error)?.token);
+    PaymentPayload::parse(body).map(|payload| payload.token).or_else(find)
+}
+
+pub async fn pay(State(public): State<Arc<Public>>, Linked(order, id): Linked, body: Body) -> Reply<Response> {
+    let token = read_payment(&extract::bytes(body).await?);
+    let token = check_size(token.map_err(|error| Code::InvalidToken.because(error))?)?;
+    let Some(pass) = public.admission.admit(id, &token).await? else {
+        return Ok(respond(false, view(&order, read(&public, &order).await?)));
+    };
+    let (reply, result) = oneshot::channel();
+    // The token keeps its pass until its outcome is known, however soon the client goes away.
+    tokio::spawn(async move {
+        let mut reply = Some(reply);
+        let outcome = loop {
+            let offer = order.offer(token.clone(), PATIENCE).await;
+            let outcome = offer.as_ref().map(|offer| offer.has_paid).map_err(Problem::is_refusal);
+            let response = offer.map(|offer| respond(offer.has_paid, view(&order, offer.order)));
+            _ = reply.take().map(|reply| reply.send(response));
+            if outcome != Ok(false) {
+                break outcome;
+            }
+            pass.note_pending(&token);
+        };
+        if outcome.is_err_and(|is_refused| is_refused) {
+            public.admission.punish(id, token.coins.len(), pass).await;
+        }
+    });
+    result.await.unwrap_or_else(|_| Err(Problem::stopping()))
+}

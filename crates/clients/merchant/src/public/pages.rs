@@ -1,0 +1,28 @@
+//! The files of the two pages. They are the same for everybody: scripts fetch all that differs, and show it as text.
+
+use crate::extract::Path;
+use crate::problem::{Code, Reply};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use qrcode::render::svg;
+use qrcode::{EcLevel, QrCode};
+
+pub const CHECKOUT: &str = include_str!("../../pages/checkout.html");
+pub const TELLER: &str = include_str!("../../pages/teller.html");
+const SCRIPT: &str = "text/javascript; charset=utf-8";
+
+pub async fn asset(Path(name): Path<String>) -> Reply<impl IntoResponse> {
+    let (media_type, text) = match &*name {
+        "style.css" => ("text/css; charset=utf-8", include_str!("../../pages/style.css")),
+        "page.js" => (SCRIPT, include_str!("../../pages/page.js")),
+        "checkout.js" => (SCRIPT, include_str!("../../pages/checkout.js")),
+        "teller.js" => (SCRIPT, include_str!("../../pages/teller.js")),
+        _ => return Err(Code::NotFound.because("there is nothing at this path")),
+    };
+    Ok(([(CONTENT_TYPE, media_type)], text))
+}
+
+/// The text's QR code in SVG, unless it is too long for one. A screen has no stains, so it has the least error correction.
+pub fn qr(text: &str) -> Option<String> {
+    Some(QrCode::with_error_correction_level(text, EcLevel::L).ok()?.render::<svg::Color>().build())
+}

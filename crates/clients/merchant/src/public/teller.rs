@@ -1,0 +1,219 @@
+//! `/teller/SHOP`: turns a bank transfer into a token, and a token into a payout.
+//!
+//! The teller stores nothing, and has no way to a shop's wallet. It mints straight into the customer's token, and melts the
+//! customer's own coins. A top-up's quote and outputs are derived from a ticket that the customer keeps, and a payout's
+//! quote from its token. So each call repeats the last one exactly, and the bank gives the same answer.
+
+use super::{Public, pages};
+use crate::bank::{heard, not_known_yet};
+use crate::extract::{Input, Path};
+use crate::lock;
+use crate::problem::{Code, Problem, Reply};
+use crate::sales::check_size;
+use crate::shop::hmac;
+use axum::Json;
+use axum::extract::{FromRequestParts, State};
+use axum::http::request::Parts;
+use axum::response::Html;
+use hmac::Mac;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use std::sync::Arc;
+use tallow_cashu::amount::{decimals, show};
+use tallow_cashu::token::{Coin, Token};
+use tallow_cashu::treasury::{MeltQuote, MeltRequest, MintQuote, MintRequest, QuoteState, QuoteVersion};
+use tallow_cashu::{Hex, KeysetId, RestoreRequest, fee};
+use tallow_wallet::{Answer, Call, Client, Error, Failure, Output, Swap, find_token};
+
+/// A shop's teller, if its operator has opened one.
+pub struct Teller {
+    name: Arc<str>,
+    unit: String,
+    instructions: String,
+    client: Arc<Client>,
+}
+
+impl FromRequestParts<Arc<Public>> for Teller {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, public: &Arc<Public>) -> Reply<Self> {
+        let Path(name): Path<String> = Path::from_request_parts(parts, public).await?;
+        let teller = public.server.merchant.shop(&name).and_then(|shop| {
+            let (instructions, client) = (lock(&shop.profile).teller.clone()?, shop.partition.bank.client());
+            Some(Self { name: shop.name.clone(), unit: shop.unit.clone(), instructions, client })
+        });
+        teller.ok_or_else(|| Code::NotFound.because("there is no such teller"))
+    }
+}
+
+/// It has an amount, or the refund that a payout gave.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TopUp {
+    ticket: Hex<32>,
+    amount: Option<u64>,
+    refund: Option<MintQuote>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "state", rename_all = "snake_case")]
+enum Progress {
+    Waiting { reference: String },
+    Ready { token: String, qr: Option<String> },
+    Cancelled,
+}
+
+#[derive(Serialize)]
+pub struct TopUpView {
+    price: String,
+    #[serde(flatten)]
+    progress: Progress,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Payout {
+    token: String,
+    destination: String,
+}
+
+#[derive(Serialize)]
+pub struct PayoutView {
+    amount: u64,
+    price: String,
+    refund: Option<MintQuote>,
+}
+
+pub async fn page(_: Teller) -> Html<&'static str> {
+    Html(pages::TELLER)
+}
+
+pub async fn terms(Teller { name, unit, instructions, .. }: Teller) -> Json<Value> {
+    Json(json!({ "shop": *name, "unit": unit, "decimals": decimals(&unit), "instructions": instructions }))
+}
+
+pub async fn top_up(
+    State(public): State<Arc<Public>>,
+    teller: Teller,
+    Input(order): Input<TopUp>,
+) -> Reply<Json<TopUpView>> {
+    let quote = match (order.amount, order.refund) {
+        (Some(amount @ 1..0x8000_0000_0000_0000), None) => {
+            let nonce = nonce(&order.ticket.0, &format!("Tallow_TellerQuote_v1 {amount}"));
+            MintQuote { version: QuoteVersion::V2, amount, nonce, pubkey: None }
+        }
+        (Some(_), None) => return Err(Error::Amount.into()),
+        (None, Some(refund)) => refund,
+        _ => return Err(Code::InvalidRequest.because("give either `amount` or `refund`")),
+    };
+    let price = show(quote.amount, &teller.unit);
+    let progress = public.admission.teller.run(move || teller.top_up(order.ticket, quote)).await?;
+    Ok(Json(TopUpView { price, progress }))
+}
+
+pub async fn payout(
+    State(public): State<Arc<Public>>,
+    teller: Teller,
+    Input(order): Input<Payout>,
+) -> Reply<Json<PayoutView>> {
+    let token = check_size(find_token(&order.token).map_err(|error| Code::InvalidToken.because(error))?)?;
+    if !MeltQuote::is_destination(&order.destination) {
+        return Err(Error::Destination.into());
+    }
+    public.admission.teller.run(move || teller.pay_out(Arc::unwrap_or_clone(token), order.destination)).await.map(Json)
+}
+
+fn derive(secret: &[u8], purpose: &str) -> [u8; 32] {
+    hmac(secret).chain_update(purpose).finalize().into_bytes().into()
+}
+
+fn nonce(secret: &[u8], purpose: &str) -> Hex<16> {
+    let bytes = derive(secret, purpose);
+    Hex(std::array::from_fn(|index| bytes[index]))
+}
+
+/// The bank sees the quote, so the outputs must come from the ticket.
+fn mint_of(ticket: Hex<32>, quote: MintQuote, keyset: KeysetId) -> Swap {
+    let mut count = 0;
+    let draw = || {
+        count += 1;
+        derive(&ticket.0, &format!("Tallow_TellerOutput_v1 {quote} {keyset} {count}"))
+    };
+    Swap::new(Vec::new(), Output::split(keyset, quote.amount, draw))
+}
+
+impl Teller {
+    fn top_up(&self, ticket: Hex<32>, quote: MintQuote) -> Reply<Progress> {
+        let Answer::MintQuote(known) = heard(self.client.perform(&Call::MintQuote(quote)))? else {
+            return Err(not_known_yet());
+        };
+        let coins = match known.state {
+            _ if known.cancelled => return Ok(Progress::Cancelled),
+            QuoteState::Paid => self.mint(ticket, quote)?,
+            QuoteState::Issued => self.restore(ticket, quote)?,
+            _ => return Ok(Progress::Waiting { reference: quote.request().to_string() }),
+        };
+        let mut token = Token { mint: self.client.gateways()[0].clone(), unit: self.unit.clone(), memo: None, coins };
+        let whole = token.to_string();
+        // The proofs would double the size of the picture.
+        token.coins.iter_mut().for_each(|coin| coin.dleq = None);
+        Ok(Progress::Ready { token: whole, qr: pages::qr(&token.to_string()) })
+    }
+
+    /// The money is owed whatever the bank says of one mint, so a refusal only leaves it to the next call.
+    fn mint(&self, ticket: Hex<32>, quote: MintQuote) -> Reply<Vec<Coin>> {
+        let keyset = heard(self.client.active_keyset())?;
+        let mint = mint_of(ticket, quote, keyset.info.id);
+        let call = Call::Mint(MintRequest { quote, outputs: mint.request().outputs, signature: None });
+        let Answer::Swap(reply) = heard(self.client.perform(&call))? else { return Err(not_known_yet()) };
+        mint.finish(&keyset, &reply.signatures).map_err(|_| not_known_yet())
+    }
+
+    /// Finds the coins of an earlier call, in whichever keyset was active then.
+    fn restore(&self, ticket: Hex<32>, quote: MintQuote) -> Reply<Vec<Coin>> {
+        for info in self.keysets()? {
+            let mint = mint_of(ticket, quote, info.id);
+            let call = Call::Restore(RestoreRequest { outputs: mint.request().outputs });
+            if let Answer::Restore(reply) = heard(self.client.perform(&call))?
+                && !reply.signatures.is_empty()
+            {
+                return mint.finish(&heard(self.client.keyset(info))?, &reply.signatures).map_err(|_| not_known_yet());
+            }
+        }
+        Err(Code::TokenSpent.because("this money was collected with another ticket, or has expired"))
+    }
+
+    /// A list that is known to lack none.
+    fn keysets(&self) -> Reply<Vec<tallow_wallet::KeysetInfo>> {
+        match heard(self.client.perform(&Call::Keysets))? {
+            Answer::Keysets(keysets) => Ok(keysets),
+            _ => Err(not_known_yet()),
+        }
+    }
+
+    fn pay_out(&self, mut token: Token, destination: String) -> Reply<PayoutView> {
+        let keysets = self.keysets()?;
+        token.resolve(&keysets.iter().map(|info| info.id).collect::<Vec<_>>()).map_err(Error::Token)?;
+        token.coins.sort_by(|a, b| a.secret.cmp(&b.secret));
+        let keyset_of = |coin: &Coin| keysets.iter().find(|info| info.id == coin.id);
+        let fee = fee(token.coins.iter().filter_map(keyset_of).map(|info| info.input_fee_ppk));
+        let amount = match u64::try_from(token.amount().saturating_sub(fee)) {
+            Ok(0) => return Err(Error::Coins("it is worth no more than the bank's fee").into()),
+            Ok(amount) if amount < 1 << 63 => amount,
+            _ => return Err(Error::Amount.into()),
+        };
+        let nonce = nonce(token.coins[0].secret.as_bytes(), "Tallow_TellerPayout_v1");
+        let inputs = token.coins.iter().map(Coin::to_input).collect();
+        let melt = MeltRequest { quote: MeltQuote { amount, nonce, destination }, inputs, outputs: None };
+        match self.client.perform(&Call::Melt(melt)).into_result() {
+            Ok(Answer::MeltQuote(melted)) => {
+                Ok(PayoutView { amount, price: show(amount, &self.unit), refund: melted.refund })
+            }
+            Err(Failure::Refused(refusal)) if refusal.is(tallow_cashu::Code::AlreadySpent) => {
+                Err(Code::TokenSpent.because("the token is already spent"))
+            }
+            Err(Failure::Refused(refusal)) => Err(Code::InvalidToken.because(format!("the bank refused: {refusal}"))),
+            _ => Err(not_known_yet()),
+        }
+    }
+}

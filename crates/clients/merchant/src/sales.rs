@@ -1,0 +1,203 @@
+//! An order as both ports see it, and the handing in of a token for one.
+
+use crate::metrics::METRICS;
+use crate::problem::{Code, Problem, Reply};
+use crate::shop::{Seen, ShopHandle};
+use axum::extract::Json;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tallow_cashu::request::PaymentRequest;
+use tallow_cashu::token::Token;
+use tallow_wallet::cli::{describe, evidence_file};
+use tallow_wallet::{Ending, Error, For, Id, Invoice, Key, Order, OrderId, Shop, Standing, Task};
+
+/// A shop that is working on so many orders takes no more, as when its bank is away.
+const WORKING_MAX: usize = 10_000;
+/// Coins are checked on a thread that other shops share.
+const COINS_MAX: usize = 200;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    Open,
+    Paid,
+    Expired,
+}
+
+/// One order of one shop.
+#[derive(Clone)]
+pub struct OrderRef {
+    pub shop: Arc<ShopHandle>,
+    pub public_url: Arc<str>,
+    pub name: Naming,
+}
+
+#[derive(Clone)]
+pub enum Naming {
+    ByShop(OrderId),
+    ByLink(Id),
+}
+
+pub struct Snapshot {
+    pub name: OrderId,
+    pub state: State,
+    /// A token for it is with the bank.
+    pub is_pending: bool,
+    pub received: u64,
+    pub refunded: u64,
+    pub created_at: u64,
+    pub expires_at: Option<u64>,
+    pub invoice: Invoice,
+    pub request: PaymentRequest,
+    pub checkout_url: String,
+    pub return_url: Option<String>,
+}
+
+/// What became of a token that was not refused.
+pub struct Tender {
+    /// If not, the token is saved, and the server keeps at it.
+    pub has_paid: bool,
+    pub order: Snapshot,
+}
+
+/// The row that says where an order's checkout leads back to, if anywhere.
+pub fn return_url_row(key: Key) -> String {
+    format!("return {}", key.id())
+}
+
+pub fn no_order() -> Problem {
+    Code::NotFound.because("the shop has no such order")
+}
+
+pub fn check_room(shop: &Shop) -> Reply<()> {
+    if shop.working().size_hint().0 < WORKING_MAX {
+        return Ok(());
+    }
+    METRICS.shed.add(1);
+    Err(Problem::busy())
+}
+
+/// 200 for what is done, and 202 for what is not known yet.
+pub fn respond(is_done: bool, body: impl Serialize) -> Response {
+    (if is_done { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(body)).into_response()
+}
+
+impl OrderRef {
+    pub fn key(&self, shop: &Shop) -> Key {
+        Key::In(match &self.name {
+            Naming::ByShop(name) => shop.id_of(name),
+            Naming::ByLink(id) => *id,
+        })
+    }
+
+    pub fn snapshot(&self, shop: &mut Shop) -> Reply<Snapshot> {
+        let key = self.key(shop);
+        let Some(Order { name: Some(name), task: Task::Sale(sale), began_at, ending, .. }) = shop.order(key)? else {
+            return Err(no_order());
+        };
+        let (state, received) = match ending {
+            None => (State::Open, 0),
+            Some(Ending::Cleared { amount, .. }) => (State::Paid, amount),
+            Some(Ending::Refused(_)) => (State::Expired, 0),
+            Some(_) => return Err(Code::Untraced.because("the bank no longer knows whether this order was paid")),
+        };
+        let is_for_it =
+            |(_, order): (_, &Order)| matches!(&order.task, Task::Receive(it) if it.invoice == Some(key.id()));
+        let is_pending = state == State::Open && shop.working().any(is_for_it);
+        let checkout_url = format!("{}/pay/{}/{}", self.public_url, self.shop.name, self.shop.link(key.id()));
+        let (expires_at, invoice) = (sale.expires_at(), sale.invoice.ok_or_else(no_order)?);
+        Ok(Snapshot {
+            state,
+            is_pending,
+            received,
+            refunded: if sale.refunds.is_empty() { 0 } else { shop.refunded(&name)? },
+            created_at: began_at,
+            expires_at,
+            request: shop.request(&invoice, &checkout_url)?,
+            return_url: shop.remark(&return_url_row(key))?,
+            name,
+            invoice,
+            checkout_url,
+        })
+    }
+
+    /// Hands in a token, and waits until it has paid the order, or is refused, or for `wait`.
+    pub async fn offer(&self, token: Arc<Token>, wait: Duration) -> Reply<Tender> {
+        let began = Instant::now();
+        let mut offer = self.offer_once(token.clone(), wait).await;
+        // The shop's list of keysets may have been old. That refusal has made it ask for a new one. Or another request with the same
+        // coins was in the way.
+        if matches!(offer, Err(Problem { code: Code::UnknownKeyset | Code::Busy, .. })) {
+            offer = self.offer_once(token, wait).await;
+        }
+        let times = match &offer {
+            Ok(offer) if offer.has_paid => &METRICS.accepted,
+            Err(problem) if problem.is_refusal() => &METRICS.refused,
+            _ => &METRICS.undecided,
+        };
+        times.add(began.elapsed());
+        offer
+    }
+
+    async fn offer_once(&self, token: Arc<Token>, wait: Duration) -> Reply<Tender> {
+        let (this, offered) = (self.clone(), token.clone());
+        let give = move |shop: &mut Shop| {
+            check_room(shop)?;
+            let name = shop.order(this.key(shop))?.and_then(|order| order.name).ok_or_else(no_order)?;
+            shop.receive(&offered, For::Order(&name)).map_err(|error| match error {
+                Error::WrongAmount { asked, worth, fee } => {
+                    Code::WrongAmount.because(describe::wrong_amount(asked, worth, fee, &this.shop.unit))
+                }
+                error => error.into(),
+            })
+        };
+        let this = self.clone();
+        let look = move |shop: &mut Shop, key| match shop.standing(key)? {
+            Some(Standing::Ended(Ending::Cleared { .. })) => {
+                Ok(Seen::Settled(Ok(Tender { has_paid: true, order: this.snapshot(shop)? })))
+            }
+            Some(Standing::Ended(ending)) => Ok(Seen::Settled(Err((key, refusal(shop, key, &ending, &token)?)))),
+            Some(_) => Ok(Seen::SoFar(Ok(Tender { has_paid: false, order: this.snapshot(shop)? }))),
+            None => Err(collision()),
+        };
+        match self.shop.order(give, wait, look).await? {
+            Ok(offer) => Ok(offer),
+            // Strangers could otherwise fill the disk.
+            Err((key, refusal)) => self.shop.write(move |shop| shop.forget(key)).await.and(Err(refusal)),
+        }
+    }
+}
+
+pub fn check_size(token: Token) -> Reply<Arc<Token>> {
+    if token.coins.len() > COINS_MAX {
+        return Err(Code::TooLarge.because(format!("a token has {COINS_MAX} coins at most")));
+    }
+    Ok(token.into())
+}
+
+fn collision() -> Problem {
+    Code::Busy.because("another request with the same coins was in the way, so send this one again")
+}
+
+/// The shop files a token by its secrets, so the one that was refused may have been a damaged copy of `token`.
+fn refusal(shop: &mut Shop, key: Key, ending: &Ending, token: &Token) -> Reply<Problem> {
+    let mut problem = match ending {
+        Ending::Refused(reason) => reason.into(),
+        Ending::NotStarted(obstacle) => Problem::of_obstacle(obstacle, &shop.settings().unit),
+        ending => Code::Untraced.because(describe::ending(ending, None, &shop.settings().unit)),
+    };
+    if problem.code == Code::InvalidToken
+        && let Some(Task::Receive(refused)) = shop.order(key)?.map(|order| order.task)
+        && !refused.coins.iter().all(|it| {
+            token.coins.iter().any(|own| own.c == it.c && (it.witness.is_none() || own.witness == it.witness))
+        })
+    {
+        return Ok(collision());
+    }
+    let evidence = shop.evidence(key)?.filter(|evidence| !evidence.coins.is_empty());
+    problem.evidence = evidence.and_then(|evidence| serde_json::from_str(&evidence_file(&evidence)).ok());
+    Ok(problem)
+}

@@ -1,0 +1,169 @@
+//! How a request reaches a shop, which lives on its partition's thread.
+
+use crate::lock;
+use crate::partition::{Message, Partition};
+use crate::problem::{Code, Problem, Reply};
+use crate::profile::{Profile, key_digest};
+use crate::watchers::Watcher;
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use hmac::{Hmac, KeyInit, Mac};
+use sha2::Sha256;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use tallow_cashu::Hex;
+use tallow_wallet::{Error, Id, Key, Settings, Shop, Turn};
+use tokio::sync::oneshot;
+use tokio::task::AbortHandle;
+
+/// How long a request waits for the bank before it says "not known yet".
+pub const PATIENCE: Duration = Duration::from_secs(8);
+/// How soon an order is given again, if its shop had not heard from the bank.
+const NOT_READY_PAUSE: Duration = Duration::from_millis(25);
+const LINK_TAG_BYTES: usize = 12;
+
+/// What a look at a shop has found.
+pub enum Seen<T> {
+    /// This is the reply.
+    Settled(T),
+    /// This is the reply if time runs out.
+    SoFar(T),
+}
+
+impl<T> Seen<T> {
+    pub fn new(is_settled: bool, value: T) -> Self {
+        if is_settled { Self::Settled(value) } else { Self::SoFar(value) }
+    }
+}
+
+pub struct ShopHandle {
+    pub name: Arc<str>,
+    pub unit: String,
+    pub partition: Partition,
+    pub profile: Mutex<Profile>,
+    /// The task that delivers its webhooks.
+    pub deliverer: Mutex<Option<AbortHandle>>,
+    links: Hmac<Sha256>,
+}
+
+pub fn hmac(key: &[u8]) -> Hmac<Sha256> {
+    Hmac::new_from_slice(key).expect("HMAC takes a key of any length")
+}
+
+fn links(settings: &Settings) -> Hmac<Sha256> {
+    hmac(&settings.seed.0.0).chain_update("Tallow_OrderLink_v1")
+}
+
+impl ShopHandle {
+    pub fn new(name: &str, settings: &Settings, profile: Profile, partition: Partition) -> Self {
+        Self {
+            name: name.into(),
+            unit: settings.unit.clone(),
+            partition,
+            profile: profile.into(),
+            deliverer: None.into(),
+            links: links(settings),
+        }
+    }
+
+    /// Whether a shop with these settings would have the same coins.
+    pub fn has_seed_of(&self, settings: &Settings) -> bool {
+        self.partition.bank.key == settings.receipt_key && self.links.clone().finalize() == links(settings).finalize()
+    }
+
+    pub fn has_key(&self, key: &str) -> bool {
+        key_digest(key) == lock(&self.profile).key_digest
+    }
+
+    /// What stands for an order in its public URL. It has a tag, so that a guess is refused without troubling the wallet.
+    /// The tag comes from the seed, so a restored shop has the same links.
+    pub fn link(&self, id: Id) -> String {
+        let tag = self.links.clone().chain_update(id.0).finalize().into_bytes();
+        BASE64_URL_SAFE_NO_PAD.encode([&id.0, &tag[..LINK_TAG_BYTES]].concat())
+    }
+
+    pub fn follow(&self, link: &str) -> Option<Id> {
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(link).ok()?;
+        let (id, tag) = bytes.split_first_chunk().filter(|(_, tag)| tag.len() == LINK_TAG_BYTES)?;
+        self.links.clone().chain_update(id).verify_truncated_left(tag).ok().map(|()| Hex(*id))
+    }
+
+    /// Reads what is on disk.
+    pub async fn read<T: Send + 'static>(&self, read: impl Fn(&mut Shop) -> Reply<T> + Send + 'static) -> Reply<T> {
+        self.watch(None, Duration::ZERO, move |shop| read(shop).map(Seen::Settled)).await
+    }
+
+    /// Looks now, and whenever the order with `key` changes, or any order if there is no key.
+    pub async fn watch<T: Send + 'static>(
+        &self,
+        key: Option<Key>,
+        wait: Duration,
+        look: impl Fn(&mut Shop) -> Reply<Seen<T>> + Send + 'static,
+    ) -> Reply<T> {
+        let (reply, result) = oneshot::channel();
+        self.partition.send(Message::Watch(watcher(self.name.clone(), key, Instant::now() + wait, look, reply)));
+        result.await.unwrap_or_else(|_| Err(Problem::stopping()))
+    }
+
+    /// Gives an order in the next turn, and then [watches](Self::watch) it.
+    pub async fn order<T: Send + 'static>(
+        &self,
+        give: impl Fn(&mut Shop) -> Reply<Key> + Send + Sync + 'static,
+        wait: Duration,
+        look: impl Fn(&mut Shop, Key) -> Reply<Seen<T>> + Send + Sync + 'static,
+    ) -> Reply<T> {
+        let (began, steps) = (Instant::now(), Arc::new((give, look)));
+        loop {
+            let ((reply, result), name, steps) = (oneshot::channel(), self.name.clone(), steps.clone());
+            self.partition.send(Message::Work(Box::new(move |turn: &mut Turn| {
+                let given = unless_of_storage(steps.0(&mut turn.shop(&name)?))?;
+                let key = given.as_ref().ok().copied();
+                Ok(watcher(name, key, Instant::now() + wait, move |shop| steps.1(shop, given.clone()?), reply))
+            })));
+            match result.await.unwrap_or_else(|_| Err(Problem::stopping())) {
+                Err(problem) if problem.code == Code::BankUnavailable && began.elapsed() < PATIENCE => {
+                    tokio::time::sleep(NOT_READY_PAUSE.max(began.elapsed() / 4)).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Changes rows of the server's own, and returns once they are on disk.
+    pub async fn write(&self, write: impl FnOnce(&mut Shop) -> Result<(), Error> + Send + 'static) -> Reply<()> {
+        let ((reply, result), name) = (oneshot::channel(), self.name.clone());
+        self.partition.send(Message::Work(Box::new(move |turn: &mut Turn| {
+            write(&mut turn.shop(&name)?)?;
+            Ok(watcher(name, None, Instant::now(), |_| Ok(Seen::Settled(())), reply))
+        })));
+        result.await.unwrap_or_else(|_| Err(Problem::stopping()))
+    }
+}
+
+fn watcher<T: Send + 'static>(
+    shop: Arc<str>,
+    key: Option<Key>,
+    deadline: Instant,
+    look: impl Fn(&mut Shop) -> Reply<Seen<T>> + Send + 'static,
+    reply: oneshot::Sender<Reply<T>>,
+) -> Watcher {
+    let mut reply = Some(reply);
+    let look = move |shop: &mut Shop, is_late: bool| {
+        let result = match unless_of_storage(look(shop))? {
+            Ok(Seen::SoFar(_)) if !is_late => return Ok(false),
+            Ok(Seen::SoFar(value) | Seen::Settled(value)) => Ok(value),
+            Err(problem) => Err(problem),
+        };
+        _ = reply.take().map(|reply| reply.send(result));
+        Ok(true)
+    };
+    Watcher { shop, key, deadline, look: Box::new(look) }
+}
+
+/// A failure of the disk goes to the turn, which must not commit what may be half of an order.
+fn unless_of_storage<T>(reply: Reply<T>) -> Result<Reply<T>, Error> {
+    match reply {
+        Err(Problem { code: Code::Storage, detail, .. }) => Err(Error::Disk(std::io::Error::other(detail))),
+        reply => Ok(reply),
+    }
+}

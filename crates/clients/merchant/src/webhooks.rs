@@ -1,0 +1,87 @@
+//! Webhooks: a reader of a shop's feed that posts each page until it is taken, and then saves its cursor.
+//!
+//! They are signed as the Standard Webhooks specification says, so its libraries check them.
+
+use crate::feed::{self, Page, Place};
+use crate::lock;
+use crate::metrics::METRICS;
+use crate::problem::Reply;
+use crate::profile::Webhook;
+use crate::shop::{ShopHandle, hmac};
+use anyhow::{Result, ensure};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use hmac::Mac;
+use std::sync::Arc;
+use std::time::Duration;
+use tallow_wallet::{Error, Shop, unix_now};
+
+/// The row with the cursor of the last event that was delivered.
+const DELIVERED: &str = "merchant webhook cursor";
+const EVENTS_MAX: usize = 250;
+const ATTEMPT_LIMIT: Duration = Duration::from_secs(15);
+const PAUSE_MIN: Duration = Duration::from_millis(250);
+const PAUSE_MAX: Duration = Duration::from_secs(60);
+const FEED_WAIT: Duration = Duration::from_secs(600);
+
+#[derive(Clone)]
+pub struct Webhooks(reqwest::Client);
+
+/// Has a new webhook begin with the next event.
+pub fn skip_the_past(shop: &mut Shop) -> Result<(), Error> {
+    let last = shop.last_cursor()?;
+    shop.set_remark(DELIVERED, &last)
+}
+
+impl Webhooks {
+    pub fn new() -> Result<Self> {
+        // A redirect would take it where the shop's configuration does not say.
+        let client = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).timeout(ATTEMPT_LIMIT);
+        Ok(Self(client.user_agent(concat!("tallow/", env!("CARGO_PKG_VERSION"))).build()?))
+    }
+
+    /// Delivers to the shop's present webhook, if it has one, and to no earlier one.
+    pub fn restart(&self, shop: &Arc<ShopHandle>) {
+        let (webhook, mut deliverer) = (lock(&shop.profile).webhook.clone(), lock(&shop.deliverer));
+        deliverer.take().inspect(|task| task.abort());
+        *deliverer = webhook.map(|webhook| tokio::spawn(self.clone().deliver(shop.clone(), webhook)).abort_handle());
+    }
+
+    /// It ends only when the server stops.
+    async fn deliver(self, shop: Arc<ShopHandle>, webhook: Webhook) -> Reply<()> {
+        let mut after = shop.read(|shop| Ok(Place(shop.remark(DELIVERED)?.flatten()))).await?;
+        loop {
+            let (page, mut pause) = (feed::page(&shop, after, EVENTS_MAX, FEED_WAIT).await?, PAUSE_MIN);
+            after = page.cursor;
+            if page.events.is_empty() {
+                continue;
+            }
+            while let Err(error) = self.post(&webhook, &page).await {
+                METRICS.webhooks_failed.add(1);
+                tracing::warn!(
+                    shop = &*shop.name,
+                    error = format!("{error:#}"),
+                    "a webhook failed, and will be sent again"
+                );
+                tokio::time::sleep(pause).await;
+                pause = PAUSE_MAX.min(pause * 2);
+            }
+            METRICS.webhooks_delivered.add(1);
+            shop.write(move |shop| shop.set_remark(DELIVERED, &after.0)).await?;
+        }
+    }
+
+    async fn post(&self, webhook: &Webhook, page: &Page) -> Result<()> {
+        let (id, time, body) = (format!("msg_{}", page.cursor), unix_now(), serde_json::to_string(page)?);
+        let signature = hmac(&webhook.secret.0).chain_update(format!("{id}.{time}.{body}")).finalize().into_bytes();
+        let request = (self.0.post(webhook.url.clone()))
+            .header("content-type", "application/json")
+            .header("webhook-id", id)
+            .header("webhook-timestamp", time)
+            .header("webhook-signature", format!("v1,{}", BASE64_STANDARD.encode(signature)));
+        // The URL may hold a secret of the receiver's.
+        let status = request.body(body).send().await.map_err(reqwest::Error::without_url)?.status();
+        ensure!(status.is_success(), "its receiver answered {status}");
+        Ok(())
+    }
+}

@@ -1,0 +1,58 @@
+//! A shop's calls, each checked against the API's description.
+
+use crate::described;
+use crate::rig::{Response, Till};
+use serde_json::{Value, json};
+
+impl Till {
+    /// A body of `null` is none.
+    #[track_caller]
+    pub fn call(&self, method: &str, path: &str, body: Value) -> Response {
+        let sent = if body.is_null() { String::new() } else { body.to_string() };
+        let response = self.send(&self.agent, method, path, &sent).unwrap();
+        described::check(method, &self.full_path(path), &body, &response);
+        response
+    }
+
+    /// Repeats it while its outcome is not known, as a shop would.
+    #[track_caller]
+    pub fn insist(&self, method: &str, path: &str, body: Value) -> Response {
+        let mut responses = (0..15).map(|_| self.call(method, path, body.clone()));
+        responses.find(|response| ![202, 503].contains(&response.status)).expect("the bank answers")
+    }
+
+    #[track_caller]
+    pub fn ok(&self, method: &str, path: &str, body: Value) -> Value {
+        let response = self.insist(method, path, body);
+        assert_eq!(response.status, 200, "{method} {path}: {}", response.body);
+        response.body
+    }
+
+    #[track_caller]
+    pub fn refused(&self, method: &str, path: &str, body: Value, code: &str) -> Value {
+        let response = self.insist(method, path, body);
+        assert_eq!(response.body["code"], code, "{method} {path}: {}", response.body);
+        response.body
+    }
+
+    #[track_caller]
+    pub fn get(&self, path: &str) -> Value {
+        self.ok("GET", path, Value::Null)
+    }
+
+    #[track_caller]
+    pub fn order(&self, id: &str, amount: u64) -> Value {
+        self.ok("PUT", &format!("orders/{id}"), json!({ "amount": amount }))
+    }
+
+    /// Makes an order, and has it paid.
+    #[track_caller]
+    pub fn sell(&self, id: &str, amount: u64, token: &impl ToString) -> Value {
+        self.order(id, amount);
+        self.ok("POST", &format!("orders/{id}/token"), with(token))
+    }
+}
+
+pub fn with(token: &impl ToString) -> Value {
+    json!({ "token": token.to_string() })
+}

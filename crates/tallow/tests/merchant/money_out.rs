@@ -1,0 +1,68 @@
+//! Refunds and withdrawals.
+
+use crate::orders::summary;
+use crate::rig::{Market, in_parallel, text, until};
+use serde_json::{Value, json};
+use tallow_cashu::token::Token;
+
+pub fn read_token(market: &Market, written: &Value) -> Token {
+    let mut token: Token = text(written).parse().unwrap();
+    token.resolve(&[market.keyset.info.id]).unwrap();
+    token
+}
+
+#[test]
+fn refunds_stay_within_what_was_paid_and_each_has_one_token() {
+    let (market, till) = Market::with_shop(&[]);
+    till.sell("other", 1000, &market.issue(1000));
+    till.order("1", 100);
+    till.refused("PUT", "orders/1/refunds/a", json!({ "amount": 1 }), "not_refundable");
+    till.refused("PUT", "orders/2/refunds/a", json!({ "amount": 1 }), "not_found");
+    till.refused("GET", "orders/1/refunds/a", Value::Null, "not_found");
+    till.sell("1", 100, &market.issue(100));
+
+    let refund = till.ok("PUT", "orders/1/refunds/a", json!({ "amount": 30 }));
+    till.refused("PUT", "orders/1/refunds/a", json!({ "amount": 31 }), "other_terms");
+    market.serve();
+    assert_eq!(till.ok("PUT", "orders/1/refunds/a", json!({ "amount": 30 })), refund);
+    let token = read_token(&market, &refund["token"]);
+    assert!(refund["state"] == "ready" && token.amount() == 30 && market.take_back(&token));
+    until("its collection", || summary(&till).contains(&"refund_collected 1".into()));
+    assert_eq!(till.ok("DELETE", "orders/1/refunds/a", Value::Null)["state"], "collected");
+
+    let rivals =
+        in_parallel(6, 6, |_, n| till.insist("PUT", &format!("orders/1/refunds/{n}"), json!({ "amount": 40 })).body);
+    let (made, refused): (Vec<_>, Vec<_>) = rivals.iter().partition(|reply| reply["state"] == "ready");
+    assert!(made.len() == 1 && refused.iter().all(|it| it["code"] == "not_refundable"), "{rivals:?}");
+    assert_eq!((till.get("orders/1")["refunded"].take(), till.balance()), (json!(70), 1030));
+
+    assert_eq!(
+        till.ok("DELETE", &format!("orders/1/refunds/{}", text(&made[0]["id"])), Value::Null)["state"],
+        "returned"
+    );
+    assert!(!market.take_back(&read_token(&market, &made[0]["token"])));
+    assert_eq!(summary(&till)[2..], ["refunded 1", "refund_collected 1", "refunded 1", "refund_returned 1"]);
+    assert_eq!((till.events()[2]["refund"].take(), till.balance()), (json!("a"), 1070));
+}
+
+#[test]
+fn a_withdrawal_is_paid_out_once_and_comes_back_if_it_is_rejected() {
+    let (market, till) = Market::with_shop(&[]);
+    let terms = json!({ "amount": 70, "destination": "DE02 1203 0000 0000 2020 51" });
+    till.refused("PUT", "withdrawals/1", terms.clone(), "insufficient_funds");
+    till.sell("1", 100, &market.issue(100));
+    market.merchant(&["backup", "before"]);
+    assert_eq!(till.ok("PUT", "withdrawals/1", terms.clone())["state"], "sent");
+    till.refused("PUT", "withdrawals/1", json!({ "amount": 70, "destination": "elsewhere" }), "other_terms");
+    market.restore("before");
+    assert_eq!(till.ok("PUT", "withdrawals/1", terms.clone())["state"], "sent");
+    assert_eq!(
+        (market.run(&["treasury", "--dir=bank", "payouts", "--after=0"]).lines().count(), till.balance()),
+        (1, 30)
+    );
+
+    market.run(&["treasury", "--dir=bank", "reject", "1"]);
+    until("its return", || summary(&till) == ["paid 1", "withdrawn -", "withdrawal_returned -"]);
+    assert_eq!(till.ok("PUT", "withdrawals/1", terms)["state"], "returned");
+    assert_eq!((till.events()[2]["withdrawal"].take(), till.balance()), (json!("1"), 100));
+}

@@ -1,0 +1,132 @@
+//! The operator's commands, and coming back from a backup, a snapshot or the words.
+
+use crate::calls::with;
+use crate::link::proxy_with;
+use crate::orders::summary;
+use crate::rig::{Market, Till, in_parallel, link, text, until};
+use serde_json::{Value, json};
+use std::process::Command;
+
+/// `save` keeps the shop's state, and `go_back` starts a server on that.
+fn survives_a_loss(save: impl Fn(&Market), go_back: impl Fn(&Market, &Till) -> Till) {
+    let (market, till) = Market::with_shop(&[]);
+    let tokens = market.issue_many(&[100, 20, 20, 20]);
+    till.sell("early", 100, &tokens[0]);
+    till.order("open", 20);
+    save(&market);
+    let paid = [till.sell("open", 20, &tokens[1]), till.sell("lost", 20, &tokens[2])];
+    let refund = till.ok("PUT", "orders/early/refunds/1", json!({ "amount": 60 }));
+    let cursor = till.get("events")["cursor"].take();
+
+    let till = go_back(&market, &till);
+    till.refused("GET", &format!("events?after={}", text(&cursor)), Value::Null, "unknown_cursor");
+    for (order, token) in paid.iter().zip(&tokens[1..]) {
+        let id = text(&order["id"]);
+        assert_eq!(link(&till.order(id, 20)), link(order));
+        assert_eq!(till.get(&format!("orders/{id}?wait=60"))["state"], "paid");
+        till.refused("POST", link(order), with(&tokens[3]), "already_paid");
+        till.ok("POST", link(order), with(token));
+    }
+    till.order("new", 20);
+    till.refused("POST", "orders/new/token", with(&tokens[2]), "token_spent");
+    till.sell("new", 20, &tokens[3]);
+    till.order("early", 100);
+    till.get("orders/early?wait=60");
+    till.refused("PUT", "orders/early/refunds/2", json!({ "amount": 41 }), "not_refundable");
+    assert_eq!(till.ok("PUT", "orders/early/refunds/1", json!({ "amount": 60 }))["token"], refund["token"]);
+    let mut sales: Vec<_> = summary(&till).into_iter().filter(|event| event.starts_with("paid")).collect();
+    sales.sort();
+    assert_eq!(sales, ["paid early", "paid lost", "paid new", "paid open"]);
+    assert_eq!(till.balance(), 100);
+}
+
+#[test]
+fn a_backup_of_a_running_server_loses_no_sale() {
+    let go_back = |market: &Market, till: &Till| {
+        market.restore("backup");
+        until("the sale that nobody asks about", || summary(till).contains(&"paid open".into()));
+        till.clone()
+    };
+    survives_a_loss(|market| _ = market.merchant(&["backup", "backup"]), go_back);
+}
+
+#[test]
+fn a_snapshot_that_cannot_tell_that_it_is_old_loses_no_sale() {
+    let save = |market: &Market| {
+        market.kill();
+        std::fs::rename(market.path("merchant"), market.path("snapshot")).unwrap();
+        let copied = Command::new("cp").arg("-a").args([market.path("snapshot"), market.path("merchant")]).status();
+        assert!(copied.unwrap().success());
+        market.serve();
+    };
+    survives_a_loss(save, |market, till| {
+        market.restore("snapshot");
+        till.clone()
+    });
+}
+
+#[test]
+fn the_words_alone_lose_no_sale() {
+    let go_back = |market: &Market, till: &Till| {
+        market.kill();
+        std::fs::remove_dir_all(market.path("merchant")).unwrap();
+        std::fs::write(market.path("words"), &till.words).unwrap();
+        let till = market.add_shop("cafe", market.url(), &["--words=words"]);
+        market.serve();
+        till
+    };
+    survives_a_loss(|_| {}, go_back);
+}
+
+#[test]
+fn commands_take_turns_with_or_without_a_server() {
+    let market = Market::start(&[]);
+    let no_swaps = proxy_with(market.url(), |path| path.starts_with("/v1/swap").then(|| (503, Vec::new())));
+    let mut tills = in_parallel(6, 6, |_, n| market.add_shop(&format!("early-{n}"), &no_swaps, &[]));
+    market.serve();
+    tills.extend(in_parallel(6, 6, |_, n| market.add_shop(&format!("late-{n}"), &no_swaps, &[])));
+    market.merchant(&["gateways", "--url", &market.client.gateways().join(",")]);
+    tills.iter().zip(1..).for_each(|(till, amount)| _ = till.sell("1", amount, &market.issue(amount)));
+    assert!(tills[0].metrics().contains("tallow_merchant_token_seconds_count{outcome=\"paid\"} 12\n"));
+
+    let key = market.merchant(&["configure", "early-0", "--new-key"])["key"].take();
+    tills[0].refused("GET", "", Value::Null, "unauthorized");
+    tills[0].key = text(&key).into();
+    market.kill();
+    assert_eq!(market.merchant(&["shops"]).as_array().unwrap().len(), 12);
+    market.serve();
+    tills[0].sell("2", 100, &market.issue(100));
+    assert_eq!(
+        tills.iter().map(Till::balance).collect::<Vec<_>>(),
+        [101].into_iter().chain(2..=12).collect::<Vec<_>>()
+    );
+}
+
+#[test]
+fn a_mistaken_command_says_why_and_changes_nothing() {
+    let ((market, till), elsewhere) = (Market::with_shop(&[]), Market::start(&[]));
+    std::fs::write(market.path("words"), &till.words).unwrap();
+    let (url, shops) = (market.url(), market.merchant(&["shops"]));
+    for (arguments, cause) in [
+        (&["add-shop", "--url", url, "cafe"][..], "named cafe already"),
+        (&["add-shop", "--url", url, "a/b"], "a shop's name"),
+        (&["add-shop", "--url", url, "twin", "--words=words"], "has these words already"),
+        (&["add-shop", "--url", url, "x", "--dir=bank/logs"], "holds other files"),
+        (&["serve"], "another server"),
+        (&["serve", "--dir=typo"], "no shop in typo"),
+        (&["configure", "bakery", "--new-key"], "no shop named bakery"),
+        (&["configure", "cafe", "--webhook=shop/hook"], "not an http"),
+        (&["gateways", "--url", elsewhere.url()], "no shop uses that bank"),
+        (&["backup", "merchant"], "needs a new folder"),
+    ] {
+        let output = market.tallow(&[&["merchant"], arguments].concat());
+        let remarks = String::from_utf8(output.stderr).unwrap();
+        assert!(
+            !output.status.success() && output.stdout.is_empty() && remarks.contains(cause),
+            "{arguments:?}: {remarks}"
+        );
+    }
+    assert_eq!(market.merchant(&["shops"]), shops);
+    till.sell("1", 5, &market.issue(5));
+    market.add_shop("abroad", elsewhere.url(), &[]).sell("1", 5, &elsewhere.issue(5));
+}

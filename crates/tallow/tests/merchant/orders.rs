@@ -1,0 +1,184 @@
+//! Orders, their tokens, and the feed.
+
+use crate::calls::with;
+use crate::link::proxy_with;
+use crate::rig::{Market, Till, in_parallel, link, text, until};
+use serde_json::{Value, json};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+/// The kind and order of each event.
+pub fn summary(till: &Till) -> Vec<String> {
+    let line = |event: &Value| format!("{} {}", text(&event["kind"]), event["order"].as_str().unwrap_or("-"));
+    till.events().iter().map(line).collect()
+}
+
+/// A shop whose swaps get no answer while the flag is set.
+fn shop_with_outage(market: &Market) -> (Till, Arc<AtomicBool>) {
+    let is_away = Arc::new(AtomicBool::new(true));
+    let flag = is_away.clone();
+    let url = proxy_with(market.url(), move |path| {
+        (path.starts_with("/v1/swap") && flag.load(Relaxed)).then(|| (503, Vec::new()))
+    });
+    let till = market.add_shop("cafe", &url, &[]);
+    market.serve();
+    (till, is_away)
+}
+
+#[test]
+fn an_order_is_paid_by_one_token_and_a_token_pays_one_order() {
+    let (market, till) = Market::with_shop(&[]);
+    let order = till.order("1", 21);
+    assert_eq!(order["state"], "open");
+    assert_eq!(till.order("1", 21), order);
+    for terms in [
+        json!({ "amount": 22 }),
+        json!({ "amount": 21, "memo": "tea" }),
+        json!({ "amount": 21, "expires_in": 5 }),
+        json!({ "amount": 21, "return_url": "https://shop.example" }),
+    ] {
+        till.refused("PUT", "orders/1", terms, "other_terms");
+    }
+    let short = market.issue(20);
+    let refusal = till.refused("POST", "orders/1/token", with(&short), "wrong_amount");
+    assert!(["20 sat", "21 sat"].iter().all(|it| text(&refusal["detail"]).contains(it)), "{refusal}");
+
+    let tokens = market.issue_many(&[21; 8]);
+    let paths = ["orders/1/token", link(&order)];
+    let replies = in_parallel(8, 8, |_, n| till.insist("POST", paths[n % 2], with(&tokens[n])));
+    let won: Vec<_> = replies.iter().map(|reply| reply.status == 200).collect();
+    assert_eq!(replies.iter().filter(|reply| reply.body["code"] == "already_paid").count(), 7, "{replies:?}");
+    assert_eq!(won, tokens.iter().map(|token| !market.take_back(token)).collect::<Vec<_>>());
+    assert!(market.take_back(&short));
+
+    let winner = &tokens[won.iter().position(|won| *won).unwrap()];
+    market.serve();
+    let paid = till.ok("POST", "orders/1/token", with(&format!("Here you are:\n{winner}\nThanks!")));
+    assert_eq!((&paid["state"], &paid["received"], &paid["invoice"]), (&json!("paid"), &json!(21), &order["invoice"]));
+    for till in [&till, &market.add_shop("bakery", market.url(), &[])] {
+        till.order("2", 21);
+        assert!(till.refused("POST", "orders/2/token", with(winner), "token_spent")["evidence"].is_object());
+        assert_eq!(till.get("orders/2")["state"], "open");
+    }
+    assert_eq!((summary(&till), till.balance()), (vec!["paid 1".into()], 21));
+}
+
+#[test]
+fn a_token_that_the_bank_has_not_answered_is_no_failure_and_clears_by_itself() {
+    let market = Market::start(&[]);
+    let (till, is_away) = shop_with_outage(&market);
+    let paths = ["orders/0/token".to_owned(), link(&till.order("1", 5)).into()];
+    till.order("0", 5);
+    let post_twice = |path, token| [(); 2].map(|()| till.call("POST", path, with(&token)));
+    for reply in in_parallel(2, 2, |_, n| post_twice(&paths[n], market.issue(5))).concat() {
+        assert_eq!((reply.status, &reply.body["state"], &reply.body["pending"]), (202, &json!("open"), &json!(true)));
+    }
+    market.serve();
+    is_away.store(false, Relaxed);
+    until("both sales", || till.events().len() == 2);
+    assert_eq!(till.balance(), 10);
+}
+
+#[test]
+fn an_order_expires_by_itself_and_a_token_that_was_held_up_stays_its_payers() {
+    let market = Market::start(&[]);
+    let (till, is_away) = shop_with_outage(&market);
+    let [token, late] = [market.issue(5), market.issue(5)];
+    till.ok("PUT", "orders/doubtful", json!({ "amount": 5, "expires_in": 5 }));
+    assert_eq!(till.call("POST", "orders/doubtful/token", with(&token)).status, 202);
+    assert_eq!(till.get("orders/doubtful?wait=60")["state"], "expired");
+    let order = till.ok("PUT", "orders/unpaid", json!({ "amount": 5, "expires_in": 1 }));
+    until("the expiry", || summary(&till) == ["expired doubtful", "expired unpaid"]);
+    assert_eq!(till.get("orders/unpaid")["state"], "expired");
+
+    is_away.store(false, Relaxed);
+    till.refused("POST", link(&order), with(&late), "order_expired");
+    assert!(market.take_back(&late));
+    till.refused("POST", "orders/doubtful/token", with(&token), "order_expired");
+    assert!(market.take_back(&token));
+}
+
+#[test]
+fn a_token_of_a_keyset_that_opened_a_moment_ago_is_taken() {
+    let (market, till) = Market::with_shop(&[]);
+    till.order("1", 5);
+    let mut token = market.issue(5);
+    market.run(&["rotate", "seed", "--dir=bank"]);
+    until("the new keyset", || {
+        token = market.client.issue(&market.treasury, 5).into_result().unwrap_or(token.clone());
+        token.coins[0].id != market.keyset.info.id
+    });
+    till.ok("POST", "orders/1/token", with(&token));
+}
+
+#[test]
+fn the_feed_is_resumed_from_any_cursor_and_waits_for_news() {
+    let (market, till) = Market::with_shop(&[]);
+    let start = till.get("events")["cursor"].take();
+    (1..=3).for_each(|n| _ = till.sell(&n.to_string(), n, &market.issue(n)));
+    let page = till.get(&format!("events?after={}&limit=2", text(&start)));
+    assert_eq!(page["events"].as_array().unwrap()[..], till.events()[..2]);
+    market.serve();
+    let page = till.get(&format!("events?after={}", text(&page["cursor"])));
+    assert_eq!(page["events"].as_array().unwrap()[..], till.events()[2..]);
+    let next = format!("events?after={}", text(&page["cursor"]));
+    assert_eq!(till.get(&next), json!({ "shop": "cafe", "events": [], "cursor": page["cursor"] }));
+    std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| till.get(&format!("{next}&wait=60")));
+        till.sell("%3Dcaf%C3%A9%2F%22%3Cb%3E", 4, &market.issue(4));
+        assert_eq!(waiting.join().unwrap()["events"][0]["order"], "=café/\"<b>");
+    });
+    let history = till.get("history.csv");
+    assert!(text(&history).lines().count() == 5 && text(&history).contains("\"'=café/\"\"<b>\""), "{history}");
+}
+
+#[test]
+fn a_key_opens_one_shop_and_mistakes_are_named() {
+    let (market, till) = Market::with_shop(&[]);
+    let other = market.add_shop("bakery", market.url(), &[]);
+    till.order("1", 5);
+    other.refused("GET", "orders/1", Value::Null, "not_found");
+    for (name, key) in [("cafe", &*other.key), ("cafe", "x"), ("nobody", &till.key)] {
+        let mut stranger = till.clone();
+        (stranger.name, stranger.key) = (name.into(), key.into());
+        for path in
+            ["", "orders/1", "orders/1/evidence", "orders/1/refunds/1", "withdrawals/1", "events", "history.csv"]
+        {
+            stranger.refused("GET", path, Value::Null, "unauthorized");
+        }
+        stranger.refused("PUT", "withdrawals/1", json!({ "amount": 1, "destination": "x" }), "unauthorized");
+    }
+
+    let token = market.issue(5).to_string();
+    for (terms, cause) in [
+        (json!({}), "amount"),
+        (json!({ "amount": 0 }), "amount"),
+        (json!({ "amount": -1 }), "amount"),
+        (json!({ "amount": 12.5 }), "amount"),
+        (json!({ "amount": u64::MAX }), "amount"),
+        (json!({ "amount": token }), "amount"),
+        (json!({ "amount": 5, "expiry": 5 }), "expires_in"),
+        (json!({ "amount": 5, "expires_in": 0 }), "expires_in"),
+        (json!({ "amount": 5, "expires_in": 1_900_000_000 }), "expires_in"),
+        (json!({ "amount": 5, "return_url": "javascript:void(0)" }), "return_url"),
+        (json!({ "amount": 5, "memo": "é".repeat(129) }), "memo"),
+    ] {
+        let refusal = till.refused("PUT", "orders/2", terms, "invalid_request");
+        assert!(text(&refusal["detail"]).contains(cause) && !text(&refusal["detail"]).contains(&token), "{refusal}");
+    }
+    for path in [
+        "orders/%00",
+        "orders/%ff",
+        &format!("orders/{}", "x".repeat(201)),
+        "events?after=x",
+        "events?limit=0",
+        "events?wait=61",
+        "events?cursor=1",
+    ] {
+        till.refused("GET", path, Value::Null, "invalid_request");
+    }
+    till.refused("POST", "orders/2/token", with(&token), "not_found");
+    till.refused("POST", "orders/1/token", with(&&token[..100]), "invalid_token");
+    till.refused("POST", "orders/1/token", with(&Market::start(&[]).issue(5)), "unknown_keyset");
+    till.ok("POST", "orders/1/token", with(&token));
+}

@@ -1,0 +1,154 @@
+//! The checkout and the teller, in a real browser. With `SCREENSHOTS=FOLDER` it saves a picture of each step.
+
+use crate::browser::Browser;
+use crate::calls::with;
+use crate::money_out::read_token;
+use crate::rig::{Market, link, text, until};
+use base64::Engine;
+use serde_json::{Value, json};
+
+const MARKUP: &str = "2 teas <img src=x> & <b>दूध</b>";
+
+/// A small phone in the dark, a phone and a laptop.
+const SCREENS: [(u32, u32, &str); 3] = [(320, 568, "dark"), (390, 844, "light"), (1280, 900, "light")];
+
+struct Screen {
+    browser: Browser,
+    width: u32,
+}
+
+impl Screen {
+    fn open(url: &str, (width, height, scheme): (u32, u32, &str)) -> Self {
+        let mut browser = Browser::open("about:blank");
+        let size = json!({ "width": width, "height": height, "deviceScaleFactor": 2, "mobile": width < 500 });
+        browser.call("Emulation.setDeviceMetricsOverride", size);
+        browser.call(
+            "Emulation.setEmulatedMedia",
+            json!({ "features": [{ "name": "prefers-color-scheme", "value": scheme }] }),
+        );
+        browser.call("Page.navigate", json!({ "url": url }));
+        Self { browser, width }
+    }
+
+    /// Waits for some text, and checks that the page then fits the screen and has its pictures.
+    #[track_caller]
+    fn reaches(&mut self, step: &str, wanted: &str) {
+        self.browser.shows(wanted);
+        let has_pictures = "[...document.images].every(it => !it.checkVisibility() || it.naturalWidth > 0)";
+        until("the pictures", || self.browser.evaluate(has_pictures) == true);
+        assert!(self.browser.evaluate("document.documentElement.scrollWidth").as_u64().unwrap() <= self.width.into());
+        if let Ok(folder) = std::env::var("SCREENSHOTS") {
+            let picture = self.browser.call("Page.captureScreenshot", json!({ "captureBeyondViewport": true }));
+            let picture = base64::prelude::BASE64_STANDARD.decode(text(&picture["data"])).unwrap();
+            std::fs::write(format!("{folder}/{step}-{}.png", self.width), picture).unwrap();
+        }
+    }
+
+    fn click(&mut self, selector: &str) {
+        let find = format!(
+            "{{ const it = document.querySelector('{selector}'); it.scrollIntoView({{ block: 'center' }}); \
+               const box = it.getBoundingClientRect(); [box.x + box.width / 2, box.y + box.height / 2] }}"
+        );
+        let place = self.browser.evaluate(&find);
+        for kind in ["mousePressed", "mouseReleased"] {
+            let event = json!({ "type": kind, "x": place[0], "y": place[1], "button": "left", "clickCount": 1 });
+            self.browser.call("Input.dispatchMouseEvent", event);
+        }
+    }
+
+    fn submit(&mut self, form: &str, fields: &[(&str, &str)]) {
+        for (id, value) in fields {
+            self.click(&format!("#{id}"));
+            self.browser.evaluate("document.activeElement.select()");
+            self.browser.call("Input.insertText", json!({ "text": value }));
+        }
+        self.click(&format!("#{form} button"));
+    }
+
+    fn read(&mut self, id: &str) -> Value {
+        self.browser.evaluate(&format!("document.getElementById('{id}').textContent"))
+    }
+}
+
+#[test]
+#[ignore = "needs Chromium"]
+fn the_checkout_takes_a_pasted_token_and_turns_to_paid_by_itself() {
+    let market = Market::in_euros(&[]);
+    let till = market.add_shop("cafe", market.url(), &[]);
+    market.serve();
+    for size in SCREENS {
+        let open = |id: &str, expires_in: u64| {
+            let terms = json!({ "amount": 1250, "memo": MARKUP, "expires_in": expires_in, "return_url": "https://shop.example/?a&b" });
+            let order = till.ok("PUT", &format!("orders/{id}-{}", size.0), terms);
+            (Screen::open(text(&order["checkout_url"]), size), order)
+        };
+        let (mut screen, _) = open("pasted", 900);
+        screen.browser.shows(MARKUP);
+        screen.reaches("checkout-open", "12.50 eur");
+        screen.submit("paste", &[("token", &market.issue(1200).to_string())]);
+        screen.reaches("checkout-refused", "worth 12.00 eur");
+        screen.submit("paste", &[("token", &format!(" cashu:{}\n", market.issue(1250)))]);
+        screen.reaches("checkout-paid", "Paid");
+        assert_eq!(screen.browser.evaluate("document.getElementById('back').href"), "https://shop.example/?a&b");
+
+        let (mut screen, order) = open("scanned", 900);
+        screen.browser.shows("Scan it");
+        assert_eq!(
+            screen.browser.evaluate("document.getElementById('wallet').href"),
+            format!("cashu:{}", text(&order["request"]))
+        );
+        till.ok("POST", link(&order), with(&market.issue(1250)));
+        screen.browser.shows("Paid");
+
+        open("unpaid", 1).0.reaches("checkout-expired", "Expired");
+        Screen::open(&format!("{}x", text(&order["checkout_url"])), size).reaches("checkout-missing", "No such order");
+    }
+    assert_eq!(till.balance(), 6 * 1250);
+}
+
+#[test]
+#[ignore = "needs Chromium"]
+fn the_teller_turns_a_transfer_into_a_token_and_that_into_a_payout() {
+    let market = Market::in_euros(&["--fee-ppk=100"]);
+    let till = market.add_shop("cafe", market.url(), &[]);
+    market.serve();
+    market.merchant(&["configure", "cafe", "--teller", "Tallow Bank <Deposits>\nDE02 1203 0000 0000 2020 51"]);
+    let treasury = |arguments: &[&str]| market.run(&[&["treasury", "--dir=bank"], arguments].concat());
+    let teller = || format!("{}/teller/cafe", till.address("public"));
+    for (number, size) in SCREENS.into_iter().enumerate() {
+        let mut screen = Screen::open(&teller(), size);
+        screen.reaches("teller-start", "Amount in eur");
+        screen.submit("top-up", &[("amount", "1,250")]);
+        screen.browser.shows("amount such as 1250.00");
+        screen.submit("top-up", &[("amount", ["25", "25,0", "25.00"][number])]);
+        screen.reaches("teller-waiting", "Tallow Bank <Deposits>");
+        treasury(&["deposit", text(&screen.read("reference")), &number.to_string()]);
+        screen.reaches("teller-ready", "Your token is ready");
+        let (token, bookmark) = (screen.read("minted"), screen.browser.evaluate("location.hash"));
+        assert_eq!(read_token(&market, &token).amount(), 2500);
+
+        market.serve();
+        let mut screen = Screen::open(&(teller() + text(&bookmark)), size);
+        screen.browser.shows("Your token is ready");
+        assert_eq!(screen.read("minted"), token);
+
+        let cash_out = |destination, outcome| {
+            let mut screen = Screen::open(&teller(), size);
+            screen.browser.shows("Cash out");
+            screen.submit("payout", &[("token", text(&token)), ("destination", destination)]);
+            screen.browser.shows(outcome);
+            screen
+        };
+        cash_out(MARKUP, "Payout ordered");
+        cash_out("another account", "already spent");
+        let mut screen = cash_out(MARKUP, "Payout ordered");
+        screen.reaches("teller-sent", "24.99 eur");
+        let payout: Value = treasury(&["payouts", "--after", &number.to_string()]).parse().expect("there is one");
+        assert_eq!((&payout["amount"], &payout["destination"]), (&json!(2499), &json!(MARKUP)));
+        treasury(&["reject", &payout["number"].to_string()]);
+        screen.reaches("teller-returned", "came back");
+        let returned = read_token(&market, &screen.read("minted"));
+        assert!(returned.amount() == 2499 && market.take_back(&returned));
+    }
+    assert_eq!((till.balance(), till.events()), (0, Vec::new()));
+}

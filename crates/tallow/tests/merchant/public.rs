@@ -1,0 +1,101 @@
+//! The public port, and its limits.
+
+use crate::calls::with;
+use crate::rig::{Market, Till, agent, link, until};
+use serde_json::{Value, json};
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use tallow_cashu::token::Token;
+
+fn connect(till: &Till) -> TcpStream {
+    TcpStream::connect(till.address("public").trim_start_matches("http://")).unwrap()
+}
+
+fn exchange(till: &Till, head: &str) -> String {
+    let (mut socket, mut reply) = (connect(till), String::new());
+    socket.write_all(format!("{head}\r\nconnection: close\r\n\r\n").as_bytes()).unwrap();
+    socket.read_to_string(&mut reply).unwrap();
+    reply
+}
+
+/// Only the bank can tell it from a true one.
+fn forgery(mut token: Token) -> Token {
+    for coin in &mut token.coins {
+        (coin.secret, coin.dleq) = (tallow_cashu::Hex(tallow_wallet::random()).to_string(), None);
+    }
+    token
+}
+
+#[test]
+fn it_takes_payments_from_any_origin_and_does_nothing_else() {
+    let (market, till) = Market::with_shop(&[]);
+    let (order, token) = (till.order("secret-id", 5), market.issue(5));
+    let path = link(&order);
+    let key = format!("HTTP/1.1\r\nauthorization: Bearer {}", till.key);
+    for call in ["GET /shops/cafe", "PUT /shops/cafe/withdrawals/1", "GET /metrics", "GET /teller/cafe", "GET /"] {
+        assert!(exchange(&till, &format!("{call} {key}")).starts_with("HTTP/1.1 404"), "{call}");
+    }
+    market.add_shop("bakery", market.url(), &[]).order("secret-id", 5);
+    for wrong in [
+        path.replace("/cafe/", "/bakery/"),
+        "/pay/cafe/secret-id".into(),
+        format!("{}AAAAAAAA", &path[..path.len() - 8]),
+    ] {
+        till.refused("POST", &wrong, with(&token), "not_found");
+    }
+    assert!(exchange(&till, &format!("POST {path} HTTP/1.1\r\ncontent-length: 131073")).starts_with("HTTP/1.1 413"));
+    let dust = Token { coins: vec![forgery(token.clone()).coins[0].clone(); 201], ..token.clone() };
+    till.refused("POST", path, with(&dust), "too_large");
+    till.refused("POST", path, json!({ "proofs": 5 }), "invalid_token");
+
+    let preflight = exchange(&till, &format!("OPTIONS {path} HTTP/1.1"));
+    assert!(
+        preflight.starts_with("HTTP/1.1 204") && preflight.contains("access-control-allow-origin: *"),
+        "{preflight}"
+    );
+    let paid = till.ok(
+        "POST",
+        path,
+        json!({ "id": null, "memo": "Thanks", "mint": token.mint, "unit": "sat", "proofs": token.coins }),
+    );
+    assert!(paid["state"] == "paid" && !paid.to_string().contains("secret-id"), "{paid}");
+}
+
+#[test]
+fn payments_pass_forgeries_junk_and_held_connections() {
+    tallow_runtime::process::raise_file_limit();
+    let (market, till) = Market::with_shop(&[]);
+    let (besieged, model) = (till.order("besieged", 31), market.issue(31));
+    let (is_over, refusals) = (AtomicBool::new(false), AtomicUsize::new(0));
+    let flood = |kind: usize| {
+        let agent = agent();
+        while !is_over.load(Relaxed) {
+            let (path, body) = match kind {
+                0 => ("/pay/cafe/guess", Value::Null),
+                1 => (link(&besieged), with(&"cashuBjunk")),
+                _ => (link(&besieged), with(&forgery(model.clone()))),
+            };
+            if let Ok(response) = till.send(&agent, "POST", path, &body.to_string()) {
+                assert!(response.status > 200, "{response:?}");
+                refusals.fetch_add(usize::from(kind > 1), Relaxed);
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..16).for_each(|kind| _ = scope.spawn(move || flood(kind)));
+        let customers = scope.spawn(|| {
+            until("the flood", || refusals.load(Relaxed) > 20);
+            let held: Vec<_> = (0..5000).map(|_| connect(&till)).collect();
+            held.iter().for_each(|mut socket| _ = socket.write_all(b"POST /pay/"));
+            for id in (0..20).map(|n| n.to_string()).chain(["besieged".into()]) {
+                till.ok("POST", link(&till.order(&id, 31)), with(&market.issue(31)));
+            }
+        });
+        let served = customers.join();
+        is_over.store(true, Relaxed);
+        served.unwrap();
+    });
+    assert_eq!(till.balance(), 21 * 31);
+    assert!(!till.metrics().contains("connections_displaced_total 0\n"));
+}

@@ -1,0 +1,74 @@
+//! Webhooks, at a receiver that the test answers by hand.
+
+use crate::described;
+use crate::rig::{Market, text, until};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use serde_json::Value;
+use std::collections::HashMap;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpListener;
+
+struct Receiver {
+    listener: TcpListener,
+    url: String,
+}
+
+impl Receiver {
+    fn new() -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        Self { url: format!("http://{}/hook", listener.local_addr().unwrap()), listener }
+    }
+
+    /// Checks the next delivery, answers it with this status and any headers, and returns the orders of its events.
+    fn take(&self, secret: &str, answer: &str) -> Vec<String> {
+        let mut socket = None;
+        until("a webhook", || self.listener.accept().map(|(accepted, _)| socket = Some(accepted)).is_ok());
+        let mut reader = BufReader::new(socket.unwrap());
+        let lines = reader.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty());
+        let head: HashMap<String, String> =
+            lines.filter_map(|line| line.split_once(": ").map(|(a, b)| (a.into(), b.into()))).collect();
+        let mut body = vec![0; head["content-length"].parse().unwrap()];
+        reader.read_exact(&mut body).unwrap();
+        write!(reader.get_mut(), "HTTP/1.1 {answer}\r\nconnection: close\r\ncontent-length: 0\r\n\r\n").unwrap();
+
+        let decode = |text: &str, prefix| BASE64_STANDARD.decode(text.strip_prefix(prefix).unwrap()).unwrap();
+        let key = ring::hmac::Key::new(ring::hmac::HMAC_SHA256, &decode(secret, "whsec_"));
+        let signed = [format!("{}.{}.", head["webhook-id"], head["webhook-timestamp"]).as_bytes(), &body].concat();
+        ring::hmac::verify(&key, &signed, &decode(&head["webhook-signature"], "v1,")).unwrap();
+        let page: Value = serde_json::from_slice(&body).unwrap();
+        described::check_body("/webhooks/events/post/requestBody", &head["content-type"], &page);
+        page["events"].as_array().unwrap().iter().map(|event| text(&event["order"]).into()).collect()
+    }
+}
+
+#[test]
+fn events_are_delivered_in_order_until_they_are_taken_and_only_where_the_configuration_says() {
+    let (market, till) = Market::with_shop(&[]);
+    let (first, second, sell) = (Receiver::new(), Receiver::new(), |id| till.sell(id, 5, &market.issue(5)));
+    sell("before");
+    let settings = market.merchant(&["configure", "cafe", "--webhook", &first.url]);
+    let secret = text(&settings["webhook_secret"]);
+    market.add_shop("bakery", market.url(), &[]).sell("elsewhere", 5, &market.issue(5));
+    sell("1");
+    assert_eq!(first.take(secret, "500 Oops"), ["1"]);
+    assert_eq!(first.take(secret, &format!("307 Moved\r\nlocation: {}", second.url)), ["1"]);
+    assert_eq!(first.take(secret, "204 Taken"), ["1"]);
+    assert!(second.listener.accept().is_err(), "it followed a redirect");
+
+    sell("2");
+    assert_eq!(first.take(secret, "503 Later"), ["2"]);
+    sell("3");
+    market.kill();
+    assert_eq!(market.merchant(&["configure", "cafe", "--webhook", &second.url])["webhook_secret"], secret);
+    market.serve();
+    assert_eq!(second.take(secret, "200 OK"), ["2", "3"]);
+
+    market.merchant(&["configure", "cafe", "--no-webhook"]);
+    sell("unheard");
+    let settings = market.merchant(&["configure", "cafe", "--webhook", &second.url]);
+    assert_ne!(settings["webhook_secret"], secret);
+    sell("4");
+    assert_eq!(second.take(text(&settings["webhook_secret"]), "200 OK"), ["4"]);
+}

@@ -1,0 +1,420 @@
+openapi: 3.1.0
+info:
+  title: Tallow merchant
+  version: 0.5.0
+  description: |
+    The API of `tallow merchant serve`, which merchant.md explains. Paths under `/shops` are on the shops' port, and the others on
+    the public one. Amounts count the unit's smallest part, such as cents. Times are seconds since 1970, by the bank's clock.
+    Every call can be repeated safely. After a 202, 408, 429 or 503, or no answer, send the same request again.
+  license: { name: Apache 2.0, identifier: Apache-2.0 }
+servers:
+  - url: http://127.0.0.1:8338
+security:
+  - key: []
+
+paths:
+  /shops/{shop}:
+    parameters: [$ref: "#/components/parameters/shop"]
+    get:
+      operationId: getShop
+      summary: The shop's bank, unit and balance
+      responses:
+        "200":
+          description: The shop.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Shop" } } }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /shops/{shop}/orders/{order}:
+    parameters: [$ref: "#/components/parameters/shop", $ref: "#/components/parameters/order"]
+    put:
+      operationId: putOrder
+      summary: Make an order
+      description: The same terms give the same order, in its present state. Other terms get 409, `other_terms`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [amount]
+              additionalProperties: false
+              properties:
+                amount: { $ref: "#/components/schemas/Amount" }
+                memo: { type: [string, "null"], description: Shown to the payer. It has 256 bytes at most. }
+                expires_in: { type: [integer, "null"], minimum: 1, maximum: 31536000, default: 86400, description: Seconds. }
+                return_url: { type: [string, "null"], description: Where the checkout leads once the order has ended. A visit there proves nothing. }
+                lock_seconds:
+                  type: [integer, "null"]
+                  minimum: 0
+                  maximum: 604800
+                  description: Asks that the coins be locked to this order for so long, so that nobody who sees the token on its way can spend it.
+      responses:
+        "200": { $ref: "#/components/responses/Order" }
+        default: { $ref: "#/components/responses/Problem" }
+    get:
+      operationId: getOrder
+      summary: Read an order, or wait for it to be paid or expire
+      parameters: [$ref: "#/components/parameters/wait"]
+      responses:
+        "200": { $ref: "#/components/responses/Order" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /shops/{shop}/orders/{order}/token:
+    parameters: [$ref: "#/components/parameters/shop", $ref: "#/components/parameters/order"]
+    post:
+      operationId: payOrder
+      summary: Pay an order with a token that a customer gave you
+      description: A 200 means that this very token has paid it. A 202 means that it is saved, and the bank has yet to answer.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [token]
+              additionalProperties: false
+              properties:
+                token: { $ref: "#/components/schemas/Token" }
+      responses:
+        "200": { $ref: "#/components/responses/Order" }
+        "202": { $ref: "#/components/responses/Order" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /shops/{shop}/orders/{order}/evidence:
+    parameters: [$ref: "#/components/parameters/shop", $ref: "#/components/parameters/order"]
+    get:
+      operationId: getOrderEvidence
+      summary: The bank's receipts for the coins that paid an order
+      responses:
+        "200": { $ref: "#/components/responses/Evidence" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /shops/{shop}/orders/{order}/refunds/{refund}:
+    parameters: [$ref: "#/components/parameters/shop", $ref: "#/components/parameters/order", $ref: "#/components/parameters/refund"]
+    put:
+      operationId: putRefund
+      summary: Make a token that gives back some or all of what an order was paid
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [amount]
+              additionalProperties: false
+              properties:
+                amount: { $ref: "#/components/schemas/Amount" }
+      responses:
+        "200": { $ref: "#/components/responses/Refund" }
+        "202": { $ref: "#/components/responses/Refund" }
+        default: { $ref: "#/components/responses/Problem" }
+    get:
+      operationId: getRefund
+      summary: Learn whether a refund has been collected
+      responses:
+        "200": { $ref: "#/components/responses/Refund" }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      operationId: takeBackRefund
+      summary: Take a refund's token back, unless it has been collected
+      responses:
+        "200": { $ref: "#/components/responses/Refund" }
+        "202": { $ref: "#/components/responses/Refund" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /shops/{shop}/orders/{order}/refunds/{refund}/evidence:
+    parameters: [$ref: "#/components/parameters/shop", $ref: "#/components/parameters/order", $ref: "#/components/parameters/refund"]
+    get:
+      operationId: getRefundEvidence
+      summary: The bank's receipts for the coins of a refund that was collected
+      responses:
+        "200": { $ref: "#/components/responses/Evidence" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /shops/{shop}/withdrawals/{withdrawal}:
+    parameters:
+      - $ref: "#/components/parameters/shop"
+      - { name: withdrawal, in: path, required: true, description: Your id for it., schema: { type: string, minLength: 1, maxLength: 189 } }
+    put:
+      operationId: putWithdrawal
+      summary: Have the bank pay money out of the shop's balance
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [amount, destination]
+              additionalProperties: false
+              properties:
+                amount: { $ref: "#/components/schemas/Amount" }
+                destination: { $ref: "#/components/schemas/Destination" }
+      responses:
+        "200": { $ref: "#/components/responses/Withdrawal" }
+        "202": { $ref: "#/components/responses/Withdrawal" }
+        default: { $ref: "#/components/responses/Problem" }
+    get:
+      operationId: getWithdrawal
+      summary: Learn whether the bank has rejected a withdrawal
+      responses:
+        "200": { $ref: "#/components/responses/Withdrawal" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /shops/{shop}/events:
+    parameters: [$ref: "#/components/parameters/shop"]
+    get:
+      operationId: getEvents
+      summary: Read the feed
+      description: A cursor whose event a restore has lost gets 410, `unknown_cursor`. Read again from an earlier one, or the beginning.
+      parameters:
+        - { name: after, in: query, description: "A page's `cursor` or an event's `id`. Leave it out to begin.", schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 1000 } }
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: The next events, oldest first. There are none if you have read them all.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Events" } } }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /shops/{shop}/history.csv:
+    parameters: [$ref: "#/components/parameters/shop"]
+    get:
+      operationId: getHistory
+      summary: The shop's whole history, as `tallow wallet history --csv` prints a wallet's
+      responses:
+        "200":
+          description: A heading, and a line for each event.
+          content: { text/csv: { schema: { type: string } } }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /pay/{shop}/{link}:
+    servers: [url: "http://127.0.0.1:8339"]
+    parameters: [$ref: "#/components/parameters/shop", $ref: "#/components/parameters/link"]
+    post:
+      operationId: pay
+      summary: Pay an order, as a wallet does (NUT-18)
+      description: This is the order's `checkout_url`, where a browser gets its page. The statuses mean what those of `payOrder` do.
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              anyOf:
+                - { type: object, required: [token], properties: { token: { $ref: "#/components/schemas/Token" } } }
+                - { type: object, required: [mint, unit, proofs], description: NUT-18's payload. }
+      responses:
+        "200": { $ref: "#/components/responses/Checkout" }
+        "202": { $ref: "#/components/responses/Checkout" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /pay/{shop}/{link}/state:
+    servers: [url: "http://127.0.0.1:8339"]
+    parameters: [$ref: "#/components/parameters/shop", $ref: "#/components/parameters/link"]
+    get:
+      operationId: getCheckout
+      summary: What the checkout page shows
+      security: []
+      responses:
+        "200": { $ref: "#/components/responses/Checkout" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /pay/{shop}/{link}/qr.svg:
+    servers: [url: "http://127.0.0.1:8339"]
+    parameters: [$ref: "#/components/parameters/shop", $ref: "#/components/parameters/link"]
+    get:
+      operationId: getQrCode
+      summary: The order's payment request as a QR code
+      security: []
+      responses:
+        "200":
+          description: The picture.
+          content: { image/svg+xml: { schema: { type: string } } }
+        default: { $ref: "#/components/responses/Problem" }
+
+webhooks:
+  events:
+    post:
+      summary: The shop's next events, signed as Standard Webhooks says
+      security: []
+      parameters:
+        - { name: webhook-id, in: header, required: true, schema: { type: string } }
+        - { name: webhook-timestamp, in: header, required: true, schema: { type: integer } }
+        - name: webhook-signature
+          in: header
+          required: true
+          description: "`v1,` and the Base64 of the HMAC-SHA-256 of `ID.TIMESTAMP.BODY`. The key is the Base64 that follows `whsec_` in the secret, decoded."
+          schema: { type: string }
+      requestBody:
+        content: { application/json: { schema: { $ref: "#/components/schemas/Events" } } }
+      responses:
+        2XX: { description: "Taken. After any other answer, or none in 15 s, it is sent again." }
+
+components:
+  securitySchemes:
+    key: { type: http, scheme: bearer, description: The key that `tallow merchant add-shop` printed. }
+
+  parameters:
+    shop: { name: shop, in: path, required: true, schema: { type: string } }
+    order: { name: order, in: path, required: true, description: Your id for it., schema: { type: string, minLength: 1, maxLength: 200 } }
+    refund: { name: refund, in: path, required: true, description: Your id for it within its order., schema: { type: string, minLength: 1, maxLength: 200 } }
+    link: { name: link, in: path, required: true, schema: { type: string } }
+    wait: { name: wait, in: query, description: How many seconds to wait for news., schema: { type: integer, minimum: 0, maximum: 60, default: 0 } }
+
+  responses:
+    Order:
+      description: The order.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Order" } } }
+    Refund:
+      description: The refund. With 202 the bank has yet to answer, and the server keeps at it.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Refund" } } }
+    Withdrawal:
+      description: The withdrawal. With 202 the bank has yet to answer, and the server keeps at it.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Withdrawal" } } }
+    Checkout:
+      description: What a payer may know of the order.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Checkout" } } }
+    Evidence:
+      description: A file for `tallow wallet verify`.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Evidence" } } }
+    Problem:
+      description: It was not done.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Problem" } } }
+
+  schemas:
+    Amount: { type: integer, format: int64, minimum: 1 }
+    Token: { type: string, description: "Text that holds one token, `cashuA…` or `cashuB…`." }
+    Destination: { type: string, minLength: 1, maxLength: 140, description: "An account, in whatever form the bank reads." }
+
+    Shop:
+      type: object
+      additionalProperties: false
+      required: [name, bank, unit, decimals, balance, scanning]
+      properties:
+        name: { type: string }
+        bank: { type: string }
+        unit: { type: string }
+        decimals: { type: integer, description: How many of an amount's digits follow the point. }
+        balance:
+          type: object
+          additionalProperties: false
+          required: [available, tied_up, frozen, expired]
+          properties:
+            available: { type: integer }
+            tied_up: { type: integer, description: In swaps that the bank has yet to answer. }
+            frozen: { type: integer, description: In keysets that the bank has frozen. }
+            expired: { type: integer }
+        scanning: { type: boolean, description: "It is looking for its coins after a restore, so the balance may be wrong." }
+
+    State: { enum: [open, paid, expired] }
+    Pending: { type: boolean, description: A token for the order is with the bank. }
+    Request: { type: string, pattern: ^creqA, description: The payment request (NUT-18). }
+
+    Order:
+      type: object
+      additionalProperties: false
+      required: [id, state, pending, amount, unit, memo, received, refunded, created_at, expires_at, checkout_url, return_url, request, invoice]
+      properties:
+        id: { type: string }
+        state: { $ref: "#/components/schemas/State" }
+        pending: { $ref: "#/components/schemas/Pending" }
+        amount: { $ref: "#/components/schemas/Amount" }
+        unit: { type: string }
+        memo: { type: [string, "null"] }
+        received: { type: integer, description: "After the bank's fee. A payer may send more than `amount`." }
+        refunded: { type: integer }
+        created_at: { type: integer }
+        expires_at: { type: [integer, "null"] }
+        checkout_url: { type: string }
+        return_url: { type: [string, "null"] }
+        request: { $ref: "#/components/schemas/Request" }
+        invoice: { type: string, pattern: ^tallowinvoice, description: "The same order, for `tallow wallet pay` to print a token for." }
+
+    Checkout:
+      type: object
+      additionalProperties: false
+      required: [shop, state, pending, amount, price, memo, expires_at, return_url, request]
+      properties:
+        shop: { type: string }
+        state: { $ref: "#/components/schemas/State" }
+        pending: { $ref: "#/components/schemas/Pending" }
+        amount: { $ref: "#/components/schemas/Amount" }
+        price: { type: string, examples: [12.50 eur] }
+        memo: { type: [string, "null"] }
+        expires_at: { type: [integer, "null"] }
+        return_url: { type: [string, "null"] }
+        request: { $ref: "#/components/schemas/Request" }
+
+    Refund:
+      type: object
+      additionalProperties: false
+      required: [id, order, state, amount, token, created_at]
+      properties:
+        id: { type: string }
+        order: { type: string }
+        state: { enum: [pending, ready, collected, returned] }
+        amount: { $ref: "#/components/schemas/Amount" }
+        token: { type: [string, "null"], description: Hand this to the customer. }
+        created_at: { type: integer }
+
+    Withdrawal:
+      type: object
+      additionalProperties: false
+      required: [id, state, amount, destination, created_at]
+      properties:
+        id: { type: string }
+        state: { enum: [pending, sent, returned], description: "One that is `sent` becomes `returned` if the bank rejects the payout." }
+        amount: { $ref: "#/components/schemas/Amount" }
+        destination: { type: [string, "null"] }
+        created_at: { type: integer }
+
+    Events:
+      type: object
+      additionalProperties: false
+      required: [shop, events, cursor]
+      properties:
+        shop: { type: string }
+        cursor: { type: string }
+        events:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [id, kind, time, order, amount, fee, recovered]
+            properties:
+              id: { type: string }
+              kind:
+                description: Ignore kinds that you do not know.
+                enum: [paid, expired, received, refunded, refund_collected, refund_returned, withdrawn, withdrawal_returned, refreshed]
+              time: { type: integer }
+              order: { type: [string, "null"] }
+              refund: { type: string }
+              withdrawal: { type: string }
+              amount: { type: integer }
+              fee: { type: integer, description: The bank's. A sale's payer has borne it. }
+              recovered: { type: boolean, description: "The server learnt of it from the bank after a restore, so you may have heard of it before." }
+
+    Evidence:
+      type: object
+      required: [version, content]
+
+    Problem:
+      type: object
+      additionalProperties: false
+      required: [code, detail]
+      properties:
+        code:
+          oneOf:
+            - { description: "400", enum: [invalid_request, invalid_token, unknown_keyset, wrong_amount, wrong_order] }
+            - { description: "401", const: unauthorized }
+            - { description: "404", const: not_found }
+            - { description: "405", const: method_not_allowed }
+            - { description: "408", const: too_slow }
+            - description: "409"
+              enum: [other_terms, already_paid, order_expired, token_spent, frozen, untraced, insufficient_funds, not_refundable, no_evidence]
+            - { description: "410", const: unknown_cursor }
+            - { description: "413", const: too_large }
+            - { description: "429", const: too_many_tokens }
+            - { description: "503", enum: [busy, bank_unavailable] }
+        detail: { type: string, description: For people. }
+        evidence: { $ref: "#/components/schemas/Evidence" }
