@@ -2,7 +2,7 @@
 
 #![cfg(test)]
 
-#[path = "../shared/browser.rs"]
+#[path = "../common/browser.rs"]
 mod browser;
 mod calls;
 mod described;

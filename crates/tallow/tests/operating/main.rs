@@ -5,7 +5,7 @@ mod archive;
 mod archive_restores;
 mod archive_s3;
 mod bank;
-#[path = "../shared/browser.rs"]
+#[path = "../common/browser.rs"]
 mod browser;
 mod changes;
 mod clocks;
