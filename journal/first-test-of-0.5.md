@@ -17,15 +17,11 @@ model, so the later records have no accepted loss. Nobody else has reviewed the 
 
 ## What it found
 
-change-1, change-2, payout-2, sale-7, issue-2, pool-4, pool-5, hole-1, keynum-1, withdraw-1 and quote-1, each with a file in [bugs](bugs). All were in features that 0.4.0 lacks.
+change-1, change-2, payout-2, sale-7, issue-2, issue-3, history-1, invoice-1, withdraw-2, pool-4, pool-5, hole-1, keynum-1, withdraw-1 and quote-1, each with a file in [bugs](bugs). All were in features that 0.4.0 lacks.
 
 These were seen once, and have neither a file nor a test.
 
-- After a restore from words, `history` lists a withdrawal both as withdrawn and as collected.
-- Once its keyset is archived, `withdraw --order` from the words gives 3, and does not take back a rejected payout. The original folder does.
 - With a vault from before `rotate seed`, a restore from the archive waits for ever for a signer that has the newest seed.
-- `issue --order` from a copy of `treasury/`, once the keyset is archived, blames another amount or key.
-- `invoice --order` from the words prints other text, under the same id, in a later epoch.
 
 ## Not tried
 

@@ -3,7 +3,7 @@
 //! The swap has a name that follows from the id alone, and the bank lets only one swap have a name. So the money is made once even by
 //! copies of `treasury/`. The swap's secrets follow from the id too, so such a copy repeats it and gets the same token.
 
-use super::{Issued, insist, issued_path, read, take_turn};
+use super::{Issued, has_expired, insist, issued_path, read, take_turn};
 use crate::operate::print;
 use crate::treasury_mark::Treasury;
 use anyhow::{Context, Result};
@@ -62,7 +62,8 @@ pub fn run(folder: &BankFolder, id: &str, amount: Typed) -> Result<ExitCode> {
     drop(turn);
     let Some(issued) = issued else {
         eprintln!(
-            "refused for good: a copy of treasury/ has issued this order, for another amount or under another key"
+            "refused for good: this order has been issued, and this folder cannot print its token. That was for another \
+             amount, under an earlier treasury key, or in a keyset that is now archived"
         );
         return Ok(EXIT_REFUSED.into());
     };
@@ -73,7 +74,9 @@ pub fn run(folder: &BankFolder, id: &str, amount: Typed) -> Result<ExitCode> {
 impl Order<'_> {
     /// `None` if the name belongs to a swap that this folder cannot repeat.
     fn finish(&self, begun: Option<(Swap, Keyset)>) -> Result<Option<Issued>> {
+        // The bank never answers a swap of an archived keyset. If that one cleared, it has the name, and no other can.
         if let Some((swap, keyset)) = begun
+            && !self.treasury.ask(|core| has_expired(core.client, keyset.info.id))?
             && let Some(issued) = self.repeat(&swap, keyset)?
         {
             return Ok(Some(issued));

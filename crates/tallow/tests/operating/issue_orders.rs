@@ -81,3 +81,17 @@ fn only_the_treasury_can_use_the_name_of_an_order() {
     assert!(matches!(client.post::<()>("/v1/swap", &request), Outcome::Refused(it) if it.is(Code::Malformed)));
     assert_eq!(issue(&bank, "7", "1001").0, Some(0));
 }
+
+/// issue-3
+#[test]
+fn an_order_whose_keyset_is_archived_is_not_issued_again_and_says_why() {
+    let bank = Bank::start(&["--epoch=3s", "--spendable=10s", "--retry-window=4s"]);
+    let (client, orders) = (bank.client(), bank.dir().join("treasury/orders"));
+    let keyset = read_token(&client, &issue(&bank, "7", "1001").1).coins[0].id;
+    fs::remove_dir_all(orders).unwrap();
+    until("the keyset to be archived", || client.keysets().into_result().unwrap().iter().all(|it| it.id != keyset));
+    let output = tallow(bank.dir(), &["issue", "7", "--order", "1001"]);
+    assert_eq!((output.status.code(), output.stdout.len()), (Some(3), 0));
+    let reason = String::from_utf8(output.stderr).unwrap();
+    assert!(reason.contains("archived"), "{reason}");
+}

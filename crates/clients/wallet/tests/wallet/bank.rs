@@ -153,9 +153,14 @@ impl Bank {
                 Answer::MintQuote(MintQuoteResponse { cancelled, ..MintQuoteResponse::new(*quote, "sat", state) })
             }
             Call::Mint(request) => return self.mint(request),
-            Call::MeltQuote(quote) => {
-                let state = if self.payouts.contains(quote) { QuoteState::Paid } else { QuoteState::Unpaid };
-                Answer::MeltQuote(MeltQuoteResponse::new(quote.clone(), "sat", state))
+            Call::Refund(query) => {
+                assert!(query.is_owners());
+                let refund = self.payouts.contains(&query.quote).then(|| refund_of(&query.quote));
+                let state = if refund.is_some() { QuoteState::Paid } else { QuoteState::Unpaid };
+                Answer::MeltQuote(MeltQuoteResponse {
+                    refund,
+                    ..MeltQuoteResponse::new(query.quote.clone(), "sat", state)
+                })
             }
             Call::Melt(MeltRequest { quote, inputs, .. }) => {
                 let swap = SwapRequest { inputs: inputs.clone(), outputs: Vec::new(), sale: None };

@@ -138,3 +138,27 @@ fn a_snapshot_from_the_middle_of_a_scan_walks_the_keysets_that_have_opened_since
     lost.fund(&mut bank, 7);
     assert_eq!(User::open(&mut bank, disk).available(), 1007);
 }
+
+/// invoice-1
+#[test]
+fn an_invoice_that_the_words_write_again_in_a_later_keyset_is_the_same_sale() {
+    for lock in [None, Some(60)] {
+        let (mut bank, mut payer, mut lost) = world(0);
+        let write = |user: &mut User| user.wallet.shop(|shop| shop.invoice(Some(&name("a")), 21, None, lock)).unwrap();
+        let first = write(&mut lost);
+        bank.now += 1;
+        bank.rotate();
+        payer.catch_up(&mut bank);
+        let mut shop = User::restore(&mut bank, 2, Origin::Current, 300);
+        let second = write(&mut shop);
+        assert!(first.id() == second.id() && first.keyset != second.keyset);
+        let [token, again] = [&first, &second].map(|invoice| payer.pay(&mut bank, invoice).unwrap());
+        assert_eq!(token, again);
+        assert_eq!(shop.receive(&mut bank, &token).unwrap(), cleared(21));
+        let mut stranger = User::create(&mut bank, 3);
+        stranger.fund(&mut bank, 21);
+        let late = stranger.pay(&mut bank, &second).unwrap();
+        lost.catch_up(&mut bank);
+        assert_eq!(lost.receive(&mut bank, &late).unwrap(), Ending::Refused(Reason::SalePaid));
+    }
+}

@@ -145,3 +145,43 @@ fn a_power_cut_at_any_write_of_a_deposit_or_a_withdrawal_loses_nothing() {
         }
     }
 }
+
+/// history-1
+#[test]
+fn a_withdrawal_is_never_listed_as_collected() {
+    let kinds = |user: &mut User| Vec::from_iter(user.wallet.history().iter().filter(|it| it.2 == 600).map(|it| it.0));
+    let (mut bank, mut original, _) = world(0);
+    original.wallet.shop(withdraw(600, "here")).unwrap();
+    original.answer_until(&mut bank, |call| matches!(call, Call::Melt(_)));
+    let mut copy = User::restore(&mut bank, 1, Origin::Current, 300);
+    assert_eq!(copy.order(&mut bank, withdraw(600, "there")).unwrap(), Standing::Melted);
+    original.work(&mut bank).unwrap();
+    let mut restored = User::restore(&mut bank, 1, Origin::Current, 300);
+    assert_eq!([&mut restored, &mut copy, &mut original].map(kinds), [[EventKind::Withdrawn]; 3]);
+}
+
+/// withdraw-2
+#[test]
+fn the_words_know_a_withdrawal_and_take_its_refund_after_its_keyset_is_archived() {
+    for is_rejected_first in [true, false] {
+        let (mut bank, mut lost, _) = world(0);
+        lost.order(&mut bank, withdraw(600, "here")).unwrap();
+        bank.now += LIFE - 100;
+        bank.rotate();
+        lost.catch_up(&mut bank);
+        (bank.now, bank.archived) = (LIFE + 2, 1);
+        let mut user = User::restore(&mut bank, 1, Origin::Current, 300);
+        let other_terms = user.copy(&mut bank).order(&mut bank, withdraw(5, "there"));
+        assert_eq!(closed(other_terms.unwrap()), Ending::MadeByCopy);
+        if !is_rejected_first {
+            assert_eq!(user.order(&mut bank, withdraw(600, "here")).unwrap(), Standing::Melted);
+            user.restart(&mut bank);
+        }
+        bank.reject(0);
+        assert_eq!(check_all(&mut user, &mut bank).unwrap(), if is_rejected_first { 400 } else { 1000 });
+        assert_eq!(closed(user.order(&mut bank, withdraw(600, "here")).unwrap()), Ending::Back { amount: 600 });
+        let kinds: Vec<_> = user.wallet.history().iter().map(|event| event.0).collect();
+        assert_eq!(kinds, [EventKind::Withdrawn, EventKind::Returned]);
+        assert_eq!((user.available(), bank.payouts.len()), (1000, 1));
+    }
+}

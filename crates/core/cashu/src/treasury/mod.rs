@@ -22,7 +22,7 @@ pub use deposits::{
 pub use mark::{MarkQuery, SignedMark};
 pub use payouts::{Acknowledgement, Payout, PayoutList, PayoutPage, PayoutQuery};
 pub use quote::{DESTINATION_BYTES_MAX, MeltQuote, MintQuote, QuoteVersion, Unreadable};
-pub use rejection::{Rejected, Rejection};
+pub use rejection::{RefundQuery, Rejected, Rejection};
 pub use request::DepositRequest;
 
 use crate::{BlindedMessage, Code, Digest, Hex, Point, Proof, Refusal, Signature};
@@ -75,6 +75,8 @@ pub enum Call {
         /// The last to add up.
         through: u64,
     },
+    /// `POST /v1/melt/refund/treasury`
+    Refund(RefundQuery),
 }
 
 /// The answer to a [`Call`] other than a mint, which is answered like a swap. As JSON it is the body of the reply.
