@@ -4,6 +4,7 @@ use crate::shape::Shape;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use tallow_cashu::limits::BATCH_SWAPS_MAX;
 
 /// Send payments to a Cashu mint, time them, and check every answer.
 #[derive(Debug, clap::Args)]
@@ -92,6 +93,12 @@ pub(crate) struct Load {
     /// The size of each payment.
     #[arg(long, value_enum, default_value_t = Shape::OneCoin)]
     pub shape: Shape,
+    /// Have this many payments fall due together, and send them to /v1/swaps in one request.
+    #[arg(long, value_name = "SWAPS", value_parser = clap::value_parser!(u16).range(1..=BATCH_SWAPS_MAX as i64))]
+    pub batch: Option<u16>,
+    /// Spread the plain coins over this many keysets. The run waits for the mint to rotate after each but the last.
+    #[arg(long, default_value = "1", value_name = "COUNT")]
+    pub keysets: NonZeroU32,
     /// How payments are spread over time.
     #[arg(long, value_enum, default_value_t = Pattern::Poisson)]
     pub arrivals: Pattern,
@@ -150,9 +157,13 @@ pub(crate) struct Mix {
     /// Spends of a few hot coins for each payment.
     #[arg(long, default_value_t = 0.0, value_name = "SHARE", value_parser = share::<10>)]
     pub hot: f64,
-    /// Status polls for each payment.
-    #[arg(long, default_value_t = 0.0, value_name = "SHARE", value_parser = share::<10>)]
+    /// Status polls for each payment [default: 5 for the peak, and otherwise 0]
+    #[arg(long, default_value_t = 0.0, default_value_if("shape", "peak", "5"), hide_default_value = true)]
+    #[arg(value_name = "SHARE", value_parser = share::<250>)]
     pub polls: f64,
+    /// Coins of earlier payments that each poll asks about too, as far as its thousand has any.
+    #[arg(long, default_value_t = 0, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(..=960))]
+    pub poll_extra: u16,
 }
 
 #[derive(Clone, Copy, Debug, clap::Args)]

@@ -14,17 +14,29 @@ pub struct Arrivals {
     /// The time of the last arrival, had there been no bursts.
     steady_s: f64,
     random: fastrand::Rng,
+    /// How many arrive together, and how many have arrived.
+    group: u64,
+    drawn: u64,
 }
 
 impl Arrivals {
     pub fn new(pattern: Pattern, rate: f64, mut random: fastrand::Rng) -> Self {
         // A random phase keeps the even arrivals of several threads from landing together.
         let steady_s = if pattern == Pattern::Even { -random.f64() / rate } else { 0.0 };
-        Self { pattern, gap_s: 1.0 / rate, steady_s, random }
+        Self { pattern, gap_s: 1.0 / rate, steady_s, random, group: 1, drawn: 0 }
+    }
+
+    /// Like [`Self::new`], but so many arrive at each time.
+    pub fn in_groups(group: u16, pattern: Pattern, rate: f64, random: fastrand::Rng) -> Self {
+        Self { group: group.into(), ..Self::new(pattern, rate / f64::from(group), random) }
     }
 
     pub fn draw(&mut self) -> Duration {
-        self.steady_s += self.gap_s * if self.pattern == Pattern::Even { 1.0 } else { -(1.0 - self.random.f64()).ln() };
+        if self.drawn.is_multiple_of(self.group) {
+            self.steady_s +=
+                self.gap_s * if self.pattern == Pattern::Even { 1.0 } else { -(1.0 - self.random.f64()).ln() };
+        }
+        self.drawn += 1;
         Duration::from_secs_f64(if self.pattern == Pattern::Bursty { bunch(self.steady_s) } else { self.steady_s })
     }
 }

@@ -1,7 +1,8 @@
 //! A batch of payments, with everything that is sent about them and everything that comes back.
 
 use crate::args::Mix;
-use crate::coins::{Coin, Secrets, encode};
+use crate::coins::{Coin, Secrets, serials_of};
+use crate::locks::Locked;
 use crate::shape::Exponent;
 use crate::tally::Kind;
 use std::ops::Range;
@@ -19,10 +20,16 @@ pub struct Batch {
     pub inputs: Vec<Coin>,
     /// Where each payment's inputs begin, and the last one's end.
     input_starts: Vec<u32>,
-    /// By payment, if there are polls.
+    /// For each payment, its locks. It is empty if none has any.
+    locks: Vec<Option<Locked>>,
+    /// See [`Mix::poll_extra`].
+    poll_extra: usize,
+    /// By payment.
     pub serials: Vec<Point>,
-    /// For each payment, whether any answer so far has shown its coins spent.
-    pub seen_spent: Vec<bool>,
+    /// For each payment, the number of the first answer that showed its coins spent.
+    pub seen_spent: Vec<Option<u32>>,
+    /// How many answers have been judged.
+    pub answers: u32,
     /// Each payment's own spend, followed by its rivals.
     pub spends: Vec<Spend>,
     /// The number of the first output's secret.
@@ -71,6 +78,7 @@ impl Batch {
     pub fn build(
         sides: &[[Vec<Exponent>; 2]],
         inputs: Vec<Coin>,
+        locks: Vec<Option<Locked>>,
         mix: Mix,
         secrets: &Secrets,
         random: &mut fastrand::Rng,
@@ -100,17 +108,28 @@ impl Batch {
             }
         }
         steps.sort_by_key(|(place, step)| (*place, step.kind != Kind::Payment));
-        let polled = inputs.iter().filter(|_| mix.polls > 0.0).map(|coin| coin.secret);
+        let input_starts = starts(sides.iter().map(|[inputs, _]| inputs.len()));
+        let plain: Vec<_> = inputs.iter().map(|coin| secrets.text(coin.secret)).collect();
+        let mut texts: Vec<_> = plain.iter().map(|text| &text[..]).collect();
+        for (&start, locked) in input_starts.iter().zip(&locks) {
+            for (text, [secret, _]) in texts[start as usize..].iter_mut().zip(locked.iter().flat_map(|it| &it.coins)) {
+                *text = secret.as_bytes();
+            }
+        }
+        let serials = serials_of(texts.into_iter());
         let outputs_of_each = || spends.iter().map(|spend| &sides[spend.payment as usize][1]);
         let exponents: Vec<_> = outputs_of_each().flatten().copied().collect();
         let (first_secret, outputs) = secrets.outputs(exponents.len());
         Self {
-            input_starts: starts(sides.iter().map(|[inputs, _]| inputs.len())),
+            input_starts,
             output_starts: starts(outputs_of_each().map(Vec::len)),
             exponents,
-            serials: secrets.serials(polled).iter().map(encode).collect(),
+            serials,
+            locks,
+            poll_extra: mix.poll_extra.into(),
             inputs,
-            seen_spent: vec![false; payments],
+            seen_spent: vec![None; payments],
+            answers: 0,
             // Not zero, so that the pages are faulted in now and not while the clock runs.
             signatures: vec![Signed { c: [1; 33], e: [1; 32], s: [1; 32] }; outputs.len()],
             spends,
@@ -123,6 +142,21 @@ impl Batch {
     /// The places of a spend's coins in `inputs` and `serials`.
     pub fn input_span(&self, spend: u32) -> Range<usize> {
         span(&self.input_starts, self.spends[spend as usize].payment)
+    }
+
+    /// The places in `serials` that a poll of a spend asks about. The spend's own come last.
+    pub fn polled_span(&self, spend: u32) -> Range<usize> {
+        let own = self.input_span(spend);
+        own.start.saturating_sub(self.poll_extra)..own.end
+    }
+
+    /// The payment that spends the coin at a place in `inputs`.
+    pub fn payment_at(&self, place: usize) -> usize {
+        self.input_starts.partition_point(|&start| start as usize <= place) - 1
+    }
+
+    pub fn locked(&self, spend: u32) -> Option<&Locked> {
+        self.locks.get(self.spends[spend as usize].payment as usize)?.as_ref()
     }
 
     /// The places of a spend's outputs in `outputs`, `exponents` and `signatures`.

@@ -1,7 +1,7 @@
 //! The checks that need a whole batch's answers, curve arithmetic, or more questions to the bank.
 
 use crate::batch::{Batch, Spend, State, Step};
-use crate::coins::{Coin, amount, encode};
+use crate::coins::{Coin, amount};
 use crate::judge::Verdict;
 use crate::keysets::Keysets;
 use crate::render::render;
@@ -22,10 +22,10 @@ pub fn check_answers(batch: &Batch, keysets: &Keysets, tally: &mut Tally) -> (Ve
         let count = |state| rivals.iter().filter(|spend| spend.state == state).count();
         let payment = rivals[0].payment;
         if count(State::Unsent) == rivals.len() {
-            coins.extend_from_slice(&batch.inputs[batch.input_span(first)]);
+            coins.extend(batch.inputs[batch.input_span(first)].iter().filter(|_| batch.locked(first).is_none()));
         } else if count(State::Cleared) > 1 {
             tally.broken("a coin was honoured for two sets of outputs");
-        } else if count(State::Cleared) + count(State::InDoubt) == 0 && batch.seen_spent[payment as usize] {
+        } else if count(State::Cleared) + count(State::InDoubt) == 0 && batch.seen_spent[payment as usize].is_some() {
             tally.broken("a coin is spent, but every spend of it was refused");
         }
         winners
@@ -59,8 +59,7 @@ pub fn check_answers(batch: &Batch, keysets: &Keysets, tally: &mut Tally) -> (Ve
 /// Asks the bank about every coin that a winner spent. Each must be spent, and by that spend if the bank says by which.
 pub fn audit(batch: &Batch, winners: &[u32], bank: &Bank, tally: &mut Tally) {
     let inputs = |spend: u32| &batch.inputs[batch.input_span(spend)];
-    let secrets = winners.iter().flat_map(|&spend| inputs(spend)).map(|coin| coin.secret);
-    let ys: Vec<_> = bank.secrets.serials(secrets).iter().map(encode).collect();
+    let ys: Vec<_> = winners.iter().flat_map(|&spend| &batch.serials[batch.input_span(spend)]).copied().collect();
     let mut states = Vec::new();
     for ys in ys.chunks(ARRAY_ITEMS_MAX) {
         match bank.client.status(&StatusRequest { ys: ys.into(), keyset: None, receipts: false }) {

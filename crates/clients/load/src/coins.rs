@@ -13,7 +13,7 @@ use tallow_curve::Backend;
 /// A coin that the generator holds.
 #[derive(Clone, Copy, Debug)]
 pub struct Coin {
-    /// See [`Secrets::text`].
+    /// See [`Secrets::text`]. It means nothing if the coin is locked.
     pub secret: u64,
     /// An index into [`Keysets`](crate::keysets::Keysets).
     pub keyset: u32,
@@ -36,6 +36,10 @@ impl Purse {
 
     pub fn take(&mut self, exponent: Exponent) -> Option<Coin> {
         self.0.get_mut(&exponent)?.pop_front()
+    }
+
+    pub fn shuffle(&mut self, random: &mut fastrand::Rng) {
+        self.0.values_mut().for_each(|coins| random.shuffle(coins.make_contiguous()));
     }
 
     /// Forgets the coins of each denomination beyond so many, since a shape may receive more of one than it spends.
@@ -73,6 +77,11 @@ impl Secrets {
         let first = self.next.fetch_add(count as u64, Ordering::Relaxed);
         (first, self.serials(first..first + count as u64).iter().map(encode).collect())
     }
+}
+
+/// The serial of each secret.
+pub fn serials_of<'a>(secrets: impl Iterator<Item = &'a [u8]>) -> Vec<Point> {
+    Backend::fastest().hash_to_curve(&secrets.collect::<Vec<_>>()).iter().map(encode).collect()
 }
 
 pub fn encode(point: &tallow_curve::Point) -> Point {

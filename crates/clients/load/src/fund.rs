@@ -2,7 +2,8 @@
 //!
 //! The proofs on these coins are not verified. Each coin is spent later, and a false one would be refused then.
 
-use crate::coins::{Coin, amount};
+use crate::coins::{Coin, amount, serials_of};
+use crate::locks::{Lock, Locked};
 use crate::session::Bank;
 use crate::shape::Exponent;
 use anyhow::{Context, Result, bail, ensure};
@@ -10,7 +11,8 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::json;
 use std::time::Duration;
-use tallow_cashu::{BlindedMessage, Code, Denomination, Hex, Proof, SwapRequest, SwapResponse, token};
+use tallow_cashu::limits::ARRAY_ITEMS_MAX;
+use tallow_cashu::{BlindedMessage, Code, Denomination, Hex, Point, Proof, SwapRequest, SwapResponse, token};
 use tallow_curve::schnorr;
 use tallow_wallet::{Client, Keyset, Outcome, Output, Swap, note, random};
 
@@ -24,9 +26,38 @@ pub enum Source {
 }
 
 impl Source {
-    /// Coins of these values, which must fit in one request.
+    /// Plain coins of these values.
     pub fn fund(&self, bank: &Bank, exponents: &[Exponent]) -> Result<Vec<Coin>> {
         let (first, points) = bank.secrets.outputs(exponents.len());
+        let coins = self.buy(bank, exponents, &points)?.into_iter().zip(first..);
+        Ok(coins.map(|(coin, secret)| Coin { secret, ..coin }).collect())
+    }
+
+    /// The locks and the coins of payments with these inputs.
+    pub fn fund_locked(&self, bank: &Bank, lock: Lock, payments: &[&[Exponent]]) -> Result<(Vec<Locked>, Vec<Coin>)> {
+        // A lock may name its keyset, so after a rotation it begins again.
+        loop {
+            let (keyset, mut chance) = (bank.keysets.active(), tallow_wallet::seeded());
+            let id = bank.keysets.get(keyset).keyset.info.id;
+            let draw = |inputs: &&[Exponent]| lock.draw(&id, inputs.iter().copied().map(amount), &mut chance);
+            let locks: Vec<_> = payments.iter().map(draw).collect();
+            let points = serials_of(locks.iter().flat_map(|it| &it.coins).map(|[secret, _]| secret.as_bytes()));
+            let coins = self.buy(bank, &payments.concat(), &points)?;
+            if coins.iter().all(|coin| coin.keyset == keyset) {
+                return Ok((locks, coins));
+            }
+        }
+    }
+
+    fn buy(&self, bank: &Bank, exponents: &[Exponent], points: &[Point]) -> Result<Vec<Coin>> {
+        let mut coins = Vec::with_capacity(points.len());
+        for (exponents, points) in exponents.chunks(ARRAY_ITEMS_MAX).zip(points.chunks(ARRAY_ITEMS_MAX)) {
+            coins.extend(self.buy_at_once(bank, exponents, points).context("cannot fund the run")?);
+        }
+        Ok(coins)
+    }
+
+    fn buy_at_once(&self, bank: &Bank, exponents: &[Exponent], points: &[Point]) -> Result<Vec<Coin>> {
         let amounts = || exponents.iter().copied().map(amount);
         let total = amounts().sum();
         let carved = match self {
@@ -35,7 +66,7 @@ impl Source {
         };
         let (keyset, reply) = bank.with_active_keyset(|keyset| {
             let id = keyset.info.id;
-            let outputs = amounts().zip(&points).map(|(amount, &b)| BlindedMessage { id, amount, b }).collect();
+            let outputs = amounts().zip(points).map(|(amount, &b)| BlindedMessage { id, amount, b }).collect();
             let inputs = match self {
                 Self::Quote(method) => return mint(&bank.client, method, keyset, total, outputs),
                 Self::Token(_) => carved.clone(),
@@ -46,8 +77,8 @@ impl Source {
             bank.client.post::<SwapResponse>("/v1/swap", &SwapRequest { inputs, outputs, sale: None })
         })?;
         ensure!(reply.signatures.len() == points.len(), "the mint signed only some of the outputs");
-        let coins = reply.signatures.iter().zip(first..).zip(exponents);
-        Ok(coins.map(|((signed, secret), &exponent)| Coin { secret, keyset, exponent, c: signed.c }).collect())
+        let coins = reply.signatures.iter().zip(exponents);
+        Ok(coins.map(|(signed, &exponent)| Coin { secret: 0, keyset, exponent, c: signed.c }).collect())
     }
 }
 

@@ -17,7 +17,8 @@ pub struct Attempt {
     pub step: Step,
     /// The outputs' keyset.
     pub keyset: u32,
-    seen_spent: bool,
+    /// How many answers its batch had had.
+    answers: u32,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -44,10 +45,11 @@ impl Batch {
                 spend.state = State::InDoubt;
             }
         }
-        Attempt { step, keyset, seen_spent: self.seen_spent[spend.payment as usize] }
+        Attempt { step, keyset, answers: self.answers }
     }
 
     pub fn judge(&mut self, attempt: &Attempt, status: u16, body: &[u8], keysets: &Keysets) -> Verdict {
+        self.answers += 1;
         if attempt.step.kind == Kind::Poll {
             return match Outcome::from_http(status, body) {
                 Outcome::Cleared(states) => self.polled(attempt, states),
@@ -70,14 +72,17 @@ impl Batch {
     }
 
     fn polled(&mut self, attempt: &Attempt, states: States) -> Verdict {
-        let payment = self.spends[attempt.step.spend as usize].payment;
-        let Some(spent) = states.about(&self.serials[self.input_span(attempt.step.spend)]) else {
+        let span = self.polled_span(attempt.step.spend);
+        let Some(states) = states.about(&self.serials[span.clone()]) else {
             return Verdict::Broken("a status poll was answered about other coins".into());
         };
-        let spent = spent.iter().all(Option::is_some);
-        self.seen_spent[payment as usize] |= spent;
-        if attempt.seen_spent && !spent {
-            return Verdict::Broken("a coin that was seen spent later read as not spent".into());
+        for (place, state) in span.zip(states) {
+            let payment = self.payment_at(place);
+            if state.is_some() {
+                self.seen_spent[payment].get_or_insert(self.answers);
+            } else if self.seen_spent[payment].is_some_and(|answer| answer <= attempt.answers) {
+                return Verdict::Broken("a coin that was seen spent later read as not spent".into());
+            }
         }
         Verdict::Consistent
     }
@@ -91,7 +96,7 @@ impl Batch {
         }
         let signed = signatures.iter().map(|signed| Signed { c: signed.c.0, e: signed.dleq.e.0, s: signed.dleq.s.0 });
         let spend = &mut self.spends[attempt.step.spend as usize];
-        self.seen_spent[spend.payment as usize] = true;
+        self.seen_spent[spend.payment as usize].get_or_insert(self.answers);
         if spend.keyset != Some(attempt.keyset) || matches!(spend.state, State::Lost | State::Refused) {
             Verdict::Broken("a spend cleared after it had been refused".into())
         } else if spend.state != State::Cleared {
@@ -120,7 +125,7 @@ impl Batch {
             Verdict::Again(refused.to_string())
         } else if refused.is(Code::AlreadySpent) {
             spend.state = State::Lost;
-            self.seen_spent[payment as usize] = true;
+            self.seen_spent[payment as usize].get_or_insert(self.answers);
             Verdict::Consistent
         } else {
             spend.state = State::Refused;

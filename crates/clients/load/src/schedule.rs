@@ -245,6 +245,24 @@ impl Schedule {
         })
     }
 
+    /// The jobs for a kept link that is free: a poll, or up to so many swaps.
+    pub fn next_few(&mut self, gateway: usize, swaps_max: usize, now: Duration) -> Option<Vec<Job>> {
+        let mut jobs = vec![self.next(Route::Kept(gateway), now)?];
+        let mut polls = Vec::new();
+        while jobs[0].step.kind != Kind::Poll
+            && jobs.len() < swaps_max
+            && let Some(job) = self.next(Route::Kept(gateway), now)
+        {
+            if job.step.kind == Kind::Poll { &mut polls } else { &mut jobs }.push(job);
+        }
+        self.put_all_back(polls);
+        Some(jobs)
+    }
+
+    pub fn put_all_back(&mut self, jobs: Vec<Job>) {
+        jobs.into_iter().rev().for_each(|job| self.put_back(job));
+    }
+
     pub fn loses_reply(&self, now: Duration) -> bool {
         self.timetable.loses_replies && self.timetable.cut.contains(&now)
     }

@@ -127,6 +127,7 @@ impl<'a> Session<'a> {
 
         let (supply, tally) = (Arc::new(Supply::default()), Mutex::new(Tally::default()));
         let build = || self.build(batch_payments, &supply);
+        self.fund_in_several_keysets(batches, batch_payments)?;
         // These threads mostly wait for the mint, unless earlier phases have left coins.
         in_parallel("building", 2 * self.threads, batches, |_| build())?;
 
@@ -164,22 +165,58 @@ impl<'a> Session<'a> {
         payments * (1.0 + mix.retries + mix.rivals + mix.hot + mix.polls)
     }
 
+    /// Buys the plain coins for so many batches, an equal share in each of `--keysets`, and shuffles them.
+    fn fund_in_several_keysets(&self, batches: usize, payments: usize) -> Result<()> {
+        let (Load { shape, keysets, patience, .. }, bank) = (self.load, &self.bank);
+        if bank.keysets.active() + 1 >= keysets.get() {
+            return Ok(());
+        }
+        let share = (1.0 - shape.lock().map_or(0.0, |(_, share)| share)) / f64::from(keysets.get());
+        for keyset in 0..keysets.get() {
+            let deadline = Instant::now() + *patience;
+            if bank.keysets.active() < keyset {
+                eprintln!("waiting for a new keyset");
+            }
+            while bank.keysets.active() < keyset {
+                ensure!(Instant::now() < deadline, "the mint has not rotated its keyset, as --keysets needs");
+                thread::sleep(WATCH_KEYSETS_EVERY);
+                bank.keysets.refresh(&bank.client)?;
+            }
+            in_parallel("funding", 2 * self.threads, (batches as f64 * share).ceil() as usize, |_| {
+                let mut random = seeded();
+                let inputs = (0..payments).map(|_| shape.draw(&mut random)).flat_map(|[inputs, _]| inputs);
+                self.source.fund(bank, &inputs.collect::<Vec<_>>()).map(|coins| self.coins.lock().put(coins))
+            })?;
+        }
+        self.coins.lock().shuffle(&mut seeded());
+        Ok(())
+    }
+
     /// Draws so many payments, and pays for them with coins in hand, or else with new ones.
     fn build(&self, payments: usize, supply: &Supply) -> Result<()> {
         let mut random = seeded();
         let sides: Vec<_> = (0..payments).map(|_| self.load.shape.draw(&mut random)).collect();
-        let wanted = || sides.iter().flat_map(|[inputs, _]| inputs).copied();
+        let (lock, share) = self.load.shape.lock().unzip();
+        let is_locked: Vec<_> = sides.iter().map(|_| share.is_some_and(|share| random.f64() < share)).collect();
+        let inputs_if =
+            |locked| sides.iter().zip(&is_locked).filter(move |it| *it.1 == locked).map(|([inputs, _], _)| &inputs[..]);
+        let fund_locked = |lock| self.source.fund_locked(&self.bank, lock, &inputs_if(true).collect::<Vec<_>>());
+        let (locks, locked_coins) = lock.map(fund_locked).transpose()?.unwrap_or_default();
+        let wanted = || inputs_if(false).flatten().copied();
         let mut purse = self.coins.lock();
         let in_hand: Vec<_> = wanted().map(|exponent| purse.take(exponent)).collect();
         drop(purse);
         let lacking = wanted().zip(&in_hand).filter(|(_, coin)| coin.is_none()).map(|(exponent, _)| exponent);
-        let mut funded = Vec::new();
-        for exponents in lacking.collect::<Vec<_>>().chunks(ARRAY_ITEMS_MAX) {
-            funded.extend(self.source.fund(&self.bank, exponents).context("cannot fund the run")?);
+        let mut funded = self.source.fund(&self.bank, &lacking.collect::<Vec<_>>())?.into_iter();
+        let plain_coins: Vec<_> = in_hand.into_iter().filter_map(|coin| coin.or_else(|| funded.next())).collect();
+        let (mut coins, mut locks) = ([plain_coins, locked_coins].map(Vec::into_iter), locks.into_iter());
+        let mut inputs = Vec::with_capacity(coins[0].len() + coins[1].len());
+        for ([side, _], &is_locked) in sides.iter().zip(&is_locked) {
+            inputs.extend(coins[usize::from(is_locked)].by_ref().take(side.len()));
         }
-        let mut funded = funded.into_iter();
-        let inputs = in_hand.into_iter().filter_map(|coin| coin.or_else(|| funded.next())).collect();
-        let batch = Batch::build(&sides, inputs, self.load.mix, &self.bank.secrets, &mut random);
+        let locks =
+            is_locked.iter().filter(|_| lock.is_some()).map(|is_locked| is_locked.then(|| locks.next())?).collect();
+        let batch = Batch::build(&sides, inputs, locks, self.load.mix, &self.bank.secrets, &mut random);
         supply.fresh.lock().push_back(batch);
         Ok(())
     }
@@ -241,7 +278,12 @@ impl<'a> Session<'a> {
                     (timetable.clone(), Wiring { first_gateway: index * wiring.connections, ..wiring.clone() });
                 scope.spawn(move || {
                     thread::sleep((start - Instant::now()).saturating_sub(CONNECT_TIME));
-                    let arrivals = Arrivals::new(load.arrivals, f64::from(phase.rate) / drivers as f64, seeded());
+                    let arrivals = Arrivals::in_groups(
+                        load.batch.unwrap_or(1),
+                        load.arrivals,
+                        f64::from(phase.rate) / drivers as f64,
+                        seeded(),
+                    );
                     let schedule = Schedule::new(timetable, Arc::clone(supply), arrivals, seeded());
                     drive(Arc::clone(&self.bank), schedule, wiring, start, tally)
                 })
@@ -292,8 +334,9 @@ impl<'a> Session<'a> {
         let kept_rate = if cuts_connections.is_some() { rate } else { peak_rate(phase) };
         let kept_share = 1.0 - load.phones.share;
         let streams = if load.http2 { load.streams.get() } else { 1 };
-        let enough =
-            ((self.requests(kept_rate) * kept_share * IN_FLIGHT_S) as usize).div_ceil(streams).max(CONNECTIONS_MIN);
+        let polls = kept_rate * load.mix.polls;
+        let requests = polls + (self.requests(kept_rate) - polls) / f64::from(load.batch.unwrap_or(1));
+        let enough = ((requests * kept_share * IN_FLIGHT_S) as usize).div_ceil(streams).max(CONNECTIONS_MIN);
         let gateways = self.bank.gateways.len();
         let enough = enough.clamp(gateways, gateways * CONNECTIONS_PER_GATEWAY_MAX).min(files);
         let connections = if kept_share > 0.0 { load.connections.map_or(enough, usize::from) } else { 0 };
@@ -321,6 +364,7 @@ impl<'a> Session<'a> {
             connections: connections.div_ceil(drivers),
             timeout: load.timeout,
             hedge_after: load.hedge_after,
+            batch: load.batch.map(usize::from),
             cut: if cuts_connections.is_some() { cut } else { Duration::ZERO..Duration::ZERO },
             storm_at_once: storm_at_once.div_ceil(drivers),
             storm_later: (storm_connections - storm_at_once).div_ceil(drivers),

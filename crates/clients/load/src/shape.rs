@@ -1,5 +1,6 @@
 //! The sizes of payments, and the coins on each side of one.
 
+use crate::locks::Lock;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -17,6 +18,12 @@ pub(crate) enum Shape {
     SevenSix,
     /// From 1 to 40 coins on each side, mostly few, of twenty denominations.
     Mixed,
+    /// Five in and five out, locked to the invoice's key with a refund key, naming a sale.
+    Invoice,
+    /// Five in and five out, locked as stock wallets do, to the lasting keys of a few very busy payees and many others.
+    Locked,
+    /// Half wallet and half invoice, with five status polls for each unless --polls says otherwise.
+    Peak,
 }
 
 /// A coin's value, as a power of two.
@@ -27,7 +34,7 @@ impl Shape {
     pub fn denominations(self) -> usize {
         match self {
             Self::OneCoin => 1,
-            Self::Wallet => 5,
+            Self::Wallet | Self::Invoice | Self::Locked | Self::Peak => 5,
             Self::SevenSix => 11,
             Self::Mixed => 20,
         }
@@ -37,9 +44,19 @@ impl Shape {
     pub fn width(self) -> usize {
         match self {
             Self::OneCoin => 1,
-            Self::Wallet => 5,
+            Self::Wallet | Self::Invoice | Self::Locked | Self::Peak => 5,
             Self::SevenSix => 7,
             Self::Mixed => 11,
+        }
+    }
+
+    /// How its payments' coins are locked, and what share of the payments that holds for.
+    pub fn lock(self) -> Option<(Lock, f64)> {
+        match self {
+            Self::OneCoin | Self::Wallet | Self::SevenSix | Self::Mixed => None,
+            Self::Invoice => Some((Lock::Invoice, 1.0)),
+            Self::Locked => Some((Lock::Stock, 1.0)),
+            Self::Peak => Some((Lock::Invoice, 0.5)),
         }
     }
 
@@ -47,7 +64,9 @@ impl Shape {
     pub fn draw(self, random: &mut fastrand::Rng) -> [Vec<Exponent>; 2] {
         let top = self.denominations() as Exponent;
         match self {
-            Self::OneCoin | Self::Wallet => [(0..top).collect(), (0..top).collect()],
+            Self::OneCoin | Self::Wallet | Self::Invoice | Self::Locked | Self::Peak => {
+                [(0..top).collect(), (0..top).collect()]
+            }
             Self::SevenSix => {
                 let outputs = random.choose_multiple(1..top, 6);
                 [split(outputs.clone(), 7, random), outputs]
@@ -80,6 +99,9 @@ impl fmt::Display for Shape {
         f.write_str(match self {
             Self::OneCoin => "1 in and 1 out",
             Self::Wallet => "5 in and 5 out",
+            Self::Invoice => "invoices of 5 in and 5 out",
+            Self::Locked => "5 locked in and 5 out",
+            Self::Peak => "5 in and 5 out, half of them invoices",
             Self::SevenSix => "7 in and 6 out",
             Self::Mixed => "1 to 40 in and out",
         })

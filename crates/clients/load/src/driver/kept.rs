@@ -2,7 +2,7 @@
 
 use super::{Driver, flatten};
 use crate::judge::Verdict;
-use crate::schedule::{Job, Route};
+use crate::schedule::Job;
 use crate::tally::Count;
 use crate::transport::Link;
 use futures_util::future::join_all;
@@ -87,40 +87,44 @@ impl Driver {
     async fn serve(&self, mut link: Link, connection: &Connection) {
         let mut body = Vec::new();
         while connection.ended.get().is_none() {
-            let Some(mut job) = self.next_job(&mut link, connection.gateway).await else { return };
+            let Some(mut jobs) = self.next_jobs(&mut link, connection.gateway).await else { return };
             let began = Instant::now();
             if connection.ended.get().is_some() || connection.until.is_some_and(|until| began >= until) {
-                return self.schedule.borrow_mut().put_back(job);
+                return self.schedule.borrow_mut().put_all_back(jobs);
             }
-            self.schedule.borrow_mut().sent(&mut job, connection.gateway, began - self.start);
+            jobs.iter_mut()
+                .for_each(|job| self.schedule.borrow_mut().sent(job, connection.gateway, began - self.start));
             let deadline = self.deadline(began, connection.until);
-            let verdict = match self.exchange(&mut job, &mut link, deadline, &mut body).await {
-                Ok((verdict, is_closing)) => {
+            let verdicts = match self.exchange(&mut jobs, &mut link, deadline, &mut body).await {
+                Ok((verdicts, is_closing)) => {
                     if is_closing || connection.leave_at.is_some_and(|time| began >= time) || self.make_way() {
                         connection.ended.set(Some(End::Closed));
                     }
-                    verdict
+                    verdicts
                 }
                 Err(error) => {
                     connection.ended.set(Some(End::Failed));
-                    Verdict::Again(error.to_string())
+                    jobs.iter().map(|_| Verdict::Again(error.to_string())).collect()
                 }
             };
-            self.schedule.borrow_mut().answered(job, verdict, self.now());
+            let now = self.now();
+            jobs.into_iter()
+                .zip(verdicts)
+                .for_each(|(job, verdict)| self.schedule.borrow_mut().answered(job, verdict, now));
         }
     }
 
     /// `None` once the wallets are cut off, or the gateway has closed the link. Like any HTTP client's pool, it does
     /// not offer a request a connection that it knows to be dead.
-    async fn next_job(&self, link: &mut Link, gateway: usize) -> Option<Job> {
-        if let Some(job) = self.schedule.borrow_mut().next(Route::Kept(gateway), self.now()) {
-            return Some(job);
+    async fn next_jobs(&self, link: &mut Link, gateway: usize) -> Option<Vec<Job>> {
+        if let Some(jobs) = self.schedule.borrow_mut().next_few(gateway, self.wiring.batch.unwrap_or(1), self.now()) {
+            return Some(jobs);
         }
         let (sender, receiver) = oneshot::channel();
         self.add_idle(gateway, sender);
         tokio::select! {
             biased;
-            job = receiver => job.ok(),
+            jobs = receiver => jobs.ok(),
             () = link.closed() => None,
         }
     }

@@ -6,10 +6,11 @@ mod phones;
 use crate::args::Phones;
 use crate::judge::Verdict;
 use crate::meter::CpuMeter;
+use crate::parcel;
 use crate::render::render;
-use crate::schedule::{Job, Route, Schedule};
+use crate::schedule::{Job, Schedule};
 use crate::session::Bank;
-use crate::tally::Tally;
+use crate::tally::{Kind, Tally};
 use crate::timer::Timer;
 use crate::transport::Link;
 use parking_lot::Mutex;
@@ -36,6 +37,8 @@ pub struct Wiring {
     pub connections: usize,
     pub timeout: Duration,
     pub hedge_after: Duration,
+    /// If swaps go to `/v1/swaps`, the most in one request.
+    pub batch: Option<usize>,
     /// When wallets are cut off. Empty unless there is a storm.
     pub cut: Range<Duration>,
     /// Connections that arrive together when the cut heals.
@@ -53,7 +56,7 @@ struct Driver {
     start: Instant,
     schedule: RefCell<Schedule>,
     /// Free kept links with their gateways, in random order.
-    idle: RefCell<VecDeque<(usize, oneshot::Sender<Job>)>>,
+    idle: RefCell<VecDeque<(usize, oneshot::Sender<Vec<Job>>)>>,
     random: RefCell<fastrand::Rng>,
     storm_later: Cell<usize>,
     phones: RefCell<phones::Crowd>,
@@ -124,32 +127,51 @@ impl Driver {
         (!cut.is_empty() && self.now() < cut.end).then(|| self.start + cut.start)
     }
 
-    /// Sends a job's request on `link` and judges the reply. Also says whether the gateway will close the link.
+    /// Sends the jobs' request on `link` and judges the reply for each. Also says whether the gateway will close the link.
     async fn exchange(
         &self,
-        job: &mut Job,
+        jobs: &mut [Job],
         link: &mut Link,
         deadline: Instant,
         body: &mut Vec<u8>,
-    ) -> io::Result<(Verdict, bool)> {
+    ) -> io::Result<(Vec<Verdict>, bool)> {
         let Bank { secrets, keysets, gateways, .. } = &*self.bank;
-        let attempt = job.batch.borrow_mut().begin(job.step, keysets.active());
-        let path = render(&job.batch.borrow(), &attempt, secrets, keysets, body);
+        let attempts: Vec<_> =
+            jobs.iter().map(|job| job.batch.borrow_mut().begin(job.step, keysets.active())).collect();
+        let write =
+            |index: usize, body: &mut _| render(&jobs[index].batch.borrow(), &attempts[index], secrets, keysets, body);
+        let is_parcel = self.wiring.batch.is_some() && jobs[0].step.kind != Kind::Poll;
+        body.clear();
+        let path = if is_parcel {
+            parcel::pack(jobs.len(), body, |index, body| _ = write(index, body))
+        } else {
+            write(0, body)
+        };
         let head = {
-            let mut reply = pin!(link.post(&gateways[job.gateway], path, body));
+            let mut reply = pin!(link.post(&gateways[jobs[0].gateway], path, body));
             let (sent_at, mut waited) = (Instant::now(), self.wiring.hedge_after);
             loop {
                 match timeout_at(deadline.min(sent_at + waited), &mut reply).await {
-                    Err(_) if sent_at + waited < deadline => self.schedule.borrow_mut().hedge(job, self.now()),
+                    Err(_) if sent_at + waited < deadline => {
+                        jobs.iter_mut().for_each(|job| self.schedule.borrow_mut().hedge(job, self.now()))
+                    }
                     timed => break flatten(timed)?,
                 }
                 waited += (waited / 10).max(TICK_MAX);
             }
         };
+        let again = |reason: &str| Ok((jobs.iter().map(|_| Verdict::Again(reason.into())).collect(), head.closing));
         if self.schedule.borrow().loses_reply(self.now()) {
-            return Ok((Verdict::Again("the storm lost the reply".into()), head.closing));
+            return again("the storm lost the reply");
         }
-        Ok((job.batch.borrow_mut().judge(&attempt, head.status, body, keysets), head.closing))
+        let results = if is_parcel { parcel::unpack(body) } else { Some(vec![(head.status, &body[..])]) };
+        let Some(results) = results.filter(|results| results.len() == jobs.len()) else {
+            return again(&format!("a batch got HTTP {}, without a result for each swap", head.status));
+        };
+        let verdicts = jobs.iter().zip(&attempts).zip(results);
+        let verdicts = verdicts
+            .map(|((job, attempt), (status, body))| job.batch.borrow_mut().judge(attempt, status, body, keysets));
+        Ok((verdicts.collect(), head.closing))
     }
 
     /// Gives the jobs of kept connections to the links that are free.
@@ -157,8 +179,8 @@ impl Driver {
         let (mut schedule, count) = (self.schedule.borrow_mut(), self.idle.borrow().len());
         for _ in 0..count {
             let Some((gateway, link)) = self.idle.borrow_mut().pop_front() else { break };
-            match schedule.next(Route::Kept(gateway), now) {
-                Some(job) => link.send(job).unwrap_or_else(|job| schedule.put_back(job)),
+            match schedule.next_few(gateway, self.wiring.batch.unwrap_or(1), now) {
+                Some(jobs) => link.send(jobs).unwrap_or_else(|jobs| schedule.put_all_back(jobs)),
                 None if schedule.passes_over(gateway, now) => self.add_idle(gateway, link),
                 None => return self.idle.borrow_mut().push_front((gateway, link)),
             }
@@ -167,7 +189,7 @@ impl Driver {
 
     /// Links come free in runs, such as all the streams of a connection. Kept in that order, they would send the whole
     /// load to one gateway after another.
-    fn add_idle(&self, gateway: usize, link: oneshot::Sender<Job>) {
+    fn add_idle(&self, gateway: usize, link: oneshot::Sender<Vec<Job>>) {
         let mut idle = self.idle.borrow_mut();
         idle.push_back((gateway, link));
         let last = idle.len() - 1;

@@ -1,0 +1,155 @@
+"""Measures the ceiling of a bank, its best rate within 50 ms, and its processor time for each payment by role.
+
+Programs take turns, and each run has a new bank on the same cores. Every proof is checked. Linux only.
+"""
+
+import argparse
+import json
+import os
+import re
+import shlex
+import statistics
+import subprocess
+import tempfile
+import time
+from collections import defaultdict
+from pathlib import Path
+from typing import NamedTuple
+
+from banks import dev_bank
+
+PROGRESS = re.compile(r"\s*\d+ s\s+sent\s+\d+\s+cleared\s+(\d+)")
+ROLES = ("curve", "signer", "gateway", "store", "sequencer")
+P99_MS_MAX = 50
+# A bank that clears less than this share of what is offered is at its ceiling.
+SATURATED = 0.93
+
+
+class Run(NamedTuple):
+    cleared: float
+    p99_ms: float
+    # Microseconds for each payment, by role. The signers' computing threads count as "curve".
+    cpu: dict[str, float]
+    # The share of a core that the generator's busiest thread used.
+    busiest: float
+
+
+def cpu_used(roles: dict[int, str]) -> dict[str, float]:
+    """Microseconds so far by role, kernel included, and the time."""
+    used: defaultdict[str, float] = defaultdict(float, time=time.monotonic())
+    for pid, role in roles.items():
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            try:
+                name, stat = (thread / "comm").read_text().strip(), (thread / "schedstat").read_text()
+            except OSError:
+                continue
+            is_curve = role == "signer" and name in ("compute", "background")
+            used["curve" if is_curve else role] += int(stat.split()[0]) / 1000
+    return used
+
+
+def run(program: str, traffic: str, rate: float, args: argparse.Namespace) -> Run:
+    with tempfile.TemporaryDirectory(dir=args.scratch) as name:
+        folder = Path(name)
+        bank = ["taskset", "-c", args.bank_cores, program, "dev", *shlex.split(args.dev)]
+        with dev_bank(bank, folder, tls=False):
+            roles = {node["pid"]: node["role"] for node in json.loads((folder / "cluster.json").read_text())["nodes"]}
+            load = ["taskset", "-c", args.load_cores, args.generator, "load", "run", f"--dir={folder}", "--audit=0.05"]
+            load += [f"--rate={rate:.0f}", f"--duration={args.seconds}s", f"--json={folder}/report.json"]
+            lines, seconds, profiler = [], [], None
+            with subprocess.Popen(
+                load + shlex.split(traffic), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+            ) as generator:
+                for line in generator.stdout or []:
+                    lines.append(line)
+                    if line.startswith("waiting for a new keyset"):
+                        subprocess.run([program, "rotate", "seed", f"--dir={folder}"], check=True, capture_output=True)
+                    elif (progress := PROGRESS.match(line)) and len(seconds) < args.seconds - 1:
+                        seconds.append((int(progress[1]), cpu_used(roles)))
+                        if args.perf and not profiler:
+                            record = f"perf record -q -F 2000 -p {','.join(map(str, roles))} -o"
+                            profiler = subprocess.Popen([*record.split(), args.perf, "sleep", "2"])
+            if profiler:
+                profiler.wait()
+            if generator.returncode:
+                raise SystemExit("the load failed:\n" + "".join(lines[-20:]))
+            report = json.loads((folder / "report.json").read_text())
+    cleared = statistics.mean(count for count, _ in seconds[1:])
+    first, last = seconds[0][1], seconds[-1][1]
+    cpu = {role: (last[role] - first[role]) / max(1, cleared * (last["time"] - first["time"])) for role in ROLES}
+    return Run(cleared, report["p99_ms"], cpu, report["tally"]["busiest"])
+
+
+def ceiling(program: str, traffic: str, offered: float, args: argparse.Namespace) -> Run:
+    while (result := run(program, traffic, offered, args)).cleared > SATURATED * offered:
+        offered *= 1.8
+    return result
+
+
+def best_within(program: str, traffic: str, top: float, args: argparse.Namespace) -> float:
+    """Bisects between half of the ceiling and all of it. Gives zero if no try passed."""
+    low, high, best = top / 2, top, 0.0
+    for _ in range(args.tries):
+        rate = (low + high) / 2
+        if run(program, traffic, rate, args).p99_ms <= P99_MS_MAX:
+            low = best = rate
+        else:
+            high = rate
+    return best
+
+
+def describe(runs: list[Run], within: list[float]) -> str:
+    """Medians, with the worst rate in brackets."""
+
+    def rates(values: list[float]) -> str:
+        return f"{statistics.median(values) / 1000:.1f}k" + (f" ({min(values) / 1000:.1f})" if len(values) > 1 else "")
+
+    cpu = {role: statistics.median(it.cpu[role] for it in runs) for role in ROLES}
+    return (
+        f"{rates([it.cleared for it in runs])}"
+        + (f" within {rates(within)}" if within else f" p99 {statistics.median(it.p99_ms for it in runs):.0f}")
+        + f" us {sum(cpu.values()):.1f}: "
+        + " ".join(f"{role[:4]} {used:.1f}" for role, used in cpu.items())
+        + f" gen {max(it.busiest for it in runs):.0%}"
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("programs", nargs="+", metavar="[NAME=]PROGRAM", help="a build of tallow")
+    parser.add_argument("--traffic", action="append", metavar="FLAGS", help="flags of `tallow load run`; may repeat")
+    parser.add_argument("--generator", help="the program that makes the load (default: the last)")
+    parser.add_argument("--dev", default="", metavar="FLAGS", help="flags of `tallow dev`")
+    parser.add_argument("--rate", type=float, help="hold this rate, in place of finding the ceiling")
+    parser.add_argument("--first-rate", type=float, default=40_000, help="where the search for a ceiling begins")
+    parser.add_argument("--within", action="store_true", help="also find the best rate whose p99 is within 50 ms")
+    parser.add_argument("--tries", type=int, default=3, help="runs in that search")
+    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--seconds", type=int, default=5, help="the length of a run, at least 3")
+    parser.add_argument("--bank-cores", default="0-7")
+    parser.add_argument("--load-cores", default=f"8-{(os.cpu_count() or 9) - 1}")
+    parser.add_argument("--scratch", help="where the banks' folders go, which should be a real disk")
+    parser.add_argument("--perf", metavar="FILE", help="write a profile of two seconds of the last run")
+    args = parser.parse_args()
+    if args.seconds < 3:
+        parser.error("--seconds must be at least 3")
+    programs = {text.split("=")[0]: text.split("=")[-1] for text in args.programs}
+    args.generator = args.generator or list(programs.values())[-1]
+    cases = [(traffic, name) for traffic in args.traffic or [""] for name in programs]
+    results: dict[tuple[str, str], tuple[list[Run], list[float]]] = {case: ([], []) for case in cases}
+    for _ in range(args.rounds):
+        for (traffic, name), (runs, within) in results.items():
+            if args.rate:
+                runs.append(run(programs[name], traffic, args.rate, args))
+            else:
+                runs.append(ceiling(programs[name], traffic, 1.3 * runs[-1].cleared if runs else args.first_rate, args))
+            if args.within:
+                within.append(best_within(programs[name], traffic, runs[-1].cleared, args))
+            print(name, traffic, describe(runs[-1:], within[-1:]), flush=True)
+    print("Medians, with IFMA:" if "avx512ifma" in Path("/proc/cpuinfo").read_text() else "Medians, without IFMA:")
+    for (traffic, name), (runs, within) in results.items():
+        print(name, traffic, describe(runs, within))
+
+
+if __name__ == "__main__":
+    main()
