@@ -97,17 +97,43 @@ paths:
         required: true
         content:
           application/json:
-            schema:
-              type: object
-              required: [inputs, outputs]
-              properties:
-                inputs: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/Input" } }
-                outputs: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/Output" } }
-                sale: { $ref: "#/components/schemas/Hex32", description: Only one swap with this value is ever made. Others get 90002. }
-                more_sales: { type: array, maxItems: 3, items: { $ref: "#/components/schemas/Hex32" }, description: More names like `sale`. The swap uses all or none. }
-                sale_expiry: { $ref: "#/components/schemas/SaleExpiry" }
+            schema: { $ref: "#/components/schemas/Swap" }
       responses:
         "200": { $ref: "#/components/responses/Signed" }
+        "400": { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unknown" }
+
+  /v1/swaps:
+    post:
+      operationId: swaps
+      summary: Make many independent swaps.
+      description: Each result is what `/v1/swap` would give that swap. A 400 for the whole batch says nothing of any swap.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [swaps]
+              properties:
+                swaps: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/Swap" } }
+      responses:
+        "200":
+          description: A result for each swap, in order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results]
+                properties:
+                  results:
+                    type: array
+                    items:
+                      type: object
+                      required: [status, body]
+                      properties:
+                        status: { type: integer, enum: [200, 400, 503] }
+                        body: { description: The body of the response of `/v1/swap` with that status. }
         "400": { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Unknown" }
 
@@ -694,6 +720,15 @@ components:
               opens_at: { type: integer, description: "With `locktime`, the Unix time at which every lock is open." }
 
   schemas:
+    Swap:
+      type: object
+      required: [inputs, outputs]
+      properties:
+        inputs: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/Input" } }
+        outputs: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/Output" } }
+        sale: { $ref: "#/components/schemas/Hex32", description: Only one swap with this value is ever made. Others get 90002. }
+        more_sales: { type: array, maxItems: 3, items: { $ref: "#/components/schemas/Hex32" }, description: More names like `sale`. The swap uses all or none. }
+        sale_expiry: { $ref: "#/components/schemas/SaleExpiry" }
     SaleExpiry:
       type: integer
       minimum: 0

@@ -84,6 +84,10 @@ fn the_bank_does_what_its_description_says() {
     let signed: SwapResponse = serde_json::from_value(api.post("/v1/swap", json!(issue.request()))).unwrap();
     let coins = issue.finish(&keyset, &signed.signatures).unwrap();
     api.call("/v1/swap", "", Some(json!(Swap::exchange(&coins, id, 4, random).request())), 400);
+    let batch =
+        api.post("/v1/swaps", json!({ "swaps": [issue.request(), Swap::exchange(&coins, id, 4, random).request()] }));
+    assert_eq!(batch["results"][0], json!({ "status": 200, "body": signed }));
+    assert_eq!(batch["results"][1]["status"], 400);
     let restored = api.post("/v1/restore", json!({ "outputs": issue.request().outputs }));
     assert_eq!(restored["signatures"], json!(signed.signatures));
 

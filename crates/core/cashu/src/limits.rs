@@ -4,6 +4,8 @@
 pub const BODY_BYTES_MAX: usize = 4 << 20;
 /// Inputs, outputs or serials in one request.
 pub const ARRAY_ITEMS_MAX: usize = 1000;
+/// Swaps in one batch.
+pub const BATCH_SWAPS_MAX: usize = ARRAY_ITEMS_MAX;
 /// Names of sales on one swap.
 pub const SALE_NAMES_MAX: usize = 4;
 /// Bytes in a coin's secret.

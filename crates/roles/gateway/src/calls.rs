@@ -4,6 +4,7 @@
 //! reason a client that joins a spend late shares only its success. After any other outcome the spend is run again, since
 //! it may have committed elsewhere, with a better witness, after it was judged and before that client came.
 
+use crate::batches::Part;
 use crate::screen::Fingerprint;
 use crate::{Caller, Ticket};
 use smallvec::SmallVec;
@@ -16,10 +17,13 @@ use tallow_protocol::message::operation::{Operation, RequestId};
 const WAITERS_MAX: usize = 64;
 
 /// A client that waits.
+#[derive(Clone, Copy)]
 pub(crate) struct Waiter {
     pub(crate) ticket: Ticket,
     pub(crate) caller: Caller,
     pub(crate) since: Duration,
+    /// Present if the response goes into a batch's.
+    pub(crate) part: Option<Part>,
 }
 
 /// An operation, and what is needed to answer its clients.

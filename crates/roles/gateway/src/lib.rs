@@ -9,6 +9,7 @@
 //! refusals are of requests that cannot be read, and whatever else goes wrong is a 503.
 
 mod api;
+mod batches;
 mod calls;
 mod credit;
 mod dispatch;

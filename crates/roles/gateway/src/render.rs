@@ -2,6 +2,7 @@
 
 use crate::Response;
 use serde::Serialize;
+use std::io::Write;
 use tallow_cashu::treasury::{Answer, Attested};
 use tallow_cashu::{Code, Digest, KeysetId, Point, Receipt, Spent};
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
@@ -39,6 +40,20 @@ pub(crate) fn outcome(operation: &Operation, outcome: Outcome, spelling: Option<
         },
         _ => Doubt::Unavailable.into(),
     }
+}
+
+/// The response to a batch, from those to its swaps.
+pub(crate) fn batch(responses: &[Response]) -> Response {
+    let mut body = Vec::with_capacity(16 + responses.iter().map(|it| it.body.len() + 24).sum::<usize>());
+    body.extend_from_slice(br#"{"results":["#);
+    for (index, response) in responses.iter().enumerate() {
+        let comma = if index > 0 { "," } else { "" };
+        write!(body, r#"{comma}{{"status":{},"body":"#, response.status).expect("a vector takes any write");
+        body.extend_from_slice(&response.body);
+        body.push(b'}');
+    }
+    body.extend_from_slice(b"]}");
+    Response::new(200, body)
 }
 
 /// The state of one coin (NUT-07).

@@ -14,12 +14,15 @@ pub(crate) enum Route {
     Call(fn(&[u8]) -> Result<Parsed, Refusal>),
     /// It is an operation for a signer, which the path spells out.
     Query(Parsed),
+    /// It is a batch of swaps.
+    Batch,
 }
 
 /// Finds the route of a request.
 pub(crate) fn route(method: &str, path: &str) -> Result<Route, Response> {
     let (allowed, route) = match path {
         "/v1/swap" => ("POST", Route::Call(parse::swap)),
+        "/v1/swaps" => ("POST", Route::Batch),
         "/v1/checkstate" => ("POST", Route::Call(parse::status)),
         "/v1/restore" => ("POST", Route::Call(parse::restore)),
         "/v1/sales" => ("POST", Route::Call(parse::sales)),

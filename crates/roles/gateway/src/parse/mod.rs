@@ -54,6 +54,17 @@ pub(crate) fn swap(body: &[u8]) -> Result<Parsed, Refusal> {
     Ok(Operation::Swap(SwapRequest { inputs, outputs: outputs.outputs()?, sale }).into())
 }
 
+/// Splits the body of `POST /v1/swaps` into those of its swaps, each of which may yet be malformed.
+pub(crate) fn batch(body: &[u8]) -> Result<Vec<&[u8]>, Refusal> {
+    #[derive(serde::Deserialize)]
+    #[serde(bound = "'de: 'a", expecting = "an object with swaps")]
+    struct Body<'a> {
+        swaps: Items<&'a serde_json::value::RawValue>,
+    }
+
+    json::<Body>(body)?.swaps.convert(Code::TooManyInputs, "swaps", |swap| Ok(swap.get().as_bytes()))
+}
+
 /// Reads the body of `POST /v1/restore`, whose amounts are dummies.
 pub(crate) fn restore(body: &[u8]) -> Result<Parsed, Refusal> {
     #[derive(serde::Deserialize)]

@@ -2,6 +2,7 @@
 
 mod admission;
 mod api;
+mod batches;
 mod borrowed_keysets;
 mod failover;
 mod final_answers;

@@ -1,0 +1,61 @@
+//! `POST /v1/swaps`.
+
+use crate::rig::{FORGED, Rig, body, payment, point, swap};
+use serde_json::{Value, json};
+use tallow_cashu::limits::BATCH_SWAPS_MAX;
+use tallow_gateway::{Answer, Response};
+
+fn batch(swaps: &[String]) -> String {
+    format!(r#"{{"swaps": [{}]}}"#, swaps.join(" , "))
+}
+
+fn statuses(response: &Response) -> Vec<Value> {
+    body(response)["results"].as_array().expect("a batch's response").iter().map(|it| it["status"].clone()).collect()
+}
+
+proptest::proptest! {
+    #[test]
+    fn each_swap_of_a_batch_gets_what_it_would_alone(kinds in proptest::collection::vec((0..7, 0..4u64), 0..12)) {
+        let text = |&(kind, n): &(i32, u64)| match kind {
+            0 => swap(n, 1, FORGED),
+            1 => "[1, {}]".into(),
+            2 => payment(n).replace("outputs", "inputs"),
+            3 => swap(n, 70, point(0)),
+            _ => payment(n),
+        };
+        let (mut rig, swaps) = (Rig::new(), kinds.iter().map(text).collect::<Vec<_>>());
+        let together = rig.post("/v1/swaps", batch(&swaps));
+        let alone = swaps.iter().map(|swap| rig.post("/v1/swap", swap));
+        let results: Vec<_> = alone.map(|it| json!({ "status": it.status, "body": body(&it) })).collect();
+        assert_eq!((together.status, body(&together)), (200, json!({ "results": results })));
+    }
+}
+
+#[test]
+fn a_batch_that_is_too_long_or_unreadable_starts_nothing() {
+    let (mut rig, swaps) = (Rig::new(), (0..=BATCH_SWAPS_MAX as u64).map(payment).collect::<Vec<_>>());
+    for text in [batch(&swaps), batch(&swaps[..2]).replace("]}]}", "]}"), payment(1)] {
+        assert!(matches!(rig.post_from(0, "/v1/swaps", text), Answer::Now(Response { status: 400, .. })));
+    }
+    rig.run(10);
+    assert!(rig.signers.iter().all(|signer| signer.started.is_empty()));
+    assert_eq!(statuses(&rig.post("/v1/swaps", batch(&swaps[1..]))), [200; BATCH_SWAPS_MAX]);
+}
+
+#[test]
+fn a_batch_whose_client_has_gone_is_dropped_but_for_swaps_that_others_await() {
+    let mut rig = Rig::new();
+    let ticket = rig.start("/v1/swaps", batch(&[1, 2, 3].map(payment)));
+    let other = rig.start("/v1/swap", payment(2));
+    rig.cancel(ticket);
+    rig.run(50);
+    assert_eq!(rig.responses.iter().map(|(ticket, (_, it))| (*ticket, it.status)).collect::<Vec<_>>(), [(other, 200)]);
+    assert_eq!(rig.signers.iter().map(|signer| signer.started.len()).sum::<usize>(), 1);
+}
+
+#[test]
+fn a_swap_without_an_outcome_gets_a_503_beside_those_that_have_one() {
+    let mut rig = Rig::new();
+    rig.signers.iter_mut().for_each(|signer| signer.silent = true);
+    assert_eq!(statuses(&rig.post("/v1/swaps", batch(&[payment(1), "7".into(), payment(2)]))), [503, 400, 503]);
+}
