@@ -56,7 +56,8 @@ def run(program: str, traffic: str, rate: float, args: argparse.Namespace) -> Ru
             roles = {node["pid"]: node["role"] for node in json.loads((folder / "cluster.json").read_text())["nodes"]}
             load = ["taskset", "-c", args.load_cores, args.generator, "load", "run", f"--dir={folder}", "--audit=0.05"]
             load += [f"--rate={rate:.0f}", f"--duration={args.seconds}s", f"--json={folder}/report.json"]
-            lines, seconds, profiler = [], [], None
+            seconds: list[tuple[int, dict[str, float]]] = []
+            lines, profiler = [], None
             with subprocess.Popen(
                 load + shlex.split(traffic), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
             ) as generator:
