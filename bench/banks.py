@@ -55,6 +55,16 @@ def running(command: list[str], is_ready: Callable[[], bool], env: dict[str, str
             process.terminate()
 
 
+def wait_until_ready(load: subprocess.Popen[str]) -> None:
+    """Waits until a `tallow load --wait` has built its requests."""
+    assert load.stdout is not None
+    said = ""
+    while (line := load.stdout.readline()) != "ready\n":
+        said += line
+        if not line:
+            raise RuntimeError(said.strip())
+
+
 @contextlib.contextmanager
 def dev_bank(
     command: list[str], folder: Path, tls: bool, port: int = 0, proxy: str | None = None, key: str = "p256"

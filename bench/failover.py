@@ -13,7 +13,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from rig import BUILD_RATE_HELP, Bank, Load, new_bank, preparation, sleep_until, slow_disks
+from rig import Bank, Load, new_bank, sleep_until, slow_disks
 
 ORDINARY_SECONDS = 8
 PAUSES = 3
@@ -42,9 +42,10 @@ def paused(pid: int) -> Iterator[None]:
 
 def measure(args: argparse.Namespace, bank: Bank) -> str:
     seconds = 1 + ORDINARY_SECONDS + len(ROLES) * (2 * PAUSES + SLOW_SECONDS + 1) + SLOW_SECONDS + 1
-    start = int(time.time()) + preparation(args, seconds * args.rate)
     flags = ["--polls=0.2", "--http2", "--connections=24", "--streams=1024"]
-    load = Load(args.load, bank, start, seconds, args.rate, *flags)
+    load = Load(args.load, bank, seconds, args.rate, *flags)
+    load.wait()
+    start = load.start()
     sleep_until(start + 1)
     before, at = usage(bank), start + 1 + ORDINARY_SECONDS
     sleep_until(at)
@@ -93,7 +94,6 @@ def main() -> None:
     parser.add_argument("--load", help="the binary that makes the load [default: the first]")
     parser.add_argument("--rate", type=int, default=6000, help="wallet-shaped payments a second")
     parser.add_argument("--runs", type=int, default=3)
-    parser.add_argument("--build-rate", type=int, default=15_000, help=BUILD_RATE_HELP)
     args = parser.parse_args()
     args.load = args.load or args.tallow[0]
     for tallow in args.tallow * args.runs:

@@ -15,7 +15,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from banks import dev_bank
+from banks import dev_bank, wait_until_ready
 
 Report = dict[str, Any]
 # The load generator keeps this many descriptors back, and a few for each thread.
@@ -75,12 +75,7 @@ class Load:
 def begin(*loads: Load) -> int:
     """Starts the generators together once all have their coins, and returns when their timed phase begins."""
     for load in loads:
-        assert load.process.stdout is not None
-        said = ""
-        while (line := load.process.stdout.readline()) != "ready\n":
-            said += line
-            if not line:
-                raise RuntimeError(said.strip())
+        wait_until_ready(load.process)
     start = int(time.time()) + 2
     for load in loads:
         print(start, file=load.process.stdin, flush=True)

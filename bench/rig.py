@@ -1,6 +1,5 @@
 """A bank on five cores, and load generators on the rest, for the benchmarks that slow its parts down."""
 
-import argparse
 import contextlib
 import json
 import os
@@ -14,7 +13,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-BUILD_RATE_HELP = "payments that the loads can surely fund and build in a second; lower it if they start late"
+from banks import wait_until_ready
+
+# A generator opens its connections in the second before it starts.
+START_SECONDS = 3
 SWAPS_CLEARED = re.compile(r'^tallow_gateway_responses_total\{(?=.*"swap")(?=.*"200").*\} (\S+)$', re.MULTILINE)
 
 
@@ -75,15 +77,26 @@ def slow_disks(bank: Bank, nodes: list[dict[str, Any]], bytes_per_second: int, s
 
 
 class Load:
-    """One run of the load generator, on the cores that the bank does not use."""
+    """One run of the load generator, on the cores that the bank does not use. It prepares, and waits to be started."""
 
-    def __init__(self, tallow: str, bank: Bank, start_at: int, seconds: int, rate: float, *flags: str) -> None:
-        self.start_at = start_at
-        self.report = bank.folder / f"load-{start_at}-{seconds}.json"
+    def __init__(self, tallow: str, bank: Bank, seconds: int, rate: float, *flags: str) -> None:
+        self.start_at = 0
+        self.report = bank.folder / f"load-{time.time_ns()}.json"
         command = ["taskset", "-c", ",".join(map(str, bank.cores[5:])), tallow, "load", "run", f"--dir={bank.folder}"]
         command += ["--shape=wallet", "--audit=0.01", "--hedge-after=1h", f"--json={self.report}"]
-        command += [f"--rate={rate:.0f}", f"--duration={seconds}s", f"--start-at={start_at}", *flags]
-        self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        command += [f"--rate={rate:.0f}", f"--duration={seconds}s", "--wait", *flags]
+        pipe = subprocess.PIPE
+        self.process = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=subprocess.STDOUT, text=True)
+
+    def wait(self) -> None:
+        """Waits until it has prepared."""
+        wait_until_ready(self.process)
+
+    def start(self, at: int | None = None) -> int:
+        """Starts it at a Unix time, or else as soon as it can, and returns that time."""
+        self.start_at = at or int(time.time()) + START_SECONDS
+        print(self.start_at, file=self.process.stdin, flush=True)
+        return self.start_at
 
     def finish(self) -> dict[int, Any]:
         """The figures of each second, by its Unix time."""
@@ -92,11 +105,6 @@ class Load:
             raise RuntimeError(output)
         seconds = json.loads(self.report.read_text())["tally"]["seconds"]
         return {self.start_at + int(second): figures for second, figures in seconds.items()}
-
-
-def preparation(args: argparse.Namespace, payments: float) -> int:
-    """The seconds to allow for building so many payments."""
-    return 5 + int(payments / args.build_rate)
 
 
 def sleep_until(moment: float) -> None:

@@ -17,7 +17,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from rig import BUILD_RATE_HELP, Bank, Load, new_bank, pin, preparation, sleep_until, slow_disks
+from rig import Bank, Load, new_bank, pin, sleep_until, slow_disks
 
 SHARE_MIN = 0.9
 PAUSE_MAX = 1.0
@@ -79,8 +79,9 @@ def room_for(payments: int) -> list[str]:
 
 def find_limit(args: argparse.Namespace, bank: Bank, part: str) -> tuple[float, float]:
     """What the bank clears of one load before and after the part is starved. It is kept full, and nothing is shed."""
-    start = int(time.time()) + preparation(args, 5 * PROBE_RATE)
-    load = Load(args.load, bank, start, 5, PROBE_RATE, *room_for(IN_FLIGHT))
+    load = Load(args.load, bank, 5, PROBE_RATE, *room_for(IN_FLIGHT))
+    load.wait()
+    start = load.start()
 
     def rate(begin: float, end: float) -> float:
         sleep_until(start + begin)
@@ -99,16 +100,20 @@ def measure(args: argparse.Namespace, bank: Bank, part: str) -> tuple[str, bool]
     unstarved, limit = find_limit(args, bank, part)
     if limit > LIMIT_SHARE_MAX * unstarved:
         return f"{unstarved:,.0f} | {limit:,.0f} |{' |' * 6} NOT THE LIMIT", False
-    start = int(time.time()) + preparation(args, 90 * limit)
-    bursts = {times: start + LEAD_SECONDS + turn * (BURST_SECONDS + CALM_SECONDS) for turn, times in enumerate([3, 10])}
-    end = bursts[10] + BURST_SECONDS + CALM_SECONDS
     # A payment that is shed is soon given up, or its retries would be a second burst.
     patience = "--patience=100ms"
-    steady = Load(args.load, bank, start, end - start, limit / 2, "--threads=1", patience, *room_for(STEADY_IN_FLIGHT))
+    turns = {times: LEAD_SECONDS + turn * (BURST_SECONDS + CALM_SECONDS) for turn, times in enumerate([3, 10])}
+    length = turns[10] + BURST_SECONDS + CALM_SECONDS
+    steady = Load(args.load, bank, length, limit / 2, "--threads=1", patience, *room_for(STEADY_IN_FLIGHT))
     loads = [
-        Load(args.load, bank, at, BURST_SECONDS, (times - 0.5) * limit, patience, *room_for(BURST_IN_FLIGHT))
-        for times, at in bursts.items()
+        Load(args.load, bank, BURST_SECONDS, (times - 0.5) * limit, patience, *room_for(BURST_IN_FLIGHT))
+        for times in turns
     ]
+    for load in [steady, *loads]:
+        load.wait()
+    start = steady.start()
+    bursts = {times: load.start(start + turns[times]) for times, load in zip(turns, loads, strict=True)}
+    end = start + length
     sleep_until(start - 1)
     samples = []
     with starved(bank, part):
@@ -151,7 +156,6 @@ def main() -> int:
     parser.add_argument("--load", help="the binary that makes the load [default: the first]")
     parser.add_argument("--part", nargs="+", choices=PARTS, default=PARTS)
     parser.add_argument("--runs", type=int, default=3)
-    parser.add_argument("--build-rate", type=int, default=15_000, help=BUILD_RATE_HELP)
     parser.add_argument("--verbose", action="store_true", help="also print each second's figures")
     args = parser.parse_args()
     args.load = args.load or args.tallow[0]
