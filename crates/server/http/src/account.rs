@@ -1,9 +1,9 @@
 //! What a thread knows of one connection or HTTP/2 stream: whose it is, what it holds and what it is doing.
 
 use crate::eviction::Use;
-use crate::lines::Line;
+use crate::http2::STREAM_BYTES;
+use crate::lines::{Line, Waiter};
 use crate::meter::Meter;
-use crate::tables::STREAM_BYTES;
 use std::time::{Duration, Instant};
 use tallow_gateway::{Caller, Credits, Holding};
 
@@ -17,17 +17,14 @@ const HEAD_BYTES_LONG: usize = 8 << 10;
 pub(crate) struct Account {
     pub(crate) caller: Caller,
     pub(crate) kind: Kind,
+    pub(crate) opened: Instant,
     /// When it was opened, or last began or ended a request.
     pub(crate) since: Instant,
     /// Its requests in progress, and how many of them wait for the bank. A connection counts its streams' too.
     pub(crate) requests: u32,
     pub(crate) at_bank: u32,
-    /// Over HTTP/1.1, how much the library has read in search of the end of a head.
+    /// Over HTTP/1.1, how much has come of a head that has yet to end.
     pub(crate) head_bytes: usize,
-    /// Whether the body of its latest request has yet to be read to the end.
-    pub(crate) has_unread_body: bool,
-    /// Over HTTP/1.1, whether the library has a request whose response it has yet to write in full.
-    pub(crate) owes_response: bool,
     /// Whether any of its requests has ended.
     pub(crate) is_served: bool,
     /// Whether it has been told to finish its requests and take no more.
@@ -38,7 +35,7 @@ pub(crate) struct Account {
     pub(crate) table_bytes: usize,
     /// The memory of its own request or response, or of its queued notices.
     pub(crate) request_bytes: usize,
-    /// The ends of responses that the HTTP library still holds, and their memory.
+    /// The ends of responses that the HTTP/2 library still holds, and their memory.
     pub(crate) unsent: u32,
     pub(crate) unsent_bytes: usize,
     pub(crate) meter: Meter,
@@ -60,12 +57,11 @@ impl Account {
         Self {
             caller,
             kind,
+            opened: since,
             since,
             requests: 0,
             at_bank: 0,
             head_bytes: 0,
-            has_unread_body: false,
-            owes_response: false,
             is_served: false,
             is_closing: false,
             kept_bytes,
@@ -84,12 +80,7 @@ impl Account {
         if self.kind == Kind::Stream { bytes } else { bytes.max(least) }
     }
 
-    /// Whether every request has been read to its end and answered, and it is free to begin another.
-    pub(crate) fn is_between_requests(&self) -> bool {
-        !self.is_midway() && !self.has_unread_body && !self.meter.has_unfinished() && !self.is_closing
-    }
-
-    /// A proxy's is its client's doing, and what the library read past an upgrade is no head.
+    /// A proxy's is its client's doing.
     pub(crate) fn has_long_head(&self) -> bool {
         self.kind == Kind::Client && self.head_bytes >= HEAD_BYTES_LONG
     }
@@ -100,9 +91,13 @@ impl Account {
 
     /// Notes that it joins a line. A client may connect long before it speaks, and its wait at the door begins only then.
     pub(crate) fn note_ready(&mut self, now: Instant) {
-        if self.kind == Kind::Newcomer && self.is_between_requests() {
+        if self.kind == Kind::Newcomer && !self.is_midway() && !self.meter.has_unfinished() && !self.is_closing {
             self.since = now;
         }
+    }
+
+    pub(crate) fn waiter<T>(&self, item: T, now: Instant) -> Waiter<T> {
+        Waiter { item, caller: self.caller, opened: self.opened, joined: now }
     }
 
     pub(crate) fn line(&self, credits: &Credits) -> Line {

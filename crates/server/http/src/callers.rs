@@ -1,6 +1,5 @@
 //! Says which client a request is from. Addresses go no further than this file, which gives out only keyed hashes.
 
-use hyper::HeaderMap;
 use ipnet::IpNet;
 use std::hash::{BuildHasher, RandomState};
 use std::net::{IpAddr, SocketAddr};
@@ -26,13 +25,12 @@ impl Callers {
         Caller { network: self.prefix(address, 48), connection }
     }
 
-    /// The client that a trusted proxy names.
+    /// The client that a trusted proxy names in these lines of `X-Forwarded-For`.
     ///
     /// Each proxy appends the address of its own peer, and a client can write anything before those. So the client is
     /// the last address that is not a trusted proxy's.
-    pub(crate) fn forwarded(&self, headers: &HeaderMap) -> Option<Caller> {
-        let lines = headers.get_all("x-forwarded-for").iter().rev();
-        let hops = lines.flat_map(|line| line.as_bytes().rsplit(|&byte| byte == b','));
+    pub(crate) fn forwarded<'a>(&self, lines: impl DoubleEndedIterator<Item = &'a [u8]>) -> Option<Caller> {
+        let hops = lines.rev().flat_map(|line| line.rsplit(|&byte| byte == b','));
         let address = hops.map(parse).find(|hop| hop.is_none_or(|address| !self.is_proxy(address)))??;
         Some(self.direct(address, self.prefix(address, 64)))
     }
@@ -58,10 +56,7 @@ mod tests {
     #[test]
     fn the_client_is_the_last_address_that_is_not_a_proxy() {
         let callers = Callers::new(vec!["10.0.0.0/8".parse().unwrap()]);
-        let named = |lines: &[&str]| {
-            let header = |line: &&str| ("x-forwarded-for".parse().unwrap(), line.parse().unwrap());
-            callers.forwarded(&lines.iter().map(header).collect())
-        };
+        let named = |lines: &[&str]| callers.forwarded(lines.iter().map(|line| line.as_bytes()));
         let client = named(&["192.0.2.1"]);
         assert!(client.is_some() && client != named(&["192.0.2.2"]));
         let spellings: [&[&str]; 4] = [

@@ -4,9 +4,7 @@ use crate::Tls;
 use crate::health::{Strain, Validity};
 use crate::tasks::{TaskId, Tasks};
 use crate::worker::Worker;
-use std::future::poll_fn;
 use std::rc::Rc;
-use std::task::Poll;
 use std::time::{Duration, Instant, SystemTime};
 use tallow_gateway::{Answer, Gateway, Request, Response, SocketId, SocketMessage, Ticket};
 use tallow_protocol::{Context, Event, Machine, Map, Metrics, NoJob, Stoppage, Timestamp};
@@ -58,7 +56,7 @@ impl Front {
     }
 }
 
-/// A request that the gateway holds. Dropping it, as the HTTP library does when the client goes, cancels it.
+/// A request that the gateway holds. Dropping it cancels it.
 pub(crate) struct Held {
     worker: Rc<Worker>,
     ticket: Option<Ticket>,
@@ -85,10 +83,6 @@ impl Held {
     /// The response, if it has come. Its task is woken when it does.
     pub(crate) fn take_response(&mut self) -> Option<Response> {
         self.worker.tasks.take_response(self.ticket?).inspect(|_| self.ticket = None)
-    }
-
-    pub(crate) async fn response(mut self) -> Response {
-        poll_fn(|_| self.take_response().map_or(Poll::Pending, Poll::Ready)).await
     }
 }
 

@@ -1,4 +1,4 @@
-//! Estimates the buffers that the TLS, HTTP and WebSocket libraries keep for one connection.
+//! Estimates the buffers that the TLS, HTTP/2 and WebSocket libraries keep for one connection.
 //!
 //! The libraries do not say how large their buffers are, and most never shrink them. But a buffer grows only with what passes
 //! through the socket: the most that was read before it made a whole request, and the most that waited to be written.
@@ -29,6 +29,10 @@ pub(crate) struct Meter {
     written_max: usize,
     /// Whether the client has stopped taking what is written.
     pub(crate) is_blocked: bool,
+    /// Whether this step is only for writing. What there is to read waits for its turn in line.
+    pub(crate) only_writes: bool,
+    /// Whether the socket will still be read after our side of it has been shut.
+    pub(crate) lingers: bool,
 }
 
 impl Meter {
@@ -59,7 +63,7 @@ impl Meter {
         self.read_max = self.read_max.max(bytes);
     }
 
-    /// The HTTP/1.1 library has been dropped with its buffers, and left this much unread.
+    /// An HTTP/1.1 request has ended, and only a buffer of this size is left.
     pub(crate) fn note_buffers_freed(&mut self, unread: usize) {
         (self.read_max, self.written_max) = (unread, 0);
     }
@@ -90,15 +94,16 @@ impl Metered {
 
 impl AsyncRead for Metered {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let (is_blocked, has_read_enough) = self.tasks.peek(|account| {
+        let (is_blocked, only_writes, has_read_enough) = self.tasks.peek(|account| {
             // The step that finds a head to be long was not meant for one.
             let enough = if account.has_long_head() { 1 } else { STEP_BYTES_MAX };
-            (account.meter.is_blocked, account.meter.read_in_step >= enough)
+            (account.meter.is_blocked, account.meter.only_writes, account.meter.read_in_step >= enough)
         });
         if is_blocked {
             ready!(self.socket.poll_write_ready(cx))?;
         }
-        if has_read_enough {
+        if only_writes || has_read_enough {
+            ready!(self.socket.poll_read_ready(cx))?;
             cx.waker().wake_by_ref();
             return Poll::Pending;
         }
@@ -138,7 +143,7 @@ impl AsyncWrite for Metered {
 
     /// Unless a body has yet to be drained, the socket is closed next, which does the same and saves a system call.
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        let lingers = self.tasks.peek(|account| account.has_unread_body);
+        let lingers = self.tasks.peek(|account| account.meter.lingers);
         if lingers { Pin::new(&mut self.socket).poll_shutdown(cx) } else { Poll::Ready(Ok(())) }
     }
 }

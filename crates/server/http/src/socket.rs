@@ -1,15 +1,11 @@
 //! WebSockets, which carry subscriptions to and from the gateway (NUT-17).
 
-use crate::account::Kind;
 use crate::connection::Stream;
-use crate::exchange::{HttpResponse, encode};
 use crate::frames::{Followed, Frames, Observer};
 use crate::worker::Worker;
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
-use hyper::Version;
-use hyper::body::Incoming;
-use hyper::header::{self, HeaderValue};
+use http::{HeaderValue, Method, header};
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io::Cursor;
@@ -20,7 +16,7 @@ use tokio::sync::mpsc::unbounded_channel;
 use tokio::time::{Instant, interval_at};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::Message;
-use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
+use tokio_tungstenite::tungstenite::handshake::server::create_response;
 use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::OpCode;
 use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
@@ -33,22 +29,16 @@ const SOCKET_BYTES: usize = 20 << 10;
 /// Its subscriptions take no more than twice the messages that made them, and at most this much besides their coins.
 const SUBSCRIPTIONS_BYTES_MAX: usize = 32 << 10;
 
-/// Answers a request for a WebSocket. Its connection goes on to [`serve`] it.
-pub(crate) fn accept(worker: &Worker, request: &hyper::Request<Incoming>) -> HttpResponse {
-    let is_http1 = request.version() < Version::HTTP_2;
-    if is_http1 && let Ok(response) = create_response_with_body(request, Bytes::new) {
-        worker.tasks.own(|account| account.kind = Kind::WebSocket);
-        return response;
-    }
-    // A 426 must name the protocol in `Upgrade` (RFC 9110, 15.5.22), and HTTP/2 forbids that header (RFC 9113, 8.2.2).
-    let status = if is_http1 { 426 } else { 505 };
-    let mut response = encode(worker, Response::error(status, "this path takes a WebSocket over HTTP/1.1"));
-    if is_http1 {
-        let headers =
-            [(header::UPGRADE, "websocket"), (header::CONNECTION, "upgrade"), (header::SEC_WEBSOCKET_VERSION, "13")];
-        response.headers_mut().extend(headers.map(|(name, value)| (name, HeaderValue::from_static(value))));
-    }
-    response
+/// If this is a sound request for a WebSocket, the key that accepts it.
+pub(crate) fn accept_key(method: &Method, headers: &[httparse::Header]) -> Option<HeaderValue> {
+    let request = http::Request::builder().method(method);
+    let request = headers.iter().fold(request, |request, header| request.header(header.name, header.value));
+    create_response(&request.body(()).ok()?).ok()?.headers_mut().remove(header::SEC_WEBSOCKET_ACCEPT)
+}
+
+/// The response to any other request for [`PATH`].
+pub(crate) fn refusal(status: u16) -> Response {
+    Response::error(status, "this path takes a WebSocket over HTTP/1.1")
 }
 
 /// Ends a socket's subscriptions when it is dropped.
@@ -63,15 +53,16 @@ impl Drop for Open<'_> {
     }
 }
 
-/// Serves a WebSocket to its end.
+/// Serves a WebSocket to its end. What is `unread` came behind the request that opened it.
 ///
 /// Nothing is read while there is something to send, and a coin earns at most two notices. That bounds the queue.
-pub(crate) async fn serve(worker: &Worker, id: SocketId, stream: Box<dyn Stream>) {
+pub(crate) async fn serve(worker: &Worker, id: SocketId, stream: Box<dyn Stream>, unread: Vec<u8>) {
     let (tasks, limit) = (&worker.tasks, Some(SOCKET_MESSAGE_BYTES_MAX));
     let config = WebSocketConfig::default().read_buffer_size(4096).max_message_size(limit).max_frame_size(limit);
     let (read, written) = (&RefCell::<Frames<Messages>>::default(), &RefCell::<Frames<()>>::default());
-    let mut socket =
-        WebSocketStream::from_raw_socket(Followed { stream, read, written }, Role::Server, Some(config)).await;
+    read.borrow_mut().follow(&unread);
+    let followed = Followed { stream, read, written };
+    let mut socket = WebSocketStream::from_partially_read(followed, unread, Role::Server, Some(config)).await;
     let (sender, mut outgoing) = unbounded_channel();
     let _open = Open(worker, id);
     worker.front.poke(|front| front.sockets.insert(id, (sender, tasks.current())));

@@ -7,13 +7,13 @@
 use crate::Limits;
 use crate::account::{Account, Judging, Kind};
 use crate::eviction;
+use crate::exchange::held_bytes;
 use crate::lines::{Line, Lines, Spot};
-use crate::reply::held_bytes;
 use slotmap::SlotMap;
 use std::cell::{Cell, RefCell};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::task::{Context, Wake, Waker};
+use std::task::{Context, Poll, Wake, Waker};
 use std::time::Instant;
 use tallow_gateway::{Caller, Credits, Response, Ticket};
 use tokio::sync::Notify;
@@ -36,6 +36,8 @@ struct Task {
     /// It is taken out during a step.
     work: Option<(Work, Waker)>,
     spot: Option<Spot>,
+    /// Whether it waits for a step in which only to write. It keeps its spot besides.
+    will_write: bool,
     /// The bank's response to its request, until it takes it.
     response: Option<(Ticket, Response)>,
 }
@@ -45,6 +47,8 @@ pub(crate) struct Tasks {
     tasks: RefCell<SlotMap<TaskId, Task>>,
     lines: RefCell<Lines<TaskId>>,
     woken: Arc<Woken>,
+    /// The tasks that have been given something to write, and have yet to join a line.
+    writers: RefCell<Vec<TaskId>>,
     current: Cell<TaskId>,
     /// When the latest step began.
     now: Cell<Instant>,
@@ -98,6 +102,7 @@ impl Tasks {
             tasks: RefCell::default(),
             lines: RefCell::new(Lines::new()),
             woken: Arc::default(),
+            writers: RefCell::default(),
             current: Cell::default(),
             now: Cell::new(Instant::now()),
             bytes: Cell::new(0),
@@ -139,7 +144,7 @@ impl Tasks {
         let work: Work = Box::pin(tokio::task::unconstrained(work));
         let id = self.tasks.borrow_mut().insert_with_key(|id| {
             let waker = Arc::new(TaskWaker(id, self.woken.clone())).into();
-            Task { account, parent, work: Some((work, waker)), spot: None, response: None }
+            Task { account, parent, work: Some((work, waker)), spot: None, will_write: false, response: None }
         });
         self.woken.push(id);
     }
@@ -168,8 +173,24 @@ impl Tasks {
     pub(crate) fn deliver(&self, id: TaskId, ticket: Ticket, response: Response) {
         if self.update(id, |account| account.request_bytes = held_bytes(response.body.len())).is_some() {
             self.tasks.borrow_mut()[id].response = Some((ticket, response));
-            self.woken.push(id);
+            self.wake_to_write(id);
         }
+    }
+
+    /// Gives a task a step in which to write. If it has credit, that comes before any more is read from anybody.
+    pub(crate) fn wake_to_write(&self, id: TaskId) {
+        let mut writers = self.writers.borrow_mut();
+        writers.push(id);
+        if writers.len() == 1 {
+            self.woken.has_any.notify_one();
+        }
+    }
+
+    /// Ends the step of the task that awaits this, which goes on at its next.
+    pub(crate) async fn next_step(&self) {
+        self.woken.push(self.current());
+        let mut polled = Poll::Pending;
+        std::future::poll_fn(|_| std::mem::replace(&mut polled, Poll::Ready(()))).await;
     }
 
     /// Takes the response that has come for the task that is taking a step.
@@ -213,7 +234,7 @@ impl Tasks {
 
     /// Whether no task can take a step.
     pub(crate) fn is_idle(&self) -> bool {
-        self.lines.borrow().is_empty() && self.woken.lock().is_empty()
+        self.lines.borrow().is_empty() && self.writers.borrow().is_empty() && self.woken.lock().is_empty()
     }
 
     /// Waits until some task can take a step.
@@ -225,6 +246,7 @@ impl Tasks {
 
     /// Gives each line its time.
     pub(crate) async fn run_round(&self, lender: &impl Lender) {
+        self.lines.borrow_mut().begin_round(Instant::now());
         self.serve(Line::Front, lender);
         self.serve(Line::Door, lender);
         if self.lines.borrow().has_any_at_back() {
@@ -240,9 +262,9 @@ impl Tasks {
     fn serve(&self, line: Line, lender: &impl Lender) {
         self.now.set(Instant::now());
         lender.credits(|credits| self.line_up(credits));
-        let end = self.now() + self.lines.borrow().time(line, self.now());
+        let end = self.now() + self.lines.borrow().time(line);
         while self.now() < end {
-            let Some(id) = self.lines.borrow_mut().pop(line) else { break };
+            let Some((line, id)) = self.lines.borrow_mut().pop(line) else { break };
             let stepped =
                 lender.credits(|credits| self.begin_step(id, line, credits)).and_then(|work| self.step(id, work));
             lender.credits(|credits| {
@@ -255,12 +277,22 @@ impl Tasks {
 
     fn line_up(&self, credits: &Credits) {
         let (mut tasks, mut lines) = (self.tasks.borrow_mut(), self.lines.borrow_mut());
+        for id in self.writers.borrow_mut().drain(..) {
+            let Some(Task { account, will_write: will_write @ false, .. }) = tasks.get_mut(id) else { continue };
+            if matches!(account.line(credits), Line::Begun | Line::Front) {
+                *will_write = true;
+                lines.join(Line::Begun, None, account.waiter(id, self.now()));
+            } else {
+                self.woken.push(id);
+            }
+        }
         for id in self.woken.lock().drain(..) {
-            if let Some(Task { account, spot, .. }) = tasks.get_mut(id) {
+            // One that is about to write wakes itself then, if it has anything to read.
+            if let Some(Task { account, spot, will_write: false, .. }) = tasks.get_mut(id) {
                 if spot.is_none() {
                     account.note_ready(self.now());
                 }
-                *spot = Some(lines.join(account.line(credits), *spot, account.caller, id, self.now()));
+                *spot = Some(lines.join(account.line(credits), *spot, account.waiter(id, self.now())));
             }
         }
     }
@@ -269,7 +301,9 @@ impl Tasks {
     fn begin_step(&self, id: TaskId, line: Line, credits: &Credits) -> Option<(Work, Waker)> {
         let mut tasks = self.tasks.borrow_mut();
         let task = tasks.get_mut(id)?;
-        task.spot = None;
+        let only_writes = line == Line::Begun && std::mem::take(&mut task.will_write);
+        task.account.meter.only_writes = only_writes;
+        task.spot.take_if(|_| !only_writes);
         if line == Line::Front && matches!(task.account.line(credits), Line::Back | Line::Last) {
             self.woken.push(id);
             return None;
@@ -308,41 +342,62 @@ mod tests {
         }
     }
 
-    /// A crowd's connections from one network each have so many requests unread, and then another client has one. Returns
-    /// how many of the crowd's are served before it. Only the order counts, so this machine's speed does not.
-    fn served_before(client: Caller, kind: Kind, connections: u64, requests: usize) -> u32 {
+    /// A crowd's connections from one network each have so many requests unread, which take `time` each. Then another client
+    /// has one, on a connection that is older by `lead`. Returns how many of the crowd's are served before it.
+    fn served_before(
+        client: Caller,
+        kind: Kind,
+        connections: u64,
+        requests: usize,
+        [time, lead]: [Duration; 2],
+    ) -> u32 {
         let (tasks, served) = (Rc::new(Tasks::new(Limits::default())), Rc::new(RefCell::new(Vec::new())));
         let crowd = (1..=connections).map(|connection| (Caller { connection, network: 0 }, requests));
         for (caller, requests) in crowd.chain([(client, 1)]) {
             let (thread, served) = (tasks.clone(), served.clone());
-            tasks.spawn(Account::new(caller, kind, 0, Instant::now()), None, async move {
+            let opened = Instant::now() + if caller == client { Duration::ZERO } else { lead };
+            tasks.spawn(Account::new(caller, kind, 0, opened), None, async move {
                 for served in std::iter::repeat_n(served, requests) {
-                    let stream = Account::new(caller, Kind::Stream, 0, Instant::now());
-                    thread.spawn(stream, None, async move { served.borrow_mut().push(caller) });
+                    thread.spawn(Account::new(caller, Kind::Stream, 0, Instant::now()), None, async move {
+                        std::thread::sleep(time);
+                        served.borrow_mut().push(caller);
+                    });
                 }
             });
         }
         let rounds = async move {
             let credits = RefCell::new(Credits::default());
-            while !tasks.is_idle() {
+            loop {
                 tasks.run_round(&credits).await;
+                if let Some(position) = served.borrow().iter().position(|caller| *caller == client) {
+                    return position as u32;
+                }
             }
         };
-        tallow_runtime::block_on(rounds).unwrap();
-        served.borrow().iter().position(|caller| *caller == client).unwrap() as u32
+        tallow_runtime::block_on(rounds).unwrap()
     }
 
     /// The figures are those of `bench/starve.py --part gateway`: a thread that clears 800 payments a second, and has 4,000
     /// unread on 500 connections.
+    fn assert_a_starved_thread_serves_a_client_that_is_older_by(lead: Duration) {
+        let (time, wait_max) = (Duration::from_secs(1) / 800, Duration::from_secs(2));
+        let wait = |connections| served_before(Caller::default(), Kind::Client, connections, 8, [time, lead]) * time;
+        assert!(wait(100) <= wait_max);
+        let wait = wait(500);
+        assert!(wait <= wait_max, "a payment stood behind unread requests for {wait:?}");
+    }
+
+    /// load-1.
+    #[test]
+    fn a_starved_thread_keeps_serving_a_client_that_was_there_before_a_crowd() {
+        assert_a_starved_thread_serves_a_client_that_is_older_by(Duration::from_secs(8));
+    }
+
     #[test]
     #[ignore = "known bug: load-1"]
     #[should_panic(expected = "a payment stood behind unread requests")]
     fn a_starved_thread_holds_a_light_clients_payment_for_two_seconds_at_most() {
-        let (payment_time, wait_max) = (Duration::from_secs(1) / 800, Duration::from_secs(2));
-        let wait = |connections| served_before(Caller::default(), Kind::Client, connections, 8) * payment_time;
-        assert!(wait(100) <= wait_max);
-        let wait = wait(500);
-        assert!(wait <= wait_max, "a payment stood behind unread requests for {wait:?}");
+        assert_a_starved_thread_serves_a_client_that_is_older_by(Duration::ZERO);
     }
 
     /// The figures are those of `bench/one_client.py`: 9,000 connections at the door, which cost 230 µs each.
@@ -351,8 +406,10 @@ mod tests {
     #[should_panic(expected = "a newcomer stood behind its neighbour's flood")]
     fn a_flood_of_connections_holds_a_newcomer_from_its_address_for_a_second_at_most() {
         let (connection_time, wait_max) = (Duration::from_micros(230), Duration::from_secs(1));
-        let wait =
-            |network| served_before(Caller { connection: 0, network }, Kind::Newcomer, 9000, 1) * connection_time;
+        let wait = |network| {
+            served_before(Caller { connection: 0, network }, Kind::Newcomer, 9000, 1, [Duration::ZERO; 2])
+                * connection_time
+        };
         assert!(wait(1) <= wait_max / 100);
         let wait = wait(0);
         assert!(wait <= wait_max, "a newcomer stood behind its neighbour's flood for {wait:?}");

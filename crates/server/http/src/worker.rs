@@ -4,7 +4,7 @@ use crate::accept::{INTAKE_MAX, Intake};
 use crate::account::Kind;
 use crate::callers::Callers;
 use crate::front::Front;
-use crate::parked::{Date, Parked};
+use crate::reply::Date;
 use crate::tasks::{Lender, Tasks};
 use crate::{Config, Limits, connection, eviction};
 use std::cell::Cell;
@@ -32,8 +32,6 @@ pub(crate) struct Worker {
     /// Present if the port speaks TLS.
     pub(crate) tls: Option<TlsAcceptor>,
     pub(crate) callers: Callers,
-    /// A request on its way from the HTTP library to its connection, which takes it in the same step.
-    pub(crate) parked: Cell<Option<Parked>>,
     pub(crate) date: Date,
     is_closing: Cell<bool>,
 }
@@ -57,7 +55,6 @@ pub(crate) async fn run(intake: Intake, config: Config, settings: Settings) -> H
         limits,
         tls: tls.map(|tls| tls.config().into()),
         callers: Callers::new(trusted_proxies),
-        parked: Cell::new(None),
         date: Date::default(),
         is_closing: Cell::new(false),
     });

@@ -1,6 +1,6 @@
 //! HTTP/1.1 requests that are wrong, or that come with more behind them.
 
-use crate::parked::{CLOSE, states, status};
+use crate::sound_requests::{CLOSE, states, status};
 use crate::{Bank, with_bank};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -34,7 +34,6 @@ fn nothing_that_a_request_with_two_lengths_hides_is_run() {
 fn a_request_is_withdrawn_when_its_client_goes_whatever_followed_it() {
     with_bank(None, async |bank| {
         bank.hold(true);
-        // The HTTP library keeps a request that asks for more than a plain one.
         for headers in ["", CLOSE] {
             for more in ["\r\n".into(), status(1, ""), status(1000, "")] {
                 let mut socket = bank.connect().await;

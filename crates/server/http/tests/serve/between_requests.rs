@@ -1,4 +1,4 @@
-//! The HTTP/1.1 library's state is freed between requests, which no client may notice.
+//! An HTTP/1.1 connection's buffer is freed between requests, which no client may notice.
 
 use crate::{Y, with_bank};
 use serde_json::json;
@@ -26,7 +26,6 @@ fn a_request_that_begins_in_the_packet_of_another_is_answered_wherever_it_is_cut
     });
 }
 
-/// The library pauses after every 16 requests, so each place in two such runs is tried.
 #[test]
 fn nothing_behind_the_last_request_of_a_connection_is_taken_for_another() {
     with_bank(None, async |bank| {

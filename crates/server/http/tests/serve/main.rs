@@ -6,7 +6,7 @@ mod between_requests;
 mod crowd;
 mod full_thread;
 mod largest_holder;
-mod parked;
+mod sound_requests;
 
 use bytes::Bytes;
 use futures_util::future::join_all;

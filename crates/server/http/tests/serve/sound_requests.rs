@@ -1,4 +1,4 @@
-//! Plain HTTP/1.1 requests, whose responses are written without the HTTP library.
+//! Sound HTTP/1.1 requests, and their responses.
 
 use crate::{Y, until, with_bank, with_limits};
 use serde_json::json;
@@ -21,15 +21,42 @@ pub fn states(responses: &str) -> Vec<usize> {
 }
 
 #[test]
-fn a_response_has_the_bytes_that_the_library_gives() {
+fn the_last_response_differs_only_in_saying_so() {
     with_bank(None, async |bank| {
-        // The library keeps the second request, because it must close the connection afterwards.
         let both = bank.raw((status(1, "") + &status(1, CLOSE)).as_bytes()).await;
         let lines = both.split_inclusive("\r\n").filter(|line| *line != CLOSE);
         let both: String =
             lines.map(|line| if line.starts_with("date: ") && line.len() == 37 { "date" } else { line }).collect();
-        let (parked, kept) = both.split_at(both.len() / 2);
-        assert_eq!((parked, states(parked)), (kept, vec![1]));
+        let (first, last) = both.split_at(both.len() / 2);
+        assert_eq!((first, states(first)), (last, vec![1]));
+    });
+}
+
+#[test]
+fn a_client_that_waits_for_leave_to_send_its_body_gets_it_unless_that_is_too_large() {
+    with_bank(None, async |bank| {
+        let request = status(2, &format!("expect: 100-continue\r\n{CLOSE}"));
+        let (head, body) = request.split_at(request.find('{').unwrap());
+        let (mut socket, mut leave, mut response) = (bank.connect().await, [0; 25], String::new());
+        socket.write_all(head.as_bytes()).await.unwrap();
+        socket.read_exact(&mut leave).await.unwrap();
+        assert_eq!(&leave, b"HTTP/1.1 100 Continue\r\n\r\n");
+        socket.write_all(body.as_bytes()).await.unwrap();
+        socket.read_to_string(&mut response).await.unwrap();
+        assert_eq!(states(&response), [2]);
+
+        let large = b"POST /v1/swap HTTP/1.1\r\nexpect: 100-continue\r\ncontent-length: 5000000\r\n\r\n";
+        assert!(bank.raw(large).await.starts_with("HTTP/1.1 400"));
+    });
+}
+
+#[test]
+fn an_http_1_0_connection_is_kept_only_if_its_client_asks() {
+    with_bank(None, async |bank| {
+        let keep = "connection: keep-alive\r\n";
+        let requests = [status(1, keep), status(2, ""), status(3, "")].concat().replace("HTTP/1.1", "HTTP/1.0");
+        let responses = bank.raw(requests.as_bytes()).await;
+        assert!(states(&responses) == [1, 2] && responses.matches(keep).count() == 1, "{responses}");
     });
 }
 

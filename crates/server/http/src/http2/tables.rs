@@ -4,8 +4,8 @@
 //! they are estimated from the frames. The figures are those of h2 0.4.21, and `gateway_memory.rs`, among the program's tests, checks
 //! them against the resident size.
 
+use super::hpack;
 use crate::frames::{Frames, Observer};
-use crate::hpack;
 use std::cell::RefCell;
 use std::time::{Duration, Instant};
 

@@ -1,0 +1,153 @@
+//! One HTTP/2 request and its response.
+
+use crate::exchange::{self, BodyError, CLIENT_VERSION, Head, InProgress, held_bytes};
+use crate::reply::{CHUNK_BYTES_MAX, Reply};
+use crate::socket;
+use crate::tasks::{TaskId, Tasks};
+use crate::worker::Worker;
+use bytes::{Buf, Bytes};
+use h2::RecvStream;
+use h2::server::SendResponse;
+use http::header::CONTENT_LENGTH;
+use http::{HeaderName, Method};
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::Poll;
+use tallow_cashu::limits::BODY_BYTES_MAX;
+
+/// Answers a request of the connection that is taking a step. To drop the future resets the stream.
+pub(super) fn serve(
+    worker: Rc<Worker>,
+    request: http::Request<RecvStream>,
+    mut respond: SendResponse<Chunk>,
+) -> impl Future<Output = ()> {
+    let (connection, (parts, body)) = (worker.tasks.current(), request.into_parts());
+    let mut progress = InProgress::begin(&worker.tasks, connection);
+    // The rest of the head is dropped now. Compressed headers can take far more memory than they took on the wire.
+    let has_client_version = parts.headers.contains_key(const { HeaderName::from_static(CLIENT_VERSION) });
+    let mut head = Head { method: parts.method, path: parts.uri.path().to_owned(), has_client_version };
+    let length = parts.headers.get(CONTENT_LENGTH).and_then(|length| length.to_str().ok()?.parse().ok());
+    async move {
+        let (tasks, mut body) = (&worker.tasks, body);
+        let reply = if head.is_for_gateway() {
+            let read = exchange::in_body_time(&worker, read_body(tasks, &mut body, length)).await;
+            Reply::Json(match read.and_then(|body| progress.submit(&worker, &mut head, &body)) {
+                Ok(mut held) => {
+                    let answered = poll_fn(|cx| match held.take_response() {
+                        None => respond.poll_reset(cx).map(|_| None),
+                        response => Poll::Ready(response),
+                    });
+                    let Some(response) = answered.await else { return };
+                    response
+                }
+                Err(response) => response,
+            })
+        } else if head.method == Method::OPTIONS {
+            Reply::Preflight
+        } else {
+            // A 426 must name the protocol in `Upgrade`, and HTTP/2 forbids that header (RFC 9113, 8.2.2).
+            Reply::Json(socket::refusal(505))
+        };
+        progress.note_reply(&reply);
+        tasks.wake_to_write(connection);
+        write(&worker, connection, &mut respond, &reply, head.method != Method::HEAD).await;
+    }
+}
+
+/// Reads a body whose head may have stated its `length`.
+async fn read_body(tasks: &Tasks, body: &mut RecvStream, length: Option<usize>) -> Result<Bytes, BodyError> {
+    if length > Some(BODY_BYTES_MAX) {
+        return Err(BodyError::TooLarge);
+    }
+    let mut whole = Vec::new();
+    while let Some(data) = body.data().await {
+        let data = data.map_err(|_| BodyError::Broken)?;
+        body.flow_control().release_capacity(data.len()).map_err(|_| BodyError::Broken)?;
+        if whole.len() + data.len() > BODY_BYTES_MAX {
+            return Err(BodyError::TooLarge);
+        }
+        if whole.is_empty() && body.is_end_stream() {
+            return Ok(data);
+        }
+        whole.extend_from_slice(&data);
+        exchange::note_body_bytes(tasks, whole.capacity());
+    }
+    Ok(whole.into())
+}
+
+/// Hands a response to the library, as fast as the client takes it. It gives `None` if the stream has been reset.
+async fn write(
+    worker: &Worker,
+    connection: TaskId,
+    respond: &mut SendResponse<Chunk>,
+    reply: &Reply,
+    has_body: bool,
+) -> Option<()> {
+    let body = reply.body().filter(|body| has_body && !body.is_empty());
+    let mut stream = respond.send_response(encode(worker, reply), body.is_none()).ok()?;
+    let Some(body) = body else { return Some(()) };
+    let mut pieces = body.chunks(CHUNK_BYTES_MAX);
+    while let Some(piece) = pieces.next() {
+        stream.reserve_capacity(1);
+        while stream.capacity() == 0 {
+            poll_fn(|cx| stream.poll_capacity(cx)).await?.ok()?;
+        }
+        // A slice would keep the whole body alive.
+        let bytes = if piece.len() < body.len() { Bytes::copy_from_slice(piece) } else { body.clone() };
+        let is_last = pieces.len() == 0;
+        let _unsent = is_last.then(|| Unsent::charge(&worker.tasks, connection, body.len().min(CHUNK_BYTES_MAX)));
+        stream.send_data(Chunk { bytes, _unsent }, is_last).ok()?;
+    }
+    Some(())
+}
+
+fn encode(worker: &Worker, reply: &Reply) -> http::Response<()> {
+    let mut head = http::Response::new(());
+    *head.status_mut() = reply.status();
+    let headers = head.headers_mut();
+    reply.headers(worker, |name, value| _ = headers.insert(name, value.clone()));
+    reply.body().inspect(|body| _ = headers.insert(CONTENT_LENGTH, body.len().into()));
+    head
+}
+
+/// A piece of a response's body.
+pub(super) struct Chunk {
+    bytes: Bytes,
+    _unsent: Option<Unsent>,
+}
+
+impl Buf for Chunk {
+    fn remaining(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    fn advance(&mut self, count: usize) {
+        self.bytes.advance(count);
+    }
+}
+
+/// Charges the end of a response to its connection, since the library may hold that after the stream's task has ended.
+struct Unsent {
+    tasks: Rc<Tasks>,
+    connection: TaskId,
+    bytes: usize,
+}
+
+impl Unsent {
+    fn charge(tasks: &Rc<Tasks>, connection: TaskId, length: usize) -> Self {
+        let bytes = held_bytes(length);
+        tasks.update(connection, |it| (it.unsent, it.unsent_bytes) = (it.unsent + 1, it.unsent_bytes + bytes));
+        Self { tasks: tasks.clone(), connection, bytes }
+    }
+}
+
+impl Drop for Unsent {
+    fn drop(&mut self) {
+        let Self { tasks, connection, bytes } = self;
+        tasks.update(*connection, |it| (it.unsent, it.unsent_bytes) = (it.unsent - 1, it.unsent_bytes - *bytes));
+    }
+}
