@@ -76,6 +76,8 @@ pub enum Pool {
     Background,
     /// Calls to an object store. One that hangs must hold no thread that the node's own disk needs.
     Remote,
+    /// Copies between nodes, at low priority. They wait for disks side by side, and must not queue behind long work.
+    Transfer,
 }
 
 /// The job of a machine that has none.

@@ -5,6 +5,9 @@ use std::time::Duration;
 use tallow_archive::Archive;
 use tallow_protocol::{Member, NodeId, Position, View};
 
+/// With its heads and witnesses' indexes, a chunk must fit in a message.
+const FETCH_BYTES_MAX: usize = tallow_protocol::message::BYTES_MAX / 4 * 3;
+
 /// A store's identity and tunables.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -32,6 +35,8 @@ pub struct Config {
     pub cold_jobs: usize,
     /// About how much is copied in one message. A recount takes several such chunks in one job.
     pub chunk_bytes: usize,
+    /// The size to which chunks may grow on a long or wide link. A copy has up to about thirty in memory.
+    pub fetch_bytes_max: usize,
     /// A store copies its slots in about this many pieces. A restart loses only the unfinished ones.
     pub copy_pieces: u32,
     /// But a piece writes a file for each shelf, so it should bring at least about this much for each.
@@ -62,7 +67,8 @@ impl Config {
             piece_lookups: 256,
             cold_jobs: 32,
             chunk_bytes: 1 << 20,
-            copy_pieces: 16,
+            fetch_bytes_max: FETCH_BYTES_MAX,
+            copy_pieces: 64,
             piece_shelf_bytes: 1 << 20,
             trail_entries: 1 << 17,
             fetch_timeout: Duration::from_secs(2),
@@ -78,6 +84,7 @@ impl Config {
     pub fn set_memory(&mut self, bytes: u64) {
         let rest = (bytes / 8 + (16 << 20)).min(96 << 20);
         self.engine.memory_bytes = bytes.saturating_sub(rest);
+        self.fetch_bytes_max = FETCH_BYTES_MAX.min((bytes / 256) as usize);
     }
 
     /// Sizes and times so small that a few hundred records and a few seconds reach every path.
@@ -89,6 +96,7 @@ impl Config {
             compare_seconds: 5,
             cold_jobs: 4,
             chunk_bytes: 1024,
+            fetch_bytes_max: 1024,
             copy_pieces: 3,
             piece_shelf_bytes: 0,
             trail_entries: 512,

@@ -104,6 +104,7 @@ impl tallow_protocol::Job for Job {
             Work::Search(_) => Pool::Compute,
             Work::Archive(task) => task.pool(),
             Work::Cold(_) | Work::Seen(_) => Pool::Disk,
+            Work::Export { .. } | Work::Import { .. } | Work::Pool { .. } => Pool::Transfer,
             _ => Pool::Background,
         }
     }

@@ -180,7 +180,7 @@ impl Store {
             }
             Message::Fetch(fetch) => self.serve(from, &fetch, cx),
             Message::FetchReply(reply) if self.backfiller.awaits(reply.id) => self.backfiller.handle_chunk(reply, cx),
-            Message::FetchReply(reply) => self.fetcher.handle(from.node, reply, &mut self.peers, cx),
+            Message::FetchReply(reply) => self.fetcher.handle(from.node, reply, &self.config, &mut self.peers, cx),
             Message::Bookmark(bookmark) => replica.keep_bookmark(from.node, bookmark),
             Message::Descent(descent) => {
                 let reply = replica.vouches_for(&descent).map(|is_confirmed| DescentReply { descent, is_confirmed });
@@ -232,7 +232,7 @@ impl Store {
     }
 
     fn serve(&mut self, to: Peer, fetch: &Fetch, cx: &mut Context) {
-        if let Some(reply) = self.server.handle(to, fetch, self.config.chunk_bytes, &self.replica, cx) {
+        if let Some(reply) = self.server.handle(to, fetch, self.config.fetch_bytes_max, &self.replica, cx) {
             self.send_chunk(to, reply, cx);
         }
     }

@@ -11,12 +11,14 @@ const DISK_THREADS_MAX: usize = 32;
 const BACKGROUND_THREADS_MIN: usize = 2;
 /// A sequencer may list the archive while it writes to it.
 const REMOTE_THREADS_MAX: usize = 2;
+/// A store may be sending eight chunks while it writes as many.
+const TRANSFER_THREADS_MAX: usize = 16;
 const BACKGROUND_NICENESS: i32 = 10;
 /// A payment passes a dozen event loops, and each would otherwise wait for a batch of cryptography to use up its slice.
 const COMPUTE_NICENESS: i32 = 5;
 
 /// One queue for each [`Pool`]. Their machine bounds them.
-pub(crate) struct Pools<J: Job>([Arc<Queue<J>>; 4]);
+pub(crate) struct Pools<J: Job>([Arc<Queue<J>>; 5]);
 
 struct Queue<J: Job> {
     pool: Pool,
@@ -40,6 +42,7 @@ impl<J: Job> Pools<J> {
             (Pool::Disk, DISK_THREADS_MAX),
             (Pool::Background, threads.max(BACKGROUND_THREADS_MIN)),
             (Pool::Remote, REMOTE_THREADS_MAX),
+            (Pool::Transfer, TRANSFER_THREADS_MAX),
         ];
         Self(sizes.map(|(pool, threads_max)| {
             let state = Mutex::new(State { jobs: VecDeque::new(), threads: 0, idle: 0, closed: false });
@@ -90,7 +93,7 @@ impl<J: Job> Queue<J> {
     fn work(&self) {
         match self.pool {
             Pool::Compute => lower_priority(COMPUTE_NICENESS),
-            Pool::Background => lower_priority(BACKGROUND_NICENESS),
+            Pool::Background | Pool::Transfer => lower_priority(BACKGROUND_NICENESS),
             Pool::Disk | Pool::Remote => {}
         }
         while let Some(job) = self.next() {
@@ -120,6 +123,7 @@ fn name(pool: Pool) -> &'static str {
         Pool::Disk => "disk",
         Pool::Background => "background",
         Pool::Remote => "remote",
+        Pool::Transfer => "transfer",
     }
 }
 

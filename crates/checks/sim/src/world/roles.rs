@@ -101,6 +101,7 @@ impl World {
         config.archive = self.archive.as_ref().map(|it| (it.bucket.archive(), self.random.pick(&[2, 4, 1000])));
         config.piece_lookups = self.random.pick(&[2, 16, 256]);
         config.chunk_bytes = self.random.pick(&[256, 1 << 10, 64 << 10]);
+        config.fetch_bytes_max = 2 * config.chunk_bytes;
         config
     }
 }

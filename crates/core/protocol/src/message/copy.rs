@@ -22,6 +22,8 @@ pub struct Fetch {
     pub position_min: Position,
     /// Where the chunk starts, in the storage engine's encoding.
     pub cursor: Bytes,
+    /// About how large it may be.
+    pub bytes_max: u32,
     /// Whether whatever the peer can read will do.
     pub takes_remains: bool,
 }

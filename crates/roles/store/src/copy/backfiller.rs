@@ -154,8 +154,16 @@ impl Backfiller {
                 haul.ask_at = cx.now + config.fetch_timeout;
                 let (generation, position_min) = (head.generation(), head.position);
                 let cursor = encode(&haul.import.as_ref()?.cursor()?);
-                let fetch =
-                    Fetch { id, slots, written: Positions::ALL, generation, position_min, cursor, takes_remains: true };
+                let fetch = Fetch {
+                    id,
+                    slots,
+                    written: Positions::ALL,
+                    generation,
+                    position_min,
+                    cursor,
+                    bytes_max: config.chunk_bytes as u32,
+                    takes_remains: true,
+                };
                 if donor == config.id {
                     return Some(fetch);
                 }

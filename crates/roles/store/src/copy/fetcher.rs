@@ -4,20 +4,23 @@
 //! some later position. Together they are complete, as long as the store has followed those slots throughout, and the
 //! peer is on the same history. Only hashes show that, since a leader resumed from an image can write one term twice.
 
+use super::stride::Stride;
 use super::{Peers, encode};
 use crate::directory::Directory;
 use crate::job::Work;
 use crate::replica::{HASHES_MAX, Replica};
 use crate::{Config, Context};
+use bytes::Bytes;
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_protocol::message::copy::{Fetch, FetchReply};
 use tallow_protocol::{EpochState, Mark, Metrics, NodeId, Position, Positions, SlotSet, Slots};
-use tallow_runs::{Error, Import};
+use tallow_runs::{Chunk, Cursor, Error, Import};
 
 /// How many pieces are copied at one time.
-const PIECES_MAX: usize = 4;
+const PIECES_MAX: usize = 8;
 
-/// Some slots that are being copied, with one chunk on its way or being written.
+/// Some slots that are being copied, with one chunk on its way while another is written.
 struct Piece {
     slots: Slots,
     /// The entries whose records it brings. The store has those of all others.
@@ -28,15 +31,21 @@ struct Piece {
     unconfirmed: Vec<Mark>,
     /// Names the chunk that is wanted next.
     id: u64,
+    /// Where that chunk starts, unless all have come.
+    cursor: Option<Cursor>,
+    /// A chunk that waits for the one before it to be written.
+    unwritten: Option<Bytes>,
     /// It is away while a job writes a chunk.
     import: Option<Box<Import>>,
+    /// Names that job.
+    job: u64,
     /// The peer that serves it, until that one fails. Any other would need a newer snapshot than the last chunk's, so
     /// peers that took turns would each take one, and sort their recent records, for nearly every chunk.
     peer: Option<NodeId>,
     /// When every peer will have said that it has reached the piece's position. The first to do so is seldom the best.
     choose_at: Duration,
-    /// When to give up on the peer, once it has been asked for the chunk.
-    deadline: Option<Duration>,
+    /// When the peer was asked for the chunk, and for how many bytes.
+    asked: Option<(Duration, usize)>,
     /// The peer that last failed us, which is the last choice.
     failed: Option<NodeId>,
 }
@@ -44,21 +53,31 @@ struct Piece {
 #[derive(Default)]
 pub(crate) struct Fetcher {
     pieces: Vec<Piece>,
+    strides: BTreeMap<NodeId, Stride>,
     bytes: u64,
     adopted: u64,
 }
 
 impl Fetcher {
-    pub(crate) fn handle(&mut self, from: NodeId, reply: FetchReply, peers: &mut Peers, cx: &mut Context) {
+    pub(crate) fn handle(
+        &mut self,
+        from: NodeId,
+        reply: FetchReply,
+        config: &Config,
+        peers: &mut Peers,
+        cx: &mut Context,
+    ) {
         let Some(piece) = self.pieces.iter_mut().find(|piece| piece.id == reply.id) else { return };
-        match reply.chunk {
-            Some((head, chunk)) if head.position >= piece.position => {
-                let Some(import) = piece.import.take() else { return };
+        match reply.chunk.and_then(|(head, chunk)| Some((head, Chunk::next_of(&chunk).ok()?, chunk))) {
+            Some((head, next, chunk)) if head.position >= piece.position => {
+                if let Some(((at, bytes), stride)) = piece.asked.take().zip(self.strides.get_mut(&from)) {
+                    stride.note(bytes, cx.now - at, config);
+                }
                 (piece.position, piece.peer) = (head.position, Some(from));
                 piece.unconfirmed.push(head);
                 piece.unconfirmed.dedup();
                 self.bytes += chunk.len() as u64;
-                cx.spawn(Work::Import { id: piece.id, import, chunk }.into());
+                (piece.id, piece.cursor, piece.unwritten) = (cx.random.u64(..), next, Some(chunk));
             }
             _ if piece.peer == Some(from) => piece.give_up_on_peer(peers),
             _ => {}
@@ -74,19 +93,20 @@ impl Fetcher {
         peers: &mut Peers,
         cx: &mut Context,
     ) -> Result<(), Error> {
-        let Some(piece) = self.pieces.iter_mut().find(|piece| piece.id == id) else {
+        let Some(piece) = self.pieces.iter_mut().find(|piece| piece.job == id) else {
             cx.spawn(Work::Abandon(import).into());
             return Ok(());
         };
         match result {
-            Ok(()) => piece.deadline = None,
+            Ok(()) => {}
             Err(error @ Error::BadChunk(_)) => {
                 tracing::warn!(%error, "a peer sent a chunk that cannot be used");
+                (piece.id, piece.cursor, piece.unwritten) = (cx.random.u64(..), import.cursor(), None);
                 piece.give_up_on_peer(peers);
             }
             Err(error) => return Err(error),
         }
-        (piece.id, piece.import) = (cx.random.u64(..), Some(import));
+        piece.import = Some(import);
         Ok(())
     }
 
@@ -143,14 +163,21 @@ impl Fetcher {
                 position,
                 unconfirmed: Vec::new(),
                 id,
+                cursor: Some(Cursor::START),
+                unwritten: None,
                 import,
+                job: id,
                 peer: None,
                 choose_at,
-                deadline: None,
+                asked: None,
                 failed: None,
             });
         }
+        if replica.gaps().is_empty() {
+            self.strides.clear();
+        }
         for index in 0..self.pieces.len() {
+            self.pieces[index].write(cx);
             self.ask(index, position, config, peers, directory, cx);
         }
     }
@@ -166,9 +193,10 @@ impl Fetcher {
         cx: &mut Context,
     ) {
         let piece = &mut self.pieces[index];
-        let Some(cursor) = piece.import.as_ref().and_then(|import| import.cursor()) else { return };
-        match piece.deadline {
-            Some(deadline) if cx.now < deadline => return,
+        let Some(cursor) = piece.cursor.filter(|_| piece.unwritten.is_none()) else { return };
+        let latest = piece.peer.and_then(|peer| self.strides.get(&peer)).map_or(Duration::ZERO, |it| it.latest);
+        match piece.asked {
+            Some((at, _)) if cx.now < at + config.fetch_timeout + latest => return,
             Some(_) => piece.give_up_on_peer(peers),
             None if cx.now < piece.choose_at => return,
             None => {}
@@ -179,9 +207,11 @@ impl Fetcher {
         let Some(peer) = piece.peer.or_else(|| self.best_peer(piece, peers, directory)) else { return };
         let Piece { id, slots, written, position: position_min, .. } = *piece;
         let (generation, cursor) = (peers.generation, encode(&cursor));
-        cx.send(peer, Fetch { id, slots, written, generation, position_min, cursor, takes_remains: false });
+        let bytes = self.strides.entry(peer).or_insert_with(|| Stride::new(config)).bytes;
+        let bytes_max = bytes as u32;
+        cx.send(peer, Fetch { id, slots, written, generation, position_min, cursor, bytes_max, takes_remains: false });
         let piece = &mut self.pieces[index];
-        (piece.peer, piece.deadline) = (Some(peer), Some(cx.now + config.fetch_timeout));
+        (piece.peer, piece.asked) = (Some(peer), Some((cx.now, bytes)));
     }
 
     /// The zone's own store spares the links between zones. Otherwise pieces spread over the peers.
@@ -219,12 +249,20 @@ impl Fetcher {
 }
 
 impl Piece {
+    fn write(&mut self, cx: &mut Context) {
+        if let Some(chunk) = self.unwritten.take_if(|_| self.import.is_some()) {
+            cx.spawn(
+                Work::Import { id: self.job, import: self.import.take().expect("it was just seen"), chunk }.into(),
+            );
+        }
+    }
+
     fn is_fetched(&self) -> bool {
         self.import.as_ref().is_some_and(|import| import.cursor().is_none())
     }
 
     fn give_up_on_peer(&mut self, peers: &mut Peers) {
-        self.deadline = None;
+        self.asked = None;
         if let Some(peer) = self.peer.take() {
             peers.forget(peer);
             self.failed = Some(peer);

@@ -5,6 +5,7 @@ mod fetcher;
 mod peers;
 mod rejoin;
 mod server;
+mod stride;
 
 pub(crate) use backfiller::Backfiller;
 pub(crate) use fetcher::Fetcher;

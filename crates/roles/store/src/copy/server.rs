@@ -55,6 +55,7 @@ impl Server {
             || if takes_remains { replica.freeze_remains(&self.unreadable) } else { replica.freeze_only(written) };
         let frozen = frozen.unwrap_or_else(|| (freeze(), cx.now + SNAPSHOT_LIFE));
         let (frozen, _) = self.frozen.entry((written, takes_remains)).or_insert(frozen);
+        let bytes_max = bytes_max.min(fetch.bytes_max as usize);
         let scan = Scan { snapshot: frozen.snapshot.clone(), slots, cursor, bytes_max };
         self.exports.push(((from, id), takes_remains));
         cx.spawn(Work::Export { to: from, id, head: frozen.head, scan }.into());

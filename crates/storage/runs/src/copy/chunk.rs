@@ -47,6 +47,11 @@ impl Chunk {
         self.next
     }
 
+    /// The same of an encoded chunk, which takes no time to find out.
+    pub fn next_of(mut encoded: &[u8]) -> std::io::Result<Option<Cursor>> {
+        <(u32, Slots, Cursor, _)>::deserialize(&mut encoded).map(|(.., next)| next)
+    }
+
     /// Its records, in order.
     pub fn records(&self) -> impl Iterator<Item = Record> {
         let shelves = self.batches.iter().filter_map(|Batch { rows, .. }| Some((rows, rows.place.shelf()?)));
