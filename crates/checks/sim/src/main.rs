@@ -30,6 +30,9 @@ struct Options {
     /// Gives the bank an archive, in a bucket that is slow, down, full, damaged or rolled back.
     #[arg(long, conflicts_with_all = ["market", "load"])]
     archive: bool,
+    /// The same, and operators set `at_risk`, change it and lift it.
+    #[arg(long, conflicts_with_all = ["market", "load"])]
+    at_risk: bool,
     /// Times the bank under load, in these trials by turns [default: all]. Prints what each seed measured.
     #[arg(long, value_name = "TRIAL", num_args = 0.., value_delimiter = ',', conflicts_with_all = ["market", "disaster", "spread"])]
     load: Option<Vec<Trial>>,
@@ -130,6 +133,7 @@ fn search(options: &Options) -> io::Result<ExitCode> {
         }
         let setup = if options.spread { Setup::new(seed).spread() } else { Setup::new(seed) };
         let setup = if options.archive { setup.archived() } else { setup };
+        let setup = if options.at_risk { setup.with_risk_limited() } else { setup };
         run_with(Setup { disaster: options.disaster.or(setup.disaster), ..setup }, Crowd::new)
     };
     std::thread::scope(|scope| {

@@ -63,6 +63,8 @@ pub struct Setup {
     pub genesis_error: i64,
     /// Whether the bank has an archive, whose bucket has faults too.
     pub has_archive: bool,
+    /// Whether operators set `at_risk`, and change it now and then. The bank must have an archive.
+    pub limits_risk: bool,
     /// The one fault of the run that is worse than Raft survives.
     pub disaster: Option<Disaster>,
 }
@@ -145,6 +147,7 @@ impl Setup {
             sync_delays: Default::default(),
             has_partial_faults: false,
             has_archive: false,
+            limits_risk: false,
         }
     }
 
@@ -155,6 +158,11 @@ impl Setup {
         let distances = if is_far { Distances::draw(random) } else { Distances::default() };
         let sync_delays = [(); 3].map(|()| random.millis(1, 100) * u32::from(is_slow && random.percent(70)));
         Self { distances, sync_delays, has_partial_faults: true, ..self }
+    }
+
+    /// The same bank with an archive and `at_risk`, and no disaster.
+    pub fn with_risk_limited(self) -> Self {
+        Self { limits_risk: true, ..self.archived() }
     }
 
     /// The same bank with an archive, and no disaster.

@@ -30,15 +30,37 @@ impl Procedure for SetArchive {
     }
 }
 
-/// Yields the archive that the bank must have.
+/// Limits what the inputs of commits that the archive lacks may be worth, or lifts that limit.
+#[derive(Debug)]
+pub struct SetAtRisk(pub Option<u64>);
+
+impl Procedure for SetAtRisk {
+    type Output = ();
+
+    fn step(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Result<Step<()>, Error> {
+        let Some((_, leader)) = bank.leader().filter(|_| bank.view().is_some()) else {
+            return Ok(Step::waiting_for_leader(bank));
+        };
+        if leader.ledger.at_risk == self.0 {
+            return Ok(Step::Done(()));
+        }
+        bank.propose(Command::SetAtRisk(self.0), cx);
+        Ok(Step::waiting("committing and archiving the change of at_risk"))
+    }
+}
+
+/// Yields the archive that the bank must have, and its `at_risk`.
 #[derive(Debug)]
 pub struct ReadArchive;
 
 impl Procedure for ReadArchive {
-    type Output = Option<Fingerprint>;
+    type Output = (Option<Fingerprint>, Option<u64>);
 
     fn step(&mut self, bank: &mut Survey, _: &mut Context<NoJob>) -> Result<Step<Self::Output>, Error> {
-        Ok(bank.leader().map_or_else(|| Step::waiting_for_leader(bank), |(_, it)| Step::Done(it.ledger.archive)))
+        Ok(bank.leader().map_or_else(
+            || Step::waiting_for_leader(bank),
+            |(_, it)| Step::Done((it.ledger.archive, it.ledger.at_risk)),
+        ))
     }
 }
 

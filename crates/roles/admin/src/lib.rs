@@ -34,7 +34,7 @@ mod table;
 mod vault;
 
 pub use admin::{Admin, Error, Procedure, Progress, Step};
-pub use archive::{AwaitArchive, ReadArchive, SetArchive};
+pub use archive::{AwaitArchive, ReadArchive, SetArchive, SetAtRisk};
 pub use audit::{Audit, AuditReport, EpochAudit, RaiseBooks, Verdict};
 pub use change::Change;
 pub use confirm_time::ConfirmTime;

@@ -69,6 +69,17 @@ impl ArchiveDonor {
         Ok(contents.map(|contents| Self { archive, spawn, contents, closed, closing, parcels, skips_damage, report }))
     }
 
+    /// The most that the inputs of the commits which it lacks can be worth, if that is known.
+    pub fn loss_bound(&self) -> Option<u64> {
+        let is_whole = matches!(self.holdings(), Holdings::Records(held) if held.complete.covers(Slots::ALL));
+        self.contents.catalogue.tip.state.loss_bound().filter(|_| is_whole && !self.skips_damage)
+    }
+
+    /// The outline and the books as of its end.
+    pub fn summary(&self) -> &Summary {
+        &self.contents.summary
+    }
+
     fn start<T: Send + Sync + 'static>(
         &self,
         call: impl FnOnce(&Archive) -> Result<T, Error> + Send + 'static,

@@ -42,6 +42,15 @@ pub struct TipState {
     pub chain: Option<Chain>,
     /// Whether the bank has gone on without this archive. Any later object of the bank's takes that back.
     pub is_abandoned: bool,
+    /// While this is the last object, the inputs of later commits are worth no more. At zero there are no later commits.
+    pub at_risk: Option<u64>,
+}
+
+impl TipState {
+    /// The most that commits after `mark` can have spent, if the archive that ends here shows that.
+    pub fn loss_bound(&self) -> Option<u64> {
+        self.at_risk.filter(|_| self.chain.is_some() && !self.is_abandoned)
+    }
 }
 
 /// One object of the log.
@@ -53,7 +62,7 @@ pub struct LogObject {
     pub previous: Option<Bytes>,
     /// The entry that its own follow.
     pub after: Mark,
-    /// All are committed.
+    /// All are committed, or wait for nothing but this object.
     pub entries: Vec<LogEntry>,
     /// As of its last entry. Those that a leader writes while it catches up have none.
     pub summary: Option<Summary>,

@@ -34,6 +34,7 @@ struct State {
     created: Vec<String>,
     /// What the damaged objects were.
     originals: BTreeMap<String, Bytes>,
+    writes: u64,
     condition: Condition,
     latency: Duration,
 }
@@ -80,6 +81,11 @@ impl SimBucket {
         self.lock().objects.keys().cloned().collect()
     }
 
+    /// How many objects have ever been created in it.
+    pub fn writes(&self) -> u64 {
+        self.lock().writes
+    }
+
     /// Changes a bit of an object.
     pub fn damage(&self, name: &str, at: usize) {
         let State { objects, originals, .. } = &mut *self.lock();
@@ -121,6 +127,7 @@ impl Bucket for SimBucket {
             state.objects.insert(name.into(), bytes);
             state.originals.remove(name);
             state.created.push(name.into());
+            state.writes += 1;
         }
         if state.condition == Condition::LosesReplies { Err(io::ErrorKind::TimedOut.into()) } else { Ok(is_free) }
     }

@@ -60,6 +60,7 @@ pub fn run(options: Options) -> Result<()> {
     }
 
     archive.prepare(plan)?;
+    archive.lift_limit(&operator, &checked.vault)?;
     let running = checked.running.clone();
     let mut vault = checked.settle(&operator)?;
     let wanted = operator.run(enrol)?;

@@ -8,7 +8,7 @@ use std::cell::RefCell;
 use std::process::ExitCode;
 use std::rc::Rc;
 use std::time::{Duration, Instant, SystemTime};
-use tallow_admin::{ReadArchive, RecoverOptions, SetArchive};
+use tallow_admin::{Evidence, Procedure, ReadArchive, RecoverOptions, SetArchive, SetAtRisk};
 use tallow_archive::{Archive, ArchiveDonor, Error};
 use tallow_protocol::message::recover::Donor;
 use tallow_protocol::{Fingerprint, Slots};
@@ -16,6 +16,10 @@ use tallow_setup::{ArchiveAccess, Plan, PlannedArchive, Vault, admin_settings};
 
 /// How many damaged objects are named for people.
 const NAMES_MAX: usize = 20;
+
+const LACKS_SEED: &str = "the vault lacks a seed that the archived bank uses, and the archive holds no seeds. Put back a copy of \
+    the vault from after the last `tallow rotate seed`, or run `tallow import-seeds` on a signer's bundle or data folder. Then run \
+    `tallow bundles`, copy machines/ to the machines, and run this again.";
 
 #[derive(Debug, clap::Args)]
 pub struct VerifyOptions {
@@ -87,8 +91,12 @@ impl Trouble {
             }
             _ => "trying again",
         };
-        if self.0.replace(Some(format!("the archive: {error}; {advice}"))).is_none() {
-            eprintln!("warning: the archive: {error}; {advice}");
+        self.warn(format!("the archive: {error}; {advice}"));
+    }
+
+    fn warn(&self, trouble: String) {
+        if self.0.replace(Some(trouble.clone())).is_none() {
+            eprintln!("warning: {trouble}");
         }
     }
 
@@ -119,7 +127,20 @@ pub fn donor(
         (Some(access), _) => open(access),
     };
     match opened {
-        Ok(donor) => Ok(Some(Box::new(donor))),
+        Ok(donor) => {
+            // The vault may be another user's.
+            let seen = [Evidence::of_log(&donor.summary().ledger.view)];
+            if folder.vault(plan).is_ok_and(|vault| vault.holdings().check_seeds(&seen).is_err()) {
+                trouble.warn(LACKS_SEED.into());
+            }
+            if let Some(bound) = donor.loss_bound() {
+                eprintln!(
+                    "note: `at_risk` was set, so unless the bucket has gone back, the payments that the archive lacks are \
+                     worth at most {bound}"
+                );
+            }
+            Ok(Some(Box::new(donor)))
+        }
         Err(error) if options.accepted_loss.is_some() || options.disks_are_current => {
             bail!(
                 "{error:#}\nNothing was changed. It may have spends that no disk has; to give those up, add --without archive"
@@ -136,20 +157,22 @@ pub fn donor(
 pub struct Change {
     old: Option<Fingerprint>,
     new: Option<Archive>,
+    old_at_risk: Option<u64>,
+    new_at_risk: Option<u64>,
 }
 
 impl Change {
     pub fn work_out(operator: &Operator, vault: &Vault) -> Result<Self> {
-        // The vault's certificate, since admin/ may not have been written yet.
-        let (plan, credentials) = (&operator.plan, vault.admin_credentials(&vault.authorities)?);
-        let old = operator.run_as(admin_settings(plan, credentials, vault.roster.members().into()), ReadArchive)?;
+        let plan = &operator.plan;
+        let (old, old_at_risk) = run_with_vault(operator, vault, ReadArchive)?;
         ensure!(
             old.is_none() || plan.archive.is_some() || plan.declines_archive,
             "the bank has an archive and bank.toml names none, so nothing was changed. Use the newer bank.toml, or put \
              `archive = \"none\"` under [bank] to stop archiving."
         );
         let new = plan.archive.as_ref().map(|planned| ArchiveAccess::new(planned, &vault.keys)?.open());
-        Ok(Self { old, new: new.transpose()? })
+        let new_at_risk = plan.archive.as_ref().and_then(|planned| planned.at_risk);
+        Ok(Self { old, new: new.transpose()?, old_at_risk, new_at_risk })
     }
 
     fn is_needed(&self) -> bool {
@@ -157,6 +180,11 @@ impl Change {
     }
 
     pub fn describe(&self) -> Result<()> {
+        match self.new_at_risk {
+            _ if self.new_at_risk == self.old_at_risk => {}
+            Some(limit) => print(format_args!("let payments worth at most {limit} be unarchived"))?,
+            None => print("lift the limit on unarchived payments")?,
+        }
         match &self.new {
             _ if !self.is_needed() => Ok(()),
             Some(archive) => print(format_args!("archive to {}", archive.url())),
@@ -177,6 +205,14 @@ impl Change {
         Ok(())
     }
 
+    /// Comes before the bundles are written, since a leader with a limit and no archive commits nothing.
+    pub fn lift_limit(&self, operator: &Operator, vault: &Vault) -> Result<()> {
+        if self.old_at_risk.is_some() && self.new_at_risk.is_none() {
+            run_with_vault(operator, vault, SetAtRisk(None))?;
+        }
+        Ok(())
+    }
+
     /// The bundles must have been written.
     pub fn carry_out(&self, operator: &Operator) -> Result<()> {
         if self.is_needed() {
@@ -189,9 +225,18 @@ impl Change {
                  lose all that follows. Run this again, or delete that archive and that file."
             );
         }
+        if self.new_at_risk != self.old_at_risk {
+            operator.run(SetAtRisk(self.new_at_risk))?;
+        }
         if self.is_needed() {
             print("Back up bank.toml again, since a restore finds the archive by it.")?;
         }
         Ok(())
     }
+}
+
+/// Uses the vault's certificate, since admin/ may not have been written yet.
+fn run_with_vault<P: Procedure + 'static>(operator: &Operator, vault: &Vault, procedure: P) -> Result<P::Output> {
+    let credentials = vault.admin_credentials(&vault.authorities)?;
+    operator.run_as(admin_settings(&operator.plan, credentials, vault.roster.members().into()), procedure)
 }

@@ -2,6 +2,7 @@
 
 use crate::archive::{Place, await_archived, verification};
 use crate::archive_s3::Server;
+use crate::at_risk::limited_bank;
 use crate::bank::{
     Bank, PATIENCE, Paid, TALLOW, Turn, answer, copy_folder, fail, free_ports, read_token, succeed, tallow, until,
     verdict,
@@ -66,6 +67,7 @@ fn is_kept(client: &Client, Cleared(request, ..): &Cleared) -> bool {
 }
 
 fn a_region_is_lost_under_load(mut rig: Rig) {
+    let may_lose = rig.status()["archive"]["at_risk"] != 0;
     let (melted, quote) = (rig.issue(64), quote(&rig, 32));
     melt(&rig, &melted, "Alice");
     assert_eq!(report(rig.dir(), text(&quote["request"]), "p"), 0);
@@ -91,6 +93,7 @@ fn a_region_is_lost_under_load(mut rig: Rig) {
     let window = lost.iter().map(|Cleared(.., at)| lost_at.saturating_duration_since(*at)).max().unwrap_or_default();
     eprintln!("{} swaps were kept and {} lost, from the last {window:?}", kept.len(), lost.len());
     assert!(kept.len() >= 20 && window < Duration::from_secs(1), "more than a second of payments was lost");
+    assert!(lost.is_empty() || may_lose, "a payment was lost");
     kept.iter().for_each(|Cleared(request, reply, _)| assert_eq!(answer(&client, request), *reply));
     assert_eq!(verdict(&client, &melted, PATIENCE), Some(400));
     assert!(shown.len() == 1 && payouts(&rig) == shown, "{shown:?} became {:?}", payouts(&rig));
@@ -114,6 +117,41 @@ fn a_region_is_lost_under_load(mut rig: Rig) {
 fn a_region_that_is_lost_under_load_comes_back_from_the_log() {
     let place = Place::new();
     a_region_is_lost_under_load(Rig::new(&[&place.flag()]));
+}
+
+#[test]
+fn with_nothing_at_risk_a_region_that_is_lost_under_load_loses_no_payment() {
+    let place = Place::new();
+    let rig = Rig::take_over(limited_bank(&place, 0));
+    a_region_is_lost_under_load(rig);
+}
+
+#[test]
+fn a_restore_with_a_vault_from_before_a_new_seed_says_what_it_needs() {
+    let (place, old, new) = (Place::new(), TempDir::new().unwrap(), TempDir::new().unwrap());
+    let running = Bank::start(&[&place.flag()]);
+    let parts = ["vault", "admin", "machines"];
+    parts.iter().for_each(|part| copy_folder(&running.dir().join(part), &old.path().join(part)));
+    running.run(&["rotate", "seed"]);
+    let mut rig = Rig::take_over(running);
+    let bank = rig.dir().to_owned();
+    let paid = Paid::new(&rig.client(), rig.issue(1));
+    await_archived(&rig);
+    rig.erase("all");
+    parts.iter().for_each(|part| copy_folder(&bank.join(part), &new.path().join(part)));
+    let put_back = |copy: &TempDir, part: &str| {
+        fs::remove_dir_all(bank.join(part)).unwrap();
+        copy_folder(&copy.path().join(part), &bank.join(part));
+    };
+    parts.iter().for_each(|part| put_back(&old, part));
+    rig.start("all");
+    fail(&bank, &["recover", "--accept-loss=0"], "a copy of the vault from after the last `tallow rotate seed`");
+
+    put_back(&new, "vault");
+    rig.run(&["bundles"]);
+    rig.reboot("signer");
+    rig.run(&["recover", "--accept-loss=0"]);
+    paid.still_stands(&rig.gateways());
 }
 
 #[test]

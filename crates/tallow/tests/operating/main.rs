@@ -4,6 +4,7 @@
 mod archive;
 mod archive_restores;
 mod archive_s3;
+mod at_risk;
 mod bank;
 #[path = "../common/browser.rs"]
 mod browser;

@@ -4,6 +4,7 @@
 //! has a damaged disk, only one zone has damaged stores, and either only one sequencer has a wrong wall clock or
 //! none has a fast steady clock. A [`Disaster`] goes beyond the limits on disks.
 
+mod at_risk;
 mod bucket;
 mod clocks;
 mod custody;
@@ -34,6 +35,7 @@ pub(crate) struct Nemesis {
     pub operator: Operator,
     custody: custody::Custody,
     bucket: bucket::BucketFaults,
+    at_risk: at_risk::RiskSetter,
     pub rescuer: Rescuer,
     timeteller: clocks::Timeteller,
     mint_resumer: mints::MintResumer,
@@ -93,6 +95,7 @@ impl Nemesis {
             operator: Operator::new(&mut world.random),
             custody: Default::default(),
             bucket: Default::default(),
+            at_risk: Default::default(),
             rescuer: Rescuer::new(world),
             timeteller: Default::default(),
             mint_resumer: Default::default(),
@@ -122,6 +125,7 @@ impl Nemesis {
         let now = world.now();
         self.operator.poll(world);
         self.custody.poll(world);
+        self.at_risk.poll(!matches!(self.next, Next::Never), world);
         self.bucket.poll(!matches!(self.next, Next::Never), world);
         self.timeteller.poll(world);
         self.mint_resumer.poll(world);

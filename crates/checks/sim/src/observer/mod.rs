@@ -649,7 +649,7 @@ impl Observer {
     }
 
     /// A leader may tell a store or a signer of a commit before it tells its followers, and be stopped in between.
-    fn commit_if_acknowledged(
+    pub fn commit_if_acknowledged(
         &mut self,
         from: NodeId,
         mark: Mark,

@@ -88,6 +88,11 @@ impl Outage {
         self.answer();
     }
 
+    /// A new leader has written to an archive that limited the risk. Returns whether the bank was waiting for an answer.
+    pub fn take_word_of_archive(&mut self) -> bool {
+        self.question.is_some().then(|| self.answer()).is_some()
+    }
+
     fn answer(&mut self) {
         (self.question, self.may_vouch) = (None, self.up.clone());
     }

@@ -20,6 +20,7 @@ pub(crate) struct Archived {
     pub furthest: Mark,
     last_payout: u64,
     last_deposit: u64,
+    pub(super) risk: super::at_risk::RiskWatch,
 }
 
 impl Archived {
@@ -45,6 +46,7 @@ impl World {
     pub(super) fn offer_archive(&mut self, recover: &mut Recover, inquiry: &mut Inquiry) {
         let Some(bucket) = self.archive.as_ref().map(|archived| archived.bucket.clone()) else { return };
         bucket.set_condition(Condition::Sound);
+        self.follow_archive().unwrap_or_else(|violation| self.fail(violation));
         let donor = ArchiveDonor::open(bucket.archive(), |call| call(), true, |_| {}).expect("the bucket is sound");
         let Some(donor) = donor else { return };
         self.coverage.hit("recover: the archive is given");

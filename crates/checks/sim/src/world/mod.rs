@@ -1,6 +1,7 @@
 //! The nodes of a bank and all that lies between them, advanced one event at a time.
 
 mod archive;
+mod at_risk;
 mod capacity;
 mod disks;
 mod folders;

@@ -118,11 +118,14 @@ impl World {
             unwrapped = parcel.open(role, far_end(role)).map(|inner| (signer.unwrap_or(to.node), inner));
         }
         let (end, said) = unwrapped.as_ref().map_or((to.node, message), |(end, inner)| (*end, inner));
+        if let Err(violation) = self.follow_archive() {
+            return self.fail(violation);
+        }
         if let Err(violation) = self.observer.sent((from, role), end, said, self.now, &mut self.coverage) {
             tracing::debug!("{from} -> {} {message:?}", to.node);
             return self.fail(violation);
         }
-        if let Err(violation) = self.check_is_archived(to.node, message) {
+        if let Err(violation) = self.check_is_archived(to.node, message).and_then(|()| self.check_risk()) {
             return self.fail(violation);
         }
         let ready_at = self.prepare(from, message, bytes.len());

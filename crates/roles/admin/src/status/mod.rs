@@ -115,6 +115,7 @@ impl Look<'_> {
             seconds_behind: archive.seconds_behind,
             value_behind: archive.value_behind,
             complete: archive.is_complete,
+            at_risk: status.ledger.at_risk,
         })
     }
 

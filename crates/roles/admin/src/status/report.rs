@@ -54,6 +54,8 @@ pub struct ArchiveReport {
     pub value_behind: u128,
     /// Whether it has every record from before them.
     pub complete: bool,
+    /// The most that `value_behind` may be, if that is limited.
+    pub at_risk: Option<u64>,
 }
 
 impl fmt::Display for ArchiveReport {
@@ -61,6 +63,7 @@ impl fmt::Display for ArchiveReport {
         let Self { url, entries_behind, value_behind, .. } = self;
         let Some(seconds) = self.seconds_behind else { return write!(f, "NOTHING IS KNOWN TO BE ARCHIVED at {url}") };
         write!(f, "Not yet archived at {url}: {entries_behind} entries, {seconds} s, spends of up to {value_behind}")?;
+        self.at_risk.iter().try_for_each(|limit| write!(f, " (at_risk is {limit})"))?;
         f.write_str(if self.complete { "" } else { ", and older records until a base is written" })
     }
 }

@@ -5,6 +5,7 @@
 mod election;
 mod forks;
 mod generation;
+mod hold;
 mod input;
 mod join;
 mod leading;
@@ -31,6 +32,7 @@ use parts::clock::Clock;
 use parts::contacts::Contacts;
 use parts::election::Election;
 use parts::generations::Generations;
+use parts::hold::Hold;
 use parts::missing::{Missing, OldMarks};
 use parts::output::Output;
 use parts::pings::Pings;
@@ -60,6 +62,7 @@ pub(crate) struct Group {
     contacts: Contacts,
     election: Election,
     tenure: Tenure,
+    hold: Option<Hold>,
     pings: Pings,
     rejoining: Rejoining,
     generations: Generations,
@@ -86,6 +89,7 @@ impl Group {
             contacts: Contacts::default(),
             election: Election::new(&mut cx.random),
             tenure: Tenure::default(),
+            hold: None,
             pings: Pings::default(),
             rejoining: Rejoining::new(&promises, trust),
             generations: Generations::new(&promises),

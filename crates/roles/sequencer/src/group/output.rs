@@ -146,6 +146,7 @@ impl Group {
             if self.node.has_ready() {
                 self.take_batch();
             }
+            self.advance_hold()?;
             self.apply()?;
             if matches!(self.rejoining.phase, Phase::CatchingUp(floor) if self.log().last() >= floor) {
                 tracing::info!(position = self.log().last().position, "caught up");
@@ -196,17 +197,18 @@ impl Group {
 
     /// Puts an entry in the log. One that we have appended as the leader is hashed onto the chain here.
     fn take_entry(&mut self, entry: Entry) {
-        let (term, after, log) = (entry.term, entry.index - 1, self.node.log_mut());
+        let (term, after) = (entry.term, entry.index - 1);
         let entry = match wire::entry_from_raft(entry) {
             (payload, Some(hash)) => LogEntry { term, payload, hash },
             (payload, None) => {
                 let opening =
                     Term { generation: self.generations.lineage.generation, number: term, nonce: self.term_nonce };
                 let payload = if payload == Payload::Empty { Payload::Opening(opening) } else { payload };
-                LogEntry::after(log.hash(after).expect("the end of the log is in memory"), term, payload)
+                self.begin_hold(after + 1, &payload);
+                LogEntry::after(self.log().hash(after).expect("the end of the log is in memory"), term, payload)
             }
         };
-        log.append(after, [entry]);
+        self.node.log_mut().append(after, [entry]);
     }
 
     /// Applies every committed entry. The library would wait for our own disk, but a quorum already has them.

@@ -62,8 +62,12 @@ impl Health {
         self.look_error.is_some() || self.write_error.is_some()
     }
 
+    pub fn is_late(&self) -> bool {
+        self.lag > LAG_MAX
+    }
+
     pub fn is_hopeless(&self) -> bool {
-        self.is_failing() || self.lag > LAG_MAX
+        self.is_failing() || self.is_late()
     }
 }
 
@@ -92,14 +96,16 @@ impl Shipper {
 
     pub fn alarm(&self, group: &Group) -> Option<String> {
         let Health { look_error, write_error, incident, lag, .. } = &self.health;
+        let is_limited = group.state().ledger.at_risk.is_some();
+        let waits = if is_limited { "payments past `at_risk` wait" } else { "the core system waits" };
         if self.is_misplaced(group.state()) && group.is_serving() {
-            let cause = "its bundle lacks the archive that the bank has, so the core system waits while it leads";
+            let cause = format!("its bundle lacks the archive that the bank has, so {waits} while it leads");
             return Some(format!("{cause}; run `tallow apply`, and copy the bundles"));
         }
         let url = self.archive.as_ref()?.url();
         let what = match (write_error.as_ref().or(look_error.as_ref()), incident) {
-            (Some(error), _) => format!("cannot be used: {error}"),
-            _ if *lag > LAG_MAX => format!("is {} s behind, so the core system waits", lag.as_secs()),
+            (Some(error), _) => format!("cannot be used, so {waits}: {error}"),
+            _ if *lag > LAG_MAX => format!("is {} s behind, so {waits}", lag.as_secs()),
             (None, Some((incident, _))) => format!("{incident}; run `tallow verify-archive`"),
             _ if self.cursor.as_ref().is_some_and(|tip| tip.state.chain.is_some()) && !self.is_complete() => {
                 "lacks some older records until the stores have written a base".into()
@@ -114,7 +120,7 @@ impl Shipper {
         metrics.gauge("archive_configured", "Whether the sequencer has an archive.", status.is_some().into());
         metrics.counter("archive_errors", "Calls to the archive that failed.", self.health.errors);
         let Some(status) = status.filter(|_| group.leads()) else { return };
-        let entries = group.state().position() - status.position;
+        let entries = group.state().position().saturating_sub(status.position);
         let gauges = [
             ("archive_unarchived_entries", "Committed entries that the archive lacks.", entries as f64),
             (

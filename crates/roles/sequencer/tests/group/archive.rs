@@ -6,7 +6,7 @@ use tallow_protocol::message::archive::ArchiveQuery;
 use tallow_protocol::message::claim::Verdict;
 use tallow_protocol::{Generation, Key, Message, Slots};
 
-fn bank(seed: u64) -> (Rig, SimBucket) {
+pub fn bank(seed: u64) -> (Rig, SimBucket) {
     let (mut rig, bucket) = (Rig::created(seed), SimBucket::new());
     rig.bucket = Some(bucket.clone());
     VOTERS.into_iter().for_each(|id| rig.start(id));
@@ -14,7 +14,7 @@ fn bank(seed: u64) -> (Rig, SimBucket) {
     (rig, bucket)
 }
 
-fn archived_keys(bucket: &SimBucket) -> Vec<Key> {
+pub fn archived_keys(bucket: &SimBucket) -> Vec<Key> {
     let archive = bucket.archive();
     let mut reader = Reader::new(Slots::ALL, archive.tip().unwrap().number, None);
     let pages = Vec::from_iter(std::iter::from_fn(|| reader.read(&archive).unwrap()));
@@ -22,7 +22,7 @@ fn archived_keys(bucket: &SimBucket) -> Vec<Key> {
     sorted(keys)
 }
 
-fn sorted(mut keys: Vec<Key>) -> Vec<Key> {
+pub fn sorted(mut keys: Vec<Key>) -> Vec<Key> {
     keys.sort_unstable();
     keys
 }
@@ -42,7 +42,7 @@ fn alarms(rig: &mut Rig) -> String {
 }
 
 /// Whether any sequencer commits a claim in this time.
-fn clears(rig: &mut Rig, n: u64, millis: u64) -> bool {
+pub fn clears(rig: &mut Rig, n: u64, millis: u64) -> bool {
     (0..millis / 5).any(|_| {
         let running = Vec::from_iter(VOTERS.into_iter().filter(|id| rig.is_up(*id)));
         let tags =

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod archive;
+mod at_risk;
 mod bad_sectors;
 mod catch_up;
 mod claims;

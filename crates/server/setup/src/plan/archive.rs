@@ -20,6 +20,10 @@ pub struct PlannedArchive {
     pub key_number: u32,
     /// How often each range gets a new base.
     pub base_seconds: u64,
+    /// The most that unarchived payments may be worth. With it the bank restarts by itself after a power cut, and at zero it loses
+    /// nothing with its region. It is unset by default, since payments then stop while the bucket is down. Set it where the bucket
+    /// is as dependable as the bank must be. See journal/at-risk.md.
+    pub at_risk: Option<u64>,
 }
 
 /// How to reach an S3 server.
@@ -44,7 +48,7 @@ impl Checker<'_> {
             }
         }
         let (table, span) = file.archive_table()?;
-        let syntax::Archive { url, endpoint, region, credentials, key_number, base_every } = table;
+        let syntax::Archive { url, endpoint, region, credentials, key_number, base_every, at_risk } = table;
         let s3 = match (Place::parse(url), endpoint, credentials) {
             (Err(cause), ..) => Err(cause),
             (Ok(Place::Folder(_)), None, None) if region.is_none() => Ok(None),
@@ -65,6 +69,12 @@ impl Checker<'_> {
         let base_every = base_every.clone().map(|text| Spanned::new(span.clone(), text));
         let base_seconds = self.seconds(&base_every).unwrap_or(BASE_SECONDS);
         let s3 = s3.map_err(|cause| self.refuse(span, cause)).ok()?;
-        Some(PlannedArchive { url: url.clone(), s3, key_number: key_number.unwrap_or(1), base_seconds })
+        Some(PlannedArchive {
+            url: url.clone(),
+            s3,
+            key_number: key_number.unwrap_or(1),
+            base_seconds,
+            at_risk: *at_risk,
+        })
     }
 }

@@ -78,6 +78,7 @@ pub struct Archive {
     pub credentials: Option<PathBuf>,
     pub key_number: Option<u32>,
     pub base_every: Option<String>,
+    pub at_risk: Option<u64>,
 }
 
 #[derive(Deserialize)]

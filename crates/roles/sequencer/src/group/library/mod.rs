@@ -20,7 +20,16 @@ use tallow_protocol::{NodeId, Position};
 const APPEND_BYTES_MAX: u64 = 256 << 10;
 
 /// The tests give it the library's own storage.
-pub(super) struct RaftNode<S: raft::Storage = Storage>(RawNode<S>);
+pub(super) struct RaftNode<S: raft::Storage = Storage>(RawNode<S>, Option<CommitLimit>);
+
+/// Keeps a leader's commit position back, which the library has no means for.
+#[derive(Clone, Copy)]
+struct CommitLimit {
+    term: u64,
+    position: Position,
+    /// How far the library would have committed.
+    replicated: Position,
+}
 
 impl RaftNode {
     /// Starts the library on a log that is all on the disk, or will be before the library is sent anything.
@@ -54,7 +63,7 @@ impl<S: raft::Storage> RaftNode<S> {
             ..Default::default()
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
-        Self(RawNode::new(&config, storage, &logger).expect("the configuration is valid"))
+        Self(RawNode::new(&config, storage, &logger).expect("the configuration is valid"), None)
     }
 
     pub fn term(&self) -> u64 {
@@ -100,6 +109,7 @@ impl<S: raft::Storage> RaftNode<S> {
     pub fn step(&mut self, message: Message) {
         // The only error is for an answer from a node that is no longer a replica.
         self.0.step(message).ok();
+        self.enforce_limit();
     }
 
     pub fn has_ready(&self) -> bool {
@@ -118,6 +128,7 @@ impl<S: raft::Storage> RaftNode<S> {
     /// Notes that every batch up to this one is on the disk.
     pub fn note_synced(&mut self, batch: u64) {
         self.0.on_persist_ready(batch);
+        self.enforce_limit();
     }
 
     /// Notes that the log is on the disk up to this committed entry.
@@ -126,6 +137,7 @@ impl<S: raft::Storage> RaftNode<S> {
     /// later look for committed entries that have left memory.
     pub fn note_synced_through(&mut self, committed: LogId) {
         self.0.raft.on_persist_entries(committed.position, committed.term);
+        self.enforce_limit();
     }
 
     /// The library may be told only of what is also on the disk.
@@ -277,6 +289,38 @@ impl<S: raft::Storage> RaftNode<S> {
     }
 }
 
+/// The limit on a leader's commits. It ends with the lead.
+impl<S: raft::Storage> RaftNode<S> {
+    fn limit(&self) -> Option<CommitLimit> {
+        self.1.filter(|limit| limit.term == self.term() && self.role() == StateRole::Leader)
+    }
+
+    pub fn commit_limit(&self) -> Option<Position> {
+        self.limit().map(|limit| limit.position)
+    }
+
+    /// How far it would have committed without the limit.
+    pub fn replicated(&self) -> Position {
+        self.limit().map_or(0, |limit| limit.replicated).max(self.committed())
+    }
+
+    /// Sets, raises or lifts the limit, and commits what that allows.
+    pub fn limit_commits(&mut self, position: Option<Position>) {
+        assert!(position.is_none_or(|position| position >= self.committed()), "no commit is taken back");
+        let (term, replicated) = (self.term(), self.replicated());
+        self.1 = position.map(|position| CommitLimit { term, position, replicated });
+        self.0.raft.raft_log.commit_to(replicated.min(position.unwrap_or(replicated)));
+    }
+
+    /// Undoes any commit past the limit that the last call made, before a [`Ready`] or a message can show it.
+    fn enforce_limit(&mut self) {
+        let Some(limit) = self.limit().filter(|limit| self.committed() > limit.position) else { return };
+        self.1 = Some(CommitLimit { replicated: self.replicated(), ..limit });
+        self.0.raft.raft_log.committed = limit.position;
+        self.0.raft.msgs.iter_mut().for_each(|message| message.commit = message.commit.min(limit.position));
+    }
+}
+
 /// Membership.
 impl<S: raft::Storage> RaftNode<S> {
     /// Whether a change of membership may be in the log and not yet applied.
@@ -302,6 +346,7 @@ impl<S: raft::Storage> RaftNode<S> {
         if next.outgoing.is_empty() {
             self.leave_joint();
         }
+        self.enforce_limit();
     }
 
     fn leave_joint(&mut self) {

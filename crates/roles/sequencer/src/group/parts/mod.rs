@@ -4,6 +4,7 @@ pub(super) mod clock;
 pub(super) mod contacts;
 pub(super) mod election;
 pub(super) mod generations;
+pub(super) mod hold;
 pub(super) mod missing;
 pub(super) mod output;
 pub(super) mod pings;

@@ -4,8 +4,8 @@ use super::rejoin::{Obstacle, Phase};
 use super::roll::RollCall;
 use crate::log::{Promises, Trust};
 use std::time::Duration;
-use tallow_protocol::NodeId;
 use tallow_protocol::message::peer::LogId;
+use tallow_protocol::{Incarnations, Mark, NodeId};
 
 #[derive(Debug)]
 pub(in crate::group) struct Rejoining {
@@ -18,6 +18,8 @@ pub(in crate::group) struct Rejoining {
     /// See [`Report::lost`](tallow_protocol::message::peer::Report::lost).
     pub lost: Option<LogId>,
     pub roll: RollCall,
+    /// The end of an archive that no commit can be far past, with the incarnations that were known before it was read.
+    pub archive_end: Option<(Mark, Incarnations)>,
     /// The stores and signers that it has not heard from since it joined without a marker.
     pub unheard: Vec<NodeId>,
     /// While another process runs as this node, when to take the seat back unless it is heard of again.
@@ -32,6 +34,7 @@ impl Rejoining {
             vouches: trust == Trust::Bank,
             lost: promises.lost,
             roll: RollCall::default(),
+            archive_end: None,
             unheard: promises.unheard.clone(),
             retake_at: None,
         }

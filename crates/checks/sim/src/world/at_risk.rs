@@ -1,0 +1,64 @@
+//! The checks on `at_risk`: no commit is further past the archive than that allows, and only then does the archive vouch.
+
+use super::World;
+use crate::Violation;
+use crate::report::require;
+use tallow_protocol::{Mark, Role};
+
+#[derive(Default)]
+pub(crate) struct RiskWatch {
+    /// The bucket's count of writes at the last look.
+    writes: u64,
+    /// The furthest entry that the archive has held, and the limit that its object stated.
+    end: (Mark, Option<u64>),
+    /// The last commit that was checked.
+    checked: Mark,
+}
+
+impl World {
+    /// Takes in what has been archived. Under a hold the archive is the first to hear that an entry will stand.
+    pub(super) fn follow_archive(&mut self) -> Result<(), Violation> {
+        let Some(archived) = self.archive.as_mut().filter(|_| self.setup.limits_risk) else { return Ok(()) };
+        if std::mem::replace(&mut archived.risk.writes, archived.bucket.writes()) == archived.risk.writes {
+            return Ok(());
+        }
+        let end = archived.snapshot().tip().expect("a copy has no faults").state;
+        if end.mark <= archived.risk.end.0 {
+            return Ok(());
+        }
+        let (before, _) = std::mem::replace(&mut archived.risk.end, (end.mark, end.at_risk));
+        let sequencers = self.nodes.iter().filter(|(_, node)| node.member.role == Role::Sequencer);
+        for id in Vec::from_iter(sequencers.map(|(id, _)| *id)) {
+            self.observer.commit_if_acknowledged(id, end.mark, self.now, &mut self.coverage)?;
+        }
+        let log = self.log();
+        if end.mark.term != before.term && log.holds(before) && log.holds(end.mark) {
+            let was_limited = log.ledger_at(before.position).at_risk.is_some();
+            if was_limited && self.observer.outage.take_word_of_archive() {
+                self.coverage.hit("at_risk: the archive vouches after a power cut");
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks the latest commit that anyone has been told of.
+    pub(super) fn check_risk(&mut self) -> Result<(), Violation> {
+        let Some(archived) = self.archive.as_mut().filter(|_| self.setup.limits_risk) else { return Ok(()) };
+        let (log, (end, stated)) = (self.observer.tree.log(), archived.risk.end);
+        let head = log.head();
+        if std::mem::replace(&mut archived.risk.checked, head) == head || head == end || !log.holds(end) {
+            return Ok(());
+        }
+        let [then, now] = [end, head].map(|mark| log.ledger_at(mark.position));
+        let Some(limit) = [stated, then.at_risk, now.at_risk].into_iter().flatten().min() else { return Ok(()) };
+        let unarchived = now.spent() - then.spent();
+        self.coverage.hit("at_risk: a commit is past the archive");
+        require!(
+            limit > 0 && unarchived <= u128::from(limit),
+            NotSaved,
+            "{head:?} is committed {unarchived} past the archive's {end:?}, and at_risk is {limit}"
+        );
+        require!(head.term == end.term, NotSaved, "{head:?} is committed, and its leader has archived nothing");
+        Ok(())
+    }
+}

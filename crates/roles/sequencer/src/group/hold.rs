@@ -1,0 +1,88 @@
+//! Applies the [hold](super::parts::hold) to the leader's commit position.
+
+use super::Group;
+use super::parts::hold::{Exposure, Hold};
+use crate::Error;
+use crate::packed::{self, Unpacked};
+use crate::state::State;
+use tallow_protocol::message::peer::Payload;
+use tallow_protocol::{Command, Mark, Position};
+
+impl Group {
+    /// The position past which nothing may commit, if this is a leader under a hold. Within a term it never falls.
+    pub fn commit_limit(&self) -> Option<Position> {
+        self.node.commit_limit()
+    }
+
+    fn hold(&self) -> Option<&Hold> {
+        self.commit_limit().and(self.hold.as_ref())
+    }
+
+    /// As of the last entry that every later leader is known to have. Only under a hold is that past the commit position.
+    pub fn replicated(&self) -> &State {
+        self.hold().map_or(&self.state, |hold| &hold.replicated)
+    }
+
+    /// Whether it [leads](Self::leads), or would but for a hold.
+    pub fn may_ship(&self) -> bool {
+        self.is_elected() && self.replicated().id.term == self.term()
+    }
+
+    /// Whether some entry lacks nothing but the archive to commit.
+    pub fn awaits_archive(&self) -> bool {
+        self.hold().is_some_and(Hold::is_blocking)
+    }
+
+    /// Whether some entry does, or soon may.
+    pub fn needs_archive(&self) -> bool {
+        self.awaits_archive() || self.hold().is_some_and(Hold::is_half_used)
+    }
+
+    /// Takes note of the entry of our log at which the archive ends, and of what its last object says.
+    pub fn note_archived(&mut self, mark: &Mark, spent: u128, at_risk: Option<u64>) {
+        let is_own = self.may_ship() && mark.term == self.replicated().mark().term;
+        if let Some(hold) = &mut self.hold {
+            hold.archived = is_own.then_some(Exposure { position: mark.position, spent, at_risk });
+        }
+    }
+
+    /// Whether `at_risk` is set, or may be by an entry that another leader has committed.
+    pub(super) fn may_limit_risk(&self) -> bool {
+        let mut tail = self.log().entries_after(self.state.position());
+        self.state.ledger.at_risk.is_some() || tail.any(|entry| sets_at_risk(&entry.payload))
+    }
+
+    /// Begins a hold if this entry of ours calls for one. No follower has been sent the entry yet.
+    pub(super) fn begin_hold(&mut self, position: Position, payload: &Payload) {
+        let limit = match payload {
+            Payload::Opening(_) if self.may_limit_risk() => self.node.committed(),
+            _ if sets_at_risk(payload) => position - 1,
+            _ => return,
+        };
+        if self.hold().is_none() {
+            self.hold = Some(Hold::new(self.state.clone()));
+            self.node.limit_commits(Some(limit));
+        }
+        self.hold.iter_mut().for_each(|hold| hold.set_at = position);
+    }
+
+    /// Commits as much as the hold allows.
+    pub(super) fn advance_hold(&mut self) -> Result<(), Error> {
+        let Some((limit, hold)) = self.node.commit_limit().zip(self.hold.as_mut()) else {
+            self.hold = None;
+            return Ok(());
+        };
+        let after = hold.replicated.position();
+        let count = self.node.replicated() - after;
+        self.node.log().entries_after(after).take(count as usize).try_for_each(|entry| hold.push(entry))?;
+        let limit = hold.release().unwrap_or(limit).max(limit);
+        self.node.limit_commits((!hold.is_over()).then_some(limit));
+        Ok(())
+    }
+}
+
+fn sets_at_risk(payload: &Payload) -> bool {
+    let Payload::Entry(bytes) = payload else { return false };
+    !packed::is_claims(bytes)
+        && matches!(packed::unpack(0, bytes, |_| {}), Ok(Unpacked::Command(Command::SetAtRisk(_))))
+}

@@ -1,0 +1,150 @@
+//! `at_risk`: commits that wait for the archive, and an archive that vouches for the disks.
+
+use crate::archive::{archived_keys, bank, clears, sorted};
+use crate::rig::{Rig, VOTERS, deposit, keys_of, ms};
+use tallow_archive::{Condition, SimBucket};
+use tallow_protocol::Command;
+use tallow_protocol::message::claim::Verdict;
+use tallow_protocol::message::sequencer_admin::{Action, Outcome};
+
+/// Each of the rig's deposits is worth 8.
+fn limited_bank(seed: u64, at_risk: u64) -> (Rig, SimBucket) {
+    let (mut rig, bucket) = bank(seed);
+    rig.run(ms(500));
+    assert!(matches!(rig.propose(Command::SetAtRisk(Some(at_risk))), Outcome::Committed(_)));
+    (rig, bucket)
+}
+
+/// Sends these deposits, one to an entry, and counts those that commit.
+fn count_commits(rig: &mut Rig, leader: u32, deposits: std::ops::Range<u64>) -> usize {
+    let commits = |n: &u64| {
+        let tag = rig.send_claim(leader, rig.status(leader).committed, deposit(1, *n));
+        rig.verdict(tag, ms(50)) == Some(Verdict::Committed)
+    };
+    deposits.filter(commits).count()
+}
+
+fn cut_power_everywhere(rig: &mut Rig) {
+    VOTERS.into_iter().for_each(|id| rig.cut_power(id));
+    rig.inbox.clear();
+    VOTERS.into_iter().for_each(|id| rig.start(id));
+}
+
+#[test]
+fn at_zero_each_commit_is_archived_before_its_verdict_across_leaders() {
+    let (mut rig, bucket) = limited_bank(1, 0);
+    bucket.set_latency(ms(20));
+    for n in 0..30 {
+        rig.commit(n..n + 1);
+        assert_eq!(archived_keys(&bucket), sorted(keys_of(0..n + 1)));
+        if n % 10 == 0 {
+            let leader = rig.leader();
+            rig.kill(leader);
+            rig.start(leader);
+        }
+    }
+}
+
+#[test]
+fn while_the_bucket_is_down_no_sequencer_commits_more_than_at_risk() {
+    for (at_risk, allowed) in [(0, 0), (7, 0), (24, 3), (31, 3)] {
+        let (mut rig, bucket) = limited_bank(2, at_risk);
+        let leader = rig.leader();
+        bucket.set_condition(Condition::Down);
+        assert_eq!(count_commits(&mut rig, leader, 0..6), allowed);
+        rig.run(ms(10_000));
+        assert_eq!(VOTERS.map(|id| rig.status(id).ledger.spent()), [8 * allowed as u128; 3]);
+        assert!(rig.status(leader).alarms.join("").contains("payments past `at_risk` wait"));
+        bucket.set_condition(Condition::Sound);
+        rig.run(ms(2000));
+        rig.commit(6..7);
+        rig.run(ms(300));
+        assert_eq!(archived_keys(&bucket), sorted(keys_of(0..7)));
+    }
+}
+
+#[test]
+fn a_higher_limit_counts_only_once_it_is_archived() {
+    for raised in [Some(1000), None] {
+        let (mut rig, bucket) = limited_bank(3, 8);
+        let leader = rig.leader();
+        bucket.set_condition(Condition::Full);
+        let raise =
+            Action::Propose { version: rig.status(leader).ledger.view.version, command: Command::SetAtRisk(raised) };
+        assert!(rig.try_order(leader, raise, ms(100)).is_none());
+        assert_eq!(count_commits(&mut rig, leader, 0..3), 0);
+        bucket.set_condition(Condition::Sound);
+        rig.run(ms(2000));
+        bucket.set_condition(Condition::Full);
+        assert_eq!(count_commits(&mut rig, leader, 3..9), 6);
+    }
+}
+
+#[test]
+fn after_a_power_cut_it_goes_on_by_itself_only_while_the_archive_can_vouch() {
+    let (mut rig, bucket) = limited_bank(4, 0);
+    rig.commit(0..3);
+    cut_power_everywhere(&mut rig);
+    assert!(clears(&mut rig, 3, 3000));
+
+    bucket.set_condition(Condition::Down);
+    cut_power_everywhere(&mut rig);
+    assert!(!clears(&mut rig, 4, 8000));
+    bucket.set_condition(Condition::Sound);
+    assert!(clears(&mut rig, 4, 3000));
+
+    rig.propose(Command::SetAtRisk(None));
+    cut_power_everywhere(&mut rig);
+    assert!(!clears(&mut rig, 5, 8000));
+    assert_eq!(rig.held(), VOTERS);
+}
+
+#[test]
+fn one_backup_of_every_disk_cannot_be_started_twice() {
+    for condition in [Condition::Sound, Condition::Full] {
+        let (mut rig, bucket) = limited_bank(5, 1000);
+        VOTERS.into_iter().for_each(|id| rig.cut_power(id));
+        bucket.set_condition(condition);
+        let backups = VOTERS.map(|id| rig.node(id).disk.copy());
+        let cleared = [(); 2].map(|()| {
+            VOTERS.into_iter().zip(&backups).for_each(|(id, backup)| rig.node(id).disk = backup.copy());
+            VOTERS.into_iter().for_each(|id| rig.start(id));
+            let cleared = clears(&mut rig, 0, 8000);
+            VOTERS.into_iter().for_each(|id| rig.cut_power(id));
+            rig.inbox.clear();
+            cleared
+        });
+        assert_eq!(cleared, [condition == Condition::Sound, false]);
+    }
+}
+
+#[test]
+fn an_archive_that_the_bank_has_left_vouches_for_nothing() {
+    let (mut rig, bucket) = limited_bank(6, 0);
+    cut_power_everywhere(&mut rig);
+    bucket.archive().abandon().unwrap();
+    assert!(!clears(&mut rig, 0, 8000));
+}
+
+#[test]
+fn a_leader_whose_bundle_lacks_the_archive_commits_nothing_and_hands_over() {
+    let (mut rig, bucket) = limited_bank(7, 0);
+    let [_, stale, _] = rig.roles();
+    rig.bucket = None;
+    rig.kill(stale);
+    rig.start(stale);
+    rig.settle();
+    while rig.status(stale).leader != Some(tallow_protocol::NodeId(stale)) {
+        let leader = rig.leader();
+        let third = 6 - leader - stale;
+        rig.kill(third);
+        rig.run(ms(1000));
+        rig.order(leader, Action::HandOver);
+        rig.run(ms(100));
+        rig.bucket = Some(bucket.clone());
+        rig.start(third);
+    }
+    assert!(!clears(&mut rig, 0, 2000));
+    assert!(clears(&mut rig, 0, 3000));
+    assert_eq!(archived_keys(&bucket), sorted(keys_of(0..1)));
+}

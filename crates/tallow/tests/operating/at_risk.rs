@@ -1,0 +1,81 @@
+//! A bank with `at_risk`, on real processes.
+
+use crate::archive::Place;
+use crate::bank::{Bank, PATIENCE, Paid, until, verdict};
+use crate::rig::Rig;
+use std::time::{Duration, Instant};
+
+pub fn limited_bank(place: &Place, at_risk: u64) -> Bank {
+    let bank = Bank::start(&["--no-restart"]);
+    bank.edit_plan(|plan| format!("{plan}\n[archive]\nurl = {:?}\nat_risk = {at_risk}\n", place.url()));
+    bank.run(&["apply"]);
+    assert_eq!(bank.status()["archive"]["at_risk"], at_risk);
+    bank
+}
+
+#[test]
+fn after_a_power_cut_everywhere_it_clears_with_no_operator() {
+    let place = Place::new();
+    let mut rig = Rig::take_over(limited_bank(&place, 0));
+    for _ in 0..3 {
+        let (paid, coins) = (Paid::new(&rig.client(), rig.issue(1)), rig.issue(2));
+        rig.power_off("all");
+        let started_at = Instant::now();
+        rig.start("all");
+        assert_eq!(verdict(&rig.client(), &coins, PATIENCE), Some(200));
+        eprintln!("a payment cleared {:?} after the power returned", started_at.elapsed());
+        assert!(started_at.elapsed() < Duration::from_secs(10));
+        paid.still_stands(&rig.gateways());
+    }
+    rig.run(&["audit"]);
+}
+
+#[test]
+fn backups_of_every_disk_are_not_taken_for_a_power_cut() {
+    let place = Place::new();
+    let mut rig = Rig::take_over(limited_bank(&place, 0));
+    let (coins, backup) = (rig.issue(1), rig.back_up("all"));
+    let paid = Paid::new(&rig.client(), coins);
+    rig.restore(&backup);
+    until("the bank to say that it has lost history", || {
+        rig.status()["stoppages"].to_string().contains("history lost")
+    });
+    assert_eq!(verdict(&rig.client(), &paid.spent, Duration::from_secs(3)), None);
+    rig.run(&["recover", "--accept-loss=0"]);
+    paid.still_stands(&rig.gateways());
+}
+
+#[test]
+fn payments_stop_at_the_limit_and_go_on_in_another_bucket_if_the_first_is_gone() {
+    let (place, other) = (Place::new(), Place::new());
+    let bank = limited_bank(&place, 10);
+    let [within, beyond] = [8, 4].map(|amount| bank.issue(amount));
+    // It exits only once all before it is archived.
+    bank.run(&["apply"]);
+    place.set_mounted(false);
+    let paid = Paid::new(&bank.client(), within);
+    assert_eq!(verdict(&bank.client(), &beyond, Duration::from_secs(5)), None);
+    assert!(bank.status()["alarms"].to_string().contains("payments past `at_risk` wait"), "{}", bank.status());
+    bank.edit_plan(|plan| plan.replace(&place.url(), &other.url()));
+    other.create();
+    bank.run(&["bundles"]);
+    bank.run(&["apply"]);
+    paid.still_stands(&bank.gateways());
+    bank.await_health();
+}
+
+#[test]
+fn under_load_the_archive_is_moved_and_given_up() {
+    let place = Place::new();
+    let bank = limited_bank(&place, 0);
+    bank.under_load(&bank.gateways(), || {
+        bank.edit_plan(|plan| plan + "key_number = 2\n");
+        bank.run(&["apply"]);
+        bank.edit_plan(|plan| {
+            plan.split("[archive]").next().unwrap().replace("[bank]\n", "[bank]\narchive = 'none'\n")
+        });
+        assert!(bank.run(&["apply"]).contains("lift the limit"));
+    });
+    Paid::new(&bank.client(), bank.issue(1));
+    bank.await_health();
+}
