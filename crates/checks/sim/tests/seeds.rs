@@ -32,6 +32,15 @@ fn every_disaster_strikes_and_the_bank_comes_back() {
 }
 
 #[test]
+fn commits_stay_within_at_risk_of_an_archive_that_has_faults() {
+    let reports = Vec::from_iter((0..4).map(|seed| run_with(Setup::new(seed).with_risk_limited(), Crowd::new)));
+    for (seed, report) in reports.iter().enumerate() {
+        assert_eq!(report.violation, None, "seed {seed} with --at-risk");
+    }
+    assert!(reports.iter().any(|report| report.coverage.0.contains_key("at_risk: a commit is past the archive")));
+}
+
+#[test]
 fn the_core_system_waits_for_an_archive_that_has_faults() {
     for seed in 0..6 {
         let report = run_with(Setup::new(seed).archived(), Crowd::new);

@@ -17,7 +17,7 @@ const PIECE_CHUNKS: usize = 4;
 /// How long one snapshot is reused. The first chunk from a new one is costly, but an old one pins deleted files.
 const SNAPSHOT_LIFE: Duration = Duration::from_secs(10);
 /// How often it lists the archive while no base is due, and otherwise.
-const LOOK_EVERY: Duration = Duration::from_secs(60);
+const LOOK_EVERY: Duration = Duration::from_secs(15);
 const LOOK_AGAIN: Duration = Duration::from_secs(1);
 
 #[derive(Default)]

@@ -174,7 +174,9 @@ impl Archive {
         if tip.state.fence >= generation {
             return Ok(Some(tip));
         }
-        Ok(match self.append(&tip, TipState { fence: generation, ..tip.state.clone() }, Vec::new(), None)? {
+        // The recovery may go on from a log that has lifted the limit.
+        let state = TipState { fence: generation, at_risk: None, ..tip.state.clone() };
+        Ok(match self.append(&tip, state, Vec::new(), None)? {
             Appended::Done(tip) => Some(*tip),
             Appended::Taken | Appended::Orphaned => None,
         })

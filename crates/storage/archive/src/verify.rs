@@ -74,7 +74,9 @@ impl Archive {
         for start in (first..=last).step_by(OBJECTS_AT_ONCE) {
             let numbers = Vec::from_iter((start..=last).take(OBJECTS_AT_ONCE));
             for (&number, object) in numbers.iter().zip(self.read_log(&numbers)?) {
-                let follows = |it: &LogObject| it.begins_chain(number) || before.is_none_or(|mark| mark == it.after);
+                // One without a chain was written after damage, which may have been mended since.
+                let is_first = |it: &LogObject| it.state.chain.is_none() || it.begins_chain(number);
+                let follows = |it: &LogObject| is_first(it) || before.is_none_or(|mark| mark == it.after);
                 let object = if_sound(object)?.filter(|it| follows(it) && is_consistent(number, it, &mut books));
                 before = object.as_ref().map(|object| object.state.mark);
                 if object.is_none() {

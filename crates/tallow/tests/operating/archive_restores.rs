@@ -129,12 +129,22 @@ fn with_nothing_at_risk_a_region_that_is_lost_under_load_loses_no_payment() {
 #[test]
 fn a_restore_with_a_vault_from_before_a_new_seed_says_what_it_needs() {
     let (place, old, new) = (Place::new(), TempDir::new().unwrap(), TempDir::new().unwrap());
-    let running = Bank::start(&[&place.flag()]);
+    let mut rig = Rig::new(&[&place.flag()]);
     let parts = ["vault", "admin", "machines"];
-    parts.iter().for_each(|part| copy_folder(&running.dir().join(part), &old.path().join(part)));
-    running.run(&["rotate", "seed"]);
-    let mut rig = Rig::take_over(running);
+    parts.iter().for_each(|part| copy_folder(&rig.dir().join(part), &old.path().join(part)));
     let bank = rig.dir().to_owned();
+    std::thread::scope(|scope| {
+        let rotation = scope.spawn(|| succeed(&bank, &["rotate", "seed"]));
+        // A signer exits to take up a seed.
+        until("the rotation", || {
+            for signer in rig.pick("signer") {
+                if !rig.is_running(&signer.name) {
+                    rig.start(&signer.name);
+                }
+            }
+            rotation.is_finished()
+        });
+    });
     let paid = Paid::new(&rig.client(), rig.issue(1));
     await_archived(&rig);
     rig.erase("all");

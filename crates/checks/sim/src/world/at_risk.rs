@@ -23,7 +23,7 @@ impl World {
             return Ok(());
         }
         let end = archived.snapshot().tip().expect("a copy has no faults").state;
-        if end.mark <= archived.risk.end.0 {
+        if end.mark < archived.risk.end.0 {
             return Ok(());
         }
         let (before, _) = std::mem::replace(&mut archived.risk.end, (end.mark, end.at_risk));
@@ -50,7 +50,9 @@ impl World {
             return Ok(());
         }
         let [then, now] = [end, head].map(|mark| log.ledger_at(mark.position));
-        let Some(limit) = [stated, then.at_risk, now.at_risk].into_iter().flatten().min() else { return Ok(()) };
+        // A recovery commits the end of a log all at once, and with it any change of the setting.
+        let old = then.at_risk.filter(|_| end.generation() == head.generation());
+        let Some(limit) = [stated, old, now.at_risk].into_iter().flatten().min() else { return Ok(()) };
         let unarchived = now.spent() - then.spent();
         self.coverage.hit("at_risk: a commit is past the archive");
         require!(

@@ -25,7 +25,7 @@ impl Exposure {
     /// A change of the setting waits for the archive, so what the archive's end says of the limit is always true.
     fn allows(&self, entry: &Self) -> bool {
         let is_within = |limit| limit > 0 && entry.spent.saturating_sub(self.spent) <= u128::from(limit);
-        entry.position <= self.position || entry.at_risk == self.at_risk && entry.at_risk.is_none_or(is_within)
+        entry.position <= self.position || entry.at_risk == self.at_risk && entry.at_risk.is_some_and(is_within)
     }
 }
 

@@ -1,0 +1,187 @@
+#!/usr/bin/env python3
+"""Times what an archive costs, with and without `at_risk`, or how fast a bank is restored from one.
+
+Every run has a new bank with the defaults of `tallow dev`, and the settings take turns. Every answer is checked. The bucket is
+SeaweedFS on this machine, so `weed` must be on the PATH. A relay in front of it adds the round trip.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import json
+import multiprocessing
+import os
+import shutil
+import socket
+import subprocess
+import tempfile
+import time
+import urllib.request
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from banks import dev_bank
+from one_gateway import failures, row, table
+
+SETTINGS = ["none", "unset@20", "1000000@20", "0@2", "0@20"]
+
+
+def free_ports(count: int) -> list[int]:
+    with contextlib.ExitStack() as stack:
+        return [stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(count)]
+
+
+def takes_writes(port: int) -> bool:
+    """It takes one write, and then none while it makes its volumes."""
+    try:
+        for number in range(50):
+            request = urllib.request.Request(f"http://127.0.0.1:{port}/bank/ready/{number}", b"yes", method="PUT")
+            urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=30).close()
+    except OSError:
+        return False
+    return True
+
+
+@contextlib.contextmanager
+def s3_server() -> Iterator[int]:
+    """Gives the port of a server on loopback that checks no credentials."""
+    ports = free_ports(8)
+    command = ["weed", "server", "-dir=.", "-ip=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=1024"]
+    command += ["-volume.max=64", "-s3", "-s3.port.iceberg=0", "-s3.config=s3.json"]
+    command += ["-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"]
+    for part, port, grpc in zip(["s3", "master", "volume", "filer"], ports[:4], ports[4:], strict=True):
+        command += [f"-{part}.port={port}", f"-{part}.port.grpc={grpc}"]
+    bank = {"name": "bank", "credentials": [{"accessKey": "bench", "secretKey": "bench"}], "actions": ["Admin"]}
+    with tempfile.TemporaryDirectory() as folder:
+        identities = [bank, {"name": "anonymous", "actions": ["Admin"]}]
+        Path(folder, "s3.json").write_text(json.dumps({"identities": identities}))
+        with subprocess.Popen(command, cwd=folder, env=os.environ | {"HOME": folder}, stderr=subprocess.DEVNULL) as weed:
+            try:
+                deadline = time.monotonic() + 120
+                while not takes_writes(ports[0]):
+                    if weed.poll() is not None or time.monotonic() > deadline:
+                        raise RuntimeError("the S3 server did not start")
+                    time.sleep(0.5)
+                yield ports[0]
+            finally:
+                weed.kill()
+
+
+async def forward(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, delay: float) -> None:
+    loop = asyncio.get_running_loop()
+    with contextlib.suppress(OSError):
+        while data := await reader.read(1 << 20):
+            loop.call_later(delay, writer.write, data)
+    loop.call_later(delay, writer.close)
+
+
+async def relay(listener: socket.socket, port: int, round_trip: float) -> None:
+    async def connect(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        writer.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        replies, requests = await asyncio.open_connection("127.0.0.1", port)
+        await asyncio.gather(forward(reader, requests, round_trip), forward(replies, writer, 0))
+
+    await (await asyncio.start_server(connect, sock=listener)).serve_forever()
+
+
+@contextlib.contextmanager
+def far_away(port: int, millis: float) -> Iterator[int]:
+    """Gives a port that leads to this one, with that round trip."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        fork = multiprocessing.get_context("fork")
+        process = fork.Process(target=lambda: asyncio.run(relay(listener, port, millis / 1000)))
+        process.start()
+        try:
+            yield listener.getsockname()[1]
+        finally:
+            process.kill()
+            process.join()
+
+
+def run(tallow: str, folder: Path, *words: str) -> None:
+    done = subprocess.run([tallow, *words, f"--dir={folder}"], check=False, capture_output=True, text=True)
+    if done.returncode:
+        raise RuntimeError(f"{words} failed: {done.stdout}{done.stderr}")
+
+
+def add_archive(tallow: str, folder: Path, port: int, *lines: str) -> None:
+    (folder / "credentials").touch(0o600)
+    (folder / "credentials").write_text("aws_access_key_id = bench\naws_secret_access_key = bench\n")
+    place = [f"url = 's3://bank/{folder.name}'", f"endpoint = 'http://127.0.0.1:{port}'", "credentials = 'credentials'"]
+    with (folder / "bank.toml").open("a") as plan:
+        print("\n[archive]", *place, *lines, sep="\n", file=plan)
+    run(tallow, folder, "apply")
+
+
+def pay(tallow: str, folder: Path, rate: int, seconds: int, *flags: str) -> Any:
+    path = folder / "report.json"
+    run(tallow, folder, "load", "run", f"--json={path}", f"--rate={rate}", f"--duration={seconds}s", *flags)
+    report = json.loads(path.read_text())
+    if failures(report):
+        raise RuntimeError(f"requests failed: {report['tally']['failures']}")
+    return report
+
+
+def cost(options: argparse.Namespace, port: int) -> None:
+    table("`at_risk`@ms", "Offered", "Cleared", "Median, ms", "p99, ms")
+    for setting in options.settings * options.runs:
+        at_risk, _, millis = setting.partition("@")
+        with (
+            far_away(port, float(millis or 0)) as far,
+            tempfile.TemporaryDirectory() as name,
+            dev_bank([options.tallow, "dev"], Path(name), tls=False),
+        ):
+            if setting != "none":
+                add_archive(options.tallow, Path(name), far, "" if at_risk == "unset" else f"at_risk = {at_risk}")
+            for rate in options.rates:
+                # The default is too few for payments that take over 30 ms.
+                connections = f"--connections={min(rate // 3, 8000)}"
+                report = pay(options.tallow, Path(name), rate, options.seconds, connections)
+                median = report["tally"]["latency"]["payment"]["p50_ms"]
+                row(setting, rate, round(report["cleared_per_second"]), f"{median:.1f}", f"{report['p99_ms']:.1f}")
+
+
+def restore(options: argparse.Namespace, port: int) -> None:
+    table("From", "Records", "Seconds until payments clear", "Records a second")
+    for source in ["the log", "a base"] * options.runs:
+        with tempfile.TemporaryDirectory() as name:
+            folder, rate = Path(name), options.rates[0]
+            with dev_bank([options.tallow, "dev"], folder, tls=False):
+                add_archive(options.tallow, folder, port)
+                pay(options.tallow, folder, rate, options.seconds, "--shape=wallet")
+                if source == "a base":
+                    with (folder / "bank.toml").open("a") as plan:
+                        print("base_every = '10s'", file=plan)
+                    run(options.tallow, folder, "apply")
+                    time.sleep(15)
+                nodes = json.loads((folder / "cluster.json").read_text())["nodes"]
+            with contextlib.ExitStack() as stack:
+                for node in nodes:
+                    shutil.rmtree(node["data_dir"], ignore_errors=True)
+                    process = stack.enter_context(subprocess.Popen(node["command"], stderr=subprocess.DEVNULL))
+                    stack.callback(process.kill)
+                began_at = time.monotonic()
+                run(options.tallow, folder, "recover", "--accept-loss=0")
+                seconds, records = time.monotonic() - began_at, 15 * rate * options.seconds
+                run(options.tallow, folder, "audit")
+            row(source, records, f"{seconds:.1f}", round(records / seconds))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("tallow", help="the program, built with --release")
+    parser.add_argument("--settings", nargs="+", default=SETTINGS, help="`none`, or AT_RISK@MS; AT_RISK may be `unset`")
+    parser.add_argument("--rates", nargs="+", type=int, default=[20_000, 200_000], help="payments a second")
+    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--seconds", type=int, default=10)
+    parser.add_argument(
+        "--restore", action="store_true", help="restore one run at the first rate: 15 records for each payment"
+    )
+    options = parser.parse_args()
+    with s3_server() as port:
+        (restore if options.restore else cost)(options, port)
+
+
+if __name__ == "__main__":
+    main()
