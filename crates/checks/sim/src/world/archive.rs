@@ -33,6 +33,7 @@ impl Archived {
 impl World {
     /// Takes note of how far the archive has got.
     pub(crate) fn look_at_archive(&mut self) {
+        self.follow_archive().unwrap_or_else(|violation| self.fail(violation));
         let Some(archived) = &mut self.archive else { return };
         let archive = archived.snapshot();
         let tip = archive.tip().expect("a copy has no faults");
