@@ -56,7 +56,9 @@ def s3_server() -> Iterator[int]:
     with tempfile.TemporaryDirectory() as folder:
         identities = [bank, {"name": "anonymous", "actions": ["Admin"]}]
         Path(folder, "s3.json").write_text(json.dumps({"identities": identities}))
-        with subprocess.Popen(command, cwd=folder, env=os.environ | {"HOME": folder}, stderr=subprocess.DEVNULL) as weed:
+        with subprocess.Popen(
+            command, cwd=folder, env=os.environ | {"HOME": folder}, stderr=subprocess.DEVNULL
+        ) as weed:
             try:
                 deadline = time.monotonic() + 120
                 while not takes_writes(ports[0]):

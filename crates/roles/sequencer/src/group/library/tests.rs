@@ -217,3 +217,17 @@ fn a_recovery_reaches_any_voters_even_from_a_joint_membership() {
     node.configure(&Membership { voters: nodes(&[5, 6, 7]), outgoing: Vec::new(), learner: None });
     assert_eq!((node.followers(), node.is_voter()), (nodes(&[5, 6, 7]), false));
 }
+
+#[test]
+fn a_commit_past_the_limit_shows_nowhere_until_the_limit_rises() {
+    let mut node = busy_leader();
+    node.limit_commits(Some(6));
+    node.step(from_peer(Type::MsgAppendResponse, 2, 8));
+    node.send_heartbeats();
+    assert_eq!((node.committed(), node.replicated()), (6, 8));
+    assert_eq!(take(&mut node).1.iter().map(|message| message.commit).max(), Some(6));
+    node.limit_commits(Some(7));
+    assert_eq!(node.committed(), 7);
+    node.step_down();
+    assert_eq!((node.committed(), node.replicated(), node.commit_limit()), (7, 7, None));
+}
