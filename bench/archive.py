@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Times what an archive costs, with and without `at_risk`, or how fast a bank is restored from one.
 
-Every run has a new bank with the defaults of `tallow dev`, and the settings take turns. Every answer is checked. The bucket is
-SeaweedFS on this machine, so `weed` must be on the PATH. A relay in front of it adds the round trip.
+Every run has a new bank with the defaults of `tallow dev`, and the settings take turns. Every answer is checked.
+The bucket is SeaweedFS on this machine, so `weed` must be on the PATH. A relay in front of it adds the round trip.
 """
 
 import argparse
@@ -116,10 +116,10 @@ def add_archive(tallow: str, folder: Path, port: int, *lines: str) -> None:
     run(tallow, folder, "apply")
 
 
-def pay(tallow: str, folder: Path, rate: int, seconds: int, *flags: str) -> Any:
+def pay(tallow: str, folder: Path, rate: int, seconds: int, *flags: str) -> dict[str, Any]:
     path = folder / "report.json"
     run(tallow, folder, "load", "run", f"--json={path}", f"--rate={rate}", f"--duration={seconds}s", *flags)
-    report = json.loads(path.read_text())
+    report: dict[str, Any] = json.loads(path.read_text())
     if failures(report):
         raise RuntimeError(f"requests failed: {report['tally']['failures']}")
     return report
