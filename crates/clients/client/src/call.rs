@@ -5,6 +5,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tallow_cashu::limits::{BODY_BYTES_MAX, SECRET_BYTES_MAX, WITNESS_BYTES_MAX};
+use tallow_cashu::token::Coin;
 use tallow_cashu::treasury::{METHOD, MeltQuoteResponse, MeltRequest, RefundQuery};
 use tallow_cashu::treasury::{MintQuote, MintQuoteResponse, MintRequest};
 use tallow_cashu::{Backing, Proof, SaleState, SalesRequest, SalesResponse};
@@ -59,6 +60,8 @@ pub enum Answer {
     OldTime(u64),
     /// The signatures.
     Swap(SwapResponse),
+    /// The same, checked and unblinded. No reply is read as this.
+    Coins(Vec<Coin>),
     /// For each serial, in order: `None` if it is not spent.
     Status(Vec<Option<Spent>>),
     /// The outputs that were signed.

@@ -6,6 +6,7 @@
 mod call;
 mod client;
 mod core_system;
+mod deliver;
 mod hedge;
 mod keyset;
 mod outcome;
@@ -19,6 +20,7 @@ pub mod tls;
 pub use call::{Answer, Call, to_json};
 pub use client::{Client, ClientError, attempt_limit};
 pub use core_system::CoreSystem;
+pub use deliver::{Delivery, Payee};
 pub use keyset::{Keyset, KeysetInfo};
 pub use outcome::{Failure, Outcome, Refused, backoff};
 pub use route::{proxy_variable, public_url};

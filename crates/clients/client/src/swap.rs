@@ -3,9 +3,9 @@
 use crate::Keyset;
 use serde::{Deserialize, Serialize};
 use tallow_cashu::token::{Coin, CoinDleq};
-use tallow_cashu::{Backing, BlindSignature, BlindedMessage, Denomination, Digest, Hex, KeysetId, Point, Proof};
+use tallow_cashu::{Backing, BlindSignature, BlindedMessage, Denomination, Digest, Dleq, Hex, KeysetId, Point, Proof};
 use tallow_cashu::{SaleNames, SpendId, SwapRequest, lock, note_digest, side_digest};
-use tallow_curve::{Signed, schnorr, wallet};
+use tallow_curve::{Backend, Proven, Unblinding, schnorr, wallet};
 
 /// The point Y by which the bank knows the coin with this secret.
 pub fn serial(secret: &str) -> Point {
@@ -101,18 +101,8 @@ impl Output {
 
     /// Checks the bank's proof and unblinds its signature.
     pub fn unblind(&self, keyset: &Keyset, signature: &BlindSignature) -> Result<Coin, BadReply> {
-        let BlindedMessage { id, amount, b } = self.message;
-        if (signature.id, signature.amount, keyset.info.id) != (id, amount, id) {
-            return Err(BadReply::Mismatch);
-        }
-        let key = keyset.keys.get(&amount).ok_or(BadReply::Mismatch)?;
-        let (e, s) = (signature.dleq.e, signature.dleq.s);
-        if !wallet::verify_proof(&key.0, &b.0, &Signed { c: signature.c.0, e: e.0, s: s.0 }) {
-            return Err(BadReply::Proof);
-        }
-        let c = Hex(wallet::unblind(&signature.c.0, &self.r.0, &key.0).ok_or(BadReply::Proof)?);
-        let dleq = Some(CoinDleq { e, s, r: self.r });
-        Ok(Coin { id, amount, secret: self.secret.clone(), c, dleq, witness: None })
+        let reply = (std::slice::from_ref(self), keyset, std::slice::from_ref(signature));
+        Swap::finish_all(&[reply]).remove(0).map(|mut coins| coins.remove(0))
     }
 }
 
@@ -196,9 +186,42 @@ impl Swap {
 
     /// Checks the reply and returns a coin for each output.
     pub fn finish(&self, keyset: &Keyset, signatures: &[BlindSignature]) -> Result<Vec<Coin>, BadReply> {
-        if signatures.len() != self.outputs.len() {
-            return Err(BadReply::Mismatch);
-        }
-        self.outputs.iter().zip(signatures).map(|(output, signature)| output.unblind(keyset, signature)).collect()
+        Self::finish_all(&[(&self.outputs, keyset, signatures)]).remove(0)
     }
+
+    /// The same for the outputs of many swaps, which costs less for each.
+    pub fn finish_all(replies: &[(&[Output], &Keyset, &[BlindSignature])]) -> Vec<Result<Vec<Coin>, BadReply>> {
+        match unblind(replies).map(Vec::into_iter) {
+            Ok(mut coins) => replies.iter().map(|reply| Ok(coins.by_ref().take(reply.0.len()).collect())).collect(),
+            Err(_) => replies.chunks(1).map(unblind).collect(),
+        }
+    }
+}
+
+/// The coins of all the replies, unless any is bad.
+fn unblind(replies: &[(&[Output], &Keyset, &[BlindSignature])]) -> Result<Vec<Coin>, BadReply> {
+    let (mut pairs, mut encodings, backend) = (Vec::new(), Vec::new(), Backend::fastest());
+    for &(outputs, keyset, signatures) in replies {
+        (outputs.len() == signatures.len()).then_some(()).ok_or(BadReply::Mismatch)?;
+        for (output, signature) in outputs.iter().zip(signatures) {
+            let BlindedMessage { id, amount, b } = output.message;
+            let matches = (signature.id, signature.amount, keyset.info.id) == (id, amount, id);
+            let key = keyset.keys.get(&amount).filter(|_| matches).ok_or(BadReply::Mismatch)?;
+            encodings.extend([key.0, b.0, signature.c.0]);
+            pairs.push((output, signature.dleq));
+        }
+    }
+    let points: Vec<_> = backend.parse(&encodings).into_iter().collect::<Option<_>>().ok_or(BadReply::Proof)?;
+    let items = points.as_chunks().0.iter().zip(&pairs).map(|(&[public, b, c], (output, dleq))| {
+        (Proven { public, b, c, e: dleq.e.0, s: dleq.s.0 }, Unblinding { c, r: output.r.0, public })
+    });
+    let (proofs, blinded): (Vec<_>, Vec<_>) = items.unzip();
+    if backend.verify_proofs(&proofs).contains(&false) {
+        return Err(BadReply::Proof);
+    }
+    let coins = backend.unblind(&blinded).into_iter().zip(pairs).map(|(c, (output, Dleq { e, s }))| {
+        let (BlindedMessage { id, amount, .. }, dleq) = (output.message, Some(CoinDleq { e, s, r: output.r }));
+        Some(Coin { id, amount, secret: output.secret.clone(), c: Hex(c?.to_bytes()), dleq, witness: None })
+    });
+    coins.collect::<Option<_>>().ok_or(BadReply::Proof)
 }

@@ -14,7 +14,7 @@ use tallow_wallet::orders::{Balance, Error, MAIN, Settings, Shop, Ticket, Wallet
 use tallow_wallet::{Origin, Seed};
 
 /// A wallet dies within this many writes of starting. A payment takes about 75.
-const WRITES_MAX: u64 = 900;
+const WRITES_MAX: u64 = 600;
 
 /// What a wallet showed when its user last looked.
 #[derive(Default)]

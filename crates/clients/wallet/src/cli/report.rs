@@ -46,6 +46,8 @@ pub enum State {
     Requested,
     /// A token is made.
     Sent,
+    /// The payee of a payment request has accepted its token.
+    Delivered,
     Cleared,
     Withdrawn,
     Refused,

@@ -11,6 +11,7 @@
 //! 4. Only a saved swap holds counters, and it waits rather than leave a gap that a restore would not cross.
 //! 5. The words restore everything. A token that is not on counters is derived from its [`Note`], which the bank keeps.
 
+mod batch;
 mod counters;
 mod database;
 mod door;
@@ -20,6 +21,7 @@ mod facts;
 mod import;
 mod keysets;
 mod names;
+mod news;
 mod note;
 mod offers;
 mod online;
@@ -40,8 +42,9 @@ mod treasury;
 mod upkeep;
 mod wallet;
 
+pub use batch::Batch;
 pub use counters::{GAP, HIGH_START, REACH};
-pub use database::FILE;
+pub use database::{FILE, Snapshot};
 pub use error::Error;
 pub use events::{Cursor, Event, EventKind};
 pub use import::{Import, ImportedKeyset};

@@ -15,8 +15,8 @@ use tallow_curve::schnorr::SecretKey;
 
 /// So many open offers are asked about at a time.
 const SWEPT_TOGETHER: usize = 200;
-/// A shop that nothing else wakes does its upkeep this often.
-const IDLE_SECONDS_MAX: u64 = 60;
+/// A shop that nothing else wakes does its upkeep after one to two times this, so that not all do at once.
+const IDLE_SECONDS: u64 = 60;
 /// Tags of the transport: the start of a keyset's id, which tells the bank under any URL, and the invoice's mark key.
 const KEYSET_TAG: &str = "keyset";
 const MARK_TAG: &str = "mark";
@@ -138,7 +138,8 @@ impl Shop<'_> {
     pub(super) fn sweep_offers(&mut self) -> Result<(), Error> {
         if self.memory.are_offers_due && self.memory.offer_sweep.is_none() && self.is_informed() {
             self.memory.offer_sweep = Some(OfferSweep { after: Vec::new(), is_whole: false, asked: Vec::new() });
-            (self.memory.are_offers_due, self.memory.idle_until) = (false, self.memory.facts.time + IDLE_SECONDS_MAX);
+            (self.memory.are_offers_due, self.memory.idle_until) =
+                (false, self.memory.facts.time + IDLE_SECONDS + u64::from(self.memory.number) % IDLE_SECONDS);
         }
         let jobs = &self.memory.jobs;
         let is_answered = |sweep: &mut OfferSweep| !sweep.asked.iter().any(|key| jobs.contains_key(key));

@@ -1,10 +1,9 @@
 //! Drives a wallet's [main](MAIN) shop over HTTP, one request at a time, as a command does.
 
 use super::patience::Patience;
-use super::{Error, Key, MAIN, Request, Shop, Standing, Subject, Task, Wallet};
-use crate::{Answer, Call, Client, Outcome, backoff, seeded};
+use super::{Batch, Error, Key, MAIN, Request, Shop, Standing, Subject, Task, Wallet};
+use crate::{Call, Client, Outcome, backoff, seeded};
 use std::time::{Duration, Instant};
-use tallow_cashu::Code;
 
 /// How long it goes on before it asks for the keysets and the time again, to learn of freezes and of archived keysets.
 const FACTS_LAST: Duration = Duration::from_secs(3);
@@ -58,6 +57,11 @@ impl Online {
     /// Gives all its waits one deadline.
     pub fn for_one_command(self) -> Self {
         Self { is_one_command: true, ..self }
+    }
+
+    /// The URLs of the bank's gateways.
+    pub fn gateways(&self) -> &[String] {
+        self.client.gateways()
     }
 
     /// Why the bank has not answered, when an order is still working.
@@ -149,6 +153,11 @@ impl Online {
         Ok(())
     }
 
+    /// Begins its deadline again, after a wait that was not for the bank.
+    pub fn renew_patience(&mut self) {
+        self.patience.renew();
+    }
+
     fn renew(&mut self) {
         if !self.is_one_command {
             self.patience.renew();
@@ -213,7 +222,7 @@ impl Online {
                     Effort::Insist => patience.allows(request),
                     Effort::Once => failures == 0 && !patience.has_met_silence(),
                 };
-                is_due.then_some((failures, request.ticket.subject == Subject::Scan, effort))
+                is_due.then_some((failures, request.ticket.subject.is_of_scan(), effort))
             };
             let due = requests.iter().filter_map(|request| Some((rank(request)?, request)));
             let is_futile = patience.is_over() && patience.was_last_silent();
@@ -223,23 +232,14 @@ impl Online {
 
     fn attempt(&mut self, request: &Request) -> Result<(), Error> {
         let (was_informed, bank) = self.shop(|shop| Ok((shop.is_informed(), shop.settings().receipt_key)))?;
-        let known = self.shop(|shop| Ok(shop.listed_keysets()))?;
         let attempt = self.patience.begin(request);
-        // Another server can give only two answers that a shop would act on: a list with other keysets, and that it knows
-        // no such keyset. So those count only from a gateway that then shows the pinned key.
-        let outcome = self.client.perform_once(&request.call, attempt.limit, &bank, |outcome| match outcome {
-            Outcome::Cleared(Answer::Keysets(list) | Answer::OldKeysets(list)) => {
-                list.iter().any(|info| !known.contains(&info.id))
-            }
-            Outcome::Refused(refusal) => refusal.is(Code::KeysetUnknown),
-            _ => false,
-        });
+        let (_, outcome) = Batch::from(request.clone()).perform(&self.client, attempt.limit, &bank).remove(0);
         let has_moved_on =
             matches!(outcome, Outcome::Unknown(_)) || matches!(&outcome, Outcome::Cleared(it) if it.is_old());
         let is_lock_or_freeze = request.is_blocked && !matches!(request.call, Call::Swap(_));
         let doubt = self.wallet.turn(|turn| turn.answer_or_retry(request.ticket, outcome))?;
         match doubt {
-            None if self.patience.note_answer(request, was_informed, request.ticket.subject == Subject::Scan) => {}
+            None if self.patience.note_answer(request, was_informed, request.ticket.subject.is_of_scan()) => {}
             None if self.doubt.is_empty() => self.doubt = "the bank's answers go round in a circle".into(),
             None => {}
             Some(doubt) => {
@@ -265,10 +265,14 @@ fn effort(shop: &Shop, aim: Aim, is_own_waiting: bool, request: &Request) -> Opt
     };
     match (aim, request.ticket.subject) {
         (_, subject) if subject.is_of_bank() => Some(Effort::Insist),
+        // With one request at a time, the most pressing walk is best finished first.
+        (_, walk @ Subject::Walk(_)) if shop.has_asked(Subject::Scan) || !shop.is_first_walk(walk) => None,
         (Aim::Order(own), Subject::Order(key)) if own == key => Some(Effort::Insist),
         (Aim::Order(_), _) if !is_own_waiting => None,
         _ if request.is_blocked => Some(Effort::Once),
-        (Aim::Upkeep, Subject::Scan) if shop.scan_gap().is_some() => shop.has_coins_to_move().then_some(Effort::Insist),
+        (Aim::Upkeep, subject) if subject.is_of_scan() && shop.scan_gap().is_some() => {
+            shop.has_coins_to_move().then_some(Effort::Insist)
+        }
         (Aim::Upkeep, Subject::Order(key)) if is_pressing(key) => Some(Effort::Insist),
         (Aim::Upkeep, _) => Some(Effort::Once),
         _ => Some(Effort::Insist),

@@ -147,5 +147,6 @@ impl Patience {
 }
 
 fn kind(Request { ticket, call, .. }: &Request) -> Kind {
-    (ticket.subject, discriminant(call))
+    // New keysets may keep opening, so all walks share one patience.
+    (if ticket.subject.is_of_scan() { Subject::Scan } else { ticket.subject }, discriminant(call))
 }

@@ -65,6 +65,10 @@ impl Purse {
         self.coins.values()
     }
 
+    pub fn len(&self) -> usize {
+        self.coins.len()
+    }
+
     pub fn get(&self, key: &CoinKey) -> Option<&Kept> {
         self.coins.get(key)
     }

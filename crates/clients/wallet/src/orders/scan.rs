@@ -12,11 +12,14 @@ use super::question::{Heard, Pause, Question, Step};
 use super::{Error, Key, Shop, Subject, Task};
 use crate::{Origin, Output, Source};
 use serde::{Deserialize, Serialize};
+use tallow_cashu::KeysetId;
 use tallow_cashu::limits::ARRAY_ITEMS_MAX;
 use tallow_cashu::token::Coin;
 
 /// The smallest restore, of 31 outputs, costs a bank about as much as a large swap.
 const HALVINGS_MAX: u32 = 5;
+/// So many keysets are walked at once, so that a lost request holds up only a part of the scan.
+const WALKS_MAX: usize = 4;
 
 /// Whether past payees may know unsigned counters of the seed, and could take any coin that is made from them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -76,7 +79,7 @@ impl Shop<'_> {
             self.memory.stored.keysets.0.values_mut().for_each(|entry| leaks.walk_whole(entry));
         }
         self.begin_scan(gap);
-        self.memory.exchanges.remove(&Subject::Scan);
+        self.memory.exchanges.retain(|subject, _| !subject.is_of_scan());
         self.rows.list(Table::PaidOut, &[], usize::MAX)?.into_iter().try_for_each(|key: Key| self.check(key))
     }
 
@@ -147,28 +150,42 @@ impl Shop<'_> {
         Ok(())
     }
 
-    /// Whether there is something to ask for a scan, and nothing is being asked.
+    /// Whether there are coins to ask about, and that is not being done.
     pub(super) fn is_scan_idle(&self) -> bool {
-        let has_work = || self.next_to_walk().is_some() || self.memory.purse.iter().any(|it| it.belief != Belief::Sure);
-        !self.has_asked(Subject::Scan) && has_work()
+        !self.has_asked(Subject::Scan) && self.unchecked().next().is_some()
     }
 
     /// Swaps wait for the active keyset's walk. After it, coins that expire first are looked for first.
-    fn next_to_walk(&self) -> Option<&Entry> {
+    pub(super) fn keysets_to_walk(&self) -> Vec<KeysetId> {
         let due = self.keysets().0.values().filter(|it| !it.walks.is_empty() && (it.has_keys || !it.is_listed));
-        due.min_by_key(|it| (!(it.info.active && it.awaits_walk()), it.info.expired, it.expiry()))
+        let mut due: Vec<_> = due.collect();
+        due.sort_by_key(|it| (!(it.info.active && it.awaits_walk()), it.info.expired, it.expiry()));
+        due.iter().take(WALKS_MAX).map(|entry| entry.info.id).collect()
     }
 
-    pub(super) fn scan(&mut self, heard: &mut Heard) -> Step<()> {
+    pub(super) fn is_first_walk(&self, subject: Subject) -> bool {
+        self.keysets_to_walk().first().is_some_and(|id| Subject::Walk(*id) == subject)
+    }
+
+    pub(super) fn check_coins_in_doubt(&mut self, heard: &mut Heard) -> Step<()> {
         let is_answered = |coin: &Coin| heard.states.contains_key(&key_of(coin));
         let answered: Vec<_> = self.unchecked().filter(|coin| is_answered(coin)).cloned().collect();
         let look = std::mem::take(heard).look(&answered, false)?;
         look.unspent.iter().for_each(|coin| self.memory.purse.trust(&key_of(coin)));
         self.drop_spent(&look, None)?;
-        heard.look(&self.unchecked().cloned().collect::<Vec<_>>(), false)?;
+        heard.look(&self.unchecked().cloned().collect::<Vec<_>>(), false).map(drop)
+    }
 
-        while let Some(entry) = self.next_to_walk() {
-            let (id, counters) = (entry.info.id, self.next_counters(entry, entry.walks[0]));
+    pub(super) fn walk(&mut self, id: KeysetId, failures: u32) -> Step<()> {
+        // The bank may have room for one restore only, which the first walk must get.
+        let gives_way = failures > 1 && !self.is_first_walk(Subject::Walk(id));
+        // The purse is asked about first, so that a walk finds the change of any coin that is dropped from it.
+        let has_doubts = self.memory.purse.iter().any(|kept| kept.belief == Belief::Doubted);
+        if gives_way || has_doubts || self.unchecked().count() > ARRAY_ITEMS_MAX {
+            return Err(Pause::Wait);
+        }
+        while let Some(&walk) = self.keysets()[id].walks.first() {
+            let counters = self.next_counters(&self.keysets()[id], walk);
             let walks = &mut self.memory.stored.keysets.entry(id).walks;
             let Some(&first) = counters.first() else {
                 walks.remove(0);
@@ -177,9 +194,16 @@ impl Shop<'_> {
             walks[0].next = first;
             return Err(Pause::ask(Question::Restore(self.seed().outputs(id, counters.into_iter().map(|it| (it, 1))))));
         }
-        let is_walked = self.keysets().0.values().all(|entry| entry.walks.is_empty());
-        self.memory.stored.scan.take_if(|scan| scan.has_all_keysets && is_walked);
         Ok(())
+    }
+
+    pub(super) fn end_scan_if_done(&mut self) {
+        if self.memory.stored.scan.is_some_and(|scan| scan.has_all_keysets)
+            && self.keysets().0.values().all(|entry| entry.walks.is_empty())
+            && self.unchecked().next().is_none()
+        {
+            self.memory.stored.scan = None;
+        }
     }
 
     fn unchecked(&self) -> impl Iterator<Item = &Coin> {

@@ -1,5 +1,6 @@
 //! What keeps a shop's money from being lost to time: refreshing old coins, and following up the tokens that are out.
 
+use super::counters::REACH;
 use super::database::Table;
 use super::events::Sums;
 use super::purse::{Belief, CoinKey, Kept, fewest_coins, key_of};
@@ -47,7 +48,10 @@ impl Shop<'_> {
             };
             self.is_blocked(*key) && job.order.task != Task::Refresh && !coins.iter().any(|coin| self.is_stale(coin))
         };
-        let is_asking = self.scan_gap().is_some() || self.has_asked(Subject::Scan) || self.memory.sweep.is_some();
+        let is_asking = self.scan_gap().is_some()
+            || self.has_asked(Subject::Scan)
+            || !self.keysets_to_walk().is_empty()
+            || self.memory.sweep.is_some();
         self.is_informed()
             && !(self.may_be_behind() || is_asking || self.memory.purse.iter().any(|kept| is_due(&kept.coin)))
             && self.memory.jobs.iter().all(can_wait)
@@ -70,11 +74,14 @@ impl Shop<'_> {
             self.begin_refreshes(0, |_, kept| kept.is_misplaced);
             self.race_frozen_payments();
         }
-        if !self.memory.is_upkeep_due {
-            return Ok(());
-        }
-        if !active.frozen {
+        if !active.frozen && self.memory.is_upkeep_due {
             self.begin_refreshes(0, |shop, kept| shop.is_stale(&kept.coin));
+        }
+        // A server's purse fills up between two upkeeps.
+        if !active.frozen
+            && (self.memory.is_upkeep_due || self.memory.stored.reach > REACH)
+            && self.memory.purse.len() > COINS_MAX
+        {
             // However few an old keyset's coins are, they can be merged with others once they are in the active one.
             let is_crowded =
                 |shop: &Self| shop.memory.purse.free().filter(|it| shop.keysets().worth(it) > 0).count() > COINS_MAX;
@@ -83,6 +90,9 @@ impl Shop<'_> {
                     self.begin_refreshes(tolerated, |_, kept| kept.holder.is_none() && Some(kept.coin.id) != spared);
                 }
             }
+        }
+        if !self.memory.is_upkeep_due {
+            return Ok(());
         }
         self.search_retired_keysets()?;
         let has_overdue = self.take_back_overdue(time)?;

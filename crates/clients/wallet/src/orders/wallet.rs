@@ -1,8 +1,9 @@
 //! A database of shops, and the turns in which it changes.
 
-use super::database::{Database, Table};
+use super::database::{Database, Snapshot, Table};
+use super::news::News;
 use super::shop::{Memory, Settings, Shop};
-use super::{Error, Key, Request, Ticket};
+use super::{Error, Key, Request, Subject, Ticket};
 use crate::{Answer, Outcome};
 use std::collections::{BTreeMap, BTreeSet};
 use tallow_disk::Disk;
@@ -24,6 +25,9 @@ pub struct Wallet {
     openings: u64,
     requests: Vec<Request>,
     changes: Vec<(String, Key)>,
+    news: News,
+    /// Whether news wakes the shops that have upkeep to do.
+    is_watching: bool,
 }
 
 impl std::fmt::Debug for Wallet {
@@ -69,12 +73,19 @@ impl Wallet {
             openings: 0,
             requests: Vec::new(),
             changes: Vec::new(),
+            news: News::default(),
+            is_watching: false,
         }
     }
 
     /// Writes a copy of the database into another folder, in place of any that is there.
     pub fn backup(&mut self, disk: &dyn Disk) -> Result<(), Error> {
-        self.database.copy_to(disk)
+        self.snapshot()?.write_to(disk)
+    }
+
+    /// What has been committed so far, for another thread to back up while turns go on.
+    pub fn snapshot(&self) -> Result<Snapshot, Error> {
+        self.database.snapshot()
     }
 
     /// Gives orders and answers, moves every shop that they touch as far as it can go, and commits all that at once. So
@@ -159,13 +170,41 @@ impl Turn<'_> {
     fn numbered(&mut self, number: u32) -> Option<Shop<'_>> {
         let memory = self.wallet.shops.get_mut(&number)?;
         self.touched.insert(number);
-        Some(Shop { rows: self.wallet.database.rows(number), memory })
+        let mut shop = Shop { rows: self.wallet.database.rows(number), memory };
+        self.wallet.news.tell(&mut shop);
+        Some(shop)
+    }
+
+    /// Asks for the keysets and the time once, for all open shops. Those that then have [upkeep](Shop::upkeep) due do it.
+    pub fn ask_bank_again(&mut self) {
+        self.wallet.is_watching = true;
+        let first = self.wallet.shops.keys().next().copied();
+        first.and_then(|number| self.numbered(number)).iter_mut().for_each(Shop::ask_bank_again);
+    }
+
+    fn spread(&mut self, ticket: Ticket, answer: Answer) {
+        let Wallet { database, shops, news, is_watching, .. } = &mut *self.wallet;
+        let memory = shops.get_mut(&ticket.shop).expect("it has just taken the answer");
+        let time = memory.facts.time;
+        if news.note(&mut Shop { rows: database.rows(ticket.shop), memory }, ticket.subject, answer) && *is_watching {
+            let due = shops.values().filter(|it| ticket.subject == Subject::Keysets || it.idle_until < time);
+            for number in due.map(|memory| memory.number).collect::<Vec<_>>() {
+                self.numbered(number).iter_mut().for_each(Shop::upkeep);
+            }
+        }
     }
 
     /// Takes in the outcome of a request. If that is no answer after all, returns why: [`retry`](Self::retry) it after a
     /// [pause](crate::backoff).
     pub fn answer(&mut self, ticket: Ticket, outcome: Outcome<Answer>) -> Result<Option<String>, Error> {
-        self.numbered(ticket.shop).map_or(Ok(None), |mut shop| shop.answer(ticket, outcome))
+        let Some(mut shop) = self.numbered(ticket.shop).filter(|shop| shop.awaits(ticket)) else { return Ok(None) };
+        let news = match (ticket.subject, &outcome) {
+            (Subject::Time | Subject::Keysets, Outcome::Cleared(answer)) => Some(answer.clone()),
+            _ => None,
+        };
+        let doubt = shop.answer(ticket, outcome)?;
+        news.filter(|_| doubt.is_none()).into_iter().for_each(|answer| self.spread(ticket, answer));
+        Ok(doubt)
     }
 
     /// The same with the retry at once, for a caller that pauses before it sends the new request.

@@ -100,12 +100,14 @@ fn a_scan_looks_first_for_the_coins_that_will_expire_first() {
     // Swaps wait for the active keyset, and the first has expired.
     listed.swap(0, 5);
     payer.wallet.rescan(10).unwrap();
-    let mut walked = Vec::new();
-    while let Some(request) = payer.wallet.requests().unwrap().pop() {
+    let (mut walked, mut queue) = (Vec::new(), payer.wallet.wallet.requests());
+    while !queue.is_empty() {
+        let request = queue.remove(0);
         if let Call::Restore(restore) = &request.call {
             walked.push(restore.outputs[0].id);
         }
         payer.wallet.handle(request.ticket, bank.answer(&request.call)).unwrap();
+        queue.extend(payer.wallet.wallet.requests());
     }
     walked.dedup();
     assert_eq!(walked, listed.iter().map(|info| info.id).collect::<Vec<_>>());
@@ -122,7 +124,7 @@ pub fn beside_a_scan(time: u64, bank: &mut Bank, user: &mut User) {
 }
 
 pub fn work_beside_a_scan(bank: &mut Bank, user: &mut User) {
-    let is_other = |request: &Request| request.ticket.subject != Subject::Scan;
+    let is_other = |request: &Request| !request.ticket.subject.is_of_scan();
     while let Some(request) = user.wallet.requests().unwrap().into_iter().find(is_other) {
         assert_eq!(user.wallet.handle(request.ticket, bank.answer(&request.call)).unwrap(), None);
     }

@@ -16,6 +16,7 @@ mod proxies;
 mod restoring;
 mod rotation;
 mod selection;
+mod server;
 mod stuck;
 mod treasury;
 mod twins;

@@ -291,3 +291,29 @@ fn a_snapshot_from_the_middle_of_a_scan_finds_later_income_after_a_rotation() {
     copy.catch_up(&mut bank);
     assert_eq!(copy.available(), 21);
 }
+
+/// scan-1
+#[test]
+fn a_request_that_is_lost_holds_up_the_scan_of_its_own_keyset_alone() {
+    let (mut bank, _, mut lost) = world(0);
+    let disk = lost.copy_of_disk();
+    for _ in 0..11 {
+        bank.now += 1;
+        bank.rotate();
+        lost.restart(&mut bank);
+        lost.fund(&mut bank, 1);
+    }
+    let mut user = User::open(&mut bank, disk);
+    user.wallet.shop(|shop| shop.rescan(300)).unwrap();
+    let (mut unanswered, mut walked) = (None, std::collections::BTreeSet::new());
+    while let Some(request) = user.wallet.requests().unwrap().into_iter().find(|it| Some(it.ticket) != unanswered) {
+        if let Call::Restore(restore) = &request.call {
+            walked.insert(restore.outputs[0].id);
+            if *unanswered.get_or_insert(request.ticket) == request.ticket {
+                continue;
+            }
+        }
+        user.wallet.handle(request.ticket, bank.answer(&request.call)).unwrap();
+    }
+    assert_eq!(walked.len(), 12, "the other keysets waited");
+}

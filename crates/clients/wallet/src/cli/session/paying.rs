@@ -14,17 +14,22 @@ use tallow_cashu::amount::Typed;
 
 impl Session {
     pub fn pay(&mut self, invoice: &Invoice, at_most: Option<Typed>) -> Result<ExitCode> {
+        self.announce(invoice, at_most)?;
+        self.order(|shop| shop.pay(invoice), Self::hand_over)
+    }
+
+    pub(super) fn announce(&self, invoice: &Invoice, at_most: Option<Typed>) -> Result<()> {
         let at_most = at_most.map_or(Ok(u64::MAX), |most| self.amount(most))?;
         ensure!(invoice.amount <= at_most, "the invoice is for {}", self.show(invoice.amount));
         eprintln!("{}", describe::invoice(invoice, &self.unit));
-        self.order(|shop| shop.pay(invoice), Self::hand_over)
+        Ok(())
     }
 
     pub fn send(&mut self, order: Option<&OrderId>, amount: u64) -> Result<ExitCode> {
         self.order(|shop| shop.send(order, amount), Self::hand_over)
     }
 
-    fn hand_over(&mut self, key: Key) -> Result<ExitCode> {
+    pub(super) fn hand_over(&mut self, key: Key) -> Result<ExitCode> {
         let standing = match self.finish(key)? {
             Ok(standing) => standing,
             Err(status) => return Ok(status),

@@ -1,0 +1,134 @@
+//! Requests that travel together, whichever shops made them.
+//!
+//! A batch can be performed on any thread. It also checks and unblinds the signatures in its answer, which is most of a
+//! sale's arithmetic and costs less in bulk.
+
+use super::question::Context;
+use super::{Request, Ticket};
+use crate::{Answer, Call, Client, Outcome, Swap};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tallow_cashu::{Code, KeysetId, Point};
+
+/// The most serials or names that are put together. The bank gives a large query no more of its time than a small one.
+const LOOKUPS_MAX: usize = 256;
+
+/// One HTTP request, which answers any number of a wallet's.
+#[derive(Debug)]
+pub struct Batch {
+    requests: Vec<Request>,
+    lookups: usize,
+}
+
+/// What requests must have in common to go together.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Page(String),
+    Status { keyset: Option<KeysetId>, receipts: bool },
+    Names,
+}
+
+/// With how many look-ups the request has.
+fn kind(call: &Call) -> Option<(Kind, usize)> {
+    match call {
+        Call::Keysets | Call::Keys(_) | Call::Time => Some((Kind::Page(call.path()), 0)),
+        Call::Status(it) => Some((Kind::Status { keyset: it.keyset, receipts: it.receipts }, it.ys.len())),
+        Call::Sales(it) => Some((Kind::Names, it.sales.len())),
+        _ => None,
+    }
+}
+
+impl From<Request> for Batch {
+    fn from(request: Request) -> Self {
+        Self { lookups: kind(&request.call).map_or(0, |(_, lookups)| lookups), requests: vec![request] }
+    }
+}
+
+impl Batch {
+    /// Puts requests for one bank together.
+    pub fn of(requests: Vec<Request>) -> Vec<Self> {
+        let (mut batches, mut open) = (Vec::<Self>::new(), BTreeMap::new());
+        for request in requests {
+            if let Some((kind, lookups)) = kind(&request.call) {
+                let place = open.entry((kind, request.is_blocked)).or_insert(batches.len());
+                if let Some(batch) = batches.get_mut(*place).filter(|batch| batch.lookups + lookups <= LOOKUPS_MAX) {
+                    batch.lookups += lookups;
+                    batch.requests.push(request);
+                    continue;
+                }
+                *place = batches.len();
+            }
+            batches.push(request.into());
+        }
+        batches
+    }
+
+    /// There is at least one.
+    pub fn requests(&self) -> &[Request] {
+        &self.requests
+    }
+
+    /// Makes one attempt, and returns the outcome of each request. `bank` is the key that signs its receipts.
+    pub fn perform(&self, client: &Client, limit: Duration, bank: &Point) -> Vec<(Ticket, Outcome<Answer>)> {
+        // Another server can give only two answers that a shop would act on: a list with other keysets, and that it knows
+        // no such keyset. So those count only from a gateway that then shows the pinned key.
+        self.split(client.perform_once(&self.call(), limit, bank, |outcome| match outcome {
+            Outcome::Cleared(Answer::Keysets(list) | Answer::OldKeysets(list)) => self.requests.iter().any(
+                |it| !matches!(&it.context, Context::Keysets(known) if list.iter().all(|info| known.contains(&info.id))),
+            ),
+            Outcome::Refused(refusal) => refusal.is(Code::KeysetUnknown),
+            _ => false,
+        }))
+    }
+
+    /// What to send.
+    pub fn call(&self) -> Call {
+        let mut whole = self.requests[0].call.clone();
+        for request in &self.requests[1..] {
+            match (&mut whole, &request.call) {
+                (Call::Status(whole), Call::Status(part)) => whole.ys.extend(&part.ys),
+                (Call::Sales(whole), Call::Sales(part)) => whole.sales.extend(&part.sales),
+                _ => {}
+            }
+        }
+        whole
+    }
+
+    /// Each request's part of the outcome of the [call](Self::call).
+    pub fn split(&self, mut whole: Outcome<Answer>) -> Vec<(Ticket, Outcome<Answer>)> {
+        let count = match &whole {
+            Outcome::Cleared(Answer::Status(states)) => states.len(),
+            Outcome::Cleared(Answer::Sales(states)) => states.len(),
+            _ => self.lookups,
+        };
+        if count != self.lookups {
+            whole = Outcome::Unknown("the bank answered another question".into());
+        }
+        let part = |request: &Request| match (&mut whole, &request.call) {
+            (Outcome::Cleared(Answer::Status(states)), Call::Status(asked)) => {
+                Outcome::Cleared(Answer::Status(states.drain(..asked.ys.len()).collect()))
+            }
+            (Outcome::Cleared(Answer::Sales(states)), Call::Sales(asked)) => {
+                Outcome::Cleared(Answer::Sales(states.drain(..asked.sales.len()).collect()))
+            }
+            (whole, _) => whole.clone(),
+        };
+        let mut outcomes: Vec<_> = self.requests.iter().map(part).collect();
+        self.unblind(&mut outcomes);
+        self.requests.iter().map(|request| request.ticket).zip(outcomes).collect()
+    }
+
+    fn unblind(&self, outcomes: &mut [Outcome<Answer>]) {
+        let replies = self.requests.iter().zip(&*outcomes).enumerate().filter_map(|(place, pair)| match pair {
+            (Request { context: Context::Outputs(outputs, keys), .. }, Outcome::Cleared(Answer::Swap(reply))) => {
+                Some((place, (&outputs[..], &**keys, &reply.signatures[..])))
+            }
+            _ => None,
+        });
+        let (places, replies): (Vec<_>, Vec<_>) = replies.unzip();
+        for (place, coins) in places.into_iter().zip(Swap::finish_all(&replies)) {
+            outcomes[place] =
+                coins.map_or_else(|bad| Outcome::Unknown(bad.to_string()), |it| Outcome::Cleared(Answer::Coins(it)));
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! A wallet as a server drives it: many shops, batches, and no upkeep but what the bank's time calls for.
+
+use super::*;
+use tallow_wallet::{Batch, Terms, Turn, Wallet};
+
+const SHOPS: u8 = 30;
+
+/// Returns how many calls it took.
+fn work(wallet: &mut Wallet, bank: &mut Bank, first: impl FnOnce(&mut Turn) -> Result<(), Error>) -> usize {
+    wallet.turn(first).unwrap();
+    let mut calls = 0;
+    while let batches @ [_, ..] = &Batch::of(wallet.requests())[..] {
+        calls += batches.len();
+        let outcomes = batches.iter().flat_map(|batch| batch.split(bank.answer(&batch.call())));
+        let doubts: Vec<_> =
+            wallet.turn(|turn| outcomes.map(|(ticket, it)| turn.answer(ticket, it)).collect()).unwrap();
+        assert_eq!(doubts.into_iter().flatten().next(), None);
+    }
+    calls
+}
+
+fn tick(wallet: &mut Wallet, bank: &mut Bank) -> usize {
+    work(wallet, bank, |turn| {
+        turn.ask_bank_again();
+        Ok(())
+    })
+}
+
+fn server() -> (Bank, Wallet) {
+    let mut bank = Bank::new(0);
+    let add = |turn: &mut Turn, seed: u8| {
+        turn.add_shop(&seed.to_string(), user::settings(&bank, seed)).map(|mut shop| shop.widen_reach())
+    };
+    let mut wallet =
+        Wallet::create(&*SimDisk::new(0).mount(), random(), |turn| (0..SHOPS).try_for_each(|it| add(turn, it)))
+            .unwrap();
+    assert_eq!(tick(&mut wallet, &mut bank), 3);
+    (bank, wallet)
+}
+
+fn sell(turn: &mut Turn, shop: u8, order: usize, token: &Token) -> Result<(), Error> {
+    let (mut shop, order) = (turn.shop(&shop.to_string())?, name(&order.to_string()));
+    shop.sell(&order, Terms { amount: 31, lifetime: Some(20), ..Terms::default() })?;
+    shop.receive(token, For::Order(&order)).map(drop)
+}
+
+fn kinds(wallet: &mut Wallet, shop: u8) -> Vec<EventKind> {
+    wallet.peek(&shop.to_string(), |shop| shop.events(None, 999)).unwrap().iter().map(|event| event.kind).collect()
+}
+
+#[test]
+fn shops_share_calls_and_each_gets_its_own_answer_and_its_upkeep() {
+    let (mut bank, mut wallet) = server();
+    let tokens: Vec<_> = (0..SHOPS).map(|_| bank.issue(31)).collect();
+    let mut thief = User::create(&mut bank, 99);
+    tokens.iter().step_by(3).for_each(|token| _ = thief.receive(&mut bank, token).unwrap());
+    let calls = work(&mut wallet, &mut bank, |turn| {
+        (0..).zip(&tokens).try_for_each(|(shop, token)| sell(turn, shop, 0, token))
+    });
+    assert_eq!(calls, 22);
+    assert_eq!(tick(&mut wallet, &mut bank), 2);
+    bank.now += 21;
+    assert_eq!(tick(&mut wallet, &mut bank), 3);
+    bank.now += LIFE * 2 / 3;
+    bank.rotate();
+    tick(&mut wallet, &mut bank);
+    for shop in 0..SHOPS {
+        let expected = if shop % 3 == 0 { &[EventKind::Expired][..] } else { &[EventKind::Paid, EventKind::Refreshed] };
+        assert_eq!(kinds(&mut wallet, shop), expected);
+    }
+}
+
+#[test]
+fn a_crowded_purse_is_merged_unbidden_and_a_snapshot_sees_no_later_turn() {
+    let (mut bank, mut wallet) = server();
+    let tokens: Vec<_> = (0..120).map(|_| bank.issue(31)).collect();
+    work(&mut wallet, &mut bank, |turn| sell(turn, 7, 0, &tokens[0]));
+    let (snapshot, disk) = (wallet.snapshot().unwrap(), SimDisk::new(0));
+    work(&mut wallet, &mut bank, |turn| (1..120).try_for_each(|order| sell(turn, 7, order, &tokens[order])));
+    let look = |wallet: &mut Wallet| {
+        wallet.peek("7", |shop| Ok((shop.balance().available, shop.coins().len() <= 256))).unwrap()
+    };
+    assert_eq!(look(&mut wallet), (31 * 120, true));
+    snapshot.write_to(&*disk.mount()).unwrap();
+    assert_eq!(look(&mut Wallet::open(&*disk.mount(), random()).unwrap()), (31, true));
+}
