@@ -22,6 +22,8 @@ pub enum Call {
     Time,
     /// `POST /v1/swap`.
     Swap(SwapRequest),
+    /// `POST /v1/swaps`.
+    Swaps(Vec<SwapRequest>),
     /// `POST /v1/checkstate`.
     Status(StatusRequest),
     /// `POST /v1/restore`.
@@ -62,6 +64,8 @@ pub enum Answer {
     Swap(SwapResponse),
     /// The same, checked and unblinded. No reply is read as this.
     Coins(Vec<Coin>),
+    /// The outcome of each swap, in order.
+    Swaps(Vec<Outcome<SwapResponse>>),
     /// For each serial, in order: `None` if it is not spent.
     Status(Vec<Option<Spent>>),
     /// The outputs that were signed.
@@ -89,6 +93,7 @@ impl Call {
             Self::Keys(info) => format!("/v1/keys/{}", info.id),
             Self::Time => "/v1/time".into(),
             Self::Swap(_) => "/v1/swap".into(),
+            Self::Swaps(_) => "/v1/swaps".into(),
             Self::Status(_) => "/v1/checkstate".into(),
             Self::Restore(_) => "/v1/restore".into(),
             Self::Sales(_) => "/v1/sales".into(),
@@ -108,6 +113,7 @@ impl Call {
             Self::Mint(request) => Some(to_json(request)),
             Self::Melt(request) => Some(to_json(request)),
             Self::Swap(request) => Some(to_json(request)),
+            Self::Swaps(swaps) => Some(to_json(&BTreeMap::from([("swaps", swaps)]))),
             Self::Status(request) => Some(to_json(request)),
             Self::Restore(request) => Some(to_json(request)),
         }
@@ -127,6 +133,7 @@ impl Call {
                 Clock { time, .. } => Answer::Time(time),
             }),
             Self::Swap(request) => read_swap(request, status, body).map(Answer::Swap),
+            Self::Swaps(swaps) => read_swaps(swaps, status, body).map(Answer::Swaps),
             Self::Status(request) => read_status(request, status, body).map(Answer::Status),
             Self::Restore(request) => Outcome::from_http(status, body)
                 .unless_groundless(|| request.outputs.iter().all(|output| is_on_curve(&output.b)) && fits(request))
@@ -190,6 +197,28 @@ pub fn read_keys(info: &KeysetInfo, status: u16, body: &[u8]) -> Outcome<Keyset>
 
 pub fn read_swap(request: &SwapRequest, status: u16, body: &[u8]) -> Outcome<SwapResponse> {
     Outcome::from_http(status, body).unless_groundless(|| is_sound(request))
+}
+
+fn read_swaps(swaps: &[SwapRequest], status: u16, body: &[u8]) -> Outcome<Vec<Outcome<SwapResponse>>> {
+    #[derive(Deserialize)]
+    struct Results {
+        results: Vec<Reply>,
+    }
+    #[derive(Deserialize)]
+    struct Reply {
+        status: u16,
+        body: Box<serde_json::value::RawValue>,
+    }
+    match Outcome::from_http(status, body) {
+        Outcome::Cleared(Results { results }) if results.len() == swaps.len() => {
+            let read = |(swap, reply): (_, Reply)| read_swap(swap, reply.status, reply.body.get().as_bytes());
+            Outcome::Cleared(swaps.iter().zip(results).map(read).collect())
+        }
+        Outcome::Cleared(_) => Outcome::Unknown("the bank answered about other swaps".into()),
+        // The refusal of a batch says nothing of any swap in it.
+        Outcome::Refused(refusal) => Outcome::Unknown(refusal.to_string()),
+        Outcome::Unknown(doubt) => Outcome::Unknown(doubt),
+    }
 }
 
 /// Whether it has none of the flaws for which the bank calls a swap malformed.

@@ -10,14 +10,18 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_cashu::{Code, KeysetId, Point};
 
-/// The most serials or names that are put together. The bank gives a large query no more of its time than a small one.
-const LOOKUPS_MAX: usize = 256;
+/// What a batch may weigh, unless it has one request. A serial or a name weighs 1.
+const WEIGHT_MAX: usize = 256;
+const SWAP_WEIGHT: usize = 8;
+/// A swap with more inputs, or more bytes of secrets and witnesses, goes alone. The bank answers it late.
+const SWAP_INPUTS_MAX: usize = 32;
+const SWAP_TEXT_MAX: usize = 16 << 10;
 
 /// One HTTP request, which answers any number of a wallet's.
 #[derive(Debug)]
 pub struct Batch {
     requests: Vec<Request>,
-    lookups: usize,
+    weight: usize,
 }
 
 /// What requests must have in common to go together.
@@ -26,21 +30,27 @@ enum Kind {
     Page(String),
     Status { keyset: Option<KeysetId>, receipts: bool },
     Names,
+    Swaps,
 }
 
-/// With how many look-ups the request has.
+/// With its weight. `None` if it goes alone.
 fn kind(call: &Call) -> Option<(Kind, usize)> {
     match call {
         Call::Keysets | Call::Keys(_) | Call::Time => Some((Kind::Page(call.path()), 0)),
         Call::Status(it) => Some((Kind::Status { keyset: it.keyset, receipts: it.receipts }, it.ys.len())),
         Call::Sales(it) => Some((Kind::Names, it.sales.len())),
+        Call::Swap(swap) => {
+            let text = swap.inputs.iter().map(|it| it.secret.len() + it.witness.as_ref().map_or(0, String::len));
+            (swap.inputs.len() <= SWAP_INPUTS_MAX && text.sum::<usize>() <= SWAP_TEXT_MAX)
+                .then_some((Kind::Swaps, SWAP_WEIGHT))
+        }
         _ => None,
     }
 }
 
 impl From<Request> for Batch {
     fn from(request: Request) -> Self {
-        Self { lookups: kind(&request.call).map_or(0, |(_, lookups)| lookups), requests: vec![request] }
+        Self { weight: kind(&request.call).map_or(0, |(_, weight)| weight), requests: vec![request] }
     }
 }
 
@@ -49,10 +59,10 @@ impl Batch {
     pub fn of(requests: Vec<Request>) -> Vec<Self> {
         let (mut batches, mut open) = (Vec::<Self>::new(), BTreeMap::new());
         for request in requests {
-            if let Some((kind, lookups)) = kind(&request.call) {
+            if let Some((kind, weight)) = kind(&request.call) {
                 let place = open.entry((kind, request.is_blocked)).or_insert(batches.len());
-                if let Some(batch) = batches.get_mut(*place).filter(|batch| batch.lookups + lookups <= LOOKUPS_MAX) {
-                    batch.lookups += lookups;
+                if let Some(batch) = batches.get_mut(*place).filter(|batch| batch.weight + weight <= WEIGHT_MAX) {
+                    batch.weight += weight;
                     batch.requests.push(request);
                     continue;
                 }
@@ -77,6 +87,7 @@ impl Batch {
                 |it| !matches!(&it.context, Context::Keysets(known) if list.iter().all(|info| known.contains(&info.id))),
             ),
             Outcome::Refused(refusal) => refusal.is(Code::KeysetUnknown),
+            Outcome::Cleared(Answer::Swaps(outcomes)) => outcomes.iter().any(|it| matches!(it, Outcome::Refused(it) if it.is(Code::KeysetUnknown))),
             _ => false,
         }))
     }
@@ -88,6 +99,8 @@ impl Batch {
             match (&mut whole, &request.call) {
                 (Call::Status(whole), Call::Status(part)) => whole.ys.extend(&part.ys),
                 (Call::Sales(whole), Call::Sales(part)) => whole.sales.extend(&part.sales),
+                (Call::Swap(first), Call::Swap(part)) => whole = Call::Swaps(vec![first.clone(), part.clone()]),
+                (Call::Swaps(whole), Call::Swap(part)) => whole.push(part.clone()),
                 _ => {}
             }
         }
@@ -99,9 +112,9 @@ impl Batch {
         let count = match &whole {
             Outcome::Cleared(Answer::Status(states)) => states.len(),
             Outcome::Cleared(Answer::Sales(states)) => states.len(),
-            _ => self.lookups,
+            _ => self.weight,
         };
-        if count != self.lookups {
+        if count != self.weight {
             whole = Outcome::Unknown("the bank answered another question".into());
         }
         let part = |request: &Request| match (&mut whole, &request.call) {
@@ -111,6 +124,7 @@ impl Batch {
             (Outcome::Cleared(Answer::Sales(states)), Call::Sales(asked)) => {
                 Outcome::Cleared(Answer::Sales(states.drain(..asked.sales.len()).collect()))
             }
+            (Outcome::Cleared(Answer::Swaps(outcomes)), _) => outcomes.remove(0).map(Answer::Swap),
             (whole, _) => whole.clone(),
         };
         let mut outcomes: Vec<_> = self.requests.iter().map(part).collect();

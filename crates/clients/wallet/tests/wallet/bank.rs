@@ -133,6 +133,7 @@ impl Bank {
             Call::Time => Answer::Time(self.now),
             Call::Keys(info) => Answer::Keys(self.keysets[self.index(info.id)].0.clone()),
             Call::Swap(request) => return self.swap(request, None).map(Answer::Swap),
+            Call::Swaps(swaps) => Answer::Swaps(swaps.iter().map(|swap| self.swap(swap, None)).collect()),
             Call::Sales(request) => {
                 let state = |sale: &Sale| {
                     if self.sales.contains(&sale.name) {
