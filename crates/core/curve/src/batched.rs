@@ -2,6 +2,7 @@
 //!
 //! The engine gives a whole call up if any item meets an exceptional case. Every result is then `None`.
 
+use sha2::{Digest, Sha256};
 use tallow_engine::{Claim, Engine, Key, Terms, Transcript, Xy};
 use zeroize::Zeroizing;
 
@@ -9,7 +10,7 @@ use crate::backend::Arithmetic;
 use crate::hashes::Candidates;
 use crate::proof::Draft;
 use crate::scalar::Secret;
-use crate::{Blinded, Coin, Point, PointBytes, Proven, SigningKey, Unblinding, schnorr};
+use crate::{Blinded, Coin, Point, PointBytes, Proven, SigningKey, Unblinding, library, schnorr};
 
 /// The library verifies fewer BIP-340 signatures than this in less time, and any number sooner than a single lane can.
 const SIGNATURES_MIN: usize = 4;
@@ -106,21 +107,22 @@ impl Arithmetic for Engine {
             return verdicts;
         }
         // P is the point with the key's x and an even y, so its negative has the tag 03. Other tags stay invalid.
-        let mut negated: Vec<_> = claims.iter().map(|claim| claim.public).collect();
+        let runs = || claims.chunk_by(|a, b| a.public == b.public);
+        let mut negated: Vec<_> = runs().map(|run| run[0].public).collect();
         negated.iter_mut().for_each(|key| key[0] |= 1);
+        let keys = runs().zip(self.decompress(&negated)).flat_map(|(run, key)| std::iter::repeat_n(key, run.len()));
         let (mut indexes, mut minus_p, mut es, mut ss) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-        for (index, (claim, point)) in claims.iter().zip(self.decompress(&negated)).enumerate() {
+        for (index, (claim, point)) in claims.iter().zip(keys).enumerate() {
             let (e, s) = (claim.challenge(), claim.signature.as_chunks().0[1]);
-            if let Some(point) = point.filter(|_| Secret::new(&e).and(Secret::new(&s)).is_some()) {
+            if let Some((point, s)) = point.zip(Secret::new(&e).and(Secret::new(&s))) {
                 indexes.push(index);
                 minus_p.push(point);
                 es.push(e);
                 ss.push(s);
             }
         }
-        let commitments = self.add(Terms::Generator(&ss), Terms::Products(&minus_p, &es));
-        for (index, r) in indexes.into_iter().zip(commitments.unwrap_or_default()) {
-            verdicts[index] = Some(r[..32] == claims[index].signature[..32] && r[63] & 1 == 0);
+        for (index, r) in indexes.into_iter().zip(commitments(self, &ss, &minus_p, &es).unwrap_or_default()) {
+            verdicts[index] = Some(r.is_some_and(|r| r[..32] == claims[index].signature[..32] && r[63] & 1 == 0));
         }
         verdicts
     }
@@ -128,6 +130,23 @@ impl Arithmetic for Engine {
     fn wipe_stack(&self) {
         zeroize::zeroize_stack::<{ Engine::STACK_BYTES }>();
     }
+}
+
+/// s·G + e·Q for each item, or `None` where that is the point at infinity.
+///
+/// A forger chooses s, and could aim at an exceptional case to send the whole batch to the library. So this works out
+/// (s + t)·G + e·Q - t·G, where t is a hash of every s and e. The results do not depend on t. See journal/locks-in-batches.md.
+fn commitments(engine: &Engine, ss: &[Secret], qs: &[Xy], es: &[[u8; 32]]) -> Option<Vec<Option<Xy>>> {
+    let hash = ss.iter().map(Secret::bytes).chain(es).fold(Sha256::new(), Sha256::chain_update);
+    let t = Secret::new(&hash.finalize().into())?;
+    let shifted: Vec<_> = ss.iter().map(|s| Some(*s.plus(&t)?.bytes())).collect::<Option<_>>()?;
+    let mut sums = engine.add(Terms::Generator(&shifted), Terms::SharedProducts(qs, es))?;
+    let shift = library::multiply_generator(&t);
+    let is_finite: Vec<_> = sums.iter().map(|sum| *sum != shift.xy).collect();
+    sums.retain(|sum| *sum != shift.xy);
+    let mut points =
+        engine.add(Terms::Points(&sums), Terms::Points(&vec![shift.negated().xy; sums.len()]))?.into_iter();
+    Some(is_finite.into_iter().map(|is_finite| is_finite.then(|| points.next())?).collect())
 }
 
 fn key(key: &SigningKey) -> Key<'_> {

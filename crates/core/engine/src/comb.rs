@@ -3,14 +3,15 @@
 //! A scalar is split into two halves of 130 bits, each of which stands for ±1. A comb with five teeth then takes five bits
 //! of each half at a time, so a product needs 26 doublings once the comb is built.
 
-use crate::Xy;
 use crate::buffer::Space;
+use crate::deal::Costs;
 use crate::field::Field;
-use crate::lanes::{gather, store};
+use crate::lanes::{gather, load, padded, scalars, store};
 use crate::points::{Affine, Jacobian, add_affine, add_mixed, double, lift, minus_and_plus, normalize, times_beta};
 use crate::scalar;
 use crate::simd::Simd;
 use crate::words::Words;
+use crate::{Scalar, Xy};
 use zeroize::Zeroizing;
 
 /// Items that share their inversions. More gain nothing, and their combs would leave the cache.
@@ -29,6 +30,32 @@ pub fn multiply<F: Field>(space: &mut Space<F>, points: &[Affine<F>], scalars: &
             comb_times(space, scalars, sums)
         })
     })
+}
+
+/// Like [`multiply`], for public points. A lane builds the comb of one point, and uses it for several of its scalars.
+pub fn multiply_shared<F: Field>(
+    space: &mut Space<F>,
+    points: &[Xy],
+    factors: &[Scalar],
+) -> Option<Zeroizing<Vec<Xy>>> {
+    const COSTS: Costs = Costs { lane: 1100, item: 800 };
+    let mut order: Vec<usize> = (0..points.len()).collect();
+    order.sort_unstable_by_key(|&i| points[i].first_chunk().copied().map(u64::from_ne_bytes));
+    let mut products = Zeroizing::new(vec![[0; 64]; points.len()]);
+    for lanes in COSTS.deal::<F>(order.chunk_by(|&i, &j| points[i] == points[j])).chunks(ITEMS_MAX) {
+        fill_combs(space, &load(space.cpu(), lanes, |lane| &points[lane[0]])?)?;
+        // Each row fills whole vectors. A place that has no item of its own repeats the last of the point that it holds.
+        let row = |row: usize| {
+            let places = lanes.iter().filter(|lane| lane.len() > row).count().next_multiple_of(F::LANES);
+            (0..places).map(|place| *padded::<usize>(padded::<&[usize]>(lanes, place), row)).collect::<Vec<usize>>()
+        };
+        let rows: Vec<_> = (0..lanes[0].len()).map(row).collect();
+        let results = finish(space, rows.iter().map(Vec::len).sum(), |space, sums| {
+            rows.iter().try_for_each(|row| comb_times(space, &scalars::<F, _>(row, |&i| &factors[i]), sums))
+        })?;
+        rows.iter().flatten().zip(results.iter()).for_each(|(&i, product)| products[i] = *product);
+    }
+    Some(products)
 }
 
 /// The `count` points that `work` appends, a vector at a time. Their projective forms would reveal scalars, and are wiped.

@@ -27,7 +27,7 @@
 //! # Layers
 //!
 //! `simd` (instructions); `words`, `scalar` and `inverse` (one number at a time); `field`; `lanes` and `points` (formulas
-//! over slices); `comb` and `generator` (exact products); `weight`, `verify` and `audit` (random linear combinations);
+//! over slices); `deal`, `comb` and `generator` (exact products); `weight`, `verify` and `audit` (random linear combinations);
 //! `workspace` and `engine` (the public face).
 
 #![expect(clippy::needless_range_loop, reason = "limbs are combined by index, as on paper")]
@@ -52,6 +52,7 @@ macro_rules! each {
 mod audit;
 mod buffer;
 mod comb;
+mod deal;
 mod engine;
 mod field;
 mod generator;
@@ -128,6 +129,8 @@ pub enum Terms<'a> {
     Generator(&'a [Scalar]),
     /// Each point times its scalar.
     Products(&'a [Xy], &'a [Scalar]),
+    /// The same for public points that often repeat. Equal points share their tables, and the time taken shows that.
+    SharedProducts(&'a [Xy], &'a [Scalar]),
 }
 
 /// Gives the nonce of the item with this index from its first product. It is called for each item in order.

@@ -6,6 +6,7 @@
 
 use crate::buffer::{Buffer, Space};
 use crate::comb::multiply;
+use crate::deal::Costs;
 use crate::field::Field;
 use crate::lanes::{broadcast, compress, decompress, load, padded, scalars, store};
 use crate::points::{Affine, Jacobian, add_mixed, double, lift, normalize, times_beta};
@@ -20,17 +21,16 @@ pub const WEIGHT_TERMS: usize = 19;
 // Costs in products of vectors, from which the cheaper way is chosen.
 /// One exact product.
 const COST_EXACT: usize = 1900;
-/// The doublings of both sums of a lane, and its exact product.
-const COST_LANE: usize = 3600;
-/// Parsing one C, and adding it and its Y for each term of their weight.
-const COST_CLAIM: usize = 250 + 22 * WEIGHT_TERMS;
+/// A lane has the doublings of both sums, and an exact product. A claim has its C parsed, and that and its Y added for each
+/// term of their weight.
+const COSTS: Costs = Costs { lane: 3600, item: 250 + 22 * WEIGHT_TERMS };
 
 /// Whether each claim is true.
 pub fn verify<F: Field>(space: &mut Space<F>, claims: &[Claim]) -> Option<Vec<bool>> {
     let mut verdicts = vec![false; claims.len()];
     let mut order: Vec<usize> = (0..claims.len()).collect();
     order.sort_unstable_by_key(|&i| claims[i].key.address());
-    if cost::<F>(&deal::<F>(claims, &order)) < COST_EXACT * claims.len().div_ceil(F::LANES) {
+    if COSTS.of::<F>(&deal::<F>(claims, &order)) < COST_EXACT * claims.len().div_ceil(F::LANES) {
         let cs = decompress::<F>(space.cpu(), &claims.iter().map(|claim| *claim.c).collect::<Vec<_>>());
         // The others are false, and the exact test will say so.
         order.retain(|&i| cs[i].is_some());
@@ -48,22 +48,9 @@ pub fn verify<F: Field>(space: &mut Space<F>, claims: &[Claim]) -> Option<Vec<bo
     Some(verdicts)
 }
 
-fn cost<F: Field>(lanes: &[&[usize]]) -> usize {
-    lanes.iter().step_by(F::LANES).map(|lane| COST_LANE + COST_CLAIM * lane.len()).sum()
-}
-
-/// Cuts each key's claims into lanes, longest first, in whichever way costs least. `order` is sorted by key.
+/// `order` is sorted by key.
 fn deal<'a, F: Field>(claims: &[Claim], order: &'a [usize]) -> Vec<&'a [usize]> {
-    let runs: Vec<_> = order.chunk_by(|&i, &j| claims[i].key.address() == claims[j].key.address()).collect();
-    let cut = |depth: usize| {
-        let pieces = |run: &&'a [usize]| run.chunks(run.len().div_ceil(run.len().div_ceil(depth)));
-        let mut lanes: Vec<_> = runs.iter().flat_map(pieces).collect();
-        lanes.sort_unstable_by_key(|lane| std::cmp::Reverse(lane.len()));
-        lanes
-    };
-    let longest = runs.iter().map(|run| run.len()).max().unwrap_or(1);
-    let choices = (1..=longest.min(2 * F::LANES)).map(|parts| cut(longest.div_ceil(parts)));
-    choices.min_by_key(|lanes| cost::<F>(lanes)).unwrap_or_default()
+    COSTS.deal::<F>(order.chunk_by(|&i, &j| claims[i].key.address() == claims[j].key.address()))
 }
 
 /// Whether each lane's equation holds.

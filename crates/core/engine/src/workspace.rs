@@ -55,6 +55,7 @@ impl<F: Field> Workspace<F> {
                 let (generator, factors) = (self.generator(), scalars::<F, _>(factors, |factor| factor));
                 finish(&mut self.space, factors.len(), |space, sums| generator.times(space, &factors, sums))?
             }
+            Terms::SharedProducts(points, factors) => comb::multiply_shared(&mut self.space, points, factors)?,
             Terms::Products(points, factors) => {
                 assert_eq!(points.len(), factors.len());
                 multiply(
@@ -106,7 +107,7 @@ impl<F: Field> Operations for Workspace<F> {
 
     fn add(&mut self, left: Terms, right: Terms) -> Option<Vec<Xy>> {
         let [count, other] = [left, right].map(|terms| match terms {
-            Terms::Points(points) | Terms::Products(points, _) => points.len(),
+            Terms::Points(points) | Terms::Products(points, _) | Terms::SharedProducts(points, _) => points.len(),
             Terms::Generator(factors) => factors.len(),
         });
         assert_eq!(count, other);

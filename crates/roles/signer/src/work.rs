@@ -4,10 +4,12 @@ use crate::Secrets;
 use crate::keyring::{KeyName, Keyring};
 use crate::queue::Item;
 use crate::task::Deal;
+use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use tallow_cashu::{Backing, Digest, Hex, Proof, Signature, lock};
 use tallow_curve::{Backend, Blinded, Coin, Fault, Point, Signed, schnorr};
-use tallow_protocol::message::operation::Operation;
+use tallow_protocol::message::operation::{Operation, USUAL_PAIRS_MAX};
 use tallow_protocol::{Key, Table, Timestamp, View};
 
 /// What a computation needs beside its items.
@@ -58,6 +60,8 @@ const VERIFY_WEIGHT: usize = 3;
 pub(crate) const SIGN_WEIGHT: usize = 12;
 /// A BIP-340 signature, made or checked.
 const SCHNORR_WEIGHT: usize = 32;
+/// A lock with at most [`USUAL_PAIRS_MAX`] pairs of key and signature. Its first pair nearly always opens it.
+const LOCK_WEIGHT: usize = 8;
 
 impl Item for Raw {
     fn weight(&self) -> usize {
@@ -83,7 +87,7 @@ impl Item for Check {
     fn weight(&self) -> usize {
         match self {
             Self::Signature { .. } => SCHNORR_WEIGHT,
-            Self::Lock { attempt, .. } => SCHNORR_WEIGHT * attempt.work().max(1),
+            Self::Lock { attempt, .. } => LOCK_WEIGHT + SCHNORR_WEIGHT * attempt.work().saturating_sub(USUAL_PAIRS_MAX),
         }
     }
 }
@@ -92,6 +96,31 @@ impl Check {
     /// That the treasury signed a digest.
     pub fn treasury(view: &View, digest: Digest, signature: Signature) -> Self {
         Self::Signature { keys: view.treasury_keys.clone(), digests: vec![digest], signature: Some(signature) }
+    }
+
+    fn judge(&self, off_curve: &BTreeSet<tallow_cashu::Point>, verify: lock::Verifier) -> Checked {
+        match self {
+            Self::Signature { .. } => {
+                let mut claims = Vec::new();
+                self.add_claims(&mut claims);
+                if claims.iter().any(verify) { Checked::Holds } else { Checked::Forged }
+            }
+            Self::Lock { attempt, log_time } => {
+                attempt.judge_with(*log_time, &|key| !off_curve.contains(key), verify).into()
+            }
+        }
+    }
+
+    /// The first that [`Self::add_claims`] lists.
+    fn first_claim(&self) -> Option<schnorr::Claim> {
+        match self {
+            Self::Signature { keys, digests, signature } => Some(schnorr::Claim {
+                public: keys.first()?.0,
+                digest: digests.first()?.0,
+                signature: signature.as_ref()?.0,
+            }),
+            Self::Lock { attempt, .. } => attempt.claims().next(),
+        }
     }
 
     /// Lists every BIP-340 check that it may need, and returns how many those are.
@@ -120,6 +149,16 @@ pub(crate) enum Checked {
     /// The lock opens at this second.
     NotYet(Timestamp),
     Locked(lock::Error),
+}
+
+impl From<lock::Verdict> for Checked {
+    fn from(verdict: lock::Verdict) -> Self {
+        match verdict {
+            lock::Verdict::Unlocked => Self::Holds,
+            lock::Verdict::NotYet { from } => Self::NotYet(from),
+            lock::Verdict::Refused(error) => Self::Locked(error),
+        }
+    }
 }
 
 impl Tools {
@@ -157,26 +196,54 @@ impl Tools {
         ys.into_iter().zip(coins).map(|(y, coin)| (y, coin.is_some() && verdicts.next() == Some(true))).collect()
     }
 
+    /// Verifies the first pair of key and signature of each item in one batch, and then the other pairs of those items that
+    /// this leaves open. An item's verdict never depends on which round gave it.
     pub fn check(&self, items: &[Check]) -> Vec<Checked> {
-        let mut claims = Vec::new();
-        let counts: Vec<_> = items.iter().map(|item| item.add_claims(&mut claims)).collect();
-        let verdicts: Vec<_> = claims.iter().zip(self.backend.verify_signatures(&claims)).collect();
-        let (mut later, signed) = (&verdicts[..], |valid| if valid { Checked::Holds } else { Checked::Forged });
-        let check = |(item, count): (&Check, usize)| {
-            let own = later.split_off(..count).expect("each claim has a place");
-            let verify = |claim: &schnorr::Claim| {
-                own.iter().find(|(other, _)| *other == claim).and_then(|(_, it)| *it).unwrap_or_else(|| claim.holds())
-            };
-            match item {
-                Check::Signature { .. } => signed(own.iter().any(|(claim, _)| verify(claim))),
-                Check::Lock { attempt, log_time } => match attempt.judge(*log_time, &verify) {
-                    lock::Verdict::Unlocked => Checked::Holds,
-                    lock::Verdict::NotYet { from } => Checked::NotYet(from),
-                    lock::Verdict::Refused(error) => Checked::Locked(error),
-                },
+        let off_curve = self.keys_off_curve(items);
+        let firsts: Vec<_> = items.iter().map(Check::first_claim).collect();
+        let mut verdicts =
+            self.backend.verify_signatures(&Vec::from_iter(firsts.iter().flatten().copied())).into_iter();
+        let (mut results, mut open, mut claims) = (Vec::with_capacity(items.len()), Vec::new(), Vec::new());
+        for (index, (item, first)) in items.iter().zip(&firsts).enumerate() {
+            let holds = first.is_some_and(|claim| verdicts.next().flatten().unwrap_or_else(|| claim.holds()));
+            let needs_more = Cell::new(false);
+            results.push(item.judge(&off_curve, &|claim| {
+                needs_more.set(needs_more.get() || Some(claim) != first.as_ref());
+                holds && !needs_more.get()
+            }));
+            if needs_more.get() {
+                open.push((index, holds, item.add_claims(&mut claims)));
             }
-        };
-        items.iter().zip(counts).map(check).collect()
+        }
+        let mut verdicts: Vec<_> = claims.iter().zip(self.backend.verify_signatures(&claims)).collect();
+        let mut later = &mut verdicts[..];
+        for (index, first_holds, count) in open {
+            let own = later.split_off_mut(..count).expect("each claim has a place");
+            own[0].1 = Some(first_holds);
+            results[index] = items[index].judge(&off_curve, &|claim| {
+                own.iter().find(|(other, _)| *other == claim).and_then(|(_, it)| *it).unwrap_or_else(|| claim.holds())
+            });
+        }
+        results
+    }
+
+    fn keys_off_curve(&self, items: &[Check]) -> BTreeSet<tallow_cashu::Point> {
+        let attempts =
+            items.iter().filter_map(|it| if let Check::Lock { attempt, .. } = it { Some(attempt) } else { None });
+        let mut keys = Vec::new();
+        for Hex(key) in attempts.flat_map(|attempt| attempt.keys()) {
+            // The coins of one payment are neighbours, and have the same keys.
+            if !keys.iter().rev().take(USUAL_PAIRS_MAX).any(|known| known == key) {
+                keys.push(*key);
+            }
+        }
+        self.backend
+            .parse(&keys)
+            .into_iter()
+            .zip(&keys)
+            .filter(|(point, _)| point.is_none())
+            .map(|(_, key)| Hex(*key))
+            .collect()
     }
 
     pub fn sign(&self, items: &[(KeyName, Point)]) -> Result<Vec<Signed>, Fault> {
@@ -186,5 +253,53 @@ impl Tools {
 
     pub fn attest(&self, receipts: &[Digest]) -> Vec<Signature> {
         receipts.iter().map(|digest| Hex(self.secrets.receipts.sign(&digest.0))).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tallow_cashu::KeysetId;
+    use tallow_cashu::lock::{Condition, Signers, Witness};
+
+    /// A lock of one to three keys with a refund key, at times off the curve, and a witness signed by any few keys.
+    fn any_lock(random: &mut fastrand::Rng) -> Check {
+        let mut keys = [1, 2, 3, 4, 5].map(|byte| schnorr::SecretKey::new(&[byte; 32]).unwrap());
+        random.shuffle(&mut keys);
+        let (count, public) = (random.usize(1..=3), keys.each_ref().map(|key| Hex(key.public())));
+        let payee = Signers { keys: public[..count].to_vec(), needed: random.usize(1..=count) };
+        let condition = Condition { payee, ..Condition::to_key(public[0]) }.with_refund(10, public[3]);
+        let mut secret = condition.to_secret(&[random.u8(..); 32]).unwrap();
+        if random.u8(..8) == 0 {
+            secret = secret.replace(&public[random.usize(..4)].to_string(), &format!("02{:064x}", 5));
+        }
+        let signers: Vec<_> = (0..random.usize(..4)).map(|_| &keys[random.usize(..5).min(random.usize(..5))]).collect();
+        let witness = Some(Witness::new(&lock::secret_digest(&secret), &signers, None).to_json());
+        let input =
+            Proof { id: KeysetId::V2(Hex([1; 33])), amount: 1, secret, backing: Backing::Coin(public[0]), witness };
+        let attempt = lock::attempts(&lock::Spend { inputs: &[input], outputs: &[], quote: None }).unwrap().remove(0);
+        Check::Lock { attempt: Box::new(attempt), log_time: random.u64(5..15) }
+    }
+
+    #[test]
+    fn a_lock_gets_the_verdict_in_a_batch_that_the_library_gives_it_alone() {
+        let (mut random, mut seen) = (fastrand::Rng::with_seed(1), BTreeSet::new());
+        let secrets = Arc::new(Secrets::new([1; 32], [2; 32], Vec::new()));
+        for count in [1, 3, 5, 40, 400] {
+            let items: Vec<_> = (0..count).map(|_| any_lock(&mut random)).collect();
+            let alone = |item: &Check| {
+                let Check::Lock { attempt, log_time } = item else { unreachable!() };
+                Checked::from(attempt.judge(*log_time, &schnorr::Claim::holds))
+            };
+            let expected: Vec<_> = items.iter().map(alone).collect();
+            for backend in Backend::all() {
+                assert_eq!(
+                    Tools { backend, secrets: secrets.clone(), keyring: Arc::default() }.check(&items),
+                    expected
+                );
+            }
+            seen.extend(expected.iter().map(|verdict| format!("{verdict:?}")));
+        }
+        assert_eq!(seen.len(), 4, "open, not yet, not met and malformed: {seen:?}");
     }
 }

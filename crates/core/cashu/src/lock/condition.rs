@@ -119,7 +119,6 @@ impl Condition {
 
     /// The first second in which this witness spends the coin.
     pub(super) fn opens_at(&self, shown: &Shown) -> Result<u64, Error> {
-        self.check_keys()?;
         if self.payee_signed(self.payee.needed, shown).is_some() {
             return Ok(0);
         }
@@ -136,8 +135,8 @@ impl Condition {
         self.keys().count() * witness.signatures.len().max(1)
     }
 
-    pub(super) fn check_keys(&self) -> Result<(), Error> {
-        let valid = self.keys().all(|key| tallow_curve::Point::parse(&key.0).is_some());
+    pub(super) fn check_keys(&self, is_point: &dyn Fn(&Point) -> bool) -> Result<(), Error> {
+        let valid = self.keys().all(is_point);
         valid.then_some(()).ok_or(Error::Malformed("a key is not a compressed point of the curve"))
     }
 
@@ -150,4 +149,8 @@ impl Condition {
             |hash: Digest| shown.witness.preimage.is_some_and(|preimage| Sha256::digest(preimage.0) == hash.0);
         self.hash.is_none_or(is_opened).then(|| self.payee.signed(wanted, shown))?
     }
+}
+
+pub(super) fn is_point(key: &Point) -> bool {
+    tallow_curve::Point::parse(&key.0).is_some()
 }

@@ -28,7 +28,7 @@ mod witness;
 pub use binding::bind_nonce;
 pub use condition::{Condition, Evidence, Path, Signers, Verifier};
 pub use secret::{check_binding, is_bound, is_condition, secret_digest};
-pub use spend::{Attempt, LOCKTIME_MARGIN, Spend, Verdict, attempts, check, sign, witness_to_record};
+pub use spend::{Attempt, LOCKTIME_MARGIN, Locks, Spend, Verdict, attempts, check, sign, witness_to_record};
 pub use witness::Witness;
 
 use crate::limits::{SECRET_BYTES_MAX, WITNESS_BYTES_MAX};

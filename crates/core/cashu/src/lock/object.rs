@@ -3,12 +3,26 @@
 //! A derived `Deserialize` also takes an array of the fields in order. Other wallets would not understand such a secret,
 //! or find the preimage in such a witness.
 
+use std::borrow::Cow;
 use std::fmt;
 use std::marker::PhantomData;
 
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
+
+/// A JSON string, which is copied only if it has escapes.
+#[derive(PartialEq, Deserialize)]
+#[serde(transparent)]
+pub(super) struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
+
+impl std::ops::Deref for Text<'_> {
+    type Target = str;
+
+    fn deref(&self) -> &str {
+        &self.0
+    }
+}
 
 pub(super) struct Object<T>(pub(super) T);
 

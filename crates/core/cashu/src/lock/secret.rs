@@ -2,9 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
+use smallvec::SmallVec;
 
 use super::Error::{self, Malformed};
-use super::object::Object;
+use super::condition::is_point;
+use super::object::{Object, Text};
 use super::{Condition, Signers, binding};
 use crate::limits::SECRET_BYTES_MAX;
 use crate::{Digest, Hex, KeysetId, Point};
@@ -18,10 +20,11 @@ const LOCKTIME_MAX: u64 = (1 << 53) - 1;
 /// damaged condition were taken for a plain secret, its payer could show it to a payee as locked and then spend it. Any
 /// other secret is plain, as NUT-10 has it for the kinds that a mint does not support.
 pub fn is_condition(secret: &str) -> bool {
-    secret.trim_start_matches(|c: char| c.is_whitespace() || c == '\u{feff}').starts_with('[') && {
-        let text = unescape(secret).to_lowercase();
-        text.contains("p2pk") || text.contains("htlc")
-    }
+    secret.starts_with(r#"["P2PK""#)
+        || secret.trim_start_matches(|c: char| c.is_whitespace() || c == '\u{feff}').starts_with('[') && {
+            let text = unescape(secret).to_lowercase();
+            text.contains("p2pk") || text.contains("htlc")
+        }
 }
 
 /// Replaces each `\uXXXX` by its character. A JSON parser is no use here, since the text may be damaged.
@@ -43,7 +46,7 @@ fn unescape(text: &str) -> String {
 
 /// Whether the secret is a lock that [names](super::bind_nonce) a keyset and an amount, and so can have no twin.
 pub fn is_bound(secret: &str) -> bool {
-    matches!(Terms::parse(secret), Ok(Some(terms)) if binding::bound(&terms.nonce).is_some())
+    matches!(Terms::parse(secret), Ok(Some(terms)) if terms.is_bound())
 }
 
 /// Fails if the secret is a lock that [names](super::bind_nonce) another keyset or amount, or cannot be read. The bank
@@ -58,24 +61,24 @@ pub fn secret_digest(secret: &str) -> Digest {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Body {
-    nonce: String,
-    data: String,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    tags: Option<Vec<Vec<String>>>,
+struct Body<S, T> {
+    nonce: S,
+    data: S,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    tags: Option<Vec<T>>,
 }
 
 /// A NUT-10 secret.
-pub(super) struct Terms {
-    nonce: String,
-    kind: String,
-    data: String,
-    tags: Vec<Vec<String>>,
+pub(super) struct Terms<'a> {
+    nonce: Text<'a>,
+    kind: Text<'a>,
+    data: Text<'a>,
+    tags: Vec<SmallVec<[Text<'a>; 2]>>,
 }
 
-impl Terms {
+impl<'a> Terms<'a> {
     /// `None` for a plain secret.
-    pub(super) fn parse(secret: &str) -> Result<Option<Self>, Error> {
+    pub(super) fn parse(secret: &'a str) -> Result<Option<Self>, Error> {
         if !is_condition(secret) {
             return Ok(None);
         }
@@ -84,18 +87,24 @@ impl Terms {
         }
         let (kind, Object(Body { nonce, data, tags })) = serde_json::from_str(secret)
             .map_err(|_| Malformed("it is not [kind, {nonce, data, tags}] with strings throughout"))?;
-        let tags = tags.unwrap_or_default();
-        if tags.iter().any(|tag| tag.is_empty() || tag.iter().any(String::is_empty)) {
+        let tags: Vec<SmallVec<[Text; 2]>> = tags.unwrap_or_default();
+        if tags.iter().any(|tag| tag.is_empty() || tag.iter().any(|text| text.is_empty())) {
             return Err(Malformed("a tag, or a string in one, is empty"));
         }
         Ok(Some(Self { nonce, kind, data, tags }))
     }
 
     /// Like [`Terms::parse`], for a coin of this keyset and amount.
-    pub(super) fn of_coin(secret: &str, keyset: &KeysetId, amount: u64) -> Result<Option<Self>, Error> {
-        let terms = Self::parse(secret)?;
-        let is_twin = terms.as_ref().is_some_and(|terms| binding::names_another(&terms.nonce, keyset, amount));
-        if is_twin { Err(Error::Twin) } else { Ok(terms) }
+    pub(super) fn of_coin(secret: &'a str, keyset: &KeysetId, amount: u64) -> Result<Option<Self>, Error> {
+        Self::parse(secret)?.map(|terms| terms.check_binding(keyset, amount).map(|()| terms)).transpose()
+    }
+
+    pub(super) fn is_bound(&self) -> bool {
+        binding::bound(&self.nonce).is_some()
+    }
+
+    pub(super) fn check_binding(&self, keyset: &KeysetId, amount: u64) -> Result<(), Error> {
+        if binding::names_another(&self.nonce, keyset, amount) { Err(Error::Twin) } else { Ok(()) }
     }
 
     /// Whether they differ only in their nonces, as the inputs of a SIG_ALL spend must.
@@ -106,7 +115,7 @@ impl Terms {
     /// What the terms mean. This does no curve arithmetic, so the keys are yet to be checked against the curve.
     pub(super) fn condition(&self) -> Result<Condition, Error> {
         let listed = self.tag("pubkeys")?;
-        let (hash, own_key) = match self.kind.as_str() {
+        let (hash, own_key) = match &*self.kind {
             "P2PK" => (None, Some(&self.data)),
             "HTLC" => (Some(self.data.parse().map_err(|_| Malformed("the hash is not 64 hex digits"))?), None),
             _ => return Err(Malformed("its kind is neither P2PK nor HTLC")),
@@ -124,16 +133,16 @@ impl Terms {
         let locktime = self.tag("locktime")?.and_then(number).filter(|&time| time <= LOCKTIME_MAX);
         let sig_all = match self.tag("sigflag")? {
             None => false,
-            Some([flag]) if flag == "SIG_INPUTS" => false,
-            Some([flag]) if flag == "SIG_ALL" => true,
+            Some([flag]) if &**flag == "SIG_INPUTS" => false,
+            Some([flag]) if &**flag == "SIG_ALL" => true,
             Some(_) => return Err(Malformed("sigflag is neither SIG_INPUTS nor SIG_ALL")),
         };
         Ok(Condition { hash, payee, locktime, refund, sig_all })
     }
 
     /// The values of a tag that may appear once. Tags that nobody asks for may repeat.
-    fn tag(&self, name: &str) -> Result<Option<&[String]>, Error> {
-        let mut found = self.tags.iter().filter_map(|tag| tag.split_first()).filter(|(key, _)| *key == name);
+    fn tag(&self, name: &str) -> Result<Option<&[Text<'a>]>, Error> {
+        let mut found = self.tags.iter().filter_map(|tag| tag.split_first()).filter(|(key, _)| &***key == name);
         match (found.next(), found.next()) {
             (first, None) => Ok(first.map(|(_, values)| values)),
             (_, Some(_)) => Err(Malformed("a tag is repeated")),
@@ -142,14 +151,14 @@ impl Terms {
 }
 
 /// The tag's only value, if it is all digits. `parse` alone would allow a plus sign.
-fn number(values: &[String]) -> Option<u64> {
+fn number(values: &[Text]) -> Option<u64> {
     match values {
         [text] if text.bytes().all(|byte| byte.is_ascii_digit()) => text.parse().ok(),
         _ => None,
     }
 }
 
-fn signers<'a>(texts: impl Iterator<Item = &'a String>, threshold: Option<&[String]>) -> Result<Signers, Error> {
+fn signers<'a>(texts: impl Iterator<Item = &'a Text<'a>>, threshold: Option<&[Text]>) -> Result<Signers, Error> {
     let mut keys: Vec<Point> = Vec::new();
     for text in texts {
         let key: Point = text.parse().map_err(|_| Malformed("a key is not 66 hex digits"))?;
@@ -175,7 +184,7 @@ impl Condition {
     pub fn parse(secret: &str) -> Result<Option<Self>, Error> {
         let Some(terms) = Terms::parse(secret)? else { return Ok(None) };
         let condition = terms.condition()?;
-        condition.check_keys()?;
+        condition.check_keys(&is_point)?;
         Ok(Some(condition))
     }
 

@@ -3,11 +3,11 @@
 use sha2::{Digest as _, Sha256};
 use tallow_curve::schnorr::{Claim, SecretKey};
 
-use super::condition::Shown;
+use super::condition::{Shown, is_point};
 use super::secret::Terms;
 use super::witness::Spelled;
-use super::{Condition, Error, Verifier, Witness, is_condition, secret_digest};
-use crate::{Backing, BlindedMessage, Digest, Hex, Proof};
+use super::{Condition, Error, Verifier, Witness, secret_digest};
+use crate::{Backing, BlindedMessage, Digest, Hex, Point, Proof};
 
 /// A signer claims no request once log time has moved on by half of this many seconds since its gateway sent it.
 ///
@@ -70,6 +70,16 @@ impl Attempt {
 
     /// The first second at which the lock is open. Time does not enter, which is why verdicts are monotone in it.
     pub fn opens_at(&self, verify: Verifier) -> Result<u64, Error> {
+        self.opens_at_with(&is_point, verify)
+    }
+
+    /// Every key that the lock names.
+    pub fn keys(&self) -> impl Iterator<Item = &Point> {
+        self.condition.keys()
+    }
+
+    fn opens_at_with(&self, is_point: &dyn Fn(&Point) -> bool, verify: Verifier) -> Result<u64, Error> {
+        self.condition.check_keys(is_point)?;
         let opens_at = self.condition.opens_at(&Shown { witness: &self.witness, digest: &self.digest, verify });
         opens_at.map_err(|error| if error == Error::NotMet { self.fault } else { error })
     }
@@ -84,7 +94,12 @@ impl Attempt {
     /// A lock without refund keys opens to any witness after its locktime. So even a wrong one is only early, however far off
     /// that is: a copy of its request may still be on its way then.
     pub fn judge(&self, log_time: u64, verify: Verifier) -> Verdict {
-        match self.opens_at(verify) {
+        self.judge_with(log_time, &is_point, verify)
+    }
+
+    /// The same, for a caller that has found out in a batch which of its [keys](Self::keys) are points of the curve.
+    pub fn judge_with(&self, log_time: u64, is_point: &dyn Fn(&Point) -> bool, verify: Verifier) -> Verdict {
+        match self.opens_at_with(is_point, verify) {
             Ok(from) if from <= log_time => Verdict::Unlocked,
             Ok(from) => Verdict::NotYet { from },
             Err(error) => Verdict::Refused(error),
@@ -104,34 +119,80 @@ pub fn check(spend: &Spend, now: u64) -> Verdict {
 
 /// The cheap half of [`check`], for a caller that shares out the signature checks. Every attempt must open.
 pub fn attempts(spend: &Spend) -> Result<Vec<Attempt>, Error> {
-    let attempt = |lock: Lock| {
-        let (witness, fault) = match Witness::parse(spend.inputs[lock.input].witness.as_deref()) {
-            Ok(witness) => (witness, Error::NotMet),
-            Err(error) => (Witness::default(), error),
-        };
-        Attempt { digest: lock.digest(spend), condition: lock.condition, witness, fault }
-    };
-    Ok(locks(spend.inputs)?.into_iter().map(attempt).collect())
+    Locks::read(spend.inputs).attempts(spend)
 }
 
-fn locks(inputs: &[Proof]) -> Result<Vec<Lock>, Error> {
-    let terms_of = |proof: &Proof| Terms::of_coin(&proof.secret, &proof.id, proof.amount);
-    let mut locks = Vec::new();
-    for (input, proof) in inputs.iter().enumerate() {
-        let Some(terms) = terms_of(proof)? else { continue };
-        let lock = Lock { input, condition: terms.condition()? };
-        if lock.condition.sig_all {
-            // An earlier input with these terms would have ended the loop, so if all agree this is the first.
-            for other in inputs {
-                if !terms_of(other)?.is_some_and(|other| other.agree(&terms)) {
-                    return Err(Error::MixedSigAll);
-                }
-            }
-            return Ok(vec![lock]);
-        }
-        locks.push(lock);
+/// The locks of a spend's inputs, each read once. Its methods must be given those same inputs.
+#[derive(Debug)]
+pub struct Locks(Vec<LockedInput>);
+
+#[derive(Debug)]
+struct LockedInput {
+    index: usize,
+    is_bound: bool,
+    condition: Result<Condition, Error>,
+}
+
+impl Locks {
+    /// Reads each secret that is [a condition](super::is_condition), well formed or not.
+    pub fn read(inputs: &[Proof]) -> Self {
+        let read = |(index, input): (usize, &Proof)| {
+            let terms = Terms::parse(&input.secret).transpose()?;
+            let is_bound = terms.as_ref().is_ok_and(Terms::is_bound);
+            let condition =
+                terms.and_then(|it| it.check_binding(&input.id, input.amount).and_then(|()| it.condition()));
+            Some(LockedInput { index, is_bound, condition })
+        };
+        Self(inputs.iter().enumerate().filter_map(read).collect())
     }
-    Ok(locks)
+
+    /// Whether every input is a bearer coin.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The indexes of the locked inputs that are not [bound](super::is_bound), and so may have a twin.
+    pub fn unbound(&self) -> impl Iterator<Item = usize> {
+        self.0.iter().filter(|input| !input.is_bound).map(|input| input.index)
+    }
+
+    /// See [`attempts`].
+    pub fn attempts(&self, spend: &Spend) -> Result<Vec<Attempt>, Error> {
+        let attempt = |lock: Lock| {
+            let (witness, fault) = match Witness::parse(spend.inputs[lock.input].witness.as_deref()) {
+                Ok(witness) => (witness, Error::NotMet),
+                Err(error) => (Witness::default(), error),
+            };
+            Attempt { digest: lock.digest(spend), condition: lock.condition, witness, fault }
+        };
+        Ok(self.to_open(spend.inputs)?.into_iter().map(attempt).collect())
+    }
+
+    fn to_open(&self, inputs: &[Proof]) -> Result<Vec<Lock>, Error> {
+        let mut locks = Vec::with_capacity(self.0.len());
+        for LockedInput { index, condition, .. } in &self.0 {
+            let lock = Lock { input: *index, condition: condition.clone()? };
+            if lock.condition.sig_all {
+                let terms = Terms::parse(&inputs[lock.input].secret)?.expect("it was read as a lock");
+                // An earlier input with these terms would have ended the loop, so if all agree this is the first.
+                for other in inputs {
+                    if !Terms::of_coin(&other.secret, &other.id, other.amount)?.is_some_and(|other| other.agree(&terms))
+                    {
+                        return Err(Error::MixedSigAll);
+                    }
+                }
+                return Ok(vec![lock]);
+            }
+            locks.push(lock);
+        }
+        Ok(locks)
+    }
+
+    /// See [`witness_to_record`].
+    pub fn witness_to_record<'a>(&self, inputs: &'a [Proof], index: usize) -> Option<&'a str> {
+        let place = self.0.binary_search_by_key(&index, |input| input.index).ok();
+        kept_witness(inputs, index, place.map(|place| self.0[place].condition.as_ref().is_ok_and(|it| it.sig_all)))
+    }
 }
 
 impl Lock {
@@ -165,11 +226,15 @@ impl Spend<'_> {
 /// Under SIG_ALL every coin gets the first input's. Otherwise a payee could put a coin of its own first, and the payer,
 /// who watches only the coin that it sent, would never learn the preimage.
 pub fn witness_to_record(inputs: &[Proof], index: usize) -> Option<&str> {
-    let secret = &inputs[index].secret;
-    if !is_condition(secret) {
+    let terms = Terms::parse(&inputs[index].secret).transpose();
+    kept_witness(inputs, index, terms.map(|terms| terms.and_then(|it| it.condition()).is_ok_and(|it| it.sig_all)))
+}
+
+/// `sig_all` is `None` for a bearer coin.
+fn kept_witness(inputs: &[Proof], index: usize, sig_all: Option<bool>) -> Option<&str> {
+    let Some(sig_all) = sig_all else {
         return inputs[index].witness.as_deref().filter(|text| Witness::is_mark(text));
-    }
-    let sig_all = matches!(Terms::parse(secret), Ok(Some(terms)) if terms.condition().is_ok_and(|c| c.sig_all));
+    };
     // Wallets parse the witnesses in a status, and one that they cannot read might spoil it all.
     inputs[if sig_all { 0 } else { index }].witness.as_deref().filter(|text| Spelled::parse(Some(text)).is_ok())
 }
@@ -185,7 +250,7 @@ pub fn sign(
     keys: &[&SecretKey],
     preimage: Option<Hex<32>>,
 ) -> Result<(), Error> {
-    for lock in locks(inputs)? {
+    for lock in Locks::read(inputs).to_open(inputs)? {
         let is_named = |key: &&SecretKey| lock.condition.keys().any(|named| named.0[1..] == key.public()[1..]);
         let named: Vec<_> = keys.iter().copied().filter(is_named).collect();
         let digest = lock.digest(&Spend { inputs, outputs, quote });

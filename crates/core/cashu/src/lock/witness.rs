@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tallow_curve::schnorr::{Claim, SecretKey};
 
 use super::Error;
-use super::object::Object;
+use super::object::{Object, Text};
 use crate::limits::WITNESS_BYTES_MAX;
 use crate::{Digest, Hex, Point, Signature};
 
@@ -20,13 +20,14 @@ pub struct Witness {
 
 /// A witness as it was sent.
 #[derive(Default, Deserialize)]
-pub(super) struct Spelled {
-    preimage: Option<String>,
-    signatures: Option<Vec<String>>,
+#[serde(bound = "'de: 'a")]
+pub(super) struct Spelled<'a> {
+    preimage: Option<Text<'a>>,
+    signatures: Option<smallvec::SmallVec<[Text<'a>; 2]>>,
 }
 
-impl Spelled {
-    pub(super) fn parse(text: Option<&str>) -> Result<Self, Error> {
+impl<'a> Spelled<'a> {
+    pub(super) fn parse(text: Option<&'a str>) -> Result<Self, Error> {
         match text {
             None | Some("") => Ok(Self::default()),
             Some(text) if text.len() > WITNESS_BYTES_MAX => Err(Error::UnreadableWitness),

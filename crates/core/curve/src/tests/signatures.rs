@@ -43,6 +43,16 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(32))]
 
     #[test]
+    fn keys_that_sign_unequally_often_get_the_librarys_verdicts(items in vec((1..200u8, 0..8u8, any::<[u8; 32]>()), 4..400)) {
+        let claim = |&(key, rarity, digest): &(u8, u8, [u8; 32])| {
+            let mut claim = signed([(key >> rarity) + 1; 32], digest);
+            claim.digest[1] ^= u8::from(digest[0] < 32);
+            claim
+        };
+        prop_assert!(agrees(&items.iter().map(claim).collect::<Vec<_>>()).iter().all(|count| *count == items.len()));
+    }
+
+    #[test]
     fn sound_and_damaged_signatures_get_the_librarys_verdicts(items in vec(any::<([u8; 32], [u8; 32], u8)>(), 4..40)) {
         let claims = items.iter().flat_map(|&(key, digest, bit)| {
             let (mut claims, byte, mask) = ([signed(key, digest); 6], usize::from(bit / 8), 1 << (bit % 8));
@@ -60,7 +70,7 @@ proptest! {
 }
 
 #[test]
-fn no_edge_case_passes_or_costs_another_claim_a_wrong_verdict() {
+fn no_edge_case_passes_or_costs_another_claim_its_verdict() {
     let (sound, even, odd) = (signed([7; 32], [8; 32]), with_parity(2), with_parity(3));
     assert!(crafted(&even, Some(&even)).holds());
     // The commitment has an odd y, or is the point at infinity.
@@ -78,6 +88,9 @@ fn no_edge_case_passes_or_costs_another_claim_a_wrong_verdict() {
     }
     for edge in edges {
         assert!(!edge.holds());
-        agrees(&[sound, sound, edge, sound, sound]);
+        assert!(
+            agrees(&[sound, sound, edge, sound, sound]).iter().all(|count| *count >= 4),
+            "{edge:?} spoilt its batch"
+        );
     }
 }

@@ -14,6 +14,9 @@ pub type RequestId = u64;
 /// A spend with more inputs and outputs than this gives way to payments. Stock wallets stay below it.
 pub const PAYMENT_ITEMS_MAX: usize = 64;
 
+/// An invoice's lock has two keys, and its witness a signature and a mark. So many pairs cost about as much as a coin.
+pub const USUAL_PAIRS_MAX: usize = 4;
+
 /// With nothing able to commit for this long there is an outage, and not just a failover or a busy leader.
 pub const OUTAGE_AFTER: Duration = Duration::from_secs(1);
 

@@ -158,12 +158,12 @@ impl<'a> Deal<'a> {
         Some(Check::Signature { keys, digests: mint.digests().to_vec(), signature: mint.signature })
     }
 
-    pub(super) fn lock_attempts(self) -> Result<Vec<lock::Attempt>, lock::Error> {
+    pub(super) fn lock_attempts(self, locks: &lock::Locks) -> Result<Vec<lock::Attempt>, lock::Error> {
         let (outputs, quote) = match self {
             Self::Melt(melt) => (self.blanks(), Some(melt.quote.to_string())),
             _ => (self.outputs(), None),
         };
-        lock::attempts(&lock::Spend { inputs: self.inputs(), outputs, quote: quote.as_deref() })
+        locks.attempts(&lock::Spend { inputs: self.inputs(), outputs, quote: quote.as_deref() })
     }
 
     pub(super) fn forged(self) -> Refusal {

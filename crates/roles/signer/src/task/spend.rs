@@ -28,9 +28,9 @@ pub(super) struct Spend {
     /// What the next claim will say of its keys.
     absent_at: Position,
     verified: Verified,
-    /// The indexes of the inputs that are locked. They are noted while the secrets are still in the cache.
-    locked: Vec<usize>,
-    /// Those of them that do not name their keyset, and so may have a twin under another.
+    /// The inputs' locks. They are read while the secrets are still in the cache.
+    locks: lock::Locks,
+    /// The indexes of those that do not name their keyset, and so may have a twin under another.
     unbound: Vec<usize>,
     /// Where else its sale may be filed.
     other_expiries: Vec<Lookup>,
@@ -58,7 +58,7 @@ impl Spend {
         let mut names = terms::key_names(deal, change.as_ref().map_or(0, |change| change.amount), setting.known)?;
         names.extend(change.iter().flat_map(|change| &change.paid).map(|(_, name)| *name));
         let outputs = if change.is_some() { deal.blanks() } else { deal.outputs() };
-        let locked: Vec<_> = (0..inputs.len()).filter(|&it| lock::is_condition(&inputs[it].secret)).collect();
+        let locks = lock::Locks::read(inputs);
         let spend = Self {
             names,
             change,
@@ -66,8 +66,8 @@ impl Spend {
             claim: Claim { spend: SpendId(Hex([0; 32])), writes: Default::default(), payout: deal.payout() },
             absent_at: 0,
             verified: Verified::Nothing,
-            unbound: locked.iter().copied().filter(|&it| !lock::is_bound(&inputs[it].secret)).collect(),
-            locked,
+            unbound: locks.unbound().collect(),
+            locks,
             other_expiries: Vec::new(),
             are_coins_genuine: false,
             relies_on_time: false,
@@ -132,8 +132,8 @@ impl Spend {
         let inputs = deal.inputs();
         let write = |(index, (name, decoded)): (usize, (&KeyName, &Decoded))| {
             let (kind, witness) = match inputs.get(index).map(|input| input.backing) {
-                Some(Backing::Coin(_)) if !self.locked.is_empty() || inputs[index].witness.is_some() => {
-                    (Kind::Coin, lock::witness_to_record(inputs, index))
+                Some(Backing::Coin(_)) if !self.locks.is_empty() || inputs[index].witness.is_some() => {
+                    (Kind::Coin, self.locks.witness_to_record(inputs, index))
                 }
                 Some(Backing::Coin(_)) => (Kind::Coin, None),
                 Some(Backing::Note(_)) => (Kind::Note, None),
@@ -313,9 +313,9 @@ impl Spend {
     /// Goes on once all that has been checked so far holds.
     fn check_locks_or_claim(&mut self, deal: Deal, setting: &Setting) -> Result<Need, Stop> {
         // Locks cost far more to check than coins do, so only real coins get that far.
-        if self.verified == Verified::Nothing && !self.locked.is_empty() {
+        if self.verified == Verified::Nothing && !self.locks.is_empty() {
             self.verified = Verified::Signatures;
-            let attempts = deal.lock_attempts().map_err(stays_locked)?;
+            let attempts = deal.lock_attempts(&self.locks).map_err(stays_locked)?;
             let log_time = setting.known.view.time;
             // Log time can go back. The leader then returns any claim that is dated before it did.
             self.relies_on_time = attempts.iter().any(|attempt| attempt.is_past_locktime(log_time));
