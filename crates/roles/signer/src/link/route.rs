@@ -18,13 +18,15 @@ pub(super) struct Route {
     via: Option<NodeId>,
     /// How long the leader has lately taken to answer a poll by this way.
     round_trips: Waits,
+    /// How long the last one took.
+    latest: Duration,
     /// When we sent the first poll that the leader has not answered.
     unanswered_since: Option<Duration>,
 }
 
 impl Route {
     pub fn new() -> Self {
-        Self { via: None, round_trips: Waits::new(HALF_LIFE), unanswered_since: None }
+        Self { via: None, round_trips: Waits::new(HALF_LIFE), latest: Duration::ZERO, unanswered_since: None }
     }
 
     pub fn via(&self) -> Option<NodeId> {
@@ -32,7 +34,8 @@ impl Route {
     }
 
     pub fn round_trip(&self, now: Duration) -> Duration {
-        self.round_trips.longest(now)
+        // After an election or a cut, polls are answered that are seconds old. The next answer shows that this is over.
+        self.round_trips.longest(now).min(self.latest + MARGIN.max(self.latest / 2))
     }
 
     pub fn unanswered_since(&self) -> Option<Duration> {
@@ -60,6 +63,7 @@ impl Route {
         // A leader that wakes answers old polls, which say nothing of the next one.
         if is_new_way || is_new_leader || !self.is_overdue(now) || age < 2 * self.round_trip(now) + 4 * MARGIN {
             self.round_trips.note(age, now);
+            self.latest = age;
         }
         (self.via, self.unanswered_since) = (via, None);
     }
@@ -80,5 +84,21 @@ impl Route {
             Some(via) => cx.send(via, Relay { signer: None, parcel: Parcel::new(&message) }),
             None => cx.send(leader, message),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// reach-2
+    #[test]
+    fn answers_that_a_cut_held_back_do_not_delay_the_next_detour() {
+        let (mut route, millis) = (Route::new(), Duration::from_millis);
+        for (age, is_new_leader) in [(3000, true), (1500, false), (2, false)] {
+            route.note_answer(None, millis(age), is_new_leader, millis(5000));
+        }
+        route.unanswered_since = Some(millis(7000));
+        assert_eq!([7030, 7070].map(|now| route.is_overdue(millis(now))), [false, true]);
     }
 }
