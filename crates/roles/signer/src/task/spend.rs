@@ -139,7 +139,7 @@ impl Spend {
                 Some(Backing::Note(_)) => (Kind::Note, None),
                 None => (Kind::Output, None),
             };
-            let witness = witness.map(|text| text.as_bytes().into());
+            let witness = witness.map(tallow_protocol::witness::pack);
             Write { epoch: name.epoch, key: decoded.key, kind, denomination: name.denomination, witness }
         };
         let booked = |booking: Option<deal::Booking>| booking.into_iter().flat_map(|each| each.writes(setting.known));

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use tallow_cashu::{Code, Hex, Point, Receipt, Spent, StatusRequest};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{EpochNumber, Key, Record, Shelf, Table};
+use tallow_protocol::{EpochNumber, Key, Record, Shelf, Table, witness};
 
 pub(super) struct Status {
     scope: Scope,
@@ -102,7 +102,8 @@ impl Status {
 /// What a record says of a coin. Its receipt is still to be signed.
 fn spent(record: &Record, y: &Point, with_receipt: bool, known: &Known) -> Result<Spent, Stop> {
     let spent_by = record.spend.ok_or(Doubt::Unavailable)?.spent_by(y);
-    let witness = record.witness.as_deref().map(|bytes| String::from_utf8_lossy(bytes).into_owned());
+    let witness =
+        record.witness.as_deref().map(|stored| witness::unpack(stored).ok_or(Doubt::Unavailable)).transpose()?;
     // The store may have heard of an epoch before we have. Only a receipt is worth asking the leader about that.
     let keyset = known.keyring.id_of(record.epoch);
     let mut receipt = None;

@@ -1,8 +1,8 @@
 //! Stores a witness that several coins share only once.
 //!
 //! Under SIG_ALL every coin has the first input's witness. The first coin of each keyset keeps it, and the others keep a
-//! reference to that coin's record, which is on the same shelf and so is archived with theirs. A witness is UTF-8, which
-//! never holds the byte that begins a reference.
+//! reference to that coin's record, which is on the same shelf and so is archived with theirs. No
+//! [stored witness](tallow_protocol::witness) begins with the byte that begins a reference.
 
 use tallow_protocol::message::read::{Lookup, Scope};
 use tallow_protocol::{Key, Record, Write};
