@@ -4,9 +4,9 @@
     python3 bench/lead.py target/release/tallow --round-trip 2 30 100    # under a light load, side by side
     python3 bench/lead.py target/release/tallow --round-trip 2 --peak    # at 80% of the ceiling, on 24 cores or more
 
-Twelve nodes talk through relays, which add the distance between zones and can hold a link's bytes back. Each zone's gateway
-has its own load, which checks the answers. A zone that is struck as a whole is left out of that try's figures. The run ends
-with a restart of every node but the gateways, a zone at a time. It exits with 1 if any bound is missed.
+Twelve nodes talk through relays, which add the distance between zones and can hold a link's bytes back. Each zone's
+gateway has its own load, which checks the answers. A zone that is struck as a whole is left out of that try's figures.
+The run ends by restarting all but the gateways, a zone at a time. It exits with 1 if any bound is missed.
 """
 
 import argparse
