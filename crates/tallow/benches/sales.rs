@@ -28,6 +28,9 @@ struct Options {
     /// How many sales can be under way
     #[arg(long, default_value_t = 600)]
     payers: usize,
+    /// Afterwards time this build of bench/cdk-wallet, on the same processors and bank
+    #[arg(long, value_name = "PROGRAM")]
+    cdk: Option<String>,
     #[arg(long, hide = true)]
     bench: bool,
 }
@@ -66,11 +69,12 @@ fn main() {
     sched_setaffinity(None, &others).expect("the bank needs processors too");
 
     let (market, shops) = (Market::start(&[]), options.rounds.iter().map(|round| round.shops).max().unwrap());
-    let serve = || {
-        let mut pinned = Command::new("taskset");
-        pinned.args(["-c", &own.iter().map(usize::to_string).collect::<Vec<_>>().join(","), PROGRAM]);
-        market.serve_by(pinned)
+    let pinned = |program: &str| {
+        let mut command = Command::new("taskset");
+        command.args(["-c", &own.iter().map(usize::to_string).collect::<Vec<_>>().join(","), program]);
+        command
     };
+    let serve = || market.serve_by(pinned(PROGRAM));
     let add = |number: usize| market.add_shop(&format!("shop-{number}"), &market.client.gateways().join(","), &[]);
     let mut tills = vec![add(0)];
     serve();
@@ -113,6 +117,22 @@ fn main() {
     println!("peak memory {memory}, disk {}", String::from_utf8(disk).unwrap().split('\t').next().unwrap());
     restart(&mut sold);
     in_parallel(8, shops, |_, shop| check_books(&tills[shop], sold.iter().filter(|sale| sale.shop == shop)));
+    market.kill();
+    options.cdk.inspect(|program| time_cdk(&market, || pinned(program)));
+}
+
+fn time_cdk(market: &Market, command: impl Fn() -> Command) {
+    for (wallets, in_flight) in [("1", "1"), ("1", "8"), ("32", "1")] {
+        let file = market.path(&format!("tokens-{wallets}-{in_flight}"));
+        let tokens = in_parallel(32, 1000, |_, amount| market.issue(amount as u64 + 1).to_string());
+        std::fs::write(&file, tokens.join("\n")).unwrap();
+        let output = command().arg(file).args([wallets, in_flight]).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        println!(
+            "cdk, {wallets} wallets with {in_flight} in flight: {}/s",
+            String::from_utf8_lossy(&output.stdout).trim()
+        );
+    }
 }
 
 fn prepare(market: &Market, shops: usize, count: usize) -> Vec<Sale> {
