@@ -64,6 +64,31 @@ fn an_order_is_paid_by_one_token_and_a_token_pays_one_order() {
 }
 
 #[test]
+fn a_wallet_pays_the_request_or_the_invoice_with_the_fee_and_a_stranger_can_check_that() {
+    let (market, till) = Market::with_shop(&["--fee-ppk=400"]);
+    let wallet = |arguments: &[&str]| market.run(&[&["wallet", "--wallet=alice"], arguments].concat());
+    wallet(&["init", "--url", market.url()]);
+    wallet(&["receive", &market.issue(5000).to_string()]);
+    let bank_key = market.client.receipt_key().into_result().unwrap().to_string();
+    for (id, lock) in [("plain", None), ("locked", Some(60))] {
+        let terms = json!({ "amount": 500, "memo": "2 teas", "lock_seconds": lock });
+        wallet(&["pay", text(&till.ok("PUT", &format!("orders/{id}"), terms.clone())["request"])]);
+        assert_eq!(till.get(&format!("orders/{id}?wait=60"))["received"], 500);
+        std::fs::write(market.path("evidence.json"), till.get(&format!("orders/{id}/evidence")).to_string()).unwrap();
+        assert!(wallet(&["verify", "evidence.json", "--bank-key", &bank_key]).contains("went to the payee"));
+
+        let token = wallet(&["pay", text(&till.ok("PUT", &format!("orders/{id}-2"), terms)["invoice"])]);
+        till.order("another", 500);
+        till.refused("POST", "orders/another/token", with(&token), "wrong_order");
+        till.ok("POST", &format!("orders/{id}-2/token"), with(&token));
+    }
+    till.refused("POST", "orders/another/token", with(&market.issue(500)), "wrong_amount");
+    till.refused("GET", "orders/another/evidence", Value::Null, "no_evidence");
+    assert_eq!(till.ok("POST", "orders/another/token", with(&market.issue(512)))["received"], 511);
+    assert_eq!(till.balance(), 2511);
+}
+
+#[test]
 fn a_token_that_the_bank_has_not_answered_is_no_failure_and_clears_by_itself() {
     let market = Market::start(&[]);
     let (till, is_away) = shop_with_outage(&market);
