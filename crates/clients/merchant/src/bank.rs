@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use tallow_cashu::Point;
 use tallow_client::{ClientError, attempt_limit};
 use tallow_wallet::cli::Line;
-use tallow_wallet::{Answer, Client, Error, Outcome, Request, Subject, Ticket, Turn, backoff, seeded};
+use tallow_wallet::{Answer, Batch, Client, Error, Outcome, Request, Subject, Ticket, Turn, backoff, seeded};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
@@ -81,19 +81,13 @@ impl Courier {
 
     /// The outcomes come back as [`Message::Answers`].
     pub fn send(&self, requests: Vec<Request>) {
-        for Request { ticket, call, .. } in requests {
+        for batch in Batch::of(requests) {
             let (bank, inbox, places) = (self.bank.clone(), self.inbox.clone(), self.places.clone());
             self.runtime.spawn(async move {
                 let place = places.acquire_owned().await;
                 tokio::task::spawn_blocking(move || {
                     METRICS.bank_requests.add(1);
-                    let outcome =
-                        bank.client().perform_once(&call, attempt_limit(0), &bank.key, |outcome| match outcome {
-                            Outcome::Cleared(answer) => matches!(answer, Answer::Keysets(_) | Answer::OldKeysets(_)),
-                            Outcome::Refused(refusal) => refusal.is(tallow_cashu::Code::KeysetUnknown),
-                            Outcome::Unknown(_) => false,
-                        });
-                    _ = inbox.send(Message::Answers(vec![(ticket, outcome)]));
+                    _ = inbox.send(Message::Answers(batch.perform(&bank.client(), attempt_limit(0), &bank.key)));
                     drop(place);
                 });
             });

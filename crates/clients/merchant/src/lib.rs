@@ -8,6 +8,7 @@
 
 mod api;
 mod bank;
+mod chores;
 pub mod cli;
 mod command;
 mod control;

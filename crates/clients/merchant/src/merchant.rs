@@ -141,7 +141,8 @@ impl Merchant {
         OsDisk::new(draft.path().join(WALLETS))?;
         for partition in self.partitions() {
             let disk = OsDisk::new(draft.path().join(WALLETS).join(partition.number.to_string()))?;
-            partition.errand(move |store| store.back_up(&disk)).await??;
+            let snapshot = partition.errand(Store::snapshot).await?;
+            tokio::task::spawn_blocking(move || snapshot.write_to(&disk)).await??;
         }
         std::fs::rename(draft.path(), target).with_context(|| format!("cannot create {}", target.display()))?;
         Ok(std::fs::File::open(parent)?.sync_all()?)

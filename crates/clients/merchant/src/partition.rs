@@ -3,6 +3,7 @@
 //! Whatever arrives while a turn commits goes into the next, so a busy server syncs once for many sales.
 
 use crate::bank::{Bank, Courier};
+use crate::chores::Chores;
 use crate::metrics::METRICS;
 use crate::profile::Profile;
 use crate::watchers::{Watcher, Watchers};
@@ -13,13 +14,11 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 use tallow_disk::OsDisk;
 use tallow_wallet::cli::Stamp;
-use tallow_wallet::{Answer, Error, Outcome, Settings, Ticket, Turn, Wallet, random};
+use tallow_wallet::{Answer, Error, Outcome, Settings, Snapshot, Ticket, Turn, Wallet, random};
 use tokio::sync::oneshot;
 
 /// A turn takes no more messages once it has worked for this long, since all of them wait for its commit.
 const TURN_TIME: Duration = Duration::from_millis(5);
-/// How often each shop refreshes its coins, and asks after its refunds and withdrawals.
-const UPKEEP_EVERY: Duration = Duration::from_secs(10);
 
 /// Runs in a turn. Its watcher first looks once that turn is on disk.
 pub type Work = Box<dyn FnOnce(&mut Turn) -> Result<Watcher, Error> + Send>;
@@ -87,11 +86,10 @@ impl Store {
         Ok(stamp.supersede(&self.disk)?)
     }
 
-    /// The outer error is this wallet's, and the inner one the target's.
-    pub fn back_up(&mut self, target: &OsDisk) -> Result<Result<(), Error>, Error> {
-        let copied = self.wallet.backup(target);
-        // The backup has the present stamp, and must not fit it if it is put back.
-        self.stamp().map(|()| copied)
+    pub fn snapshot(&mut self) -> Result<Snapshot, Error> {
+        let snapshot = self.wallet.snapshot()?;
+        // It has the present stamp, and must not fit that if it is put back.
+        self.stamp().map(|()| snapshot)
     }
 
     pub fn shops(&mut self) -> Result<Vec<(String, Settings, Profile)>, Error> {
@@ -115,8 +113,7 @@ impl Partition {
     pub fn start(number: u32, store: Store, bank: Arc<Bank>) -> Result<Self> {
         let (inbox, messages) = channel();
         let (path, courier) = (store.path.clone(), Courier::new(bank.clone(), inbox.clone()));
-        let driver =
-            Driver { store, courier, watchers: Watchers::default(), upkeep_at: None, round: Vec::new(), shops: 1 };
+        let driver = Driver { store, courier, watchers: Watchers::default(), chores: None };
         let run = move || {
             // What is in memory may be ahead of the disk, and only a restart reads that again.
             if let Err(error) = driver.run(&messages) {
@@ -153,17 +150,14 @@ struct Driver {
     store: Store,
     courier: Courier,
     watchers: Watchers,
-    /// When the next shop has its upkeep. `None` until the partition is online.
-    upkeep_at: Option<Instant>,
-    /// The shops that have yet to have it in this round, and how many the round began with.
-    round: Vec<String>,
-    shops: u32,
+    /// `None` until the partition is online.
+    chores: Option<Chores>,
 }
 
 impl Driver {
     fn run(mut self, messages: &Receiver<Message>) -> Result<oneshot::Sender<()>, Error> {
         loop {
-            let wake_at = self.watchers.next_deadline().into_iter().chain(self.upkeep_at).min();
+            let wake_at = self.watchers.next_deadline().into_iter().chain(self.chores.as_ref().map(Chores::next)).min();
             let wait = wake_at.map_or(Duration::MAX, |it| it.saturating_duration_since(Instant::now()));
             let first = messages.recv_timeout(wait).ok();
             for message in self.turn(first.into_iter().chain(messages.try_iter()))? {
@@ -188,7 +182,7 @@ impl Driver {
                     Message::Answers(answers) => self.courier.deliver(turn, answers)?,
                     Message::Retry(ticket) => turn.retry(ticket)?,
                     Message::GoOnline => {
-                        self.upkeep_at = Some(began);
+                        self.chores = Some(Chores::new(began));
                         // The folder may be a snapshot, which no stamp shows, and its lost self may have been paid.
                         for name in turn.shop_names()? {
                             turn.shop(&name)?.check_sales();
@@ -200,18 +194,7 @@ impl Driver {
                     break;
                 }
             }
-            if self.upkeep_at.is_some_and(|due| due <= began) {
-                if self.round.is_empty() {
-                    self.round = turn.shop_names()?;
-                    self.shops = self.round.len() as u32;
-                }
-                let mut shop = turn.shop(&self.round.pop().expect("a partition is made with a shop"))?;
-                shop.ask_bank_again();
-                shop.upkeep();
-                shop.check_all();
-                self.upkeep_at = Some(began + UPKEEP_EVERY / self.shops);
-            }
-            Ok(())
+            self.chores.iter_mut().try_for_each(|chores| chores.do_due(turn, began))
         })?;
         METRICS.turns.add(1);
         self.pass_on().map(|()| afterwards)
@@ -220,7 +203,7 @@ impl Driver {
     /// Sends the wallet's requests to the bank, and its news to those who wait for them.
     fn pass_on(&mut self) -> Result<(), Error> {
         let wallet = &mut self.store.wallet;
-        if self.upkeep_at.is_some() {
+        if self.chores.is_some() {
             self.courier.send(wallet.requests());
         }
         let changes = wallet.changes();

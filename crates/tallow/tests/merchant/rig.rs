@@ -2,6 +2,7 @@
 
 use serde_json::Value;
 use std::io::{BufRead, BufReader};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::{Arc, Mutex};
@@ -275,12 +276,14 @@ pub fn until(what: &str, mut holds: impl FnMut() -> bool) {
     }
 }
 
-/// `work` for each of `0..count`, on so many threads.
+/// `work` for each of `0..count`, on so many threads. No more is begun once one has failed.
 pub fn in_parallel<T: Send>(threads: usize, count: usize, work: impl Fn(&Agent, usize) -> T + Sync) -> Vec<T> {
     let indexes = Mutex::new(0..count);
     let worker = || {
-        let (agent, indexes) = (agent(), std::iter::from_fn(|| indexes.lock().unwrap().next()));
-        indexes.map(|index| (index, work(&agent, index))).collect::<Vec<_>>()
+        let (agent, own) = (agent(), std::iter::from_fn(|| indexes.lock().unwrap().next()));
+        let done = catch_unwind(AssertUnwindSafe(|| own.map(|index| (index, work(&agent, index))).collect::<Vec<_>>()));
+        *indexes.lock().unwrap() = 0..0;
+        done.unwrap_or_else(|panic| resume_unwind(panic))
     };
     let mut done: Vec<_> = std::thread::scope(|scope| {
         let workers: Vec<_> = (0..threads).map(|_| scope.spawn(worker)).collect();

@@ -59,11 +59,14 @@ fn run(size: &Size) {
 }
 
 fn harm_the_server(market: &Market, size: &Size, done: &AtomicUsize) {
+    let began = Instant::now();
     for kill in 1..=size.kills {
         while done.load(Relaxed) < kill * size.sales / (size.kills + 1) {
             sleep(Duration::from_millis(seeded().u64(..20)));
         }
+        println!("kill {kill}, after {:.0?}", began.elapsed());
         match kill % 4 {
+            _ if done.load(Relaxed) == OVER => return,
             0 => market.restore("backup"),
             3 => {
                 market.merchant(&["backup", "backup"]);

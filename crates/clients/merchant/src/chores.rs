@@ -1,0 +1,58 @@
+//! What a partition has its wallet do as time passes. The wallet reads no clock.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+use tallow_wallet::{Error, Turn};
+
+/// How often it asks for the bank's time and keysets. By those, orders expire and coins are renewed.
+const NEWS_EVERY: Duration = Duration::from_secs(1);
+/// How long it takes to visit all shops, which then ask after their refunds and withdrawals.
+const ROUND: Duration = Duration::from_secs(10);
+/// A shop waits a round for each of those that is open, so that none costs the bank more than another, but an hour at most.
+const ROUNDS_MAX: usize = 360;
+
+pub struct Chores {
+    news_at: Instant,
+    visit_at: Instant,
+    between_visits: Duration,
+    unvisited: Vec<String>,
+    /// By shop.
+    rounds_left: HashMap<String, usize>,
+}
+
+impl Chores {
+    pub fn new(now: Instant) -> Self {
+        Self { news_at: now, visit_at: now, between_visits: ROUND, unvisited: Vec::new(), rounds_left: HashMap::new() }
+    }
+
+    pub fn next(&self) -> Instant {
+        self.news_at.min(self.visit_at)
+    }
+
+    pub fn do_due(&mut self, turn: &mut Turn, now: Instant) -> Result<(), Error> {
+        if self.news_at <= now {
+            self.news_at = now + NEWS_EVERY;
+            turn.ask_bank_again();
+        }
+        if self.visit_at <= now {
+            self.visit(turn)?;
+            self.visit_at = now + self.between_visits;
+        }
+        Ok(())
+    }
+
+    fn visit(&mut self, turn: &mut Turn) -> Result<(), Error> {
+        if self.unvisited.is_empty() {
+            self.unvisited = turn.shop_names()?;
+            self.between_visits = ROUND / self.unvisited.len() as u32;
+        }
+        let name = self.unvisited.pop().expect("a partition is made with a shop");
+        let (mut shop, rounds) = (turn.shop(&name)?, self.rounds_left.entry(name).or_default());
+        *rounds = rounds.saturating_sub(1);
+        if *rounds == 0 {
+            *rounds = shop.unsettled()?.len().min(ROUNDS_MAX);
+            shop.check_all();
+        }
+        Ok(())
+    }
+}
