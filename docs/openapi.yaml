@@ -107,7 +107,7 @@ paths:
     post:
       operationId: swaps
       summary: Make many independent swaps.
-      description: Each result is what `/v1/swap` would give that swap. A 400 for the whole batch says nothing of any swap.
+      description: Each result is what `/v1/swap` would give that swap. A 400 for the whole batch says nothing of any swap. docs/protocol.md also has a binary form.
       requestBody:
         required: true
         content:

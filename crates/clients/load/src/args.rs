@@ -96,6 +96,9 @@ pub(crate) struct Load {
     /// Have this many payments fall due together, and send them to /v1/swaps in one request.
     #[arg(long, value_name = "SWAPS", value_parser = clap::value_parser!(u16).range(1..=BATCH_SWAPS_MAX as i64))]
     pub batch: Option<u16>,
+    /// Send batches in the binary encoding.
+    #[arg(long, requires = "batch")]
+    pub binary: bool,
     /// Spread the plain coins over this many keysets. The run waits for the mint to rotate after each but the last.
     #[arg(long, default_value = "1", value_name = "COUNT")]
     pub keysets: NonZeroU32,

@@ -4,6 +4,8 @@ use crate::batch::{Batch, State, Step};
 use crate::coins::amount;
 use crate::keysets::Keysets;
 use crate::tally::Kind;
+use std::array::from_fn;
+use tallow_cashu::binary::SIGNATURE_BYTES;
 use tallow_cashu::{BlindSignature, Code, SwapResponse};
 use tallow_curve::Signed;
 use tallow_wallet::{Outcome, Refused, States};
@@ -90,11 +92,30 @@ impl Batch {
     fn cleared(&mut self, attempt: &Attempt, signatures: &[BlindSignature], keysets: &Keysets) -> Verdict {
         let id = keysets.get(attempt.keyset).keyset.info.id;
         let span = self.output_span(attempt.step.spend);
-        let asked = self.exponents[span.clone()].iter().map(|exponent| (id, amount(*exponent)));
+        let asked = self.exponents[span].iter().map(|exponent| (id, amount(*exponent)));
         if !signatures.iter().map(|signed| (signed.id, signed.amount)).eq(asked) {
             return Verdict::Broken("the signatures are not for the amounts and keyset that were asked for".into());
         }
         let signed = signatures.iter().map(|signed| Signed { c: signed.c.0, e: signed.dleq.e.0, s: signed.dleq.s.0 });
+        self.signed(attempt, signed)
+    }
+
+    /// Takes in the content of a binary result with status 200.
+    pub fn judge_binary(&mut self, attempt: &Attempt, content: &[u8]) -> Verdict {
+        self.answers += 1;
+        if content.len() != self.output_span(attempt.step.spend).len() * SIGNATURE_BYTES {
+            return Verdict::Broken("the signatures are not as many as the outputs".into());
+        }
+        let signed = |bytes: &[u8; SIGNATURE_BYTES]| Signed {
+            c: from_fn(|i| bytes[i]),
+            e: from_fn(|i| bytes[33 + i]),
+            s: from_fn(|i| bytes[65 + i]),
+        };
+        self.signed(attempt, content.as_chunks().0.iter().map(signed))
+    }
+
+    fn signed(&mut self, attempt: &Attempt, signed: impl Iterator<Item = Signed>) -> Verdict {
+        let span = self.output_span(attempt.step.spend);
         let spend = &mut self.spends[attempt.step.spend as usize];
         self.seen_spent[spend.payment as usize].get_or_insert(self.answers);
         if spend.keyset != Some(attempt.keyset) || matches!(spend.state, State::Lost | State::Refused) {

@@ -1,12 +1,12 @@
 //! Writes a request's JSON. It only copies and hex-encodes, which is cheaper than keeping the text of every request.
 
 use crate::batch::Batch;
-use crate::coins::{Secrets, amount};
+use crate::coins::{Coin, Secrets, amount};
 use crate::judge::Attempt;
 use crate::keysets::Keysets;
 use crate::tally::Kind;
 use std::sync::LazyLock;
-use tallow_cashu::Point;
+use tallow_cashu::{Backing, BlindedMessage, Point, Proof, SwapRequest};
 
 static AMOUNTS: LazyLock<Vec<String>> =
     LazyLock::new(|| (0..64).map(|exponent| amount(exponent).to_string()).collect());
@@ -63,6 +63,27 @@ pub fn render(
     }
     body.push(b'}');
     "/v1/swap"
+}
+
+/// The attempt's swap, for the binary encoding.
+pub fn request(batch: &Batch, attempt: &Attempt, secrets: &Secrets, keysets: &Keysets) -> SwapRequest {
+    let (spend, id) = (attempt.step.spend, |keyset| keysets.get(keyset).keyset.info.id);
+    let (locked, active) = (batch.locked(spend), id(attempt.keyset));
+    let input = |(place, coin): (usize, &Coin)| {
+        let (secret, witness) = match locked.map(|locked| locked.coins[place].clone()) {
+            Some([secret, witness]) => (secret, Some(witness)),
+            None => (String::from_utf8_lossy(&secrets.text(coin.secret)).into(), None),
+        };
+        let id = if coin.keyset == attempt.keyset { active } else { id(coin.keyset) };
+        Proof { id, amount: amount(coin.exponent), secret, backing: Backing::Coin(coin.c), witness }
+    };
+    let output =
+        |place: usize| BlindedMessage { id: active, amount: amount(batch.exponents[place]), b: batch.outputs[place] };
+    SwapRequest {
+        inputs: batch.inputs[batch.input_span(spend)].iter().enumerate().map(input).collect(),
+        outputs: batch.output_span(spend).map(output).collect(),
+        sale: locked.and_then(|locked| locked.sale).map(Into::into),
+    }
 }
 
 fn write_all<const N: usize>(body: &mut Vec<u8>, parts: [&str; N]) {

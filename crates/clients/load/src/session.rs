@@ -364,6 +364,7 @@ impl<'a> Session<'a> {
             connections: connections.div_ceil(drivers),
             timeout: load.timeout,
             hedge_after: load.hedge_after,
+            is_binary: load.binary,
             batch: load.batch.map(usize::from),
             cut: if cuts_connections.is_some() { cut } else { Duration::ZERO..Duration::ZERO },
             storm_at_once: storm_at_once.div_ceil(drivers),

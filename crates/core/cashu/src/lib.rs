@@ -5,6 +5,7 @@
 //! Nothing here does IO or holds a bank key.
 
 pub mod amount;
+pub mod binary;
 mod coin;
 mod error;
 mod hex;

@@ -50,13 +50,15 @@ pub struct Ticket {
     pub(crate) call: Option<RequestId>,
 }
 
-/// A response, whose body is JSON.
+/// A response.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Response {
     /// 200 is an answer, 400 a final refusal with a Cashu code, and 503 no answer. 403, 404 and 405 are as in HTTP.
     pub status: u16,
     /// The body.
     pub body: Bytes,
+    /// Whether the body is [binary](tallow_cashu::binary). Otherwise it is JSON.
+    pub is_binary: bool,
     /// With a 405, the methods that the path takes.
     pub allow: Option<&'static str>,
     /// With a 200 whose body is `{}`, the bank's signature, for the header `Tallow-Signature`.
@@ -65,7 +67,7 @@ pub struct Response {
 
 impl Response {
     pub(crate) fn new(status: u16, body: impl Into<Bytes>) -> Self {
-        Self { status, body: body.into(), allow: None, signature: None }
+        Self { status, body: body.into(), is_binary: false, allow: None, signature: None }
     }
 
     /// An error of HTTP, which is not the bank's verdict on a spend and so has no Cashu code. It is never a 503.

@@ -6,11 +6,20 @@ use tallow_protocol::Map;
 /// Bounds the responses that wait for slower swaps of their batches.
 const BYTES_MAX: usize = 64 << 20;
 
+/// How a batch and its response are written.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Encoding {
+    Json,
+    Binary,
+}
+
 /// A swap's place in a batch.
 #[derive(Clone, Copy)]
 pub(crate) struct Part {
-    pub(crate) batch: Ticket,
-    pub(crate) index: usize,
+    /// The number of the batch's ticket.
+    pub(crate) batch: u64,
+    pub(crate) index: u16,
+    pub(crate) encoding: Encoding,
 }
 
 /// For each swap in order, the ticket under which it waits or else its response.
@@ -25,20 +34,20 @@ struct Batch {
 /// The batches of which some swap has no response yet.
 #[derive(Default)]
 pub(crate) struct Batches {
-    open: Map<Ticket, Batch>,
+    open: Map<u64, Batch>,
     bytes: usize,
 }
 
 impl Batches {
     /// Keeps a batch, unless it is [over](Self::fill) at once.
-    pub(crate) fn open(&mut self, ticket: Ticket, slots: Slots) -> Option<Slots> {
+    pub(crate) fn open(&mut self, number: u64, slots: Slots) -> Option<Slots> {
         let bodies = || slots.iter().filter_map(|slot| Some(slot.as_ref().err()?.body.len()));
         let (waiting, bytes) = (slots.len() - bodies().count(), size_of_val(&slots[..]) + bodies().sum::<usize>());
         if waiting == 0 || self.bytes + bytes > BYTES_MAX {
             return Some(slots);
         }
         self.bytes += bytes;
-        self.open.insert(ticket, Batch { slots, waiting, bytes });
+        self.open.insert(number, Batch { slots, waiting, bytes });
         None
     }
 
@@ -48,12 +57,12 @@ impl Batches {
         batch.waiting -= 1;
         batch.bytes += response.body.len();
         self.bytes += response.body.len();
-        batch.slots[part.index] = Err(response);
+        batch.slots[usize::from(part.index)] = Err(response);
         if batch.waiting == 0 || self.bytes > BYTES_MAX { self.remove(part.batch) } else { None }
     }
 
-    pub(crate) fn remove(&mut self, ticket: Ticket) -> Option<Slots> {
-        let batch = self.open.remove(&ticket)?;
+    pub(crate) fn remove(&mut self, number: u64) -> Option<Slots> {
+        let batch = self.open.remove(&number)?;
         self.bytes -= batch.bytes;
         Some(batch.slots)
     }

@@ -4,7 +4,7 @@
 //! reason a client that joins a spend late shares only its success. After any other outcome the spend is run again, since
 //! it may have committed elsewhere, with a better witness, after it was judged and before that client came.
 
-use crate::batches::Part;
+use crate::batches::{Encoding, Part};
 use crate::screen::Fingerprint;
 use crate::{Caller, Ticket};
 use smallvec::SmallVec;
@@ -24,6 +24,12 @@ pub(crate) struct Waiter {
     pub(crate) since: Duration,
     /// Present if the response goes into a batch's.
     pub(crate) part: Option<Part>,
+}
+
+impl Waiter {
+    pub(crate) fn wants_binary(&self) -> bool {
+        self.part.is_some_and(|part| part.encoding == Encoding::Binary)
+    }
 }
 
 /// An operation, and what is needed to answer its clients.

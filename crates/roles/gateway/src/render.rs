@@ -1,10 +1,11 @@
 //! From outcomes to responses. The bytes depend on nothing else, so every gateway gives a retry the same ones.
 
 use crate::Response;
+use crate::batches::Encoding;
 use serde::Serialize;
 use std::io::Write;
 use tallow_cashu::treasury::{Answer, Attested};
-use tallow_cashu::{Code, Digest, KeysetId, Point, Receipt, Spent};
+use tallow_cashu::{Code, Digest, KeysetId, Point, Receipt, Spent, binary};
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
 
 /// Room for one signature with its proof, or for one state.
@@ -42,9 +43,20 @@ pub(crate) fn outcome(operation: &Operation, outcome: Outcome, spelling: Option<
     }
 }
 
+/// What a binary batch says of a swap that has cleared. Any other outcome is rendered as for JSON.
+pub(crate) fn binary_success(outcome: &Outcome) -> Option<Response> {
+    let Outcome::Swapped(response) = outcome else { return None };
+    Some(Response { is_binary: true, ..Response::new(200, binary::signatures(&response.signatures)) })
+}
+
 /// The response to a batch, from those to its swaps.
-pub(crate) fn batch(responses: &[Response]) -> Response {
+pub(crate) fn batch(encoding: Encoding, responses: &[Response]) -> Response {
     let mut body = Vec::with_capacity(16 + responses.iter().map(|it| it.body.len() + 24).sum::<usize>());
+    if encoding == Encoding::Binary {
+        binary::write_count(responses.len(), &mut body);
+        responses.iter().for_each(|response| binary::write_result(response.status, &response.body, &mut body));
+        return Response { is_binary: true, ..Response::new(200, body) };
+    }
     body.extend_from_slice(br#"{"results":["#);
     for (index, response) in responses.iter().enumerate() {
         let comma = if index > 0 { "," } else { "" };

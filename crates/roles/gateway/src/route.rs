@@ -1,6 +1,7 @@
 //! The table of public paths.
 
 use crate::Response;
+use crate::batches::Encoding;
 use crate::pages::Page;
 use crate::parse::{self, Parsed, treasury};
 use tallow_cashu::Refusal;
@@ -15,14 +16,15 @@ pub(crate) enum Route {
     /// It is an operation for a signer, which the path spells out.
     Query(Parsed),
     /// It is a batch of swaps.
-    Batch,
+    Batch(Encoding),
 }
 
 /// Finds the route of a request.
 pub(crate) fn route(method: &str, path: &str) -> Result<Route, Response> {
     let (allowed, route) = match path {
         "/v1/swap" => ("POST", Route::Call(parse::swap)),
-        "/v1/swaps" => ("POST", Route::Batch),
+        "/v1/swaps" => ("POST", Route::Batch(Encoding::Json)),
+        "/v1/swaps/binary" => ("POST", Route::Batch(Encoding::Binary)),
         "/v1/checkstate" => ("POST", Route::Call(parse::status)),
         "/v1/restore" => ("POST", Route::Call(parse::restore)),
         "/v1/sales" => ("POST", Route::Call(parse::sales)),

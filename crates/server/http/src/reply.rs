@@ -22,6 +22,8 @@ const fn fixed(name: HeaderName, value: &'static str) -> Header {
 /// Any page may call the bank, since no request carries credentials that a browser would add by itself.
 static JSON: [Header; 2] =
     [fixed(header::CONTENT_TYPE, "application/json"), fixed(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")];
+static BINARY: [Header; 2] =
+    [fixed(header::CONTENT_TYPE, "application/octet-stream"), fixed(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")];
 static PREFLIGHT: [Header; 4] = [
     fixed(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"),
     fixed(header::ACCESS_CONTROL_ALLOW_METHODS, "GET, POST"),
@@ -54,7 +56,7 @@ impl Reply {
     pub(crate) fn headers(&self, worker: &Worker, mut add: impl FnMut(&HeaderName, &HeaderValue)) {
         match self {
             Self::Json(response) => {
-                JSON.iter().for_each(|(name, value)| add(name, value));
+                if response.is_binary { &BINARY } else { &JSON }.iter().for_each(|(name, value)| add(name, value));
                 response.allow.inspect(|methods| add(&header::ALLOW, &HeaderValue::from_static(methods)));
                 if let Some(signature) = &response.signature {
                     let value = signature.to_string().try_into().expect("hex is plain text");

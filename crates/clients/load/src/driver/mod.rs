@@ -7,7 +7,7 @@ use crate::args::Phones;
 use crate::judge::Verdict;
 use crate::meter::CpuMeter;
 use crate::parcel;
-use crate::render::render;
+use crate::render::{render, request};
 use crate::schedule::{Job, Schedule};
 use crate::session::Bank;
 use crate::tally::{Kind, Tally};
@@ -22,6 +22,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
+use tallow_cashu::binary;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
@@ -39,6 +40,7 @@ pub struct Wiring {
     pub hedge_after: Duration,
     /// If swaps go to `/v1/swaps`, the most in one request.
     pub batch: Option<usize>,
+    pub is_binary: bool,
     /// When wallets are cut off. Empty unless there is a storm.
     pub cut: Range<Duration>,
     /// Connections that arrive together when the cut heals.
@@ -141,8 +143,17 @@ impl Driver {
         let write =
             |index: usize, body: &mut _| render(&jobs[index].batch.borrow(), &attempts[index], secrets, keysets, body);
         let is_parcel = self.wiring.batch.is_some() && jobs[0].step.kind != Kind::Poll;
+        let is_binary = is_parcel && self.wiring.is_binary;
         body.clear();
-        let path = if is_parcel {
+        let path = if is_binary {
+            binary::write_count(jobs.len(), body);
+            let swaps = jobs
+                .iter()
+                .zip(&attempts)
+                .map(|(job, attempt)| request(&job.batch.borrow(), attempt, secrets, keysets));
+            swaps.for_each(|swap| binary::write_swap(&swap, body));
+            "/v1/swaps/binary"
+        } else if is_parcel {
             parcel::pack(jobs.len(), body, |index, body| _ = write(index, body))
         } else {
             write(0, body)
@@ -164,13 +175,21 @@ impl Driver {
         if self.schedule.borrow().loses_reply(self.now()) {
             return again("the storm lost the reply");
         }
-        let results = if is_parcel { parcel::unpack(body) } else { Some(vec![(head.status, &body[..])]) };
+        let results = if is_binary {
+            binary::split_results(body)
+        } else if is_parcel {
+            parcel::unpack(body)
+        } else {
+            Some(vec![(head.status, &body[..])])
+        };
         let Some(results) = results.filter(|results| results.len() == jobs.len()) else {
             return again(&format!("a batch got HTTP {}, without a result for each swap", head.status));
         };
         let verdicts = jobs.iter().zip(&attempts).zip(results);
-        let verdicts = verdicts
-            .map(|((job, attempt), (status, body))| job.batch.borrow_mut().judge(attempt, status, body, keysets));
+        let verdicts = verdicts.map(|((job, attempt), (status, body))| match status {
+            200 if is_binary => job.batch.borrow_mut().judge_binary(attempt, body),
+            _ => job.batch.borrow_mut().judge(attempt, status, body, keysets),
+        });
         Ok((verdicts.collect(), head.closing))
     }
 

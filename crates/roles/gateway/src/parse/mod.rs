@@ -4,6 +4,7 @@
 //! can then get its own error code. Whatever needs keys or the ledger (points on the curve, denominations, balance,
 //! duplicates, the state of a keyset) is left to the signer.
 
+pub(crate) mod binary;
 pub(crate) mod treasury;
 
 use serde::de::{self, Deserialize, Deserializer, IgnoredAny, SeqAccess, Visitor};
@@ -158,7 +159,7 @@ impl Input<'_> {
             amount: self.amount.value()?,
             secret: self.secret.at_most(SECRET_BYTES_MAX, "secret")?,
             backing,
-            witness: self.witness.as_ref().map(|witness| witness.cut_past(WITNESS_BYTES_MAX)),
+            witness: self.witness.as_ref().map(|witness| cut_past(&witness.0, WITNESS_BYTES_MAX)),
         })
     }
 }
@@ -203,14 +204,21 @@ impl Name<'_> {
 struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
 impl Text<'_> {
-    /// Keeps only as much of a long one as shows the signer that it is too long.
-    fn cut_past(&self, bytes_max: usize) -> String {
-        self.0[..self.0.ceil_char_boundary(bytes_max + 1)].to_owned()
-    }
-
     fn at_most(&self, bytes_max: usize, name: &str) -> Result<String, Refusal> {
         at_most(&self.0, bytes_max, name).map(|()| self.0.as_ref().to_owned())
     }
+}
+
+/// Keeps only as much of a long text as shows the signer that it is too long.
+fn cut_past(text: &str, bytes_max: usize) -> String {
+    text[..text.ceil_char_boundary(bytes_max + 1)].to_owned()
+}
+
+fn count_at_most(count: usize, code: Code, name: &str) -> Result<(), Refusal> {
+    if count > ARRAY_ITEMS_MAX {
+        return Err(Refusal::new(code, format!("there are more than {ARRAY_ITEMS_MAX} {name}")));
+    }
+    Ok(())
 }
 
 fn at_most(text: &str, bytes_max: usize, name: &str) -> Result<(), Refusal> {
@@ -240,9 +248,7 @@ struct Items<T> {
 
 impl<T> Items<T> {
     fn convert<U>(&self, code: Code, name: &str, each: impl Fn(&T) -> Result<U, Refusal>) -> Result<Vec<U>, Refusal> {
-        if self.too_many {
-            return Err(Refusal::new(code, format!("there are more than {ARRAY_ITEMS_MAX} {name}")));
-        }
+        count_at_most(self.items.len() + usize::from(self.too_many), code, name)?;
         let mut converted = Vec::with_capacity(self.items.len());
         for item in &self.items {
             converted.push(each(item)?);

@@ -3,6 +3,7 @@
 use crate::rig::{FORGED, Rig, body, payment, point, swap};
 use serde_json::{Value, json};
 use tallow_cashu::limits::BATCH_SWAPS_MAX;
+use tallow_cashu::{SwapRequest, SwapResponse, binary};
 use tallow_gateway::{Answer, Response};
 
 fn batch(swaps: &[String]) -> String {
@@ -14,6 +15,37 @@ fn statuses(response: &Response) -> Vec<Value> {
 }
 
 proptest::proptest! {
+    #[test]
+    fn each_binary_swap_gets_what_its_twin_in_json_gets(kinds in proptest::collection::vec(0..7, 0..8), junk: Vec<u8>) {
+        let (mut rig, mut request, mut twins) = (Rig::new(), Vec::new(), Vec::new());
+        binary::write_count(kinds.len() + 1, &mut request);
+        for (n, kind) in (0..).zip(kinds) {
+            let mut swap: SwapRequest = serde_json::from_str(&swap(n, 2, if kind == 0 { FORGED } else { point(0) })).unwrap();
+            match kind {
+                1 => swap.inputs[0].secret = "x".repeat(1025),
+                2 => swap.outputs = vec![swap.outputs[0]; 1001],
+                3 => swap.inputs = vec![swap.inputs[0].clone(); 1001],
+                4 => swap.inputs[0].witness = Some("é".repeat(5000)),
+                _ => {}
+            }
+            binary::write_swap(&swap, &mut request);
+            twins.push(rig.post_from(1 + n, "/v1/swap", json!(swap).to_string()));
+        }
+        binary::write_count(junk.len(), &mut request);
+        let response = rig.post("/v1/swaps/binary", [&request[..], &junk].concat());
+        let mut results = binary::split_results(&response.body).unwrap();
+        assert_eq!((response.is_binary, results.pop().unwrap().0, results.len()), (true, 400, twins.len()));
+        for (result, twin) in results.into_iter().zip(twins) {
+            let twin = match twin {
+                Answer::Later(ticket) if rig.responses.contains_key(&ticket) => rig.responses[&ticket].1.clone(),
+                answer => rig.wait(answer),
+            };
+            let signed = serde_json::from_slice(&twin.body).map(|SwapResponse { signatures }| binary::signatures(&signatures));
+            assert_eq!(result, (twin.status, signed.as_deref().unwrap_or(&twin.body)));
+        }
+        assert_eq!(rig.post("/v1/swaps/binary", &request[..request.len() - 1]).status, 400);
+    }
+
     #[test]
     fn each_swap_of_a_batch_gets_what_it_would_alone(kinds in proptest::collection::vec((0..7, 0..4u64), 0..12)) {
         let text = |&(kind, n): &(i32, u64)| match kind {
