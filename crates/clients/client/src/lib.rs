@@ -25,6 +25,6 @@ pub use keyset::{Keyset, KeysetInfo};
 pub use outcome::{Failure, Outcome, Refused, backoff};
 pub use route::{proxy_variable, public_url};
 pub use status::States;
-pub use swap::{BadReply, Output, Source, Swap, note, serial};
+pub use swap::{BadReply, Output, Source, Swap, note, serial, serials};
 pub use system::{random, seeded, unix_now};
 pub use text::{quoted, read_text};

@@ -12,6 +12,12 @@ pub fn serial(secret: &str) -> Point {
     Hex(wallet::hash_to_curve(secret.as_bytes()))
 }
 
+/// The same for several secrets, which costs less for each.
+pub fn serials<'a>(secrets: impl Iterator<Item = &'a String>) -> Vec<Point> {
+    let ys = Backend::fastest().hash_to_curve(&secrets.map(String::as_bytes).collect::<Vec<_>>());
+    ys.iter().map(|y| Hex(y.to_bytes())).collect()
+}
+
 /// Whether a coin has a lock whose witness holds for any outputs. One under SIG_ALL was made for another swap.
 fn can_carry_witness(coin: &Coin) -> bool {
     matches!(lock::Condition::parse(&coin.secret), Ok(Some(condition)) if !condition.sig_all)
@@ -180,7 +186,8 @@ impl Swap {
 
     /// The name under which the bank records it.
     pub fn id(&self) -> SpendId {
-        let inputs = side_digest(self.inputs.iter().map(|input| (input.id, input.amount, serial(&input.secret))));
+        let ys = serials(self.inputs.iter().map(|input| &input.secret));
+        let inputs = side_digest(self.inputs.iter().zip(ys).map(|(input, y)| (input.id, input.amount, y)));
         SpendId::new(&inputs, &Output::digest(&self.outputs))
     }
 

@@ -54,6 +54,10 @@ fn main() -> Result<()> {
             turn.add_shop(&shop.to_string(), settings).map(|mut shop| shop.widen_reach())
         })
     })?;
+    wallet.turn(|turn| {
+        turn.ask_bank_again();
+        Ok(())
+    })?;
     let ((batches, queue), (answers, inbox)) = (mpsc::channel::<Batch>(), mpsc::channel());
     let queue = Mutex::new(queue);
     std::thread::scope(|scope| {
@@ -110,7 +114,7 @@ fn main() -> Result<()> {
         latencies.sort_unstable();
         let (p50, p99) = (latencies[sales / 2], latencies[sales * 99 / 100]);
         println!(
-            "{shops} shops, {in_flight} in flight: {rate:.0} sales/s, p50 {p50:.1?}, p99 {p99:.1?}, {turns} turns, {cpu:.0?} of the turns' CPU for each"
+            "{shops} shops, {in_flight} in flight: {rate:.0} sales/s, p50 {p50:.1?}, p99 {p99:.1?}, {turns} turns, {cpu:.2?} of the turns' CPU for each"
         );
         Ok(())
     })

@@ -13,6 +13,8 @@ use tallow_cashu::token::{Coin, CoinDleq};
 
 /// More than the outputs for any amount take in a request.
 const OUTPUTS_BYTES_MAX: usize = 16 << 10;
+/// So many plain coins fit in a request, even if each byte of their secrets takes six.
+const SMALL_COINS_MAX: usize = BODY_BYTES_MAX / (8 * SECRET_BYTES_MAX);
 /// By how much two gateways' readings of the bank's time may differ.
 const TIME_SLACK_SECONDS: u64 = 5;
 
@@ -53,6 +55,9 @@ impl Shop<'_> {
     /// longer than an invoice can ask for.
     pub(super) fn check_locks(&mut self, receive: &Receive, time: u64) -> Result<(), Error> {
         let locks: Vec<_> = receive.coins.iter().filter(|coin| is_condition(&coin.secret)).collect();
+        if locks.is_empty() && receive.coins.len() <= SMALL_COINS_MAX {
+            return Ok(());
+        }
         // The refund key of a payment that a release up to 0.3.0 made would sign for any amount.
         if let Some(id) = receive.invoice.filter(|_| !locks.is_empty())
             && let Some(Order { task: Task::Pay(payment), .. }) = self.order(Key::Out(id))?

@@ -32,6 +32,7 @@ mod plan;
 mod purse;
 mod question;
 mod receiving;
+mod recent;
 mod refunds;
 mod scan;
 mod selling;

@@ -176,8 +176,10 @@ impl Turn<'_> {
     }
 
     /// Asks for the keysets and the time once, for all open shops. Those that then have [upkeep](Shop::upkeep) due do it.
+    /// A server calls it every second or so.
     pub fn ask_bank_again(&mut self) {
         self.wallet.is_watching = true;
+        self.wallet.database.keep_longer_log();
         let first = self.wallet.shops.keys().next().copied();
         first.and_then(|number| self.numbered(number)).iter_mut().for_each(Shop::ask_bank_again);
     }
