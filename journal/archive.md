@@ -51,6 +51,5 @@ A repeated create whose first try was saved reads as "taken". The writer then li
 
 ## Not built
 
-- **`at_risk`,** which would hold back the commit position and let the archive vouch after a power cut.
 - **Stores that read the archive themselves.** Every parcel passes through `recover`, and each range reads the whole log for its own slots. No restore of a large bank has been timed.
 - **Scrubbing.** Damage to an object that others already follow is found only by `verify-archive`.

@@ -21,7 +21,7 @@ change-1, change-2, payout-2, sale-7, issue-2, issue-3, history-1, invoice-1, wi
 
 These were seen once, and have neither a file nor a test.
 
-- With a vault from before `rotate seed`, a restore from the archive waits for ever for a signer that has the newest seed.
+- With a vault from before `rotate seed`, a restore from the archive waited for a signer that has the newest seed. It now says at once what it needs, and gives up after 30 s.
 
 ## Not tried
 
