@@ -9,7 +9,7 @@
 //! shifted by a secret multiple of G. Otherwise related points could meet an exceptional case, and whether they did would
 //! depend on secret digits.
 
-use crate::buffer::{Buffer, Space};
+use crate::buffer::{Buffer, Space, Wiped};
 use crate::comb::{self, digit, halves, look_up};
 use crate::field::{Cpu, Field};
 use crate::generator::{library_multiple, library_xy};
@@ -20,7 +20,6 @@ use crate::simd::LANES_MAX;
 use crate::weight::{Term, Weights, random_bytes, times_unit};
 use crate::words::{GENERATOR, Words, words};
 use crate::{Key, Transcript};
-use zeroize::Zeroizing;
 
 /// The transcripts in one combination.
 pub const ITEMS_MAX: usize = 1024;
@@ -87,7 +86,7 @@ impl<F: Field> Auditor<F> {
         // The left side: t for each B, and u for the G of each lane.
         let keys = scalars::<F, _>(transcripts, |transcript| transcript.key.secret);
         let nonces = scalars::<F, _>(transcripts, |transcript| transcript.nonce);
-        let (mut t, mut u) = (Zeroizing::new(Vec::with_capacity(keys.len())), [[0; 4]; LANES_MAX]);
+        let (mut t, mut u) = (Wiped::new(Vec::with_capacity(keys.len())), [[0; 4]; LANES_MAX]);
         for (i, (&k, &r)) in keys.iter().zip(nonces.iter()).enumerate() {
             t.push(plus(times(k, weight(0, i)), times(r, weight(2, i))));
             u[i % F::LANES] = plus(u[i % F::LANES], times(r, weight(1, i)));

@@ -39,6 +39,39 @@ impl<F: Field> Buffer<F> {
     }
 }
 
+/// A list of secret numbers or points, which is wiped on drop. It must never grow, or it would leave a copy behind.
+///
+/// `zeroize` would write each byte by itself, which costs 3% of a signature.
+pub struct Wiped<T: Copy + Default, const N: usize>(Vec<[T; N]>);
+
+impl<T: Copy + Default, const N: usize> Wiped<T, N> {
+    pub fn new(items: Vec<[T; N]>) -> Self {
+        Self(items)
+    }
+}
+
+impl<T: Copy + Default, const N: usize> std::ops::Deref for Wiped<T, N> {
+    type Target = Vec<[T; N]>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl<T: Copy + Default, const N: usize> std::ops::DerefMut for Wiped<T, N> {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.0
+    }
+}
+
+impl<T: Copy + Default, const N: usize> Drop for Wiped<T, N> {
+    fn drop(&mut self) {
+        self.0.as_flattened_mut().fill(T::default());
+        // The writes would otherwise be dead, since the vector is freed next.
+        std::hint::black_box(&self.0);
+    }
+}
+
 /// Everything that holds intermediate points, which are as secret as the scalars that they came from.
 pub struct Space<F> {
     pub scratch: Buffer<F>,

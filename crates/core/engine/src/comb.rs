@@ -3,7 +3,7 @@
 //! A scalar is split into two halves of 130 bits, each of which stands for ±1. A comb with five teeth then takes five bits
 //! of each half at a time, so a product needs 26 doublings once the comb is built.
 
-use crate::buffer::Space;
+use crate::buffer::{Space, Wiped};
 use crate::deal::Costs;
 use crate::field::Field;
 use crate::lanes::{gather, load, padded, scalars, store};
@@ -12,7 +12,6 @@ use crate::scalar;
 use crate::simd::Simd;
 use crate::words::Words;
 use crate::{Scalar, Xy};
-use zeroize::Zeroizing;
 
 /// Items that share their inversions. More gain nothing, and their combs would leave the cache.
 pub const ITEMS_MAX: usize = 128;
@@ -23,7 +22,7 @@ const SLOTS: usize = 29;
 const TEETH: usize = 16;
 
 /// Each point times its scalar, for every lane of every vector.
-pub fn multiply<F: Field>(space: &mut Space<F>, points: &[Affine<F>], scalars: &[Words]) -> Option<Zeroizing<Vec<Xy>>> {
+pub fn multiply<F: Field>(space: &mut Space<F>, points: &[Affine<F>], scalars: &[Words]) -> Option<Wiped<u8, 64>> {
     finish(space, scalars.len(), |space, sums| {
         points.chunks(ITEMS_MAX / F::LANES).zip(scalars.chunks(ITEMS_MAX)).try_for_each(|(points, scalars)| {
             fill_combs(space, points)?;
@@ -33,15 +32,11 @@ pub fn multiply<F: Field>(space: &mut Space<F>, points: &[Affine<F>], scalars: &
 }
 
 /// Like [`multiply`], for public points. A lane builds the comb of one point, and uses it for several of its scalars.
-pub fn multiply_shared<F: Field>(
-    space: &mut Space<F>,
-    points: &[Xy],
-    factors: &[Scalar],
-) -> Option<Zeroizing<Vec<Xy>>> {
+pub fn multiply_shared<F: Field>(space: &mut Space<F>, points: &[Xy], factors: &[Scalar]) -> Option<Wiped<u8, 64>> {
     const COSTS: Costs = Costs { lane: 1100, item: 800 };
     let mut order: Vec<usize> = (0..points.len()).collect();
     order.sort_unstable_by_key(|&i| points[i].first_chunk().copied().map(u64::from_ne_bytes));
-    let mut products = Zeroizing::new(vec![[0; 64]; points.len()]);
+    let mut products = Wiped::new(vec![[0; 64]; points.len()]);
     for lanes in COSTS.deal::<F>(order.chunk_by(|&i, &j| points[i] == points[j])).chunks(ITEMS_MAX) {
         fill_combs(space, &load(space.cpu(), lanes, |lane| &points[lane[0]])?)?;
         // Each row fills whole vectors. A place that has no item of its own repeats the last of the point that it holds.
@@ -63,9 +58,9 @@ pub fn finish<F: Field>(
     space: &mut Space<F>,
     count: usize,
     work: impl FnOnce(&mut Space<F>, &mut Vec<Jacobian<F>>) -> Option<()>,
-) -> Option<Zeroizing<Vec<Xy>>> {
+) -> Option<Wiped<u8, 64>> {
     // Neither list ever grows, so neither leaves a copy behind.
-    let (mut sums, mut points) = (Vec::with_capacity(count / F::LANES), Zeroizing::new(Vec::with_capacity(count)));
+    let (mut sums, mut points) = (Vec::with_capacity(count / F::LANES), Wiped::new(Vec::with_capacity(count)));
     if count == 0 {
         return Some(points);
     }

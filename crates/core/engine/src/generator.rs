@@ -1,7 +1,7 @@
 //! Exact products of the generator with secret scalars. Every look-up reads a whole row of the table.
 
 use crate::Xy;
-use crate::buffer::Space;
+use crate::buffer::{Space, Wiped};
 use crate::field::{Cpu, Field};
 use crate::lanes::{gather, load};
 use crate::points::{Affine, Jacobian, add_affine, add_mixed, lift};
@@ -9,7 +9,6 @@ use crate::scalar;
 use crate::simd::Simd;
 use crate::words::{Words, bytes};
 use secp256k1::{PublicKey, SecretKey};
-use zeroize::Zeroizing;
 
 /// Below this many additions of vectors, an inversion costs more than affine additions save.
 const AFFINE_MIN: usize = 32;
@@ -40,7 +39,7 @@ impl<F: Field> GeneratorTable<F> {
         let (cpu, count, bits) = (space.cpu(), scalars.len() / F::LANES, Self::BITS);
         let terms = space.terms.take(Self::DIGITS * count);
         kernel!(cpu, {
-            let mut recoded = Zeroizing::new(Vec::with_capacity(scalars.len()));
+            let mut recoded = Wiped::new(Vec::with_capacity(scalars.len()));
             recoded.extend(scalars.iter().map(|k| scalar::whole(*k, Self::DIGITS * bits)));
             // Four vectors at a time, so that a row of the table is fetched once for them.
             for (block, recoded) in recoded.chunks(4 * F::LANES).enumerate() {

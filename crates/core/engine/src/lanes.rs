@@ -1,11 +1,11 @@
 //! Moves items between bytes and the lanes of vectors.
 
+use crate::buffer::Wiped;
 use crate::field::{Cpu, Field, Portable};
 use crate::points::{Affine, on_curve, root_candidates, y_squared};
 use crate::simd::{LANES_MAX, Simd};
 use crate::words::{PRIME, Words, bytes, same, sub_words, words};
 use crate::{Encoding, Scalar, Xy};
-use zeroize::Zeroizing;
 
 /// One number for each lane.
 #[inline(always)]
@@ -54,8 +54,8 @@ pub fn padded<T>(group: &[T], lane: usize) -> &T {
 }
 
 /// The items' scalars, filling whole vectors.
-pub fn scalars<'a, F: Field, T>(items: &'a [T], scalar: impl Fn(&'a T) -> &'a Scalar) -> Zeroizing<Vec<Words>> {
-    Zeroizing::new((0..items.len().next_multiple_of(F::LANES)).map(|i| words(scalar(padded(items, i)))).collect())
+pub fn scalars<'a, F: Field, T>(items: &'a [T], scalar: impl Fn(&'a T) -> &'a Scalar) -> Wiped<u64, 4> {
+    Wiped::new((0..items.len().next_multiple_of(F::LANES)).map(|i| words(scalar(padded(items, i)))).collect())
 }
 
 /// The points in lanes, if all are on the curve and have coordinates below the prime.

@@ -17,7 +17,8 @@ pub const GENERATOR: [Words; 2] = [
 #[inline(always)]
 pub fn words(bytes: &[u8]) -> Words {
     let (chunks, _) = bytes.as_chunks();
-    [3, 2, 1, 0].map(|i| u64::from_be_bytes(chunks[i]))
+    let word = u64::from_be_bytes;
+    [word(chunks[3]), word(chunks[2]), word(chunks[1]), word(chunks[0])]
 }
 
 #[inline(always)]

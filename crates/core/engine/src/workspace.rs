@@ -1,7 +1,7 @@
 //! The engine's operations for one field, with the memory that one thread keeps for them.
 
 use crate::audit::{self, Auditor};
-use crate::buffer::Space;
+use crate::buffer::{Space, Wiped};
 use crate::comb::{self, comb_times, fill_combs, finish, multiply};
 use crate::field::{Cpu, Field};
 use crate::generator::GeneratorTable;
@@ -9,7 +9,6 @@ use crate::lanes::{self, load, scalars, store};
 use crate::points::{Affine, add_affine};
 use crate::{Claim, Encoding, Nonces, Scalar, Terms, Transcript, Xy, verify};
 use std::sync::OnceLock;
-use zeroize::Zeroizing;
 
 /// See [`Engine`](crate::Engine), which calls `wipe` after each of the others.
 pub trait Operations {
@@ -86,7 +85,7 @@ impl<F: Field> Operations for Workspace<F> {
             fill_combs(space, &load(space.cpu(), items, |(_, base)| base)?)?;
             let keys = scalars::<F, _>(items, |(key, _)| key);
             let firsts = finish(space, keys.len(), |space, sums| comb_times(space, &keys, sums))?;
-            let mut nonces = Zeroizing::new(Vec::with_capacity(items.len()));
+            let mut nonces = Wiped::new(Vec::with_capacity(items.len()));
             for (i, first) in firsts[..items.len()].iter().enumerate() {
                 nonces.push(nonce_of(results.len() + i, first));
             }
