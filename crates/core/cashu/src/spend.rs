@@ -28,7 +28,8 @@ impl SpendId {
 
 /// Hashes one side of a spend, in any order: (keyset, amount, Y) for inputs, or (keyset, amount, B_) for outputs.
 pub fn side_digest(items: impl IntoIterator<Item = (KeysetId, u64, Point)>) -> Digest {
-    let mut items: Vec<_> = items.into_iter().map(|(id, amount, point)| coin_bytes(&id, amount, &point)).collect();
+    let mut items: smallvec::SmallVec<[_; 8]> =
+        items.into_iter().map(|(id, amount, point)| coin_bytes(&id, amount, &point)).collect();
     items.sort_unstable();
     Hex(Sha256::new_with_prefix("Tallow_Side_v1").chain_update(items.as_flattened()).finalize().into())
 }

@@ -5,7 +5,7 @@ use crate::batches::Encoding;
 use serde::Serialize;
 use std::io::Write;
 use tallow_cashu::treasury::{Answer, Attested};
-use tallow_cashu::{Code, Digest, KeysetId, Point, Receipt, Spent, binary};
+use tallow_cashu::{BlindSignature, Code, Digest, KeysetId, Point, Receipt, Spent, binary};
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
 
 /// Room for one signature with its proof, or for one state.
@@ -30,14 +30,16 @@ pub(crate) fn outcome(operation: &Operation, outcome: Outcome, spelling: Option<
             }
             answer => json(&answer, 1),
         },
-        (Outcome::Swapped(response), Operation::Swap(_) | Operation::Treasury(_)) => {
-            json(&response, response.signatures.len())
-        }
+        (Outcome::Swapped(response), Operation::Swap(_) | Operation::Treasury(_)) => signatures(&response.signatures),
         (Outcome::Restored(response), Operation::Restore(_)) => json(&response, 2 * response.signatures.len()),
         (Outcome::Sales(response), Operation::Sales(_)) => json(&response, 1),
         (Outcome::Status(found), Operation::Status(request)) if found.len() == request.ys.len() => match spelling {
-            Some(ys) => states(ys, &found),
-            None => states::<Point>(&request.ys, &found),
+            Some(ys) => list("states", ys.iter().zip(&found), |body, (y, spent)| {
+                write_json(body, &State::new(y, spent.as_ref()))
+            }),
+            None => {
+                list("states", request.ys.iter().zip(&found), |body, (y, spent)| write_state(body, y, spent.as_ref()))
+            }
         },
         _ => Doubt::Unavailable.into(),
     }
@@ -96,18 +98,87 @@ impl<'a, Y> State<'a, Y> {
     }
 }
 
-fn states<Y: Serialize>(ys: &[Y], found: &[Option<Spent>]) -> Response {
-    #[derive(Serialize)]
-    struct Body<'a, Y> {
-        states: Vec<State<'a, &'a Y>>,
+/// A 200 whose body has one field, which lists what `write` appends for each item.
+fn list<T>(name: &str, items: impl ExactSizeIterator<Item = T>, write: impl Fn(&mut Vec<u8>, T)) -> Response {
+    let mut body = Vec::with_capacity(32 + items.len() * ITEM_BYTES);
+    ["{\"", name, "\":["].into_iter().for_each(|part| body.extend_from_slice(part.as_bytes()));
+    for (index, item) in items.enumerate() {
+        body.extend((index > 0).then_some(b','));
+        write(&mut body, item);
     }
+    body.extend_from_slice(b"]}");
+    Response::new(200, body)
+}
 
-    json(&Body { states: ys.iter().zip(found).map(|(y, spent)| State::new(y, spent.as_ref())).collect() }, ys.len())
+// The two most frequent items are written by hand, since the JSON library looks for escapes in each hex digit. A test
+// holds them to the library's bytes.
+fn signatures(signatures: &[BlindSignature]) -> Response {
+    list("signatures", signatures.iter(), |body, BlindSignature { id, amount, c, dleq }| {
+        write_hex(body, r#"{"id":""#, id.as_bytes());
+        body.extend_from_slice(br#"","amount":"#);
+        write_json(body, amount);
+        write_hex(body, r#","C_":""#, &c.0);
+        write_hex(body, r#"","dleq":{"e":""#, &dleq.e.0);
+        write_hex(body, r#"","s":""#, &dleq.s.0);
+        body.extend_from_slice(br#""}}"#);
+    })
+}
+
+fn write_state(body: &mut Vec<u8>, y: &Point, spent: Option<&Spent>) {
+    match spent {
+        None => {
+            write_hex(body, r#"{"Y":""#, &y.0);
+            body.extend_from_slice(br#"","state":"UNSPENT","witness":null}"#);
+        }
+        Some(Spent { keyset: Some(keyset), spent_by: Some(spent_by), witness, receipt: None }) => {
+            write_hex(body, r#"{"Y":""#, &y.0);
+            body.extend_from_slice(br#"","state":"SPENT","witness":"#);
+            write_json(body, witness);
+            write_hex(body, r#","keyset":""#, keyset.as_bytes());
+            write_hex(body, r#"","spent_by":""#, &spent_by.0);
+            body.extend_from_slice(br#""}"#);
+        }
+        spent => write_json(body, &State::new(y, spent)),
+    }
+}
+
+#[inline]
+fn write_hex(body: &mut Vec<u8>, before: &str, bytes: &[u8]) {
+    body.extend_from_slice(before.as_bytes());
+    let start = body.len();
+    body.resize(start + 2 * bytes.len(), 0);
+    const_hex::encode_to_slice(bytes, &mut body[start..]).expect("two digits for each byte");
+}
+
+fn write_json(body: &mut Vec<u8>, value: &impl Serialize) {
+    serde_json::to_writer(body, value).expect("our types have only string keys, and a vector takes any write");
 }
 
 /// A 200 whose body is `value`, which holds about `items` signatures or states.
 pub(crate) fn json(value: &impl Serialize, items: usize) -> Response {
     let mut body = Vec::with_capacity(32 + items * ITEM_BYTES);
-    serde_json::to_writer(&mut body, value).expect("our types have only string keys, and a vector takes any write");
+    write_json(&mut body, value);
     Response::new(200, body)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tallow_cashu::{Dleq, Hex, SwapResponse};
+
+    proptest::proptest! {
+        #[test]
+        fn what_is_written_by_hand_has_the_librarys_bytes(amounts: Vec<u64>, bytes: [[u8; 32]; 3], witness: Option<String>) {
+            let [e, s, hash] = bytes.map(Hex);
+            let point = |first| Hex(std::array::from_fn(|i| if i == 0 { first } else { hash.0[i - 1] }));
+            let (id, y) = (KeysetId::V2(point(1)), point(2));
+            let signed = Vec::from_iter(amounts.into_iter().map(|amount| BlindSignature { id, amount, c: y, dleq: Dleq { e, s } }));
+            assert_eq!(signatures(&signed), json(&SwapResponse { signatures: signed }, 1));
+            for spent in [None, Some(Spent { keyset: Some(id), spent_by: Some(e), witness, receipt: None })] {
+                let mut body = Vec::new();
+                write_state(&mut body, &y, spent.as_ref());
+                assert_eq!(body, json(&State::new(y, spent.as_ref()), 1).body);
+            }
+        }
+    }
 }

@@ -10,6 +10,15 @@ use std::hash::{BuildHasherDefault, Hasher};
 /// A task's list, which needs no allocation in a payment of one coin.
 pub(crate) type Few<T> = SmallVec<[T; 2]>;
 
+/// Collects `count` results with at most one allocation. `collect` hides their number, and so grows the list in steps.
+pub(crate) fn try_collect<T, E>(count: usize, results: impl Iterator<Item = Result<T, E>>) -> Result<Few<T>, E> {
+    let mut items = Few::with_capacity(count);
+    for result in results {
+        items.push(result?);
+    }
+    Ok(items)
+}
+
 /// A map from ids that we count out ourselves. Consecutive ids get consecutive places.
 pub(crate) type ById<V> = HashMap<u64, V, BuildHasherDefault<InOrder>>;
 

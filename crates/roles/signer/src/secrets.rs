@@ -64,11 +64,16 @@ impl Secrets {
 
     /// The key under which a serial or an output is recorded. A point on the curve has only one encoding.
     pub(crate) fn record_key(&self, table: Table, point: &tallow_curve::Point) -> Key {
+        self.key_of_encoding(table, &Hex(point.to_bytes()))
+    }
+
+    /// The same from a point's only encoding. Bytes that encode no point get a key that no record has.
+    pub(crate) fn key_of_encoding(&self, table: Table, point: &tallow_cashu::Point) -> Key {
         let hasher = match table {
             Table::Serials => &self.serial_hasher,
             Table::Outputs => &self.output_hasher,
         };
-        Key(truncate(blake3::keyed_hash(hasher, &point.to_bytes()).as_bytes()))
+        Key(truncate(blake3::keyed_hash(hasher, &point.0).as_bytes()))
     }
 
     /// The key of one power of two of a deposit or a payout.

@@ -91,7 +91,8 @@ pub(crate) fn status(body: &[u8]) -> Result<Parsed, Refusal> {
     }
 
     let Body { ys, keyset: id, receipts } = json(body)?;
-    let has_upper_case = ys.items.iter().any(|y| y.0.bytes().any(|byte| byte.is_ascii_uppercase()));
+    // Without an early exit, the compiler tests many bytes at once.
+    let has_upper_case = ys.items.iter().any(|y| y.0.bytes().fold(false, |any, byte| any | byte.is_ascii_uppercase()));
     let spelling = has_upper_case.then(|| ys.items.iter().map(|y| y.0.to_string()).collect());
     let request = StatusRequest {
         ys: ys.convert(Code::TooManyInputs, "Ys", |y| hex(&y.0, "Y"))?,

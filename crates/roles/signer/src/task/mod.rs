@@ -30,7 +30,7 @@ pub(crate) use deal::Deal;
 pub(crate) use v2_feed::V2Feed;
 
 use crate::Secrets;
-use crate::compact::Few;
+use crate::compact::{Few, try_collect};
 use crate::keyring::{KeyName, Keyring};
 use crate::work::{Check, Checked, Decoded, Raw};
 use std::cell::RefCell;
@@ -306,7 +306,7 @@ impl Task {
                     .map(|(spend, need)| (State::Spend(spend), need))?
             }
             Operation::Status(request) => {
-                status::Status::start(request, known).map(|(status, need)| (State::Status(status), need))?
+                status::Status::start(request, &setting).map(|(status, need)| (State::Status(status), need))?
             }
             Operation::Sales(_) | Operation::CatchUp if self.refreshed.is_none() => (State::Refreshing, Need::Refresh),
             Operation::CatchUp => return Ok(Need::Reply(Outcome::CaughtUp(known.view.edition()))),
@@ -387,7 +387,9 @@ fn within_limit(count: usize, code: Code, what: &str) -> Result<(), Refusal> {
 
 /// A point that fails to parse does so at every signer, but a fault could make a good one fail here.
 fn on_curve(decoded: Few<Option<Decoded>>) -> Result<Few<Decoded>, Stop> {
-    decoded.into_iter().collect::<Option<_>>().ok_or_else(|| unsure(Code::Malformed, "a point is not on the curve"))
+    let point =
+        |decoded: &Option<Decoded>| decoded.ok_or_else(|| unsure(Code::Malformed, "a point is not on the curve"));
+    try_collect(decoded.len(), decoded.iter().map(point))
 }
 
 fn unsure(code: Code, detail: &str) -> Stop {

@@ -143,6 +143,7 @@ impl Spend {
             Write { epoch: name.epoch, key: decoded.key, kind, denomination: name.denomination, witness }
         };
         let booked = |booking: Option<deal::Booking>| booking.into_iter().flat_map(|each| each.writes(setting.known));
+        self.claim.writes.reserve_exact(self.names.len() + usize::from(deal.sale().is_some()));
         self.claim.writes.extend(booked(deal.booked_input()));
         self.claim.writes.extend(self.names.iter().zip(&self.points).enumerate().map(write));
         witnesses::share(&mut self.claim.writes);

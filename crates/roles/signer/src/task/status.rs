@@ -2,6 +2,7 @@
 
 use super::survey::Survey;
 use super::{Known, Need, Progress, Setting, Stop, on_curve, within_limit, witnesses};
+use crate::compact::Few;
 use crate::work::Raw;
 use std::collections::BTreeMap;
 use tallow_cashu::{Code, Hex, Point, Receipt, Spent, StatusRequest};
@@ -10,7 +11,10 @@ use tallow_protocol::message::read::{Answer, Lookup, Scope};
 use tallow_protocol::{EpochNumber, Key, Record, Shelf, Table, witness};
 
 pub(super) struct Status {
-    scope: Scope,
+    /// Whether the serials that have no record are known to be on the curve.
+    is_checked: bool,
+    /// What the survey needs next, while that is being checked.
+    deferred: Option<Box<Need>>,
     survey: Survey,
     /// The keys of the records that hold witnesses for those found, in order, and the look-up of them.
     holders: Option<(Vec<(EpochNumber, Key)>, Survey)>,
@@ -18,29 +22,34 @@ pub(super) struct Status {
 }
 
 impl Status {
-    pub fn start(request: &StatusRequest, known: &Known) -> Result<(Self, Need), Stop> {
+    pub fn start(request: &StatusRequest, setting: &Setting) -> Result<(Self, Need), Stop> {
+        let known = setting.known;
         within_limit(request.ys.len(), Code::TooManyInputs, "serials")?;
         let scope = match &request.keyset {
             Some(id) => Scope::Shelf(Shelf { epoch: known.epoch_of(id)?, table: Table::Serials }),
             None => Scope::AllSerials,
         };
-        let need = Need::Decode(request.ys.iter().map(|y| Raw::Point(Table::Serials, *y)).collect());
-        Ok((Self { scope, survey: Survey::default(), holders: None, states: Vec::new() }, need))
+        let lookups =
+            request.ys.iter().map(|y| Lookup { key: known.secrets.key_of_encoding(Table::Serials, y), scope });
+        let (survey, need) = Survey::start(lookups.collect(), setting.refreshed);
+        Ok((Self { is_checked: false, deferred: None, survey, holders: None, states: Vec::new() }, need))
     }
 
     pub fn advance(&mut self, progress: Progress, request: &StatusRequest, setting: &Setting) -> Result<Need, Stop> {
         match progress {
-            Progress::Decoded(decoded) => {
-                let lookups = on_curve(decoded)?.iter().map(|y| Lookup { key: y.key, scope: self.scope }).collect();
-                let need;
-                (self.survey, need) = Survey::start(lookups, setting.refreshed);
-                return Ok(need);
-            }
             Progress::Attested(signatures) => {
                 self.receipts().zip(signatures).for_each(|(receipt, signature)| receipt.signature = signature);
             }
             progress => {
-                if let Some(need) = self.read(progress) {
+                let need = match progress {
+                    Progress::Decoded(decoded) => on_curve(decoded).map(|_| self.deferred.take().map(|need| *need))?,
+                    progress => self.read(progress),
+                };
+                if let Some(check) = self.check_unrecorded(request) {
+                    self.deferred = need.map(Box::new);
+                    return Ok(check);
+                }
+                if let Some(need) = need {
                     return Ok(need);
                 }
                 let state = |(answer, y): (&Answer, &Point)| match answer {
@@ -50,7 +59,10 @@ impl Status {
                     Answer::Absent | Answer::Archived => Ok(None),
                     Answer::Unavailable => Err(Doubt::Unavailable.into()),
                 };
-                self.states = self.survey.answers.iter().zip(&request.ys).map(state).collect::<Result<_, _>>()?;
+                self.states.reserve_exact(request.ys.len());
+                for found in self.survey.answers.iter().zip(&request.ys) {
+                    self.states.push(state(found)?);
+                }
                 let digests: Vec<_> = self.receipts().map(|receipt| receipt.digest()).collect();
                 if !digests.is_empty() {
                     return Ok(Need::Attest(digests.into()));
@@ -58,6 +70,18 @@ impl Status {
             }
         }
         Ok(Need::Reply(Outcome::Status(std::mem::take(&mut self.states))))
+    }
+
+    /// After the first read, has the serials without a record decoded. Any other is a point, since it has been spent.
+    fn check_unrecorded(&mut self, request: &StatusRequest) -> Option<Need> {
+        if std::mem::replace(&mut self.is_checked, true) {
+            return None;
+        }
+        let is_recorded = |answer: &Answer| matches!(answer, Answer::Found(_) | Answer::Tombstone);
+        let unrecorded = self.survey.answers.iter().zip(&request.ys).filter(|(answer, _)| !is_recorded(answer));
+        let mut points = Few::with_capacity(unrecorded.clone().count());
+        points.extend(unrecorded.map(|(_, y)| Raw::Point(Table::Serials, *y)));
+        (!points.is_empty()).then_some(Need::Decode(points))
     }
 
     /// Reads the coins' records, and then any witnesses that those only refer to.

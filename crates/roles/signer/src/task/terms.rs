@@ -2,7 +2,7 @@
 
 use super::deal::{Booking, Deal};
 use super::{Known, Stop, within_limit};
-use crate::compact::Few;
+use crate::compact::{Few, try_collect};
 use crate::keyring::KeyName;
 use smallvec::SmallVec;
 use tallow_cashu::limits::SECRET_BYTES_MAX;
@@ -20,7 +20,7 @@ pub(super) fn key_names(deal: Deal, change: u64, known: &Known) -> Result<Few<Ke
         Ok(KeyName { epoch: known.epoch_of(id)?, denomination })
     };
     let names = inputs.chain(deal.outputs().iter().map(|output| (&output.id, output.amount))).map(name);
-    let names = names.collect::<Result<_, Stop>>()?;
+    let names = try_collect::<_, Stop>(deal.inputs().len() + deal.outputs().len(), names)?;
     balanced(deal, change, known)?;
     Ok(names)
 }
