@@ -22,7 +22,7 @@ function goTo(claim) {
 }
 
 async function follow({ ticket, amount, refund }) {
-  for (;;) {
+  for (let pause = 2; ; pause = Math.min(15, pause + 0.25)) {
     const news = await ask("/top-up", refund ? { ticket, refund } : { ticket, amount: Number(amount) }, onDoubt);
     const arrival = refund ? "The payout came back" : "✓ Your token is ready";
     write({ status: "", price: news.price, reference: news.reference, minted: news.token, arrival });
@@ -30,7 +30,7 @@ async function follow({ ticket, amount, refund }) {
     if (news.qr) element("qr").src = `data:image/svg+xml,${encodeURIComponent(news.qr)}`;
     show(refund && news.state === "waiting" ? "sent" : news.state);
     if (news.state !== "waiting") return;
-    await sleep(3);
+    await sleep(pause);
   }
 }
 

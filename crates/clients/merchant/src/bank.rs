@@ -17,6 +17,8 @@ use tokio::sync::Semaphore;
 
 /// How many HTTP requests one partition has at the bank.
 const IN_FLIGHT_MAX: usize = 32;
+/// A line may be slow and not dead, so an attempt gets twice as long after so many failures.
+const FAILURES_PER_DOUBLING: u32 = 8;
 /// The log tells of a bank that does not answer so often at most.
 const WARNING_EVERY: Duration = Duration::from_secs(10);
 /// A subject that has not failed for this long has ended, or is answered again.
@@ -68,6 +70,9 @@ pub struct Courier {
     inbox: Sender<Message>,
     runtime: Handle,
     places: Arc<Semaphore>,
+    /// How many batches are out, or wait for a place.
+    unanswered: usize,
+    backlog: Vec<Request>,
     /// How many attempts in a row have had no answer, and when the last did.
     setbacks: HashMap<Subject, (u32, Instant)>,
     warned_at: Option<Instant>,
@@ -76,27 +81,44 @@ pub struct Courier {
 impl Courier {
     pub fn new(bank: Arc<Bank>, inbox: Sender<Message>) -> Self {
         let places = Arc::new(Semaphore::new(IN_FLIGHT_MAX));
-        Self { bank, inbox, runtime: Handle::current(), places, setbacks: HashMap::new(), warned_at: None }
+        Self {
+            bank,
+            inbox,
+            runtime: Handle::current(),
+            places,
+            unanswered: 0,
+            backlog: Vec::new(),
+            setbacks: HashMap::new(),
+            warned_at: None,
+        }
     }
 
-    /// The outcomes come back as [`Message::Answers`].
-    pub fn send(&self, requests: Vec<Request>) {
-        for batch in Batch::of(requests) {
+    /// The outcomes come back as [`Message::Answers`]. While the bank has its fill, requests gather into larger batches.
+    pub fn send(&mut self, mut requests: Vec<Request>) {
+        self.backlog.append(&mut requests);
+        if self.unanswered >= IN_FLIGHT_MAX {
+            return;
+        }
+        for batch in Batch::of(std::mem::take(&mut self.backlog)) {
+            self.unanswered += 1;
+            let failures = batch.requests().iter().map(|request| self.failures(request.ticket)).min().unwrap_or(0);
+            let limit = attempt_limit(failures / FAILURES_PER_DOUBLING);
             let (bank, inbox, places) = (self.bank.clone(), self.inbox.clone(), self.places.clone());
             self.runtime.spawn(async move {
                 let place = places.acquire_owned().await;
                 tokio::task::spawn_blocking(move || {
                     METRICS.bank_requests.add(1);
-                    _ = inbox.send(Message::Answers(batch.perform(&bank.client(), attempt_limit(0), &bank.key)));
+                    _ = inbox.send(Message::Answers(batch.perform(&bank.client(), limit, &bank.key)));
                     drop(place);
                 });
             });
         }
     }
 
-    /// Hands outcomes to their shops. Each that is no answer comes back, after a pause, as [`Message::Retry`].
+    /// Hands a batch's outcomes to their shops. Those that are no answer come back, after a pause, as [`Message::Retry`].
     pub fn deliver(&mut self, turn: &mut Turn, answers: Vec<(Ticket, Outcome<Answer>)>) -> Result<(), Error> {
-        let mut is_gateway_useless = false;
+        self.unanswered -= 1;
+        let (mut is_gateway_useless, mut doubtful) = (false, Vec::new());
         for (ticket, outcome) in answers {
             // The client leaves a gateway by itself if that is silent or cut off.
             let has_moved_on =
@@ -105,17 +127,29 @@ impl Courier {
                 None => _ = self.setbacks.remove(&ticket.subject),
                 Some(doubt) => {
                     is_gateway_useless |= !has_moved_on;
-                    self.retry_later(ticket, &doubt);
+                    self.note_failure(ticket, &doubt);
+                    doubtful.push(ticket);
                 }
             }
         }
         if is_gateway_useless {
             self.bank.client().try_next_gateway();
         }
+        if let Some(failures) = doubtful.iter().map(|ticket| self.failures(*ticket)).min() {
+            let (pause, inbox) = (backoff(failures, &mut seeded()), self.inbox.clone());
+            self.runtime.spawn(async move {
+                tokio::time::sleep(pause).await;
+                _ = inbox.send(Message::Retry(doubtful));
+            });
+        }
         Ok(())
     }
 
-    fn retry_later(&mut self, ticket: Ticket, doubt: &str) {
+    fn failures(&self, ticket: Ticket) -> u32 {
+        self.setbacks.get(&ticket.subject).map_or(0, |(failures, _)| *failures)
+    }
+
+    fn note_failure(&mut self, ticket: Ticket, doubt: &str) {
         METRICS.bank_doubts.add(1);
         let now = Instant::now();
         if self.warned_at.is_none_or(|at| now - at > WARNING_EVERY) {
@@ -123,12 +157,6 @@ impl Courier {
             self.warned_at = Some(now);
             self.setbacks.retain(|_, (_, at)| now - *at < SETBACK_LASTS);
         }
-        let failures = self.setbacks.get(&ticket.subject).map_or(1, |(failures, _)| failures.saturating_add(1));
-        self.setbacks.insert(ticket.subject, (failures, now));
-        let (pause, inbox) = (backoff(failures, &mut seeded()), self.inbox.clone());
-        self.runtime.spawn(async move {
-            tokio::time::sleep(pause).await;
-            _ = inbox.send(Message::Retry(ticket));
-        });
+        self.setbacks.insert(ticket.subject, (self.failures(ticket).saturating_add(1), now));
     }
 }

@@ -1,5 +1,5 @@
-//! A port's connections. When it has its fill, a new one displaces the oldest that has shown no key or link, so
-//! connections that are merely held open keep nobody out.
+//! A port's connections. When it has its fill, a new one displaces an old one, so those that are merely held open keep nobody
+//! out. That is taken from the more numerous kind: those that have shown a key or a link, or those that have not.
 
 use crate::lock;
 use crate::metrics::METRICS;
@@ -21,12 +21,29 @@ const HEAD_BYTES_MAX: usize = 16 << 10;
 /// How long a connection may take to send the head of its next request.
 const HEAD_PATIENCE: Duration = Duration::from_secs(75);
 
-/// The open connections, by whether each is trusted and then by age. Dropping a sender closes its connection.
-type Open = Mutex<BTreeMap<(bool, u64), oneshot::Sender<()>>>;
+/// The untrusted connections and the trusted, by age. Dropping a sender closes its connection.
+#[derive(Default)]
+struct Open([BTreeMap<u64, oneshot::Sender<()>>; 2]);
+
+impl Open {
+    fn add(&mut self, number: u64) -> oneshot::Receiver<()> {
+        if self.0.iter().map(BTreeMap::len).sum::<usize>() >= CONNECTIONS_MAX {
+            self.displace();
+        }
+        let (keeper, displaced) = oneshot::channel();
+        self.0[0].insert(number, keeper);
+        displaced
+    }
+
+    fn displace(&mut self) {
+        self.0.iter_mut().max_by_key(|kind| kind.len()).and_then(BTreeMap::pop_first);
+        METRICS.displaced.add(1);
+    }
+}
 
 /// A request's connection. It is among the request's extensions.
 pub struct Connection {
-    open: Arc<Open>,
+    open: Arc<Mutex<Open>>,
     number: u64,
     trusted: Once,
 }
@@ -35,16 +52,15 @@ impl Connection {
     /// Notes that it has shown a shop's key or an order's link.
     pub fn trust(&self) {
         self.trusted.call_once(|| {
-            let mut open = lock(&self.open);
-            let keeper = open.remove(&(false, self.number));
-            open.extend(keeper.map(|keeper| ((true, self.number), keeper)));
+            let [untrusted, trusted] = &mut lock(&self.open).0;
+            trusted.extend(untrusted.remove_entry(&self.number));
         });
     }
 }
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        lock(&self.open).remove(&(self.trusted.is_completed(), self.number));
+        lock(&self.open).0[usize::from(self.trusted.is_completed())].remove(&self.number);
     }
 }
 
@@ -73,25 +89,20 @@ pub fn with_fallbacks(routes: Router) -> Router {
 }
 
 pub async fn serve(listener: TcpListener, routes: Router) {
-    let (open, routes) = (Arc::<Open>::default(), TowerToHyperService::new(routes));
+    let (open, routes) = (Arc::<Mutex<Open>>::default(), TowerToHyperService::new(routes));
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_PATIENCE).max_buf_size(HEAD_BYTES_MAX);
     for number in 0.. {
         let socket = match listener.accept().await {
             Ok((socket, _)) => socket,
             Err(error) => {
-                lock(&open).pop_first();
+                lock(&open).displace();
                 rest_after(&error).await;
                 continue;
             }
         };
         _ = socket.set_nodelay(true);
-        if lock(&open).len() >= CONNECTIONS_MAX {
-            lock(&open).pop_first();
-            METRICS.displaced.add(1);
-        }
-        let (keeper, displaced) = oneshot::channel();
-        lock(&open).insert((false, number), keeper);
+        let displaced = lock(&open).add(number);
         let (connection, routes) =
             (Arc::new(Connection { open: open.clone(), number, trusted: Once::new() }), routes.clone());
         let service = service_fn(move |mut request: hyper::Request<_>| {

@@ -5,13 +5,14 @@ use crate::lock;
 use crate::partition::{Message, Partition, Store};
 use crate::profile::Profile;
 use crate::shop::ShopHandle;
-use crate::webhooks::Webhooks;
+use crate::webhooks;
 use anyhow::{Context, Result, ensure};
 use std::collections::BTreeMap;
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use tallow_disk::OsDisk;
 use tallow_wallet::{Error, Settings, Shop, Turn};
 
@@ -24,8 +25,7 @@ pub struct Merchant {
     path: PathBuf,
     partitions: Mutex<Vec<Partition>>,
     shops: Mutex<BTreeMap<Arc<str>, Arc<ShopHandle>>>,
-    /// Present once it is online.
-    webhooks: OnceLock<Webhooks>,
+    is_online: AtomicBool,
     _lock: OsDisk,
 }
 
@@ -42,8 +42,8 @@ impl Merchant {
         }
         std::fs::set_permissions(path, Permissions::from_mode(0o700))?;
         OsDisk::new(path.join(WALLETS))?;
-        let (partitions, shops, webhooks) = Default::default();
-        let merchant = Self { path: path.into(), partitions, shops, webhooks, _lock: disk };
+        let (partitions, shops, is_online) = Default::default();
+        let merchant = Self { path: path.into(), partitions, shops, is_online, _lock: disk };
         for entry in path.join(WALLETS).read_dir()? {
             let path = entry?.path();
             if let Some(number) = path.file_name().and_then(|name| name.to_str()?.parse().ok())
@@ -59,7 +59,7 @@ impl Merchant {
         let shops = store.shops()?;
         let (_, settings, profile) = shops.first().context("a wallet has no shop")?;
         let partition = Partition::start(number, store, Bank::new(settings.receipt_key, &profile.line)?.into())?;
-        if self.webhooks.get().is_some() {
+        if self.is_online.load(Relaxed) {
             partition.send(Message::GoOnline);
         }
         for (name, settings, profile) in shops {
@@ -74,15 +74,16 @@ impl Merchant {
     }
 
     /// Has the shops carry on with their orders and their webhooks.
-    pub fn go_online(&self) -> Result<()> {
-        _ = self.webhooks.set(Webhooks::new()?);
+    pub fn go_online(&self) {
+        self.is_online.store(true, Relaxed);
         self.partitions().iter().for_each(|partition| partition.send(Message::GoOnline));
         self.shops().iter().for_each(|shop| self.restart_webhook(shop));
-        Ok(())
     }
 
     pub fn restart_webhook(&self, shop: &Arc<ShopHandle>) {
-        self.webhooks.get().inspect(|webhooks| webhooks.restart(shop));
+        if self.is_online.load(Relaxed) {
+            webhooks::restart(shop);
+        }
     }
 
     pub fn shop(&self, name: &str) -> Option<Arc<ShopHandle>> {

@@ -29,7 +29,7 @@ pub enum Message {
     Work(Work),
     Watch(Watcher),
     Answers(Vec<(Ticket, Outcome<Answer>)>),
-    Retry(Ticket),
+    Retry(Vec<Ticket>),
     Errand(Errand),
     /// Until this comes, the partition sends nothing to the bank.
     GoOnline,
@@ -180,7 +180,7 @@ impl Driver {
                 match message {
                     Message::Work(work) => afterwards.push(Message::Watch(work(turn)?)),
                     Message::Answers(answers) => self.courier.deliver(turn, answers)?,
-                    Message::Retry(ticket) => turn.retry(ticket)?,
+                    Message::Retry(tickets) => tickets.into_iter().try_for_each(|ticket| turn.retry(ticket))?,
                     Message::GoOnline => {
                         self.chores = Some(Chores::new(began));
                         // The folder may be a snapshot, which no stamp shows, and its lost self may have been paid.

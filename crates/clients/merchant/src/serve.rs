@@ -60,11 +60,11 @@ pub async fn run(dir: &Path, options: Options) -> Result<()> {
         tokio::spawn(listen::serve(listener, metrics::routes(server.clone())));
     }
     let commands = control::listen()?;
-    server.merchant.go_online()?;
+    server.merchant.go_online();
     writeln!(std::io::stdout(), "{addresses}")?;
+    tokio::spawn(listen::serve(private, api::routes(server.clone())));
+    tokio::spawn(listen::serve(public, public::routes(server.clone())));
     tokio::select! {
-        () = listen::serve(private, api::routes(server.clone())) => {}
-        () = listen::serve(public, public::routes(server.clone())) => {}
         () = control::serve(commands, &server.merchant) => {}
         () = signals.next() => {}
     }

@@ -12,7 +12,7 @@ use anyhow::{Result, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use hmac::Mac;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 use tallow_wallet::{Error, Shop, unix_now};
 
@@ -24,8 +24,12 @@ const PAUSE_MIN: Duration = Duration::from_millis(250);
 const PAUSE_MAX: Duration = Duration::from_secs(60);
 const FEED_WAIT: Duration = Duration::from_secs(600);
 
-#[derive(Clone)]
-pub struct Webhooks(reqwest::Client);
+/// It is made at the first webhook, so that a server without any needs no certificates. A redirect would take a webhook
+/// where the shop's configuration does not say.
+static CLIENT: LazyLock<reqwest::Result<reqwest::Client>> = LazyLock::new(|| {
+    let client = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).timeout(ATTEMPT_LIMIT);
+    client.user_agent(concat!("tallow/", env!("CARGO_PKG_VERSION"))).build()
+});
 
 /// Has a new webhook begin with the next event.
 pub fn skip_the_past(shop: &mut Shop) -> Result<(), Error> {
@@ -33,55 +37,49 @@ pub fn skip_the_past(shop: &mut Shop) -> Result<(), Error> {
     shop.set_remark(DELIVERED, &last)
 }
 
-impl Webhooks {
-    pub fn new() -> Result<Self> {
-        // A redirect would take it where the shop's configuration does not say.
-        let client = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).timeout(ATTEMPT_LIMIT);
-        Ok(Self(client.user_agent(concat!("tallow/", env!("CARGO_PKG_VERSION"))).build()?))
-    }
+/// Delivers to the shop's present webhook, if it has one, and to no earlier one.
+pub fn restart(shop: &Arc<ShopHandle>) {
+    let (webhook, mut deliverer) = (lock(&shop.profile).webhook.clone(), lock(&shop.deliverer));
+    deliverer.take().inspect(|task| task.abort());
+    *deliverer = webhook.map(|webhook| tokio::spawn(deliver(shop.clone(), webhook)).abort_handle());
+}
 
-    /// Delivers to the shop's present webhook, if it has one, and to no earlier one.
-    pub fn restart(&self, shop: &Arc<ShopHandle>) {
-        let (webhook, mut deliverer) = (lock(&shop.profile).webhook.clone(), lock(&shop.deliverer));
-        deliverer.take().inspect(|task| task.abort());
-        *deliverer = webhook.map(|webhook| tokio::spawn(self.clone().deliver(shop.clone(), webhook)).abort_handle());
-    }
-
-    /// It ends only when the server stops.
-    async fn deliver(self, shop: Arc<ShopHandle>, webhook: Webhook) -> Reply<()> {
-        let mut after = shop.read(|shop| Ok(Place(shop.remark(DELIVERED)?.flatten()))).await?;
-        loop {
-            let (page, mut pause) = (feed::page(&shop, after, EVENTS_MAX, FEED_WAIT).await?, PAUSE_MIN);
-            after = page.cursor;
-            if page.events.is_empty() {
-                continue;
-            }
-            while let Err(error) = self.post(&webhook, &page).await {
-                METRICS.webhooks_failed.add(1);
-                tracing::warn!(
-                    shop = &*shop.name,
-                    error = format!("{error:#}"),
-                    "a webhook failed, and will be sent again"
-                );
-                tokio::time::sleep(pause).await;
-                pause = PAUSE_MAX.min(pause * 2);
-            }
-            METRICS.webhooks_delivered.add(1);
-            shop.write(move |shop| shop.set_remark(DELIVERED, &after.0)).await?;
+/// It ends only when the server stops.
+async fn deliver(shop: Arc<ShopHandle>, webhook: Webhook) -> Reply<()> {
+    let mut after = shop.read(|shop| Ok(Place(shop.remark(DELIVERED)?.flatten()))).await?;
+    loop {
+        let (page, mut pause) = (feed::page(&shop, after, EVENTS_MAX, FEED_WAIT).await?, PAUSE_MIN);
+        after = page.cursor;
+        if page.events.is_empty() {
+            continue;
         }
+        while let Err(error) = post(&webhook, &page).await {
+            METRICS.webhooks_failed.add(1);
+            tracing::warn!(
+                shop = &*shop.name,
+                error = format!("{error:#}"),
+                "a webhook failed, and will be sent again"
+            );
+            tokio::time::sleep(pause).await;
+            pause = PAUSE_MAX.min(pause * 2);
+        }
+        METRICS.webhooks_delivered.add(1);
+        shop.write(move |shop| shop.set_remark(DELIVERED, &after.0)).await?;
     }
+}
 
-    async fn post(&self, webhook: &Webhook, page: &Page) -> Result<()> {
-        let (id, time, body) = (format!("msg_{}", page.cursor), unix_now(), serde_json::to_string(page)?);
-        let signature = hmac(&webhook.secret.0).chain_update(format!("{id}.{time}.{body}")).finalize().into_bytes();
-        let request = (self.0.post(webhook.url.clone()))
-            .header("content-type", "application/json")
-            .header("webhook-id", id)
-            .header("webhook-timestamp", time)
-            .header("webhook-signature", format!("v1,{}", BASE64_STANDARD.encode(signature)));
-        // The URL may hold a secret of the receiver's.
-        let status = request.body(body).send().await.map_err(reqwest::Error::without_url)?.status();
-        ensure!(status.is_success(), "its receiver answered {status}");
-        Ok(())
-    }
+async fn post(webhook: &Webhook, page: &Page) -> Result<()> {
+    let (id, time, body) = (format!("msg_{}", page.cursor), unix_now(), serde_json::to_string(page)?);
+    let signature = hmac(&webhook.secret.0).chain_update(format!("{id}.{time}.{body}")).finalize().into_bytes();
+    let client = CLIENT.as_ref()?;
+    let request = client
+        .post(webhook.url.clone())
+        .header("content-type", "application/json")
+        .header("webhook-id", id)
+        .header("webhook-timestamp", time)
+        .header("webhook-signature", format!("v1,{}", BASE64_STANDARD.encode(signature)));
+    // The URL may hold a secret of the receiver's.
+    let status = request.body(body).send().await.map_err(reqwest::Error::without_url)?.status();
+    ensure!(status.is_success(), "its receiver answered {status}");
+    Ok(())
 }

@@ -99,3 +99,19 @@ fn payments_pass_forgeries_junk_and_held_connections() {
     assert_eq!(till.balance(), 21 * 31);
     assert!(!till.metrics().contains("connections_displaced_total 0\n"));
 }
+
+#[test]
+fn connections_that_have_shown_a_link_leave_room_for_payers_who_have_yet_to_speak() {
+    tallow_runtime::process::raise_file_limit();
+    let (_market, till) = Market::with_shop(&[]);
+    let request = format!("HEAD {} HTTP/1.1\r\n\r\n", link(&till.order("1", 5)));
+    let show_link = |mut socket: TcpStream| {
+        socket.write_all(request.as_bytes()).unwrap();
+        socket.read_exact(&mut [0]).expect("it is still open");
+        socket
+    };
+    let _held: Vec<_> = (0..4200).map(|_| show_link(connect(&till))).collect();
+    let payers: Vec<_> = (0..100).map(|_| connect(&till)).collect();
+    show_link(connect(&till));
+    payers.into_iter().for_each(|socket| _ = show_link(socket));
+}

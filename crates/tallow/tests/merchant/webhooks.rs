@@ -18,7 +18,7 @@ impl Receiver {
     fn new() -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
-        Self { url: format!("http://{}/hook", listener.local_addr().unwrap()), listener }
+        Self { url: format!("http://{}/hook/{}", listener.local_addr().unwrap(), "aZ3-xQ9_".repeat(20)), listener }
     }
 
     /// Checks the next delivery, answers it with this status and any headers, and returns the orders of its events.

@@ -37,10 +37,15 @@ impl Lane {
         place.await.ok_or_else(self.refusal).inspect_err(|_| METRICS.shed.add(1))
     }
 
-    /// Does blocking work, which keeps its place even if the client goes away.
-    pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> Reply<T> + Send + 'static) -> Reply<T> {
+    /// Does blocking work, which keeps its place even if the client goes away, and for `rest` afterwards.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        rest: Duration,
+        work: impl FnOnce() -> Reply<T> + Send + 'static,
+    ) -> Reply<T> {
         let place = self.enter().await?;
-        let done = tokio::task::spawn_blocking(move || (work(), place).0).await;
+        let leave = async move { (tokio::time::sleep(rest).await, drop(place)) };
+        let done = tokio::task::spawn_blocking(move || (work(), tokio::spawn(leave)).0).await;
         done.unwrap_or_else(|_| Err(Problem::stopping()))
     }
 }
@@ -83,6 +88,11 @@ impl Pass {
     }
 }
 
+/// How long a place stays empty after a stranger has had it for so many coins. That is longer than they take to check.
+pub fn rest_after(coins: usize) -> Duration {
+    Duration::from_millis(20 + 5 * coins as u64)
+}
+
 fn too_many_tokens() -> Problem {
     Code::TooManyTokens.because("other tokens for this order are ahead of this one, so send the same request again")
 }
@@ -111,10 +121,10 @@ impl Admission {
         Ok(Some(Pass { _places: [own_place, lane.enter().await?], order }))
     }
 
-    /// Keeps the pass of a refused token for longer than its coins took to check, which is what makes its lane slow.
+    /// Keeps the pass of a refused token for a while, which is what makes its lane slow.
     pub async fn punish(&self, id: Id, coins: usize, pass: Pass) {
         lock(&self.orders).suspect(id);
-        tokio::time::sleep(Duration::from_millis(20 + 5 * coins as u64)).await;
+        tokio::time::sleep(rest_after(coins)).await;
         drop(pass);
     }
 }

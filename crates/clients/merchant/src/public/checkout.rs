@@ -14,6 +14,7 @@ use axum::http::request::Parts;
 use axum::response::{Html, IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use std::time::Duration;
 use tallow_cashu::amount::show;
 use tallow_cashu::request::PaymentPayload;
 use tallow_cashu::token::{Token, TokenError};
@@ -85,7 +86,7 @@ pub async fn qr(State(public): State<Arc<Public>>, Linked(order, _): Linked) -> 
         pages::qr(&request.to_compact().unwrap_or_else(|| request.to_string()))
             .ok_or_else(|| Code::TooLarge.because("it fits no QR code"))
     };
-    Ok(([(CONTENT_TYPE, "image/svg+xml")], public.admission.pictures.run(draw).await?))
+    Ok(([(CONTENT_TYPE, "image/svg+xml")], public.admission.pictures.run(Duration::ZERO, draw).await?))
 }
 
 /// A wallet's payload, or whatever a person has pasted with a token in it.

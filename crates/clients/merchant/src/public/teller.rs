@@ -4,6 +4,7 @@
 //! customer's own coins. A top-up's quote and outputs are derived from a ticket that the customer keeps, and a payout's
 //! quote from its token. So each call repeats the last one exactly, and the bank gives the same answer.
 
+use super::admission::rest_after;
 use super::{Public, pages};
 use crate::bank::{heard, not_known_yet};
 use crate::extract::{Input, Path};
@@ -107,7 +108,7 @@ pub async fn top_up(
         _ => return Err(Code::InvalidRequest.because("give either `amount` or `refund`")),
     };
     let price = show(quote.amount, &teller.unit);
-    let progress = public.admission.teller.run(move || teller.top_up(order.ticket, quote)).await?;
+    let progress = public.admission.teller.run(rest_after(0), move || teller.top_up(order.ticket, quote)).await?;
     Ok(Json(TopUpView { price, progress }))
 }
 
@@ -120,7 +121,9 @@ pub async fn payout(
     if !MeltQuote::is_destination(&order.destination) {
         return Err(Error::Destination.into());
     }
-    public.admission.teller.run(move || teller.pay_out(Arc::unwrap_or_clone(token), order.destination)).await.map(Json)
+    let rest = rest_after(token.coins.len());
+    let pay_out = move || teller.pay_out(Arc::unwrap_or_clone(token), order.destination);
+    public.admission.teller.run(rest, pay_out).await.map(Json)
 }
 
 fn derive(secret: &[u8], purpose: &str) -> [u8; 32] {
