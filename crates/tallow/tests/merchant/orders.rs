@@ -14,7 +14,7 @@ pub fn summary(till: &Till) -> Vec<String> {
 }
 
 /// A shop whose swaps get no answer while the flag is set.
-fn shop_with_outage(market: &Market) -> (Till, Arc<AtomicBool>) {
+pub fn shop_with_outage(market: &Market) -> (Till, Arc<AtomicBool>) {
     let is_away = Arc::new(AtomicBool::new(true));
     let flag = is_away.clone();
     let url = proxy_with(market.url(), move |path| {

@@ -1,7 +1,8 @@
 //! The public port, and its limits.
 
 use crate::calls::with;
-use crate::rig::{Market, Till, agent, link, until};
+use crate::orders::shop_with_outage;
+use crate::rig::{Market, Till, agent, in_parallel, link, until};
 use serde_json::{Value, json};
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -114,4 +115,15 @@ fn connections_that_have_shown_a_link_leave_room_for_payers_who_have_yet_to_spea
     let payers: Vec<_> = (0..100).map(|_| connect(&till)).collect();
     show_link(connect(&till));
     payers.into_iter().for_each(|socket| _ = show_link(socket));
+}
+
+#[test]
+fn second_tries_do_not_wait_for_each_others_outcomes() {
+    let market = Market::start(&[]);
+    let (till, _is_away) = shop_with_outage(&market);
+    in_parallel(12, 12, |_, number| {
+        let order = till.order(&number.to_string(), 5);
+        till.refused("POST", link(&order), with(&market.issue(4)), "wrong_amount");
+        assert_eq!(till.call("POST", link(&order), with(&market.issue(5))).status, 202);
+    });
 }

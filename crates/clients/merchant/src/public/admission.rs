@@ -44,8 +44,7 @@ impl Lane {
         work: impl FnOnce() -> Reply<T> + Send + 'static,
     ) -> Reply<T> {
         let place = self.enter().await?;
-        let leave = async move { (tokio::time::sleep(rest).await, drop(place)) };
-        let done = tokio::task::spawn_blocking(move || (work(), tokio::spawn(leave)).0).await;
+        let done = tokio::task::spawn_blocking(move || (work(), leave_after(rest, place)).0).await;
         done.unwrap_or_else(|_| Err(Problem::stopping()))
     }
 }
@@ -56,8 +55,8 @@ pub struct Admission {
     /// For QR codes, which take milliseconds each.
     pub pictures: Lane,
     pub teller: Lane,
-    first_tokens: Lane,
-    further_tokens: Lane,
+    tokens: Lane,
+    suspects: Lane,
     orders: Mutex<Orders>,
 }
 
@@ -93,6 +92,13 @@ pub fn rest_after(coins: usize) -> Duration {
     Duration::from_millis(20 + 5 * coins as u64)
 }
 
+fn leave_after(time: Duration, place: OwnedSemaphorePermit) {
+    tokio::spawn(async move {
+        tokio::time::sleep(time).await;
+        drop(place);
+    });
+}
+
 fn too_many_tokens() -> Problem {
     Code::TooManyTokens.because("other tokens for this order are ahead of this one, so send the same request again")
 }
@@ -103,8 +109,8 @@ impl Admission {
             reads: Lane::new(32, 2048, Problem::busy),
             pictures: Lane::new(1, 256, Problem::busy),
             teller: Lane::new(4, 256, Problem::busy),
-            first_tokens: Lane::new(1024, 1024, Problem::busy),
-            further_tokens: Lane::new(4, 256, Problem::busy),
+            tokens: Lane::new(1024, 1024, Problem::busy),
+            suspects: Lane::new(4, 256, Problem::busy),
             orders: Mutex::default(),
         }
     }
@@ -117,15 +123,15 @@ impl Admission {
             place => place?,
         };
         let is_suspect = lock(&self.orders).suspects.iter().any(|set| set.contains(&id));
-        let lane = if is_suspect { &self.further_tokens } else { &self.first_tokens };
-        Ok(Some(Pass { _places: [own_place, lane.enter().await?], order }))
+        if is_suspect {
+            // It leaves by the clock and not with its outcome, or a slow bank would make this lane slower still.
+            leave_after(rest_after(token.coins.len()), self.suspects.enter().await?);
+        }
+        Ok(Some(Pass { _places: [own_place, self.tokens.enter().await?], order }))
     }
 
-    /// Keeps the pass of a refused token for a while, which is what makes its lane slow.
-    pub async fn punish(&self, id: Id, coins: usize, pass: Pass) {
+    pub fn note_refusal(&self, id: Id) {
         lock(&self.orders).suspect(id);
-        tokio::time::sleep(rest_after(coins)).await;
-        drop(pass);
     }
 }
 

@@ -120,7 +120,7 @@ pub async fn pay(State(public): State<Arc<Public>>, Linked(order, id): Linked, b
             pass.note_pending(&token);
         };
         if outcome.is_err_and(|is_refused| is_refused) {
-            public.admission.punish(id, token.coins.len(), pass).await;
+            public.admission.note_refusal(id);
         }
     });
     result.await.unwrap_or_else(|_| Err(Problem::stopping()))
