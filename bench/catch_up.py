@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Stops a store for longer than the log is kept, or erases it, and times its return under load.
 
-The other zones' stores are behind a relay with the given rate and round trip. Most records are made up by the `full_store`
-example of `tallow-runs`, so the books are wrong; the audit at the end checks that the replicas are the same.
+The other zones' stores are behind a relay with the given rate and round trip. Most records are made up by the
+`full_store` example of `tallow-runs`, so the books are wrong; the audit at the end checks that the replicas agree.
 """
 
 import argparse

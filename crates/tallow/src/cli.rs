@@ -86,6 +86,11 @@ enum Command {
     Audit {
         #[command(flatten)]
         bank: Folder,
+        // It finds a change to a store's files up to a day sooner. It is off since 4 TB take hours, so turn it on after a
+        // break-in or a failed audit. See journal/audit-summaries.md.
+        /// Have even large stores read every record, in place of adding up their summaries
+        #[arg(long)]
+        recount: bool,
         /// Print JSON
         #[arg(long)]
         json: bool,
@@ -177,7 +182,7 @@ impl Cli {
             Command::Status(options) => return status::run(options),
             Command::Trace(options) => operate::trace::run(options)?,
             Command::Targets(bank) => setup::targets(&bank.open()?)?,
-            Command::Audit { bank, json } => return operate::audit(bank.open()?, json),
+            Command::Audit { bank, recount, json } => return operate::audit(bank.open()?, recount, json),
             Command::Apply(options) => apply::run(options)?,
             Command::Bundles(bank) => vault::bundles(bank.open()?)?,
             Command::ImportSeeds { bank, sources } => vault::import_seeds(&bank.open()?, &sources)?,

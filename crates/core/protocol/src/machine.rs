@@ -76,7 +76,7 @@ pub enum Pool {
     Background,
     /// Calls to an object store. One that hangs must hold no thread that the node's own disk needs.
     Remote,
-    /// Copies between nodes, at low priority. They wait for disks side by side, and must not queue behind long work.
+    /// Copies and scrubs, at low priority. They wait for disks side by side, and must not queue behind long work.
     Transfer,
 }
 

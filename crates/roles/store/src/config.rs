@@ -23,10 +23,14 @@ pub struct Config {
     pub engine: tallow_runs::Config,
     /// How long progress may go unsaved. It bounds the replay after a crash, and the log that must be kept for it.
     pub checkpoint_interval: Duration,
-    /// The pause between two steps of re-reading the files to check their checksums.
+    /// The longest pause between two steps of re-reading the files to check their checksums.
     pub scrub_interval: Duration,
+    /// A large store pauses less, so that full steps would read all its files in this time. It leaves room for short ones.
+    pub scrub_round: Duration,
     /// Replicas compare digests whenever log time passes a multiple of this many seconds. All must use the same.
     pub compare_seconds: u64,
+    /// An audit has it recount up to so many records and tombstones, which takes under a minute. Past that, summaries will do.
+    pub recount_rows_max: u64,
     /// How many threads it has for computing. At least one.
     pub threads: usize,
     /// About how many look-ups go to one of those at a time. It also scales how many one turn takes on.
@@ -62,7 +66,9 @@ impl Config {
             engine: tallow_runs::Config::default(),
             checkpoint_interval: Duration::from_secs(10),
             scrub_interval: Duration::from_secs(1),
+            scrub_round: Duration::from_hours(16),
             compare_seconds: 24 * 60 * 60,
+            recount_rows_max: 250_000_000,
             threads: 1,
             piece_lookups: 256,
             cold_jobs: 32,
@@ -85,6 +91,12 @@ impl Config {
         let rest = (bytes / 8 + (16 << 20)).min(96 << 20);
         self.engine.memory_bytes = bytes.saturating_sub(rest);
         self.fetch_bytes_max = FETCH_BYTES_MAX.min((bytes / 256) as usize);
+    }
+
+    /// The pause between two steps of the scrub, for a store of this size.
+    pub(crate) fn scrub_pause(&self, disk_bytes: u64) -> Duration {
+        let steps = disk_bytes.div_ceil(self.engine.scrub_bytes).max(1);
+        self.scrub_interval.min(self.scrub_round.div_f64(steps as f64))
     }
 
     /// Sizes and times so small that a few hundred records and a few seconds reach every path.

@@ -29,6 +29,7 @@ mod replica;
 mod replies;
 mod seen;
 mod store;
+mod summaries;
 
 pub use backup::Backup;
 pub use config::Config;

@@ -2,6 +2,7 @@
 
 use crate::Config;
 use crate::replica::Trail;
+use crate::summaries::Summaries;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_protocol::message::feed::Progress;
 use tallow_protocol::old::{v1, v4};
@@ -55,6 +56,7 @@ pub(crate) struct Note {
     /// Slots that would be `held` but for the records of some entries, which it has skipped.
     pub(crate) missed: Vec<(Positions, SlotSet)>,
     pub(crate) trail: Trail,
+    pub(crate) summaries: Summaries,
 }
 
 /// Notes of format versions 2 and 3. Each version up to 4 added fields at the end.
@@ -105,6 +107,7 @@ impl Note {
             has_outgrown_seal: false,
             missed: Vec::new(),
             trail: Trail::default(),
+            summaries: Summaries::default(),
         }
     }
 

@@ -114,6 +114,7 @@ impl Store {
         let alarms = [
             alarm(self.replica.damaged(), "failed a checksum and are not repaired yet"),
             alarm(self.recounts.differing(), "differed between replicas when last compared"),
+            alarm(&self.recounts.unexpected, "differed from their summary when last recounted"),
             self.seen.is_hung.then(|| "its disk does not answer, so it saves neither records nor marks".into()),
             self.exporter.alarm(),
             self.strayed_at.map(|at| {
@@ -202,7 +203,7 @@ impl Store {
             Message::StoreQuery(query) => cx.reply(from, StoreStatus { id: query.id, ..self.status() }),
             Message::Inspect(inspect) => cx.reply(from, self.inspect(inspect)),
             Message::StoreStatus(status) => self.peers.handle(from.node, status, cx.now),
-            Message::Recount(recount) => self.recounts.handle_query(from, recount, &self.replica, cx),
+            Message::Recount(recount) => self.recounts.handle_query(from, recount, &self.config, &self.replica, cx),
             Message::RecountReply(reply) => self.recounts.handle_reply(from.node, reply, cx.now),
             _ => {}
         }
@@ -306,9 +307,9 @@ impl Store {
                 self.directory.learn(self.replica.view(), cx);
                 self.keep_copies_within(&self.replica.followed().clone(), cx);
                 if *command == Command::Audit {
-                    self.recounts.mark_audit(&self.replica, cx.now);
+                    self.recounts.mark_audit(&mut self.replica, cx.now);
                 } else if period(&self.replica) != period_before {
-                    self.recounts.mark_comparison(&self.replica);
+                    self.recounts.mark_comparison(&mut self.replica);
                 }
             }
             Item::Recovery(_) => self.drop_copies(cx),
@@ -430,7 +431,8 @@ impl Store {
             self.unswept.take_if(|_| rebuilt).into_iter().for_each(|disk| cx.spawn(Work::DiscardAside(disk).into()));
         }
         if cx.now >= self.scrub_at {
-            self.scrub_at = cx.now + self.config.scrub_interval;
+            // Turns come late, and that must not add up.
+            self.scrub_at = cx.now.max(self.scrub_at + self.config.scrub_pause(self.replica.engine.usage().disk()));
             self.replica.engine.scrub();
         }
         while let Some(task) = self.replica.engine.next_task() {
@@ -480,7 +482,7 @@ impl Machine for Store {
             self.serve(Peer::dialled(self.config.id), &fetch, cx);
         }
         self.server.flush(cx.now);
-        for (slots, finding) in self.recounts.flush(self.config.chunk_bytes, cx) {
+        for (slots, finding) in self.recounts.flush(self.config.chunk_bytes, &mut self.replica, cx) {
             self.distrust(slots, finding, cx);
         }
         self.exporter.flush(&self.config, &self.replica, cx);

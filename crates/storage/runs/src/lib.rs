@@ -45,7 +45,7 @@ mod scan;
 mod slots;
 
 pub use config::Config;
-pub use copy::{Chunk, Cursor, Import, Snapshot, Tally, Tombstone};
+pub use copy::{Chunk, Cursor, Import, Scratch, Snapshot, Tally, Tombstone};
 pub use engine::{ColdAnswer, ColdRead, Done, Engine, Findings, Origin, Probe, Room, Search, Task, Usage};
 pub use error::{Damage, Error};
 pub use folder::{discard_aside, set_aside};

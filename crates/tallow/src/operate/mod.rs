@@ -184,8 +184,8 @@ pub fn load(args: &tallow_load::Args) -> Result<()> {
     Ok(())
 }
 
-pub fn audit(folder: BankFolder, json: bool) -> Result<ExitCode> {
-    let report = Operator::open(folder)?.run(Audit::new())?;
+pub fn audit(folder: BankFolder, recounts: bool, json: bool) -> Result<ExitCode> {
+    let report = Operator::open(folder)?.run(if recounts { Audit::recounting() } else { Audit::new() })?;
     print(if json { serde_json::to_string_pretty(&report)? } else { report.to_string() })?;
     Ok(if report.verdict == Verdict::Pass { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -296,6 +296,7 @@ impl Operator {
             (Ok(output), Task::Audit { last }) => {
                 let report: Box<AuditReport> = output.downcast().expect("an audit gives a report");
                 world.coverage.hit(&format!("operator: audit {:?}", report.verdict));
+                report.oldest_check_seconds.iter().for_each(|_| world.coverage.hit("operator: audit of summaries"));
                 match report.verdict {
                     // It may have counted one position in two histories, which do differ. The next must not fail.
                     Verdict::Fail if world.observer.tree.branches.len() > self.branches_before => return,
@@ -342,7 +343,7 @@ impl Task {
             Self::TreasuryKey(index) => {
                 world.administer(Change::TreasuryKeys(vec![Hex(world.setup.treasury_key(index).public())]))
             }
-            Self::Audit { .. } => world.administer(Audit::new()),
+            Self::Audit { last } => world.administer(if last { Audit::recounting() } else { Audit::new() }),
         }
     }
 }

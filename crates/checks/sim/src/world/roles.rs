@@ -102,6 +102,7 @@ impl World {
         config.piece_lookups = self.random.pick(&[2, 16, 256]);
         config.chunk_bytes = self.random.pick(&[256, 1 << 10, 64 << 10]);
         config.fetch_bytes_max = 2 * config.chunk_bytes;
+        config.recount_rows_max = 50;
         config
     }
 }

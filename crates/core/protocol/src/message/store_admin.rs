@@ -1,6 +1,6 @@
 //! Questions about a store as a whole, which operators and other nodes ask. All are safe to send again.
 
-use crate::{ChainHash, EpochNumber, Generation, Position, SlotSet, Slots, Totals};
+use crate::{ChainHash, EpochNumber, Generation, Position, SlotSet, Slots, Timestamp, Totals};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 
@@ -44,6 +44,8 @@ pub struct Recount {
     pub position: Position,
     /// The hash of the entry there, if the asker has it. Stores on two sides of a fork must not outvote each other.
     pub hash: Option<ChainHash>,
+    /// Whether a store that would take over a minute may give its [summaries](RangeCount::checked_at).
+    pub takes_summaries: bool,
 }
 
 /// The answer to a [`Recount`].
@@ -82,8 +84,22 @@ pub struct RangeCount {
     pub totals: BTreeMap<EpochNumber, Totals>,
     /// How many records there are.
     pub records: u64,
-    /// How many tombstones there are.
-    pub tombstones: u64,
-    /// The sum of a hash of each record and tombstone, so that it does not depend on how files are laid out.
+    /// The sum of a hash of each, so that it does not depend on how files are laid out.
     pub digest: u128,
+    /// How many tombstones there are, or were at the last recount.
+    pub tombstones: u64,
+    /// Their digest, unless there have been more since that.
+    pub tombstone_digest: Option<u128>,
+    /// If it is a summary, the log time of its recount. The records that the log has brought since are added to that.
+    pub checked_at: Option<Timestamp>,
+}
+
+impl RangeCount {
+    /// Whether the two are the same in all that both know.
+    pub fn agrees_with(&self, other: &Self) -> bool {
+        let tombstones = self.tombstone_digest.zip(other.tombstone_digest);
+        (self.slots, &self.totals, self.records, self.digest)
+            == (other.slots, &other.totals, other.records, other.digest)
+            && tombstones.is_none_or(|(ours, theirs)| (ours, self.tombstones) == (theirs, other.tombstones))
+    }
 }

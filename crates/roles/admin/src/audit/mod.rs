@@ -23,7 +23,8 @@ const RAISE_WAIT: Duration = Duration::from_secs(30);
 /// How many positions to try when nodes restart or rebuild in the meantime.
 const ATTEMPTS_MAX: u32 = 3;
 
-/// Commits an audit entry, then compares the sequencers' books with every replica's recount as of that entry.
+/// Commits an audit entry, then compares the sequencers' books with every replica's count as of that entry.
+/// A large store gives its summaries, unless the audit is [recounting](Self::recounting).
 ///
 /// The first that can count every range after a recovery has pooled records also raises the books to them.
 #[derive(Debug, Default)]
@@ -37,6 +38,7 @@ pub struct Audit {
     raising: Option<AuditReport>,
     /// Whether one replica of each range is enough, since it is run only for the raise.
     is_for_raise: bool,
+    recounts: bool,
 }
 
 /// Raises the books to the records that a recovery has pooled, if a recount is done in time. It yields the bank's deficit,
@@ -75,7 +77,8 @@ impl Attempt {
     }
 
     /// Asks for what is missing. Returns `None` if nothing is.
-    fn collect(&self, bank: &Survey, ledger: &Ledger, cx: &mut Context<NoJob>) -> Option<Progress> {
+    fn collect(&self, bank: &Survey, ledger: &Ledger, recounts: bool, cx: &mut Context<NoJob>) -> Option<Progress> {
+        let takes_summaries = !recounts && !ledger.awaits_recount();
         let (mut done, mut total, mut waiting) = (0, 0, Vec::new());
         for store in Self::replicas(ledger) {
             match self.recounts.get(&store) {
@@ -92,7 +95,10 @@ impl Attempt {
                 Some(RecountState::Behind(at)) => waiting.push(format!("{} (behind, at {at})", bank.name(store))),
                 None => waiting.push(format!("{} (no answer yet)", bank.name(store))),
             }
-            cx.send(store, Recount { generation: self.generation, position: self.position, hash: None });
+            cx.send(
+                store,
+                Recount { generation: self.generation, position: self.position, hash: None, takes_summaries },
+            );
         }
         (!waiting.is_empty()).then(|| Progress { text: format!("recounting on {}", waiting.join(", ")), done, total })
     }
@@ -102,6 +108,11 @@ impl Audit {
     /// An audit of the bank as it is now.
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// One for which every store reads all its records, however long that takes.
+    pub fn recounting() -> Self {
+        Self { recounts: true, ..Self::default() }
     }
 
     fn conclude(&mut self, report: AuditReport, bank: &mut Survey, cx: &mut Context<NoJob>) -> Step<AuditReport> {
@@ -179,7 +190,7 @@ impl Procedure for Audit {
         }
         let progress = match attempt.books.values().next() {
             Some(ledger) if self.is_for_raise && attempt.has_count_of_each_range(ledger) => None,
-            Some(ledger) => attempt.collect(bank, ledger, cx),
+            Some(ledger) => attempt.collect(bank, ledger, self.recounts, cx),
             None if cx.now < attempt.began + BOOKS_WAIT => return Ok(Step::waiting("fetching the books")),
             None => None,
         };

@@ -7,14 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use tallow_protocol::message::store_admin::{RangeCount, RecountState};
 use tallow_protocol::{Command, NUMBERED, Raise};
-use tallow_protocol::{EpochNumber, EpochState, Ledger, Position, Range, Totals};
+use tallow_protocol::{EpochNumber, EpochState, Ledger, Position, Range, Timestamp, Totals};
 use tallow_protocol::{is_keyless, is_money};
 
 /// What an audit shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
-    /// Every replica of every range was recounted, and all agree with each other and with the books.
+    /// Every replica of every range was counted, and all agree with each other and with the books.
     Pass,
     /// Something disagrees.
     Fail,
@@ -37,6 +37,8 @@ pub struct AuditReport {
     pub records: u64,
     /// How many tombstones one replica of each range holds.
     pub tombstones: u64,
+    /// If some stores gave summaries, how long before the audit the oldest was checked against its files.
+    pub oldest_check_seconds: Option<u64>,
     /// What disagrees.
     pub failures: Vec<String>,
     /// What could not be checked.
@@ -69,6 +71,7 @@ impl AuditReport {
             epochs,
             records: 0,
             tombstones: 0,
+            oldest_check_seconds: None,
             failures,
             doubts,
             raise: None,
@@ -86,7 +89,7 @@ impl AuditReport {
 
         let mut recounted = Some(BTreeMap::<EpochNumber, Totals>::new());
         for range in &ledger.view.placement.ranges {
-            match (report.compare_replicas(range, attempt, bank), &mut recounted) {
+            match (report.compare_replicas(range, ledger.view.time, attempt, bank), &mut recounted) {
                 (Some(count), Some(sums)) => {
                     count.totals.iter().for_each(|(epoch, totals)| *sums.entry(*epoch).or_default() += *totals);
                 }
@@ -109,7 +112,13 @@ impl AuditReport {
     }
 
     /// Returns the count on which most replicas agree.
-    fn compare_replicas<'a>(&mut self, range: &Range, attempt: &'a Attempt, bank: &Survey) -> Option<&'a RangeCount> {
+    fn compare_replicas<'a>(
+        &mut self,
+        range: &Range,
+        time: Timestamp,
+        attempt: &'a Attempt,
+        bank: &Survey,
+    ) -> Option<&'a RangeCount> {
         let mut counts = Vec::new();
         for &store in &range.replicas {
             let name = bank.name(store);
@@ -129,11 +138,14 @@ impl AuditReport {
                 self.doubts.push(doubt);
             }
         }
-        let support = |count: &&RangeCount| counts.iter().filter(|(_, other)| other == count).count();
+        let ages = counts.iter().map(|(_, count)| count.checked_at.map(|at| time.saturating_sub(at)));
+        self.oldest_check_seconds = ages.fold(self.oldest_check_seconds, Option::max);
+        let support = |count: &&RangeCount| counts.iter().filter(|(_, other)| other.agrees_with(count)).count();
         let agreed = counts.iter().map(|(_, count)| *count).max_by_key(support)?;
-        if support(&agreed) < counts.len() {
+        if counts.iter().any(|(_, count)| support(count) < counts.len()) {
             let describe = |(name, count): &(String, &RangeCount)| {
-                let RangeCount { records, tombstones, digest, .. } = count;
+                let RangeCount { records, tombstones, digest, tombstone_digest, .. } = count;
+                let digest = digest.wrapping_add(tombstone_digest.unwrap_or(0));
                 format!("{name} has {records} records and {tombstones} tombstones with digest {digest:032x}")
             };
             let replicas = counts.iter().map(describe).collect::<Vec<_>>().join("; ");
@@ -229,6 +241,14 @@ impl fmt::Display for AuditReport {
         }
         if self.raise.as_ref().is_some_and(|raise| !raise.by.is_empty()) {
             writeln!(f, "The books have been raised to the records that a recovery pooled.")?;
+        }
+        if let Some(seconds) = self.oldest_check_seconds {
+            let (hours, minutes) = (seconds / 3600, seconds / 60 % 60);
+            writeln!(
+                f,
+                "Large stores gave summaries. The oldest was checked against its files {hours}h {minutes}m ago."
+            )?;
+            writeln!(f, "To have every record read now, run `tallow audit --recount`.")?;
         }
         self.failures.iter().try_for_each(|failure| writeln!(f, "wrong: {failure}"))?;
         self.doubts.iter().try_for_each(|doubt| writeln!(f, "unchecked: {doubt}"))?;

@@ -79,7 +79,7 @@ impl Reread {
             }
             self.furthest = self.furthest.max(taken.position);
             if let Item::Claims(records, _) = item {
-                replica.engine.insert_all(&records, taken.position);
+                replica.engine.insert_all(&records, taken.position, |_| {});
             }
         }
         if pass.tap.is_done() {

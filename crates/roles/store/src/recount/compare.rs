@@ -90,6 +90,8 @@ mod tests {
             totals: BTreeMap::new(),
             records: *records,
             tombstones: 0,
+            tombstone_digest: Some(0),
+            checked_at: None,
             digest: (*records).into(),
         };
         let judge = |own, others: &[u64]| {

@@ -17,6 +17,8 @@ const CHUNKS_PER_JOB: usize = 16;
 
 struct Part {
     slots: Slots,
+    /// What its summary said, if it had one.
+    expected: Option<RangeCount>,
     tally: Tally,
     stage: Stage,
 }
@@ -44,21 +46,29 @@ pub(super) struct Count {
 }
 
 impl Count {
-    pub(super) fn new(replica: &Replica, expires_at: Option<Duration>) -> Self {
+    pub(super) fn new(replica: &mut Replica, expires_at: Option<Duration>) -> Self {
         let (frozen, me, usage) = (replica.freeze(), replica.id(), replica.engine.usage());
         let ranges = replica.view().placement.ranges.iter();
         let ranges = ranges.filter(|range| range.replicas.contains(&me) && frozen.complete.covers(range.slots));
-        let part = |slots| Part { slots, tally: Tally::default(), stage: Stage::Next(Cursor::START) };
+        let part = |slots| Part {
+            slots,
+            expected: replica.summary(slots),
+            tally: Tally::default(),
+            stage: Stage::Next(Cursor::START),
+        };
         let parts: Vec<Part> = ranges.clone().map(|range| part(range.slots)).collect();
+        let comparison = Some(Comparison::new(ranges.flat_map(|range| &range.replicas).filter(|id| **id != me)));
+        let (position, time) = (replica.position(), replica.view().time);
+        parts.iter().for_each(|part| replica.summaries().begin(part.slots, position, time));
         Self {
             mark: replica.head(),
-            position: frozen.head.position,
+            position,
             snapshot: (!parts.is_empty()).then_some(frozen.snapshot),
             parts,
             rows_expected: usage.records + usage.tombstones,
             wanted: expires_at.is_none(),
             expires_at,
-            comparison: Some(Comparison::new(ranges.flat_map(|range| &range.replicas).filter(|id| **id != me))),
+            comparison,
         }
     }
 
@@ -96,26 +106,41 @@ impl Count {
         }
     }
 
+    /// The tally of a part that is done, and whether its summary was right.
+    pub(super) fn counted(&self, slots: Slots) -> Option<(&Tally, bool)> {
+        let part = self.parts.iter().find(|part| part.slots == slots && matches!(part.stage, Stage::Counted))?;
+        Some((&part.tally, part.expected.as_ref().is_none_or(|it| it.agrees_with(&part.tally.of_range(slots)))))
+    }
+
+    /// The summaries, if every part has one and the count has more than this to read.
+    pub(super) fn summaries(&self, rows_max: u64) -> Option<Vec<RangeCount>> {
+        let is_long = !self.is_finished() && self.rows_expected > rows_max;
+        is_long.then(|| self.parts.iter().map(|part| part.expected.clone()).collect())?
+    }
+
     pub(super) fn state(&self) -> RecountState {
         if self.is_finished() {
             return RecountState::Counted(self.ranges());
         }
-        let counted = self.parts.iter().map(|part| part.tally.records + part.tally.tombstones).sum();
+        let counted = self.parts.iter().map(|part| part.tally.rows()).sum();
         RecountState::Counting { counted, expected: self.rows_expected.max(counted) }
     }
 
     fn ranges(&self) -> Vec<RangeCount> {
-        let count = |part: &Part| {
-            let Tally { totals, records, tombstones, digest } = part.tally.clone();
-            RangeCount { slots: part.slots, totals, records, tombstones, digest }
-        };
-        self.parts.iter().map(count).collect()
+        self.parts.iter().map(|part| part.tally.of_range(part.slots)).collect()
     }
 
     /// Once counted, gathers the other replicas' counts. Returns what they show, once.
     pub(super) fn compare(&mut self, position: Position, cx: &mut Context) -> Vec<(Slots, Finding)> {
-        let (finished, question) =
-            (self.is_finished(), Recount { generation: self.mark.generation(), position, hash: Some(self.mark.hash) });
+        let (finished, question) = (
+            self.is_finished(),
+            Recount {
+                generation: self.mark.generation(),
+                position,
+                hash: Some(self.mark.hash),
+                takes_summaries: false,
+            },
+        );
         let Some(comparison) = self.comparison.take_if(|comparison| finished && comparison.gather(question, cx)) else {
             return Vec::new();
         };

@@ -5,8 +5,8 @@ mod count;
 
 pub(crate) use compare::Finding;
 
-use crate::Context;
 use crate::replica::Replica;
+use crate::{Config, Context};
 use count::Count;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,19 +28,21 @@ pub(crate) struct Recounts {
     jobs: usize,
     /// The slots whose last comparison found a difference.
     differing: SlotSet,
+    /// Those whose last recount differed from their summary.
+    pub(crate) unexpected: SlotSet,
     compared: u64,
     mismatches: u64,
 }
 
 impl Recounts {
     /// Keeps the present state for an audit. Counting starts only when someone asks, as the entry may be an old one.
-    pub(crate) fn mark_audit(&mut self, replica: &Replica, now: Duration) {
+    pub(crate) fn mark_audit(&mut self, replica: &mut Replica, now: Duration) {
         self.counts.insert(replica.position(), Count::new(replica, Some(now + FORSAKEN)));
         self.keep_latest(AUDITS_MAX, |count| !count.is_finished() && count.expires_at.is_some());
     }
 
     /// Starts a periodic comparison, unless the last one is still counting.
-    pub(crate) fn mark_comparison(&mut self, replica: &Replica) {
+    pub(crate) fn mark_comparison(&mut self, replica: &mut Replica) {
         if self.counts.values().all(|count| count.is_finished() || count.expires_at.is_some()) {
             self.counts.insert(replica.position(), Count::new(replica, None));
         }
@@ -58,10 +60,20 @@ impl Recounts {
         }
     }
 
-    pub(crate) fn handle_query(&mut self, from: Peer, question: Recount, replica: &Replica, cx: &mut Context) {
-        let Recount { generation, position, hash } = question;
+    pub(crate) fn handle_query(
+        &mut self,
+        from: Peer,
+        question: Recount,
+        config: &Config,
+        replica: &Replica,
+        cx: &mut Context,
+    ) {
+        let Recount { generation, position, hash, takes_summaries } = question;
         let is_of = |mark: Mark| mark.generation() == generation && hash.is_none_or(|hash| hash == mark.hash);
         let state = match self.counts.get_mut(&position).filter(|count| is_of(count.mark)) {
+            Some(count) if takes_summaries && let Some(summaries) = count.summaries(config.recount_rows_max) => {
+                RecountState::Counted(summaries)
+            }
             Some(count) => {
                 count.wanted = true;
                 count.expires_at = count.expires_at.map(|_| cx.now + FORSAKEN);
@@ -88,15 +100,28 @@ impl Recounts {
     ) {
         self.jobs -= 1;
         let chunk = result.map_err(|damage| replica.engine.report_damage(damage)).ok();
-        if let Some(count) = self.counts.get_mut(&position) {
-            count.add(slots, chunk);
+        let Some(count) = self.counts.get_mut(&position) else { return };
+        count.add(slots, chunk);
+        let Some((tally, was_expected)) = count.counted(slots) else { return };
+        replica.summaries().finish(slots, position, tally);
+        self.unexpected = self.unexpected.without(&slots.into());
+        if !was_expected {
+            tracing::error!(%slots, position, "the records of a range do not add up to its summary");
+            self.mismatches += 1;
+            self.unexpected = self.unexpected.union(&slots.into());
         }
     }
 
     /// Returns the ranges for which a comparison has just found this store in the wrong.
-    pub(crate) fn flush(&mut self, chunk_bytes: usize, cx: &mut Context) -> Vec<(Slots, Finding)> {
+    pub(crate) fn flush(
+        &mut self,
+        chunk_bytes: usize,
+        replica: &mut Replica,
+        cx: &mut Context,
+    ) -> Vec<(Slots, Finding)> {
         self.counts.retain(|_, count| count.is_finished() || count.expires_at.is_none_or(|at| cx.now < at));
         self.keep_latest(FINISHED_MAX, Count::is_finished);
+        replica.summaries().await_only(|position| self.counts.get(&position).is_some_and(|it| !it.is_finished()));
         let mut findings = Vec::new();
         for (&position, count) in self.counts.iter_mut().rev() {
             count.spawn(chunk_bytes, &mut self.jobs, cx);

@@ -8,6 +8,7 @@ pub(crate) use trail::Trail;
 
 use crate::Config;
 use crate::note::{Note, OpenError};
+use crate::summaries::Summaries;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,10 +17,11 @@ use tallow_disk::Disk;
 use tallow_protocol::NUMBERED;
 use tallow_protocol::message::feed::{Item, Progress};
 use tallow_protocol::message::read::Read;
+use tallow_protocol::message::store_admin::RangeCount;
 use tallow_protocol::{
     ChainHash, Generation, History, Ledger, Mark, NodeId, Position, Positions, SlotSet, Slots, Summary, View,
 };
-use tallow_runs::{Engine, Import, Search, Snapshot};
+use tallow_runs::{Engine, Import, Scratch, Search, Snapshot};
 
 /// How many entries' hashes are remembered, for checking copies. It is some tens of seconds of a busy log.
 pub(crate) const HASHES_MAX: usize = 1 << 16;
@@ -39,6 +41,7 @@ pub(crate) struct Replica {
     hashes: VecDeque<ChainHash>,
     /// See [`Config::trail_entries`].
     trail_entries: Position,
+    scratch: Scratch,
     /// What the placement gives it, and what is `leaving`.
     followed: SlotSet,
     /// What has moved away. It is kept up to date until a new owner is seen to hold it, because a store that replays
@@ -88,6 +91,7 @@ impl Replica {
             hashes: [note.history.head().hash].into(),
             note,
             trail_entries: 0,
+            scratch: Scratch::default(),
             followed: SlotSet::default(),
             leaving: SlotSet::default(),
             damaged: SlotSet::default(),
@@ -186,6 +190,15 @@ impl Replica {
         self.engine.search(read, range, &self.answerable)
     }
 
+    /// What a recount of the range should show now, if it has had one.
+    pub(crate) fn summary(&self, slots: Slots) -> Option<RangeCount> {
+        self.note.summaries.of(slots, &self.engine)
+    }
+
+    pub(crate) fn summaries(&mut self) -> &mut Summaries {
+        &mut self.note.summaries
+    }
+
     pub(crate) fn freeze(&self) -> Frozen {
         self.freeze_only(Positions::ALL)
     }
@@ -208,7 +221,7 @@ impl Replica {
         self.engine.reach(position);
         match item {
             Item::Claims(records, turnover) => {
-                self.engine.insert_all(records, position);
+                self.engine.insert_all(records, position, |record| self.note.summaries.add(record, &mut self.scratch));
                 self.note.ledger.apply_turnover(turnover);
                 (self.note.written, self.note.has_outgrown_seal) = (self.head(), true);
             }
@@ -271,6 +284,7 @@ impl Replica {
     fn land_on(&mut self, summary: Summary) {
         (self.note.written, self.note.history) = (summary.history.head(), summary.history);
         self.hashes = [self.head().hash].into();
+        self.note.summaries = Summaries::default();
         self.note.trail.push(&self.head(), self.trail_entries);
         self.engine.reach(self.position());
         self.adopt_books(summary.ledger);
@@ -336,6 +350,7 @@ impl Replica {
         self.discarding = self.engine.discarding();
         self.intact = self.note.held.without(&self.damaged).without(&self.discarding);
         self.complete = if self.has_pooled() { SlotSet::default() } else { self.intact.clone() };
+        self.note.summaries.keep_within(&self.complete, &self.note.ledger.view);
         self.gaps = self.followed.without(&self.leaving).without(&self.intact);
         let owned = self.note.ledger.view.placement.owned_by(self.id());
         self.answerable = self.complete.intersection(&owned);

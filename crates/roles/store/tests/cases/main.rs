@@ -15,4 +15,5 @@ mod remnants;
 mod repair;
 mod returning;
 mod rig;
+mod summaries;
 mod thrift;

@@ -2,6 +2,7 @@
 
 use crate::log::Garble;
 use crate::rig::Rig;
+use std::time::Duration;
 use tallow_admin::{Audit, Verdict};
 use tallow_protocol::message::read::Answer;
 use tallow_protocol::{Halt, Loss, Machine, NodeId};
@@ -162,6 +163,24 @@ fn flipped_bits_are_found_and_repaired_without_an_operator() {
         rig.assert_audit_passes();
     }
     assert!(repaired >= 6, "only {repaired} runs met their damage");
+}
+
+#[test]
+fn the_scrub_of_a_large_store_speeds_up_to_finish_its_round_in_time() {
+    let mut rig = Rig::new(5, 1);
+    rig.tune = |config| {
+        (config.scrub_interval, config.scrub_round) = (Duration::from_secs(2), Duration::from_secs(4));
+        (config.compare_seconds, config.engine.run_bytes) = (1 << 40, 1 << 20);
+    };
+    rig.run(15_000);
+    rig.paying = false;
+    rig.stop(10);
+    rig.start(10);
+    rig.run(3000);
+    let runs = crate::remnants::files(&rig, 10).into_iter().filter(|name| name.ends_with(".run"));
+    assert!(rig.disk(10).used() > 40 * 2048, "at its longest pause, a round takes over a minute");
+    rig.disk(10).flip(&runs.max().unwrap(), 99);
+    assert!(rig.run_until("it is found", |rig| !rig.store(10).status().alarms.is_empty()) < 6000);
 }
 
 #[test]

@@ -184,7 +184,7 @@ fn measure_copy(engine: &Engine, folder: &Path) -> anyhow::Result<()> {
     let (snapshot, slots) = (engine.snapshot(), Slots { first: 0x1000, last: 0x1fff });
     let mut meter = Meter::start(engine);
     let tally = snapshot.tally(slots)?;
-    let rows = tally.records + tally.tombstones;
+    let rows = tally.rows();
     meter.print("recount", rows, engine);
     let folder = folder.join("copy");
     let mut copy = Engine::open(Arc::new(OsDisk::new(&folder)?), Config::default())?;

@@ -11,4 +11,4 @@ pub use import::Import;
 pub(crate) use import::Imported;
 pub use snapshot::Snapshot;
 pub(crate) use sound::Sound;
-pub use tally::Tally;
+pub use tally::{Scratch, Tally};

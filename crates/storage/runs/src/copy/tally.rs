@@ -1,58 +1,117 @@
 //! A recount, for audits and for comparing replicas.
 
 use super::Chunk;
-use crate::rows::Place;
+use crate::rows::{Place, Row, Rows};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
-use tallow_protocol::{EpochNumber, Totals};
+use tallow_protocol::message::store_admin::RangeCount;
+use tallow_protocol::{EpochNumber, Record, Slots, Totals};
 use twox_hash::XxHash3_128;
 
 /// Sums over a set of records and tombstones. None depends on their order or on how they are stored.
+///
+/// A digest is a sum of hashes. It shows up accidents, not forgery.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Tally {
-    /// For each epoch that has a record and is not archived.
-    pub totals: BTreeMap<EpochNumber, Totals>,
-    /// How many records.
-    pub records: u64,
-    /// How many tombstones. A key spent in two archived epochs has one.
-    pub tombstones: u64,
-    /// The sum of their hashes. It shows up accidents, not forgery.
-    pub digest: u128,
+    /// For each epoch that has a record.
+    epochs: BTreeMap<EpochNumber, (Totals, Sum)>,
+    /// A key spent in two archived epochs has one.
+    tombstones: Sum,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Sum {
+    rows: u64,
+    digest: u128,
+}
+
+impl std::ops::Add for Sum {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { rows: self.rows + other.rows, digest: self.digest.wrapping_add(other.digest) }
+    }
+}
+
+/// Room in which records are hashed, so that none takes an allocation.
+#[derive(Clone, Debug)]
+pub struct Scratch(Rows, Vec<u8>);
+
+impl Default for Scratch {
+    fn default() -> Self {
+        Self(Rows::new(Place::Tombstones), Vec::new())
+    }
 }
 
 impl Tally {
     /// Counts a chunk that a snapshot exported.
     pub fn add(&mut self, chunk: &Chunk) {
         let mut hashed = Vec::new();
-        for rows in chunk.batches.iter().map(|batch| &batch.rows) {
-            hashed.clear();
-            rows.place.serialize(&mut hashed).expect("a vector takes any bytes");
-            let place_bytes = hashed.len();
-            for row in rows.iter() {
-                hashed.truncate(place_bytes);
-                hashed.extend_from_slice(row.bytes);
-                row.witness.serialize(&mut hashed).expect("a vector takes any bytes");
-                self.digest = self.digest.wrapping_add(XxHash3_128::oneshot(&hashed));
-            }
-            let Place::Shelf(shelf) = rows.place else {
-                self.tombstones += rows.len() as u64;
-                continue;
-            };
-            self.records += rows.len() as u64;
-            let totals = self.totals.entry(shelf.epoch).or_default();
-            for (kind, denomination) in rows.iter().map(|row| row.kind_and_denomination(shelf.table)) {
-                totals.add(kind, denomination);
-            }
+        chunk.batches.iter().for_each(|batch| self.add_rows(&batch.rows, &mut hashed));
+    }
+
+    /// Counts one record.
+    #[inline]
+    pub fn add_record(&mut self, record: &Record, Scratch(rows, hashed): &mut Scratch) {
+        rows.clear();
+        rows.place = Place::Shelf(record.shelf());
+        rows.push_record(record);
+        self.add_rows(rows, hashed);
+    }
+
+    #[inline]
+    fn add_rows(&mut self, rows: &Rows, hashed: &mut Vec<u8>) {
+        hashed.clear();
+        rows.place.serialize(hashed).expect("a vector takes any bytes");
+        let place_bytes = hashed.len();
+        let add = |sum: Sum, row: Row| {
+            hashed.truncate(place_bytes);
+            hashed.extend_from_slice(row.bytes);
+            row.witness.serialize(hashed).expect("a vector takes any bytes");
+            sum + Sum { rows: 1, digest: XxHash3_128::oneshot(hashed) }
+        };
+        let Place::Shelf(shelf) = rows.place else { return self.tombstones = rows.iter().fold(self.tombstones, add) };
+        let (totals, sum) = self.epochs.entry(shelf.epoch).or_default();
+        *sum = rows.iter().fold(*sum, add);
+        for (kind, denomination) in rows.iter().map(|row| row.kind_and_denomination(shelf.table)) {
+            totals.add(kind, denomination);
         }
     }
 
-    /// Adds the tally of other slots.
+    /// Adds the tally of other records.
     pub fn absorb(&mut self, other: &Self) {
-        for (epoch, theirs) in &other.totals {
-            *self.totals.entry(*epoch).or_default() += *theirs;
+        for (epoch, theirs) in &other.epochs {
+            let (totals, sum) = self.epochs.entry(*epoch).or_default();
+            *totals += theirs.0;
+            *sum = *sum + theirs.1;
         }
-        self.records += other.records;
-        self.tombstones += other.tombstones;
-        self.digest = self.digest.wrapping_add(other.digest);
+        self.tombstones = self.tombstones + other.tombstones;
+    }
+
+    /// Leaves out the records of some epochs, and says whether there were any.
+    pub fn forget(&mut self, is_gone: impl Fn(EpochNumber) -> bool) -> bool {
+        self.epochs.extract_if(.., |epoch, _| is_gone(*epoch)).count() > 0
+    }
+
+    /// How many records and tombstones there are.
+    pub fn rows(&self) -> u64 {
+        (self.records() + self.tombstones).rows
+    }
+
+    /// Their digest.
+    pub fn digest(&self) -> u128 {
+        (self.records() + self.tombstones).digest
+    }
+
+    fn records(&self) -> Sum {
+        self.epochs.values().fold(Sum::default(), |all, (_, sum)| all + *sum)
+    }
+
+    /// What a store reports, if this is its recount of these slots.
+    pub fn of_range(&self, slots: Slots) -> RangeCount {
+        let Sum { rows: records, digest } = self.records();
+        let (tombstones, tombstone_digest) = (self.tombstones.rows, Some(self.tombstones.digest));
+        let totals = self.epochs.iter().map(|(epoch, (totals, _))| (*epoch, *totals)).collect();
+        RangeCount { slots, totals, records, digest, tombstones, tombstone_digest, checked_at: None }
     }
 }

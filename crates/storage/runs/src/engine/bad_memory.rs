@@ -85,7 +85,7 @@ fn a_record_that_changes_on_its_way_from_the_log_stops_the_store() {
         borsh::from_slice::<Records>(bytes).is_ok_and(|records| {
             let config = Config { memtable_bytes: 1 << 17, ..Config::default() };
             let mut engine = Engine::open(SimDisk::new(1).mount(), config).unwrap();
-            catch_unwind(AssertUnwindSafe(|| engine.insert_all(&records, 1))).is_ok()
+            catch_unwind(AssertUnwindSafe(|| engine.insert_all(&records, 1, |_| {}))).is_ok()
         })
     };
     assert!(is_taken(&sent));

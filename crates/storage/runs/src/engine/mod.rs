@@ -34,7 +34,7 @@ use budget::MEMTABLES;
 use report::Counters;
 use shelves::Shelves;
 use std::sync::Arc;
-use tallow_protocol::{Epoch, Kind, Position, Positions, Record, Records, SlotSet, Slots};
+use tallow_protocol::{Epoch, EpochNumber, Kind, Position, Positions, Record, Records, SlotSet, Slots};
 
 /// Each waiting checkpoint has a memtable that every look-up must search.
 const PENDING_MAX: usize = 4;
@@ -106,15 +106,18 @@ impl Engine {
         self.memtable.insert(record, self.config.memtable_bytes);
     }
 
-    /// Adds the records of the log entry at this position.
+    /// Adds the records of the log entry at this position, and shows them to `each`.
     ///
     /// # Panics
     /// If one has changed since its sequencer read it from the log. Nothing has been answered or saved from it yet.
-    pub fn insert_all(&mut self, records: &Records, position: Position) {
+    pub fn insert_all(&mut self, records: &Records, position: Position, mut each: impl FnMut(&Record)) {
         self.memtable.date(Positions { first: position, last: position });
         let mut expected = self.memtable.sum();
         expected += records.sum();
-        records.iter().for_each(|record| self.insert_undated(record));
+        for record in records.iter() {
+            each(&record);
+            self.insert_undated(record);
+        }
         assert!(self.memtable.sum() == expected, "a record changed in memory on its way from the log");
     }
 
@@ -126,6 +129,11 @@ impl Engine {
                 self.upkeep.is_stale = true;
             }
         }
+    }
+
+    /// Whether the records of this epoch are gone, but for their tombstones.
+    pub fn is_archived(&self, epoch: EpochNumber) -> bool {
+        self.current.stages.is_archived(epoch)
     }
 
     /// Names all the slots to keep. Others cannot be looked up, and the next checkpoint deletes their records.

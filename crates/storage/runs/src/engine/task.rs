@@ -90,10 +90,11 @@ pub(super) enum Outcome {
 impl Job for Task {
     type Done = Done;
 
-    /// Checkpoints, filters and freed memory must not queue behind long merges.
+    /// Checkpoints, filters, the scrub and freed memory must not queue behind long merges.
     fn pool(&self) -> Pool {
         match self.work {
-            Work::Merge { is_urgent: false, .. } | Work::Scrub(_) => Pool::Background,
+            Work::Merge { is_urgent: false, .. } => Pool::Background,
+            Work::Scrub(_) => Pool::Transfer,
             Work::Merge { is_urgent: true, .. } => Pool::Disk,
             Work::Flush { .. } | Work::Save { .. } | Work::LoadFilter { .. } | Work::Sweep(_) => Pool::Disk,
         }

@@ -16,7 +16,7 @@ fn after_a_log(fences: &[Position]) -> Rig {
     rig.engine.set_fences(fences.into());
     for position in 1..=1000 {
         rig.engine.reach(position);
-        rig.engine.insert_all(&[model::record(1, Table::Serials, position)].into_iter().collect(), position);
+        rig.engine.insert_all(&[model::record(1, Table::Serials, position)].into_iter().collect(), position, |_| {});
         if position % 5 == 0 {
             rig.save();
         }

@@ -92,8 +92,7 @@ fn the_digest_covers_every_field_and_adds_up() {
     let digest = |record| {
         let mut rig = Rig::new(0, Config::tiny());
         rig.insert(record);
-        let Tally { digest, .. } = rig.engine.snapshot().tally(Slots::ALL).unwrap();
-        digest
+        rig.engine.snapshot().tally(Slots::ALL).unwrap().digest()
     };
     assert_eq!(records.into_iter().map(digest).collect::<std::collections::BTreeSet<_>>().len(), 7);
 }

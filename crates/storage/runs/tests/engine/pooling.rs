@@ -125,7 +125,7 @@ fn pooled_records_reach_the_disk_only_with_the_next_checkpoint() {
         rig.disk.crash();
         rig.reopen().unwrap();
         let is_in_use = rig.engine.note() == Some(b"in use");
-        assert_eq!(rig.engine.snapshot().tally(LOW).unwrap().records > 0, is_in_use, "seed {seed}");
+        assert_eq!(rig.engine.snapshot().tally(LOW).unwrap().of_range(LOW).records > 0, is_in_use, "seed {seed}");
         restarts[usize::from(is_in_use)] += 1;
         pool_own(&mut rig, LOW);
         rig.check(Slots::ALL);

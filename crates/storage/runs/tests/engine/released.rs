@@ -29,7 +29,7 @@ fn format_1_opens() {
     for has_locator in [false, true] {
         assert_eq!(rig.engine.usage().locator_disk > 0, has_locator);
         rig.check(Slots::ALL);
-        assert_eq!(rig.engine.snapshot().tally(Slots::ALL).unwrap().digest, 0xdc454b003318b1bc9980e9df88dc954c);
+        assert_eq!(rig.engine.snapshot().tally(Slots::ALL).unwrap().digest(), 0xdc454b003318b1bc9980e9df88dc954c);
         rig.settle();
         rig.disk.crash();
         rig.reopen().unwrap();

@@ -119,7 +119,7 @@ impl Rig {
 }
 
 pub fn check_tally(snapshot: &Snapshot, model: &Model, slots: Slots) {
-    let tally = snapshot.tally(slots).unwrap();
+    let tally = snapshot.tally(slots).unwrap().of_range(slots);
     assert_eq!((tally.totals, tally.records, tally.tombstones), model.recount(slots));
 }
 
