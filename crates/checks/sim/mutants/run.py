@@ -22,7 +22,12 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[3]
 SCRATCH = ROOT / "target" / "mutants"
 # The simulator's options for hunting the rules of a file, if it needs any.
-OPTIONS = {"archive.toml": ["--archive"], "at_risk.toml": ["--at-risk"], "market.toml": ["--market"]}
+OPTIONS = {
+    "archive.toml": ["--archive"],
+    "at_risk.toml": ["--at-risk"],
+    "deputy.toml": ["--spread"],
+    "market.toml": ["--market"],
+}
 FAILURE = re.compile(r"^seed (\d+) failed at \S+: (\w+):", re.MULTILINE)
 
 

@@ -11,12 +11,14 @@
 //! | `leader` | Claims, read barriers and log time |
 //! | `feed` | The committed log, pushed to stores |
 //! | `shipper` | The committed log, written to the archive and compared with it |
+//! | `deputy` | What a follower answers for a distant leader |
 //! | `trim` | How much of the log the stores still need |
 //! | `holdings` | What the log has to give to a recovery |
 //! | `orders` | What operators can ask |
 
 mod books_alarm;
 mod config;
+mod deputy;
 mod error;
 mod feed;
 mod group;

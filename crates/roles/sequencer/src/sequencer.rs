@@ -1,5 +1,6 @@
 //! The machine: sorts events to the parts, and runs them in order at the end of each turn.
 
+use crate::deputy::Deputy;
 use crate::feed::Feed;
 use crate::group::Group;
 use crate::introductions::Introductions;
@@ -37,6 +38,7 @@ pub struct Sequencer {
     /// For the next term that it leads.
     table: Option<Table>,
     pub(crate) outbox: Outbox,
+    pub(crate) deputy: Deputy,
     pub(crate) feed: Feed,
     pub(crate) trimmer: Trimmer,
     pub(crate) shipper: Shipper,
@@ -85,6 +87,7 @@ impl Sequencer {
             leader: None,
             table: None,
             outbox: Outbox::default(),
+            deputy: Deputy::default(),
             feed: Feed::default(),
             trimmer: Trimmer::default(),
             relays: Relays::default(),
@@ -229,11 +232,14 @@ impl Sequencer {
         self.lead(cx);
         self.announce_members(cx);
         self.group.flush(cx)?;
+        self.leader.iter_mut().for_each(|leader| leader.depute(&mut self.group, cx));
 
         // Stores come before signers, so that a signer's next read finds its own spend.
         let has_more = self.feed.push(&self.group, cx)?;
         self.feed.forks.drain(..).for_each(|mark| _ = self.group.note_mark(&mark.forked()));
         self.outbox.send(self.group.is_serving().then(|| self.group.stamp()), cx);
+        let has_archive = self.shipper.is_required(self.group.state());
+        self.deputy.answer(&mut self.group, has_archive, |signer| Some(self.polls.get(&signer)?.0), cx);
         self.answer_view_queries(cx);
         self.introductions.iter_mut().for_each(|introductions| introductions.flush(self.group.directory(), cx));
         let ship_at = self.shipper.flush(&mut self.group, cx);
@@ -283,6 +289,7 @@ impl Sequencer {
             }
             None => {
                 claims.for_each(|(from, claims)| self.outbox.turn_away(from, &claims));
+                self.deputy.start_barriers(barriers, &mut self.group, cx);
             }
         }
     }

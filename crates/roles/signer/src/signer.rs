@@ -206,7 +206,7 @@ impl Signer {
             }
             Message::BarrierReply(reply) if self.follower.marks.accept_stamp(from.node, reply.stamp) => {
                 self.outside.has_archive = reply.has_archive;
-                self.barriers.handle(reply);
+                self.barriers.handle(from.node, reply, &self.follower);
             }
             Message::ArchiveReply(reply) if self.follower.marks.accept_stamp(from.node, reply.stamp) => {
                 self.outside.handle(reply);
@@ -585,8 +585,9 @@ impl Machine for Signer {
         let is_alive = |id| self.tasks.contains_key(&id);
         self.gateways.flush(&mut self.intake, cx);
         self.watched.flush(cx);
-        self.claims.flush(&self.follower, &self.barriers, is_alive, cx);
-        self.barriers.flush(&self.follower, self.claims.is_late(&self.follower, cx.now), cx);
+        let deputy = self.follower.deputy(self.id);
+        self.claims.flush(&self.follower, &self.barriers, deputy, is_alive, cx);
+        let barrier_due = self.barriers.flush(&self.follower, deputy, self.claims.is_late(&self.follower, cx.now), cx);
         self.payouts.flush(&self.follower, is_alive, cx);
         let compute_due = self.compute.flush(self.threads, &self.tools, is_alive, cx);
         let reads_due = self.reads.flush(&mut self.follower, is_alive, cx);
@@ -596,7 +597,13 @@ impl Machine for Signer {
             cx.halt(Halt::Finished);
         }
         let seen_due = self.seen.flush(&self.follower.marks.kept, &self.follower.view, cx);
-        self.follower.flush(waiting_since, cx).min(reads_due).min(coverage_due).min(seen_due).min(compute_due)
+        self.follower
+            .flush(waiting_since, cx)
+            .min(barrier_due)
+            .min(reads_due)
+            .min(coverage_due)
+            .min(seen_due)
+            .min(compute_due)
     }
 
     fn is_ready(&self) -> bool {

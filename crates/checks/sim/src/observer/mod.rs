@@ -4,6 +4,7 @@
 //! catch the cause at once, which takes far fewer seeds.
 
 mod dates;
+mod deputies;
 mod excuses;
 mod liars;
 mod log;
@@ -47,6 +48,7 @@ use tree::Tree;
 pub(crate) struct Observer {
     pub tree: Tree,
     pub saved: Saved,
+    offers: deputies::Offers,
     pub memories: Memories,
     pub excuses: Excuses,
     pub voters: Voters,
@@ -105,6 +107,7 @@ impl Observer {
         let (tree, (follows, reads, operations, barriers)) =
             (Tree::new(genesis, setup.time_error_max()), Default::default());
         Self {
+            offers: BTreeMap::new(),
             tree,
             saved,
             memories,
@@ -256,6 +259,7 @@ impl Observer {
         coverage: &mut Coverage,
     ) -> Result<(), Violation> {
         count(message, coverage);
+        self.follow_deputies((from, to), message, now, coverage)?;
         self.outage.sent(from, message)?;
         self.dates.sent(from, message, now)?;
         self.note_lives((from, role), message, now);

@@ -23,6 +23,8 @@ struct Promise {
     position: Position,
     /// A sequencer's latest acknowledgement, by term and position. Its end may not be committed yet.
     acknowledged: (Term, Position),
+    /// The furthest entry that it has let a deputy commit, or has been let to commit as one.
+    deputing: (Term, Position),
     /// A bit of this disk was flipped, so the node is not to blame for anything that it loses.
     is_rotten: bool,
 }
@@ -32,6 +34,25 @@ impl Saved {
     pub fn acknowledge(&mut self, node: NodeId, term: Term, position: Position) {
         let promise = self.promises.entry(node).or_default();
         promise.acknowledged = promise.acknowledged.max((term, position));
+    }
+
+    /// A deputy has committed `position`, on its own disk and its leader's word.
+    pub fn commit_between(&mut self, pair: [NodeId; 2], term: Term, position: Position) {
+        for node in pair.into_iter().filter(|_| term.0 == self.era) {
+            let promise = self.promises.entry(node).or_default();
+            // The word of a disk that has since been replaced does not bind its successor.
+            if promise.deputing >= (term, position) {
+                promise.position = promise.position.max(position);
+            }
+        }
+    }
+
+    /// A leader lets a deputy commit up to `position`.
+    pub fn offer(&mut self, pair: [NodeId; 2], term: Term, position: Position) {
+        for node in pair {
+            let promise = self.promises.entry(node).or_default();
+            promise.deputing = promise.deputing.max((term, position));
+        }
     }
 
     /// Whether a follower of the leader of `term` has acknowledged a position.

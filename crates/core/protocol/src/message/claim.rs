@@ -1,7 +1,7 @@
 //! Between a signer and the leader: claims and read barriers.
 
 use super::view::Stamp;
-use crate::{Claim, Fingerprint, Mark, Micros, Objection, Position, Timestamp};
+use crate::{Claim, Fingerprint, Mark, Micros, NodeId, Objection, Position, Timestamp};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
 use tallow_cashu::SpendId;
@@ -17,6 +17,8 @@ pub struct Claims {
     pub first_tag: u64,
     /// Each claim, after the lowest position at which one of its keys was found absent.
     pub claims: ClaimList,
+    /// The follower that is to [answer as well](super::deputy), if the leader is far away.
+    pub deputy: Option<NodeId>,
 }
 
 /// Claims that stay encoded. The leader copies them into the log as they are, and turns them away for nothing.
@@ -114,7 +116,7 @@ pub enum Verdict {
     Alarm(Objection),
 }
 
-/// Asks the leader for a position at which "absent" is an answer. Any other sequencer ignores it.
+/// Asks the leader or a [deputy](super::deputy) for a position at which "absent" is an answer.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Barrier {
     /// Comes back in the answer.
@@ -127,7 +129,7 @@ pub struct Barrier {
 
 /// A committed position that covers all that the leader had appended when the barrier arrived.
 ///
-/// The leader confirmed it with a quorum, in its own term, after the barrier arrived.
+/// A quorum was still in that leader's term after the barrier arrived.
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct BarrierReply {
     /// From the barrier.

@@ -3,6 +3,7 @@
 pub mod archive;
 pub mod claim;
 pub mod copy;
+pub mod deputy;
 pub mod feed;
 pub mod operation;
 pub mod payouts;

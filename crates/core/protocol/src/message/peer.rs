@@ -176,6 +176,8 @@ pub enum Step {
         /// How long the sender's latest write took, or has taken so far.
         write_millis: u16,
     },
+    /// Between the leader and a [deputy](super::deputy). This is no part of Raft itself either.
+    Deputing(super::deputy::Deputing),
 }
 
 impl Step {
@@ -189,6 +191,7 @@ impl Step {
             | Self::Vote { committed: LogId { position, .. }, .. } => Some(position),
             Self::Mismatch { .. } | Self::HeartbeatReply(_) | Self::Snapshot(_) | Self::TimeoutNow => None,
             Self::Ping { .. } | Self::Pong { .. } => None,
+            Self::Deputing(ref step) => step.subject(),
         }
     }
 }

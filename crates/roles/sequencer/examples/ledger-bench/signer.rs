@@ -97,7 +97,7 @@ impl Signer {
             }
             claims.push(position, &claim);
         }
-        cx.send(leader, Claims { bank: self.bank, marks: Vec::new(), first_tag: self.next_tag, claims });
+        cx.send(leader, Claims { bank: self.bank, marks: Vec::new(), first_tag: self.next_tag, claims, deputy: None });
         self.open.insert(self.next_tag, Batch { due, verdicts_awaited: size + 1, winners: 0 });
         self.next_tag += size + 1;
     }
@@ -192,7 +192,10 @@ impl Machine for Signer {
                     let (mut claims, mut funds) = (ClaimList::default(), claim(&[Kind::Note, Kind::Output], 1 << 20));
                     renew(&mut funds, &mut cx.random);
                     claims.push(reply.stamp.mark.position, &funds);
-                    cx.send(from.node, Claims { bank: self.bank, marks: Vec::new(), first_tag: 0, claims });
+                    cx.send(
+                        from.node,
+                        Claims { bank: self.bank, marks: Vec::new(), first_tag: 0, claims, deputy: None },
+                    );
                 }
             }
             Event::Message(_, Message::Verdicts(verdicts)) => {

@@ -63,6 +63,9 @@ impl Group {
             self.contacts.hear(from, awake);
             return true;
         }
+        if matches!(step, Step::Deputing(_)) {
+            return term == self.term();
+        }
         let deafness = self.election.silences.note(from, step, term < self.node.term(), awake);
         if matches!(step, Step::Ping { .. }) {
             return true;

@@ -31,6 +31,7 @@ impl Group {
                     (Duration::from_micros(sent_micros), Duration::from_millis(write_millis.into()));
                 self.pings.note_answer(from, message.term, sent_at, write_time, cx.now);
             }
+            Step::Deputing(step) => self.handle_deputing(from, step, message.hash, cx.now),
             Step::Append { .. } if self.is_disk_behind() => {}
             Step::HeartbeatReply(round) if message.term == self.term() && self.is_elected() => {
                 self.handle_heartbeat_reply(from, round, cx.now);

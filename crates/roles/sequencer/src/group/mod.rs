@@ -2,6 +2,7 @@
 //!
 //! Its state is in [`parts`], where each job owns its fields. The other files say how those parts act together.
 
+mod deputy;
 mod election;
 mod forks;
 mod generation;
@@ -21,6 +22,7 @@ mod standing;
 mod wire;
 
 pub(crate) use membership::check_zones;
+pub(crate) use parts::deputy::{DUTIES_MAX, Duty};
 pub(crate) use parts::rejoin::Obstacle;
 pub(crate) use standing::{Standing, Stoppage};
 
@@ -30,6 +32,7 @@ use crate::{Config, Context};
 use library::RaftNode;
 use parts::clock::Clock;
 use parts::contacts::Contacts;
+use parts::deputy::Deputies;
 use parts::election::Election;
 use parts::generations::Generations;
 use parts::hold::Hold;
@@ -57,6 +60,7 @@ pub(crate) struct Group {
     writer: Writer,
     output: Output,
     replication: Replication,
+    deputies: Deputies,
     sessions: Sessions,
     clock: Clock,
     contacts: Contacts,
@@ -85,6 +89,7 @@ impl Group {
             node: RaftNode::new(id, log, &state, promises.term, promises.vote),
             sessions: Sessions::new(id, promises.incarnations.clone(), state.view()),
             replication: Replication::default(),
+            deputies: Deputies::default(),
             clock: Clock::new(cx.now),
             contacts: Contacts::default(),
             election: Election::new(&mut cx.random),

@@ -147,6 +147,7 @@ impl Group {
                 self.take_batch();
             }
             self.advance_hold()?;
+            self.commit_as_deputy();
             self.apply()?;
             if matches!(self.rejoining.phase, Phase::CatchingUp(floor) if self.log().last() >= floor) {
                 tracing::info!(position = self.log().last().position, "caught up");

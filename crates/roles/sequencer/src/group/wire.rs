@@ -114,7 +114,7 @@ pub(super) fn step_to_raft(from: NodeId, to: NodeId, term: u64, step: Step) -> O
             (m.commit, m.context) = (committed, round.to_le_bytes().to_vec().into());
             Type::MsgHeartbeat
         }
-        Step::HeartbeatReply(_) | Step::Ping { .. } | Step::Pong { .. } => return None,
+        Step::HeartbeatReply(_) | Step::Ping { .. } | Step::Pong { .. } | Step::Deputing(_) => return None,
         Step::RequestVote { trial, invited, last, committed } => {
             (m.log_term, m.index) = (last.term, last.position);
             (m.commit_term, m.commit) = (committed.term, committed.position);

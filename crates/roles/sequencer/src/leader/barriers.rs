@@ -35,16 +35,19 @@ impl Barriers {
 
     /// Returns how many it answered.
     pub fn answer(&mut self, group: &Group, has_archive: bool, cx: &mut Context) -> u64 {
-        let (position, view) = (group.state().position(), group.state().view());
+        let position = group.state().position();
         let is_met = |waiting: &mut Waiting| waiting.round <= group.round_confirmed() && waiting.last <= position;
         let mut count = 0;
         while let Some(Waiting { from, id, .. }) = self.waiting.pop_front_if(is_met) {
-            cx.reply(
-                from,
-                BarrierReply { id, stamp: group.stamp(), time: view.time, version: view.version, has_archive },
-            );
+            cx.reply(from, barrier_reply(id, group, has_archive));
             count += 1;
         }
         count
     }
+}
+
+/// The answer to a barrier that has been met.
+pub(crate) fn barrier_reply(id: u64, group: &Group, has_archive: bool) -> BarrierReply {
+    let view = group.state().view();
+    BarrierReply { id, stamp: group.stamp(), time: view.time, version: view.version, has_archive }
 }

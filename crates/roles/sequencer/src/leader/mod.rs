@@ -15,6 +15,7 @@ pub(crate) mod time;
 mod timekeeper;
 mod verdicts;
 
+pub(crate) use barriers::barrier_reply;
 pub(crate) use recent::Table;
 pub(crate) use verdicts::Outbox;
 
@@ -27,12 +28,13 @@ use conflicts::Conflicts;
 use crowding::Crowding;
 use floor::Floor;
 use recent::Recent;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 use std::vec::Drain;
 use tallow_protocol::message::claim::{Barrier, Claims, Verdict, VerdictRun};
+use tallow_protocol::message::deputy::Deputing;
 use tallow_protocol::message::sequencer_admin::{OrderReply, Outcome};
-use tallow_protocol::{Claim, Command, Entry, Fingerprint, Ledger, Objection, Peer, Position, View};
+use tallow_protocol::{Claim, Command, Entry, Fingerprint, Ledger, NodeId, Objection, Peer, Position, View};
 use time::Pace;
 
 /// An entry is closed once it is this large, so that followers and stores work on one while the next is sent.
@@ -55,6 +57,8 @@ pub(crate) struct Leader {
     batch: Batch,
     /// Who is waiting for which position to commit.
     waiters: VecDeque<(Position, Waiter)>,
+    /// The verdicts of this turn that deputies are to give as well, by position, deputy and signer.
+    deputed: BTreeMap<(Position, NodeId, NodeId), Vec<VerdictRun>>,
     /// Alarms, each with the round that must confirm that we still lead. A leader that has been deposed has not seen
     /// its successor issue coins, and would take them for forged.
     alarms: VecDeque<(u64, Peer, VerdictRun)>,
@@ -94,6 +98,7 @@ impl Leader {
             chunk: Chunk::default(),
             batch: Batch::default(),
             waiters: VecDeque::new(),
+            deputed: BTreeMap::new(),
             alarms: VecDeque::new(),
             overdraft_noted_at: 0,
             uncommitted: VecDeque::new(),
@@ -137,10 +142,10 @@ impl Leader {
     ) {
         self.file_listed_payouts(group);
         let (mut chunk, mut round) = (std::mem::take(&mut self.chunk), None);
-        let mut overdrawn = BTreeSet::new();
+        let (mut overdrawn, committed_max) = (BTreeSet::new(), group.committed_max());
         // An older mark is compared only later or never, and its store may be on another version of this very term.
         self.read_min = self.read_min.max(group.log().first_hashed());
-        for (from, Claims { first_tag, claims, .. }) in arrived {
+        for (from, Claims { first_tag, claims, deputy, .. }) in arrived {
             if self.uncommitted_bytes > self.uncommitted_bytes_max || group.is_disk_behind() {
                 outbox.push(from, VerdictRun::new(first_tag, claims.count(), Verdict::Busy));
                 continue;
@@ -151,12 +156,12 @@ impl Leader {
                     tracing::error!(signer = %from.node, "dropping claims that cannot be decoded");
                     break;
                 };
-                let (last, committed) = (group.last().position, group.state().position());
+                let last = group.last().position;
                 self.recent.warm(decoded.clone().flat_map(|(_, claim, _)| &claim.writes).map(|write| &write.key));
                 for (read_at, claim, bytes) in decoded {
                     let completed = self.complete(claim, group).map(|claim| (encode(&claim), claim));
                     let (bytes, claim) = completed.as_ref().map_or((bytes, claim), |(bytes, claim)| (bytes, claim));
-                    let verdict = self.judge(read_at, claim, bytes.len(), last, committed);
+                    let verdict = self.judge(read_at, claim, bytes.len(), last, committed_max);
                     // A copy of a late claim's request may have been refused, and a refusal is final.
                     let is_late = claims.deadline(tag.wrapping_sub(first_tag)).is_some_and(|it| self.view().time > it);
                     let verdict =
@@ -165,6 +170,9 @@ impl Leader {
                     tag = tag.wrapping_add(1);
                     if let Verdict::Alarm(Objection::Overdraft(epoch)) = verdict {
                         overdrawn.insert(epoch);
+                    }
+                    if let Some(deputy) = deputy.filter(|_| verdict == Verdict::Committed) {
+                        verdicts::push(self.deputed.entry((last + 1, deputy, from.node)).or_default(), run);
                     }
                     match verdict {
                         Verdict::Committed => self.accept(claim, bytes, last + 1, from, run, now),
@@ -193,9 +201,16 @@ impl Leader {
     }
 
     /// The verdict that a claim is to get. `Committed` is sent only once it is true.
-    fn judge(&self, read_at: Position, claim: &Claim, bytes: usize, last: Position, committed: Position) -> Verdict {
-        if read_at > committed {
-            // A store has seen a commit that we have not, so another leader made it.
+    fn judge(
+        &self,
+        read_at: Position,
+        claim: &Claim,
+        bytes: usize,
+        last: Position,
+        committed_max: Position,
+    ) -> Verdict {
+        if read_at > committed_max {
+            // A store has seen a commit that neither we nor a deputy can have made, so another leader did.
             return Verdict::NotLeader;
         }
         let written = claim.writes.iter().map(|write| self.recent.unwritten_after(&write.key));
@@ -253,6 +268,14 @@ impl Leader {
             self.read_min = position;
         }
         self.waiters.extend(order.map(|(from, id)| (position, Waiter::Operator(from, id))));
+    }
+
+    /// Sends the deputies their duties. It follows [`Group::flush`].
+    pub fn depute(&mut self, group: &mut Group, cx: &mut Context) {
+        for ((position, deputy, signer), runs) in std::mem::take(&mut self.deputed) {
+            group.depute(deputy, Deputing::Appended { position, signer, runs, floor: self.floor.time.into() }, cx);
+        }
+        group.inform_deputies(cx);
     }
 
     /// Moves log time on if that is due.

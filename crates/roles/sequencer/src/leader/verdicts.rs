@@ -30,10 +30,7 @@ impl Outbox {
             }
         };
         *self.counts.entry(name).or_default() += u64::from(run.count);
-        let runs = self.runs.entry(to).or_default();
-        if !runs.last_mut().is_some_and(|last| extend(last, run)) {
-            runs.push(run);
-        }
+        push(self.runs.entry(to).or_default(), run);
     }
 
     /// Tells a signer to look for the leader elsewhere.
@@ -48,6 +45,12 @@ impl Outbox {
             cx.reply(to, Verdicts { stamp, runs, floor: self.floor });
         }
         cx.messages.extend(barriers);
+    }
+}
+
+pub(super) fn push(runs: &mut Vec<VerdictRun>, run: VerdictRun) {
+    if !runs.last_mut().is_some_and(|last| extend(last, run)) {
+        runs.push(run);
     }
 }
 

@@ -19,7 +19,11 @@ fn loaded_rig(seed: u64) -> Rig {
 fn send_load(rig: &mut Rig, leader: u32, tick: u64) {
     let (committed, mut claims, first_tag) = (rig.status(leader).committed, ClaimList::default(), tick << 16);
     (0..rig.random.u64(1..80)).for_each(|n| claims.push(committed, &deposit(1, tick * 80 + n)));
-    rig.post(CLIENT, leader, Claims { bank: rig.genesis.charter.bank, marks: Vec::new(), first_tag, claims });
+    rig.post(
+        CLIENT,
+        leader,
+        Claims { bank: rig.genesis.charter.bank, marks: Vec::new(), first_tag, claims, deputy: None },
+    );
     if rig.random.u8(..3) == 0 {
         rig.post(CLIENT, leader, Barrier { id: tick, ..Barrier::default() });
     }

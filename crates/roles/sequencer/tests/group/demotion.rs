@@ -5,7 +5,7 @@ use crate::rig::*;
 use tallow_protocol::message::sequencer_admin::{Outcome, Standing};
 use tallow_protocol::{Command, NodeId};
 
-fn voters(rig: &mut Rig) -> Vec<u32> {
+pub fn voters(rig: &mut Rig) -> Vec<u32> {
     let leader = rig.leader();
     rig.status(leader).replicas.iter().filter(|replica| replica.voter).map(|replica| replica.node.0).collect()
 }

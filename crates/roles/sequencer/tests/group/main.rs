@@ -9,6 +9,7 @@ mod catch_up;
 mod claims;
 mod clocks;
 mod demotion;
+mod deputies;
 mod failover;
 mod feed;
 mod holds;

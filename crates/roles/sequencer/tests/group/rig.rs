@@ -304,7 +304,7 @@ impl Rig {
                 if !reply.lineage.is_rival_of(&seen.lineage) {
                     seen.incarnations.merge(&reply.incarnations);
                 }
-            } else if to == CLIENT {
+            } else if to == CLIENT || matches!(message, Message::Verdicts(_)) {
                 self.inbox.push((from, message));
             } else if let Some(process) = self.nodes.get_mut(&to).and_then(|node| node.process.as_mut()) {
                 process.events.push(Event::Message(Peer::dialled(NodeId(from)), message));
@@ -439,7 +439,7 @@ impl Rig {
     /// Sends claims, and returns the tag of the first.
     pub fn send_claims(&mut self, to: u32, claims: ClaimList) -> u64 {
         let (bank, first_tag) = (self.genesis.charter.bank, self.next_id());
-        self.post(CLIENT, to, Claims { bank, marks: Vec::new(), first_tag, claims });
+        self.post(CLIENT, to, Claims { bank, marks: Vec::new(), first_tag, claims, deputy: None });
         first_tag
     }
 

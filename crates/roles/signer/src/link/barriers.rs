@@ -1,4 +1,4 @@
-//! Gets a confirmed position from the leader. One round serves every task that was waiting when it began.
+//! Gets a confirmed position from the leader or its deputy. One round serves every task that was waiting when it began.
 
 use super::Follower;
 use super::follower::Leader;
@@ -6,9 +6,13 @@ use crate::task::Progress;
 use crate::{Context, TaskId};
 use std::collections::VecDeque;
 use std::time::Duration;
+use tallow_protocol::NodeId;
 use tallow_protocol::message::claim::{Barrier, BarrierReply};
 
 const RESEND_AFTER: Duration = Duration::from_millis(100);
+/// A task that has just missed a barrier gets the next after this long, or after an eighth of a commit's time. Between regions
+/// it would otherwise wait for two round trips.
+const GAP_MIN: Duration = Duration::from_millis(4);
 
 pub(crate) struct Barriers {
     next_id: u64,
@@ -17,7 +21,7 @@ pub(crate) struct Barriers {
     sent: Option<(Duration, Leader)>,
     /// An answer that is waiting for the view to catch up with it.
     reply: Option<BarrierReply>,
-    /// The latest barrier to have been answered.
+    /// The latest barrier that the leader has answered.
     answered: Option<u64>,
 }
 
@@ -54,10 +58,14 @@ impl Barriers {
         self.waiting.retain(|waiting| is_alive(waiting.task));
     }
 
-    pub fn handle(&mut self, reply: BarrierReply) {
+    pub fn handle(&mut self, from: NodeId, reply: BarrierReply, follower: &Follower) {
         let id_min = self.waiting.front().map_or(self.next_id, |waiting| waiting.id_min);
-        if (id_min..self.next_id).contains(&reply.id) {
+        if (id_min..self.next_id).contains(&reply.id) && self.reply.is_none_or(|held| held.id <= reply.id) {
             self.reply = Some(reply);
+        }
+        // A deputy's answer can overtake the leader's verdicts.
+        if follower.leader().is_none_or(|leader| leader.node != from) {
+            return;
         }
         self.answered = self.answered.max(Some(reply.id).filter(|&id| id < self.next_id));
         self.sent.take_if(|_| reply.id == self.next_id.wrapping_sub(1));
@@ -73,15 +81,33 @@ impl Barriers {
         }
     }
 
-    /// Sends a barrier if tasks wait for one, or a verdict is late. The follower's polls bring the turns for resending.
-    pub fn flush(&mut self, follower: &Follower, is_verdict_late: bool, cx: &mut Context) {
-        let is_wanted = is_verdict_late || !self.waiting.is_empty() && self.reply.is_none();
-        let Some(leader) = follower.leader().filter(|_| is_wanted) else { return };
-        if self.sent.is_none_or(|(at, to)| to != leader || cx.now - at >= RESEND_AFTER) {
-            let (marks, shown) = (follower.marks.list(), follower.marks.shown());
-            follower.send(leader, Barrier { id: self.next_id, marks, shown }, cx);
-            self.next_id += 1;
-            self.sent = Some((cx.now, leader));
+    /// Sends a barrier if tasks wait for one, or a verdict is late. Returns when a task that has missed it gets the next.
+    ///
+    /// The follower's polls bring the turns for resending.
+    pub fn flush(
+        &mut self,
+        follower: &Follower,
+        deputy: Option<NodeId>,
+        is_verdict_late: bool,
+        cx: &mut Context,
+    ) -> Duration {
+        let is_awaited = !self.waiting.is_empty() && self.reply.is_none();
+        let Some(leader) = follower.leader().filter(|_| is_verdict_late || is_awaited) else { return Duration::MAX };
+        let is_missed = is_awaited && self.waiting.back().is_some_and(|waiting| waiting.id_min == self.next_id);
+        if let Some((at, _)) = self.sent.filter(|(_, to)| *to == leader) {
+            let gap = if is_missed { (follower.usual_wait(at) / 8).clamp(GAP_MIN, RESEND_AFTER) } else { RESEND_AFTER };
+            if cx.now < at + gap {
+                return if is_missed { at + gap } else { Duration::MAX };
+            }
         }
+        let barrier = Barrier { id: self.next_id, marks: follower.marks.list(), shown: follower.marks.shown() };
+        // The leader itself must see the treasury's marks, since they settle payouts.
+        if let Some(deputy) = deputy.filter(|_| is_awaited && barrier.shown.is_empty()) {
+            cx.send(deputy, barrier.clone());
+        }
+        follower.send(leader, barrier, cx);
+        self.next_id += 1;
+        self.sent = Some((cx.now, leader));
+        Duration::MAX
     }
 }

@@ -153,6 +153,7 @@ impl Claims {
         &mut self,
         follower: &Follower,
         barriers: &Barriers,
+        deputy: Option<NodeId>,
         is_alive: impl Fn(TaskId) -> bool,
         cx: &mut Context,
     ) {
@@ -171,7 +172,7 @@ impl Claims {
             }
             if claims.count() > 0 {
                 let (bank, marks) = (follower.view.charter.bank, follower.marks.list());
-                follower.send(leader, claim::Claims { bank, marks, first_tag, claims }, cx);
+                follower.send(leader, claim::Claims { bank, marks, first_tag, claims, deputy }, cx);
             }
         }
     }

@@ -102,6 +102,14 @@ impl Follower {
         Some(Leader { node, term: self.term, via: self.route.via() })
     }
 
+    /// The sequencer of this signer's zone, if it should [answer for the leader](tallow_protocol::message::deputy).
+    pub fn deputy(&self, signer: NodeId) -> Option<NodeId> {
+        let leader = self.leader.filter(|_| self.route.is_far())?;
+        let zone = &self.view.member(signer)?.zone;
+        let near = self.view.members_with(Role::Sequencer).find(|member| member.zone == *zone)?;
+        (self.view.member(leader)?.zone != *zone).then_some(near.id)
+    }
+
     pub fn leads_from(&self) -> Position {
         self.leader().map_or(0, |_| self.leads_from)
     }
@@ -148,7 +156,7 @@ impl Follower {
     }
 
     /// The longest that the leader has lately taken over a claim or a poll. An idle signer has only its polls to go by.
-    fn usual_wait(&self, now: Duration) -> Duration {
+    pub fn usual_wait(&self, now: Duration) -> Duration {
         self.commit_wait(now).max(self.route.round_trip(now))
     }
 

@@ -9,6 +9,8 @@ use tallow_protocol::Position;
 use tallow_protocol::message::payouts::{PayoutsQuery, PayoutsReply};
 
 const RESEND_AFTER: Duration = Duration::from_millis(200);
+/// The same after an answer that is too early. The leader hears of a deputy's commit within half a round trip.
+const RESEND_EARLY: Duration = Duration::from_millis(10);
 
 pub(crate) struct Payouts {
     next_id: u64,
@@ -35,6 +37,8 @@ impl Payouts {
         if self.waiting.get(&reply.id).is_some_and(|waiting| reply.stamp.mark.position >= waiting.position_min) {
             let progress = Progress::Feeds { payouts: reply.payouts, deposits: reply.deposits };
             ready.extend(self.waiting.remove(&reply.id).map(|waiting| (waiting.task, progress)));
+        } else if let Some(waiting) = self.waiting.get_mut(&reply.id) {
+            waiting.send_at = waiting.send_at.saturating_sub(RESEND_AFTER - RESEND_EARLY);
         }
     }
 

@@ -191,22 +191,17 @@ fn claims_never_wait_for_each_other_and_are_given_up_only_once_a_barrier_has_ove
     );
     for task in 0..100 {
         claims.push(task, 0, fixture::claim([fixture::write(tallow_protocol::Kind::Coin, 1, task, 1)]), None, cx.now);
-        claims.flush(&follower, &barriers, |_| true, &mut cx);
+        claims.flush(&follower, &barriers, None, |_| true, &mut cx);
     }
     assert_eq!(std::mem::take(&mut cx.messages).len(), 100);
 
     cx.now += Duration::from_secs(10);
     claims.expire(&follower, &barriers, cx.now, &mut ready);
-    barriers.flush(&follower, claims.is_late(&follower, cx.now), &mut cx);
+    barriers.flush(&follower, None, claims.is_late(&follower, cx.now), &mut cx);
     let [(_, Message::Barrier(barrier))] = &cx.messages[..] else { panic!("no barrier was asked for") };
     assert!(ready.is_empty());
-    barriers.handle(BarrierReply {
-        id: barrier.id,
-        stamp: Default::default(),
-        time: 0,
-        version: 0,
-        has_archive: false,
-    });
+    let reply = BarrierReply { id: barrier.id, stamp: Default::default(), time: 0, version: 0, has_archive: false };
+    barriers.handle(follower.leader().unwrap().node, reply, &follower);
     claims.expire(&follower, &barriers, cx.now, &mut ready);
     assert_eq!(ready.len(), 100);
 }

@@ -98,6 +98,16 @@ impl<S: raft::Storage> RaftNode<S> {
         self.0.raft.raft_log.applied
     }
 
+    /// How much of the log is on our own disk.
+    pub fn synced(&self) -> Position {
+        self.0.raft.raft_log.persisted
+    }
+
+    /// Has a follower commit an entry of its log, unless it has already.
+    pub fn commit_to(&mut self, position: Position) {
+        self.0.raft.raft_log.commit_to(position);
+    }
+
     pub fn is_voter(&self) -> bool {
         self.0.raft.promotable()
     }

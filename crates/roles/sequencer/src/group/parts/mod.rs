@@ -2,6 +2,7 @@
 
 pub(super) mod clock;
 pub(super) mod contacts;
+pub(super) mod deputy;
 pub(super) mod election;
 pub(super) mod generations;
 pub(super) mod hold;

@@ -1,0 +1,60 @@
+//! A [deputy's](tallow_protocol::message::deputy) answers to the signers of its zone.
+
+use crate::Context;
+use crate::group::{DUTIES_MAX, Duty, Group};
+use crate::leader::barrier_reply;
+use std::collections::VecDeque;
+use tallow_protocol::message::claim::{Barrier, Verdicts};
+use tallow_protocol::{NodeId, Peer};
+
+#[derive(Debug, Default)]
+pub(crate) struct Deputy {
+    /// Each barrier's sender and id, after the number of the first question to follow its arrival.
+    barriers: VecDeque<(u64, Peer, u64)>,
+    /// How many claims it has answered.
+    pub claims: u64,
+}
+
+impl Deputy {
+    /// All that arrive in one turn share one question.
+    pub fn start_barriers(
+        &mut self,
+        arrived: impl ExactSizeIterator<Item = (Peer, Barrier)>,
+        group: &mut Group,
+        cx: &mut Context,
+    ) {
+        if arrived.len() > 0
+            && let Some(question) = group.ask_for_end(cx)
+        {
+            self.barriers.extend(arrived.map(|(from, barrier)| (question, from, barrier.id)));
+            self.barriers.drain(..self.barriers.len().saturating_sub(DUTIES_MAX));
+        }
+    }
+
+    /// Answers for all that has committed. `link` gives a signer's connection.
+    pub fn answer(
+        &mut self,
+        group: &mut Group,
+        has_archive: bool,
+        link: impl Fn(NodeId) -> Option<Peer>,
+        cx: &mut Context,
+    ) {
+        while let Some(duty) = group.take_duty() {
+            match duty {
+                Duty::Verdicts { signer, mut runs, floor, since } => {
+                    let Some(to) = link(signer) else { continue };
+                    for run in &mut runs {
+                        run.held = (cx.now - since).into();
+                        self.claims += u64::from(run.count);
+                    }
+                    cx.reply(to, Verdicts { stamp: Some(group.stamp()), runs, floor });
+                }
+                Duty::Barriers(answered) => {
+                    while let Some((_, to, id)) = self.barriers.pop_front_if(|(question, ..)| *question <= answered) {
+                        cx.reply(to, barrier_reply(id, group, has_archive));
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! A follower answers for a distant leader. The client is near every node, so the way to the leader is left out.
+
+use crate::rig::{CLIENT, Rig, deposit, ms};
+use std::time::Duration;
+use tallow_protocol::message::claim::{Barrier, ClaimList, Claims, Verdict};
+use tallow_protocol::message::view::ViewQuery;
+use tallow_protocol::{Message, NodeId, Position};
+
+const ONE_WAY: u64 = 20;
+const SIGNER: u32 = 4;
+
+/// A bank between regions, its leader, the deputy and the third.
+fn spread(seed: u64) -> (Rig, [u32; 3]) {
+    let mut rig = Rig::new(seed);
+    (1..=3).for_each(|id| rig.node(id).delay = ms(ONE_WAY));
+    rig.run(ms(2000));
+    let roles = rig.roles();
+    rig.post(SIGNER, roles[1], ViewQuery::default());
+    (rig, roles)
+}
+
+/// Has the leader append a claim, and returns its position.
+fn append(rig: &mut Rig, leader: u32, deputy: Option<u32>) -> Position {
+    let mut claims = ClaimList::default();
+    claims.push(rig.status(leader).committed, &deposit(1, 1));
+    let (bank, deputy) = (rig.genesis.charter.bank, deputy.map(NodeId));
+    rig.post(SIGNER, leader, Claims { bank, marks: Vec::new(), first_tag: 0, claims, deputy });
+    rig.run(ms(2));
+    rig.status(leader).last
+}
+
+/// The position as of which this node says that the claim has committed, or answers a barrier.
+fn answer(rig: &mut Rig, from: u32, limit: Duration) -> Option<Position> {
+    rig.until(limit, |rig| {
+        rig.inbox.iter().filter(|(sender, _)| *sender == from).find_map(|(_, message)| match message {
+            Message::Verdicts(it) if it.runs[0].verdict == Verdict::Committed => Some(it.stamp?.mark.position),
+            Message::BarrierReply(it) => Some(it.stamp.mark.position),
+            _ => None,
+        })
+    })
+}
+
+#[test]
+fn a_deputy_answers_before_the_leader_knows_of_the_commit_and_reads_at_it_are_taken() {
+    let (mut rig, [leader, deputy, _]) = spread(1);
+    let position = append(&mut rig, leader, Some(deputy));
+    assert!(answer(&mut rig, deputy, ms(2 * ONE_WAY - 5)) >= Some(position));
+    assert!(rig.status(leader).committed < position);
+    assert_eq!(rig.claim(leader, position, deposit(1, 2)), Verdict::Committed);
+}
+
+#[test]
+fn a_deputy_waits_for_both_disks() {
+    for slow in 0..2 {
+        let (mut rig, roles @ [leader, deputy, third]) = spread(2);
+        rig.isolate(third);
+        rig.node(roles[slow]).sync_time = ms(300);
+        let position = append(&mut rig, leader, Some(deputy));
+        assert_eq!(answer(&mut rig, deputy, ms(250)), None, "it answered for an entry that is on one disk");
+        assert!(answer(&mut rig, deputy, ms(1000)) >= Some(position));
+    }
+}
+
+#[test]
+fn a_demoted_voter_is_no_deputy() {
+    let (mut rig, [leader, deputy, third]) = spread(3);
+    rig.cuts.extend([(deputy, leader), (deputy, third)]);
+    rig.run(ms(70_000));
+    assert!(!crate::demotion::voters(&mut rig).contains(&deputy));
+    rig.cuts.insert((leader, third));
+    append(&mut rig, leader, Some(deputy));
+    assert_eq!(answer(&mut rig, deputy, ms(300)), None);
+}
+
+#[test]
+fn a_deputys_barrier_takes_one_round_trip_and_covers_what_another_deputy_has_answered() {
+    let (mut rig, [leader, deputy, third]) = spread(4);
+    rig.post(CLIENT, deputy, Barrier::default());
+    rig.run(ms(ONE_WAY - 3));
+    let position = append(&mut rig, leader, Some(third));
+    assert!(answer(&mut rig, deputy, ms(2 * ONE_WAY - 5)) >= Some(position));
+}
+
+#[test]
+fn a_deputy_that_is_cut_off_answers_no_barrier_by_an_earlier_question() {
+    let (mut rig, [leader, deputy, _]) = spread(5);
+    rig.post(CLIENT, deputy, Barrier { id: 1, ..Barrier::default() });
+    rig.run(ms(5));
+    rig.cuts.insert((deputy, leader));
+    rig.post(CLIENT, deputy, Barrier { id: 2, ..Barrier::default() });
+    let id = |message: &Message| if let Message::BarrierReply(reply) = message { Some(reply.id) } else { None };
+    assert_eq!([(); 2].map(|()| rig.receive(ms(200), id)), [Some(1), None]);
+}
