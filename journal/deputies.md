@@ -1,0 +1,43 @@
+# Deputies: one round trip between regions
+
+## The problem
+
+With regions 30 ms apart, `bench/lead.py` gave a median of 39 ms in the leader's region and 75 in the other two. A far claim went to the leader, on to a follower, back, and out again.
+A far status did the same, and first waited for the barrier before it. The floor is one round trip, since two regions must hold a spend before anyone hears of it.
+
+## The options
+
+| Design | Round trips from afar | Why not |
+|---|--:|---|
+| Gateways send work to the leader's signers | 2 | It only moves the trip. |
+| A log for each region | 1, or 2 across logs | Keys are hashes, so nearly every payment would [span logs](one-log.md). |
+| Signers send claims to all three, which vote at once | 1, if all three agree | It needs the farthest region, and fails whenever one is down. |
+| **The signer's own follower answers** | 1 | Chosen. [A model](../experiments/one-round-trip) checked its rule first. |
+
+## The design
+
+Three parts are independent, and each is safe alone.
+
+1. **A follower commits by itself** what it has synced and the leader says it has synced. Its stores follow, so they too are half a round trip ahead of the leader's.
+2. **The leader tells it which tags an entry holds.** When the entry with that hash commits, it sends the signer an ordinary verdict. The signer takes whichever verdict comes first.
+3. **It answers a barrier** by asking the leader where the log ends. The question shows that it was in the term after the barrier arrived, and the answer that the leader was. That is a quorum.
+
+We first meant the leader to tell the signer of the entry, and the signer to watch its follower's commits. That needs a subscription, and a second way for a claim to end. Passing the verdict through the follower left the signer's rules as they were.
+
+The model left four things out.
+
+| Case | Rule |
+|---|---|
+| An entry of an earlier term | The leader says nothing until an entry of its own has committed, so there is none. |
+| A change of voters | It says nothing while one is in the log and not applied, or unless the two are a quorum of every set of voters. |
+| The hold of `at_risk` | It reports no sync past the hold. The hold rises only over what a majority has acknowledged, so such a bank gains nothing. |
+| A leader that restarts on an old disk | The follower forgets its word when it fences that incarnation, as the leader forgets a follower's acknowledgements. |
+
+## What else had to change
+
+- The leader took a read past its own commit for a sign that it was deposed. A deputy's stores are there all the time, so the limit is now what it has offered.
+- A signer takes a claim for lost when a later barrier is answered. A deputy's answer can overtake the leader's verdicts, so only the leader's counts for that.
+- A signer had one barrier in flight, which cost a status half a round trip on average. A task that misses one now gets the next after an eighth of a commit's time.
+- The treasury's feeds are read from the leader at a barrier's position, which it may not have reached. The signer asks again after 10 ms, not 200.
+
+Under 5 ms no deputy is named. It would save little, and costs two more messages for each batch.
