@@ -75,6 +75,7 @@ fn a_demoted_voter_is_no_deputy() {
 #[test]
 fn a_deputys_barrier_takes_one_round_trip_and_covers_what_another_deputy_has_answered() {
     let (mut rig, [leader, deputy, third]) = spread(4);
+    rig.node(deputy).sync_time = ms(8);
     rig.post(CLIENT, deputy, Barrier::default());
     rig.run(ms(ONE_WAY - 3));
     let position = append(&mut rig, leader, Some(third));
