@@ -1,6 +1,7 @@
 //! Follows the view, and finds the leader, by polling the sequencers.
 
 use super::Marks;
+use super::distances::Distances;
 use super::route::Route;
 use crate::Context;
 use crate::task::V2Feed;
@@ -67,6 +68,7 @@ pub(crate) struct Follower {
     /// every claim that went to an earlier leader.
     leads_from: Position,
     route: Route,
+    distances: Distances,
     polled_at: Option<Duration>,
     prompted: bool,
 }
@@ -91,6 +93,7 @@ impl Follower {
             term: 0,
             leads_from: 0,
             route: Route::new(),
+            distances: Distances::default(),
             polled_at: None,
             prompted: false,
         }
@@ -104,7 +107,7 @@ impl Follower {
 
     /// The sequencer of this signer's zone, if it should [answer for the leader](tallow_protocol::message::deputy).
     pub fn deputy(&self, signer: NodeId) -> Option<NodeId> {
-        let leader = self.leader.filter(|_| self.route.is_far())?;
+        let leader = self.leader.filter(|leader| self.distances.is_far(*leader))?;
         let zone = &self.view.member(signer)?.zone;
         let near = self.view.members_with(Role::Sequencer).find(|member| member.zone == *zone)?;
         (self.view.member(leader)?.zone != *zone).then_some(near.id)
@@ -224,15 +227,18 @@ impl Follower {
             self.has_met_laggard |= !reply.is_reliable && position > 0 && term.generation == self.marks.generation();
             return !reply.is_reliable && self.borrow(reply.view);
         }
+        // An answer to an earlier process of this signer has no age.
+        let age =
+            self.poll_id(now).checked_sub(reply.id).filter(|_| reply.id >= self.first_poll).map(Duration::from_millis);
+        age.into_iter().for_each(|age| self.distances.note(from, age, now));
         // Terms can go back with the sequencers' disks, so any leader beats none.
         if reply.leads && (reply.term >= self.term || !self.hears_leader(now)) {
             let is_new = reply.term != self.term || self.leads_from > reply.stamp.mark.position;
             if is_new {
                 self.leads_from = reply.stamp.mark.position;
             }
-            // An answer to an earlier process of this signer has no age.
-            if let Some(age) = self.poll_id(now).checked_sub(reply.id).filter(|_| reply.id >= self.first_poll) {
-                self.route.note_answer(via, Duration::from_millis(age), is_new, now);
+            if let Some(age) = age {
+                self.route.note_answer(via, age, is_new, now);
             }
             (self.leader, self.term) = (Some(from), reply.term);
             self.is_outvoted = false;

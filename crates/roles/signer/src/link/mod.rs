@@ -6,6 +6,7 @@ mod barriers;
 mod claims;
 mod commits;
 mod coverage;
+mod distances;
 mod follower;
 mod marks;
 mod outside;

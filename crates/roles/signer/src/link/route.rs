@@ -11,8 +11,6 @@ use tallow_protocol::{Message, NodeId, Waits};
 
 /// What a poll may take beyond the longest recent one before another way is tried.
 const MARGIN: Duration = Duration::from_millis(30);
-/// From this round trip on, saving one is worth a deputy's messages.
-const FAR: Duration = Duration::from_millis(5);
 const HALF_LIFE: Duration = Duration::from_secs(2);
 
 pub(super) struct Route {
@@ -22,21 +20,13 @@ pub(super) struct Route {
     round_trips: Waits,
     /// How long the last one took.
     latest: Duration,
-    /// The least that any has taken, which is the distance without the queues.
-    least: Duration,
     /// When we sent the first poll that the leader has not answered.
     unanswered_since: Option<Duration>,
 }
 
 impl Route {
     pub fn new() -> Self {
-        Self {
-            via: None,
-            round_trips: Waits::new(HALF_LIFE),
-            latest: Duration::ZERO,
-            least: Duration::MAX,
-            unanswered_since: None,
-        }
+        Self { via: None, round_trips: Waits::new(HALF_LIFE), latest: Duration::ZERO, unanswered_since: None }
     }
 
     pub fn via(&self) -> Option<NodeId> {
@@ -46,10 +36,6 @@ impl Route {
     pub fn round_trip(&self, now: Duration) -> Duration {
         // After an election or a cut, polls are answered that are seconds old. The next answer shows that this is over.
         self.round_trips.longest(now).min(self.latest + MARGIN.max(self.latest / 2))
-    }
-
-    pub fn is_far(&self) -> bool {
-        self.least >= FAR
     }
 
     pub fn unanswered_since(&self) -> Option<Duration> {
@@ -72,12 +58,12 @@ impl Route {
             None => {}
         }
         if is_new_way || is_new_leader {
-            (self.round_trips, self.least) = (Waits::new(HALF_LIFE), age);
+            self.round_trips = Waits::new(HALF_LIFE);
         }
         // A leader that wakes answers old polls, which say nothing of the next one.
         if is_new_way || is_new_leader || !self.is_overdue(now) || age < 2 * self.round_trip(now) + 4 * MARGIN {
             self.round_trips.note(age, now);
-            (self.latest, self.least) = (age, self.least.min(age));
+            self.latest = age;
         }
         (self.via, self.unanswered_since) = (via, None);
     }
