@@ -20,6 +20,9 @@ use tallow_protocol::{
 };
 
 const SILENCE_MAX: Duration = KEEP_ALIVE.saturating_mul(20);
+/// A store that has missed five of its heartbeats is sent no more until it speaks. When a zone is lost, the new leader has a
+/// backlog, and feeding that zone's stores would take a third of its time.
+const QUIET_MAX: Duration = Duration::from_millis(100);
 /// How much log one pass reads, which bounds what a stream is sent at once.
 const PASS_BYTES: usize = 512 << 10;
 /// The most weight in one span, unless it has only one entry. A store waits only so long for each, however narrow its line.
@@ -68,7 +71,7 @@ struct Stream {
     items: Option<Vec<(ChainHash, Item)>>,
     /// Its share of the entry being dealt.
     records: Records,
-    /// Whether its next entry has proved to be missing in this turn.
+    /// Whether its store is quiet, or its next entry has proved to be missing in this turn.
     is_blocked: bool,
     is_closed: bool,
 }
@@ -280,7 +283,7 @@ impl Stream {
     /// Decides whether our log leads on from the store's. If a recovery has seen to it that it never will, says so.
     fn admit(&mut self, group: &Group, cx: &mut Context) {
         let (state, after_min) = (group.state(), group.log().trimmed());
-        self.is_blocked = false;
+        self.is_blocked = self.number == 0 && !self.unacknowledged.is_empty() && cx.now > self.heard_at + QUIET_MAX;
         if self.number == BACKFILLING_STREAM {
             // The recovery counts on all of the lot, whether or not it was committed.
             (self.is_admitted, self.end) = (group.holds(&self.seen), self.seen.position);
