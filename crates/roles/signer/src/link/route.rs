@@ -11,6 +11,8 @@ use tallow_protocol::{Message, NodeId, Waits};
 
 /// What a poll may take beyond the longest recent one before another way is tried.
 const MARGIN: Duration = Duration::from_millis(30);
+/// A leader that is only busy holds no poll for this long.
+const FAULT_AGE: Duration = Duration::from_secs(1);
 const HALF_LIFE: Duration = Duration::from_secs(2);
 
 pub(super) struct Route {
@@ -18,15 +20,15 @@ pub(super) struct Route {
     via: Option<NodeId>,
     /// How long the leader has lately taken to answer a poll by this way.
     round_trips: Waits,
-    /// How long the last one took.
-    latest: Duration,
+    /// Present while those include a poll that waited through an election or a fault: when that had ended.
+    distorted_until: Option<Duration>,
     /// When we sent the first poll that the leader has not answered.
     unanswered_since: Option<Duration>,
 }
 
 impl Route {
     pub fn new() -> Self {
-        Self { via: None, round_trips: Waits::new(HALF_LIFE), latest: Duration::ZERO, unanswered_since: None }
+        Self { via: None, round_trips: Waits::new(HALF_LIFE), distorted_until: None, unanswered_since: None }
     }
 
     pub fn via(&self) -> Option<NodeId> {
@@ -34,8 +36,7 @@ impl Route {
     }
 
     pub fn round_trip(&self, now: Duration) -> Duration {
-        // After an election or a cut, polls are answered that are seconds old. The next answer shows that this is over.
-        self.round_trips.longest(now).min(self.latest + MARGIN.max(self.latest / 2))
+        self.round_trips.longest(now)
     }
 
     pub fn unanswered_since(&self) -> Option<Duration> {
@@ -57,13 +58,17 @@ impl Route {
             None if is_new_way => tracing::info!("reaching the leader directly again"),
             None => {}
         }
-        if is_new_way || is_new_leader {
+        let is_fresh_start = self.distorted_until.take_if(|until| now >= *until + age).is_some();
+        if is_new_leader || age >= FAULT_AGE {
+            self.distorted_until = Some(now);
+        }
+        let is_first = is_new_way || is_new_leader || is_fresh_start;
+        if is_first {
             self.round_trips = Waits::new(HALF_LIFE);
         }
         // A leader that wakes answers old polls, which say nothing of the next one.
-        if is_new_way || is_new_leader || !self.is_overdue(now) || age < 2 * self.round_trip(now) + 4 * MARGIN {
+        if is_first || !self.is_overdue(now) || age < 2 * self.round_trip(now) + 4 * MARGIN {
             self.round_trips.note(age, now);
-            self.latest = age;
         }
         (self.via, self.unanswered_since) = (via, None);
     }
@@ -95,10 +100,20 @@ mod tests {
     #[test]
     fn answers_that_a_cut_held_back_do_not_delay_the_next_detour() {
         let (mut route, millis) = (Route::new(), Duration::from_millis);
-        for (age, is_new_leader) in [(3000, true), (1500, false), (2, false)] {
-            route.note_answer(None, millis(age), is_new_leader, millis(5000));
+        for (age, now) in [(3000, 5000), (900, 5000), (2, 5010)] {
+            route.note_answer(None, millis(age), false, millis(now));
         }
         route.unanswered_since = Some(millis(7000));
         assert_eq!([7030, 7070].map(|now| route.is_overdue(millis(now))), [false, true]);
+    }
+
+    #[test]
+    fn one_quick_answer_of_a_busy_leader_brings_no_detour() {
+        let (mut route, millis) = (Route::new(), Duration::from_millis);
+        for (age, now) in [(300, 5000), (2, 5010)] {
+            route.note_answer(None, millis(age), false, millis(now));
+        }
+        route.unanswered_since = Some(millis(5020));
+        assert!(!route.is_overdue(millis(5320)));
     }
 }
