@@ -220,19 +220,23 @@ class Loads:
         return tallies
 
 
-def ceiling(bank: Bank, offered: int) -> float:
-    tallies = Loads(bank, offered, 5).finish().values()
-    cleared = float(statistics.median(sum(it["seconds"][str(at)]["cleared"] for it in tallies) for at in range(1, 5)))
-    if cleared > 0.95 * offered:
-        raise RuntimeError(f"the bank cleared {cleared} a second, so raise --flood")
-    return cleared
+def ceiling(bank: Bank, offered: float) -> float:
+    """The most that clears in a second, as the load is raised until the bank falls behind."""
+    best = 0.0
+    while True:
+        tallies = Loads(bank, offered, 4).finish().values()
+        cleared = statistics.median(sum(it["seconds"][str(at)]["cleared"] for it in tallies) for at in range(1, 4))
+        best = max(best, cleared)
+        if cleared < 0.95 * offered:
+            return best
+        offered *= 1.5
 
 
 def measure(args: argparse.Namespace, index: int) -> tuple[list[str], bool]:
     """The report on one distance, and whether it kept its bounds."""
     with contextlib.ExitStack() as stack:
         bank = Bank(args, index, stack)
-        rate = PEAK_SHARE * ceiling(bank, args.flood) if args.peak else LIGHT_RATE
+        rate = PEAK_SHARE * ceiling(bank, args.first_rate) if args.peak else LIGHT_RATE
         steps = args.faults * args.tries + [*ZONES]
         loads = Loads(bank, rate, CALM_SECONDS + TRY_SECONDS * len(steps))
         first_leader = bank.leader()[0]
@@ -278,7 +282,7 @@ def main() -> int:
     parser.add_argument("--faults", nargs="*", choices=FAULTS, default=FAULTS, help="cut-ROLE parts leader and role")
     parser.add_argument("--tries", type=int, default=3, help="of each fault")
     parser.add_argument("--peak", action="store_true", help="run the bank on nine cores, at 80%% of its ceiling")
-    parser.add_argument("--flood", type=int, default=60_000, help="the rate with which the ceiling is found")
+    parser.add_argument("--first-rate", type=int, default=4000, help="where the search for the ceiling begins")
     parser.add_argument("--port", type=int, default=21_000, help=f"the first; each bank takes {PORTS_PER_BANK}")
     parser.add_argument("--logs", help="a folder to which the last bank's logs are copied")
     args = parser.parse_args()
