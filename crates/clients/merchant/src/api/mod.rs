@@ -27,6 +27,7 @@ const WAIT_SECONDS_MAX: u64 = 60;
 pub fn routes(server: Arc<Server>) -> Router {
     let routes = Router::new()
         .route("/shops/{shop}", get(shop))
+        .route("/shops/{shop}/", get(shop))
         .route("/shops/{shop}/orders/{order}", get(orders::get).put(orders::put))
         .route("/shops/{shop}/orders/{order}/token", post(orders::token))
         .route("/shops/{shop}/orders/{order}/evidence", get(evidence::of_order))
