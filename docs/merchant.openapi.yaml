@@ -307,7 +307,6 @@ components:
         scanning: { type: boolean, description: "It is looking for its coins after a restore, so the balance may be wrong." }
 
     State: { enum: [open, paid, expired] }
-    Pending: { type: boolean, description: A token for the order is with the bank. }
     Request: { type: string, pattern: ^creqA, description: The payment request (NUT-18). }
 
     Order:
@@ -317,7 +316,7 @@ components:
       properties:
         id: { type: string }
         state: { $ref: "#/components/schemas/State" }
-        pending: { $ref: "#/components/schemas/Pending" }
+        pending: { type: boolean, description: "It looks open, but the bank has yet to answer about it or its token, so it may be paid." }
         amount: { $ref: "#/components/schemas/Amount" }
         unit: { type: string }
         memo: { type: [string, "null"] }
@@ -337,7 +336,7 @@ components:
       properties:
         shop: { type: string }
         state: { $ref: "#/components/schemas/State" }
-        pending: { $ref: "#/components/schemas/Pending" }
+        pending: { type: boolean, description: A token for it is with the bank. }
         amount: { $ref: "#/components/schemas/Amount" }
         price: { type: string, examples: [12.50 eur] }
         memo: { type: [string, "null"] }

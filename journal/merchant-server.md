@@ -13,7 +13,8 @@ the next turn, and a second closure that reads the result after the commit. No r
 
 **Every new order is looked up at the bank.** A server that runs from a disk's snapshot cannot know that. If the shop writes an order again that the lost server was paid for,
 only the bank can say so. Asking only when the copy stamp is broken would save a round trip, and answer "open" after a snapshot. The look-ups travel in batches, and
-the call waits a second at most, so a shop can write orders while the bank is away.
+the call waits a second at most, so a shop can write orders while the bank is away. At first it then said plain `open`, and the trial of 100,000 sales found paid orders that were called so after a restore.
+An order whose look-up is unanswered is now `pending`.
 
 **202 for "not known yet".** A stock wallet shows any 5xx as a failed payment, and its owner pays again. The price is that a shop must tell 200 from 202, or read `state`.
 

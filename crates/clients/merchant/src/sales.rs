@@ -46,6 +46,8 @@ pub struct Snapshot {
     pub state: State,
     /// A token for it is with the bank.
     pub is_pending: bool,
+    /// The bank is being asked whether a lost copy of the shop was paid for it.
+    pub is_unconfirmed: bool,
     pub received: u64,
     pub refunded: u64,
     pub created_at: u64,
@@ -112,6 +114,7 @@ impl OrderRef {
         Ok(Snapshot {
             state,
             is_pending,
+            is_unconfirmed: state == State::Open && shop.working().any(|(other, _)| other == key),
             received,
             refunded: if sale.refunds.is_empty() { 0 } else { shop.refunded(&name)? },
             created_at: began_at,

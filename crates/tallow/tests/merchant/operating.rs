@@ -130,3 +130,18 @@ fn a_mistaken_command_says_why_and_changes_nothing() {
     till.sell("1", 5, &market.issue(5));
     market.add_shop("abroad", elsewhere.url(), &[]).sell("1", 5, &elsewhere.issue(5));
 }
+
+#[test]
+fn a_restored_server_that_cannot_ask_the_bank_does_not_call_a_paid_order_unpaid() {
+    let market = Market::start(&[]);
+    let till = market.add_shop("cafe", market.url(), &[]);
+    market.merchant(&["backup", "backup"]);
+    let deaf = proxy_with(market.url(), |path| (path == "/v1/sales").then(|| (503, Vec::new())));
+    market.merchant(&["gateways", "--dir=backup", "--url", &deaf]);
+    market.serve();
+    till.sell("1", 5, &market.issue(5));
+    market.restore("backup");
+    assert_eq!(till.order("1", 5)["pending"], true);
+    market.merchant(&["gateways", "--url", market.url()]);
+    until("the sale", || summary(&till) == ["paid 1"]);
+}

@@ -30,7 +30,8 @@ fn an_order_is_paid_by_one_token_and_a_token_pays_one_order() {
     let (market, till) = Market::with_shop(&[]);
     let order = till.order("1", 21);
     assert_eq!(order["state"], "open");
-    assert_eq!(till.order("1", 21), order);
+    let again = till.order("1", 21);
+    ["request", "invoice", "expires_at"].iter().for_each(|field| assert_eq!(again[field], order[field]));
     for terms in [
         json!({ "amount": 22 }),
         json!({ "amount": 21, "memo": "tea" }),

@@ -95,7 +95,7 @@ fn view(order: &OrderRef, snapshot: Snapshot) -> OrderView {
     OrderView {
         id: snapshot.name,
         state: snapshot.state,
-        pending: snapshot.is_pending,
+        pending: snapshot.is_pending || snapshot.is_unconfirmed,
         amount: snapshot.invoice.amount,
         unit: order.shop.unit.clone(),
         received: snapshot.received,
@@ -158,8 +158,13 @@ async fn checked(
     let this = order.clone();
     let give = move |shop: &mut Shop| {
         let key = this.key(shop);
+        if let Err(busy) = check_room(shop)
+            && !matches!(shop.standing(key)?, Some(Standing::Ended(_) | Standing::Working))
+        {
+            return Err(busy);
+        }
         write(shop)?;
-        check_room(shop).is_ok().then(|| shop.check(key)).transpose()?;
+        shop.check(key)?;
         Ok(key)
     };
     let this = order.clone();
