@@ -73,4 +73,6 @@ pub enum Command {
     /// Retires every issuing epoch, and opens new ones under the seed with this fingerprint. Their numbers
     /// [jump](crate::View::number_after_reseed).
     Reseed(Fingerprint),
+    /// Replaces [`Ledger::furthest_time`](crate::Ledger::furthest_time). The view stays as it is.
+    FurthestTime(Timestamp),
 }

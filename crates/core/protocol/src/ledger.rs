@@ -2,8 +2,8 @@
 
 use crate::{
     BOOKS, CANCELLED, CHANGE, Claim, Command, Correction, DEPOSIT_FEED, Entry, Epoch, EpochNumber, EpochState, FeedGap,
-    Fingerprint, Kind, Loss, Mark, PAYOUT_FEED, PayoutStep, Payouts, Position, Recovery, Timekeeping, Turnover, View,
-    Write, is_money, is_sales,
+    Fingerprint, Kind, Loss, Mark, PAYOUT_FEED, PayoutStep, Payouts, Position, Recovery, Timekeeping, Timestamp,
+    Turnover, View, Write, is_money, is_sales,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
@@ -83,6 +83,9 @@ pub enum Objection {
     /// An operator has accepted a loss, and has not yet said that the core system has repeated its cancellations.
     #[error("mints wait for `tallow resume-mints`")]
     MintsHeld,
+    /// Log time has gone back since its sale expired, and a copy of the request may have been refused for good.
+    #[error("its sale had expired before log time went back")]
+    HadExpired,
 }
 
 /// Names one hold on mints. It is random, so that a resumption ends only the hold that it was meant for.
@@ -105,6 +108,8 @@ pub struct Ledger {
     pub deposit_gaps: Vec<Gap>,
     /// The evidence that limits log time.
     pub timekeeping: Timekeeping,
+    /// How far log time had got when it last went back, unless an operator has since confirmed an earlier time.
+    pub furthest_time: Timestamp,
     /// The losses that operators have accepted, oldest first.
     pub losses: Vec<Loss>,
     /// The keysets of which an overdraft has been refused since operators last allowed more.
@@ -132,6 +137,7 @@ impl Ledger {
             payouts: Payouts::default(),
             deposit_gaps: Vec::new(),
             timekeeping: Timekeeping::default(),
+            furthest_time: 0,
             losses: Vec::new(),
             refused_overdrafts: BTreeSet::new(),
             mint_hold: None,
@@ -301,6 +307,7 @@ impl Ledger {
         self.view.apply(position, command);
         match command {
             Command::Timekeeping(timekeeping) => self.timekeeping.clone_from(timekeeping),
+            Command::FurthestTime(time) => self.furthest_time = *time,
             Command::RaiseLoss(sum) => self.raise_loss(sum.saturating_sub(self.losses_accepted())),
             Command::Overdrawn(epoch) => _ = self.refused_overdrafts.insert(*epoch),
             Command::ResumeMints(hold) => _ = self.mint_hold.take_if(|held| held == hold),

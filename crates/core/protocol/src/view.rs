@@ -174,6 +174,7 @@ impl View {
         match command {
             Command::Audit
             | Command::Timekeeping(_)
+            | Command::FurthestTime(_)
             | Command::RaiseLoss(_)
             | Command::Overdrawn(_)
             | Command::AcceptLoss { .. }

@@ -51,6 +51,10 @@ pub(crate) fn confirm_time(
         Some(Err(reason)) => Some(Outcome::Refused(reason)),
         Some(Ok(command)) => {
             tracing::warn!(time, "an operator confirmed the time");
+            // The clocks were ahead, perhaps by years, and no sale that expires within those could be paid.
+            if time < leader.furthest_time() {
+                leader.command(Command::FurthestTime(time), None, group);
+            }
             leader.command(command, Some(order), group);
             None
         }
@@ -60,7 +64,7 @@ pub(crate) fn confirm_time(
 /// Checks that a command leaves a bank that works. `view` is as of the end of the log.
 fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), String> {
     match command {
-        Command::Time(_) | Command::Rewind(_) | Command::Timekeeping(_) => {
+        Command::Time(_) | Command::Rewind(_) | Command::FurthestTime(_) | Command::Timekeeping(_) => {
             Err("only the voters' clocks move log time".into())
         }
         Command::RaiseLoss(_) => Err("a loss cannot be accepted without a hold on mints".into()),

@@ -340,7 +340,11 @@ impl Observer {
                     Some(stamp) => self.holding_mints.contains(&stamp.mark.generation()),
                     None => !self.holding_mints.is_empty(),
                 };
-                let is_alarming = |objection| objection != Objection::MintsHeld || !may_hold;
+                let is_alarming = |objection| match objection {
+                    Objection::MintsHeld => !may_hold,
+                    Objection::HadExpired => false,
+                    _ => true,
+                };
                 let alarm =
                     verdicts.runs.iter().find(|run| matches!(run.verdict, Verdict::Alarm(it) if is_alarming(it)));
                 // A leader that was resumed from an image has not heard of the coins that were issued since.

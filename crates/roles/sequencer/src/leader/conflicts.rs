@@ -19,7 +19,11 @@ enum Subject {
 impl Subject {
     fn of(command: &Command) -> Option<Self> {
         match command {
-            Command::Time(_) | Command::Rewind(_) | Command::Timekeeping(_) | Command::Audit => None,
+            Command::Time(_)
+            | Command::Rewind(_)
+            | Command::FurthestTime(_)
+            | Command::Timekeeping(_)
+            | Command::Audit => None,
             Command::Overdrawn(_) => None,
             // It names the sum to reach, so a second copy changes nothing.
             Command::RaiseLoss(_) | Command::AcceptLoss { .. } => None,

@@ -34,7 +34,7 @@ use std::vec::Drain;
 use tallow_protocol::message::claim::{Barrier, Claims, Verdict, VerdictRun};
 use tallow_protocol::message::deputy::Deputing;
 use tallow_protocol::message::sequencer_admin::{OrderReply, Outcome};
-use tallow_protocol::{Claim, Command, Entry, Fingerprint, Ledger, NodeId, Objection, Peer, Position, View};
+use tallow_protocol::{Claim, Command, Entry, Fingerprint, Ledger, NodeId, Objection, Peer, Position, Timestamp, View};
 use time::Pace;
 
 /// An entry is closed once it is this large, so that followers and stores work on one while the next is sent.
@@ -128,6 +128,10 @@ impl Leader {
         self.ledger.archive
     }
 
+    pub fn furthest_time(&self) -> Timestamp {
+        self.ledger.furthest_time
+    }
+
     pub fn is_crowded(&self) -> bool {
         self.crowding.is_crowded
     }
@@ -163,9 +167,13 @@ impl Leader {
                     let (bytes, claim) = completed.as_ref().map_or((bytes, claim), |(bytes, claim)| (bytes, claim));
                     let verdict = self.judge(read_at, claim, bytes.len(), last, committed_max);
                     // A copy of a late claim's request may have been refused, and a refusal is final.
-                    let is_late = claims.deadline(tag.wrapping_sub(first_tag)).is_some_and(|it| self.view().time > it);
-                    let verdict =
-                        if is_late && verdict != Verdict::NotLeader { Verdict::ReadAgain(last) } else { verdict };
+                    let deadline = claims.deadline(tag.wrapping_sub(first_tag)).unwrap_or(Timestamp::MAX);
+                    let is_late = self.view().time > deadline;
+                    let verdict = match verdict {
+                        _ if is_late && verdict != Verdict::NotLeader => Verdict::ReadAgain(last),
+                        Verdict::Committed if self.furthest_time() > deadline => Verdict::Alarm(Objection::HadExpired),
+                        _ => verdict,
+                    };
                     let run = VerdictRun::new(tag, 1, verdict);
                     tag = tag.wrapping_add(1);
                     if let Verdict::Alarm(Objection::Overdraft(epoch)) = verdict {

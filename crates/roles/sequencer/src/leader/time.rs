@@ -75,6 +75,9 @@ impl Pace {
             if millis(time) > readings.wall_max() + lead_max {
                 tracing::warn!(from = time, to = seconds(readings.wall_max()), "log time is ahead of the clocks");
                 commands.insert(0, Command::Rewind(seconds(readings.wall_max())));
+                if !ledger.timekeeping.anchors.is_empty() && time > ledger.furthest_time {
+                    commands.insert(0, Command::FurthestTime(time));
+                }
             } else if next > time && waited >= STEP_PERIOD {
                 commands.push(Command::Time(next));
             }
