@@ -111,6 +111,9 @@ def add_archive(tallow: str, folder: Path, port: int, *lines: str) -> None:
     (folder / "credentials").touch(0o600)
     (folder / "credentials").write_text("aws_access_key_id = bench\naws_secret_access_key = bench\n")
     place = [f"url = 's3://bank/{folder.name}'", f"endpoint = 'http://127.0.0.1:{port}'", "credentials = 'credentials'"]
+    if not port:
+        (folder / "bucket").mkdir()
+        place = [f"url = 'file://{folder}/bucket'"]
     with (folder / "bank.toml").open("a") as plan:
         print("\n[archive]", *place, *lines, sep="\n", file=plan)
     run(tallow, folder, "apply")
@@ -180,8 +183,9 @@ def main() -> None:
     parser.add_argument(
         "--restore", action="store_true", help="restore one run at the first rate: 15 records for each payment"
     )
+    parser.add_argument("--folder", action="store_true", help="with --restore, the bucket is a folder")
     options = parser.parse_args()
-    with s3_server() as port:
+    with contextlib.nullcontext(0) if options.folder and options.restore else s3_server() as port:
         (restore if options.restore else cost)(options, port)
 
 

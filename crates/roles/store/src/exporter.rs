@@ -22,7 +22,7 @@ const LOOK_AGAIN: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Exporter {
-    archive: Option<Archive>,
+    pub archive: Option<Archive>,
     /// The seconds of log time after which a range gets a new base.
     base_seconds: u64,
     /// What takes the place of those two once no job is under way.

@@ -5,9 +5,10 @@ use crate::reads::Piece;
 use bytes::Bytes;
 use std::sync::Arc;
 use std::time::Duration;
+use tallow_archive::{Archive, Page};
 use tallow_disk::Disk;
 use tallow_protocol::message::recover::{Find, Found};
-use tallow_protocol::{Mark, Peer, Pool, Position, Record, Slots};
+use tallow_protocol::{Mark, Peer, Pool, Position, Record, Records, Slots};
 use tallow_runs::{Chunk, Cursor, Damage, Error, Import, Snapshot, Tally, Task};
 
 /// A store's slow work.
@@ -52,6 +53,18 @@ pub(crate) enum Work {
         records: Vec<Record>,
         is_last: bool,
     },
+    /// Picks the records that a pooling import would take.
+    Sift {
+        id: u64,
+        import: Box<Import>,
+        records: Records,
+    },
+    Download {
+        id: u64,
+        archive: Archive,
+        cursor: Bytes,
+        bytes_max: usize,
+    },
     Find {
         to: Peer,
         find: Find,
@@ -75,7 +88,8 @@ pub(crate) enum Outcome {
     Cold(Batch),
     Exported { to: Peer, id: u64, chunk: Result<(Mark, Bytes), Damage> },
     Imported { id: u64, import: Box<Import>, result: Result<(), Error> },
-    Pooled { id: u64, import: Box<Import>, result: Result<(), Error> },
+    Pooled { id: u64, import: Box<Import>, result: Result<Vec<Record>, Error> },
+    Downloaded { id: u64, result: Result<Option<(Page, Bytes)>, tallow_archive::Error> },
     Found { to: Peer, result: Result<Found, Damage> },
     Counted { position: Position, slots: Slots, result: Result<(Tally, Option<Cursor>), Damage> },
     Seen(Result<(), Error>),
@@ -104,7 +118,8 @@ impl tallow_protocol::Job for Job {
             Work::Search(_) => Pool::Compute,
             Work::Archive(task) => task.pool(),
             Work::Cold(_) | Work::Seen(_) => Pool::Disk,
-            Work::Export { .. } | Work::Import { .. } | Work::Pool { .. } => Pool::Transfer,
+            Work::Export { .. } | Work::Import { .. } | Work::Pool { .. } | Work::Sift { .. } => Pool::Transfer,
+            Work::Download { .. } => Pool::Remote,
             _ => Pool::Background,
         }
     }
@@ -114,6 +129,7 @@ impl tallow_protocol::Job for Job {
             Work::Search(pieces) => Some(Duration::from_micros(pieces.iter().map(|piece| piece.lookups as u64).sum())),
             Work::Cold(batch) => Some(batch.cost()),
             Work::Archive(task) => task.cost(),
+            Work::Download { archive, .. } => archive.latency(),
             _ => None,
         }
     }
@@ -137,8 +153,15 @@ impl tallow_protocol::Job for Job {
                 Outcome::Imported { id, import, result }
             }
             Work::Pool { id, mut import, chunks, records, is_last } => {
-                let result = pool(&mut import, &chunks, &records, is_last);
+                let result = pool(&mut import, &chunks, &records, is_last).map(|()| Vec::new());
                 Outcome::Pooled { id, import, result }
+            }
+            Work::Sift { id, mut import, records } => {
+                let result = import.sift_records(&Vec::from_iter(records.iter()));
+                Outcome::Pooled { id, import, result }
+            }
+            Work::Download { id, archive, cursor, bytes_max } => {
+                Outcome::Downloaded { id, result: archive.read_page(&cursor, bytes_max, false) }
             }
             Work::Find { to, find: Find { id, lookups }, snapshot } => {
                 let found: Result<Vec<_>, _> = lookups.iter().map(|lookup| snapshot.find(lookup)).collect();

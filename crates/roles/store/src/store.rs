@@ -196,7 +196,9 @@ impl Store {
                 }
                 self.replica.seal(seal);
             }
-            Message::Delivery(delivery) => self.backfiller.handle_delivery(delivery, cx),
+            Message::Delivery(delivery) => {
+                self.backfiller.handle_delivery(delivery, self.exporter.archive.as_ref(), cx)
+            }
             Message::Find(find) => {
                 cx.spawn(Work::Find { to: from, find, snapshot: self.replica.engine.snapshot() }.into())
             }
@@ -251,7 +253,9 @@ impl Store {
                 self.replica.save_soon();
             }
         }
-        let is_synced = self.replica.is_saved() && self.seen.is_synced() && self.feed.is_drained();
+        // A download begins once all is saved, and nothing that it adds is reported before it ends.
+        let is_saved = self.replica.is_saved() || self.backfiller.is_downloading();
+        let is_synced = is_saved && self.seen.is_synced() && self.feed.is_drained();
         let held = RecordHoldings {
             reread: self.reread.furthest(),
             taken: self.backfiller.taken.clone(),
@@ -274,6 +278,7 @@ impl Store {
                 self.send_chunk(to, reply, cx);
             }
             Outcome::Pooled { id, import, result } => self.backfiller.finish(id, import, result, cx)?,
+            Outcome::Downloaded { id, result } => self.backfiller.finish_download(id, result),
             Outcome::Found { to, result: Ok(found) } => cx.reply(to, found),
             Outcome::Found { result: Err(damage), .. } => replica.engine.report_damage(damage),
             Outcome::Imported { id, import, result } => self.fetcher.finish(id, import, result, &mut self.peers, cx)?,

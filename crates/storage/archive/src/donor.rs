@@ -1,6 +1,7 @@
 //! The archive as one more donor of a recovery.
 
-use crate::{Archive, Catalogue, Error, Reader};
+use crate::reader::PAGE_BYTES;
+use crate::{Archive, Catalogue, Error, Page, Reader};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
@@ -95,26 +96,21 @@ impl ArchiveDonor {
         if let Some(index) = self.parcels.iter().position(|(start, _)| start == cursor) {
             return Some(index);
         }
-        let (mut reader, skips_damage) = (borsh::from_slice::<Reader>(cursor).ok()?, self.skips_damage);
+        if !self.archive.has_cursor(cursor) {
+            return None;
+        }
         if self.parcels.len() == PARCELS_MAX {
             let oldest_done = self.parcels.iter().position(|(_, parcel)| parcel.get().is_some())?;
             self.parcels.remove(oldest_done);
         }
+        let (start, skips_damage) = (Bytes::copy_from_slice(cursor), self.skips_damage);
         let parcel = self.start(move |archive| {
-            let page = reader.read(archive)?;
-            if let Some(name) = page.iter().flat_map(|page| &page.damage).next().filter(|_| !skips_damage) {
-                return Err(Error::Damaged(name.clone()));
-            }
-            let next = page.is_some().then(|| encode(&reader));
-            Ok(page.map(|page| Parcel { chunks: page.chunks, records: page.records, next }).unwrap_or_default())
+            let parcel = |(Page { chunks, records, .. }, next)| Parcel { chunks, records, next: Some(next) };
+            Ok(archive.read_page(&start, PAGE_BYTES, skips_damage)?.map(parcel).unwrap_or_default())
         });
         self.parcels.push_back((Bytes::copy_from_slice(cursor), parcel));
         Some(self.parcels.len() - 1)
     }
-}
-
-fn encode(reader: &Reader) -> Bytes {
-    borsh::to_vec(reader).expect("our own values can be encoded").into()
 }
 
 impl Donor for ArchiveDonor {
@@ -124,6 +120,10 @@ impl Donor for ArchiveDonor {
 
     fn name(&self) -> String {
         "the archive".into()
+    }
+
+    fn is_archive(&self) -> bool {
+        !self.contents.catalogue.tip.state.is_abandoned
     }
 
     fn seen(&self) -> Seen {
@@ -166,12 +166,16 @@ impl Donor for ArchiveDonor {
         }
         // For an empty store a base is less to read than all of the log.
         let has = lot.after.filter(|mark| mark.position > 0);
-        let start = encode(&Reader::new(lot.slots, self.contents.through, has));
+        let start = self.archive.cursor(&Reader::new(lot.slots, self.contents.through, has));
         let index = self.fetch(if cursor.is_empty() { &start } else { cursor })?;
         let parcel = self.parcels[index].1.get()?.as_ref().map_err(&mut self.report).ok().cloned();
         self.parcels.remove(index);
-        // The next is read while the store imports this one.
-        parcel.iter().flat_map(|parcel| &parcel.next).for_each(|next| _ = self.fetch(next));
+        // The next is read while the store imports this one. But after the first, a store usually reads on by itself.
+        parcel
+            .iter()
+            .filter(|_| !cursor.is_empty())
+            .flat_map(|parcel| &parcel.next)
+            .for_each(|next| _ = self.fetch(next));
         parcel
     }
 }

@@ -9,17 +9,32 @@ use crate::{Archive, Error, if_sound};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tallow_protocol::message::peer::Payload;
-use tallow_protocol::{Entry, Mark, Records, SlotSet, Slots};
+use tallow_protocol::{Entry, Fingerprint, Generation, Mark, Records, SlotSet, Slots};
 
 /// How many objects of the log are fetched side by side.
 pub(crate) const OBJECTS_AT_ONCE: usize = 16;
 /// A reader fetches as many as make about this many bytes, within this count. A quiet bank's objects are tiny, and many.
 const BATCH_BYTES: usize = 16 << 20;
 const BATCH_MAX: usize = 128;
-/// How many pieces are fetched side by side.
+/// How many pieces are fetched side by side, at least.
 pub(crate) const PIECES_AT_ONCE: u64 = 2;
-/// A page takes no further object once its records are this large, since it travels as one message.
-const RECORDS_BYTES: usize = 4 << 20;
+/// About the size of a piece, and that of a page which travels as one message.
+pub(crate) const PAGE_BYTES: usize = 4 << 20;
+
+/// One generation within one chain. It gives no key two different records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Origin {
+    generation: Generation,
+    /// The chain's first object.
+    chain: u64,
+}
+
+impl Origin {
+    fn of(LogObject { after, state, .. }: &LogObject) -> Option<Self> {
+        let generation = Some(after.generation()).filter(|it| *it == state.mark.generation())?;
+        Some(Self { generation, chain: state.chain?.first })
+    }
+}
 
 /// Some records.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -30,6 +45,44 @@ pub struct Page {
     pub records: Records,
     /// What it had to pass over, where no other object makes up for that.
     pub damage: Vec<String>,
+    /// Where all of it comes from, if that is known.
+    pub origin: Option<Origin>,
+}
+
+impl Page {
+    /// The size of its chunks and records.
+    pub fn bytes(&self) -> usize {
+        self.chunks.iter().map(Bytes::len).sum::<usize>() + self.records.bytes()
+    }
+}
+
+impl Archive {
+    /// A reader as a lot's cursor, with which whoever has this archive can go on.
+    pub(crate) fn cursor(&self, reader: &Reader) -> Bytes {
+        borsh::to_vec(&(self.fingerprint(), reader)).expect("our own values can be encoded").into()
+    }
+
+    /// Whether a lot's cursor is one of this archive.
+    pub fn has_cursor(&self, cursor: &[u8]) -> bool {
+        borsh::from_slice::<(Fingerprint, Reader)>(cursor).is_ok_and(|(archive, _)| archive == self.fingerprint())
+    }
+
+    /// The page of about `bytes_max` at such a cursor, and the next cursor, or `None` at the end.
+    pub fn read_page(
+        &self,
+        cursor: &[u8],
+        bytes_max: usize,
+        skips_damage: bool,
+    ) -> Result<Option<(Page, Bytes)>, Error> {
+        let (_, reader): (Fingerprint, Reader) = borsh::from_slice(cursor)?;
+        let mut reader = Reader { bytes_max, ..reader };
+        match reader.step(self)? {
+            Some(Page { mut damage, .. }) if !damage.is_empty() && !skips_damage => {
+                Err(Error::Damaged(damage.remove(0)))
+            }
+            page => Ok(page.map(|page| (page, self.cursor(&reader)))),
+        }
+    }
 }
 
 /// How far a pass over the archive has got. It is small, and serves as a lot's cursor.
@@ -47,6 +100,10 @@ pub struct Reader {
     current: Option<Reading>,
     /// Whether it has read a chain back to the bank's first day. What is older is a second copy, or a history that was given up.
     is_whole: bool,
+    /// That of the object after `through`, if it has read that.
+    origin: Option<Origin>,
+    /// A page takes no further object once its records are this large.
+    bytes_max: usize,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -60,7 +117,17 @@ struct Reading {
 impl Reader {
     /// Reads `slots` as of the log's object `through`. The caller already `has` every record up to some entry, if any.
     pub fn new(slots: Slots, through: u64, has: Option<Mark>) -> Self {
-        Self { wanted: slots.into(), has, through, batch: 4, bases: None, current: None, is_whole: false }
+        Self {
+            wanted: slots.into(),
+            has,
+            through,
+            batch: 4,
+            bases: None,
+            current: None,
+            is_whole: false,
+            origin: None,
+            bytes_max: PAGE_BYTES,
+        }
     }
 
     /// The next page, which may be empty, or `None` at the end. After an error it can be called again.
@@ -105,8 +172,10 @@ impl Reader {
     }
 
     fn read_pieces(&mut self, archive: &Archive, mut reading: Reading) -> Result<Page, Error> {
-        let (base, until) = (reading.base, reading.pieces.min(reading.read + PIECES_AT_ONCE));
-        let mut page = Page::default();
+        let at_once = PIECES_AT_ONCE.max((self.bytes_max / PAGE_BYTES) as u64);
+        let (base, until) = (reading.base, reading.pieces.min(reading.read + at_once));
+        let origin = self.origin.filter(|origin| base.object == self.through && base.object >= origin.chain);
+        let mut page = Page { origin, ..Page::default() };
         for piece in archive.read_all(&Vec::from_iter((reading.read + 1..=until).map(|it| base.piece(it))))? {
             let piece: Option<Bytes> = if_sound(piece)?;
             reading.is_sound &= piece.is_some();
@@ -142,16 +211,23 @@ impl Reader {
                 }
                 // It goes on at the next object that exists, and the rest of the log is no longer enough.
                 (self.through, self.has) = (archive.last_number(LOG, number - 1)?.unwrap_or(0), None);
+                self.origin = None;
                 break;
             };
+            if page.bytes() > 0 && page.origin != Origin::of(&object) {
+                break;
+            }
+            [page.origin, self.origin] = [Origin::of(&object); 2];
             (self.through, count) = (number - 1, count + 1);
             bytes += borsh::object_length(&object.entries)?;
             self.take(number, &object, &mut page.records)?;
-            if self.wanted.is_empty() || page.records.bytes() >= RECORDS_BYTES {
+            if self.wanted.is_empty() || page.records.bytes() >= self.bytes_max {
                 break;
             }
         }
-        self.batch = (BATCH_BYTES * count / bytes.max(1)).min(2 * count).clamp(1, BATCH_MAX) as u16;
+        let fitting =
+            (BATCH_BYTES.max(self.bytes_max) * count / bytes.max(1)).min(self.bytes_max * count / page.bytes().max(1));
+        self.batch = fitting.min(2 * count).clamp(1, BATCH_MAX) as u16;
         Ok(page)
     }
 

@@ -7,6 +7,7 @@ use crate::bank::{
     Bank, PATIENCE, Paid, TALLOW, Turn, answer, copy_folder, fail, free_ports, read_token, succeed, tallow, until,
     verdict,
 };
+use crate::changes::{EVERY_ROLE, machine, without_machine};
 use crate::rig::Rig;
 use crate::treasury::{money, quote, report, text};
 use crate::treasury_commands::melt;
@@ -213,6 +214,22 @@ fn no_loss_is_accepted_past_an_archive_that_is_out_of_reach_or_damaged_unless_th
     assert_eq!(verification(&rig)["sound"], false);
     fail(rig.dir(), &["recover", "--accept-loss=0"], "--skip-damaged-objects");
     rig.run(&["recover", "--accept-loss=0", "--skip-damaged-objects"]);
+    paid.still_stands(&rig.gateways());
+}
+
+/// rescue-2
+#[test]
+fn with_an_archive_no_recovery_waits_for_sequencers_that_were_only_planned() {
+    let place = Place::new();
+    let mut rig = Rig::new(&[&place.flag()]);
+    let paid = Paid::new(&rig.client(), rig.issue(1));
+    await_archived(&rig);
+    lose_region(&mut rig);
+    for (old, new) in [("a", "a2"), ("b", "b2")] {
+        rig.edit_plan(|plan| without_machine(&plan, old) + &machine(new, old, EVERY_ROLE));
+    }
+    fail(rig.dir(), &["recover", "--accept-loss=0", "--without=archive"], "Only bank.toml names");
+    restore(rig.dir());
     paid.still_stands(&rig.gateways());
 }
 

@@ -101,6 +101,11 @@ pub trait Donor {
         "a folder".into()
     }
 
+    /// Whether it is the bank's archive. No change of members is finished before that has it.
+    fn is_archive(&self) -> bool {
+        false
+    }
+
     /// The commits that it knows of, and their lineage.
     fn seen(&self) -> Seen;
 

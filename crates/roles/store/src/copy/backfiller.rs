@@ -3,6 +3,7 @@
 //! The recovery replaces every log, and the other stores refill from this one. So a record that is not here by then is lost.
 //! Lots are taken one at a time, since each must see all that the last one brought: the first record of a key stands.
 
+use super::download::{Download, End};
 use super::encode;
 use crate::feed::tap::Tap;
 use crate::job::Work;
@@ -10,6 +11,7 @@ use crate::replica::Replica;
 use crate::{Config, Context};
 use bytes::Bytes;
 use std::time::Duration;
+use tallow_archive::{Archive, Page};
 use tallow_protocol::message::copy::{Fetch, FetchReply};
 use tallow_protocol::message::feed::{BACKFILLING_STREAM, Item, Span, Unfollow};
 use tallow_protocol::message::recover::{Delivery, FetchLot, Parcel};
@@ -29,11 +31,13 @@ pub(crate) struct Backfiller {
     command: Option<(Peer, Duration)>,
     wanted: Vec<Lot>,
     haul: Option<Haul>,
+    /// A lot that is taken in part, and where the rest comes from once that is saved.
+    unfinished: Option<(Lot, Supply)>,
     /// How much it has received.
     pub(crate) bytes: u64,
 }
 
-/// A lot on its way in.
+/// A lot on its way in, or a part of one.
 struct Haul {
     lot: Lot,
     /// Names the part that is wanted next, or the job that writes.
@@ -41,6 +45,8 @@ struct Haul {
     /// It is away while a job writes.
     import: Option<Box<Import>>,
     supply: Supply,
+    /// Where the next part comes from, if this is not the last.
+    rest: Option<Supply>,
     ask_at: Duration,
 }
 
@@ -55,6 +61,7 @@ enum Supply {
     Command {
         cursor: Bytes,
     },
+    Archive(Box<Download>),
     /// All has come, and the last file is to be closed.
     Ended,
     Closed,
@@ -75,6 +82,7 @@ impl Backfiller {
     /// Takes nothing more.
     pub(crate) fn stop(&mut self, cx: &mut Context) {
         self.wanted.clear();
+        self.unfinished = None;
         if let Some(import) = self.haul.take().and_then(|haul| haul.import) {
             cx.spawn(Work::Abandon(import).into());
         }
@@ -88,19 +96,40 @@ impl Backfiller {
     pub(crate) fn handle_chunk(&mut self, FetchReply { id, chunk }: FetchReply, cx: &mut Context) {
         let chunk = chunk.filter(|(head, _)| self.haul.as_ref().is_some_and(|haul| haul.lot.head == *head));
         let parcel = chunk.map(|(_, chunk)| Parcel { chunks: vec![chunk], ..Parcel::default() });
-        self.handle_delivery(Delivery { id, parcel }, cx);
+        self.handle_delivery(Delivery { id, parcel }, None, cx);
     }
 
-    pub(crate) fn handle_delivery(&mut self, Delivery { id, parcel }: Delivery, cx: &mut Context) {
+    /// If a lot's first parcel shows that it is in the store's own `archive`, the store reads the rest from there.
+    pub(crate) fn handle_delivery(
+        &mut self,
+        Delivery { id, parcel }: Delivery,
+        archive: Option<&Archive>,
+        cx: &mut Context,
+    ) {
         let Some(haul) = self.haul.as_mut().filter(|haul| haul.id == id && haul.import.is_some()) else { return };
         let Some(Parcel { chunks, records, next }) = parcel else { return haul.ask_at = cx.now + RETRY };
         // A long stretch of an archive may hold no record, and must not look like a standstill.
         self.bytes += next.as_ref().map_or(0, Bytes::len) as u64;
-        if let Supply::Command { .. } = haul.supply {
-            haul.supply = next.map_or(Supply::Ended, |cursor| Supply::Command { cursor });
+        if let Supply::Command { cursor } = &haul.supply {
+            let own = archive.zip(next.clone()).filter(|(archive, next)| cursor.is_empty() && archive.has_cursor(next));
+            haul.rest = own.map(|(archive, next)| Supply::Archive(Box::new(Download::new(archive.clone(), next, cx))));
+            haul.supply =
+                next.filter(|_| haul.rest.is_none()).map_or(Supply::Ended, |cursor| Supply::Command { cursor });
         }
         self.bytes += (chunks.iter().map(Bytes::len).sum::<usize>() + records.bytes()) as u64;
         haul.write(chunks, records.iter().collect(), cx);
+    }
+
+    pub(crate) fn is_downloading(&self) -> bool {
+        self.haul.as_ref().is_some_and(|haul| matches!(haul.supply, Supply::Archive(_)))
+    }
+
+    pub(crate) fn finish_download(&mut self, id: u64, read: Result<Option<(Page, Bytes)>, tallow_archive::Error>) {
+        if let Some(Haul { supply: Supply::Archive(download), .. }) = &mut self.haul
+            && download.id == id
+        {
+            self.bytes += download.finish_read(read) as u64;
+        }
     }
 
     pub(crate) fn handle_span(&mut self, from: NodeId, span: Span, cx: &mut Context) {
@@ -115,7 +144,7 @@ impl Backfiller {
         &mut self,
         id: u64,
         import: Box<Import>,
-        result: Result<(), Error>,
+        result: Result<Vec<Record>, Error>,
         cx: &mut Context,
     ) -> Result<(), Error> {
         let Some(haul) = self.haul.as_mut().filter(|haul| haul.id == id) else {
@@ -126,6 +155,11 @@ impl Backfiller {
             haul.supply = Supply::Ended;
         }
         (haul.id, haul.import, haul.ask_at) = (cx.random.u64(..), Some(import), cx.now);
+        let result = result.map(|records| {
+            if let Supply::Archive(download) = &mut haul.supply {
+                download.insert_soon(records);
+            }
+        });
         let Err(error @ Error::BadChunk(_)) = result else { return result };
         tracing::error!(donor = %haul.lot.donor, %error, "starting a lot again");
         self.stop(cx);
@@ -140,11 +174,15 @@ impl Backfiller {
         }
         if let Some(haul) = self.haul.take_if(|haul| matches!(haul.supply, Supply::Closed) && haul.import.is_some()) {
             replica.pool(*haul.import.expect("it was just seen"));
-            self.taken.1.push(haul.lot);
+            match haul.rest {
+                Some(rest) => self.unfinished = Some((haul.lot, rest)),
+                None => self.taken.1.push(haul.lot),
+            }
         }
         if self.haul.is_none() && replica.is_saved() {
             let lot = self.wanted.iter().find(|lot| !self.taken.1.contains(lot));
-            self.haul = lot.map(|lot| Haul::new(lot.clone(), replica, cx));
+            let rest = self.unfinished.take().filter(|(begun, _)| Some(begun) == lot).map(|(_, rest)| rest);
+            self.haul = lot.map(|lot| Haul::new(lot.clone(), rest, replica, cx));
         }
         let haul = self.haul.as_mut()?;
         let (id, Lot { donor, slots, head, .. }) = (haul.id, haul.lot.clone());
@@ -193,6 +231,24 @@ impl Backfiller {
                     haul.write(Vec::new(), records, cx);
                 }
             }
+            Supply::Archive(download) => {
+                download.flush(config, replica, cx);
+                match is_due.then(|| download.next()).flatten() {
+                    Some(Ok(Page { chunks, records, .. })) if chunks.is_empty() => {
+                        cx.spawn(Work::Sift { id, import: haul.import.take()?, records }.into());
+                    }
+                    Some(Ok(Page { chunks, records, .. })) => haul.write(chunks, records.iter().collect(), cx),
+                    Some(Err(end)) => {
+                        haul.rest = match end {
+                            End::Complete => None,
+                            End::OtherOrigin => Some(Supply::Archive(Box::new(download.sequel(cx)))),
+                            End::Failed(cursor) => Some(Supply::Command { cursor }),
+                        };
+                        haul.supply = Supply::Ended;
+                    }
+                    None => {}
+                }
+            }
             Supply::Ended if is_due => {
                 haul.supply = Supply::Closed;
                 haul.write(Vec::new(), Vec::new(), cx);
@@ -204,8 +260,8 @@ impl Backfiller {
 }
 
 impl Haul {
-    fn new(lot: Lot, replica: &mut Replica, cx: &mut Context) -> Self {
-        let supply = match lot.route {
+    fn new(lot: Lot, rest: Option<Supply>, replica: &mut Replica, cx: &mut Context) -> Self {
+        let supply = rest.unwrap_or_else(|| match lot.route {
             Route::Store => Supply::Store,
             Route::Command => Supply::Command { cursor: Bytes::new() },
             Route::Log => {
@@ -213,9 +269,9 @@ impl Haul {
                 let tap = Box::new(Tap::new(lot.donor, BACKFILLING_STREAM, lot.slots.into(), stretch, cx));
                 Supply::Log { tap, records: Vec::new(), bytes: 0 }
             }
-        };
+        });
         let import = Some(Box::new(replica.begin_pooling(&lot)));
-        Self { id: cx.random.u64(..), import, lot, supply, ask_at: cx.now }
+        Self { id: cx.random.u64(..), import, lot, supply, rest: None, ask_at: cx.now }
     }
 
     /// Hands the import to a job.

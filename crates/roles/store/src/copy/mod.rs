@@ -1,6 +1,7 @@
 //! Copying slots between stores, which serves for moves, rebuilds and repairs alike.
 
 mod backfiller;
+mod download;
 mod fetcher;
 mod peers;
 mod rejoin;

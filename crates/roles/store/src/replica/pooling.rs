@@ -1,8 +1,9 @@
 //! What it [pools](tallow_protocol::Pooled) from others, and what it gives them.
 
 use super::{Frozen, Replica};
+use std::time::Duration;
 use tallow_protocol::message::recover::{RecordHoldings, Seal};
-use tallow_protocol::{Bequest, Generation, Lot, Mark, NUMBERED, SlotSet, Slots, Summary};
+use tallow_protocol::{Bequest, Generation, Lot, Mark, NUMBERED, Record, SlotSet, Slots, Summary};
 use tallow_runs::{Damage, Import};
 
 impl Replica {
@@ -62,6 +63,22 @@ impl Replica {
         self.engine.pool(import);
         self.notice_damage();
         self.save_soon();
+    }
+
+    /// Inserts records of a lot whose keys it lacks, for as long as there is room.
+    pub(crate) fn insert_pooled(
+        &mut self,
+        records: &mut std::vec::IntoIter<Record>,
+        now: Duration,
+        interval: Duration,
+    ) {
+        while records.len() > 0 && !self.engine.is_backlogged() {
+            while let Some(record) = (!self.engine.wants_checkpoint()).then(|| records.next()).flatten() {
+                self.engine.insert(record);
+            }
+            self.save_at.get_or_insert(now + interval);
+            self.save(now, interval);
+        }
     }
 
     pub(crate) fn sealed(&self) -> Generation {

@@ -13,6 +13,7 @@ mod procedures;
 mod reading;
 mod remnants;
 mod repair;
+mod restoring;
 mod returning;
 mod rig;
 mod summaries;

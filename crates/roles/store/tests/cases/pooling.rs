@@ -16,7 +16,7 @@ fn fence(rig: &mut Rig) {
 }
 
 /// Has store 10 start again, and hear that it is the source of a new generation.
-fn begin_generation(rig: &mut Rig) {
+pub fn begin_generation(rig: &mut Rig) {
     rig.crash(10);
     rig.log.recover();
     (rig.log.orphaned, rig.excused) = (Some(NodeId(10)), Some(NodeId(10)));

@@ -4,9 +4,12 @@ use crate::log::{Log, RECOVERY, SEQUENCERS};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_admin::{Admin, Audit, Error, Procedure, Verdict};
+use tallow_archive::{Archive, ArchiveDonor};
 use tallow_disk::SimDisk;
 use tallow_protocol::message::read::{Answer, Lookup, Read, ReadReply, Scope};
-use tallow_protocol::message::recover::{Backfill, Holdings, Inspect, Inspected, RecordHoldings, Seal};
+use tallow_protocol::message::recover::{
+    Backfill, Delivery, Donor, FetchLot, Holdings, Inspect, Inspected, RecordHoldings, Seal,
+};
 use tallow_protocol::{
     Claim, Command, Context, Entry, EpochState, Event, Halt, Job as _, Kind, Lot, Machine, Member, Message, Metrics,
     NodeId, Peer, Pool, Position, Role, Table, View, fixture,
@@ -46,6 +49,11 @@ pub struct Rig {
     /// The store whose answers are known to be wrong, and go unchecked.
     pub excused: Option<NodeId>,
     pub tune: fn(&mut Config),
+    /// The archive in the bundles of the stores that start from now on.
+    pub archive: Option<Archive>,
+    /// What the operator's command reads for a source, and how many parcels it has sent.
+    pub donor: Option<ArchiveDonor>,
+    pub parcels: usize,
     genesis: View,
     random: fastrand::Rng,
     processes: BTreeMap<NodeId, Process>,
@@ -75,6 +83,9 @@ impl Rig {
             halted: BTreeMap::new(),
             excused: None,
             tune: |_| {},
+            archive: None,
+            donor: None,
+            parcels: 0,
             genesis,
             random: fastrand::Rng::with_seed(seed),
             processes: BTreeMap::new(),
@@ -94,6 +105,7 @@ impl Rig {
         cx.now = Duration::from_millis(self.now);
         let disk = self.disks.entry(id).or_insert_with(|| SimDisk::new(self.random.u64(..)));
         let mut config = Config::tiny(id, self.genesis.clone());
+        config.archive = self.archive.clone().map(|archive| (archive, 1 << 30));
         (self.tune)(&mut config);
         let store = Store::open(config, disk.mount(), &mut cx).expect("the store opens");
         self.halted.remove(&id);
@@ -342,6 +354,11 @@ impl Rig {
         for (_, from, to, message) in self.network.extract_if(.., |(at, ..)| *at <= now).collect::<Vec<_>>() {
             match (to, message) {
                 (SIGNER, Message::ReadReply(reply)) => self.check(from, reply),
+                (OPERATOR, Message::FetchLot(FetchLot { id, lot, cursor })) => {
+                    let parcel = self.donor.as_mut().and_then(|donor| donor.read(&lot, &cursor));
+                    self.parcels += usize::from(parcel.is_some());
+                    self.send(OPERATOR, from, Delivery { id, parcel }.into());
+                }
                 (OPERATOR, message) => self.to_operator.push((from, message)),
                 (_, message) if SEQUENCERS.contains(&to) => {
                     self.log.handle(to, from, message).into_iter().for_each(|reply| self.send(to, from, reply));

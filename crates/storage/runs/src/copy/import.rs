@@ -126,20 +126,16 @@ impl Import {
     /// For a pooling import: writes a chunk of any slots and any cursor, less the rows outside its own. This blocks.
     pub fn pool_chunk(&mut self, chunk: &Chunk) -> Result<(), Error> {
         chunk.check().map_err(Error::BadChunk)?;
-        let Some(left_out) = self.left_out.clone().filter(|_| !self.is_broken) else {
+        if self.left_out.is_none() || self.is_broken {
             return Err(Error::BadChunk("is for an import that cannot pool it"));
-        };
+        }
         self.is_broken = true;
         if Some(chunk.from) != self.cursor {
             self.close(self.slots.last)?;
         }
-        let is_left_out = |batch: &&Batch| batch.rows.place.shelf().is_some_and(|it| left_out.contains(&it.epoch));
-        for Batch { rows, rows_left } in chunk.batches.iter().filter(|batch| !is_left_out(batch)) {
-            let (mut own, within) = (Rows::new(rows.place), self.slots.first..=self.slots.last);
-            rows.iter().filter(|row| within.contains(&slot_of(row.prefix()))).for_each(|row| own.push(row));
-            let own = Batch { rows: own, rows_left: *rows_left };
-            let lacking = self.sound.lacking(&own);
-            self.write(lacking.as_ref().unwrap_or(&own))?;
+        for batch in &chunk.batches {
+            let wanted = self.wanted(batch);
+            self.write(&wanted)?;
         }
         (self.cursor, self.is_broken) = (chunk.next, false);
         Ok(())
@@ -147,9 +143,31 @@ impl Import {
 
     /// For a pooling import: writes records that come in any order. This blocks.
     pub fn pool_records(&mut self, records: &[Record]) -> Result<(), Error> {
-        let snapshot = Snapshot::new(Arc::default(), Vec::new(), memtable::segments_of(records));
         self.cursor = None;
-        self.pool_chunk(&snapshot.export(self.slots, Cursor::START, usize::MAX).expect("it reads no file"))
+        self.pool_chunk(&self.sort(records))
+    }
+
+    /// The same, but it returns them for the owner to insert, and so will not know their keys. This blocks.
+    pub fn sift_records(&mut self, records: &[Record]) -> Result<Vec<Record>, Error> {
+        self.finish_pooling()?;
+        let mut chunk = self.sort(records);
+        chunk.batches = chunk.batches.iter().map(|batch| self.wanted(batch)).collect();
+        Ok(chunk.records().collect())
+    }
+
+    fn sort(&self, records: &[Record]) -> Chunk {
+        let snapshot = Snapshot::new(Arc::default(), Vec::new(), memtable::segments_of(records));
+        snapshot.export(self.slots, Cursor::START, usize::MAX).expect("it reads no file")
+    }
+
+    /// The rows that a pooling import takes.
+    fn wanted(&mut self, Batch { rows, rows_left }: &Batch) -> Batch {
+        let (mut own, within) = (Rows::new(rows.place), self.slots.first..=self.slots.last);
+        if rows.place.shelf().is_none_or(|shelf| self.left_out.iter().flatten().all(|epoch| *epoch != shelf.epoch)) {
+            rows.iter().filter(|row| within.contains(&slot_of(row.prefix()))).for_each(|row| own.push(row));
+        }
+        let own = Batch { rows: own, rows_left: *rows_left };
+        self.sound.lacking(&own).unwrap_or(own)
     }
 
     /// Completes a pooling import. This blocks.

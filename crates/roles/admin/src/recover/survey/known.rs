@@ -24,6 +24,8 @@ pub(in crate::recover) struct Known {
     refused: BTreeSet<NodeId>,
     /// The nodes of the operator's plan that cannot be asked, since nothing has told their ids.
     nameless: Vec<Applicant>,
+    /// Whether it reads the archive. That would name those nodes had they been added, and closing it stops them if they run.
+    pub has_archive: bool,
     /// For each [folder](super::folders)'s id, the node that wrote it, or else what to call it.
     folders: BTreeMap<NodeId, Result<NodeId, String>>,
     /// The nodes that the operator gives up unread.
@@ -174,7 +176,7 @@ impl Known {
         let listed = self.nodes().filter(|node| self.listed.contains(&node.id) && !has_answered(node.id)).map(silent);
         // One that was removed within this history took nothing with it.
         let listed = listed.filter(|node| !node.is_removed || node.id.is_some_and(|id| lists(view, id)));
-        let nameless = self.nameless.iter().filter(|node| node.role != Role::Gateway).cloned();
+        let nameless = self.nameless.iter().filter(|node| node.role != Role::Gateway && !self.has_archive).cloned();
         let nameless =
             nameless.map(|Applicant { name, role, zone, .. }| Silent { id: None, name, role, zone, is_removed: false });
         listed.chain(nameless).collect()

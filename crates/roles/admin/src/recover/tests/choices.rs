@@ -138,15 +138,16 @@ fn nodes_that_were_only_planned_do_not_count_if_current_logs_would_have_seen_the
     assert!(matches!(bank.inventory(&known).plan(), Err(Blocker::Quorum(_))), "they have missed something");
 }
 
+/// rescue-2
 #[test]
-#[ignore = "known bug: rescue-2"]
-#[should_panic(expected = "it waits for sequencers that never existed")]
 fn nodes_that_were_only_planned_do_not_count_once_two_logs_are_lost() {
     let mut bank = Bank::new(20, 10);
     bank.log(3, 10, 10).report.vouches = true;
     let mut known = bank.known(&fixture::view(2).members);
     bank.inventory(&known).plan().expect("the bank can be recovered");
     [1, 2].into_iter().for_each(|zone| known.add_planned(applicant(heir_of(zone, 16 + zone)), None));
+    assert!(matches!(bank.inventory(&known).plan(), Err(Blocker::Quorum(_))), "only an archive can tell");
+    known.has_archive = true;
     assert!(bank.inventory(&known).plan().is_ok(), "it waits for sequencers that never existed");
 }
 
