@@ -13,6 +13,8 @@ pub struct Config {
     pub genesis: View,
     /// The archive that it starts with.
     pub archive: Option<Archive>,
+    /// The `at_risk` that a new bank sets before its first payment.
+    pub first_at_risk: Option<u64>,
     /// The size of a log file. The newest two are also kept in memory, and up to four more for readers that lag.
     pub segment_bytes: u64,
     /// How much log to keep, at most, that no store needs. It spares a store with an old disk a full copy.
@@ -39,6 +41,7 @@ impl Config {
             id,
             genesis,
             archive: None,
+            first_at_risk: None,
             segment_bytes: 32 << 20,
             slack_bytes: 256 << 20,
             budget_bytes: Self::BUDGET_BYTES,

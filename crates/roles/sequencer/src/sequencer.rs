@@ -22,7 +22,7 @@ use tallow_protocol::message::recover::{Backfill, Inspect};
 use tallow_protocol::message::sequencer_admin::{Action, Order, OrderReply, Outcome};
 use tallow_protocol::message::view::{ViewQuery, ViewReply};
 use tallow_protocol::{
-    Edition, Event, Fingerprint, Halt, Machine, Mark, Member, Message, Metrics, NodeId, Peer, Position, Role,
+    Command, Edition, Event, Fingerprint, Halt, Machine, Mark, Member, Message, Metrics, NodeId, Peer, Position, Role,
 };
 
 /// How long a stopping leader waits for its heir.
@@ -275,10 +275,20 @@ impl Sequencer {
     }
 
     fn lead(&mut self, cx: &mut Context) {
+        if self.group.state().ledger.archive.is_some() {
+            // From now on only an operator sets it, even if the bank gives up its archive before its first spend.
+            self.config.first_at_risk = None;
+        }
         let (claims, barriers) = (self.claims.drain(..), self.barriers.drain(..));
         match self.leader.as_mut().filter(|_| self.group.may_append()) {
             Some(leader) => {
                 leader.tick(&mut self.group, cx);
+                if let Some(limit) = self.config.first_at_risk
+                    && leader.is_bank_new()
+                    && self.shipper.is_required(self.group.state())
+                {
+                    leader.command(Command::SetAtRisk(Some(limit)), None, &mut self.group);
+                }
                 if let Some(command) = self.shipper.adoption(leader.archive()) {
                     leader.command(command, None, &mut self.group);
                 }

@@ -22,6 +22,9 @@ pub struct ArchiveAccess {
     s3: Option<S3Access>,
     /// How often each range gets a new base, in seconds.
     pub base_seconds: u64,
+    /// What a new bank begins with. Afterwards only its log says.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub at_risk: Option<u64>,
 }
 
 impl ArchiveAccess {
@@ -37,6 +40,7 @@ impl ArchiveAccess {
             key: keys.archive_key(planned.key_number),
             s3: planned.s3.as_ref().map(access).transpose()?,
             base_seconds: planned.base_seconds,
+            at_risk: planned.at_risk,
         })
     }
 

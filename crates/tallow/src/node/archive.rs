@@ -14,17 +14,20 @@ pub type Opened = Option<(Archive, u64)>;
 pub struct ArchiveWatcher {
     bundle: PathBuf,
     access: Option<ArchiveAccess>,
+    pub at_risk: Option<u64>,
 }
 
 impl ArchiveWatcher {
     pub fn open(bundle: &Bundle) -> Result<(Self, Opened)> {
-        let mut watcher = Self { bundle: bundle.path.clone(), access: None };
+        let mut watcher = Self { bundle: bundle.path.clone(), access: None, at_risk: None };
         let opened = watcher.changed()?.flatten();
         Ok((watcher, opened))
     }
 
     fn changed(&mut self) -> Result<Option<Opened>> {
-        let access = ArchiveAccess::read(&self.bundle)?;
+        let mut access = ArchiveAccess::read(&self.bundle)?;
+        // A new limit comes through the log, and is no reason to open the archive again.
+        self.at_risk = access.as_mut().and_then(|it| it.at_risk.take());
         if access == self.access {
             return Ok(None);
         }

@@ -1,9 +1,11 @@
 //! A bank with `at_risk`, on real processes.
 
 use crate::archive::Place;
-use crate::bank::{Bank, PATIENCE, Paid, until, verdict};
+use crate::bank::{Bank, PATIENCE, Paid, succeed, until, verdict};
 use crate::rig::Rig;
+use std::fs;
 use std::time::{Duration, Instant};
+use tempfile::TempDir;
 
 pub fn limited_bank(place: &Place, at_risk: u64) -> Bank {
     let bank = Bank::start(&["--no-restart"]);
@@ -11,6 +13,21 @@ pub fn limited_bank(place: &Place, at_risk: u64) -> Bank {
     bank.run(&["apply"]);
     assert_eq!(bank.status()["archive"]["at_risk"], at_risk);
     bank
+}
+
+#[test]
+fn a_new_bank_keeps_to_the_limit_in_its_plan() {
+    let (place, scratch) = (Place::new(), TempDir::new().unwrap());
+    let plan = fs::read_to_string(Bank::start(&[]).dir().join("bank.toml")).unwrap();
+    let plan = format!("{plan}\n[archive]\nurl = {:?}\nat_risk = 0\n", place.url());
+    fs::write(scratch.path().join("bank.toml"), plan).unwrap();
+    succeed(scratch.path(), &["init"]);
+    let bank = Bank::start_in(scratch, &["--no-restart"]);
+    let [held, coins] = [1, 2].map(|amount| bank.issue(amount));
+    place.set_mounted(false);
+    assert_eq!(verdict(&bank.client(), &held, Duration::from_secs(3)), None);
+    place.set_mounted(true);
+    assert_eq!(verdict(&bank.client(), &coins, PATIENCE), Some(200));
 }
 
 #[test]

@@ -132,6 +132,11 @@ impl Leader {
         self.ledger.furthest_time
     }
 
+    /// Whether the log has no spend yet, and says nothing of an archive.
+    pub fn is_bank_new(&self) -> bool {
+        self.ledger.archive.is_none() && self.ledger.at_risk.is_none() && self.ledger.spent() == 0
+    }
+
     pub fn is_crowded(&self) -> bool {
         self.crowding.is_crowded
     }
