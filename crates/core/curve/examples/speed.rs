@@ -9,7 +9,7 @@
 use std::time::Instant;
 
 use sha2::{Digest, Sha256};
-use tallow_curve::{Backend, Blinded, Coin, Point, Proven, SigningKey, Unblinding};
+use tallow_curve::{Backend, Blinded, Coin, Point, Proven, SigningKey, Unblinding, schnorr};
 
 const ITEMS: usize = 1024;
 const PASSES: usize = 15;
@@ -75,4 +75,16 @@ fn main() {
     let cs: Vec<_> = row(engine, "unblind", &blind, Backend::unblind).into_iter().flatten().collect();
     let coins: Vec<_> = (0..ITEMS).map(|i| Coin { key: key(i), y: ys[i], c: cs[i].to_bytes() }).collect();
     assert_eq!(row(engine, "verify coin", &coins, Backend::verify), [true; ITEMS]);
+    for (name, per_key) in [("lock, 1 a key", 1), ("lock, 5 a key", 5)] {
+        let claim = |i| {
+            let (key, digest) =
+                (schnorr::SecretKey::new(&bytes("payee", i / per_key)).expect("a scalar"), bytes("lock", i));
+            schnorr::Claim { public: key.public(), digest, signature: key.sign(&digest) }
+        };
+        let verify = |backend: Backend, claims: &[schnorr::Claim]| {
+            let verdicts = backend.verify_signatures(claims).into_iter().zip(claims);
+            verdicts.map(|(verdict, claim)| verdict.unwrap_or_else(|| claim.holds())).collect()
+        };
+        assert_eq!(row(engine, name, &(0..ITEMS).map(claim).collect::<Vec<_>>(), verify), [true; ITEMS]);
+    }
 }

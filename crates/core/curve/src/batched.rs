@@ -3,7 +3,7 @@
 //! The engine gives a whole call up if any item meets an exceptional case. Every result is then `None`.
 
 use sha2::{Digest, Sha256};
-use tallow_engine::{Claim, Engine, Key, Terms, Transcript, Xy};
+use tallow_engine::{Claim, Engine, Equation, Key, Terms, Transcript, Xy};
 use zeroize::Zeroizing;
 
 use crate::backend::Arithmetic;
@@ -14,6 +14,19 @@ use crate::{Blinded, Coin, Point, PointBytes, Proven, SigningKey, Unblinding, li
 
 /// The library verifies fewer BIP-340 signatures than this in less time, and any number sooner than a single lane can.
 const SIGNATURES_MIN: usize = 4;
+/// With fewer vectors of signatures than this, exact products take less time than a combination.
+const COMBINED_VECTORS_MIN: usize = 2;
+
+/// A BIP-340 signature whose key is a point, and whose numbers are in range.
+struct Signature {
+    index: usize,
+    /// The x of its commitment.
+    x: [u8; 32],
+    s: Secret,
+    e: [u8; 32],
+    /// The negative of the key.
+    q: Xy,
+}
 
 impl Arithmetic for Engine {
     fn name(&self) -> &'static str {
@@ -111,18 +124,19 @@ impl Arithmetic for Engine {
         let mut negated: Vec<_> = runs().map(|run| run[0].public).collect();
         negated.iter_mut().for_each(|key| key[0] |= 1);
         let keys = runs().zip(self.decompress(&negated)).flat_map(|(run, key)| std::iter::repeat_n(key, run.len()));
-        let (mut indexes, mut minus_p, mut es, mut ss) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-        for (index, (claim, point)) in claims.iter().zip(keys).enumerate() {
-            let (e, s) = (claim.challenge(), claim.signature.as_chunks().0[1]);
-            if let Some((point, s)) = point.zip(Secret::new(&e).and(Secret::new(&s))) {
-                indexes.push(index);
-                minus_p.push(point);
-                es.push(e);
-                ss.push(s);
-            }
+        let in_range = |(index, (claim, q)): (usize, (&schnorr::Claim, Option<Xy>))| {
+            let (e, [x, s]) = (claim.challenge(), claim.signature.as_chunks().0.try_into().ok()?);
+            Some(Signature { index, x, s: Secret::new(&e).and(Secret::new(&s))?, e, q: q? })
+        };
+        let mut open: Vec<_> = claims.iter().zip(keys).enumerate().filter_map(in_range).collect();
+        // Neighbours with one digest are guesses at which key made which signature, so most of them are false.
+        let digests = claims.chunk_by(|a, b| a.digest == b.digest).count();
+        if open.len() >= COMBINED_VECTORS_MIN * self.lanes() && 2 * digests > claims.len() {
+            confirmed(self, &open).into_iter().for_each(|index| verdicts[index] = Some(true));
+            open.retain(|signature| verdicts[signature.index].is_none());
         }
-        for (index, r) in indexes.into_iter().zip(commitments(self, &ss, &minus_p, &es).unwrap_or_default()) {
-            verdicts[index] = Some(r.is_some_and(|r| r[..32] == claims[index].signature[..32] && r[63] & 1 == 0));
+        for (signature, r) in open.iter().zip(commitments(self, &open).unwrap_or_default()) {
+            verdicts[signature.index] = Some(r.is_some_and(|r| r[..32] == signature.x && r[63] & 1 == 0));
         }
         verdicts
     }
@@ -132,15 +146,34 @@ impl Arithmetic for Engine {
     }
 }
 
+/// The indexes of the signatures that a random linear combination shows to be valid. Others may be valid too.
+fn confirmed(engine: &Engine, signatures: &[Signature]) -> Vec<usize> {
+    let with_even_y = |signature: &Signature| {
+        let mut encoding = [2; 33];
+        encoding[1..].copy_from_slice(&signature.x);
+        encoding
+    };
+    let rs = engine.decompress(&Vec::from_iter(signatures.iter().map(with_even_y)));
+    let equation =
+        |(it, r): (&Signature, Option<Xy>)| Some((it.index, Equation { s: *it.s.bytes(), e: it.e, q: it.q, r: r? }));
+    let (indexes, equations): (Vec<_>, Vec<_>) = signatures.iter().zip(rs).filter_map(equation).unzip();
+    let verdicts = indexes.into_iter().zip(engine.confirm(&equations).unwrap_or_default());
+    verdicts.filter_map(|(index, is_confirmed)| is_confirmed.then_some(index)).collect()
+}
+
 /// s·G + e·Q for each item, or `None` where that is the point at infinity.
 ///
 /// A forger chooses s, and could aim at an exceptional case to send the whole batch to the library. So this works out
 /// (s + t)·G + e·Q - t·G, where t is a hash of every s and e. The results do not depend on t. See journal/locks-in-batches.md.
-fn commitments(engine: &Engine, ss: &[Secret], qs: &[Xy], es: &[[u8; 32]]) -> Option<Vec<Option<Xy>>> {
-    let hash = ss.iter().map(Secret::bytes).chain(es).fold(Sha256::new(), Sha256::chain_update);
+fn commitments(engine: &Engine, signatures: &[Signature]) -> Option<Vec<Option<Xy>>> {
+    if signatures.is_empty() {
+        return Some(Vec::new());
+    }
+    let (qs, es): (Vec<_>, Vec<_>) = signatures.iter().map(|it| (it.q, it.e)).unzip();
+    let hash = signatures.iter().map(|it| it.s.bytes()).chain(&es).fold(Sha256::new(), Sha256::chain_update);
     let t = Secret::new(&hash.finalize().into())?;
-    let shifted: Vec<_> = ss.iter().map(|s| Some(*s.plus(&t)?.bytes())).collect::<Option<_>>()?;
-    let mut sums = engine.add(Terms::Generator(&shifted), Terms::SharedProducts(qs, es))?;
+    let shifted: Vec<_> = signatures.iter().map(|it| Some(*it.s.plus(&t)?.bytes())).collect::<Option<_>>()?;
+    let mut sums = engine.add(Terms::Generator(&shifted), Terms::SharedProducts(&qs, &es))?;
     let shift = library::multiply_generator(&t);
     let is_finite: Vec<_> = sums.iter().map(|sum| *sum != shift.xy).collect();
     sums.retain(|sum| *sum != shift.xy);

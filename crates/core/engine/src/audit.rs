@@ -64,11 +64,6 @@ impl<F: Field> Auditor<F> {
     pub fn audit(&mut self, space: &mut Space<F>, transcripts: &[Transcript], weight_terms: usize) -> Option<bool> {
         let cpu = space.cpu();
         let bases = load::<F, _>(cpu, transcripts, |transcript| transcript.base)?;
-        while self.shifts.len() < bases.len() {
-            // A random number is out of range with probability 2^-128.
-            let k = words(&random_bytes());
-            self.shifts.push(Shift { point: coordinates(k), minus_factor: scalar::factor(scalar::negative(k)) });
-        }
         let mut distinct: Vec<Key> = transcripts.iter().map(|transcript| transcript.key).collect();
         distinct.sort_unstable_by_key(Key::address);
         distinct.dedup_by_key(|key| key.address());
@@ -94,18 +89,23 @@ impl<F: Field> Auditor<F> {
         for (i, &k) in scalars::<F, _>(&distinct, |key| key.secret).iter().enumerate() {
             u[i % F::LANES] = plus(u[i % F::LANES], times(k, weight(3, i)));
         }
-        self.holds(space, (&bases, &t), u, &weighted, weights.terms)
+        Some(self.lanes_that_hold(space, (&bases, &t), u, &weighted, weights.terms)? == all_lanes::<F>())
     }
 
-    /// Whether Σ t·B + u·G = Σ z·P in every lane, where `terms` make up the weights z. All share one chain of doublings.
-    fn holds(
-        &self,
+    /// A bit for each lane in which Σ t·B + u·G = Σ z·P, where `terms` make up the weights z. All share one chain of doublings.
+    pub fn lanes_that_hold(
+        &mut self,
         space: &mut Space<F>,
         (bases, t): (&[Affine<F>], &[Words]),
         mut u: [Words; LANES_MAX],
         weighted: &[Affine<F>],
         mut terms: Vec<Term>,
-    ) -> Option<bool> {
+    ) -> Option<u8> {
+        while self.shifts.len() < bases.len() {
+            // A random number is out of range with probability 2^-128.
+            let k = words(&random_bytes());
+            self.shifts.push(Shift { point: coordinates(k), minus_factor: scalar::factor(scalar::negative(k)) });
+        }
         // One more G on the left, so that the sum ends at G and not at infinity, where Z = 0 would be ambiguous.
         u = u.map(|u| scalar::plus(u, [1, 0, 0, 0]));
         for (t, shift) in t.chunks(F::LANES).zip(&self.shifts) {
@@ -165,7 +165,7 @@ impl<F: Field> Auditor<F> {
             let zz = z.square();
             [g.x.mul_loose(zz).sub(*x).carry(), g.y.mul(*z).mul_loose(zz).sub(*y).carry()]
         });
-        (zeros(z) == 0).then(|| zeros(&dx) & zeros(&dy) == all_lanes::<F>())
+        (zeros(z) == 0).then(|| zeros(&dx) & zeros(&dy))
     }
 }
 

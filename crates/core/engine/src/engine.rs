@@ -3,7 +3,7 @@
 use crate::field::{self, Field};
 use crate::simd::Simd;
 use crate::workspace::{Operations, Workspace};
-use crate::{Claim, Encoding, Nonces, Scalar, Terms, Transcript, Xy};
+use crate::{Claim, Encoding, Equation, Nonces, Scalar, Terms, Transcript, Xy};
 use std::cell::RefCell;
 use std::sync::OnceLock;
 use std::thread::LocalKey;
@@ -87,6 +87,12 @@ impl Engine {
     /// One wrong point is always noticed. Several pass together with probability at most 2^-60.
     pub fn audit(&self, transcripts: &[Transcript]) -> Option<bool> {
         self.run(|workspace| workspace.audit(transcripts))
+    }
+
+    /// Confirms equations in a few large groups. A false one is confirmed with probability at most 2^-118. A true one is
+    /// unless its group has a false one, so `false` proves nothing.
+    pub fn confirm(&self, equations: &[Equation]) -> Option<Vec<bool>> {
+        self.run(|workspace| workspace.confirm(equations))
     }
 
     /// The sum of the two sides for each item. The sides must be of one length.

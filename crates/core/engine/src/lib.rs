@@ -27,7 +27,7 @@
 //! # Layers
 //!
 //! `simd` (instructions); `words`, `scalar` and `inverse` (one number at a time); `field`; `lanes` and `points` (formulas
-//! over slices); `deal`, `comb` and `generator` (exact products); `weight`, `verify` and `audit` (random linear combinations);
+//! over slices); `deal`, `comb` and `generator` (exact products); `weight`, `verify`, `audit` and `equations` (random linear combinations);
 //! `workspace` and `engine` (the public face).
 
 #![expect(clippy::needless_range_loop, reason = "limbs are combined by index, as on paper")]
@@ -54,6 +54,7 @@ mod buffer;
 mod comb;
 mod deal;
 mod engine;
+mod equations;
 mod field;
 mod generator;
 mod inverse;
@@ -118,6 +119,19 @@ pub struct Transcript<'a> {
     pub base: &'a Xy,
     /// The three products.
     pub points: [&'a Xy; 3],
+}
+
+/// The claim that s·G + e·Q = R, all of which are public.
+#[derive(Clone, Copy)]
+pub struct Equation {
+    /// The factor of G.
+    pub s: Scalar,
+    /// The factor of Q.
+    pub e: Scalar,
+    /// The point Q.
+    pub q: Xy,
+    /// The point R.
+    pub r: Xy,
 }
 
 /// One side of a sum, for each item.

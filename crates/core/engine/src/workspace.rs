@@ -7,7 +7,7 @@ use crate::field::{Cpu, Field};
 use crate::generator::GeneratorTable;
 use crate::lanes::{self, load, scalars, store};
 use crate::points::{Affine, add_affine};
-use crate::{Claim, Encoding, Nonces, Scalar, Terms, Transcript, Xy, verify};
+use crate::{Claim, Encoding, Equation, Nonces, Scalar, Terms, Transcript, Xy, equations, verify};
 use std::sync::OnceLock;
 
 /// See [`Engine`](crate::Engine), which calls `wipe` after each of the others.
@@ -17,6 +17,7 @@ pub trait Operations {
     fn prove(&mut self, items: &[(&Scalar, &Xy)], nonces: Nonces) -> Option<Vec<[Xy; 3]>>;
     fn audit(&mut self, transcripts: &[Transcript]) -> Option<bool>;
     fn add(&mut self, left: Terms, right: Terms) -> Option<Vec<Xy>>;
+    fn confirm(&mut self, equations: &[Equation]) -> Option<Vec<bool>>;
     fn wipe(&mut self);
 }
 
@@ -116,6 +117,11 @@ impl<F: Field> Operations for Workspace<F> {
         let (mut sums, others) = (self.evaluate(left)?, self.evaluate(right)?);
         add_affine(&mut sums.0, &others.0, &mut self.space.scratch)?;
         Some(sums.0.iter().flat_map(|sum| store(sum).into_iter().take(F::LANES)).take(count).collect())
+    }
+
+    fn confirm(&mut self, equations: &[Equation]) -> Option<Vec<bool>> {
+        let confirm = |part| equations::confirm(&mut self.auditor, &mut self.space, part);
+        Some(equations.chunks(audit::ITEMS_MAX).map(confirm).collect::<Option<Vec<_>>>()?.concat())
     }
 
     fn wipe(&mut self) {

@@ -86,11 +86,46 @@ fn no_edge_case_passes_or_costs_another_claim_its_verdict() {
         claim.public[0] = tag;
         edges.push(claim);
     }
+    let crowd: Vec<_> = (0..20).map(|i| signed([7; 32], [100 + i; 32])).collect();
     for edge in edges {
         assert!(!edge.holds());
+        assert!(agrees(&[&[edge][..], &crowd].concat()).iter().all(|count| *count >= 20));
         assert!(
             agrees(&[sound, sound, edge, sound, sound]).iter().all(|count| *count >= 4),
             "{edge:?} spoilt its batch"
         );
+    }
+}
+
+#[test]
+fn two_forgeries_whose_errors_cancel_are_found_wherever_they_stand() {
+    let sound: Vec<_> = (0..40u8).map(|i| signed([1 + i / 3 + i / 7; 32], [i; 32])).collect();
+    let engines: Vec<_> = Backend::all().filter(|it| !["portable", "library"].contains(&it.name())).collect();
+    for (first, second) in (0..sound.len()).flat_map(|second| (0..second).map(move |first| (first, second))) {
+        let mut claims = sound.clone();
+        for (place, error) in [(first, 1), (second, -1)] {
+            let low = claims[place].signature.last_chunk_mut().unwrap();
+            *low = u64::from_be_bytes(*low).checked_add_signed(error).unwrap().to_be_bytes();
+        }
+        let expected: Vec<_> = (0..claims.len()).map(|place| Some(place != first && place != second)).collect();
+        engines.iter().for_each(|backend| assert_eq!(backend.verify_signatures(&claims), expected));
+    }
+}
+
+#[test]
+fn a_false_equation_leaves_only_its_own_lane_unconfirmed() {
+    let equation = |i: u8| {
+        let [s, e, k] = [i + 1, i + 2, i / 5 + 1].map(|byte| Secret::new(&[byte; 32]).unwrap());
+        let [q, r] = [&k, &k.times(e.bytes()).unwrap().plus(&s).unwrap()].map(|it| library::multiply_generator(it).xy);
+        tallow_engine::Equation { s: *s.bytes(), e: *e.bytes(), q, r }
+    };
+    for engine in tallow_engine::Engine::all() {
+        let mut equations: Vec<_> = (0..200).map(equation).collect();
+        for count in [1, 7, 43, 200] {
+            assert_eq!(engine.confirm(&equations[..count]), Some(vec![true; count]));
+        }
+        equations[77].s[31] ^= 1;
+        let confirmed = engine.confirm(&equations).unwrap();
+        assert_eq!((confirmed[77], confirmed.iter().filter(|it| !**it).count()), (false, 200 / engine.lanes()));
     }
 }
