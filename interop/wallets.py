@@ -36,6 +36,10 @@ class Wallet(ABC):
         """Returns a token of that amount, locked to a public key if one is given."""
 
     @abstractmethod
+    def pay_request(self, request: str) -> None:
+        """Pays a NUT-18 request, and posts the token to its payee."""
+
+    @abstractmethod
     def balance(self) -> int:
         """Returns what the wallet believes that it can spend."""
 
@@ -111,6 +115,9 @@ class CashuTs(Wallet):
     def send(self, amount: int, lock_to: str | None = None) -> str:
         return _find(TOKEN, self._run("send", str(amount), *([lock_to] if lock_to else [])))
 
+    def pay_request(self, request: str) -> None:
+        self._run("pay-request", request)
+
     def balance(self) -> int:
         return int(self._run("balance"))
 
@@ -138,6 +145,12 @@ class Nutshell(Wallet):
 
     def send(self, amount: int, lock_to: str | None = None) -> str:
         return _find(TOKEN, self._run("send", str(amount), *(["--lock", f"P2PK:{lock_to}"] if lock_to else [])))
+
+    def pay_request(self, request: str) -> None:
+        # It exits with 0 whatever the payee says.
+        printed = self._run("pay", request)
+        if "Done (Status: 200)" not in printed:
+            raise WalletError(printed)
 
     def balance(self) -> int:
         return int(_find(r"(?m)^Balance: (\d+) sat$", self._run("balance")))
@@ -180,6 +193,9 @@ class CdkCli(Wallet):
     def send(self, amount: int, lock_to: str | None = None) -> str:
         lock = ["--pubkey", lock_to] if lock_to else []
         return _find(TOKEN, self._run("send", "--mint-url", self.url, "--amount", str(amount), *lock))
+
+    def pay_request(self, request: str) -> None:
+        self._run("pay-request", request, "--yes", "--max-method-fee=0", f"--max-total-amount={self.balance()}")
 
     def balance(self) -> int:
         # An empty wallet prints no total.

@@ -6,7 +6,9 @@ import {
   type Proof,
   type Token,
   MintOperationError,
+  PaymentRequestTransportType,
   StaleKeysetError,
+  decodePaymentRequest,
   getEncodedToken,
   getPubKeyFromPrivKey,
   schnorrSignMessage,
@@ -69,6 +71,18 @@ const commands: Partial<Record<string, Command>> = {
     const { keep, send } = await (lockTo ? payment.asLocked({ pubkey: lockTo }) : payment).run();
     purse.proofs = keep;
     return getEncodedToken({ mint: purse.wallet.mint.mintUrl, unit: purse.wallet.unit, proofs: send });
+  },
+
+  /** The library makes the payload, and leaves the post to the application. */
+  async "pay-request"(purse, text) {
+    const request = decodePaymentRequest(text);
+    const { keep, send } = await purse.wallet.ops.sendToRequest(request, purse.proofs).run();
+    purse.proofs = keep;
+    const body = request.encodePayload(purse.wallet.mint.mintUrl, send);
+    const target = request.getTransport(PaymentRequestTransportType.POST)?.target ?? "";
+    const reply = await fetch(target, { method: "POST", headers: { "Content-Type": "application/json" }, body });
+    if (reply.status !== 200) throw new Error(`the payee answered with ${String(reply.status)}`);
+    return reply.text();
   },
 
   /** Prints the quote and then its request. The quote is locked to the wallet's key. */
