@@ -78,7 +78,7 @@ impl Market {
             return false;
         }
         let last_third = time + 1..time + world.setup.schedule.spendable / 3;
-        let is_overdue = |(_, order): &(Key, Order)| matches!(order.task, Task::Pay(Payment { deadline: Some(deadline), .. }) if deadline <= time);
+        let is_overdue = |(_, order): &(Key, Order)| matches!(order.task, Task::Pay(Payment { deadline: Some(deadline), payout: None, .. }) if deadline <= time);
         person.view.coins.iter().any(|coin| last_third.contains(&self.expiries[&coin.id]))
             || person.shop(|shop| shop.unsettled()).is_ok_and(|unsettled| unsettled.iter().any(is_overdue))
     }
@@ -136,7 +136,8 @@ impl Market {
 
     /// Returns whether the wallet still listed a payment.
     fn settle_listed(&mut self, user: usize) -> Result<bool, Violation> {
-        let listed = self.read(user, |shop| shop.unsettled())?;
+        let mut listed = self.read(user, |shop| shop.unsettled())?;
+        listed.retain(|(_, order)| matches!(order.task, Task::Pay(Payment { payout: None, .. })));
         self.users[user].errands.extend(listed.iter().map(|(key, _)| Errand::new(Job::SettleListed(*key))));
         Ok(!listed.is_empty())
     }

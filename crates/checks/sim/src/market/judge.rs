@@ -38,6 +38,7 @@ pub fn judge(market: &Market, world: &World, complete: bool) -> Result<(), Viola
             require!(net == payment.amount.into(), Burned, "the token of payment {index} leaves its payee {net}");
         }
     }
+    market.transfers.iter().try_for_each(|transfer| transfer.judge(&spends))?;
     for user in (0..USERS).filter(|_| complete) {
         let (proven, payable) = (market.proven[user], market.payable[&user].amount);
         let is_enough = proven.is_some_and(|proven| proven >= u128::from(payable));
@@ -63,8 +64,8 @@ impl Payable {
 /// Accounts for every unit of a user's, while its wallet has nothing under way. Returns the most that it can pay.
 pub fn count(market: &Market, user: usize, events: &[Event], world: &mut World) -> Result<Payable, Violation> {
     let (spends, person) = (market.swaps.committed(world), &market.users[user]);
-    let fees: u128 = spends.all.iter().filter(|(sent, _)| sent.user == user).map(|(sent, _)| sent.fee).sum();
-    let mut owed = i128::from(FUNDS) - fees as i128;
+    let cost: i128 = spends.all.iter().filter(|(sent, _)| sent.user == user).map(|(sent, _)| sent.cost).sum();
+    let mut owed = i128::from(FUNDS) - cost;
     for payment in market.payments.iter().filter(|payment| is_paid(payment, &spends)) {
         if payment.payee == user {
             owed += payment.token().amount() as i128;
@@ -193,6 +194,8 @@ fn payer_is_right(payment: &Payment, report: &Report, spends: &Spends, world: &W
 fn payee_is_right(payment: &Payment, report: &Report, paid: bool, world: &World) -> bool {
     match report.ending {
         Ending::Cleared { amount, by_copy } => paid && amount == payment.amount && !by_copy,
+        // Its time was checked when it was said.
+        Ending::Refused(Reason::TooLate) => !paid,
         Ending::Refused(Reason::Spent(_)) => {
             let worth = payment.token().amount();
             let (to_payer, to_other) = if matches!(payment.kind, Kind::Locked(_)) { (worth, 0) } else { (0, worth) };

@@ -1,5 +1,5 @@
 //! Real wallets that pay each other, while 30% of the messages between payer, payee and bank are lost, repeated or
-//! delayed, and wallets die at any write. Their users also lose them, run two at once, abandon invoices and tokens,
+//! delayed, and wallets die at any write. Their users also deposit, withdraw, lose them, run two at once, abandon invoices and tokens,
 //! and cheat. In the end every wallet must agree with the committed log, and hold exactly what the log says.
 
 mod chances;
@@ -11,6 +11,7 @@ mod payees;
 mod plan;
 mod spends;
 mod trade;
+mod transfers;
 mod treasurer;
 mod twin;
 mod user;
@@ -28,6 +29,7 @@ use tallow_cashu::KeysetId;
 use tallow_protocol::Schedule;
 use tallow_wallet::orders::{Error, MAIN, Ticket};
 use tallow_wallet::{Answer, Call, Id, Outcome};
+use transfers::Transfer;
 use treasurer::Treasurer;
 use user::User;
 
@@ -60,6 +62,9 @@ pub struct Market {
     treasurer: Treasurer,
     past_payees: PastPayees,
     payments: Vec<Payment>,
+    transfers: Vec<Transfer>,
+    /// The transfer that each call of the core system is for.
+    core_calls: BTreeMap<CallId, usize>,
     invoice_ids: BTreeSet<Id>,
     swaps: Swaps,
     expiries: Expiries,
@@ -77,6 +82,8 @@ pub struct Market {
     /// Coins expired while the bank was stopped. What was said until then is judged, and nothing after.
     is_cut_short: bool,
     glances: usize,
+    /// The furthest that log time has got. It can go back.
+    latest_time: u64,
     /// Whether the past payees still wait for the answer to their last question.
     is_payees_turn: bool,
     /// For each user, the most that the judge found it could send, and the value of the token that it then made.
@@ -89,6 +96,8 @@ enum Later {
     Errand(usize, Job),
     /// A request that went unanswered may be sent again.
     Repeat(Caller),
+    /// The core system takes its next step in a transfer.
+    CoreSystem(usize),
     Revive(usize),
     CopyFolder(usize),
     Loss(usize, Backup),
@@ -134,6 +143,8 @@ impl Market {
             users,
             treasurer: Treasurer::default(),
             past_payees: PastPayees::default(),
+            transfers: Vec::new(),
+            core_calls: BTreeMap::new(),
             invoice_ids: BTreeSet::new(),
             swaps: Swaps::default(),
             expiries: Expiries::new(),
@@ -147,6 +158,7 @@ impl Market {
             chances: Chances::default(),
             is_cut_short: false,
             glances: 0,
+            latest_time: 0,
             is_payees_turn: false,
             payable: BTreeMap::new(),
             proven: [None; USERS],
@@ -166,6 +178,7 @@ impl Market {
                 market.after(at / 4, Later::Errand(user, Job::Hoard(gap / 4 + 150)), world);
             }
         }
+        market.draw_transfers(world);
         market.after(Duration::ZERO, Later::Repeat(Caller::Treasurer), world);
         market.after(GLANCE_EVERY, Later::Glance, world);
         market
@@ -178,9 +191,7 @@ impl Market {
     }
 
     fn send(&mut self, caller: Caller, call: Call, world: &mut World) {
-        let gateways = world.gateways();
-        let (gateway, patience) = (world.random.pick(&gateways), world.random.millis(100, 1000));
-        let id = world.call(gateway, crate::Call { path: call.path(), body: call.body().map(Into::into) }, patience);
+        let id = call_any_gateway(crate::Call { path: call.path(), body: call.body().map(Into::into) }, world);
         self.calls.insert(id, (caller, call));
     }
 
@@ -261,6 +272,10 @@ impl Market {
                 user
             }
             Later::Repeat(Caller::Twin { user, ticket }) => return self.retry_as_twin(user, ticket, world),
+            Later::CoreSystem(number) => {
+                self.call_as_core_system(number, world);
+                return Ok(());
+            }
             Later::EndTwin(user) => {
                 self.end_twin(user, world);
                 user
@@ -340,12 +355,19 @@ impl Market {
     }
 }
 
+fn call_any_gateway(call: crate::Call, world: &mut World) -> CallId {
+    let gateways = world.gateways();
+    let (gateway, patience) = (world.random.pick(&gateways), world.random.millis(100, 1000));
+    world.call(gateway, call, patience)
+}
+
 fn expires_in_a_run(schedule: Schedule) -> bool {
     [SHORT_LIVED, LONGER_LIVED].contains(&schedule)
 }
 
 impl Scenario for Market {
     fn handle(&mut self, event: ClientEvent, world: &mut World) -> Result<(), Violation> {
+        self.latest_time = self.latest_time.max(world.log().view().time);
         if self.has_expiry && !self.is_cut_short {
             self.is_cut_short = self.has_stop_cost_coins(world);
             world.coverage.add(Self::CUT_SHORT, self.is_cut_short.into());
@@ -355,6 +377,14 @@ impl Scenario for Market {
             ClientEvent::Wake(token) => {
                 let later = self.later.remove(&token).expect("each timer goes off once");
                 self.wake(later, world)
+            }
+            ClientEvent::Reply(id, response) if let Some(number) = self.core_calls.remove(&id) => {
+                self.answer_core_system(
+                    number,
+                    response.as_ref().filter(|it| it.status == 200).map(|it| &it.body[..]),
+                    world,
+                );
+                Ok(())
             }
             ClientEvent::Reply(id, response) => {
                 let (caller, call) = self.calls.remove(&id).expect("each call ends once");

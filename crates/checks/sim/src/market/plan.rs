@@ -12,6 +12,9 @@ const PAYMENTS: usize = 250;
 /// Payments begin over this time, and faults go on for half as long again.
 pub const TRADING_TIME: Duration = Duration::from_secs(10);
 
+/// Offers that last for so many seconds often race their tokens.
+const SHORT_OFFER: u64 = 4;
+
 /// One sale, and what each party has concluded about it.
 #[derive(Debug)]
 pub struct Payment {
@@ -21,6 +24,8 @@ pub struct Payment {
     pub kind: Kind,
     /// The name under which both parties give their orders, if they name them.
     pub name: Option<OrderId>,
+    /// For how many seconds the payee offers it, if it has a name and an invoice.
+    pub lifetime: Option<u64>,
     /// The token is never delivered, and its payer never thinks of it again.
     pub is_abandoned: bool,
     /// Its payer had let the coins for it expire before it could begin.
@@ -156,6 +161,7 @@ pub fn draw_payments(look_after_coins: impl Fn(usize) -> bool, world: &mut World
             twins_token: None,
             cleared_as: None,
             name: random.percent(named_percent).then(|| format!("order {}", payments.len()).parse().expect("an id")),
+            lifetime: random.pick(&[None, Some(SHORT_OFFER), Some(30 * 24 * 3600)]),
             is_unaffordable: false,
         });
     }

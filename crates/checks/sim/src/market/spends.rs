@@ -4,19 +4,21 @@ use crate::World;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_cashu::token::{Coin, Token};
-use tallow_cashu::{BlindedMessage, Digest, KeysetId, SpendId, SwapRequest, side_digest};
+use tallow_cashu::treasury::MeltQuote;
+use tallow_cashu::{BlindedMessage, Digest, KeysetId, Proof, SpendId, side_digest};
 use tallow_wallet::orders::{Request, Subject};
 use tallow_wallet::{Call, serial};
 
-/// A swap that some wallet sent.
+/// A swap, mint or melt that some wallet sent.
 pub struct Sent {
     pub user: usize,
     /// How many wallets the user had lost by then.
     pub losses: u32,
     /// What it was sent for. Two copies of a wallet may have made one swap for different orders.
     pub subjects: BTreeSet<(u32, Subject)>,
-    /// What the inputs are worth beyond the outputs.
-    pub fee: u128,
+    /// What the inputs are worth beyond the outputs. It is negative for a mint.
+    pub cost: i128,
+    pub payout: Option<MeltQuote>,
     inputs: Vec<(KeysetId, String)>,
 }
 
@@ -38,16 +40,21 @@ fn digest(outputs: &[BlindedMessage]) -> Digest {
 
 impl Swaps {
     pub fn record(&mut self, user: usize, losses: u32, request: &Request) {
-        let Call::Swap(SwapRequest { inputs, outputs, .. }) = &request.call else { return };
-        let input_digest = side_digest(inputs.iter().map(|input| (input.id, input.amount, serial(&input.secret))));
-        let output_digest = digest(outputs);
+        let of_coins = |inputs: &[Proof]| side_digest(inputs.iter().map(|it| (it.id, it.amount, serial(&it.secret))));
+        let (inputs, outputs, id): (&[_], &[_], _) = match &request.call {
+            Call::Swap(it) => (&it.inputs, &it.outputs, SpendId::new(&of_coins(&it.inputs), &digest(&it.outputs))),
+            Call::Mint(it) => (&[], &it.outputs, SpendId::new(&it.quote.request().digest(), &digest(&it.outputs))),
+            Call::Melt(it) => (&it.inputs, &[], SpendId::new(&of_coins(&it.inputs), &it.quote.digest())),
+            _ => return,
+        };
         let given: u128 = inputs.iter().map(|input| u128::from(input.amount)).sum();
         let asked: u128 = outputs.iter().map(|output| u128::from(output.amount)).sum();
-        let sent = self.sent.entry(SpendId::new(&input_digest, &output_digest)).or_insert_with(|| Sent {
+        let sent = self.sent.entry(id).or_insert_with(|| Sent {
             user,
             losses,
             subjects: BTreeSet::new(),
-            fee: given.saturating_sub(asked),
+            cost: given as i128 - asked as i128,
+            payout: if let Call::Melt(melt) = &request.call { Some(melt.quote.clone()) } else { None },
             inputs: inputs.iter().map(|input| (input.id, input.secret.clone())).collect(),
         });
         sent.subjects.insert((losses, request.ticket.subject));

@@ -36,6 +36,7 @@ impl Market {
             (Job::Pay(_), Done) | (Job::SettleListed(_), Reached(_, Ended(_))) => {}
             // A wallet that has taken the place of the one which listed it may never have heard of it.
             (Job::SettleListed(_), Rejected(Error::NoSuchPayment(_))) if self.users[user].has_forgotten() => {}
+            (Job::Transfer(terms), Reached(_, standing)) => self.hear_of_transfer(*terms, &standing, false, world)?,
             (Job::Invoice(payment), Done) => self.send_invoice(*payment, world)?,
             (Job::Pay(payment), Reached(key, Handed(token))) => self.hand_over(*payment, key, token, world)?,
             (&Job::Pay(index) | &Job::Settle(index), Reached(key, Ended(ending))) => {
@@ -51,6 +52,9 @@ impl Market {
             (&Job::Receive(index), Reached(key, Ended(ending))) => {
                 if matches!(ending, Ending::Cleared { .. }) {
                     self.ship(index, key)?;
+                }
+                if ending == Ending::Refused(Reason::TooLate) {
+                    self.check_too_late(index)?;
                 }
                 let evidence = self.read(user, |shop| shop.evidence(key))?;
                 self.report(index, false, ending, evidence, world)?;
@@ -109,6 +113,16 @@ impl Market {
         let tenth = (schedule.active + schedule.spendable).div_ceil(10);
         let is_overdue = self.has_expiry && token.is_some_and(|token| self.expiries[&token.coins[0].id] <= now + tenth);
         require!(is_overdue, WrongAnswer, "payment {index} is back before its deadline, and its token was never shown");
+        Ok(())
+    }
+
+    /// The bank's time may have been far back when the offer was dated, so this goes by its date and not by its lifetime.
+    fn check_too_late(&mut self, index: usize) -> Result<(), Violation> {
+        let key = Key::In(self.payments[index].invoice().id());
+        let sale = self.read(self.payments[index].payee, |shop| shop.order(key))?.map(|order| order.task);
+        let is_past = |last| self.latest_time > last;
+        let is_late = matches!(sale, Some(Task::Sale(sale)) if sale.expires_at().is_some_and(is_past));
+        require!(is_late, WrongAnswer, "payment {index} is called too late before its offer has expired");
         Ok(())
     }
 
@@ -237,6 +251,7 @@ fn describe(is_payers: bool, ending: &Ending) -> String {
         Ending::Cleared { by_copy: false, .. } => "cleared",
         Ending::Cleared { .. } => "cleared by a copy",
         Ending::Refused(Reason::Spent(_)) => "refused as spent",
+        Ending::Refused(Reason::TooLate) => "too late",
         Ending::Refused(_) => "refused otherwise",
         Ending::MadeByCopy => "made by a copy",
         Ending::Back { .. } => "back",

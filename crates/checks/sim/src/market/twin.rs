@@ -59,6 +59,9 @@ impl Market {
                     world.coverage.hit("market: token received beside another wallet");
                     self.report(index, false, ending, None, world)?;
                 }
+                (&Job::Transfer(terms), Ok((_, Some(standing)))) => {
+                    self.hear_of_transfer(terms, &standing, true, world)?
+                }
                 (&Job::ReceiveAgain { payment, .. }, Ok(_)) => {
                     let sale = Key::In(self.payments[payment].invoice().id());
                     let sale = twin.wallet.with_shop(MAIN, |shop| shop.standing(sale)).map_err(broken)?;
@@ -83,7 +86,7 @@ impl Market {
     }
 
     pub(super) fn add_errand(&mut self, user: usize, job: Job, world: &mut World) -> Result<(), Violation> {
-        if let (Some(twin), Job::Pay(_) | Job::Receive(_) | Job::ReceiveAgain { .. }) =
+        if let (Some(twin), Job::Pay(_) | Job::Receive(_) | Job::ReceiveAgain { .. } | Job::Transfer(_)) =
             (&mut self.users[user].twin, &job)
         {
             twin.orders.push((job.clone(), None));
