@@ -14,13 +14,14 @@ fn message(spend: &SpendId) -> [u8; 32] {
 }
 
 /// Marks a swap, on a plain coin if it has one. A lock whose witness has no room for a mark is left as it is.
-pub fn add(swap: &mut Swap, key: &SecretKey) {
+/// `inputs` is the digest of its inputs.
+pub fn add(swap: &mut Swap, inputs: &Digest, key: &SecretKey) {
     let place = swap.inputs.iter().position(|input| !is_condition(&input.secret)).unwrap_or(0);
     let Some(input) = swap.inputs.get(place) else { return };
     let mut witness =
         Witness::parse(input.witness.as_deref().filter(|_| is_condition(&input.secret))).unwrap_or_default();
-    witness.preimage = Some(Output::digest(&swap.outputs));
-    witness.signatures.push(Hex(key.sign(&message(&swap.id()))));
+    let outputs = *witness.preimage.insert(Output::digest(&swap.outputs));
+    witness.signatures.push(Hex(key.sign(&message(&SpendId::new(inputs, &outputs)))));
     let mut marked = swap.clone();
     marked.inputs[place].witness = Some(witness.to_json());
     if !is_condition(&input.secret) || marked.opens_at() == swap.opens_at() {

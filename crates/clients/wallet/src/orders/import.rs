@@ -3,7 +3,6 @@
 use super::database::Table;
 use super::events::Sums;
 use super::purse::Belief;
-use super::receiving::bare_key;
 use super::shop::bytes;
 use super::{Ending, Error, EventKind, HIGH_START, Key, Leaks, Order, Shop, Task};
 use crate::{Keyset, KeysetInfo, Source};
@@ -97,7 +96,7 @@ impl Shop<'_> {
         let mut has_own_counters = order.ending.is_none();
         if let Task::Receive(receive) = &order.task {
             has_own_counters &= self.sale(receive.invoice)?.is_none_or(|(_, sale)| sale.outputs.is_empty());
-            let (bare, is_cleared) = (bare_key(&receive.coins), matches!(order.ending, Some(Ending::Cleared { .. })));
+            let (bare, is_cleared) = (receive.bare_key(), matches!(order.ending, Some(Ending::Cleared { .. })));
             if is_cleared || self.order_with_coins(bare)?.is_none() {
                 self.rows.put(Table::Aliases, &bytes(bare), &key)?;
             }

@@ -10,16 +10,18 @@ use crate::{Id, Invoice};
 use sha2::{Digest as _, Sha256};
 use tallow_cashu::request::{PaymentRequest, RequestedLock, Transport, tag};
 use tallow_cashu::treasury::METHOD;
-use tallow_cashu::{Hex, Point};
+use tallow_cashu::{Hex, Point, fee};
 use tallow_curve::schnorr::SecretKey;
 
 /// So many open offers are asked about at a time.
 const SWEPT_TOGETHER: usize = 200;
 /// A shop that nothing else wakes does its upkeep after one to two times this, so that not all do at once.
 const IDLE_SECONDS: u64 = 60;
-/// Tags of the transport: the start of a keyset's id, which tells the bank under any URL, and the invoice's mark key.
+/// Tags of the transport: the start of a keyset's id, which tells the bank under any URL, the invoice's mark key,
+/// and its amount if the request asks for more.
 const KEYSET_TAG: &str = "keyset";
 const MARK_TAG: &str = "mark";
+const PRICE_TAG: &str = "price";
 const KEYSET_LETTERS: usize = 16;
 
 /// What an offer asks for.
@@ -72,9 +74,14 @@ impl Shop<'_> {
         }
         let keyset = pair(KEYSET_TAG, invoice.keyset.to_string()[..KEYSET_LETTERS].into());
         let tags = [keyset].into_iter().chain(invoice.mark_key().map(|key| pair(MARK_TAG, key.to_string())));
+        // cdk and Nutshell add the fee of fewer coins than they send, so the request allows for a whole token's.
+        let fee_ppk = self.keysets().0.get(&invoice.keyset).map_or(0, |entry| entry.info.input_fee_ppk);
+        let coins = std::iter::repeat_n(fee_ppk, invoice.amount.max(1).ilog2() as usize + 2);
+        let amount = u64::try_from(u128::from(invoice.amount) + fee(coins)).map_err(|_| Error::Amount)?;
+        let tags = tags.chain((amount > invoice.amount).then(|| pair(PRICE_TAG, invoice.amount.to_string())));
         Ok(PaymentRequest {
             id: Some(id.to_string()),
-            amount: Some(invoice.amount),
+            amount: Some(amount),
             unit: Some(self.settings().unit.clone()),
             single_use: Some(true),
             mints: vec![self.settings().mint.clone()],
@@ -115,6 +122,8 @@ impl Shop<'_> {
     /// What a request's payee is to get in this bank's coins, if it takes them.
     fn price_of(&self, request: &PaymentRequest, urls: &[String]) -> Result<u64, Error> {
         let amount = request.amount.ok_or(Error::Invoice("it names no amount, so make a token with `send`"))?;
+        let price = request.post().and_then(|post| tag(&post.tags, PRICE_TAG)?.parse().ok());
+        let amount = amount.min(price.unwrap_or(amount));
         if request.unit.as_ref() != Some(&self.settings().unit) {
             return Err(Error::Invoice("it is in another currency"));
         }

@@ -47,6 +47,9 @@ impl Leaks {
 pub struct Scan {
     /// A walk ends after this many unsigned counters in a row.
     gap: u64,
+    /// A further sign of a copy has come since it began. Starting again for each, it might never end.
+    #[serde(default)]
+    is_to_repeat: bool,
     /// Whether it has had a confirmed list of keysets. A lost copy cannot have used a later one, and those may open faster
     /// than they are walked. This is not saved, since the wallet may be a snapshot when it is next opened.
     #[serde(skip)]
@@ -100,7 +103,10 @@ impl Shop<'_> {
     /// Scans because an answer has shown that a copy of the wallet has been at work.
     pub(super) fn suspect(&mut self) {
         self.memory.was_surprised |= self.memory.stored.scan.is_none();
-        self.scan_unknown();
+        match &mut self.memory.stored.scan {
+            Some(scan) => scan.is_to_repeat = true,
+            None => self.scan_unknown(),
+        }
     }
 
     fn scan_unknown(&mut self) {
@@ -118,7 +124,7 @@ impl Shop<'_> {
     }
 
     fn begin_scan(&mut self, gap: u64) {
-        self.memory.stored.scan = Some(Scan { gap, has_all_keysets: false });
+        self.memory.stored.scan = Some(Scan { gap, is_to_repeat: false, has_all_keysets: false });
         self.memory.purse.doubt_all();
         self.relist();
     }
@@ -202,7 +208,10 @@ impl Shop<'_> {
             && self.keysets().0.values().all(|entry| entry.walks.is_empty())
             && self.unchecked().next().is_none()
         {
-            self.memory.stored.scan = None;
+            let is_to_repeat = |scan: &mut Scan| std::mem::take(&mut scan.is_to_repeat);
+            if self.memory.stored.scan.take_if(|scan| !is_to_repeat(scan)).is_none() {
+                self.scan_unknown();
+            }
         }
     }
 

@@ -84,3 +84,25 @@ fn a_crowded_purse_is_merged_unbidden_and_a_snapshot_sees_no_later_turn() {
     snapshot.write_to(&*disk.mount()).unwrap();
     assert_eq!(look(&mut Wallet::open(&*disk.mount(), random()).unwrap()), (31, true));
 }
+
+/// scan-2
+#[test]
+fn a_restored_shop_sells_while_payers_keep_showing_it_the_sales_that_it_lost() {
+    let (mut bank, mut lost) = server();
+    let (disk, tokens): (_, Vec<_>) = (SimDisk::new(0), (0..60).map(|_| bank.issue(31)).collect());
+    lost.backup(&*disk.mount()).unwrap();
+    work(&mut lost, &mut bank, |turn| (1..60).try_for_each(|order| sell(turn, 7, order, &tokens[order])));
+    let mut wallet = Wallet::open(&*disk.mount(), random()).unwrap();
+    work(&mut wallet, &mut bank, |turn| turn.shop("7").map(drop));
+    for (order, token) in tokens.iter().enumerate() {
+        let batches = Batch::of(wallet.requests());
+        let mut outcomes = batches.iter().flat_map(|batch| batch.split(bank.answer(&batch.call())));
+        let round = |turn: &mut Turn| {
+            outcomes.try_for_each(|(ticket, it)| turn.answer(ticket, it).map(drop))?;
+            sell(turn, 7, order, token)
+        };
+        wallet.turn(round).unwrap();
+    }
+    let standing = wallet.peek("7", |shop| shop.standing(Key::In(shop.id_of(&name("0"))))).unwrap();
+    assert_eq!(standing, Some(Standing::Ended(cleared(31))));
+}

@@ -1,0 +1,13 @@
+# commit-1: a wallet that keeps dying falls further behind with each life
+
+**Found by** `tallow-sim 8 --market`, on the first build that had deposits and withdrawals in the market, where wallets die within 600 writes. No commit replays it.
+
+**How it showed.** Stuck. One user had five `send` commands without ids under way. Each death left five payments to settle, and a life had too few commits for that. No money was at risk.
+
+**Cause.** Each commit also saved redb's map of free pages, and synced twice, so that no crash would be followed by a read of the whole file. For a small file that read costs less than the care.
+
+**Fix.** Only a file of over 8 MiB is committed that way.
+
+**Not changed.** A wallet that dies often enough can still be given work faster than it ends it. The market's files are small, so its power cuts no longer fall within the larger commit.
+
+**Test.** No sure test. The market's seeds guard it.
