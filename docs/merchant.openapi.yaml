@@ -47,7 +47,9 @@ paths:
                   type: [integer, "null"]
                   minimum: 0
                   maximum: 604800
-                  description: Asks that the coins be locked to this order for so long, so that nobody who sees the token on its way can spend it.
+                  description: |
+                    Asks that the coins be locked to this order, so that nobody who sees the token on its way can spend it. A payer of the `request`
+                    can take them back so many seconds after the order expires, so keep `expires_in` short. A payer of the `invoice` can so long after paying.
       responses:
         "200": { $ref: "#/components/responses/Order" }
         default: { $ref: "#/components/responses/Problem" }

@@ -6,6 +6,11 @@ use crate::metrics::METRICS;
 use crate::problem::Code;
 use anyhow::{Context, Result};
 use axum::Router;
+use axum::http::header::CONNECTION;
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::Response;
+use futures_util::TryFutureExt;
+use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -88,6 +93,14 @@ pub fn with_fallbacks(routes: Router) -> Router {
         .method_not_allowed_fallback(async || Code::MethodNotAllowed.because("this path takes other methods"))
 }
 
+/// Most refusals can come before the body is read. hyper then closes the connection, and the client must know not to use it again.
+fn close_if_refused(mut response: Response) -> Response {
+    if response.status().is_client_error() && response.status() != StatusCode::CONFLICT {
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
+    response
+}
+
 pub async fn serve(listener: TcpListener, routes: Router) {
     let (open, routes) = (Arc::<Mutex<Open>>::default(), TowerToHyperService::new(routes));
     let mut http = http1::Builder::new();
@@ -105,9 +118,10 @@ pub async fn serve(listener: TcpListener, routes: Router) {
         let displaced = lock(&open).add(number);
         let (connection, routes) =
             (Arc::new(Connection { open: open.clone(), number, trusted: Once::new() }), routes.clone());
-        let service = service_fn(move |mut request: hyper::Request<_>| {
+        let service = service_fn(move |mut request: hyper::Request<Incoming>| {
             request.extensions_mut().insert(connection.clone());
-            routes.call(request)
+            let has_body = !request.body().is_end_stream();
+            routes.call(request).map_ok(move |response| if has_body { close_if_refused(response) } else { response })
         });
         let served = http.serve_connection(TokioIo::new(socket), service);
         tokio::spawn(async {

@@ -66,3 +66,30 @@ fn a_withdrawal_is_paid_out_once_and_comes_back_if_it_is_rejected() {
     assert_eq!(till.ok("PUT", "withdrawals/1", terms)["state"], "returned");
     assert_eq!((till.events()[2]["withdrawal"].take(), till.balance()), (json!("1"), 100));
 }
+
+/// feed-1
+#[test]
+fn a_restored_feed_has_each_refund_and_withdrawal_with_its_id_and_its_end() {
+    let (market, till) = Market::with_shop(&[]);
+    till.sell("1", 100, &market.issue(100));
+    market.merchant(&["backup", "before"]);
+    let give_orders = || {
+        till.ok("PUT", "orders/1/refunds/r", json!({ "amount": 10 }));
+        till.ok("PUT", "withdrawals/w", json!({ "amount": 70, "destination": "nowhere" }));
+    };
+    let story = || {
+        until("the return", || till.get("withdrawals/w")["state"] == "returned");
+        let line = |event: &Value| ["kind", "order", "refund", "withdrawal", "amount"].map(|it| event[it].to_string());
+        let mut lines: Vec<_> = till.events().iter().map(line).collect();
+        lines.sort();
+        lines
+    };
+    give_orders();
+    market.run(&["treasury", "--dir=bank", "reject", "1"]);
+    let told = story();
+    market.restore("before");
+    assert_eq!(till.balance(), 90);
+    until("the scan's events", || till.events().len() == 3);
+    give_orders();
+    assert_eq!(story(), told);
+}

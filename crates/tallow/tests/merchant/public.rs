@@ -14,8 +14,12 @@ fn connect(till: &Till) -> TcpStream {
 }
 
 fn exchange(till: &Till, head: &str) -> String {
-    let (mut socket, mut reply) = (connect(till), String::new());
-    socket.write_all(format!("{head}\r\nconnection: close\r\n\r\n").as_bytes()).unwrap();
+    exchange_on(connect(till), &format!("{head}\r\nconnection: close"))
+}
+
+fn exchange_on(mut socket: TcpStream, head: &str) -> String {
+    let mut reply = String::new();
+    socket.write_all(format!("{head}\r\n\r\n").as_bytes()).unwrap();
     socket.read_to_string(&mut reply).unwrap();
     reply
 }
@@ -49,6 +53,10 @@ fn it_takes_payments_from_any_origin_and_does_nothing_else() {
     let dust = Token { coins: vec![forgery(token.clone()).coins[0].clone(); 201], ..token.clone() };
     till.refused("POST", path, with(&dust), "too_large");
     till.refused("POST", path, json!({ "proofs": 5 }), "invalid_token");
+    till.refused("POST", path, json!({ "id": "another", "token": token.to_string() }), "wrong_order");
+    assert!(
+        exchange_on(connect(&till), "POST /pay/cafe/guess HTTP/1.1\r\ncontent-length: 5").contains("connection: close")
+    );
 
     let preflight = exchange(&till, &format!("OPTIONS {path} HTTP/1.1"));
     assert!(

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallow_cashu::amount::show;
 use tallow_cashu::request::PaymentPayload;
-use tallow_cashu::token::{Token, TokenError};
+use tallow_cashu::token::Token;
 use tallow_wallet::{Id, find_token};
 use tokio::sync::oneshot;
 
@@ -90,18 +90,22 @@ pub async fn qr(State(public): State<Arc<Public>>, Linked(order, _): Linked) -> 
 }
 
 /// A wallet's payload, or whatever a person has pasted with a token in it.
-fn read_payment(body: &[u8]) -> Result<Token, TokenError> {
+fn read_payment(body: &[u8], order: Id) -> Reply<Token> {
     #[derive(Deserialize)]
     struct Pasted {
         token: String,
     }
     let find = |error| find_token(&serde_json::from_slice::<Pasted>(body).map_err(|_| error)?.token);
-    PaymentPayload::parse(body).map(|payload| payload.token).or_else(find)
+    match PaymentPayload::parse(body) {
+        Ok(PaymentPayload { id: Some(id), .. }) if id != order.to_string() => {
+            Err(Code::WrongOrder.because("the payment has the id of another request"))
+        }
+        payload => payload.map(|it| it.token).or_else(find).map_err(|error| Code::InvalidToken.because(error)),
+    }
 }
 
 pub async fn pay(State(public): State<Arc<Public>>, Linked(order, id): Linked, body: Body) -> Reply<Response> {
-    let token = read_payment(&extract::bytes(body).await?);
-    let token = check_size(token.map_err(|error| Code::InvalidToken.because(error))?)?;
+    let token = check_size(read_payment(&extract::bytes(body).await?, id)?)?;
     let Some(pass) = public.admission.admit(id, &token).await? else {
         return Ok(respond(false, view(&order, read(&public, &order).await?)));
     };

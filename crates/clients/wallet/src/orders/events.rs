@@ -92,7 +92,14 @@ impl Shop<'_> {
         if self.rows.get::<Event>(Table::Events, &start)?.map(|event| event.cursor) != after {
             return Err(Error::Cursor);
         }
-        self.rows.list(Table::Events, &start, limit)
+        let mut events: Vec<Event> = self.rows.list(Table::Events, &start, limit)?;
+        // A payment that a scan has rebuilt gets its names only when it is asked for again.
+        for event in events.iter_mut().filter(|event| event.name.is_none() && matches!(event.key, Key::Out(_))) {
+            if let Some(Order { name, task: Task::Pay(payment), .. }) = self.order(event.key)? {
+                (event.name, event.refund) = (name, payment.refund);
+            }
+        }
+        Ok(events)
     }
 
     /// That of its latest event.
